@@ -1,0 +1,1 @@
+//! Final blocks: the archive, finding the head, and following it.

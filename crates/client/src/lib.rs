@@ -1,0 +1,1 @@
+//! API types, a client, and verification of answers.

@@ -1,0 +1,1 @@
+//! The consensus engine's wiring, and the guard on every signature.

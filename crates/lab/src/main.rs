@@ -1,0 +1,3 @@
+//! Load, scenarios and benchmarks.
+
+fn main() {}

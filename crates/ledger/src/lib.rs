@@ -1,0 +1,1 @@
+//! Kestrel's accounts, transfers, blocks and validator sets.

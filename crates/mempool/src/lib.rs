@@ -1,0 +1,1 @@
+//! Transfers on their way to a block.

@@ -1,0 +1,1 @@
+//! Requests between nodes, on sockets apart from consensus.

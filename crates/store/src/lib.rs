@@ -1,0 +1,1 @@
+//! Versions of a partly present trie on disk.

@@ -1,0 +1,1 @@
+//! A binary Merkle trie that can be partly present.

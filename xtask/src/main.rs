@@ -1,0 +1,39 @@
+//! The project's own commands: `cargo xtask test`.
+
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+
+fn main() -> Result<()> {
+    std::env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/.."))?;
+    match std::env::args().nth(1).as_deref() {
+        Some("test") => test(),
+        _ => bail!("usage: cargo xtask test"),
+    }
+}
+
+/// Everything that a change must pass.
+fn test() -> Result<()> {
+    cargo("fmt --all --check")?;
+    install("deny")?;
+    // Advisories need the network and change by the day, so they are not a test of this commit.
+    cargo("deny --locked check licenses bans sources")?;
+    cargo("clippy --locked --workspace --all-targets -- -D warnings")?;
+    cargo("clippy --locked --workspace --all-targets --all-features -- -D warnings")?;
+    cargo("test --locked --workspace --all-features")
+}
+
+fn install(subcommand: &str) -> Result<()> {
+    if Command::new("cargo").args([subcommand, "--version"]).output()?.status.success() {
+        return Ok(());
+    }
+    cargo(&format!("install --locked cargo-{subcommand}"))
+}
+
+fn cargo(arguments: &str) -> Result<()> {
+    eprintln!("$ cargo {arguments}");
+    let status =
+        Command::new("cargo").args(arguments.split(' ')).status().context("cannot run cargo")?;
+    ensure!(status.success(), "`cargo {arguments}` failed");
+    Ok(())
+}
