@@ -1,1 +1,47 @@
-//! A binary Merkle trie that can be partly present.
+//! A binary Merkle trie that can be partly present. No I/O.
+//!
+//! The trie maps 32-byte [`Key`]s to short [`Value`]s. A key's bits are its path, and a leaf sits
+//! at the least depth that tells it from every other, so the root depends on the contents alone.
+//! Nothing is ever deleted, so an update needs no node beside the paths that it touches.
+//!
+//! All partial state has one shape, the [`Fragment`]: a piece of the trie whose fringe is leaves,
+//! empty subtrees, and *stubs*, the bare hashes of subtrees left out. A stored page, a block's
+//! witness, a chunk of a download and a query's proof are all fragments, with one encoding, one
+//! check ([`Fragment::verify`]) and one [`merge`](Fragment::merge).
+//!
+//! Missing data is an ordinary result: [`Lookup::Missing`] is not [`Lookup::Absent`], and a batch
+//! that runs into stubs names all of them at once as [`Holes`].
+//!
+//! ```
+//! use kestrel_trie::{Fragment, Key, Leaf, NodeId, Position, Value};
+//!
+//! let leaf = |n: u8, text: &str| Leaf { key: Key::of(&[n]), value: Value::new(text.as_bytes()).unwrap() };
+//! let full = Fragment::from_leaves(Position::ROOT, &[leaf(1, "a"), leaf(2, "b"), leaf(3, "c")])?;
+//!
+//! // A receiver that knows only the root computes the next one from a witness.
+//! let change = [leaf(2, "changed")];
+//! let bytes = full.prove(Position::ROOT, &[change[0].key]).unwrap().encode();
+//! let witness = Fragment::verify(&bytes, NodeId::root(full.hash()))?;
+//! assert_eq!(witness.update(&change)?.after().hash(), full.update(&change)?.after().hash());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod builder;
+mod codec;
+mod fragment;
+mod hash;
+mod leaf;
+mod merge;
+mod position;
+mod read;
+pub mod stream;
+mod update;
+
+pub use builder::Builder;
+pub use codec::{MAX_NODES, VerifyError};
+pub use fragment::{Fragment, Node, OutsidePosition, View};
+pub use hash::Hash;
+pub use leaf::{Key, Leaf, Value};
+pub use position::{NodeId, Position, Side};
+pub use read::{Hole, Holes, Lookup};
+pub use update::Update;

@@ -1,0 +1,136 @@
+//! Assembling a fragment, children first.
+
+use crate::fragment::Slot;
+use crate::leaf::split;
+use crate::{Fragment, Hash, Key, Leaf, Node, Position, View};
+
+/// A stack of subtrees, from which [`Builder::join`] makes branches until one is left.
+///
+/// It lets a store cut pages out of fragments, and put proofs together from pages, without hashing
+/// anything twice. No sequence of calls gives a revealed node a hash that is not its own: misuse
+/// panics.
+pub struct Builder {
+    position: Position,
+    slots: Vec<Slot>,
+    leaves: Vec<Leaf>,
+}
+
+impl Builder {
+    /// Starts a fragment that will hang from `position`.
+    pub fn new(position: Position) -> Self {
+        Self::with_capacity(position, 0, 0)
+    }
+
+    /// The same, with room for so many nodes and leaves.
+    pub fn with_capacity(position: Position, nodes: usize, leaves: usize) -> Self {
+        Self { position, slots: Vec::with_capacity(nodes), leaves: Vec::with_capacity(leaves) }
+    }
+
+    /// Pushes a copy of all that `node` reveals.
+    #[inline]
+    pub fn push(&mut self, node: Node<'_>) {
+        self.slots.extend_from_slice(node.slots);
+        self.leaves.extend_from_slice(node.leaves);
+    }
+
+    /// Pushes a stub, or the empty subtree for [`Hash::EMPTY`].
+    #[inline]
+    pub fn push_hash(&mut self, hash: Hash) {
+        self.slots.push(Slot { hash, nodes: 1, leaves: 0, stubs: u32::from(hash != Hash::EMPTY) });
+    }
+
+    /// Pushes the top `levels` of branches of `node`, with stubs for the branches below.
+    pub fn push_top(&mut self, node: Node<'_>, levels: usize) {
+        match node.view() {
+            View::Branch(..) if levels == 0 => self.push_hash(node.hash()),
+            View::Branch(left, right) => {
+                self.push_top(left, levels - 1);
+                self.push_top(right, levels - 1);
+                self.push_branch(node.hash());
+            }
+            _ => self.push(node),
+        }
+    }
+
+    /// Pushes the paths through `node`, which is at `depth`, of sorted keys that pass through it.
+    pub fn push_paths(&mut self, node: Node<'_>, depth: usize, keys: &[Key]) {
+        match node.view() {
+            _ if keys.is_empty() => self.push_hash(node.hash()),
+            View::Branch(left, right) => {
+                let (left_keys, right_keys) = split(keys, depth);
+                self.push_paths(left, depth + 1, left_keys);
+                self.push_paths(right, depth + 1, right_keys);
+                self.push_branch(node.hash());
+            }
+            _ => self.push(node),
+        }
+    }
+
+    /// Replaces the top two subtrees by their branch, and hashes it.
+    #[inline]
+    pub fn join(&mut self) {
+        let (left, right) = self.top_two();
+        self.push_branch(Hash::of_branch(&left.hash, &right.hash));
+    }
+
+    /// The same without hashing, where the branch is known already.
+    ///
+    /// # Panics
+    /// If the top two subtrees are not the children of `branch`.
+    #[inline]
+    pub fn join_as(&mut self, branch: Node<'_>) {
+        let (left, right) = self.top_two();
+        let same = matches!(branch.view(), View::Branch(l, r) if l.hash() == left.hash && r.hash() == right.hash);
+        assert!(same, "joined subtrees that are not this branch's children");
+        self.push_branch(branch.hash());
+    }
+
+    /// The one subtree on the stack.
+    ///
+    /// # Panics
+    /// If there is not exactly one.
+    pub fn finish(self) -> Fragment {
+        let top = self.slots.last().map(|slot| slot.nodes as usize);
+        assert_eq!(top, Some(self.slots.len()), "a fragment has one top node");
+        Fragment { position: self.position, slots: self.slots, leaves: self.leaves }
+    }
+
+    #[inline]
+    pub(crate) fn push_leaf(&mut self, leaf: Leaf) {
+        self.slots.push(Slot { hash: Hash::of_leaf(&leaf), nodes: 1, leaves: 1, stubs: 0 });
+        self.leaves.push(leaf);
+    }
+
+    /// Pushes the subtree at `depth` that holds these sorted, distinct leaves.
+    pub(crate) fn push_leaves(&mut self, leaves: &[Leaf], depth: usize) {
+        match leaves {
+            [] => self.push_hash(Hash::EMPTY),
+            [leaf] => self.push_leaf(*leaf),
+            _ => {
+                let (left, right) = split(leaves, depth);
+                self.push_leaves(left, depth + 1);
+                self.push_leaves(right, depth + 1);
+                self.join();
+            }
+        }
+    }
+
+    #[inline]
+    pub(crate) fn push_branch(&mut self, hash: Hash) {
+        let (left, right) = self.top_two();
+        let branch = Slot {
+            hash,
+            nodes: left.nodes + right.nodes + 1,
+            leaves: left.leaves + right.leaves,
+            stubs: left.stubs + right.stubs,
+        };
+        self.slots.push(branch);
+    }
+
+    #[inline]
+    pub(crate) fn top_two(&self) -> (&Slot, &Slot) {
+        let last = self.slots.len() - 1;
+        let right = &self.slots[last];
+        (&self.slots[last - right.nodes as usize], right)
+    }
+}

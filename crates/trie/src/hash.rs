@@ -1,0 +1,65 @@
+//! How nodes are hashed. `docs/protocol.md` gives the same rules with test vectors.
+
+use std::fmt;
+
+use sha2::block_api::compress256;
+
+use crate::Leaf;
+
+const LEAF_DOMAIN: u8 = 0;
+const BRANCH_DOMAIN: u8 = 1;
+
+/// The hash of a subtree.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Hash(pub [u8; 32]);
+
+impl Hash {
+    /// Stands for a subtree with no leaves, at any depth.
+    pub const EMPTY: Self = Self([0; 32]);
+
+    /// SHA-256 of `0x00`, the key and the value.
+    pub fn of_leaf(leaf: &Leaf) -> Self {
+        sha256(LEAF_DOMAIN, &leaf.key.0, leaf.value.as_bytes())
+    }
+
+    /// SHA-256 of `0x01` and the two children's hashes.
+    pub fn of_branch(left: &Self, right: &Self) -> Self {
+        sha256(BRANCH_DOMAIN, &left.0, &right.0)
+    }
+}
+
+/// Pads by hand, because for inputs this short the streaming hasher's buffering is a large share.
+#[inline(always)]
+fn sha256(domain: u8, first: &[u8; 32], second: &[u8]) -> Hash {
+    const INITIAL: [u32; 8] = [
+        0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,
+        0x5be0cd19,
+    ];
+    let length = 33 + second.len();
+    let used = (length + 9).div_ceil(64);
+    let mut blocks = [[0; 64]; 2];
+    let bytes = blocks.as_flattened_mut();
+    bytes[0] = domain;
+    bytes[1..33].copy_from_slice(first);
+    bytes[33..length].copy_from_slice(second);
+    bytes[length] = 0x80;
+    bytes[used * 64 - 8..used * 64].copy_from_slice(&(length as u64 * 8).to_be_bytes());
+
+    let mut state = INITIAL;
+    compress256(&mut state, &blocks[..used]);
+    let mut hash = [0; 32];
+    hash.copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
+    Hash(hash)
+}
+
+impl fmt::Display for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Hash {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}..", hex::encode(&self.0[..6]))
+    }
+}

@@ -1,0 +1,101 @@
+//! What the trie holds.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use sha2::{Digest, Sha256};
+
+use crate::Side;
+
+/// A leaf's path: its bits, most significant first, choose left (0) or right (1).
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key(pub [u8; 32]);
+
+impl Key {
+    /// The key for a name: its SHA-256, which keeps the trie balanced whatever the names are.
+    pub fn of(name: &[u8]) -> Self {
+        Self(Sha256::digest(name).into())
+    }
+
+    /// Which way this key goes from a branch at `depth`, which is below 256.
+    #[inline]
+    pub fn side(&self, depth: usize) -> Side {
+        if self.0[depth / 8] & (0x80 >> (depth % 8)) == 0 { Side::Left } else { Side::Right }
+    }
+}
+
+/// Up to [`Value::MAX_LEN`] bytes, held inline. For more, store their hash.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Value {
+    len: u8,
+    bytes: [u8; Self::MAX_LEN],
+}
+
+impl Value {
+    /// The longest value, in bytes.
+    pub const MAX_LEN: usize = 32;
+
+    /// `None` if there are too many bytes.
+    #[inline]
+    pub fn new(value: &[u8]) -> Option<Self> {
+        let mut bytes = [0; Self::MAX_LEN];
+        bytes.get_mut(..value.len())?.copy_from_slice(value);
+        Some(Self { len: value.len() as u8, bytes })
+    }
+
+    /// The bytes that it was made from.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..usize::from(self.len)]
+    }
+}
+
+/// One entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Leaf {
+    /// Where it is.
+    pub key: Key,
+    /// What is there.
+    pub value: Value,
+}
+
+impl AsRef<Key> for Key {
+    fn as_ref(&self) -> &Key {
+        self
+    }
+}
+
+impl AsRef<Key> for Leaf {
+    fn as_ref(&self) -> &Key {
+        &self.key
+    }
+}
+
+/// `items` in key order, keeping the last of equal keys. Free if they are so already.
+pub(crate) fn in_key_order<T: AsRef<Key> + Copy>(items: &[T]) -> Cow<'_, [T]> {
+    if items.is_sorted_by(|a, b| a.as_ref() < b.as_ref()) {
+        return Cow::Borrowed(items);
+    }
+    let mut sorted: Vec<T> = items.iter().rev().copied().collect();
+    sorted.sort_by(|a, b| a.as_ref().cmp(b.as_ref()));
+    sorted.dedup_by(|a, b| a.as_ref() == b.as_ref());
+    Cow::Owned(sorted)
+}
+
+/// Divides sorted items that all pass through one branch at `depth` between its children.
+#[inline]
+pub(crate) fn split<T: AsRef<Key>>(sorted: &[T], depth: usize) -> (&[T], &[T]) {
+    sorted.split_at(sorted.partition_point(|item| item.as_ref().side(depth) == Side::Left))
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Value {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "0x{}", hex::encode(self.as_bytes()))
+    }
+}
