@@ -1,1 +1,28 @@
 //! Requests between nodes, on sockets apart from consensus.
+//!
+//! A call is one HTTP/2 exchange over plain TCP. There is no encryption and no peer is trusted:
+//! everything carried is verified by its receiver, and everything a caller can grow is bounded.
+//!
+//! - [`Network::call`] dials on demand, with one connection for each [`Lane`] of each peer. A cold
+//!   call takes two round trips and a warm one takes one. Dropping the future cancels the call,
+//!   on the server too. A dead connection fails its calls in about three seconds, but a live peer
+//!   may hold a call for ever, so **the caller sets the deadline**.
+//! - [`Network::register`] puts a [`Service`] behind a [`ServiceId`].
+//! - [`Network::peers`] is the working set: a random, slowly changing sample of the validators and
+//!   of the other nodes, biased towards near ones and kept connected.
+
+mod admission;
+mod book;
+mod client;
+mod discovery;
+mod network;
+mod peer;
+mod server;
+mod service;
+mod socket;
+mod wire;
+
+pub use network::{Config, Network};
+pub use peer::{InvalidPeer, Peer, PeerInfo};
+pub use service::{CallError, Caller, Lane, Service, ServiceId};
+pub use socket::Traffic;

@@ -1,0 +1,308 @@
+//! The address book, and the choice of the working set from it. No I/O: time is an argument.
+//!
+//! Members are drawn at random, so nodes that start from the same seeds spread over everybody.
+//! Validators and other nodes fill separate quotas: validators' addresses come from the chain, so
+//! no amount of gossip can push them out. Now and then each group takes in one new member and
+//! drops the farthest of a few, which drifts towards near peers without crowding them, and in
+//! the end reaches any honest peer.
+
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, net::IpAddr, time::Duration};
+
+use rand::{rngs::SmallRng, seq::SliceRandom};
+use tokio::time::Instant;
+
+use crate::{CallError, Peer, PeerInfo};
+
+const VALIDATOR_QUOTA: usize = 16;
+const OTHER_QUOTA: usize = 8;
+/// Seeds greeted at the start whatever the quotas say: the validators we know may be long gone.
+const SEEDS_AT_START: usize = 8;
+const MAX_LEARNED: usize = 1024;
+const ROTATION: Duration = Duration::from_secs(15);
+/// A greeting unanswered for this long no longer holds a place.
+const HOPE: Duration = Duration::from_millis(500);
+const MAX_GREETINGS: usize = 64;
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const LAST_RETRY: Duration = Duration::from_millis(500);
+/// A learned address is forgotten after this many failures in a row.
+const STRIKES: u32 = 3;
+const SHUNNED: Duration = Duration::from_secs(30);
+
+/// Who told us of an address.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Source {
+    /// A node that called from this address, speaking of itself.
+    Itself(IpAddr),
+    /// A peer, speaking of another.
+    Gossip(Peer),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Resting {
+        until: Instant,
+    },
+    /// Being greeted, and counted as if it would answer until `hope` runs out.
+    Greeting {
+        hope: Instant,
+    },
+    Member,
+    Myself,
+}
+
+struct Entry {
+    state: State,
+    validator: bool,
+    seed: bool,
+    source: Option<Source>,
+    rtt: Option<Duration>,
+    failures: u32,
+    shunned_until: Option<Instant>,
+}
+
+impl Entry {
+    fn is_learned(&self) -> bool {
+        !self.validator && !self.seed && self.state != State::Myself
+    }
+
+    fn is_ready(&self, now: Instant) -> bool {
+        matches!(self.state, State::Resting { until } if until <= now)
+    }
+
+    fn is_shunned(&self, now: Instant) -> bool {
+        self.shunned_until.is_some_and(|until| until > now)
+    }
+
+    /// Whether it counts towards its quota. A shunned member stays until it can be replaced.
+    fn holds_a_place(&self, now: Instant) -> bool {
+        match self.state {
+            State::Greeting { hope } => now < hope,
+            State::Member => !self.is_shunned(now),
+            State::Resting { .. } | State::Myself => false,
+        }
+    }
+}
+
+pub(crate) struct Book {
+    entries: BTreeMap<Peer, Entry>,
+    rng: SmallRng,
+    next_rotation: Instant,
+}
+
+impl Book {
+    pub(crate) fn new(rng: SmallRng, now: Instant) -> Self {
+        Self { entries: BTreeMap::new(), rng, next_rotation: now + ROTATION }
+    }
+
+    fn entry(&mut self, peer: Peer, now: Instant) -> &mut Entry {
+        self.entries.entry(peer).or_insert(Entry {
+            state: State::Resting { until: now },
+            validator: false,
+            seed: false,
+            source: None,
+            rtt: None,
+            failures: 0,
+            shunned_until: None,
+        })
+    }
+
+    pub(crate) fn set_myself(&mut self, peer: Peer, now: Instant) {
+        self.entry(peer, now).state = State::Myself;
+    }
+
+    /// Adds addresses that are never forgotten, and returns those to greet at once.
+    pub(crate) fn add_seeds(&mut self, mut seeds: Vec<Peer>, now: Instant) -> Vec<Peer> {
+        seeds.shuffle(&mut self.rng);
+        let mut greet = Vec::new();
+        for peer in seeds {
+            let entry = self.entry(peer.clone(), now);
+            entry.seed = true;
+            if entry.is_ready(now) && greet.len() < SEEDS_AT_START {
+                // It holds no place, or every node would keep the same few peers.
+                entry.state = State::Greeting { hope: now };
+                greet.push(peer);
+            }
+        }
+        greet
+    }
+
+    pub(crate) fn set_validators(&mut self, validators: Vec<Peer>, now: Instant) {
+        self.entries.values_mut().for_each(|entry| entry.validator = false);
+        for peer in validators {
+            self.entry(peer, now).validator = true;
+        }
+    }
+
+    /// Takes in addresses. When the book is full, the source that filled most of it loses one.
+    pub(crate) fn learn(&mut self, peers: Vec<Peer>, source: &Source, now: Instant) {
+        for peer in peers {
+            let entry = self.entry(peer, now);
+            if entry.source.is_none() || matches!(source, Source::Itself(_)) {
+                entry.source = Some(source.clone());
+            }
+        }
+        while self.entries.len() > MAX_LEARNED && self.forget_one() {}
+    }
+
+    fn forget_one(&mut self) -> bool {
+        let mut by_source = BTreeMap::<_, Vec<&Peer>>::new();
+        for (peer, entry) in &self.entries {
+            if entry.is_learned() && matches!(entry.state, State::Resting { .. }) {
+                by_source.entry(&entry.source).or_default().push(peer);
+            }
+        }
+        if by_source.values().map(Vec::len).sum::<usize>() <= MAX_LEARNED {
+            return false;
+        }
+        let mut largest = by_source.into_values().max_by_key(Vec::len).unwrap_or_default();
+        largest.shuffle(&mut self.rng);
+        largest.pop().cloned().is_some_and(|peer| self.entries.remove(&peer).is_some())
+    }
+
+    /// The peers to greet now, each to be answered with [`Self::greeted`].
+    pub(crate) fn plan(&mut self, now: Instant) -> Vec<Peer> {
+        let rotate = now >= self.next_rotation;
+        if rotate {
+            self.next_rotation = now + ROTATION;
+        }
+        let mut room = MAX_GREETINGS
+            .saturating_sub(self.count(|entry| matches!(entry.state, State::Greeting { .. })));
+        let mut greet = Vec::new();
+        for (validator, quota) in [(true, VALIDATOR_QUOTA), (false, OTHER_QUOTA)] {
+            let held = self.count(|entry| entry.validator == validator && entry.holds_a_place(now));
+            let wanted = (quota + usize::from(rotate)).saturating_sub(held).min(room);
+            if wanted == 0 {
+                continue;
+            }
+            let mut ready =
+                self.shuffled(|entry| entry.validator == validator && entry.is_ready(now));
+            ready.sort_by_key(|peer| {
+                (self.entries[peer].is_shunned(now), self.entries[peer].failures > 0)
+            });
+            ready.truncate(wanted);
+            room -= ready.len();
+            greet.extend(ready);
+        }
+        for peer in &greet {
+            self.entry(peer.clone(), now).state = State::Greeting { hope: now + HOPE };
+        }
+        greet
+    }
+
+    pub(crate) fn greeted(&mut self, peer: &Peer, outcome: Result<(), CallError>, now: Instant) {
+        let Some(entry) = self.entries.get_mut(peer) else { return };
+        match outcome {
+            Ok(()) => {
+                entry.state = State::Member;
+                entry.failures = 0;
+                let validator = entry.validator;
+                self.trim(validator, now);
+            }
+            Err(error) => {
+                let rest = match error {
+                    // Not for good: a liar's address may pass to an honest node.
+                    CallError::Myself | CallError::WrongNetwork | CallError::WrongVersion => {
+                        SHUNNED
+                    }
+                    _ => LAST_RETRY.min(FIRST_RETRY * (1 << entry.failures.min(8))),
+                };
+                entry.state = State::Resting { until: now + rest };
+                entry.failures = entry.failures.saturating_add(1);
+                if entry.is_learned() && entry.failures >= STRIKES {
+                    self.entries.remove(peer);
+                }
+            }
+        }
+    }
+
+    /// Brings a group down to its quota: the shunned go first, then seeds, then far peers.
+    fn trim(&mut self, validator: bool, now: Instant) {
+        let quota = if validator { VALIDATOR_QUOTA } else { OTHER_QUOTA };
+        let mut members =
+            self.shuffled(|entry| entry.validator == validator && entry.state == State::Member);
+        while members.len() > quota {
+            let badness = |&index: &usize| {
+                let entry = &self.entries[&members[index]];
+                (entry.is_shunned(now), entry.seed, entry.rtt.filter(|_| index < 3))
+            };
+            let worst = (0..members.len()).max_by_key(badness).unwrap_or_default();
+            self.entry(members.swap_remove(worst), now).state =
+                State::Resting { until: now + ROTATION };
+        }
+    }
+
+    /// The connection to a peer has ended.
+    pub(crate) fn lost(&mut self, peer: &Peer, now: Instant) {
+        if let Some(entry) = self.entries.get_mut(peer).filter(|e| e.state == State::Member) {
+            entry.state = State::Resting { until: now + FIRST_RETRY };
+        }
+    }
+
+    pub(crate) fn shun(&mut self, peer: &Peer, now: Instant) {
+        if let Some(entry) = self.entries.get_mut(peer) {
+            entry.shunned_until = Some(now + SHUNNED);
+        }
+    }
+
+    /// Takes a sample of the round trip. Queues only ever add to it, so a low one counts at once.
+    pub(crate) fn measured(&mut self, peer: &Peer, sample: Duration) {
+        if let Some(entry) = self.entries.get_mut(peer) {
+            entry.rtt = Some(entry.rtt.map_or(sample, |rtt| sample.min((rtt * 7 + sample) / 8)));
+        }
+    }
+
+    pub(crate) fn is_member(&self, peer: &Peer) -> bool {
+        self.entries.get(peer).is_some_and(|entry| entry.state == State::Member)
+    }
+
+    /// Members, nearest first, and then those being greeted that have not failed before.
+    pub(crate) fn working_set(&self) -> Vec<PeerInfo> {
+        let listed = self.entries.iter().filter(|(_, entry)| match entry.state {
+            State::Member => true,
+            State::Greeting { .. } => entry.failures == 0,
+            State::Resting { .. } | State::Myself => false,
+        });
+        let mut peers: Vec<_> = listed
+            .map(|(peer, entry)| PeerInfo {
+                peer: peer.clone(),
+                rtt: entry.rtt,
+                connected: entry.state == State::Member,
+                validator: entry.validator,
+            })
+            .collect();
+        peers.sort_by_key(|info| (!info.connected, info.rtt.unwrap_or(Duration::MAX)));
+        peers
+    }
+
+    /// Addresses to pass on: only those known at first hand, so that false ones do not spread.
+    /// Validators come last, as whoever has found the head knows them all.
+    pub(crate) fn sample(&mut self, limit: usize) -> Vec<Peer> {
+        let mut known = self.shuffled(|entry| match entry.state {
+            State::Member => true,
+            State::Myself => false,
+            _ => entry.failures == 0 && matches!(entry.source, Some(Source::Itself(_))),
+        });
+        known.sort_by_key(|peer| self.entries[peer].validator);
+        known.truncate(limit);
+        known
+    }
+
+    /// A random member to ask for more addresses.
+    pub(crate) fn informant(&mut self) -> Option<Peer> {
+        self.shuffled(|entry| entry.state == State::Member).pop()
+    }
+
+    fn count(&self, keep: impl Fn(&Entry) -> bool) -> usize {
+        self.entries.values().filter(|entry| keep(entry)).count()
+    }
+
+    fn shuffled(&mut self, keep: impl Fn(&Entry) -> bool) -> Vec<Peer> {
+        let kept = self.entries.iter().filter(|(_, entry)| keep(entry));
+        let mut peers: Vec<_> = kept.map(|(peer, _)| peer.clone()).collect();
+        peers.shuffle(&mut self.rng);
+        peers
+    }
+}

@@ -1,0 +1,111 @@
+use std::{collections::HashMap, net::SocketAddr};
+
+use rand::SeedableRng;
+
+use super::*;
+
+fn peers(ports: std::ops::Range<u16>) -> Vec<Peer> {
+    ports.map(|port| SocketAddr::from(([10, 0, 0, 1], port)).into()).collect()
+}
+
+fn port(peer: &Peer) -> u16 {
+    peer.socket_addr().unwrap().port()
+}
+
+/// A book in a world where `rtt` says how far each peer is, or that it is dead.
+struct Node<F> {
+    book: Book,
+    now: Instant,
+    rtt: F,
+}
+
+impl<F: Fn(u16) -> Option<u64>> Node<F> {
+    fn start(seed: u64, seeds: Vec<Peer>, validators: Vec<Peer>, rtt: F) -> Self {
+        let now = Instant::now();
+        let mut node = Self { book: Book::new(SmallRng::seed_from_u64(seed), now), now, rtt };
+        let mut greet = node.book.add_seeds(seeds, now);
+        node.book.set_validators(validators, now);
+        greet.extend(node.book.plan(now));
+        node.answer(greet);
+        node
+    }
+
+    fn answer(&mut self, greeted: Vec<Peer>) {
+        for peer in greeted {
+            let rtt = (self.rtt)(port(&peer)).map(Duration::from_millis);
+            let outcome = rtt.map(|rtt| self.book.measured(&peer, rtt));
+            self.book.greeted(&peer, outcome.ok_or(CallError::Unreachable), self.now);
+        }
+    }
+
+    fn run(&mut self, steps: u32, step: Duration) {
+        for _ in 0..steps {
+            self.now += step;
+            let greet = self.book.plan(self.now);
+            self.answer(greet);
+        }
+    }
+
+    fn members(&self) -> Vec<u16> {
+        self.book.working_set().iter().filter(|i| i.connected).map(|i| port(&i.peer)).collect()
+    }
+}
+
+#[test]
+fn a_herd_with_the_same_seeds_spreads_over_all_live_validators() {
+    let mut load = HashMap::<u16, usize>::new();
+    for seed in 0..100 {
+        let mut node = Node::start(seed, peers(0..3), peers(0..300), |p| (p < 200).then_some(50));
+        node.run(8, Duration::from_millis(100));
+        assert_eq!(node.members().len(), VALIDATOR_QUOTA);
+        node.members().into_iter().for_each(|member| *load.entry(member).or_default() += 1);
+    }
+    let mean = 100 * VALIDATOR_QUOTA / 200;
+    assert!(load.len() > 190, "{} validators are used", load.len());
+    assert!(load.values().all(|&nodes| nodes <= 3 * mean), "{load:?}");
+}
+
+#[test]
+fn the_working_set_drifts_towards_near_peers() {
+    let rtt = |port: u16| Some(if port.is_multiple_of(3) { 5 } else { 100 });
+    let mut near = 0;
+    for seed in 0..10 {
+        let mut node = Node::start(seed, Vec::new(), peers(0..300), rtt);
+        node.run(60, ROTATION);
+        near += node.members().iter().filter(|port| port.is_multiple_of(3)).count();
+    }
+    assert!(near > 10 * VALIDATOR_QUOTA / 2, "{near}");
+}
+
+#[test]
+fn shunning_liars_reaches_the_one_honest_peer() {
+    let mut node = Node::start(1, Vec::new(), peers(0..300), |_| Some(50));
+    for _ in 0..300 / VALIDATOR_QUOTA {
+        for info in node.book.working_set().iter().filter(|info| port(&info.peer) != 123) {
+            node.book.shun(&info.peer, node.now);
+        }
+        node.run(1, Duration::from_millis(100));
+    }
+    assert!(node.members().contains(&123));
+}
+
+#[test]
+fn a_shunned_peer_stays_when_there_is_no_other() {
+    let mut node = Node::start(1, peers(0..1), Vec::new(), |_| Some(50));
+    node.book.shun(&peers(0..1)[0], node.now);
+    node.run(10, ROTATION);
+    assert_eq!(node.members(), [0]);
+}
+
+#[test]
+fn a_flood_of_gossip_is_bounded_and_displaces_only_itself() {
+    let mut node = Node::start(1, peers(0..1), peers(1..5), |_| Some(50));
+    let [honest, liar] = [1, 2].map(|port| Source::Gossip(peers(port..port + 1).remove(0)));
+    node.book.learn(peers(100..110), &honest, node.now);
+    for batch in peers(1000..3000).chunks(24) {
+        node.book.learn(batch.to_vec(), &liar, node.now);
+    }
+    assert!(node.book.entries.len() <= MAX_LEARNED + 5);
+    assert!(peers(0..5).iter().chain(&peers(100..110)).all(|p| node.book.entries.contains_key(p)));
+    assert!(node.book.sample(100).iter().all(|peer| port(peer) < 5), "hearsay is not passed on");
+}

@@ -1,0 +1,219 @@
+//! The calling side: one task for each connection, which dials it, drives it and watches it.
+//!
+//! A connection is pinged every few seconds, which measures its round trip, and sooner if it is
+//! silent while a call waits on it. Any byte read counts as an answer.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use h2::{Ping, PingPong, client::SendRequest};
+use parking_lot::Mutex;
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, SetOnce},
+    time::{Instant, sleep, timeout, timeout_at},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    CallError, Lane, Peer, ServiceId,
+    discovery::Directory,
+    socket::{self, Activity, Counters, Metered},
+    wire::{self, Identity},
+};
+
+/// A little over the block interval, so that a stream of blocks needs no pings.
+const PING_WHILE_WAITING: Duration = Duration::from_millis(1200);
+const PING_INTERVAL: Duration = Duration::from_secs(5);
+const URGENT_PONG_TIMEOUT: Duration = Duration::from_millis(1800);
+/// Bulk traffic fills queues, and nobody is in a hurry to learn that it has stopped.
+const BULK_PONG_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection outside the working set is closed after this long without a call.
+const IDLE: Duration = Duration::from_secs(30);
+/// How long calls fail at once after a failed dial.
+const REDIAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct Client {
+    identity: Arc<Identity>,
+    counters: Arc<Counters>,
+    directory: Arc<Directory>,
+    links: Mutex<HashMap<(Peer, Lane), Arc<Link>>>,
+    pub(crate) runtime: Handle,
+    closed: CancellationToken,
+}
+
+/// One connection, from the decision to dial it until its end.
+struct Link {
+    sender: SetOnce<Option<SendRequest<Bytes>>>,
+    calls: AtomicUsize,
+    last_call: Mutex<Instant>,
+    first_call: Notify,
+}
+
+/// Counts a call as in flight on its link.
+struct InFlight(Arc<Link>);
+
+impl Drop for InFlight {
+    fn drop(&mut self) {
+        self.0.calls.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Client {
+    pub(crate) fn new(
+        identity: Arc<Identity>,
+        counters: Arc<Counters>,
+        directory: Arc<Directory>,
+        closed: CancellationToken,
+    ) -> Self {
+        let runtime = Handle::current();
+        Self { identity, counters, directory, links: Mutex::default(), runtime, closed }
+    }
+
+    pub(crate) async fn call(
+        self: &Arc<Self>,
+        peer: &Peer,
+        service: ServiceId,
+        lane: Lane,
+        request: Bytes,
+    ) -> Result<Bytes, CallError> {
+        if request.len() > service.max_request {
+            return Err(CallError::TooLarge);
+        }
+        let call = self.begin(peer, lane);
+        let sender = call.0.sender.wait().await.clone().ok_or(CallError::Unreachable)?;
+        let exchange = async {
+            let head = self.identity.request(service, lane);
+            let (response, mut body) = sender.ready().await?.send_request(head, false)?;
+            // This fails if the peer has refused already, and then the response says why.
+            let _ = body.send_data(request, true);
+            response.await
+        };
+        let response = exchange.await.map_err(|_| CallError::Disconnected)?;
+        if !response.status().is_success() {
+            return Err(wire::error_of(response.status()));
+        }
+        wire::read_body(response.into_body(), service.max_reply, |_| Ok(())).await
+    }
+
+    /// Finds or starts the connection, and counts a call on it.
+    fn begin(self: &Arc<Self>, peer: &Peer, lane: Lane) -> InFlight {
+        let mut links = self.links.lock();
+        let link = links.entry((peer.clone(), lane)).or_insert_with(|| {
+            let link = Arc::new(Link {
+                sender: SetOnce::new(),
+                calls: AtomicUsize::new(0),
+                last_call: Mutex::new(Instant::now()),
+                first_call: Notify::new(),
+            });
+            self.runtime.spawn(self.clone().run(peer.clone(), lane, link.clone()));
+            link
+        });
+        if link.calls.fetch_add(1, Relaxed) == 0 {
+            *link.last_call.lock() = Instant::now();
+            link.first_call.notify_one();
+        }
+        InFlight(link.clone())
+    }
+
+    async fn run(self: Arc<Self>, peer: Peer, lane: Lane, link: Arc<Link>) {
+        if let Some(Err(error)) =
+            self.closed.run_until_cancelled(self.drive(&peer, lane, &link)).await
+        {
+            tracing::debug!(%peer, ?lane, %error, "connection ended");
+        }
+        if link.sender.set(None).is_ok() {
+            sleep(REDIAL).await;
+        }
+        self.links.lock().remove(&(peer.clone(), lane));
+        if lane == Lane::Urgent {
+            self.directory.change(|book, now| book.lost(&peer, now));
+        }
+    }
+
+    async fn drive(&self, peer: &Peer, lane: Lane, link: &Link) -> Result<(), Ended> {
+        let (stream, activity) = Metered::new(socket::dial(peer).await?, self.counters.clone());
+        // Windows as large as any reply, so that none waits for the reader's permission.
+        let (sender, mut connection) = h2::client::Builder::new()
+            .initial_window_size(ServiceId::MAX_REPLY as u32)
+            .initial_connection_window_size(2 * ServiceId::MAX_REPLY as u32)
+            .max_frame_size(wire::FRAME_SIZE)
+            .max_header_list_size(wire::MAX_HEADER_BYTES)
+            .initial_max_send_streams(wire::MAX_STREAMS as usize)
+            .max_concurrent_reset_streams(wire::MAX_RESETS)
+            .reset_stream_duration(Duration::from_secs(10))
+            .enable_push(false)
+            .handshake(stream)
+            .await?;
+        let pings = connection.ping_pong().expect("taken only here");
+        let _ = link.sender.set(Some(sender));
+        tokio::select! {
+            biased;
+            result = connection => Ok(result?),
+            result = self.watch(peer, lane, link, pings, &activity) => result,
+        }
+    }
+
+    /// Returns when the connection is dead, or no longer wanted.
+    async fn watch(
+        &self,
+        peer: &Peer,
+        lane: Lane,
+        link: &Link,
+        mut pings: PingPong,
+        activity: &Activity,
+    ) -> Result<(), Ended> {
+        let patience = if lane == Lane::Urgent { URGENT_PONG_TIMEOUT } else { BULK_PONG_TIMEOUT };
+        loop {
+            let sent = Instant::now();
+            let mut pong = std::pin::pin!(pings.ping(Ping::opaque()));
+            let pong = loop {
+                let asked = Instant::now();
+                match timeout(patience, &mut pong).await {
+                    Ok(pong) => break pong,
+                    // The pong is queued behind a long reply.
+                    Err(_) if activity.last_read() > asked => {}
+                    Err(_) => return Err(Ended::Silent),
+                }
+            };
+            pong?;
+            self.directory.note(|book| book.measured(peer, sent.elapsed()));
+
+            let due = || link.ping_due(activity).min(sent + PING_INTERVAL);
+            while due() > Instant::now() {
+                let _ = timeout_at(due(), link.first_call.notified()).await;
+            }
+            let unused = link.calls.load(Relaxed) == 0 && link.last_call.lock().elapsed() > IDLE;
+            if unused && !(lane == Lane::Urgent && self.directory.note(|book| book.is_member(peer)))
+            {
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl Link {
+    /// When silence becomes suspicious: never soon, unless a call is waiting.
+    fn ping_due(&self, activity: &Activity) -> Instant {
+        let waiting = self.calls.load(Relaxed) > 0;
+        let quiet_since = activity.last_read().max(*self.last_call.lock());
+        quiet_since + if waiting { PING_WHILE_WAITING } else { PING_INTERVAL }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum Ended {
+    #[error(transparent)]
+    Dial(#[from] std::io::Error),
+    #[error(transparent)]
+    Protocol(#[from] h2::Error),
+    #[error("no answer to a ping")]
+    Silent,
+}

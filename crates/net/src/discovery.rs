@@ -1,0 +1,128 @@
+//! Keeps the working set connected, and exchanges addresses.
+//!
+//! A greeting carries the caller's own address, or nothing. Its reply is a few other addresses,
+//! one a line. It doubles as the check that a peer is alive and belongs to this chain.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    CallError, Caller, Lane, Peer, ServiceId,
+    book::{Book, Source},
+    client::Client,
+    peer::MAX_NAME_LEN,
+};
+
+const MAX_SHARED: usize = 24;
+pub(crate) const GREETING: ServiceId =
+    ServiceId::new("peers").max_request(MAX_NAME_LEN).max_reply(MAX_SHARED * (MAX_NAME_LEN + 1));
+const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+const TICK: Duration = Duration::from_millis(250);
+/// Members are asked for news often at first, when a herd is still finding each other.
+const FIRST_EXCHANGE: Duration = Duration::from_millis(500);
+const LAST_EXCHANGE: Duration = Duration::from_secs(15);
+
+/// The shared [`Book`], and those who wait for it to change.
+pub(crate) struct Directory {
+    book: Mutex<Book>,
+    replan: Notify,
+    pub(crate) changes: watch::Sender<()>,
+}
+
+impl Directory {
+    pub(crate) fn new() -> Self {
+        let book = Mutex::new(Book::new(rand::make_rng(), Instant::now()));
+        Self { book, replan: Notify::new(), changes: watch::Sender::new(()) }
+    }
+
+    /// Uses the book in a way that leaves the working set as it is.
+    pub(crate) fn note<T>(&self, action: impl FnOnce(&mut Book) -> T) -> T {
+        action(&mut self.book.lock())
+    }
+
+    /// Uses the book in a way that may change the working set.
+    pub(crate) fn change<T>(&self, action: impl FnOnce(&mut Book, Instant) -> T) -> T {
+        let result = self.note(|book| action(book, Instant::now()));
+        self.replan.notify_one();
+        self.changes.send_replace(());
+        result
+    }
+
+    pub(crate) fn answer_greeting(&self, caller: Caller, request: &[u8]) -> Bytes {
+        // A node that listens on all interfaces may not know its address, but we see it.
+        let own = parse(request).into_iter().take(1).map(|peer| match peer.socket_addr() {
+            Some(own) if own.ip().is_unspecified() => SocketAddr::new(caller.ip, own.port()).into(),
+            _ => peer,
+        });
+        let known = self.note(|book| {
+            let known = book.sample(MAX_SHARED);
+            book.learn(own.collect(), &Source::Itself(caller.ip), Instant::now());
+            known
+        });
+        known.iter().map(Peer::as_str).collect::<Vec<_>>().join("\n").into()
+    }
+}
+
+fn parse(lines: &[u8]) -> Vec<Peer> {
+    let lines = str::from_utf8(lines).unwrap_or_default().lines();
+    lines.take(MAX_SHARED).filter_map(|line| line.parse().ok()).collect()
+}
+
+#[derive(Clone)]
+pub(crate) struct Discovery {
+    pub(crate) directory: Arc<Directory>,
+    pub(crate) client: Arc<Client>,
+    pub(crate) own_address: Bytes,
+}
+
+impl Discovery {
+    pub(crate) async fn run(self) {
+        let plan = async {
+            loop {
+                self.greet(self.directory.note(|book| book.plan(Instant::now())));
+                let _ = timeout(TICK, self.directory.replan.notified()).await;
+            }
+        };
+        let ask_around = async {
+            let mut pause = FIRST_EXCHANGE;
+            loop {
+                sleep(pause).await;
+                pause = LAST_EXCHANGE.min(pause * 2);
+                if let Some(peer) = self.directory.note(Book::informant) {
+                    let _ = self.exchange(&peer).await;
+                }
+            }
+        };
+        tokio::join!(plan, ask_around);
+    }
+
+    pub(crate) fn greet(&self, peers: Vec<Peer>) {
+        if !peers.is_empty() {
+            self.directory.changes.send_replace(());
+        }
+        for peer in peers {
+            let this = self.clone();
+            self.client.runtime.spawn(async move {
+                let outcome = this.exchange(&peer).await;
+                if let Err(error @ (CallError::WrongNetwork | CallError::WrongVersion)) = outcome {
+                    tracing::warn!(%peer, "{error}");
+                }
+                this.directory.change(|book, now| book.greeted(&peer, outcome, now));
+            });
+        }
+    }
+
+    async fn exchange(&self, peer: &Peer) -> Result<(), CallError> {
+        let call = self.client.call(peer, GREETING, Lane::Urgent, self.own_address.clone());
+        let reply = timeout(GREETING_TIMEOUT, call).await.map_err(|_| CallError::Unreachable)??;
+        let source = Source::Gossip(peer.clone());
+        self.directory.note(|book| book.learn(parse(&reply), &source, Instant::now()));
+        Ok(())
+    }
+}

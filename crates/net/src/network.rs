@@ -1,0 +1,138 @@
+//! The handle that the rest of a node holds.
+
+use std::{io, net::SocketAddr, sync::Arc};
+
+use bytes::Bytes;
+use tokio::{sync::watch, time::Instant};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    CallError, Lane, Peer, PeerInfo, Service, ServiceId, Traffic,
+    client::Client,
+    discovery::{Directory, Discovery, GREETING},
+    server::Server,
+    socket::{self, Counters},
+    wire::Identity,
+};
+
+/// How a node joins the network.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// Peers with another id are refused. A chain uses its chain id.
+    pub network_id: [u8; 32],
+    /// Where to listen. Port 0 picks a free one.
+    pub listen: SocketAddr,
+    /// Where others can reach this node. By default that is where it listens, and if that is all
+    /// interfaces, the address that its connections come from.
+    pub advertise: Option<Peer>,
+    /// The first peers to try. They are never forgotten.
+    pub seeds: Vec<Peer>,
+}
+
+/// A node's end of the network. Clones share it, and it runs until [`Network::close`].
+#[derive(Clone)]
+pub struct Network {
+    address: Peer,
+    discovery: Discovery,
+    server: Arc<Server>,
+    counters: Arc<Counters>,
+    closed: CancellationToken,
+}
+
+impl Network {
+    /// Starts listening and dials the seeds. Must be called inside a tokio runtime.
+    pub fn bind(config: Config) -> io::Result<Self> {
+        let listener = socket::listen(config.listen)?;
+        let address = config.advertise.unwrap_or(listener.local_addr()?.into());
+        let identity = Arc::new(Identity::new(config.network_id, rand::random()));
+        let counters = Arc::new(Counters::default());
+        let closed = CancellationToken::new();
+
+        let directory = Arc::new(Directory::new());
+        directory.note(|book| book.set_myself(address.clone(), Instant::now()));
+        let client =
+            Client::new(identity.clone(), counters.clone(), directory.clone(), closed.clone());
+        let discovery = Discovery {
+            directory: directory.clone(),
+            client: Arc::new(client),
+            own_address: address.to_string().into(),
+        };
+        let server = Arc::new(Server::new(identity, counters.clone()));
+        let network = Self { address, discovery, server, counters, closed: closed.clone() };
+
+        network.register(GREETING, move |caller, _, request: Bytes| {
+            std::future::ready(directory.answer_greeting(caller, &request))
+        });
+        network.add_peers(config.seeds);
+        tokio::spawn(network.server.clone().run(listener, closed.clone()));
+        tokio::spawn(closed.run_until_cancelled_owned(network.discovery.clone().run()));
+        Ok(network)
+    }
+
+    /// The address that this node advertises.
+    pub fn address(&self) -> &Peer {
+        &self.address
+    }
+
+    /// Offers a service. Until then its callers get [`CallError::NoService`].
+    pub fn register(&self, id: ServiceId, service: impl Service) {
+        self.server.register(id, Arc::new(service));
+    }
+
+    /// Sends a request to any peer, in the working set or not, and waits for the reply without a
+    /// deadline. Dropping the future cancels the call.
+    pub async fn call(
+        &self,
+        peer: &Peer,
+        service: ServiceId,
+        lane: Lane,
+        request: Bytes,
+    ) -> Result<Bytes, CallError> {
+        if *peer == self.address {
+            return Err(CallError::Myself);
+        }
+        self.discovery.client.call(peer, service, lane, request).await
+    }
+
+    /// The working set: connected peers, nearest first, and then those still being dialled.
+    pub fn peers(&self) -> Vec<PeerInfo> {
+        self.discovery.directory.note(|book| book.working_set())
+    }
+
+    /// Signals whenever [`Self::peers`] may have changed.
+    pub fn peer_changes(&self) -> watch::Receiver<()> {
+        self.discovery.directory.changes.subscribe()
+    }
+
+    /// Adds seeds, and dials a few of them at once.
+    pub fn add_peers(&self, peers: impl IntoIterator<Item = Peer>) {
+        let peers = peers.into_iter().collect();
+        self.discovery
+            .greet(self.discovery.directory.change(|book, now| book.add_seeds(peers, now)));
+    }
+
+    /// Replaces the list of validators' addresses, from which most of the working set is drawn.
+    pub fn set_validators(&self, validators: impl IntoIterator<Item = Peer>) {
+        let validators = validators.into_iter().collect();
+        self.discovery.greet(self.discovery.directory.change(|book, now| {
+            book.set_validators(validators, now);
+            book.plan(now)
+        }));
+    }
+
+    /// Asks for a peer that lied, stalled or is of no use to be replaced in the working set. It
+    /// stays while there is nobody to take its place, and can still be called.
+    pub fn shun(&self, peer: &Peer) {
+        self.discovery.directory.change(|book, now| book.shun(peer, now));
+    }
+
+    /// Bytes received and sent since the start.
+    pub fn traffic(&self) -> Traffic {
+        self.counters.read()
+    }
+
+    /// Stops listening and drops every connection.
+    pub fn close(&self) {
+        self.closed.cancel();
+    }
+}

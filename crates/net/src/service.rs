@@ -1,0 +1,107 @@
+//! What the two ends of a call see.
+
+use std::net::IpAddr;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+
+/// Which of a peer's two connections carries a call, so that bulk data never queues ahead of
+/// something a vote waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    /// Someone is waiting: heads, new blocks, witnesses, queries, transfers.
+    Urgent,
+    /// Background work: the fill and the block history.
+    Bulk,
+}
+
+/// Names a service and bounds its messages. Both ends use the same constant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ServiceId {
+    pub(crate) name: &'static str,
+    pub(crate) max_request: usize,
+    pub(crate) max_reply: usize,
+}
+
+impl ServiceId {
+    /// No request may be larger.
+    pub const MAX_REQUEST: usize = 4 << 20;
+    /// No reply may be larger.
+    pub const MAX_REPLY: usize = 32 << 20;
+
+    /// A service with the largest limits. The name is a lower-case word, unique in the node.
+    pub const fn new(name: &'static str) -> Self {
+        Self { name, max_request: Self::MAX_REQUEST, max_reply: Self::MAX_REPLY }
+    }
+
+    /// Lowers the size of the largest request.
+    pub const fn max_request(self, bytes: usize) -> Self {
+        assert!(bytes <= Self::MAX_REQUEST);
+        Self { max_request: bytes, ..self }
+    }
+
+    /// Lowers the size of the largest reply that a caller takes. May differ from call to call.
+    pub const fn max_reply(self, bytes: usize) -> Self {
+        assert!(bytes <= Self::MAX_REPLY);
+        Self { max_reply: bytes, ..self }
+    }
+}
+
+/// Who is calling, for sharing a budget fairly. The same on both lanes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Caller {
+    /// Where the connection comes from. Many honest nodes may share one.
+    pub ip: IpAddr,
+    /// A number that the calling process drew at its start. A hostile one can make up any number
+    /// of them, so tables keyed by caller must be bounded.
+    pub instance: u64,
+}
+
+/// Answers calls. Any `Fn(Caller, Lane, Bytes) -> impl Future<Output = Bytes>` is one.
+pub trait Service: Send + Sync + 'static {
+    /// Answers one request. The future runs on an async thread, so it must not block, and is
+    /// dropped if the caller cancels or disconnects.
+    fn handle(&self, caller: Caller, lane: Lane, request: Bytes) -> BoxFuture<'static, Bytes>;
+}
+
+impl<F, R> Service for F
+where
+    F: Fn(Caller, Lane, Bytes) -> R + Send + Sync + 'static,
+    R: Future<Output = Bytes> + Send + 'static,
+{
+    fn handle(&self, caller: Caller, lane: Lane, request: Bytes) -> BoxFuture<'static, Bytes> {
+        Box::pin(self(caller, lane, request))
+    }
+}
+
+/// Why a call brought no reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// No connection could be made. For a moment afterwards further calls fail at once.
+    #[error("the peer cannot be reached")]
+    Unreachable,
+    /// The connection broke or went silent. The request may have been handled.
+    #[error("the connection was lost")]
+    Disconnected,
+    /// The peer holds too many of this caller's bytes already.
+    #[error("the peer is busy")]
+    Busy,
+    /// The peer does not offer the service, or not yet.
+    #[error("the peer does not offer this service")]
+    NoService,
+    /// The request or the reply is over the service's limit.
+    #[error("the message is too large")]
+    TooLarge,
+    /// The peer belongs to another chain.
+    #[error("the peer belongs to another chain")]
+    WrongNetwork,
+    /// The peer speaks another version of the protocol.
+    #[error("the peer speaks another protocol version")]
+    WrongVersion,
+    /// The address leads back to this node.
+    #[error("the address is this node's own")]
+    Myself,
+    /// The peer broke the protocol.
+    #[error("the peer sent something malformed")]
+    Malformed,
+}
