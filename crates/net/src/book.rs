@@ -121,8 +121,9 @@ impl Book {
             let entry = self.entry(peer.clone(), now);
             entry.seed = true;
             if entry.is_ready(now) && greet.len() < SEEDS_AT_START {
-                // It holds no place, or every node would keep the same few peers.
                 entry.state = State::Greeting { hope: now };
+                // Kept only until it can be replaced, or every node would keep the same few.
+                entry.shunned_until = Some(now + SHUNNED);
                 greet.push(peer);
             }
         }
@@ -218,7 +219,7 @@ impl Book {
         }
     }
 
-    /// Brings a group down to its quota: the shunned go first, then seeds, then far peers.
+    /// Brings a group down to its quota: the shunned go first, then the farthest of three.
     fn trim(&mut self, validator: bool, now: Instant) {
         let quota = if validator { VALIDATOR_QUOTA } else { OTHER_QUOTA };
         let mut members =
@@ -226,7 +227,7 @@ impl Book {
         while members.len() > quota {
             let badness = |&index: &usize| {
                 let entry = &self.entries[&members[index]];
-                (entry.is_shunned(now), entry.seed, entry.rtt.filter(|_| index < 3))
+                (entry.is_shunned(now), entry.rtt.filter(|_| index < 3))
             };
             let worst = (0..members.len()).max_by_key(badness).unwrap_or_default();
             self.entry(members.swap_remove(worst), now).state =
