@@ -1,1 +1,47 @@
-//! Kestrel's accounts, transfers, blocks and validator sets.
+//! The rules of Kestrel's ledger, without I/O: accounts, transfers, blocks, validator sets, and
+//! the proofs that lead from genesis to any final block.
+//!
+//! `docs/protocol.md` gives every byte. Each decoder here is bounded, accepts one encoding of a
+//! value only, and never panics. Decoding proves nothing: [`Trust`] says what is final,
+//! [`Header::check_follows`], [`all_signed`] and [`execute`] what deserves a vote.
+
+mod account;
+mod block;
+mod certificate;
+mod change;
+pub mod engine;
+mod epochs;
+mod execute;
+mod genesis;
+mod header;
+mod ids;
+mod keys;
+mod population;
+mod set;
+mod signatures;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod transfer;
+mod trust;
+mod validator;
+mod wire;
+
+pub use account::{Account, MalformedAccount, Rejection};
+pub use block::{Block, Draft, MAX_TRANSFERS};
+pub use certificate::{Certificate, Certified, FinalProof, Handover, MAX_PROOF_HEADERS};
+pub use change::{Action, Approval, Change, ChangeError, Governance, MAX_CHANGES, MAX_GOVERNORS};
+pub use epochs::Epochs;
+pub use execute::{ExecuteError, execute, keys};
+pub use genesis::{Genesis, GenesisError};
+pub use header::{Header, HeaderError};
+pub use ids::{
+    Address, ChainId, Digest, MeshKey, ParseHexError, Possession, Signature, TransferId, VoteKey,
+};
+pub use keys::{AccountKey, NodeKey};
+pub use population::Population;
+pub use set::{Leaders, MAX_VALIDATORS, MIN_VALIDATORS, ValidatorSet};
+pub use signatures::{all_signed, badly_signed};
+pub use transfer::Transfer;
+pub use trust::{Checkpoint, ProofError, Tip, Trust};
+pub use validator::{Candidate, Endpoint, EndpointError, Validator};
+pub use wire::{DecodeError, Wire, decimal};

@@ -1,0 +1,156 @@
+//! A header with the transfers that it names. No `Block` exists whose two parts disagree, so the
+//! header's digest stands for all of it.
+
+use std::{fmt, sync::Arc};
+
+use bytes::BufMut;
+use commonware_codec::{Buf, EncodeSize, Read, ReadExt, Write};
+use kestrel_trie::{Hash, Key};
+use sha2::{Digest as _, Sha256};
+
+use crate::{
+    Change, DecodeError, Digest, Genesis, Header, Transfer, ValidatorSet,
+    engine::Context,
+    wire::{list_size, read_list, write_list},
+};
+
+/// The most transfers in a block.
+pub const MAX_TRANSFERS: usize = 20_000;
+
+/// A block. Clones share the transfers.
+#[derive(Clone)]
+pub struct Block {
+    header: Header,
+    digest: Digest,
+    transfers: Arc<[Transfer]>,
+}
+
+/// What a proposer chooses.
+#[derive(Clone, Debug)]
+pub struct Draft {
+    /// As the engine gave it.
+    pub context: Context,
+    /// The proposer's clock in milliseconds. Raised if it is not after the parent's.
+    pub timestamp: u64,
+    /// The state after the transfers.
+    pub state_root: Hash,
+    /// At most [`MAX_TRANSFERS`].
+    pub transfers: Vec<Transfer>,
+    /// Changes that wait, ascending by serial number. Those that do not fit here are left out.
+    pub changes: Vec<Change>,
+}
+
+impl Block {
+    /// The longest encoding.
+    pub const MAX_SIZE: usize = Header::MAX_SIZE + 2 + MAX_TRANSFERS * Transfer::SIZE;
+
+    /// Makes `header` name `transfers`, whatever it named before.
+    ///
+    /// # Panics
+    ///
+    /// If there are more than [`MAX_TRANSFERS`].
+    pub fn seal(header: Header, transfers: Vec<Transfer>) -> Self {
+        assert!(transfers.len() <= MAX_TRANSFERS, "too many transfers for a block");
+        let header = Header { body: body_digest(&transfers), ..header };
+        Self { digest: header.digest(), header, transfers: transfers.into() }
+    }
+
+    /// The block after `parent`, to be signed by `set`. Panics as [`Self::seal`] does.
+    pub fn child(parent: &Header, set: &ValidatorSet, genesis: &Genesis, draft: Draft) -> Self {
+        let height = parent.height + 1;
+        let mut changes = parent.carried_changes(genesis.epochs()).to_vec();
+        if genesis.epochs().takes_changes(height) {
+            for change in draft.changes {
+                if set.check_change(&changes, &change, genesis).is_ok() {
+                    changes.push(change);
+                }
+            }
+        }
+        let header = Header {
+            height,
+            parent: parent.digest(),
+            timestamp: draft.timestamp.max(parent.timestamp.saturating_add(1)),
+            state_root: draft.state_root,
+            body: Digest([0; 32]),
+            set: set.digest(),
+            context: draft.context,
+            changes,
+        };
+        Self::seal(header, draft.transfers)
+    }
+
+    /// The header.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    /// The header's digest.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    /// The header's height.
+    pub fn height(&self) -> u64 {
+        self.header.height
+    }
+
+    /// The transfers, in the order in which they apply.
+    pub fn transfers(&self) -> &[Transfer] {
+        &self.transfers
+    }
+
+    /// The keys that executing it reads and writes, ascending and distinct.
+    pub fn keys(&self) -> Vec<Key> {
+        crate::keys(&self.transfers)
+    }
+}
+
+fn body_digest(transfers: &[Transfer]) -> Digest {
+    let mut hasher = Sha256::new_with_prefix("kestrel/body/v1");
+    for transfer in transfers {
+        hasher.update(transfer.payload());
+        hasher.update(transfer.signature.0);
+    }
+    Digest(hasher.finalize().into())
+}
+
+impl PartialEq for Block {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest
+    }
+}
+
+impl Eq for Block {}
+
+impl fmt::Debug for Block {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "block {} ({}, {} transfers)", self.height(), self.digest, self.transfers.len())
+    }
+}
+
+impl Write for Block {
+    fn write(&self, buf: &mut impl BufMut) {
+        self.header.write(buf);
+        write_list(&self.transfers, buf);
+    }
+}
+
+impl EncodeSize for Block {
+    fn encode_size(&self) -> usize {
+        self.header.encode_size() + list_size(&self.transfers)
+    }
+}
+
+impl Read for Block {
+    type Cfg = ();
+
+    fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
+        let header = Header::read(buf)?;
+        let named = header.body;
+        let block = Self::seal(header, read_list(buf, MAX_TRANSFERS)?);
+        if block.header.body != named {
+            return Err(DecodeError::Invalid("Block", "the header names other transfers"));
+        }
+        Ok(block)
+    }
+}

@@ -1,0 +1,183 @@
+//! A quorum's finalize votes, and the proofs made of them. All of these are mere claims until
+//! [`crate::Trust`] has checked them.
+
+use bytes::BufMut;
+use commonware_codec::{Buf, Encode, EncodeSize, Read, ReadExt, Write};
+use commonware_consensus::simplex::{scheme::Namespace, types::Finalization};
+use commonware_cryptography::{
+    bls12381::primitives::{
+        group::{G1, G2},
+        ops,
+        variant::MinSig,
+    },
+    certificate::Scheme,
+};
+use commonware_math::algebra::Additive;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ChainId, DecodeError, Digest, Header, MAX_VALIDATORS, ProofError, ValidatorSet, Wire,
+    engine::{self, Commitment, Proposal, Votes},
+    wire::{encode_fields, list_size, read_list, serde_as_hex, write_list},
+};
+
+/// The most headers in a [`FinalProof`].
+pub const MAX_PROOF_HEADERS: usize = 1024;
+
+/// The engine's finalization, byte for byte.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Certificate {
+    /// What was signed.
+    pub proposal: Proposal,
+    /// Who signed, and the sum of their signatures.
+    pub votes: Votes,
+}
+
+impl Certificate {
+    /// The digest of the block that it makes final.
+    pub fn block(&self) -> Digest {
+        self.proposal.payload.block().into()
+    }
+
+    /// The epoch of the votes.
+    pub fn epoch(&self) -> u64 {
+        self.proposal.round.epoch().get()
+    }
+
+    /// The view of the votes. For an epoch's last block it may be later than the header's.
+    pub fn view(&self) -> u64 {
+        self.proposal.round.view().get()
+    }
+
+    /// The signers' indices in their set, ascending.
+    pub fn signers(&self) -> impl Iterator<Item = usize> {
+        self.votes.signers.iter().map(usize::from)
+    }
+
+    /// As the engine takes it.
+    pub fn to_finalization<S: Scheme<Certificate = Votes>>(&self) -> Finalization<S, Commitment> {
+        Finalization { proposal: self.proposal.clone(), certificate: self.votes.clone() }
+    }
+
+    /// Checks that a quorum of `set` signed it.
+    pub fn verify(&self, chain: &ChainId, set: &ValidatorSet) -> Result<(), ProofError> {
+        let signers = &self.votes.signers;
+        if signers.len() != set.len() || signers.count() < set.quorum() {
+            return Err(ProofError::NoQuorum);
+        }
+        let key = self.signers().fold(G2::zero(), |sum, index| sum + set.vote_point(index));
+        let signature = G1::from_bytes(&self.votes.signature.encode());
+        let signature = signature.map_err(|_| ProofError::BadSignature)?;
+        let namespace = Namespace::new(&engine::namespace(chain)).finalize;
+        ops::verify_message::<MinSig>(&key, &namespace, &self.proposal.encode(), &signature)
+            .map_err(|_| ProofError::BadSignature)
+    }
+}
+
+impl<S: Scheme<Certificate = Votes>> From<Finalization<S, Commitment>> for Certificate {
+    fn from(finalization: Finalization<S, Commitment>) -> Self {
+        Self { proposal: finalization.proposal, votes: finalization.certificate }
+    }
+}
+
+impl Write for Certificate {
+    fn write(&self, buf: &mut impl BufMut) {
+        self.proposal.write(buf);
+        self.votes.write(buf);
+    }
+}
+
+impl EncodeSize for Certificate {
+    fn encode_size(&self) -> usize {
+        self.proposal.encode_size() + self.votes.encode_size()
+    }
+}
+
+impl Read for Certificate {
+    type Cfg = ();
+
+    fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
+        Ok(Self { proposal: Proposal::read(buf)?, votes: Votes::read_cfg(buf, &MAX_VALIDATORS)? })
+    }
+}
+
+serde_as_hex!(Certificate);
+
+/// A header with a certificate of its own.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certified {
+    /// The header.
+    pub header: Header,
+    /// Its certificate.
+    pub certificate: Certificate,
+}
+
+encode_fields!(Certified { header, certificate });
+
+/// The last header of an epoch that changed the set, certified by the outgoing set. Other epochs
+/// need none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover(pub Certified);
+
+impl Handover {
+    /// The outgoing set's last epoch.
+    pub fn epoch(&self) -> u64 {
+        self.0.header.epoch()
+    }
+}
+
+impl Write for Handover {
+    fn write(&self, buf: &mut impl BufMut) {
+        self.0.write(buf);
+    }
+}
+
+impl EncodeSize for Handover {
+    fn encode_size(&self) -> usize {
+        self.0.encode_size()
+    }
+}
+
+impl Read for Handover {
+    type Cfg = ();
+
+    fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
+        Certified::read(buf).map(Self)
+    }
+}
+
+/// Shows that a block is final, which it may have become through a descendant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FinalProof {
+    /// The block's header, then those of its descendants up to the certified one. Usually just one.
+    pub headers: Vec<Header>,
+    /// The certificate of the last header.
+    pub certificate: Certificate,
+}
+
+impl From<Certified> for FinalProof {
+    fn from(Certified { header, certificate }: Certified) -> Self {
+        Self { headers: vec![header], certificate }
+    }
+}
+
+impl Write for FinalProof {
+    fn write(&self, buf: &mut impl BufMut) {
+        write_list(&self.headers, buf);
+        self.certificate.write(buf);
+    }
+}
+
+impl EncodeSize for FinalProof {
+    fn encode_size(&self) -> usize {
+        list_size(&self.headers) + self.certificate.encode_size()
+    }
+}
+
+impl Read for FinalProof {
+    type Cfg = ();
+
+    fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
+        Ok(Self { headers: read_list(buf, MAX_PROOF_HEADERS)?, certificate: ReadExt::read(buf)? })
+    }
+}

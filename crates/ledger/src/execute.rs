@@ -1,0 +1,89 @@
+//! Applies transfers to a piece of the state. The same code runs on a full node and on one that
+//! holds only this block's witness: an account behind a stub is missing, never absent.
+
+use kestrel_trie::{Fragment, Holes, Key, Leaf, Lookup, Position, Update};
+
+use crate::{Account, MalformedAccount, Rejection, Transfer};
+
+/// Why no new root was computed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ExecuteError {
+    /// Nothing is known about the transfers: fetch these subtrees and try again.
+    #[error(transparent)]
+    Missing(#[from] Holes),
+    /// No block with these transfers can follow this state.
+    #[error("transfer {index} does not apply: {reason}")]
+    Invalid {
+        /// The first that does not apply.
+        index: usize,
+        /// Why.
+        reason: Rejection,
+    },
+    /// The state is not a ledger's.
+    #[error(transparent)]
+    Malformed(#[from] MalformedAccount),
+}
+
+/// The keys that `transfers` read and write, ascending and distinct.
+pub fn keys(transfers: &[Transfer]) -> Vec<Key> {
+    Touched::by(transfers).keys
+}
+
+/// Applies `transfers` in order. Their signatures are not checked here.
+///
+/// # Panics
+///
+/// If `before` does not hang at the trie's root.
+pub fn execute(before: Fragment, transfers: &[Transfer]) -> Result<Update, ExecuteError> {
+    assert_eq!(before.id().position, Position::ROOT, "a block applies to a whole state");
+    let Touched { keys, places } = Touched::by(transfers);
+
+    let mut accounts = Vec::with_capacity(keys.len());
+    for found in before.get_many(&keys) {
+        accounts.push(match found {
+            Lookup::Present(value) => Account::from_value(&value)?,
+            Lookup::Absent => Account::default(),
+            Lookup::Missing => return Err(Holes(before.holes(&keys)).into()),
+        });
+    }
+
+    for (index, (transfer, [from, to])) in transfers.iter().zip(places).enumerate() {
+        let invalid = |reason| ExecuteError::Invalid { index, reason };
+        accounts[from] = accounts[from].debit(transfer).map_err(invalid)?;
+        accounts[to] = accounts[to].credit(transfer.amount).map_err(invalid)?;
+    }
+
+    let leaf = |(key, account): (Key, Account)| Leaf { key, value: account.to_value() };
+    let leaves: Vec<Leaf> = keys.into_iter().zip(accounts).map(leaf).collect();
+    Ok(before.update(&leaves)?)
+}
+
+/// One sort gives the trie its keys in order, and each transfer direct access to its accounts.
+struct Touched {
+    keys: Vec<Key>,
+    /// For each transfer, where its sender and its recipient stand in `keys`.
+    places: Vec<[usize; 2]>,
+}
+
+impl Touched {
+    fn by(transfers: &[Transfer]) -> Self {
+        let named = transfers.iter().flat_map(|transfer| [transfer.from.key(), transfer.to.key()]);
+        let mut uses: Vec<(Key, usize)> = named.zip(0..).collect();
+        uses.sort_unstable_by(|(a, _), (b, _)| prefix(a).cmp(&prefix(b)).then_with(|| a.cmp(b)));
+
+        let mut keys = Vec::with_capacity(uses.len());
+        let mut places = vec![[0; 2]; transfers.len()];
+        for (key, slot) in uses {
+            if keys.last() != Some(&key) {
+                keys.push(key);
+            }
+            places.as_flattened_mut()[slot] = keys.len() - 1;
+        }
+        Self { keys, places }
+    }
+}
+
+/// Orders as the key does, and settles nearly every comparison in one instruction.
+fn prefix(key: &Key) -> u64 {
+    u64::from_be_bytes(key.0.as_chunks().0[0])
+}

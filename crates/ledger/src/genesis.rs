@@ -1,0 +1,170 @@
+//! Where a chain begins: a state root, validators, governors and the length of an epoch. It holds
+//! no accounts. The chain id is the hash of all the rest, so two nodes that agree on it agree on
+//! the rules.
+
+use std::sync::Arc;
+
+use commonware_codec::Write;
+use commonware_consensus::types::View;
+use kestrel_trie::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Block, Candidate, ChainId, ChangeError, Digest, Epochs, Governance, Header, MAX_GOVERNORS,
+    ValidatorSet,
+    engine::{self, Context},
+    wire::{tagged_hash, write_list},
+};
+
+/// A chain's genesis, which is `genesis.json` through serde. Cheap to clone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "File", into = "File")]
+pub struct Genesis(Arc<Parts>);
+
+#[derive(Debug)]
+struct Parts {
+    file: File,
+    epochs: Epochs,
+    validators: ValidatorSet,
+    block: Arc<Block>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    chain_id: ChainId,
+    state_root: Digest,
+    epoch_blocks: u64,
+    governance: Governance,
+    validators: Vec<Candidate>,
+}
+
+/// Why something is not a genesis.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum GenesisError {
+    #[error("chain_id is not the hash of the rest, so the file was edited or damaged")]
+    ChainId,
+    #[error("epoch_blocks must lie in {:?}", Epochs::LENGTHS)]
+    EpochLength,
+    #[error("governance takes 1 to {MAX_GOVERNORS} distinct keys, and a threshold they can reach")]
+    Governance,
+    #[error(transparent)]
+    Validators(#[from] ChangeError),
+}
+
+impl Genesis {
+    /// Makes a genesis. If others made the candidates, call [`Self::check_possession`] too.
+    pub fn new(
+        state_root: Hash,
+        validators: Vec<Candidate>,
+        governance: Governance,
+        epochs: Epochs,
+    ) -> Result<Self, GenesisError> {
+        Self::build(File {
+            chain_id: ChainId([0; 32]),
+            state_root: Digest(state_root.0),
+            epoch_blocks: epochs.blocks(),
+            governance,
+            validators,
+        })
+    }
+
+    /// Checks `file` and gives it its true chain id.
+    fn build(mut file: File) -> Result<Self, GenesisError> {
+        let epochs = Epochs::new(file.epoch_blocks).ok_or(GenesisError::EpochLength)?;
+        let Governance { threshold, keys } = &file.governance;
+        if keys.len() > MAX_GOVERNORS
+            || !(1..=keys.len()).contains(&usize::from(*threshold))
+            || (1..keys.len()).any(|index| keys[..index].contains(&keys[index]))
+        {
+            return Err(GenesisError::Governance);
+        }
+        let members = file.validators.iter().map(|candidate| candidate.validator.clone());
+        let validators = ValidatorSet::new(0, 0, members)?;
+
+        let mut bytes = Vec::new();
+        (file.state_root, file.epoch_blocks, *threshold).write(&mut bytes);
+        write_list(keys, &mut bytes);
+        write_list(&file.validators, &mut bytes);
+        file.chain_id = ChainId(tagged_hash("kestrel/genesis/v1", &bytes));
+
+        let block = Arc::new(first_block(&file, &validators));
+        Ok(Self(Arc::new(Parts { file, epochs, validators, block })))
+    }
+
+    /// Checks every validator's proof of possession. That is a pairing each, so it is done once,
+    /// when an operator adopts the file, and not at every start.
+    pub fn check_possession(&self) -> Result<(), GenesisError> {
+        match self.0.file.validators.iter().find(|candidate| !candidate.proves_possession()) {
+            Some(bad) => Err(ChangeError::BadPossession(bad.validator.mesh_key).into()),
+            None => Ok(()),
+        }
+    }
+
+    /// The hash of the genesis.
+    pub fn chain_id(&self) -> &ChainId {
+        &self.0.file.chain_id
+    }
+
+    /// The state at height 0.
+    pub fn state_root(&self) -> Hash {
+        self.0.block.header().state_root
+    }
+
+    /// The first validator set.
+    pub fn validators(&self) -> &ValidatorSet {
+        &self.0.validators
+    }
+
+    /// Who may change the set.
+    pub fn governance(&self) -> &Governance {
+        &self.0.file.governance
+    }
+
+    /// How heights fall into epochs.
+    pub fn epochs(&self) -> Epochs {
+        self.0.epochs
+    }
+
+    /// Block 0, which is final without a certificate.
+    pub fn block(&self) -> &Arc<Block> {
+        &self.0.block
+    }
+}
+
+/// Its parent is the chain id, so every later header commits to the whole genesis.
+fn first_block(file: &File, validators: &ValidatorSet) -> Block {
+    let none = Digest([0; 32]);
+    let header = Header {
+        height: 0,
+        parent: Digest(file.chain_id.0),
+        timestamp: 0,
+        state_root: Hash(file.state_root.0),
+        body: none,
+        set: validators.digest(),
+        context: Context {
+            round: engine::round(0, 0),
+            leader: validators.mesh_point(0).clone(),
+            parent: (View::zero(), engine::bare_commitment(none, validators)),
+        },
+        changes: Vec::new(),
+    };
+    Block::seal(header, Vec::new())
+}
+
+impl TryFrom<File> for Genesis {
+    type Error = GenesisError;
+
+    fn try_from(file: File) -> Result<Self, GenesisError> {
+        let claimed = file.chain_id;
+        let genesis = Self::build(file)?;
+        if *genesis.chain_id() == claimed { Ok(genesis) } else { Err(GenesisError::ChainId) }
+    }
+}
+
+impl From<Genesis> for File {
+    fn from(genesis: Genesis) -> Self {
+        genesis.0.file.clone()
+    }
+}

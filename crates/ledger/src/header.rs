@@ -1,0 +1,156 @@
+//! A block's header, and the rules that tie it to its parent's.
+//!
+//! A header repeats every change of the set accepted so far in its epoch. So a node that has just
+//! arrived can check the next block from one header and the current set, with no history and no
+//! state, and an epoch's last header alone says who signs the next epoch.
+
+use bytes::BufMut;
+use commonware_codec::{Buf, EncodeSize, Read, ReadExt, Write};
+use commonware_consensus::types::View;
+use kestrel_trie::Hash;
+
+use crate::{
+    Change, ChangeError, DecodeError, Digest, Epochs, Genesis, MAX_CHANGES, ValidatorSet, Wire,
+    engine::{self, Context},
+    wire::{list_size, read_list, serde_as_hex, tagged_hash, write_list},
+};
+
+/// All of a block but its transfers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Header {
+    /// Genesis is 0.
+    pub height: u64,
+    /// The digest of the header before.
+    pub parent: Digest,
+    /// The proposer's clock, in milliseconds since 1970.
+    pub timestamp: u64,
+    /// The state after this block.
+    pub state_root: Hash,
+    /// The digest of the transfers.
+    pub body: Digest,
+    /// The digest of the validator set that signs this block.
+    pub set: Digest,
+    /// The round, leader and parent for which it was first proposed.
+    pub context: Context,
+    /// Every change accepted in this epoch, up to and with this block.
+    pub changes: Vec<Change>,
+}
+
+/// Why a header cannot follow a parent.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum HeaderError {
+    #[error("its height is not one above its parent's")]
+    Height,
+    #[error("it names another parent")]
+    Parent,
+    #[error("its timestamp is not after its parent's")]
+    Timestamp,
+    #[error("it was proposed in an epoch that does not hold its height")]
+    Epoch,
+    #[error("it names another validator set")]
+    Set,
+    #[error("it drops or alters a change that its epoch had accepted")]
+    LostChange,
+    #[error("it holds a bad change: {0}")]
+    Change(#[from] ChangeError),
+}
+
+impl Header {
+    const FIXED_SIZE: usize = 2 * 8 + 4 * 32 + (3 * 8 + 32 + 100);
+    /// The longest encoding.
+    pub const MAX_SIZE: usize = Self::FIXED_SIZE + 2 + MAX_CHANGES * Change::MAX_SIZE;
+
+    /// The block's name.
+    pub fn digest(&self) -> Digest {
+        Digest(tagged_hash("kestrel/header/v1", &self.to_bytes()))
+    }
+
+    /// The epoch in which it was proposed.
+    pub fn epoch(&self) -> u64 {
+        self.context.round.epoch().get()
+    }
+
+    /// The view in which it was first proposed.
+    pub fn view(&self) -> u64 {
+        self.context.round.view().get()
+    }
+
+    /// The changes that a child must repeat: none if this header ends its epoch.
+    pub fn carried_changes(&self, epochs: Epochs) -> &[Change] {
+        if epochs.is_last(self.height) { &[] } else { &self.changes }
+    }
+
+    /// Checks this header as the child of a valid `parent`. `set` signs the child: see
+    /// [`ValidatorSet::next`]. The state root, the clock and the context are the caller's to check.
+    pub fn check_follows(
+        &self,
+        parent: &Self,
+        set: &ValidatorSet,
+        genesis: &Genesis,
+    ) -> Result<(), HeaderError> {
+        let epochs = genesis.epochs();
+        let require = |holds: bool, error| if holds { Ok(()) } else { Err(error) };
+        require(parent.height.checked_add(1) == Some(self.height), HeaderError::Height)?;
+        require(self.parent == parent.digest(), HeaderError::Parent)?;
+        require(self.timestamp > parent.timestamp, HeaderError::Timestamp)?;
+        require(self.epoch() == epochs.of(self.height), HeaderError::Epoch)?;
+
+        let set_follows = if epochs.is_last(parent.height) && !parent.changes.is_empty() {
+            set.first_epoch() == self.epoch()
+        } else {
+            self.set == parent.set
+        };
+        require(set_follows && self.set == set.digest(), HeaderError::Set)?;
+
+        let carried = parent.carried_changes(epochs);
+        require(self.changes.starts_with(carried), HeaderError::LostChange)?;
+        for place in carried.len()..self.changes.len() {
+            require(epochs.takes_changes(self.height), ChangeError::EpochClosed.into())?;
+            set.check_change(&self.changes[..place], &self.changes[place], genesis)?;
+        }
+        Ok(())
+    }
+}
+
+impl Write for Header {
+    fn write(&self, buf: &mut impl BufMut) {
+        (self.height, self.parent, self.timestamp).write(buf);
+        (self.state_root.0, self.body, self.set).write(buf);
+        // Not the engine's own encoding, whose varints would move the fields about.
+        let Context { leader, parent: (parent_view, parent), .. } = &self.context;
+        (self.epoch(), self.view()).write(buf);
+        leader.write(buf);
+        (parent_view.get(), *parent).write(buf);
+        write_list(&self.changes, buf);
+    }
+}
+
+impl EncodeSize for Header {
+    fn encode_size(&self) -> usize {
+        Self::FIXED_SIZE + list_size(&self.changes)
+    }
+}
+
+impl Read for Header {
+    type Cfg = ();
+
+    fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
+        Ok(Self {
+            height: u64::read(buf)?,
+            parent: Digest::read(buf)?,
+            timestamp: u64::read(buf)?,
+            state_root: Hash(ReadExt::read(buf)?),
+            body: Digest::read(buf)?,
+            set: Digest::read(buf)?,
+            context: Context {
+                round: engine::round(u64::read(buf)?, u64::read(buf)?),
+                leader: ReadExt::read(buf)?,
+                parent: (View::new(u64::read(buf)?), ReadExt::read(buf)?),
+            },
+            changes: read_list(buf, MAX_CHANGES)?,
+        })
+    }
+}
+
+serde_as_hex!(Header);

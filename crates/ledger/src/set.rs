@@ -1,0 +1,332 @@
+//! The validators of a run of epochs, how changes turn one set into the next, and who leads.
+//!
+//! A set always holds between 4 and 1,024 validators with valid and distinct keys. A key is
+//! decompressed once, when it enters, and successive sets share their members.
+
+use std::{cmp::Ordering, fmt, sync::Arc};
+
+use bytes::BufMut;
+use commonware_codec::{Buf, EncodeSize, Read, ReadExt, Write};
+use commonware_cryptography::{bls12381::primitives::group::G2, ed25519};
+use commonware_utils::ordered::BiMap;
+use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
+
+use crate::{
+    Action, Change, ChangeError, DecodeError, Digest, Genesis, Header, MAX_CHANGES, MeshKey,
+    Validator, Wire,
+    wire::{list_size, read_list, tagged_hash, write_list},
+};
+
+/// Fewer would tolerate no fault.
+pub const MIN_VALIDATORS: usize = 4;
+/// The most validators in a set.
+pub const MAX_VALIDATORS: usize = 1024;
+
+/// Validators in ascending order of mesh key, which is the order of a certificate's bitmap.
+/// Cheap to clone.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(try_from = "Listing", into = "Listing")]
+pub struct ValidatorSet {
+    first_epoch: u64,
+    serial: u64,
+    members: Arc<[Arc<Member>]>,
+    digest: Digest,
+}
+
+struct Member {
+    validator: Validator,
+    encoded: Vec<u8>,
+    mesh: ed25519::PublicKey,
+    vote: G2,
+}
+
+impl Member {
+    fn new(validator: Validator) -> Result<Arc<Self>, ChangeError> {
+        let bad = |_| ChangeError::BadKey(validator.mesh_key);
+        let mesh = Wire::from_bytes(&validator.mesh_key.0).map_err(bad)?;
+        let vote = Wire::from_bytes(&validator.vote_key.0).map_err(bad)?;
+        Ok(Arc::new(Self { encoded: validator.to_bytes(), validator, mesh, vote }))
+    }
+}
+
+impl ValidatorSet {
+    pub(crate) fn new(
+        first_epoch: u64,
+        serial: u64,
+        validators: impl IntoIterator<Item = Validator>,
+    ) -> Result<Self, ChangeError> {
+        let mut members = Vec::new();
+        validators.into_iter().try_for_each(|validator| insert(&mut members, validator))?;
+        if members.len() < MIN_VALIDATORS {
+            return Err(ChangeError::TooFewValidators);
+        }
+        Ok(Self::seal(first_epoch, serial, members))
+    }
+
+    fn seal(first_epoch: u64, serial: u64, members: Vec<Arc<Member>>) -> Self {
+        let set = Self { first_epoch, serial, members: members.into(), digest: Digest([0; 32]) };
+        Self { digest: Digest(tagged_hash("kestrel/set/v1", &set.to_bytes())), ..set }
+    }
+
+    /// What headers call it. It covers the serial number, so no two sets of a chain share one.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    /// The first epoch that it signs.
+    pub fn first_epoch(&self) -> u64 {
+        self.first_epoch
+    }
+
+    /// How many changes lie between genesis and this set.
+    pub fn serial(&self) -> u64 {
+        self.serial
+    }
+
+    /// How many validators there are.
+    #[expect(clippy::len_without_is_empty, reason = "a set is never empty")]
+    pub fn len(&self) -> usize {
+        self.members.len()
+    }
+
+    /// How many may be faulty: f.
+    pub fn faults(&self) -> usize {
+        (self.len() - 1) / 3
+    }
+
+    /// How many must sign: n - f.
+    pub fn quorum(&self) -> usize {
+        self.len() - self.faults()
+    }
+
+    /// The validators, in order.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Validator> + Clone {
+        self.members.iter().map(|member| &member.validator)
+    }
+
+    /// The validator at `index`.
+    pub fn get(&self, index: usize) -> Option<&Validator> {
+        self.members.get(index).map(|member| &member.validator)
+    }
+
+    /// Where `key` stands, if it is a member.
+    pub fn index_of(&self, key: &MeshKey) -> Option<usize> {
+        find(&self.members, key).ok()
+    }
+
+    /// The keys as the engine takes them, in the same order.
+    pub fn participants(&self) -> BiMap<ed25519::PublicKey, G2> {
+        let pairs: Vec<_> = self.members.iter().map(|m| (m.mesh.clone(), m.vote)).collect();
+        BiMap::try_from(pairs).expect("a set's keys are distinct")
+    }
+
+    pub(crate) fn mesh_point(&self, index: usize) -> &ed25519::PublicKey {
+        &self.members[index].mesh
+    }
+
+    pub(crate) fn vote_point(&self, index: usize) -> &G2 {
+        &self.members[index].vote
+    }
+
+    /// The order in which validators lead in `epoch`. Keep it if you ask often: it takes a hash
+    /// for each validator.
+    pub fn leaders(&self, epoch: u64) -> Leaders {
+        let mut order: Vec<usize> = (0..self.len()).collect();
+        order.sort_by_cached_key(|&index| -> [u8; 32] {
+            let seeded = Sha256::new().chain_update(epoch.to_be_bytes());
+            seeded.chain_update((index as u32).to_be_bytes()).finalize().into()
+        });
+        Leaders { epoch, order }
+    }
+
+    /// Who leads `view` of `epoch`.
+    pub fn leader(&self, epoch: u64, view: u64) -> &Validator {
+        &self.members[self.leaders(epoch).of(view)].validator
+    }
+
+    /// The set that signs the child of `header`, which this set signed.
+    pub fn next(&self, header: &Header, genesis: &Genesis) -> Result<Self, ChangeError> {
+        if genesis.epochs().is_last(header.height) {
+            self.upcoming(header, genesis)
+        } else {
+            Ok(self.clone())
+        }
+    }
+
+    /// The set of the next epoch, should this one bring no changes beyond those in `header`.
+    pub fn upcoming(&self, header: &Header, genesis: &Genesis) -> Result<Self, ChangeError> {
+        self.apply(&header.changes, genesis.epochs().of(header.height) + 1)
+    }
+
+    /// Whether `change` may follow those `accepted` so far in an epoch of this set.
+    pub fn check_change(
+        &self,
+        accepted: &[Change],
+        change: &Change,
+        genesis: &Genesis,
+    ) -> Result<(), ChangeError> {
+        self.check_serial(accepted.len(), change)?;
+        change.authorize(genesis)?;
+        self.members_after(accepted.iter().chain([change]))?;
+        if accepted.len() >= MAX_CHANGES {
+            return Err(ChangeError::EpochClosed);
+        }
+        Ok(())
+    }
+
+    /// The set after `changes`. Signatures are not checked: a quorum did that before it voted.
+    pub fn apply(&self, changes: &[Change], first_epoch: u64) -> Result<Self, ChangeError> {
+        if changes.is_empty() {
+            return Ok(self.clone());
+        }
+        let members = self.members_after(changes)?;
+        Ok(Self::seal(first_epoch, self.serial.saturating_add(changes.len() as u64), members))
+    }
+
+    fn check_serial(&self, place: usize, change: &Change) -> Result<(), ChangeError> {
+        let (serial, next) = (change.serial, self.serial.saturating_add(place as u64));
+        match serial.cmp(&next) {
+            Ordering::Less => Err(ChangeError::Replayed { serial, next }),
+            Ordering::Greater => Err(ChangeError::Early { serial, next }),
+            Ordering::Equal => Ok(()),
+        }
+    }
+
+    fn members_after<'a>(
+        &self,
+        changes: impl IntoIterator<Item = &'a Change>,
+    ) -> Result<Vec<Arc<Member>>, ChangeError> {
+        let mut members = self.members.to_vec();
+        for (place, change) in changes.into_iter().enumerate() {
+            self.check_serial(place, change)?;
+            let index_of = |key| find(&members, key).map_err(|_| ChangeError::NotMember(*key));
+            match &change.action {
+                Action::Add(candidate) => insert(&mut members, candidate.validator.clone())?,
+                Action::Remove(key) => {
+                    members.remove(index_of(key)?);
+                    if members.len() < MIN_VALIDATORS {
+                        return Err(ChangeError::TooFewValidators);
+                    }
+                }
+                Action::Move { mesh_key, mesh_address, state_address } => {
+                    let index = index_of(mesh_key)?;
+                    members[index] = Member::new(Validator {
+                        mesh_address: mesh_address.clone(),
+                        state_address: state_address.clone(),
+                        ..members[index].validator
+                    })?;
+                }
+            }
+        }
+        Ok(members)
+    }
+}
+
+fn find(members: &[Arc<Member>], key: &MeshKey) -> Result<usize, usize> {
+    members.binary_search_by(|member| member.validator.mesh_key.cmp(key))
+}
+
+fn insert(members: &mut Vec<Arc<Member>>, new: Validator) -> Result<(), ChangeError> {
+    let mut held = members.iter().map(|member| &member.validator);
+    if let Some(twin) = held.find(|v| v.mesh_key == new.mesh_key || v.vote_key == new.vote_key) {
+        return Err(ChangeError::Duplicate(twin.mesh_key));
+    }
+    if members.len() >= MAX_VALIDATORS {
+        return Err(ChangeError::TooManyValidators);
+    }
+    let index = members.partition_point(|member| member.validator.mesh_key < new.mesh_key);
+    members.insert(index, Member::new(new)?);
+    Ok(())
+}
+
+/// One epoch's order of leaders: a round robin over a shuffle that the epoch's number seeds, as
+/// the engine's `RoundRobin::shuffled(&epoch.to_be_bytes())` makes it.
+#[derive(Clone, Debug)]
+pub struct Leaders {
+    epoch: u64,
+    order: Vec<usize>,
+}
+
+impl Leaders {
+    /// The index in the set of the leader of `view`.
+    pub fn of(&self, view: u64) -> usize {
+        self.order[(self.epoch.wrapping_add(view) % self.order.len() as u64) as usize]
+    }
+}
+
+impl PartialEq for ValidatorSet {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest
+    }
+}
+
+impl Eq for ValidatorSet {}
+
+impl fmt::Debug for ValidatorSet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} validators from epoch {} ({})", self.len(), self.first_epoch, self.digest)
+    }
+}
+
+/// A set in JSON.
+#[derive(Serialize, Deserialize)]
+struct Listing {
+    first_epoch: u64,
+    serial: u64,
+    validators: Vec<Validator>,
+}
+
+impl From<ValidatorSet> for Listing {
+    fn from(set: ValidatorSet) -> Self {
+        let validators = set.iter().cloned().collect();
+        Self { first_epoch: set.first_epoch, serial: set.serial, validators }
+    }
+}
+
+impl TryFrom<Listing> for ValidatorSet {
+    type Error = ChangeError;
+
+    fn try_from(listing: Listing) -> Result<Self, ChangeError> {
+        Self::new(listing.first_epoch, listing.serial, listing.validators)
+    }
+}
+
+impl Write for Member {
+    fn write(&self, buf: &mut impl BufMut) {
+        buf.put_slice(&self.encoded);
+    }
+}
+
+impl EncodeSize for Member {
+    fn encode_size(&self) -> usize {
+        self.encoded.len()
+    }
+}
+
+impl Write for ValidatorSet {
+    fn write(&self, buf: &mut impl BufMut) {
+        (self.first_epoch, self.serial).write(buf);
+        write_list(&self.members, buf);
+    }
+}
+
+impl EncodeSize for ValidatorSet {
+    fn encode_size(&self) -> usize {
+        (self.first_epoch, self.serial).encode_size() + list_size(&self.members)
+    }
+}
+
+impl Read for ValidatorSet {
+    type Cfg = ();
+
+    fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
+        let (first_epoch, serial) = (u64::read(buf)?, u64::read(buf)?);
+        let validators: Vec<Validator> = read_list(buf, MAX_VALIDATORS)?;
+        if !validators.is_sorted_by_key(|validator| validator.mesh_key) {
+            return Err(DecodeError::Invalid("ValidatorSet", "not in order"));
+        }
+        Self::new(first_epoch, serial, validators)
+            .map_err(|error| DecodeError::Wrapped("ValidatorSet", error.into()))
+    }
+}

@@ -1,0 +1,176 @@
+//! Chains for tests: a committee that holds every key, and so can make any block final.
+
+use std::sync::Arc;
+
+use commonware_codec::Encode;
+use commonware_consensus::{simplex::scheme::Namespace, types::View};
+use commonware_cryptography::{
+    bls12381::primitives::{
+        group::{Private, Scalar},
+        ops,
+        variant::MinSig,
+    },
+    certificate::Signers,
+};
+use commonware_math::algebra::Additive;
+use commonware_utils::Participant;
+use kestrel_trie::Hash;
+
+use crate::{
+    AccountKey, Action, Block, Candidate, Certificate, Change, Draft, Endpoint, Epochs, Genesis,
+    Governance, Header, MeshKey, NodeKey, Tip, Transfer, ValidatorSet, Wire,
+    engine::{self, Context, Proposal, Votes},
+    wire::tagged_hash,
+};
+
+fn seed(kind: &str, index: usize) -> [u8; 32] {
+    tagged_hash(kind, &(index as u64).to_be_bytes())
+}
+
+/// The key of test account `index`.
+pub fn account_key(index: usize) -> AccountKey {
+    AccountKey::from_seed(&seed("account", index))
+}
+
+/// The key of test governor `index`. A committee has three, of which two must approve.
+pub fn governor_key(index: usize) -> AccountKey {
+    AccountKey::from_seed(&seed("governor", index))
+}
+
+/// The key of test node `index`.
+pub fn node_key(index: usize) -> NodeKey {
+    NodeKey::from_seed(&seed("node", index))
+}
+
+/// Test node `index`, at addresses where nobody listens.
+pub fn candidate(index: usize) -> Candidate {
+    let host = format!("127.1.{}.{}", index / 256, index % 256);
+    let at = |port| Endpoint::new(&host, port).expect("a valid address");
+    node_key(index).candidate(at(1), at(2))
+}
+
+/// A chain that grows on request.
+#[derive(Clone, Debug)]
+pub struct Committee {
+    genesis: Genesis,
+    /// Test nodes 0, 1, 2, ..., as far as a set has needed them.
+    keys: Vec<(MeshKey, NodeKey)>,
+    head: Arc<Block>,
+    set: ValidatorSet,
+}
+
+impl Committee {
+    /// A chain of the first `validators` test nodes.
+    pub fn new(validators: usize, epoch_blocks: u64, state_root: Hash) -> Self {
+        Self::of((0..validators).map(candidate).collect(), epoch_blocks, state_root)
+    }
+
+    /// The same for test nodes at addresses of the caller's choice.
+    pub fn of(validators: Vec<Candidate>, epoch_blocks: u64, state_root: Hash) -> Self {
+        let keys = (0..3).map(|index| governor_key(index).address()).collect();
+        let epochs = Epochs::new(epoch_blocks).expect("a valid epoch length");
+        let genesis =
+            Genesis::new(state_root, validators, Governance { threshold: 2, keys }, epochs)
+                .expect("a valid genesis");
+        let (head, set) = (genesis.block().clone(), genesis.validators().clone());
+        Self { genesis, keys: Vec::new(), head, set }
+    }
+
+    /// The genesis.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The newest block.
+    pub fn head(&self) -> &Arc<Block> {
+        &self.head
+    }
+
+    /// The set that signs the next block.
+    pub fn set(&self) -> &ValidatorSet {
+        &self.set
+    }
+
+    /// An approved change with the next serial number.
+    pub fn change(&self, action: Action) -> Change {
+        let carried = self.head.header().carried_changes(self.genesis.epochs());
+        self.approved(Change::new(self.set.serial() + carried.len() as u64, action))
+    }
+
+    /// `change` with enough approvals.
+    pub fn approved(&self, mut change: Change) -> Change {
+        for index in 0..2 {
+            change.approve(&self.genesis, &governor_key(index)).expect("a governor");
+        }
+        change
+    }
+
+    /// A child of the head, which stays where it is.
+    pub fn propose(&self, root: Hash, transfers: Vec<Transfer>, changes: Vec<Change>) -> Block {
+        let (parent, epochs) = (self.head.header(), self.genesis.epochs());
+        let epoch = epochs.of(parent.height + 1);
+        let parent_view = if epochs.is_last(parent.height) { 0 } else { parent.view() };
+        let view = parent_view + 1;
+        let context = Context {
+            round: engine::round(epoch, view),
+            leader: self.set.mesh_point(self.set.leaders(epoch).of(view)).clone(),
+            parent: (View::new(parent_view), engine::bare_commitment(parent.digest(), &self.set)),
+        };
+        let timestamp = parent.timestamp + 1000;
+        let draft = Draft { context, timestamp, state_root: root, transfers, changes };
+        Block::child(parent, &self.set, &self.genesis, draft)
+    }
+
+    /// Makes a child of the head final.
+    pub fn extend(&mut self, root: Hash, transfers: Vec<Transfer>, changes: Vec<Change>) -> Tip {
+        let block = Arc::new(self.propose(root, transfers, changes));
+        let set = self.set.clone();
+        let certificate = self.certify(block.header(), &set, 0..set.quorum());
+        self.set = set.next(block.header(), &self.genesis).expect("the changes were checked");
+        self.head = block.clone();
+        Tip { block, certificate, set, next_set: self.set.clone() }
+    }
+
+    /// Makes an empty block final.
+    pub fn step(&mut self) -> Tip {
+        self.extend(self.head.header().state_root, Vec::new(), Vec::new())
+    }
+
+    /// Has these members of `set` sign any header, right or wrong.
+    pub fn certify(
+        &mut self,
+        header: &Header,
+        set: &ValidatorSet,
+        signers: impl IntoIterator<Item = usize>,
+    ) -> Certificate {
+        let commitment = engine::bare_commitment(header.digest(), set);
+        let proposal = Proposal::new(header.context.round, header.context.parent.0, commitment);
+        let signers: Vec<usize> = signers.into_iter().collect();
+        // One signature by the sum of the secrets is the sum of the signatures.
+        let mut secret = Scalar::zero();
+        for &index in &signers {
+            let name = set.get(index).expect("a member").mesh_key;
+            self.key_of(&name).vote().expose(|scalar| secret += scalar);
+        }
+        let namespace = Namespace::new(&engine::namespace(self.genesis.chain_id())).finalize;
+        let signature =
+            ops::sign_message::<MinSig>(&Private::new(secret), &namespace, &proposal.encode());
+        let signers = signers.into_iter().map(Participant::from_usize);
+        let votes = Votes {
+            signers: Signers::new(set.len() as u32, signers).expect("distinct members"),
+            signature: Wire::from_bytes(&signature.encode()).expect("a signature"),
+        };
+        Certificate { proposal, votes }
+    }
+
+    fn key_of(&mut self, name: &MeshKey) -> NodeKey {
+        loop {
+            if let Some((_, key)) = self.keys.iter().find(|(known, _)| known == name) {
+                return key.clone();
+            }
+            assert!(self.keys.len() < 10_000, "{name} is not a test node");
+            let key = node_key(self.keys.len());
+            self.keys.push((key.mesh_key(), key));
+        }
+    }
+}

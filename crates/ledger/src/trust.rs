@@ -1,0 +1,190 @@
+//! Decides what is final, starting from nothing but a genesis or a checkpoint.
+//!
+//! [`Trust`] learns each validator set from the one before, at the cost of one certificate for each
+//! epoch that changed the set. It cannot know that it has seen the newest handover: a quorum of the
+//! newest set that it knows is believed for any later epoch. Against keys that were retired long
+//! ago and have since leaked, pin a [`Checkpoint`].
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Block, Certificate, Certified, ChainId, ChangeError, FinalProof, Genesis, Handover, Header,
+    ValidatorSet,
+};
+
+/// A validator set that an operator vouches for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Checkpoint {
+    /// The chain that it belongs to.
+    pub chain_id: ChainId,
+    /// The set.
+    pub set: ValidatorSet,
+}
+
+/// The newest certified block, and who signs around it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tip {
+    /// The block.
+    pub block: Arc<Block>,
+    /// Its own certificate.
+    pub certificate: Certificate,
+    /// The set that signed it.
+    pub set: ValidatorSet,
+    /// The set that signs the next block.
+    pub next_set: ValidatorSet,
+}
+
+/// Why a proof is not accepted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum ProofError {
+    /// The one error that an honest, up-to-date peer causes: fetch the handovers and try again.
+    #[error("signed by a validator set that is not known yet")]
+    UnknownSet,
+    #[error("signed by a validator set that does not sign that epoch")]
+    WrongSet,
+    #[error("older than the pinned checkpoint")]
+    BeforeCheckpoint,
+    #[error("the checkpoint belongs to another chain")]
+    OtherChain,
+    #[error("the certificate is for another block or epoch")]
+    OtherBlock,
+    #[error("the signers are not a quorum of the validator set")]
+    NoQuorum,
+    #[error("the certificate's signature does not hold")]
+    BadSignature,
+    #[error("the headers do not form a chain")]
+    BrokenChain,
+    #[error("not the last header of an epoch that changed the validator set")]
+    NotHandover,
+    #[error("a handover that is already behind")]
+    OldHandover,
+    #[error("a certified change does not apply: {0}")]
+    Change(#[from] ChangeError),
+}
+
+/// The validator sets of a chain, as far as they are known.
+#[derive(Clone, Debug)]
+pub struct Trust {
+    genesis: Genesis,
+    /// Oldest first, never empty.
+    sets: Vec<ValidatorSet>,
+}
+
+impl Trust {
+    /// Knows the first set.
+    pub fn new(genesis: &Genesis) -> Self {
+        Self { genesis: genesis.clone(), sets: vec![genesis.validators().clone()] }
+    }
+
+    /// Knows the checkpoint's set, and believes no certificate from before it.
+    pub fn pinned(genesis: &Genesis, checkpoint: &Checkpoint) -> Result<Self, ProofError> {
+        if checkpoint.chain_id != *genesis.chain_id() {
+            return Err(ProofError::OtherChain);
+        }
+        Ok(Self { genesis: genesis.clone(), sets: vec![checkpoint.set.clone()] })
+    }
+
+    /// The chain's genesis.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The newest set known. The next handover is of its first epoch or a later one.
+    pub fn latest(&self) -> &ValidatorSet {
+        self.sets.last().expect("there is always a set")
+    }
+
+    /// The newest set known, for others to pin.
+    pub fn checkpoint(&self) -> Checkpoint {
+        Checkpoint { chain_id: *self.genesis.chain_id(), set: self.latest().clone() }
+    }
+
+    /// The set that signs `epoch`, as far as is known. `None` before the checkpoint.
+    pub fn set_for(&self, epoch: u64) -> Option<&ValidatorSet> {
+        self.sets[..self.sets.partition_point(|set| set.first_epoch() <= epoch)].last()
+    }
+
+    /// Learns the next set. Handovers must come in order; on an error nothing changes.
+    pub fn advance(&mut self, handover: &Handover) -> Result<(), ProofError> {
+        let header = &handover.0.header;
+        if !self.genesis.epochs().is_last(header.height) || header.changes.is_empty() {
+            return Err(ProofError::NotHandover);
+        }
+        if handover.epoch() < self.latest().first_epoch() {
+            return Err(ProofError::OldHandover);
+        }
+        let next = self.verify(&handover.0)?.next(header, &self.genesis)?;
+        self.sets.push(next);
+        Ok(())
+    }
+
+    /// Checks that a header is final, and returns the set that signed it.
+    pub fn verify(&self, certified: &Certified) -> Result<&ValidatorSet, ProofError> {
+        self.verify_header(&certified.header, &certified.certificate)
+    }
+
+    /// Checks that the proof's first header is final, and returns it.
+    pub fn verify_final<'a>(&self, proof: &'a FinalProof) -> Result<&'a Header, ProofError> {
+        let headers = &proof.headers;
+        let linked = headers.windows(2).all(|pair| pair[1].parent == pair[0].digest());
+        let (Some(first), Some(last), true) = (headers.first(), headers.last(), linked) else {
+            return Err(ProofError::BrokenChain);
+        };
+        self.verify_header(last, &proof.certificate)?;
+        Ok(first)
+    }
+
+    /// Checks that a block is final. If the tip's two sets differ it is also a handover, which the
+    /// caller passes to [`Self::advance`].
+    pub fn tip(&self, block: Arc<Block>, certificate: Certificate) -> Result<Tip, ProofError> {
+        let set = self.verify_header(block.header(), &certificate)?.clone();
+        let next_set = set.next(block.header(), &self.genesis)?;
+        Ok(Tip { block, certificate, set, next_set })
+    }
+
+    /// [`Self::verify`] for a header and a certificate that are held apart.
+    pub fn verify_header(
+        &self,
+        header: &Header,
+        certificate: &Certificate,
+    ) -> Result<&ValidatorSet, ProofError> {
+        // Views are not compared: an epoch's last block may be proposed again in later ones.
+        let epoch = self.genesis.epochs().of(header.height);
+        if certificate.block() != header.digest()
+            || certificate.epoch() != epoch
+            || header.epoch() != epoch
+        {
+            return Err(ProofError::OtherBlock);
+        }
+        let set = self.set_for(epoch).ok_or(ProofError::BeforeCheckpoint)?;
+        if header.set != set.digest() {
+            let may_be_newer = set == self.latest()
+                && epoch > set.first_epoch()
+                && self.sets.iter().all(|known| known.digest() != header.set);
+            return Err(if may_be_newer { ProofError::UnknownSet } else { ProofError::WrongSet });
+        }
+        certificate.verify(self.genesis.chain_id(), set)?;
+        Ok(set)
+    }
+}
+
+impl Tip {
+    /// The block's height.
+    pub fn height(&self) -> u64 {
+        self.block.height()
+    }
+
+    /// The header with its certificate.
+    pub fn certified(&self) -> Certified {
+        Certified { header: self.block.header().clone(), certificate: self.certificate.clone() }
+    }
+
+    /// The handover, if this block is the last of its set.
+    pub fn handover(&self) -> Option<Handover> {
+        (self.set != self.next_set).then(|| Handover(self.certified()))
+    }
+}

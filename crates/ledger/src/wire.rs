@@ -1,0 +1,121 @@
+//! What all encodings share: big-endian integers, lists behind a 16-bit count, tagged hashes, and
+//! the forms that values take in JSON.
+
+use bytes::BufMut;
+pub use commonware_codec::Error as DecodeError;
+use commonware_codec::{Buf, Copying, Decode, Encode, EncodeSize, Read, ReadExt, Write};
+use sha2::{Digest as _, Sha256};
+
+/// A value with one canonical encoding.
+pub trait Wire: Sized {
+    /// The encoding.
+    fn to_bytes(&self) -> Vec<u8>;
+
+    /// Decodes all of `bytes`; anything left over is an error.
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError>;
+}
+
+impl<T: Encode + Read<Cfg = ()>> Wire for T {
+    fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(self.encode_size());
+        self.write(&mut bytes);
+        bytes
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        Self::decode_cfg(Copying(bytes), &())
+    }
+}
+
+/// SHA-256 of a tag and a message. No tag is a prefix of another.
+pub(crate) fn tagged_hash(tag: &str, message: &[u8]) -> [u8; 32] {
+    Sha256::new().chain_update(tag).chain_update(message).finalize().into()
+}
+
+pub(crate) fn write_list<T: Write>(items: &[T], buf: &mut impl BufMut) {
+    u16::try_from(items.len()).expect("every list's bound fits 16 bits").write(buf);
+    items.iter().for_each(|item| item.write(buf));
+}
+
+pub(crate) fn list_size<T: EncodeSize>(items: &[T]) -> usize {
+    size_of::<u16>() + items.iter().map(T::encode_size).sum::<usize>()
+}
+
+/// Memory grows with the items read, never with the count claimed.
+pub(crate) fn read_list<T: Read<Cfg = ()>>(
+    buf: &mut impl Buf,
+    most: usize,
+) -> Result<Vec<T>, DecodeError> {
+    let count = usize::from(u16::read(buf)?);
+    if count > most {
+        return Err(DecodeError::InvalidLength(count));
+    }
+    (0..count).map(|_| T::read(buf)).collect()
+}
+
+/// Encodes a struct as its fields, in the order given.
+macro_rules! encode_fields {
+    ($name:ident { $($field:ident),+ }) => {
+        impl commonware_codec::Write for $name {
+            fn write(&self, buf: &mut impl bytes::BufMut) {
+                $(commonware_codec::Write::write(&self.$field, buf);)+
+            }
+        }
+
+        impl commonware_codec::EncodeSize for $name {
+            fn encode_size(&self) -> usize {
+                0 $(+ commonware_codec::EncodeSize::encode_size(&self.$field))+
+            }
+        }
+
+        impl commonware_codec::Read for $name {
+            type Cfg = ();
+
+            fn read_cfg(
+                buf: &mut impl commonware_codec::Buf,
+                _: &(),
+            ) -> Result<Self, $crate::DecodeError> {
+                Ok(Self { $($field: commonware_codec::ReadExt::read(buf)?),+ })
+            }
+        }
+    };
+}
+pub(crate) use encode_fields;
+
+/// Gives types the JSON form of their encoding in hex: what is hashed or signed travels as it is.
+macro_rules! serde_as_hex {
+    ($($name:ty),+) => {$(
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                hex::serialize($crate::Wire::to_bytes(self), serializer)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                let bytes: Vec<u8> = hex::deserialize(deserializer)?;
+                $crate::Wire::from_bytes(&bytes).map_err(serde::de::Error::custom)
+            }
+        }
+    )+};
+}
+pub(crate) use serde_as_hex;
+
+/// For `#[serde(with)]`: a `u64` as a decimal string, since JSON numbers lose precision.
+pub mod decimal {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    /// Writes the digits.
+    pub fn serialize<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(value)
+    }
+
+    /// Reads a string of digits and nothing else.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        if !text.bytes().all(|byte| byte.is_ascii_digit()) {
+            return Err(D::Error::custom("expected a string of decimal digits"));
+        }
+        text.parse().map_err(D::Error::custom)
+    }
+}
