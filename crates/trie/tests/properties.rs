@@ -1,0 +1,200 @@
+//! The trie against a naive reference, on random and on ground keys.
+#![allow(clippy::unwrap_used)]
+
+mod reference;
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::num::NonZeroUsize;
+
+use kestrel_trie::stream::{self, BuildError, Packing};
+use kestrel_trie::{Fragment, Hash, Key, Leaf, Lookup, NodeId, Position, Value, View};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use reference::Map;
+
+/// Few enough to repeat. A third share prefixes of every length, up to 255 bits.
+fn key() -> impl Strategy<Value = Key> {
+    let ground = (0..256usize).prop_map(|bit| {
+        let mut key = [0x5a; 32];
+        key[bit / 8] ^= 0x80 >> (bit % 8);
+        Key(key)
+    });
+    prop_oneof![6 => any::<u8>().prop_map(|n| Key::of(&[n])), 3 => ground, 1 => Just(Key([0x5a; 32]))]
+}
+
+fn leaves(most: usize) -> impl Strategy<Value = Vec<Leaf>> {
+    let value = vec(any::<u8>(), 0..=Value::MAX_LEN).prop_map(|bytes| Value::new(&bytes).unwrap());
+    vec((key(), value).prop_map(|(key, value)| Leaf { key, value }), 0..most)
+}
+
+fn extend(map: &mut Map, leaves: &[Leaf]) {
+    map.extend(leaves.iter().map(|leaf| (leaf.key.0, leaf.value.as_bytes().to_vec())));
+}
+
+fn both(leaves: &[Leaf]) -> (Fragment, Map) {
+    let mut map = Map::new();
+    extend(&mut map, leaves);
+    (Fragment::from_leaves(Position::ROOT, leaves).unwrap(), map)
+}
+
+fn expected(map: &Map, key: &Key) -> Lookup {
+    map.get(&key.0).map_or(Lookup::Absent, |bytes| Lookup::Present(Value::new(bytes).unwrap()))
+}
+
+fn keys_of(leaves: &[Leaf]) -> Vec<Key> {
+    leaves.iter().map(|leaf| leaf.key).collect()
+}
+
+fn over_the_wire(fragment: &Fragment) -> Fragment {
+    Fragment::verify(&fragment.encode(), fragment.id()).unwrap()
+}
+
+fn node_ids(fragment: &Fragment) -> BTreeSet<NodeId> {
+    let (mut ids, mut open) = (BTreeSet::new(), vec![(fragment.root(), fragment.position())]);
+    while let Some((node, position)) = open.pop() {
+        if let View::Branch(left, right) = node.view() {
+            let (at_left, at_right) = position.children();
+            open.extend([(left, at_left), (right, at_right)]);
+        }
+        if node.hash() != Hash::EMPTY {
+            ids.insert(NodeId { position, hash: node.hash() });
+        }
+    }
+    ids
+}
+
+proptest! {
+    #[test]
+    fn witnesses_alone_reach_the_same_roots(first in leaves(150), blocks in vec(leaves(20), 1..12)) {
+        let (mut full, mut map) = both(&first);
+        let mut partial = Fragment::stub(full.id());
+        for changes in blocks {
+            let holes = partial.holes(&keys_of(&changes));
+            if !holes.is_empty() {
+                prop_assert_eq!(&partial.clone().update(&changes).unwrap_err().0, &holes);
+            }
+            let fill = |hole: &kestrel_trie::Hole| full.prove(hole.id.position, &hole.keys).unwrap();
+            let pieces: Vec<_> = holes.iter().map(|hole| over_the_wire(&fill(hole))).collect();
+
+            partial = partial.merge(&pieces).update(&changes).unwrap().into_parts().1;
+            full = full.update(&changes).unwrap().into_parts().1;
+            extend(&mut map, &changes);
+            prop_assert_eq!(partial.hash().0, reference::root(&map));
+            prop_assert_eq!(&full, &Fragment::from_leaves(Position::ROOT, full.leaves()).unwrap());
+            prop_assert_eq!(&partial.merge(&[&full]), &full);
+        }
+    }
+
+    #[test]
+    fn not_held_is_never_taken_for_absent(
+        all in leaves(150), proven in vec(key(), 0..10), mut asked in vec(key(), 0..40),
+    ) {
+        let (full, map) = both(&all);
+        let proof = over_the_wire(&full.prove(Position::ROOT, &proven).unwrap());
+        for key in &proven {
+            prop_assert_eq!(proof.get(key), expected(&map, key));
+        }
+        asked.sort();
+        let hidden: BTreeSet<Key> = proof.holes(&asked).into_iter().flat_map(|h| h.keys).collect();
+        for (key, found) in asked.iter().zip(proof.get_many(&asked)) {
+            prop_assert_eq!(found, proof.get(key));
+            prop_assert_eq!(found, if hidden.contains(key) { Lookup::Missing } else { expected(&map, key) });
+        }
+    }
+
+    #[test]
+    fn a_proof_reveals_only_its_keys_paths(all in leaves(150), keys in vec(key(), 0..10), held in 0..12usize) {
+        let (full, _) = both(&all);
+        let proof = full.prove(Position::ROOT, &keys).unwrap();
+        for id in node_ids(&proof) {
+            let on_a_path = keys.iter().any(|key| id.position.covers(key));
+            prop_assert_eq!(proof.node(id.position).unwrap().is_stub(), !on_a_path);
+        }
+        let pieces = full.prove_below(held, &keys);
+        prop_assert!(pieces.iter().all(|piece| piece.position().depth() == held));
+        prop_assert_eq!(full.top(held).merge(&pieces).prove(Position::ROOT, &keys).unwrap(), proof);
+    }
+
+    #[test]
+    fn merging_proofs_proves_the_union(all in leaves(150), sets in vec(vec(key(), 0..6), 0..6)) {
+        let (full, _) = both(&all);
+        let proofs: Vec<_> = sets.iter().map(|keys| full.prove(Position::ROOT, keys).unwrap()).collect();
+        let union = full.prove(Position::ROOT, &sets.concat()).unwrap();
+        prop_assert_eq!(Fragment::stub(full.id()).merge(&proofs), union);
+    }
+
+    #[test]
+    fn an_older_version_fills_just_what_did_not_change(all in leaves(150), changes in leaves(20)) {
+        let (old, _) = both(&all);
+        let new = old.clone().update(&changes).unwrap().into_parts().1;
+        let touched = new.prove(Position::ROOT, &keys_of(&changes)).unwrap();
+        let merged = touched.merge(&[&old]);
+        prop_assert_eq!(&over_the_wire(&merged), &merged);
+        prop_assert!(merged.stubs().iter().all(|stub| !node_ids(&old).contains(stub)));
+    }
+
+    #[test]
+    fn an_update_names_its_new_and_replaced_nodes(all in leaves(150), changes in leaves(20)) {
+        let (old, _) = both(&all);
+        let new = old.clone().update(&changes).unwrap().into_parts().1;
+        let update = old.prove(Position::ROOT, &keys_of(&changes)).unwrap().update(&changes).unwrap();
+        let (old, new) = (node_ids(&old), node_ids(&new));
+        prop_assert_eq!(update.created(), new.difference(&old).copied().collect::<Vec<_>>());
+        prop_assert_eq!(update.replaced(), old.difference(&new).copied().collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn a_streamed_build_gives_the_same_trie(all in leaves(300), levels in 1..9usize, bucket in 1..20usize) {
+        let (full, map) = both(&all);
+        let packing = Packing { levels: levels.try_into().unwrap(), bucket: bucket.try_into().unwrap() };
+        let mut pieces: Vec<Fragment> = Vec::new();
+        let root = stream::build(full.leaves().iter().copied(), packing, |piece| {
+            assert!(piece.stubs().iter().all(|stub| pieces.iter().any(|p| p.id() == *stub)));
+            assert_eq!(piece.position().depth() % levels, 0);
+            pieces.push(piece);
+            Ok::<(), Infallible>(())
+        }).unwrap();
+        prop_assert_eq!(root.0, reference::root(&map));
+        prop_assert_eq!(Fragment::stub(NodeId::root(root)).merge(&pieces), full);
+    }
+
+    #[test]
+    fn no_random_bytes_verify(all in leaves(20), bytes in vec(any::<u8>(), 0..200)) {
+        let (full, _) = both(&all);
+        prop_assert!(Fragment::verify(&bytes, full.id()).is_err() || bytes == full.encode());
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn no_flipped_dropped_or_added_byte_verifies(all in leaves(30), keys in vec(key(), 0..4), extra: u8) {
+        let proof = both(&all).0.prove(Position::ROOT, &keys).unwrap();
+        let bytes = proof.encode();
+        for at in 0..=bytes.len() {
+            let (front, back) = bytes.split_at(at);
+            let mut spoiled = vec![[front, &[extra], back].concat()];
+            if let Some((byte, rest)) = back.split_first() {
+                spoiled.extend([front.to_vec(), [front, rest].concat()]);
+                spoiled.extend((0..8).map(|bit| [front, &[byte ^ 1 << bit], rest].concat()));
+            }
+            prop_assert!(spoiled.iter().all(|bytes| Fragment::verify(bytes, proof.id()).is_err()));
+        }
+    }
+}
+
+#[test]
+fn a_streamed_build_refuses_disorder_wherever_it_is() {
+    let all: Vec<_> =
+        (0..100).map(|n| Leaf { key: Key::of(&[n]), value: Value::new(&[]).unwrap() }).collect();
+    let sorted = both(&all).0.leaves().to_vec();
+    let packing = Packing { levels: NonZeroUsize::MIN, bucket: NonZeroUsize::MIN };
+    for at in 1..sorted.len() {
+        let mut leaves = sorted.clone();
+        leaves[at] = leaves[at - 1];
+        let result = stream::build(leaves, packing, |_| Ok::<(), Infallible>(()));
+        assert_eq!(result, Err(BuildError::Unsorted(sorted[at - 1].key)));
+    }
+}
