@@ -11,7 +11,8 @@ const BRANCH_DOMAIN: u8 = 1;
 
 /// The hash of a subtree.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Hash(pub [u8; 32]);
+#[cfg_attr(feature = "serde", derive(serde::Serialize, serde::Deserialize))]
+pub struct Hash(#[cfg_attr(feature = "serde", serde(with = "hex"))] pub [u8; 32]);
 
 impl Hash {
     /// Stands for a subtree with no leaves, at any depth.

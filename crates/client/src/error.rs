@@ -1,0 +1,42 @@
+//! Why a call to a node brought no answer.
+
+use crate::{ApiError, DropReason, ErrorCode, VerifyError};
+
+/// Why a call failed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The node refused.
+    #[error(transparent)]
+    Api(#[from] ApiError),
+    /// The node cannot be reached, or did not answer in time.
+    #[error("no answer from the node")]
+    Transport(#[from] reqwest::Error),
+    /// What came back is not what the API promises.
+    #[error("the node's reply cannot be read: {0}")]
+    Malformed(String),
+    /// The answer's proof does not hold.
+    #[error("the node's answer does not verify: {0}")]
+    Verify(#[from] VerifyError),
+    /// The node gave up a transfer that was being waited for.
+    #[error("the node dropped the transfer ({0:?})")]
+    Dropped(DropReason),
+    /// The node's address is not one.
+    #[error("`{0}` is not an address such as http://127.0.0.1:9000")]
+    BadUrl(String),
+}
+
+impl Error {
+    /// Whether the same call may succeed later.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Transport(_) | Self::Api(ApiError { retryable: true, .. }))
+    }
+
+    /// The code, if the node refused.
+    pub fn code(&self) -> Option<ErrorCode> {
+        if let Self::Api(error) = self { Some(error.code) } else { None }
+    }
+
+    pub(crate) fn malformed(why: impl ToString) -> Self {
+        Self::Malformed(why.to_string())
+    }
+}

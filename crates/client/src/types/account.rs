@@ -1,0 +1,81 @@
+//! Asking for an account.
+
+use kestrel_ledger::{Account, Certificate, FinalProof, Header, decimal};
+use kestrel_trie::{Fragment, Hash};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::schema::{Decimal, Hex, Hex32};
+
+/// The query string of `GET /v1/accounts/ADDRESS`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
+#[serde(default)]
+#[into_params(parameter_in = Query)]
+pub struct AccountQuery {
+    /// Answer at this height or a later one, or refuse.
+    pub min_height: Option<u64>,
+    /// Answer from the newest final state held, even if no peer confirms that it is current.
+    pub stale: bool,
+    /// Add what is needed to check the answer against the validator set.
+    pub proof: bool,
+}
+
+/// An account at a final height.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountAnswer {
+    /// The final height for which this is right.
+    pub height: u64,
+    /// The state root at that height.
+    #[schema(value_type = Hex32)]
+    pub state_root: Hash,
+    /// False for a proven absence, and then the numbers are zero.
+    pub exists: bool,
+    /// What it holds.
+    #[serde(with = "decimal")]
+    #[schema(value_type = Decimal)]
+    pub balance: u64,
+    /// The nonce of its next transfer.
+    #[serde(with = "decimal")]
+    #[schema(value_type = Decimal)]
+    pub nonce: u64,
+    /// Only if it was asked for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub proof: Option<AccountProof>,
+}
+
+impl AccountAnswer {
+    /// An answer without a proof. `None` is an absence.
+    pub fn new(height: u64, state_root: Hash, account: Option<Account>) -> Self {
+        let Account { balance, nonce } = account.unwrap_or_default();
+        Self { height, state_root, exists: account.is_some(), balance, nonce, proof: None }
+    }
+
+    /// The account, if it exists.
+    pub fn account(&self) -> Option<Account> {
+        self.exists.then_some(Account { balance: self.balance, nonce: self.nonce })
+    }
+}
+
+/// Leads from a quorum's signature to one account, or to its absence.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountProof {
+    /// The fragment of the trie from the state root to where the account is or would be.
+    #[serde(with = "hex")]
+    #[schema(value_type = Hex)]
+    pub path: Vec<u8>,
+    /// The header of the answer's height, then its descendants' up to the certified one.
+    #[schema(value_type = Vec<Hex>)]
+    pub headers: Vec<Header>,
+    /// The certificate of the last header. At height 0 there is none, and no header: the genesis
+    /// file has the root.
+    #[schema(value_type = Option<Hex>)]
+    pub certificate: Option<Certificate>,
+}
+
+impl AccountProof {
+    /// From the path to an account, and the proof that its root is final unless that is genesis.
+    pub fn new(path: &Fragment, finality: Option<FinalProof>) -> Self {
+        let (headers, certificate) = finality.map(|it| (it.headers, it.certificate)).unzip();
+        Self { path: path.encode(), headers: headers.unwrap_or_default(), certificate }
+    }
+}

@@ -1,0 +1,19 @@
+//! The JSON of the HTTP API. The node writes these very types, and its OpenAPI description is
+//! generated from them.
+
+mod account;
+mod block;
+mod error;
+mod event;
+pub mod schema;
+mod status;
+mod transfer;
+mod validators;
+
+pub use account::{AccountAnswer, AccountProof, AccountQuery};
+pub use block::{BlockAnswer, BlockCertificate};
+pub use error::{ApiError, ErrorCode};
+pub use event::{Event, Step};
+pub use status::{Outcome, Overview, Peer, Phase, Role, Status, Traffic, VoteRecord};
+pub use transfer::{DropReason, MAX_BATCH, RejectCode, Rejected, Submitted, TransferFate};
+pub use validators::{ChangeAccepted, Handovers, Validators};

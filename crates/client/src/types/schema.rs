@@ -1,0 +1,101 @@
+//! OpenAPI descriptions of the ledger's types, which know nothing of HTTP.
+//!
+//! No value of these is ever made. The API's fuzz test holds them against what a node really says.
+
+#![expect(missing_docs, reason = "the ledger's own types document the fields")]
+
+use utoipa::{
+    PartialSchema, ToSchema,
+    openapi::{ObjectBuilder, RefOr, Schema, Type},
+};
+
+macro_rules! strings {
+    ($($name:ident: $pattern:literal, $description:literal;)+) => {$(
+        #[doc = $description]
+        pub struct $name;
+
+        impl ToSchema for $name {}
+
+        impl PartialSchema for $name {
+            fn schema() -> RefOr<Schema> {
+                let string = ObjectBuilder::new().schema_type(Type::String);
+                string.pattern(Some($pattern)).description(Some($description)).into()
+            }
+        }
+    )+};
+}
+
+strings! {
+    Hex32: "^[0-9a-fA-F]{64}$", "32 bytes in hex: an address, a hash or a key.";
+    Hex64: "^[0-9a-fA-F]{128}$", "An Ed25519 signature in hex.";
+    Hex: "^([0-9a-fA-F]{2})*$", "Bytes in hex, encoded as the protocol's description says.";
+    Decimal: "^[0-9]+$", "An unsigned 64-bit number as a decimal string.";
+}
+
+/// A signed payment.
+#[derive(ToSchema)]
+pub struct Transfer {
+    pub from: Hex32,
+    pub to: Hex32,
+    pub amount: Decimal,
+    pub nonce: Decimal,
+    pub signature: Hex64,
+}
+
+/// A member of a validator set.
+#[derive(ToSchema)]
+pub struct Validator {
+    pub mesh_key: Hex32,
+    pub vote_key: Hex,
+    pub mesh_address: String,
+    pub state_address: String,
+}
+
+/// Validators in the order of a certificate's signers.
+#[derive(ToSchema)]
+pub struct ValidatorSet {
+    pub first_epoch: u64,
+    pub serial: u64,
+    pub validators: Vec<Validator>,
+}
+
+/// The last header of an epoch that changed the set, certified by the outgoing set.
+#[derive(ToSchema)]
+pub struct Handover {
+    pub header: Hex,
+    pub certificate: Hex,
+}
+
+/// A numbered change of the validator set, with the governors' approvals.
+#[derive(ToSchema)]
+pub struct Change {
+    pub serial: u64,
+    pub action: Action,
+    pub approvals: Vec<Approval>,
+}
+
+/// What a change does.
+#[derive(ToSchema)]
+#[schema(rename_all = "snake_case")]
+pub enum Action {
+    Add {
+        mesh_key: Hex32,
+        vote_key: Hex,
+        mesh_address: String,
+        state_address: String,
+        possession: Hex,
+    },
+    Remove(Hex32),
+    Move {
+        mesh_key: Hex32,
+        mesh_address: String,
+        state_address: String,
+    },
+}
+
+/// One governor's signature of a change.
+#[derive(ToSchema)]
+pub struct Approval {
+    pub governor: u8,
+    pub signature: Hex64,
+}

@@ -1,0 +1,151 @@
+//! What a node says about itself.
+
+use std::collections::BTreeMap;
+
+use kestrel_ledger::ChainId;
+use kestrel_trie::Hash;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::schema::Hex32;
+
+/// The answer of `GET /v1/status`. The default is that of a node that has only just started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The newest final height that the node's state has reached. Null until one is known.
+    pub height: Option<u64>,
+    /// The state root at that height.
+    #[schema(value_type = Option<Hex32>)]
+    pub state_root: Option<Hash>,
+    /// Whether it signs votes.
+    pub voting: bool,
+    /// Whether it holds the whole state.
+    pub complete: bool,
+    /// The share of the state that it holds, from 0 to 1.
+    pub fill: f64,
+    /// All peer traffic received since the start.
+    pub bytes_received: u64,
+    /// All peer traffic sent since the start.
+    pub bytes_sent: u64,
+    /// The same traffic by what it was for, such as `consensus`, `witness` or `fill`.
+    pub bytes_by_purpose: BTreeMap<String, Traffic>,
+    /// The chain that it belongs to.
+    #[schema(value_type = Option<Hex32>)]
+    pub chain_id: Option<ChainId>,
+    /// Whether it is in the current validator set.
+    pub role: Role,
+    /// How far its join has come.
+    pub phase: Phase,
+    /// Whether it is in touch with the chain, and so answers queries.
+    pub ready: bool,
+    /// How many blocks its state is behind the newest final block that it knows of.
+    pub lag: u64,
+    /// How many peers it is connected to for state and history.
+    pub peers: u64,
+    /// The bytes that the fill has received since the start.
+    pub fill_bytes: u64,
+    /// The recent growth of `fill`, in shares of the state a second.
+    pub fill_rate: f64,
+    /// When the state would be complete at that rate. Null unless it is growing.
+    pub fill_seconds_left: Option<f64>,
+    /// Transfers in its mempool.
+    pub pending_transfers: u64,
+    /// When the process started, in Unix milliseconds.
+    pub started_ms: u64,
+    /// The epoch that it is voting in.
+    pub epoch: Option<u64>,
+    /// The view that it is voting in.
+    pub view: Option<u64>,
+    /// The index of that view's leader.
+    pub leader: Option<u32>,
+}
+
+/// Bytes exchanged with peers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Traffic {
+    /// From peers.
+    pub received: u64,
+    /// To peers.
+    pub sent: u64,
+}
+
+/// A node's part in the chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// A member of the current set.
+    Validator,
+    /// Anyone else.
+    #[default]
+    Follower,
+}
+
+/// The stages of a join. A node that falls behind goes back to an earlier one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// It is opening its files.
+    #[default]
+    Starting,
+    /// It is looking for the newest final block, or bringing its state up to it.
+    CatchingUp,
+    /// It is on duty, on a partial state.
+    Filling,
+    /// It is on duty, and holds the whole state.
+    Complete,
+}
+
+/// The answer of `GET /v1/overview`: all that the status page draws.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Overview {
+    /// As `GET /v1/status` gives it.
+    pub status: Status,
+    /// The key space in equal parts, in order, each with the share of it that is held.
+    pub held: Vec<f32>,
+    /// What became of the latest proposals here, oldest first.
+    pub votes: Vec<VoteRecord>,
+    /// The nodes that it knows.
+    pub peers: Vec<Peer>,
+}
+
+/// What a validator did about one proposal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VoteRecord {
+    /// The proposal's epoch.
+    pub epoch: u64,
+    /// The proposal's view.
+    pub view: u64,
+    /// The block's height, where the node learnt it.
+    pub height: Option<u64>,
+    /// Whether it voted, and how soon.
+    pub outcome: Outcome,
+    /// From its own first sight of the proposal to its vote or abstention.
+    pub delay_ms: Option<u64>,
+    /// Why it abstained.
+    pub reason: Option<String>,
+}
+
+/// How a proposal ended for a validator, by its own clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It has not decided yet.
+    Pending,
+    /// It voted within a second.
+    OnTime,
+    /// It voted later.
+    Late,
+    /// It did not vote.
+    Abstained,
+}
+
+/// Another node, as this one sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Peer {
+    /// Its state address.
+    pub address: String,
+    /// Whether a connection to it is open.
+    pub connected: bool,
+    /// The round trip to it, once measured.
+    pub round_trip_ms: Option<f64>,
+}

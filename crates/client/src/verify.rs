@@ -1,0 +1,69 @@
+//! Checks an answer from the validators' signatures down to the account. No I/O.
+//!
+//! A verified answer is right for the height that it names. That it is recent is a separate
+//! matter: a node can always show an old truth, so look at the height or the timestamp.
+
+use kestrel_ledger::{Account, Address, FinalProof, MalformedAccount, ProofError, Trust};
+use kestrel_trie::{Fragment, Hash, Lookup, NodeId};
+
+use crate::{AccountAnswer, AccountProof};
+
+/// An account, or its absence, that a quorum of validators vouches for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Verified {
+    /// The final height.
+    pub height: u64,
+    /// That block's time in Unix milliseconds.
+    pub timestamp: u64,
+    /// The state root at that height.
+    pub state_root: Hash,
+    /// `None` if there is no such account.
+    pub account: Option<Account>,
+}
+
+/// Why an answer is not believed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum VerifyError {
+    #[error("it carries no proof")]
+    NoProof,
+    #[error("its block is not proven final: {0}")]
+    Finality(#[from] ProofError),
+    #[error("its path does not lead to the state root: {0}")]
+    Path(#[from] kestrel_trie::VerifyError),
+    #[error("its path does not reach this account")]
+    OtherAccount,
+    #[error(transparent)]
+    Malformed(#[from] MalformedAccount),
+    #[error("it says something other than its proof")]
+    Contradiction,
+    #[error("it is for height {height}, and at least {least} was asked for")]
+    TooOld { height: u64, least: u64 },
+}
+
+/// Checks every field of an answer about `address` against its proof.
+pub fn verify_account(
+    trust: &Trust,
+    address: &Address,
+    answer: &AccountAnswer,
+) -> Result<Verified, VerifyError> {
+    let AccountProof { path, headers, certificate } =
+        answer.proof.clone().ok_or(VerifyError::NoProof)?;
+    let finality = certificate.map(|certificate| FinalProof { headers, certificate });
+    let header = match &finality {
+        Some(finality) => trust.verify_final(finality)?,
+        None => trust.genesis().block().header(),
+    };
+    let (height, timestamp, state_root) = (header.height, header.timestamp, header.state_root);
+    let account = match Fragment::verify(&path, NodeId::root(state_root))?.get(&address.key()) {
+        Lookup::Present(value) => Some(Account::from_value(&value)?),
+        Lookup::Absent => None,
+        Lookup::Missing => return Err(VerifyError::OtherAccount),
+    };
+    if AccountAnswer::new(height, state_root, account) != (AccountAnswer { proof: None, ..*answer })
+    {
+        return Err(VerifyError::Contradiction);
+    }
+    Ok(Verified { height, timestamp, state_root, account })
+}
