@@ -1,1 +1,4 @@
 //! A Kestrel node.
+
+pub mod config;
+pub mod home;

@@ -1,0 +1,207 @@
+//! `config.toml`: what an operator chooses for one node. What all nodes must agree on is in genesis.
+//!
+//! Every setting has a default, and a misspelt one is an error.
+
+use std::{
+    fmt::Write,
+    net::{Ipv4Addr, SocketAddr},
+    num::{NonZeroU64, NonZeroUsize},
+    path::PathBuf,
+    str::FromStr,
+};
+
+use kestrel_ledger::Endpoint;
+use serde::{Deserialize, Serialize};
+
+/// A node's settings.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// Where it listens.
+    pub listen: Listen,
+    /// How it finds other nodes, and they it.
+    pub network: Network,
+    /// The accounts.
+    pub state: State,
+    /// The final blocks.
+    pub chain: Chain,
+    /// Transfers that wait for a block.
+    pub mempool: Mempool,
+}
+
+/// The three ports of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Listen {
+    /// The HTTP API.
+    pub api: SocketAddr,
+    /// The validators' mesh.
+    pub mesh: SocketAddr,
+    /// State and blocks for other nodes.
+    pub state: SocketAddr,
+}
+
+/// Peers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    /// State addresses to try first.
+    pub peers: Vec<Endpoint>,
+    /// The state address that this node gives others.
+    pub advertise: Option<Endpoint>,
+}
+
+/// The store and the fill.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct State {
+    /// How many old versions of the state are kept.
+    pub retain_blocks: NonZeroU64,
+    /// Whether missing state is fetched in the background.
+    pub fill: bool,
+    /// Memory for cached pages, in megabytes.
+    pub cache_mb: u32,
+}
+
+/// History and trust.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Chain {
+    /// How many of the newest final blocks are kept. `None` keeps all.
+    pub history_blocks: Option<NonZeroU64>,
+    /// A file with a validator set to trust in place of genesis's, relative to the home.
+    pub checkpoint: Option<PathBuf>,
+}
+
+/// The mempool's bounds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Mempool {
+    /// In all.
+    pub max_transfers: NonZeroUsize,
+    /// From one sender.
+    pub max_per_sender: NonZeroUsize,
+}
+
+impl Default for Listen {
+    fn default() -> Self {
+        Self {
+            api: (Ipv4Addr::LOCALHOST, 9000).into(),
+            mesh: (Ipv4Addr::UNSPECIFIED, 9001).into(),
+            state: (Ipv4Addr::UNSPECIFIED, 9002).into(),
+        }
+    }
+}
+
+impl Default for State {
+    fn default() -> Self {
+        Self { retain_blocks: const { NonZeroU64::new(120).unwrap() }, fill: true, cache_mb: 512 }
+    }
+}
+
+impl State {
+    /// `cache_mb` in bytes.
+    pub fn cache_bytes(&self) -> usize {
+        self.cache_mb as usize * 1_000_000
+    }
+}
+
+impl Default for Mempool {
+    fn default() -> Self {
+        Self {
+            max_transfers: const { NonZeroUsize::new(200_000).unwrap() },
+            max_per_sender: const { NonZeroUsize::new(20_000).unwrap() },
+        }
+    }
+}
+
+/// A config that cannot be read, in one line.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("line {line}: {message}")]
+pub struct ConfigError {
+    line: usize,
+    message: String,
+}
+
+impl FromStr for Config {
+    type Err = ConfigError;
+
+    fn from_str(text: &str) -> Result<Self, ConfigError> {
+        toml::from_str(text).map_err(|error| {
+            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+            ConfigError {
+                line: 1 + before.filter(|byte| *byte == b'\n').count(),
+                message: error.message().replace('\n', ", "),
+            }
+        })
+    }
+}
+
+impl Config {
+    /// Every setting with its comment. One that has its default value stays commented out.
+    const TEMPLATE: &str = include_str!("config.toml");
+
+    /// The commented file that parses to this config.
+    pub fn to_toml(&self) -> String {
+        let table = |config| toml::Table::try_from(config).expect("a config is a table");
+        let (chosen, defaults) = (table(self), table(&Self::default()));
+        let (mut text, mut section) = (String::new(), "");
+        for line in Self::TEMPLATE.lines() {
+            if line.starts_with('[') {
+                section = line.trim_matches(['[', ']']);
+            }
+            let name = line.strip_prefix('#').and_then(|rest| rest.split_once(" = "));
+            let changed = name.and_then(|(name, _)| {
+                let value = chosen[section].get(name)?;
+                (defaults[section].get(name) != Some(value)).then_some((name, value))
+            });
+            match changed {
+                Some((name, value)) => writeln!(text, "{name} = {value}"),
+                None => writeln!(text, "{line}"),
+            }
+            .expect("a string grows");
+        }
+        text
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The template with every setting uncommented.
+    fn all_set() -> Config {
+        let is_setting = |line: &str| line.starts_with('#') && !line.starts_with("# ");
+        let lines = Config::TEMPLATE.lines().map(|line| &line[usize::from(is_setting(line))..]);
+        lines.collect::<Vec<_>>().join("\n").parse().unwrap()
+    }
+
+    #[test]
+    fn the_template_shows_the_true_defaults() {
+        assert_eq!(Config::TEMPLATE.parse(), Ok(Config::default()));
+        let (shown, default) = (all_set(), Config::default());
+        assert_eq!(
+            (shown.listen, shown.state, shown.mempool),
+            (default.listen, default.state, default.mempool)
+        );
+    }
+
+    #[test]
+    fn every_setting_survives_writing() {
+        let mut config = all_set();
+        let port = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+        config.listen = Listen { api: port(1), mesh: port(2), state: port(3) };
+        config.state = State { retain_blocks: NonZeroU64::MIN, fill: false, cache_mb: 1 };
+        config.mempool =
+            Mempool { max_transfers: NonZeroUsize::MIN, max_per_sender: NonZeroUsize::MIN };
+        assert_eq!(config.to_toml().parse(), Ok(config));
+    }
+
+    #[test]
+    fn a_mistake_is_one_line_that_names_its_place() {
+        for text in ["[state]\n\nretain = 5", "[state]\n\nretain_blocks = 0", "\n\nx y"] {
+            let error = text.parse::<Config>().unwrap_err().to_string();
+            assert!(error.starts_with("line 3: ") && !error.contains('\n'), "{error}");
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! A node's folder:
+//!
+//! ```text
+//! config.toml   genesis.json   node.key     the operator's; a node only reads them
+//! data/         all that a node writes; removing it is a wiped disk
+//!   lock   identity.json   state/   chain/   consensus/
+//! ```
+//!
+//! An open [`Home`] holds the lock on `data/`, and has seen that the data is this chain's and in a
+//! format that this build reads. Every error is one line that says what to do.
+
+mod data;
+mod secret;
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use kestrel_ledger::{Checkpoint, Genesis, NodeKey, Trust};
+use serde::de::DeserializeOwned;
+
+pub use self::secret::Secret;
+use crate::config::Config;
+
+/// The settings' file in a home.
+pub const CONFIG_FILE: &str = "config.toml";
+/// The genesis's file in a home.
+pub const GENESIS_FILE: &str = "genesis.json";
+/// The node's key file in a home.
+pub const KEY_FILE: &str = "node.key";
+/// The folder in a home that holds all that the node writes.
+pub const DATA_DIR: &str = "data";
+
+/// Why a home or one of its files cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum HomeError {
+    #[error("{path} has no {CONFIG_FILE}: check --home, or make a home with `kestrel init`")]
+    NotAHome { path: PathBuf },
+    #[error("{path} already exists: choose another place, or remove it first")]
+    Exists { path: PathBuf },
+    #[error("cannot use {path}: {error}")]
+    Io { path: PathBuf, error: io::Error },
+    #[error("{path}: {problem}; correct the file and try again")]
+    Malformed { path: PathBuf, problem: String },
+    #[error("other users can read {path}: run `chmod 600 {path}`")]
+    ExposedKey { path: PathBuf },
+    #[error("{path} is in use: stop the node that runs on it, or choose another --home")]
+    InUse { path: PathBuf },
+    #[error(
+        "{path} holds the data of another chain ({found}): restore that chain's {GENESIS_FILE}, \
+         or remove the folder to join this one"
+    )]
+    OtherChain { path: PathBuf, found: kestrel_ledger::ChainId },
+    #[error(
+        "{path} is in format {found} and this build reads format {}: run the release that wrote \
+         it, or remove the folder to join afresh",
+        data::FORMAT
+    )]
+    OtherFormat { path: PathBuf, found: u32 },
+}
+
+impl HomeError {
+    fn io(path: &Path) -> impl FnOnce(io::Error) -> Self {
+        move |error| match error.kind() {
+            io::ErrorKind::AlreadyExists => Self::Exists { path: path.into() },
+            _ => Self::Io { path: path.into(), error },
+        }
+    }
+
+    fn malformed(path: &Path, problem: impl ToString) -> Self {
+        Self::Malformed { path: path.into(), problem: problem.to_string() }
+    }
+}
+
+/// A home that this process alone uses, until the value is dropped.
+#[derive(Debug)]
+pub struct Home {
+    /// The settings. Flags may override them before the node starts.
+    pub config: Config,
+    /// The chain.
+    pub genesis: Genesis,
+    /// The node's keys.
+    pub key: NodeKey,
+    /// Where trust begins: at the pinned checkpoint, or else at genesis.
+    pub trust: Trust,
+    data: PathBuf,
+    _lock: File,
+}
+
+impl Home {
+    /// Writes a new home with no data. It never overwrites a file.
+    pub fn create(
+        path: &Path,
+        config: &Config,
+        genesis: &Genesis,
+        key: &Secret,
+    ) -> Result<(), HomeError> {
+        fs::create_dir_all(path).map_err(HomeError::io(path))?;
+        let files = [KEY_FILE, GENESIS_FILE, CONFIG_FILE].map(|name| path.join(name));
+        if let Some(taken) = files.iter().find(|file| file.exists()) {
+            return Err(HomeError::Exists { path: taken.clone() });
+        }
+        let [key_file, genesis_file, config_file] = files;
+        key.write(&key_file)?;
+        write_json(&genesis_file, genesis)?;
+        fs::write(&config_file, config.to_toml()).map_err(HomeError::io(&config_file))
+    }
+
+    /// Reads a home and locks its data folder, which it makes if there is none.
+    pub fn open(path: &Path) -> Result<Self, HomeError> {
+        let config = read_config(path)?;
+        let genesis: Genesis = read_json(&path.join(GENESIS_FILE))?;
+        let key = Secret::read(&path.join(KEY_FILE))?.node_key();
+        let trust = read_trust(path, &config, &genesis)?;
+        let data = path.join(DATA_DIR);
+        let _lock = data::claim(&data, genesis.chain_id())?;
+        Ok(Self { config, genesis, key, trust, data, _lock })
+    }
+
+    /// `data/`.
+    pub fn data_dir(&self) -> &Path {
+        &self.data
+    }
+
+    /// The store's folder.
+    pub fn state_dir(&self) -> PathBuf {
+        self.data.join("state")
+    }
+
+    /// The folder of final blocks, certificates and handovers.
+    pub fn chain_dir(&self) -> PathBuf {
+        self.data.join("chain")
+    }
+
+    /// The folder of the engine's journals.
+    pub fn consensus_dir(&self) -> PathBuf {
+        self.data.join("consensus")
+    }
+}
+
+/// The settings of the home at `home`, which may be in use.
+pub fn read_config(home: &Path) -> Result<Config, HomeError> {
+    let path = home.join(CONFIG_FILE);
+    let text = fs::read_to_string(&path).map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound => HomeError::NotAHome { path: home.into() },
+        _ => HomeError::io(&path)(error),
+    })?;
+    text.parse().map_err(|error| HomeError::malformed(&path, error))
+}
+
+/// Where trust begins for the home at `home`, which may be in use.
+pub fn read_trust(home: &Path, config: &Config, genesis: &Genesis) -> Result<Trust, HomeError> {
+    let Some(file) = &config.chain.checkpoint else { return Ok(Trust::new(genesis)) };
+    let path = home.join(file);
+    Trust::pinned(genesis, &read_json::<Checkpoint>(&path)?)
+        .map_err(|error| HomeError::malformed(&path, error))
+}
+
+/// Reads a genesis, a checkpoint or the like.
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, HomeError> {
+    let bytes = fs::read(path).map_err(HomeError::io(path))?;
+    serde_json::from_slice(&bytes).map_err(|error| HomeError::malformed(path, error))
+}
+
+/// Writes JSON for people to read, replacing the file if there is one.
+pub fn write_json(path: &Path, value: &impl serde::Serialize) -> Result<(), HomeError> {
+    let text = serde_json::to_string_pretty(value).expect("our types have JSON forms");
+    fs::write(path, text + "\n").map_err(HomeError::io(path))
+}

@@ -1,0 +1,63 @@
+//! Key files. Each holds one seed of 32 bytes in hex, and only its owner may read it.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    path::Path,
+};
+
+use kestrel_ledger::{AccountKey, NodeKey};
+use zeroize::Zeroizing;
+
+use super::HomeError;
+
+/// The seed of a node's keys, or of an account's or a governor's key.
+pub struct Secret(Zeroizing<[u8; 32]>);
+
+impl From<[u8; 32]> for Secret {
+    fn from(seed: [u8; 32]) -> Self {
+        Self(Zeroizing::new(seed))
+    }
+}
+
+impl Secret {
+    /// A new one from the system's randomness.
+    pub fn generate() -> Self {
+        rand::random::<[u8; 32]>().into()
+    }
+
+    /// Reads a key file, unless others can read it too.
+    pub fn read(path: &Path) -> Result<Self, HomeError> {
+        let text = Zeroizing::new(fs::read(path).map_err(HomeError::io(path))?);
+        let mut secret = Self::from([0; 32]);
+        hex::decode_to_slice(text.trim_ascii(), &mut *secret.0)
+            .map_err(|_| HomeError::malformed(path, "a key file holds 64 hex digits"))?;
+        if fs::metadata(path).map_err(HomeError::io(path))?.permissions().mode() & 0o077 != 0 {
+            return Err(HomeError::ExposedKey { path: path.into() });
+        }
+        Ok(secret)
+    }
+
+    /// Writes a new key file with mode 0600. It never overwrites one.
+    pub fn write(&self, path: &Path) -> Result<(), HomeError> {
+        let text = Zeroizing::new(hex::encode(self.0.as_slice()));
+        File::options()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(path)
+            .and_then(|mut file| writeln!(file, "{}", text.as_str()))
+            .map_err(HomeError::io(path))
+    }
+
+    /// The keys of the node with this seed.
+    pub fn node_key(&self) -> NodeKey {
+        NodeKey::from_seed(&self.0)
+    }
+
+    /// The key of the account or governor with this seed.
+    pub fn account_key(&self) -> AccountKey {
+        AccountKey::from_seed(&self.0)
+    }
+}
