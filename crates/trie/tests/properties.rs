@@ -198,3 +198,16 @@ fn a_streamed_build_refuses_disorder_wherever_it_is() {
         assert_eq!(result, Err(BuildError::Unsorted(sorted[at - 1].key)));
     }
 }
+
+#[test]
+fn a_large_trie_with_mixed_values_has_the_reference_root() {
+    let leaf = |n: u32, salt: u32| {
+        let key = Key::of(&n.to_le_bytes());
+        Leaf { key, value: Value::new(&key.0[..((n + salt) % 33) as usize]).unwrap() }
+    };
+    let (full, mut map) = both(&(0..20_000).map(|n| leaf(n, 0)).collect::<Vec<_>>());
+    let changes: Vec<_> = (17_000..23_000).map(|n| leaf(n, 1)).collect();
+    let witness = over_the_wire(&full.prove(Position::ROOT, &keys_of(&changes)).unwrap());
+    extend(&mut map, &changes);
+    assert_eq!(witness.update(&changes).unwrap().after().hash().0, reference::root(&map));
+}
