@@ -35,6 +35,7 @@ mod merge;
 mod position;
 mod read;
 pub mod stream;
+mod unhashed;
 mod update;
 
 pub use builder::Builder;
