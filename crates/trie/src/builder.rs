@@ -2,11 +2,7 @@
 
 use crate::fragment::Slot;
 use crate::leaf::split;
-use crate::unhashed::Unhashed;
 use crate::{Fragment, Hash, Key, Leaf, Node, Position, View};
-
-/// The first so many nodes are hashed as they come: for a page, putting it off costs more than it saves.
-const SMALL: usize = 256;
 
 /// A stack of subtrees, from which [`Builder::join`] makes branches until one is left.
 ///
@@ -17,7 +13,6 @@ pub struct Builder {
     position: Position,
     slots: Vec<Slot>,
     leaves: Vec<Leaf>,
-    unhashed: Unhashed,
 }
 
 impl Builder {
@@ -28,8 +23,7 @@ impl Builder {
 
     /// The same, with room for so many nodes and leaves.
     pub fn with_capacity(position: Position, nodes: usize, leaves: usize) -> Self {
-        let (slots, leaves) = (Vec::with_capacity(nodes), Vec::with_capacity(leaves));
-        Self { position, slots, leaves, unhashed: Unhashed::default() }
+        Self { position, slots: Vec::with_capacity(nodes), leaves: Vec::with_capacity(leaves) }
     }
 
     /// Pushes a copy of all that `node` reveals.
@@ -75,15 +69,8 @@ impl Builder {
     /// Replaces the top two subtrees by their branch, and hashes it.
     #[inline]
     pub fn join(&mut self) {
-        if self.slots.len() < SMALL {
-            let (left, right) = self.top_two();
-            return self.push_branch(Hash::of_branch(&left.hash, &right.hash));
-        }
-        self.push_branch(Hash::EMPTY);
-        self.unhashed.add_branch(&self.slots);
-        if self.unhashed.is_full() {
-            self.hash();
-        }
+        let (left, right) = self.top_two();
+        self.push_branch(Hash::of_branch(&left.hash, &right.hash));
     }
 
     /// The same without hashing, where the branch is known already.
@@ -92,7 +79,6 @@ impl Builder {
     /// If the top two subtrees are not the children of `branch`.
     #[inline]
     pub fn join_as(&mut self, branch: Node<'_>) {
-        self.hash();
         let (left, right) = self.top_two();
         let same = matches!(branch.view(), View::Branch(l, r) if l.hash() == left.hash && r.hash() == right.hash);
         assert!(same, "joined subtrees that are not this branch's children");
@@ -103,8 +89,7 @@ impl Builder {
     ///
     /// # Panics
     /// If there is not exactly one.
-    pub fn finish(mut self) -> Fragment {
-        self.hash();
+    pub fn finish(self) -> Fragment {
         let top = self.slots.last().map(|slot| slot.nodes as usize);
         assert_eq!(top, Some(self.slots.len()), "a fragment has one top node");
         Fragment { position: self.position, slots: self.slots, leaves: self.leaves }
@@ -112,21 +97,8 @@ impl Builder {
 
     #[inline]
     pub(crate) fn push_leaf(&mut self, leaf: Leaf) {
-        let hash = if self.slots.len() < SMALL {
-            Hash::of_leaf(&leaf)
-        } else {
-            self.unhashed.add_leaf(self.slots.len(), self.leaves.len(), &leaf);
-            Hash::EMPTY
-        };
-        self.slots.push(Slot { hash, nodes: 1, leaves: 1, stubs: 0 });
+        self.slots.push(Slot { hash: Hash::of_leaf(&leaf), nodes: 1, leaves: 1, stubs: 0 });
         self.leaves.push(leaf);
-    }
-
-    #[inline]
-    fn hash(&mut self) {
-        if !self.unhashed.is_empty() {
-            self.unhashed.hash(&mut self.slots, &self.leaves);
-        }
     }
 
     /// Pushes the subtree at `depth` that holds these sorted, distinct leaves.
@@ -157,7 +129,8 @@ impl Builder {
 
     #[inline]
     pub(crate) fn top_two(&self) -> (&Slot, &Slot) {
-        let (left, right) = Slot::children(&self.slots, self.slots.len());
-        (&self.slots[left], &self.slots[right])
+        let last = self.slots.len() - 1;
+        let right = &self.slots[last];
+        (&self.slots[last - right.nodes as usize], right)
     }
 }

@@ -18,14 +18,6 @@ pub(crate) struct Slot {
     pub stubs: u32,
 }
 
-impl Slot {
-    /// Where the children are of a branch at `index`.
-    #[inline]
-    pub fn children(slots: &[Self], index: usize) -> (usize, usize) {
-        (index - 1 - slots[index - 1].nodes as usize, index - 1)
-    }
-}
-
 /// An immutable piece of a trie, hanging from one position.
 ///
 /// Every revealed node hashes to the hash that it carries, since only this crate computes those.

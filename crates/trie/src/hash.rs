@@ -2,8 +2,7 @@
 
 use std::fmt;
 
-use commonware_cryptography::{Hasher, Sha256};
-use commonware_parallel::Sequential;
+use sha2::block_api::compress256;
 
 use crate::Leaf;
 
@@ -21,56 +20,37 @@ impl Hash {
 
     /// SHA-256 of `0x00`, the key and the value.
     pub fn of_leaf(leaf: &Leaf) -> Self {
-        Preimage::leaf(leaf).hash()
+        sha256(LEAF_DOMAIN, &leaf.key.0, leaf.value.as_bytes())
     }
 
     /// SHA-256 of `0x01` and the two children's hashes.
     pub fn of_branch(left: &Self, right: &Self) -> Self {
-        Preimage::branch(left, right).hash()
+        sha256(BRANCH_DOMAIN, &left.0, &right.0)
     }
 }
 
-/// The bytes that a node's hash is taken of.
-pub(crate) struct Preimage {
-    bytes: [u8; 65],
-    length: u8,
-}
+/// Pads by hand, because for inputs this short the streaming hasher's buffering is a large share.
+#[inline(always)]
+fn sha256(domain: u8, first: &[u8; 32], second: &[u8]) -> Hash {
+    const INITIAL: [u32; 8] = [
+        0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,
+        0x5be0cd19,
+    ];
+    let length = 33 + second.len();
+    let used = (length + 9).div_ceil(64);
+    let mut blocks = [[0; 64]; 2];
+    let bytes = blocks.as_flattened_mut();
+    bytes[0] = domain;
+    bytes[1..33].copy_from_slice(first);
+    bytes[33..length].copy_from_slice(second);
+    bytes[length] = 0x80;
+    bytes[used * 64 - 8..used * 64].copy_from_slice(&(length as u64 * 8).to_be_bytes());
 
-impl Preimage {
-    #[inline]
-    pub fn leaf(leaf: &Leaf) -> Self {
-        Self::new(LEAF_DOMAIN, &leaf.key.0, leaf.value.as_bytes())
-    }
-
-    #[inline]
-    pub fn branch(left: &Hash, right: &Hash) -> Self {
-        Self::new(BRANCH_DOMAIN, &left.0, &right.0)
-    }
-
-    #[inline]
-    fn new(domain: u8, first: &[u8; 32], second: &[u8]) -> Self {
-        let mut bytes = [domain; 65];
-        bytes[1..33].copy_from_slice(first);
-        bytes[33..][..second.len()].copy_from_slice(second);
-        Self { bytes, length: 33 + second.len() as u8 }
-    }
-
-    #[inline]
-    pub fn hash(&self) -> Hash {
-        Hash(Sha256::hash(&[self.as_ref()]).0)
-    }
-
-    /// Hashes neighbours of equal length sixteen at a time, where the processor can.
-    pub fn hash_all(preimages: &[Self]) -> impl Iterator<Item = Hash> + use<> {
-        Sha256::hash_many(preimages, &Sequential).into_iter().map(|digest| Hash(digest.0))
-    }
-}
-
-impl AsRef<[u8]> for Preimage {
-    #[inline]
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes[..usize::from(self.length)]
-    }
+    let mut state = INITIAL;
+    compress256(&mut state, &blocks[..used]);
+    let mut hash = [0; 32];
+    hash.copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
+    Hash(hash)
 }
 
 impl fmt::Display for Hash {

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use commonware_cryptography::{Hasher, Sha256};
+use sha2::{Digest, Sha256};
 
 use crate::Side;
 
@@ -14,7 +14,7 @@ pub struct Key(pub [u8; 32]);
 impl Key {
     /// The key for a name: its SHA-256, which keeps the trie balanced whatever the names are.
     pub fn of(name: &[u8]) -> Self {
-        Self(Sha256::hash(&[name]).0)
+        Self(Sha256::digest(name).into())
     }
 
     /// Which way this key goes from a branch at `depth`, which is below 256.

@@ -35,7 +35,6 @@ mod merge;
 mod position;
 mod read;
 pub mod stream;
-mod unhashed;
 mod update;
 
 pub use builder::Builder;
