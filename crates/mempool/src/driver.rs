@@ -1,0 +1,168 @@
+//! Connects the mempool to the network and to its node. It makes no decisions of its own.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use kestrel_ledger::{Address, MeshKey, Tip};
+use kestrel_net::{Caller, Lane, Network};
+use kestrel_trie::Fragment;
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
+
+use crate::{
+    Mempool, Round,
+    route::{Parcel, Receipt, Router, Standing, Turn, coming_turns, pause_for},
+    select::account,
+    wire::{Forwarded, SERVICE},
+};
+
+/// How often the router is asked while anything waits.
+const TICK: Duration = Duration::from_millis(20);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The most accounts asked for at once, and how often: about a block's worth of reads a second.
+const REVIEW_BATCH: usize = 2048;
+const REVIEW_EVERY: Duration = Duration::from_millis(250);
+
+/// What the mempool needs from its node.
+pub trait Host: Send + Sync + 'static {
+    /// The round that the node is voting in, or `None` if it would not propose in its turn.
+    /// Asked often, on async threads.
+    fn round(&self) -> Option<Round>;
+
+    /// A final height that [`Mempool::on_final`] has been told of, the newer the better, and a
+    /// proof of as many of these accounts there as can be had without costing a vote.
+    fn accounts(
+        &self,
+        addresses: &[Address],
+    ) -> impl Future<Output = Option<(u64, Fragment)>> + Send;
+}
+
+impl Mempool {
+    /// Begins to forward, and to take what peers forward, until the tip's sender is dropped.
+    /// Must be called once, inside a tokio runtime.
+    pub fn start(
+        &self,
+        network: Network,
+        me: MeshKey,
+        tip: watch::Receiver<Option<Tip>>,
+        host: impl Host,
+    ) {
+        let host = Arc::new(host);
+        let (mempool, serving) = (self.clone(), host.clone());
+        network.register(SERVICE, move |caller, _, request| {
+            mempool.clone().serve(caller, request, serving.round())
+        });
+        let mempool = self.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                () = mempool.forward(&network, me, tip, &*host) => {}
+                () = mempool.review(&*host) => {}
+            }
+        });
+    }
+
+    async fn serve(self, caller: Caller, request: Bytes, voting_in: Option<Round>) -> Bytes {
+        self.0.forwarding.lock().bytes_received += request.len() as u64;
+        let Some(forwarded) = Forwarded::decode(request) else { return Bytes::new() };
+        let (standing, taken) = match voting_in {
+            None => (Standing::Absent, 0),
+            Some(round) if round > forwarded.round => (Standing::Over, 0),
+            Some(_) => (Standing::Coming, self.relay(caller.ip, forwarded).await),
+        };
+        Receipt { standing, taken, pause: pause_for(self.0.pool.lock().origins()) }.encode()
+    }
+
+    async fn forward(
+        &self,
+        network: &Network,
+        me: MeshKey,
+        mut tip: watch::Receiver<Option<Tip>>,
+        host: &impl Host,
+    ) {
+        let (mut router, mut calls) = (Router::default(), FuturesUnordered::new());
+        let (mut legs, mut planned_for) = (Vec::new(), None);
+        tip.mark_changed();
+        loop {
+            let waiting = self.counts().outbox > 0 || !self.0.changes.lock().own().is_empty();
+            tokio::select! {
+                biased;
+                changed = tip.changed() => match changed {
+                    Ok(()) => self.follow(tip.borrow_and_update().clone()),
+                    Err(_) => return,
+                },
+                Some((turn, receipt)) = calls.next() => {
+                    router.on_receipt(Instant::now(), &turn, receipt);
+                }
+                () = self.0.work.notified(), if !waiting => {}
+                () = sleep(TICK), if waiting => {}
+            }
+            let revision = self.0.changes.lock().revision();
+            if self.counts().outbox == 0 && self.0.changes.lock().own().is_empty() {
+                continue;
+            }
+            let ((head, set), round) = (self.0.head.lock().clone(), host.round());
+            if planned_for.replace((head.height(), round)) != planned_for {
+                legs = coming_turns(&self.0.genesis, head.header(), &set, &me, round);
+            }
+            let parcels = router.poll(Instant::now(), &legs, &self.0.pool.lock(), revision);
+            calls.extend(parcels.into_iter().map(|parcel| self.deliver(network, parcel)));
+        }
+    }
+
+    fn follow(&self, tip: Option<Tip>) {
+        let Some(Tip { block, next_set, .. }) = tip else { return };
+        let mut head = self.0.head.lock();
+        let accepted = block.header().carried_changes(self.0.genesis.epochs());
+        self.0.changes.lock().on_final(block.height(), &next_set, accepted);
+        *head = (block, next_set);
+    }
+
+    async fn deliver(&self, network: &Network, parcel: Parcel) -> (Turn, Option<Receipt>) {
+        let Parcel { turn, transfers, with_changes } = parcel;
+        let Some(leader) = &turn.leader else { return (turn, None) };
+        let changes = if with_changes { self.own_changes() } else { Vec::new() };
+        let count = transfers.len() as u64;
+        let request = Forwarded { round: turn.round, changes, transfers }.encode();
+        {
+            let mut forwarding = self.0.forwarding.lock();
+            forwarding.calls += 1;
+            forwarding.transfers += count;
+            forwarding.bytes_sent += request.len() as u64;
+        }
+        let call = network.call(leader, SERVICE, Lane::Urgent, request);
+        let reply = timeout(CALL_TIMEOUT, call).await.ok().and_then(Result::ok);
+        let receipt = reply.and_then(Receipt::decode);
+        if receipt.is_none() {
+            tracing::debug!(%leader, round = ?turn.round, "a coming leader does not answer");
+        }
+        (turn, receipt)
+    }
+
+    async fn review(&self, host: &impl Host) {
+        loop {
+            sleep(REVIEW_EVERY).await;
+            let senders = self.0.pool.lock().lingering(REVIEW_BATCH);
+            if senders.is_empty() {
+                continue;
+            }
+            let Some((height, state)) = host.accounts(&senders).await else { continue };
+            let mempool = self.clone();
+            let judging = tokio::task::spawn_blocking(move || {
+                for address in &senders {
+                    if let Some(account) = account(&state, address) {
+                        mempool.0.pool.lock().review(address, account, height);
+                    }
+                }
+            });
+            if judging.await.is_err() {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,268 @@
+//! The transfers that a node holds. No I/O, and its only clock is the count of final blocks.
+//!
+//! The pool admits a transfer without knowing any account, and finds out later what is wrong with
+//! those that linger (see [`review`]). A transfer from our own client leaves only when it is
+//! final, when its nonce is used, or while it is parked, that is, proven not to apply. So a flood
+//! can have new transfers refused, but cannot push out a valid one that was accepted.
+//!
+//! Callers check signatures before they add anything.
+
+mod review;
+mod shelves;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, HashMap, HashSet, VecDeque},
+};
+
+use kestrel_ledger::{Address, Transfer, TransferId};
+
+pub(crate) use self::shelves::Origin;
+use self::shelves::{Entry, Shelf, Shelves};
+use crate::{Config, Counts, Dropped, Fate, Full, Rejection, recent::Recent};
+
+/// Blocks for which a leader keeps what a peer sent ahead of its turn.
+const RELAYED_BLOCKS: u64 = 8;
+
+/// A transfer with its id, which is hashed once and outside the lock.
+pub(crate) type Identified = (TransferId, Transfer);
+
+pub(crate) struct Pool {
+    config: Config,
+    shelves: Shelves,
+    /// The heights of recent final transfers.
+    finals: Recent<TransferId, u64>,
+    dropped: Recent<TransferId, Dropped>,
+    /// Lower bounds on the nonces of recent senders.
+    nonces: Recent<Address, u64>,
+    /// The newest final height seen.
+    height: u64,
+    /// Final blocks seen. Unlike the height, it does not leap when the node jumps to the head.
+    clock: u64,
+    review: review::Cursor,
+}
+
+impl Pool {
+    pub fn new(config: Config) -> Self {
+        Self {
+            shelves: Shelves::default(),
+            finals: Recent::new(config.remembered),
+            dropped: Recent::new(config.remembered / 4),
+            nonces: Recent::new(config.remembered / 2),
+            height: 0,
+            clock: 0,
+            review: review::Cursor::default(),
+            config,
+        }
+    }
+
+    /// Why a transfer can never apply, as far as that is plain without its account or signature.
+    pub fn rejection(&self, (id, transfer): &Identified) -> Option<Rejection> {
+        if transfer.amount == 0 {
+            return Some(Rejection::ZeroAmount);
+        }
+        (self.is_used(transfer) && self.finals.get(id).is_none()).then_some(Rejection::StaleNonce)
+    }
+
+    /// Whether the pool holds these very bytes, so that their signature is known to hold.
+    pub fn holds(&self, (id, transfer): &Identified) -> bool {
+        self.shelves.get(id).is_some_and(|entry| entry.transfer == *transfer)
+    }
+
+    /// Whether the transfer's nonce is known to be used, by itself or by another.
+    pub fn is_used(&self, transfer: &Transfer) -> bool {
+        self.nonces.get(&transfer.from).is_some_and(|next| transfer.nonce < next)
+    }
+
+    /// Takes on a client's batch: all of it, or nothing.
+    pub fn add_own(&mut self, batch: &[Identified]) -> Result<(), Full> {
+        let batch: Vec<_> = batch
+            .iter()
+            .filter(|(id, transfer)| !self.is_used(transfer) && self.finals.get(id).is_none())
+            .filter(|(id, _)| self.shelves.get(id).is_none_or(|held| held.shelf != Shelf::Outbox))
+            .collect();
+        let mut growth = HashMap::<Address, usize>::new();
+        for (_, transfer) in &batch {
+            *growth.entry(transfer.from).or_default() += 1;
+        }
+        // Parked entries give way, so only the outbox counts.
+        if self.shelves.outbox.len() + batch.len() > self.config.capacity {
+            return Err(Full::Pool);
+        }
+        for (address, growth) in &growth {
+            let sender = self.shelves.senders.get(address);
+            let held = sender.map_or(0, |sender| sender.own() - sender.parked.len());
+            if held + growth > self.config.per_sender {
+                return Err(Full::Sender(*address));
+            }
+        }
+        for (id, transfer) in batch {
+            self.put(*id, *transfer, Shelf::Outbox, self.clock);
+            self.wake(&transfer.from, transfer.nonce.saturating_add(1));
+        }
+        growth.keys().for_each(|address| self.trim_sender(address));
+        self.trim();
+        Ok(())
+    }
+
+    /// Keeps a peer's transfers for our turn, and returns how many from the front it is done with.
+    pub fn add_relayed(&mut self, origin: Origin, batch: &[Identified]) -> usize {
+        for (done, (id, transfer)) in batch.iter().enumerate() {
+            match self.shelves.get(id).map(|entry| entry.shelf) {
+                Some(Shelf::Outbox | Shelf::Parked) => continue,
+                // Sent again, so for a later turn: it starts its time afresh.
+                Some(shelf) => self.put(*id, *transfer, shelf, self.clock),
+                None if self.relay_room(origin) == 0 => return done,
+                None => {
+                    let sender = self.shelves.senders.get(&transfer.from);
+                    let fits = sender.is_none_or(|sender| sender.relayed < self.config.per_sender);
+                    if fits && transfer.amount > 0 && !self.is_used(transfer) {
+                        self.put(*id, *transfer, Shelf::Relayed(origin), self.clock);
+                    }
+                }
+            }
+        }
+        batch.len()
+    }
+
+    /// A peer may hold no more than is still free, so the greedy always leave room for others.
+    pub fn relay_room(&self, origin: Origin) -> usize {
+        let free = self.config.capacity.saturating_sub(self.shelves.relayed.len());
+        free.saturating_sub(self.shelves.origins.get(&origin).copied().unwrap_or(0))
+    }
+
+    /// Removes what a final block settled, and wakes what it may have unblocked.
+    pub fn on_final(&mut self, height: u64, transfers: &[Identified]) {
+        if height <= self.height {
+            return;
+        }
+        let skipped = height > self.height + 1;
+        self.height = height;
+        self.clock += 1;
+        for (id, _) in transfers {
+            self.finals.insert(*id, height);
+            self.shelves.take(id);
+        }
+        for (_, transfer) in transfers {
+            let next = transfer.nonce.saturating_add(1);
+            self.use_nonces(&transfer.from, next, Dropped::Conflict);
+            self.account_changed(&transfer.from);
+            self.account_changed(&transfer.to);
+        }
+        if skipped {
+            let senders: Vec<_> = self.shelves.senders.keys().copied().collect();
+            senders.iter().for_each(|address| self.account_changed(address));
+        }
+        while let Some((_, &id)) = self.shelves.relayed.first_key_value()
+            && self.shelves.indexed(&id).since + RELAYED_BLOCKS <= self.clock
+        {
+            self.shelves.take(&id);
+        }
+        self.expire_parked();
+    }
+
+    /// The outbox after a place in it, oldest first, with each entry's place.
+    pub fn outbox_after(&self, place: u64) -> impl Iterator<Item = (u64, &Transfer)> {
+        let rest = self.shelves.outbox.range(place + 1..);
+        rest.map(|(place, id)| (*place, &self.shelves.indexed(id).transfer))
+    }
+
+    /// Up to `limit` transfers for a block, each sender's in the order of their nonces.
+    ///
+    /// When they do not all fit, each forwarding peer gets an equal share, oldest first.
+    pub fn candidates(&self, limit: usize) -> Vec<Transfer> {
+        let mut lines = Vec::<VecDeque<Address>>::new();
+        let mut line_of = HashMap::new();
+        for id in self.shelves.outbox.values().chain(self.shelves.relayed.values()) {
+            let entry = self.shelves.indexed(id);
+            let line = *line_of.entry(entry.shelf).or_insert_with(|| {
+                lines.push(VecDeque::new());
+                lines.len() - 1
+            });
+            lines[line].push_back(entry.transfer.from);
+        }
+        let mut served: BinaryHeap<_> = (0..lines.len()).map(|line| Reverse((0, line))).collect();
+        let (mut chosen, mut senders) = (Vec::new(), HashSet::new());
+        while chosen.len() < limit
+            && let Some(Reverse((share, line))) = served.pop()
+        {
+            let mut waiting = std::iter::from_fn(|| lines[line].pop_front());
+            let Some(address) = waiting.find(|address| senders.insert(*address)) else { continue };
+            let queue = &self.shelves.senders[&address].active;
+            let fitting = queue.iter().take(limit - chosen.len());
+            chosen.extend(fitting.map(|(_, id)| self.shelves.indexed(id).transfer));
+            served.push(Reverse((share + queue.len(), line)));
+        }
+        chosen
+    }
+
+    pub fn fate(&self, id: &TransferId) -> Option<Fate> {
+        match (self.finals.get(id), self.shelves.get(id)) {
+            (Some(height), _) => Some(Fate::Final { height }),
+            (None, Some(Entry { shelf: Shelf::Parked, .. })) => Some(Fate::Parked),
+            (None, Some(_)) => Some(Fate::Pending),
+            (None, None) => self.dropped.get(id).map(Fate::Dropped),
+        }
+    }
+
+    pub fn counts(&self) -> Counts {
+        Counts {
+            outbox: self.shelves.outbox.len(),
+            parked: self.shelves.parked.len(),
+            relayed: self.shelves.relayed.len(),
+        }
+    }
+
+    /// How many peers have transfers waiting here.
+    pub fn origins(&self) -> usize {
+        self.shelves.origins.len()
+    }
+
+    fn put(&mut self, id: TransferId, transfer: Transfer, shelf: Shelf, born: u64) {
+        self.shelves.put(id, Entry { transfer, shelf, since: self.clock, born }, self.height);
+    }
+
+    fn discard(&mut self, id: TransferId, why: Dropped) {
+        let own = |entry: Entry| !matches!(entry.shelf, Shelf::Relayed(_));
+        if self.shelves.take(&id).is_some_and(own) {
+            self.dropped.insert(id, why);
+        }
+    }
+
+    /// Notes that a sender's nonces below `next` are used, and discards its entries with those.
+    fn use_nonces(&mut self, address: &Address, next: u64, why: Dropped) {
+        let known = self.nonces.get(address).unwrap_or(0);
+        self.nonces.insert(*address, next.max(known));
+        let Some(sender) = self.shelves.senders.get(address) else { return };
+        let used: Vec<_> = [&sender.active, &sender.parked]
+            .into_iter()
+            .flat_map(|queue| queue.iter().take_while(|(nonce, _)| *nonce < next))
+            .copied()
+            .collect();
+        for (nonce, id) in used {
+            // An earlier nonce may have gone to this very transfer, in a block that we skipped.
+            self.discard(id, if nonce + 1 == next { why } else { Dropped::StaleNonce });
+        }
+    }
+
+    /// Evicts a sender's furthest parked entries until it is within its bound.
+    fn trim_sender(&mut self, address: &Address) {
+        while let Some(sender) = self.shelves.senders.get(address)
+            && sender.own() > self.config.per_sender
+            && let Some(&(_, id)) = sender.parked.last()
+        {
+            self.discard(id, Dropped::Evicted);
+        }
+    }
+
+    /// Evicts the longest parked entries until the pool is within its bound.
+    fn trim(&mut self) {
+        while self.shelves.outbox.len() + self.shelves.parked.len() > self.config.capacity
+            && let Some((_, &id)) = self.shelves.parked.first_key_value()
+        {
+            self.discard(id, Dropped::Evicted);
+        }
+    }
+}

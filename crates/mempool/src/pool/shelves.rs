@@ -1,0 +1,121 @@
+//! The pool's entries, and the indexes that must agree with them.
+//!
+//! Every entry is on exactly one shelf, in the order in which it was put there, and in its
+//! sender's queue, in the order of nonces. Only `put` and `take` change any of it.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, hash_map};
+
+use kestrel_ledger::{Address, Transfer, TransferId};
+
+/// Tells one forwarding peer from another. Anything finer, a peer could make up at will.
+pub(crate) type Origin = std::net::IpAddr;
+
+/// Where an entry is kept, which says what the node owes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Shelf {
+    /// From our own client, and forwarded until it is final.
+    Outbox,
+    /// From our own client, and known not to apply as things stand.
+    Parked,
+    /// From a peer, for our turn to lead. That peer does the retrying.
+    Relayed(Origin),
+}
+
+pub(super) struct Entry {
+    pub transfer: Transfer,
+    pub shelf: Shelf,
+    /// The pool's clock when it was put on this shelf.
+    pub since: u64,
+    /// The pool's clock when a client last sent it.
+    pub born: u64,
+}
+
+pub(super) type Queue = BTreeSet<(u64, TransferId)>;
+
+#[derive(Default)]
+pub(super) struct Sender {
+    /// Its entries in the outbox, and those relayed.
+    pub active: Queue,
+    pub parked: Queue,
+    /// How many of `active` are relayed.
+    pub relayed: usize,
+    /// Its account as of an earlier height than this may be out of date.
+    pub changed_at: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Shelves {
+    entries: HashMap<TransferId, (u64, Entry)>,
+    pub senders: HashMap<Address, Sender>,
+    pub outbox: BTreeMap<u64, TransferId>,
+    pub parked: BTreeMap<u64, TransferId>,
+    pub relayed: BTreeMap<u64, TransferId>,
+    /// How many relayed entries came from each peer.
+    pub origins: HashMap<Origin, usize>,
+    last_place: u64,
+}
+
+impl Shelves {
+    pub fn get(&self, id: &TransferId) -> Option<&Entry> {
+        self.entries.get(id).map(|(_, entry)| entry)
+    }
+
+    /// The entry of an id that was just read from an index.
+    pub fn indexed(&self, id: &TransferId) -> &Entry {
+        &self.entries[id].1
+    }
+
+    /// Puts an entry at the end of its shelf, in place of any with the same id.
+    pub fn put(&mut self, id: TransferId, entry: Entry, height: u64) {
+        self.take(&id);
+        let sender = self.senders.entry(entry.transfer.from);
+        let sender = sender.or_insert_with(|| Sender { changed_at: height, ..Sender::default() });
+        let (queue, shelf) = match entry.shelf {
+            Shelf::Outbox => (&mut sender.active, &mut self.outbox),
+            Shelf::Parked => (&mut sender.parked, &mut self.parked),
+            Shelf::Relayed(origin) => {
+                sender.relayed += 1;
+                *self.origins.entry(origin).or_default() += 1;
+                (&mut sender.active, &mut self.relayed)
+            }
+        };
+        self.last_place += 1;
+        queue.insert((entry.transfer.nonce, id));
+        shelf.insert(self.last_place, id);
+        self.entries.insert(id, (self.last_place, entry));
+    }
+
+    pub fn take(&mut self, id: &TransferId) -> Option<Entry> {
+        let (place, entry) = self.entries.remove(id)?;
+        let hash_map::Entry::Occupied(mut slot) = self.senders.entry(entry.transfer.from) else {
+            unreachable!("every entry has a sender")
+        };
+        let sender = slot.get_mut();
+        let (queue, shelf) = match entry.shelf {
+            Shelf::Outbox => (&mut sender.active, &mut self.outbox),
+            Shelf::Parked => (&mut sender.parked, &mut self.parked),
+            Shelf::Relayed(origin) => {
+                sender.relayed -= 1;
+                let held = self.origins.get_mut(&origin).expect("every origin is counted");
+                *held -= 1;
+                if *held == 0 {
+                    self.origins.remove(&origin);
+                }
+                (&mut sender.active, &mut self.relayed)
+            }
+        };
+        queue.remove(&(entry.transfer.nonce, *id));
+        shelf.remove(&place);
+        if sender.active.is_empty() && sender.parked.is_empty() {
+            slot.remove();
+        }
+        Some(entry)
+    }
+}
+
+impl Sender {
+    /// How many of its entries came from our own clients.
+    pub fn own(&self) -> usize {
+        self.active.len() - self.relayed + self.parked.len()
+    }
+}

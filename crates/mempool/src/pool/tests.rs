@@ -1,0 +1,201 @@
+use kestrel_ledger::Account;
+
+use super::{review::LINGER_BLOCKS, *};
+use crate::testing::{address, pay};
+
+const CONFIG: Config = Config { capacity: 40, per_sender: 10, parked_blocks: 20, remembered: 100 };
+
+fn peer(index: u8) -> Origin {
+    [10, 0, 0, index].into()
+}
+
+impl Pool {
+    fn finalize(&mut self, transfers: &[Identified]) {
+        self.on_final(self.height + 1, transfers);
+    }
+
+    fn pass(&mut self, blocks: u64) {
+        (0..blocks).for_each(|_| self.finalize(&[]));
+    }
+
+    /// Shows every lingering sender the same account.
+    fn review_all(&mut self, balance: u64, nonce: u64) {
+        for address in self.lingering(usize::MAX) {
+            self.review(&address, Account { balance, nonce }, self.height);
+        }
+    }
+
+    fn fates(&self, transfers: &[Identified]) -> Vec<Fate> {
+        transfers.iter().map(|(id, _)| self.fate(id).unwrap()).collect()
+    }
+}
+
+#[test]
+fn nonces_from_different_places_come_out_in_order() {
+    let mut pool = Pool::new(CONFIG);
+    pool.add_own(&[pay(1, 9, 1, 2)]).unwrap();
+    pool.add_relayed(peer(1), &[pay(1, 9, 1, 3), pay(1, 9, 1, 0)]);
+    pool.add_relayed(peer(2), &[pay(1, 9, 1, 1), pay(1, 9, 1, 2)]);
+    let nonces: Vec<_> = pool.candidates(100).iter().map(|transfer| transfer.nonce).collect();
+    assert_eq!(nonces, [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_batch_that_does_not_fit_changes_nothing() {
+    let mut pool = Pool::new(CONFIG);
+    let from_one: Vec<_> = (0..11).map(|nonce| pay(1, 9, 1, nonce)).collect();
+    assert_eq!(pool.add_own(&from_one), Err(Full::Sender(address(1))));
+    let from_many: Vec<_> = (0..41).map(|from| pay(from, 9, 1, 0)).collect();
+    assert_eq!(pool.add_own(&from_many), Err(Full::Pool));
+    assert_eq!(pool.counts(), Counts::default());
+    pool.add_own(&from_many[..40]).unwrap();
+    pool.add_own(&from_many[..40]).expect("sending again takes no room");
+}
+
+#[test]
+fn a_final_block_settles_a_nonce_for_all_its_rivals() {
+    let mut pool = Pool::new(CONFIG);
+    let sent = [pay(1, 9, 1, 0), pay(1, 9, 2, 0), pay(1, 9, 1, 1)];
+    pool.add_own(&sent).unwrap();
+    pool.finalize(&sent[..1]);
+    let conflict = Fate::Dropped(Dropped::Conflict);
+    assert_eq!(pool.fates(&sent), [Fate::Final { height: 1 }, conflict, Fate::Pending]);
+    assert_eq!(pool.rejection(&sent[0]), None);
+    assert_eq!(pool.rejection(&sent[1]), Some(Rejection::StaleNonce));
+    pool.add_own(&sent[..1]).unwrap();
+    assert_eq!(pool.add_relayed(peer(1), &sent[..2]), 2);
+    assert_eq!(pool.candidates(100), [sent[2].1]);
+}
+
+#[test]
+fn only_lingering_transfers_cost_a_look_at_the_state() {
+    let mut pool = Pool::new(CONFIG);
+    pool.add_own(&[pay(1, 9, 1, 0)]).unwrap();
+    pool.pass(LINGER_BLOCKS - 1);
+    assert_eq!(pool.lingering(10), []);
+    pool.pass(1);
+    assert_eq!(pool.lingering(10), [address(1)]);
+    // The account could not be had, so it is asked for again.
+    pool.pass(LINGER_BLOCKS);
+    assert_eq!(pool.lingering(10), [address(1)]);
+}
+
+#[test]
+fn a_review_sorts_the_stale_the_valid_and_the_blocked() {
+    let mut pool = Pool::new(CONFIG);
+    let sent = [pay(1, 9, 5, 4), pay(1, 9, 60, 5), pay(1, 9, 60, 6), pay(1, 9, 1, 8)];
+    pool.add_own(&sent).unwrap();
+    pool.pass(LINGER_BLOCKS);
+    pool.review_all(100, 5);
+    let stale = Fate::Dropped(Dropped::StaleNonce);
+    assert_eq!(pool.fates(&sent), [stale, Fate::Pending, Fate::Parked, Fate::Parked]);
+    assert_eq!(pool.outbox_after(0).count(), 1);
+    assert_eq!(pool.candidates(100), [sent[1].1]);
+}
+
+#[test]
+fn a_valid_transfer_is_never_given_up() {
+    let mut pool = Pool::new(CONFIG);
+    let sent = [pay(1, 9, 5, 0)];
+    pool.add_own(&sent).unwrap();
+    for round in 0..5 * CONFIG.parked_blocks {
+        let _ = pool.add_own(&[pay(100 + round, 9, 1000, 0)]);
+        pool.pass(1);
+        pool.review_all(100, 0);
+        assert_eq!(pool.fates(&sent), [Fate::Pending]);
+    }
+}
+
+#[test]
+fn whatever_may_unblock_a_parked_transfer_wakes_it() {
+    let wakers: [fn(&mut Pool); 4] = [
+        |pool| pool.finalize(&[pay(2, 1, 50, 0)]),
+        |pool| pool.finalize(&[pay(1, 9, 1, 0)]),
+        |pool| pool.add_own(&[pay(1, 9, 1, 0)]).unwrap(),
+        |pool| pool.on_final(1000, &[]),
+    ];
+    for wake in wakers {
+        let mut pool = Pool::new(CONFIG);
+        let sent = [pay(1, 9, 5, 1), pay(1, 9, 5, 2)];
+        pool.add_own(&sent).unwrap();
+        pool.pass(LINGER_BLOCKS);
+        pool.review_all(0, 0);
+        assert_eq!(pool.fates(&sent), [Fate::Parked; 2]);
+        wake(&mut pool);
+        assert_eq!(pool.fates(&sent), [Fate::Pending; 2]);
+    }
+}
+
+#[test]
+fn an_account_from_before_a_payment_parks_nothing() {
+    let mut pool = Pool::new(CONFIG);
+    let sent = [pay(1, 9, 5, 0)];
+    pool.add_own(&sent).unwrap();
+    pool.pass(LINGER_BLOCKS);
+    pool.finalize(&[pay(2, 1, 50, 0)]);
+    pool.review(&address(1), Account::default(), LINGER_BLOCKS);
+    assert_eq!(pool.fates(&sent), [Fate::Pending]);
+}
+
+#[test]
+fn parked_transfers_give_way_and_expire() {
+    let mut pool = Pool::new(CONFIG);
+    let junk: Vec<_> = (100..140).map(|from| pay(from, 9, 1, 0)).collect();
+    pool.add_own(&junk).unwrap();
+    assert_eq!(pool.add_own(&[pay(1, 9, 1, 0)]), Err(Full::Pool));
+    pool.review_all(0, 0);
+    pool.add_own(&[pay(1, 9, 1, 0)]).unwrap();
+    pool.pass(LINGER_BLOCKS);
+    (0..2).for_each(|_| pool.review_all(0, 0));
+    assert_eq!(pool.counts(), Counts { outbox: 0, parked: CONFIG.capacity, relayed: 0 });
+    pool.pass(CONFIG.parked_blocks);
+    assert_eq!(pool.counts(), Counts::default());
+}
+
+#[test]
+fn a_queue_full_of_later_nonces_lets_the_missing_one_in() {
+    let mut pool = Pool::new(CONFIG);
+    let later: Vec<_> = (1..=10).map(|nonce| pay(1, 9, 1, nonce)).collect();
+    pool.add_own(&later).unwrap();
+    pool.pass(LINGER_BLOCKS);
+    pool.review_all(100, 0);
+    pool.add_own(&[pay(1, 9, 1, 0)]).unwrap();
+    assert_eq!(pool.fates(&later), [Fate::Pending; 10]);
+    assert_eq!(pool.add_own(&[pay(1, 9, 1, 11)]), Err(Full::Sender(address(1))));
+}
+
+#[test]
+fn waking_junk_again_and_again_does_not_keep_it() {
+    let mut pool = Pool::new(CONFIG);
+    let junk = [pay(1, 9, 1_000_000, 0)];
+    pool.add_own(&junk).unwrap();
+    for nonce in 0..CONFIG.parked_blocks + 2 * LINGER_BLOCKS {
+        pool.finalize(&[pay(2, 1, 1, nonce)]);
+        pool.review_all(nonce, 0);
+    }
+    assert_eq!(pool.fates(&junk), [Fate::Dropped(Dropped::Expired)]);
+}
+
+#[test]
+fn a_flooding_peer_leaves_others_room_in_the_pool_and_in_the_block() {
+    let mut pool = Pool::new(CONFIG);
+    let flood: Vec<_> = (100..200).map(|from| pay(from, 9, 1, 0)).collect();
+    assert_eq!(pool.add_relayed(peer(1), &flood), 20);
+    let honest: Vec<_> = (0..4).map(|from| pay(from, 9, 1, 0)).collect();
+    assert_eq!(pool.add_relayed(peer(2), &honest), 4);
+    let block = pool.candidates(8);
+    assert!(block.len() == 8 && honest.iter().all(|(_, transfer)| block.contains(transfer)));
+    pool.pass(RELAYED_BLOCKS);
+    assert!(pool.counts() == Counts::default() && pool.origins() == 0);
+    assert!(pool.shelves.senders.is_empty());
+}
+
+#[test]
+fn another_signature_on_a_held_transfer_is_not_vouched_for() {
+    let mut pool = Pool::new(CONFIG);
+    let mut sent = pay(1, 9, 1, 0);
+    pool.add_own(&[sent]).unwrap();
+    assert!(pool.holds(&sent));
+    sent.1.signature.0[0] = 1;
+    assert!(!pool.holds(&sent));
+}

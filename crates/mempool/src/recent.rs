@@ -1,0 +1,31 @@
+//! A map that remembers its latest entries in bounded memory.
+
+use std::{collections::HashMap, hash::Hash};
+
+/// Keeps at least the last `generation` insertions, and at most twice as many.
+///
+/// Forgetting a whole generation at once needs no order among the entries, which would double
+/// their size.
+pub(crate) struct Recent<K, V> {
+    young: HashMap<K, V>,
+    old: HashMap<K, V>,
+    generation: usize,
+}
+
+impl<K: Eq + Hash, V: Copy> Recent<K, V> {
+    pub fn new(generation: usize) -> Self {
+        Self { young: HashMap::new(), old: HashMap::new(), generation }
+    }
+
+    pub fn get(&self, key: &K) -> Option<V> {
+        self.young.get(key).or_else(|| self.old.get(key)).copied()
+    }
+
+    pub fn insert(&mut self, key: K, value: V) {
+        if self.young.len() >= self.generation {
+            std::mem::swap(&mut self.young, &mut self.old);
+            self.young.clear();
+        }
+        self.young.insert(key, value);
+    }
+}

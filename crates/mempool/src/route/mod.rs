@@ -1,0 +1,208 @@
+//! Who gets our clients' transfers, and when. Told the time, and asked what to send.
+//!
+//! Transfers go to the next [`WINDOW`] turns whose leaders will really propose: the first may have
+//! cut its block already. Nobody is trusted to say who those are. Each leader answers for itself
+//! whether its turn is still coming, and one that says no, fails or is slow stops counting, which
+//! widens the window by one. So a follower, which only knows of final blocks, finds the live edge
+//! of the chain by itself, and a lying leader can lose a transfer no more than its own turn.
+//!
+//! Each turn has a cursor into the outbox. A turn that enters the window starts at zero, so it
+//! gets all that is not final yet. That is the whole of retrying.
+
+mod schedule;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
+
+use kestrel_ledger::Transfer;
+use kestrel_net::Peer;
+
+pub(crate) use self::schedule::coming_turns;
+use crate::pool::Pool;
+
+/// How many coming leaders hold each transfer.
+pub(crate) const WINDOW: usize = 2;
+/// How many leaders beyond those are greeted, so that their connections are open and the dead
+/// among them known when their time comes.
+const SCOUTED: usize = 2;
+/// A leader that takes longer to answer does not count, though the call goes on.
+const PATIENCE: Duration = Duration::from_millis(400);
+/// How long a leader that failed or is not voting is left alone.
+const RETRY: Duration = Duration::from_millis(500);
+/// The most transfers in one call.
+pub(crate) const BATCH: usize = 4096;
+/// The most transfers for one turn: its own block's, and those of the blocks not yet final.
+const TURN_LIMIT: usize = 60_000;
+
+/// A view of an epoch. Later ones are greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Round {
+    /// The epoch.
+    pub epoch: u64,
+    /// The view, which starts again in each epoch.
+    pub view: u64,
+}
+
+/// One leader's chance to propose.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Turn {
+    pub round: Round,
+    /// The leader's state address, or `None` if the turn is our own.
+    pub leader: Option<Peer>,
+}
+
+/// What a leader says of its turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    Coming,
+    Over,
+    /// It is not voting, so it will be skipped.
+    Absent,
+}
+
+/// A leader's answer to a [`Parcel`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Receipt {
+    pub standing: Standing,
+    /// How many transfers from the front need not be sent again.
+    pub taken: usize,
+    /// How long it asks us to gather the next batch.
+    pub pause: Duration,
+}
+
+/// One call to make.
+pub(crate) struct Parcel {
+    pub turn: Turn,
+    pub transfers: Vec<Transfer>,
+    /// Whether the pending changes of the validator set go along.
+    pub with_changes: bool,
+}
+
+#[derive(Default)]
+struct Delivery {
+    /// `None` until the leader answers.
+    standing: Option<Standing>,
+    /// The place in the outbox up to which the leader has everything.
+    cursor: u64,
+    delivered: usize,
+    /// The revision of the pending changes that the leader has.
+    revision: u64,
+    call: Option<Call>,
+    not_before: Option<Instant>,
+}
+
+struct Call {
+    began: Instant,
+    places: Vec<u64>,
+    revision: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Router {
+    deliveries: HashMap<Turn, Delivery>,
+}
+
+impl Router {
+    /// The calls to make now. Each must be answered through [`Router::on_receipt`].
+    ///
+    /// `legs` are the coming turns in order: this epoch's, and near its end also the next one's,
+    /// since nobody knows in which view it will end. `revision` grows with each new set change.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        legs: &[Vec<Turn>],
+        pool: &Pool,
+        revision: u64,
+    ) -> Vec<Parcel> {
+        self.deliveries.retain(|turn, _| legs.iter().any(|leg| leg.contains(turn)));
+        let mut parcels = Vec::new();
+        for leg in legs {
+            let mut live = 0;
+            for turn in leg {
+                if live == WINDOW + SCOUTED {
+                    break;
+                }
+                if turn.leader.is_none() {
+                    live += 1;
+                    continue;
+                }
+                let delivery = self.deliveries.entry(turn.clone()).or_default();
+                if delivery.is_free(now) {
+                    let load = (live < WINDOW).then_some((pool, revision));
+                    parcels.extend(delivery.next(now, turn, load));
+                }
+                live += usize::from(delivery.counts(now));
+            }
+        }
+        parcels
+    }
+
+    /// Notes how a call ended. `None` is a failure.
+    pub fn on_receipt(&mut self, now: Instant, turn: &Turn, receipt: Option<Receipt>) {
+        let Some(delivery) = self.deliveries.get_mut(turn) else { return };
+        let Some(call) = delivery.call.take() else { return };
+        let Some(Receipt { standing: Standing::Coming, taken, pause }) = receipt else {
+            // It may be restarting, and have lost what it took.
+            *delivery = Delivery {
+                standing: Some(receipt.map_or(Standing::Absent, |receipt| receipt.standing)),
+                not_before: Some(now + RETRY),
+                ..Delivery::default()
+            };
+            return;
+        };
+        let taken = &call.places[..taken.min(call.places.len())];
+        delivery.standing = Some(Standing::Coming);
+        delivery.cursor = taken.last().copied().unwrap_or(delivery.cursor);
+        delivery.delivered += taken.len();
+        delivery.revision = call.revision;
+        delivery.not_before = match taken.len() {
+            BATCH => None,
+            count if count < call.places.len() => Some(now + RETRY),
+            _ => Some(call.began + pause.min(RETRY)),
+        };
+    }
+}
+
+impl Delivery {
+    fn is_free(&self, now: Instant) -> bool {
+        self.call.is_none()
+            && self.standing != Some(Standing::Over)
+            && self.not_before.is_none_or(|at| at <= now)
+    }
+
+    fn counts(&self, now: Instant) -> bool {
+        matches!(self.standing, None | Some(Standing::Coming))
+            && self.call.as_ref().is_none_or(|call| now < call.began + PATIENCE)
+    }
+
+    /// Begins a call if there is anything to tell or to learn.
+    fn next(&mut self, now: Instant, turn: &Turn, load: Option<(&Pool, u64)>) -> Option<Parcel> {
+        let (mut places, mut transfers, mut revision) = (Vec::new(), Vec::new(), self.revision);
+        if let Some((pool, newest)) = load
+            && self.standing != Some(Standing::Absent)
+        {
+            let room = BATCH.min(TURN_LIMIT.saturating_sub(self.delivered));
+            let waiting = pool.outbox_after(self.cursor).take(room);
+            (places, transfers) = waiting.map(|(place, transfer)| (place, *transfer)).unzip();
+            revision = newest;
+        }
+        let with_changes = revision != self.revision;
+        if transfers.is_empty() && !with_changes && self.standing == Some(Standing::Coming) {
+            return None;
+        }
+        self.call = Some(Call { began: now, places, revision });
+        Some(Parcel { turn: turn.clone(), transfers, with_changes })
+    }
+}
+
+/// How long a leader asks its senders to gather a batch, when `origins` of them are sending.
+///
+/// A message costs a small machine more than its bytes do, so this keeps a leader under about
+/// 800 calls a second however the clients spread over the nodes.
+pub(crate) fn pause_for(origins: usize) -> Duration {
+    Duration::from_micros(1250 * origins as u64).clamp(Duration::from_millis(40), RETRY)
+}

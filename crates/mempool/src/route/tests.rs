@@ -1,0 +1,125 @@
+use std::net::SocketAddr;
+
+use kestrel_ledger::{
+    Action,
+    testing::{Committee, candidate, node_key},
+};
+use kestrel_trie::Hash;
+
+use super::*;
+use crate::{Config, testing::pay};
+
+/// A router with a pool, and ten turns ahead of it.
+struct Bench {
+    router: Router,
+    pool: Pool,
+    turns: Vec<Turn>,
+    now: Instant,
+}
+
+impl Bench {
+    fn new(transfers: u64) -> Self {
+        let turn = |view| Turn {
+            round: Round { epoch: 0, view },
+            leader: Some(SocketAddr::from(([10, 0, 0, view as u8], 1)).into()),
+        };
+        let mut pool = Pool::new(Config::default());
+        pool.add_own(&(0..transfers).map(|from| pay(from, 0, 1, 0)).collect::<Vec<_>>()).unwrap();
+        let turns = (1..=10).map(turn).collect();
+        Self { router: Router::default(), pool, turns, now: Instant::now() }
+    }
+
+    /// Runs for a while, and returns (view, transfers) of each call that carried any.
+    /// A leader without a standing never answers.
+    fn run(&mut self, ms: u64, standing: impl Fn(u64) -> Option<Standing>) -> Vec<(u64, usize)> {
+        let mut sent = Vec::new();
+        for _ in 0..ms / 10 {
+            self.now += Duration::from_millis(10);
+            let legs = [self.turns.clone()];
+            for Parcel { turn, transfers, .. } in self.router.poll(self.now, &legs, &self.pool, 0) {
+                let (view, taken) = (turn.round.view, transfers.len());
+                sent.extend((taken > 0).then_some((view, taken)));
+                if let Some(standing) = standing(view) {
+                    let receipt = Receipt { standing, taken, pause: pause_for(1) };
+                    self.router.on_receipt(self.now, &turn, Some(receipt));
+                }
+            }
+        }
+        sent
+    }
+}
+
+const COMING: fn(u64) -> Option<Standing> = |_| Some(Standing::Coming);
+
+#[test]
+fn two_leaders_get_each_transfer_once_and_the_next_gets_what_is_left() {
+    let mut bench = Bench::new(5);
+    assert_eq!(bench.run(2000, COMING), [(1, 5), (2, 5)]);
+    bench.pool.add_own(&[pay(0, 0, 1, 1)]).unwrap();
+    assert_eq!(bench.run(2000, COMING), [(1, 1), (2, 1)]);
+    bench.pool.on_final(1, &[pay(0, 0, 1, 0), pay(1, 0, 1, 0)]);
+    bench.turns.remove(0);
+    assert_eq!(bench.run(2000, COMING), [(3, 4)]);
+}
+
+#[test]
+fn turns_that_are_over_absent_or_silent_do_not_count() {
+    let mut bench = Bench::new(1);
+    let sent = bench.run(5000, |view| match view {
+        1 => Some(Standing::Over),
+        2 | 4 => None,
+        3 | 6 => Some(Standing::Absent),
+        _ => Some(Standing::Coming),
+    });
+    let views: Vec<_> = sent.iter().map(|(view, _)| *view).collect();
+    assert!(views.ends_with(&[5, 7]), "{views:?}");
+}
+
+#[test]
+fn a_leader_that_comes_back_gets_everything() {
+    let mut bench = Bench::new(3);
+    bench.run(1000, |view| Some(if view == 1 { Standing::Absent } else { Standing::Coming }));
+    assert_eq!(bench.run(1000, COMING), [(1, 3)]);
+}
+
+#[test]
+fn what_a_full_leader_did_not_take_comes_again() {
+    let mut bench = Bench::new(5);
+    bench.turns.truncate(1);
+    let parcel = bench.router.poll(bench.now, &[bench.turns.clone()], &bench.pool, 0).remove(0);
+    let receipt = Receipt { standing: Standing::Coming, taken: 2, pause: Duration::ZERO };
+    bench.router.on_receipt(bench.now, &parcel.turn, Some(receipt));
+    assert_eq!(bench.run(1000, COMING), [(1, 3)]);
+}
+
+#[test]
+fn a_backlog_goes_in_bounded_batches_and_a_bounded_number_a_turn() {
+    let mut bench = Bench::new(TURN_LIMIT as u64 + 1000);
+    bench.turns.truncate(1);
+    let sent = bench.run(1000, COMING);
+    assert!(sent.iter().all(|(_, count)| *count <= BATCH));
+    assert_eq!(sent.iter().map(|(_, count)| count).sum::<usize>(), TURN_LIMIT);
+}
+
+#[test]
+fn near_an_epochs_end_the_next_sets_leaders_are_on_the_schedule() {
+    let mut committee = Committee::new(4, 8, Hash::EMPTY);
+    let add = committee.change(Action::Add(candidate(4)));
+    committee.extend(Hash::EMPTY, Vec::new(), vec![add]);
+    let firsts = |committee: &Committee, voting_in| {
+        let (head, me) = (committee.head().header(), node_key(4).mesh_key());
+        let legs = coming_turns(committee.genesis(), head, committee.set(), &me, voting_in);
+        let first = |leg: &Vec<Turn>| {
+            let Round { epoch, view } = leg.first()?.round;
+            Some((epoch, view, leg.iter().any(|turn| turn.leader.is_none())))
+        };
+        legs.iter().filter_map(first).collect::<Vec<_>>()
+    };
+    assert_eq!(firsts(&committee, None), [(0, 2, false)]);
+    assert_eq!(firsts(&committee, Some(Round { epoch: 0, view: 5 })), [(0, 5, false)]);
+    (2..=5).for_each(|_| drop(committee.step()));
+    assert_eq!(firsts(&committee, None), [(0, 6, false), (1, 1, true)]);
+    assert_eq!(firsts(&committee, Some(Round { epoch: 1, view: 2 })), [(1, 2, true)]);
+    (6..=7).for_each(|_| drop(committee.step()));
+    assert_eq!(firsts(&committee, None), [(1, 1, true)]);
+}

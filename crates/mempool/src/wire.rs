@@ -1,0 +1,50 @@
+//! The one call between mempools: transfers for a leader's turn, and its receipt.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use commonware_codec::{Decode, Encode};
+use kestrel_ledger::{Change, Header, MAX_CHANGES, Transfer};
+use kestrel_net::ServiceId;
+
+use crate::route::{BATCH, Receipt, Round, Standing};
+
+/// A header's bound is that of as many changes as a call may carry, and more.
+pub(crate) const SERVICE: ServiceId =
+    ServiceId::new("mempool").max_request(Header::MAX_SIZE + BATCH * Transfer::SIZE).max_reply(5);
+
+/// Nothing in it is checked yet.
+pub(crate) struct Forwarded {
+    pub round: Round,
+    pub changes: Vec<Change>,
+    pub transfers: Vec<Transfer>,
+}
+
+impl Forwarded {
+    pub fn encode(self) -> Bytes {
+        (self.round.epoch, self.round.view, self.changes, self.transfers).encode()
+    }
+
+    pub fn decode(bytes: Bytes) -> Option<Self> {
+        let limits = ((), (), ((..=MAX_CHANGES).into(), ()), ((..=BATCH).into(), ()));
+        let (epoch, view, changes, transfers) = Decode::decode_cfg(bytes, &limits).ok()?;
+        Some(Self { round: Round { epoch, view }, changes, transfers })
+    }
+}
+
+impl Receipt {
+    const STANDINGS: [Standing; 3] = [Standing::Coming, Standing::Over, Standing::Absent];
+
+    pub fn encode(self) -> Bytes {
+        (self.standing as u8, self.taken as u16, self.pause.as_millis() as u16).encode()
+    }
+
+    pub fn decode(bytes: Bytes) -> Option<Self> {
+        let (standing, taken, pause) = <(u8, u16, u16)>::decode_cfg(bytes, &((), (), ())).ok()?;
+        Some(Self {
+            standing: *Self::STANDINGS.get(usize::from(standing))?,
+            taken: taken.into(),
+            pause: Duration::from_millis(pause.into()),
+        })
+    }
+}
