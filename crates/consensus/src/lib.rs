@@ -1,1 +1,48 @@
-//! The consensus engine's wiring, and the guard on every signature.
+//! Orders blocks among the validators, on commonware's `simplex` engine with erasure-coded blocks.
+//!
+//! [`spawn`] starts it on threads of its own. The node supplies an [`Application`], which builds
+//! and executes blocks, and its newest verified [`Tip`](kestrel_ledger::Tip), which says which
+//! epoch and set are current. Consensus needs no history below that tip, follows it when it leaps
+//! ahead, and idles while this node is not a validator.
+//!
+//! # Promises
+//!
+//! - No `notarize` or `finalize` vote is signed unless this node has computed the block's state
+//!   root and synced the block to disk. Otherwise it abstains, and goes on following.
+//! - No vote contradicts one that an earlier process signed, even after an empty or an old disk,
+//!   but for a `nullify` in a view that cannot become final.
+//! - A node that is slower than the quorum still sends its `notarize`.
+//!
+//! # Map
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `epochs` | runs one engine for each epoch, as the tip dictates |
+//! | `automaton`, `proposer` | answer the engine: is this block valid, what do we propose |
+//! | `review` | takes a proposal from first sight to a vote or an abstention |
+//! | `guard`, `fence` | decide what may be signed |
+//! | `blocks` | spreads, stores and fetches blocks, and hands over the final ones |
+//! | `mesh`, `outbox` | connections between validators, and what goes out on them |
+//! | `pace` | the block schedule |
+
+mod application;
+mod automaton;
+mod blocks;
+mod config;
+mod epochs;
+mod fence;
+mod guard;
+mod handle;
+mod host;
+mod mesh;
+mod outbox;
+mod pace;
+mod progress;
+mod proposer;
+mod review;
+mod roster;
+
+pub use application::{Application, Event, Slot, Step, Turn, Verdict, Voted};
+pub use blocks::Ancestors;
+pub use config::Config;
+pub use handle::{Error, Handle, spawn};

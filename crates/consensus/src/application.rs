@@ -1,0 +1,127 @@
+//! What consensus asks of the node, and what it tells it.
+
+use std::{future::Future, sync::Arc, time::Instant};
+
+use kestrel_ledger::{Block, Certificate, Digest, ValidatorSet, engine::Context};
+use kestrel_trie::Hash;
+
+use crate::Ancestors;
+
+/// The node, as consensus sees it.
+///
+/// The async methods run on the runtime that called [`spawn`](crate::spawn), several at a time.
+/// `propose` and `execute` may be dropped at any await. The others run on consensus's own threads
+/// and must return at once.
+pub trait Application: Send + Sync + 'static {
+    /// Builds a child of `parent`, or passes the turn. `ancestors` begins with the grandparent.
+    ///
+    /// Returning a block vouches for it as [`Verdict::Valid`] does. The call comes ahead of the
+    /// block's time, by about twice what the last one took, so return as soon as the block is ready.
+    fn propose(
+        &self,
+        parent: Arc<Block>,
+        ancestors: Ancestors,
+        slot: Slot,
+    ) -> impl Future<Output = Option<Block>> + Send;
+
+    /// Checks a block's header and signatures, and computes its state root from verified data.
+    /// `set` signs the block. `ancestors` begins with the parent, which it always has at hand.
+    ///
+    /// The same block may come again, above all after [`Verdict::Missing`], and it may have become
+    /// final meanwhile. Its parent need not have been executed here.
+    fn execute(
+        &self,
+        block: Arc<Block>,
+        set: ValidatorSet,
+        ancestors: Ancestors,
+    ) -> impl Future<Output = Verdict> + Send;
+
+    /// Takes a final block, with its certificate unless it became final through a descendant.
+    /// It must be durable on return, and a certified block must have become the tip.
+    ///
+    /// Blocks come in order and at least once, except those that the tip has leapt over. A block
+    /// that is still being executed is held back for up to a block time.
+    fn finalized(
+        &self,
+        block: Arc<Block>,
+        certificate: Option<Certificate>,
+    ) -> impl Future<Output = ()> + Send;
+
+    /// This node leads the view after the one that has just begun.
+    fn turn_coming(&self, _turn: Turn) {}
+
+    /// Something happened that clients may watch.
+    fn observe(&self, event: Event);
+}
+
+/// A turn to propose.
+#[derive(Clone, Debug)]
+pub struct Slot {
+    /// Goes into the header as it is.
+    pub context: Context,
+    /// The set that signs the block.
+    pub set: ValidatorSet,
+    /// When the block is to be sent, in milliseconds since 1970.
+    pub timestamp: u64,
+    /// After this the others may give up on the turn. A smaller block is better than a late one.
+    pub deadline: Instant,
+}
+
+/// The result of executing a block.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Every rule holds. Consensus compares the root with the header's.
+    Valid {
+        /// The state root that this node computed.
+        root: Hash,
+    },
+    /// It breaks a rule. Every honest node must come to the same conclusion.
+    Invalid(String),
+    /// There is no telling yet. Consensus asks again for as long as a vote could matter.
+    Missing(String),
+}
+
+/// A view and its leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Turn {
+    /// The epoch.
+    pub epoch: u64,
+    /// The view, from 1 in each epoch.
+    pub view: u64,
+    /// The leader's index in the epoch's set.
+    pub leader: usize,
+}
+
+/// The kinds of vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Step {
+    /// The block is valid.
+    Notarize,
+    /// A quorum found it valid before the view timed out.
+    Finalize,
+    /// The view timed out.
+    Nullify,
+}
+
+/// The block that a vote is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Voted {
+    /// Its height.
+    pub height: u64,
+    /// Its header's digest.
+    pub block: Digest,
+    /// The root that this node computed.
+    pub state_root: Hash,
+}
+
+/// What consensus reports, as it happens.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields are named for what they hold")]
+pub enum Event {
+    /// This node sent a proposal, or first heard of one.
+    Proposal { epoch: u64, view: u64, block: Digest, height: Option<u64> },
+    /// This node sent a vote. `voted` is `None` for a `nullify`, whose repeats are not reported.
+    Vote { step: Step, epoch: u64, view: u64, signature: Vec<u8>, voted: Option<Voted> },
+    /// This node gave up on a proposal.
+    Abstain { epoch: u64, view: u64, reason: String },
+}

@@ -1,0 +1,155 @@
+//! One epoch's engine talks to the rest of this crate through here.
+//!
+//! The engine asks each question once. `false` means invalid for good, so to abstain is to leave
+//! the question open until the engine withdraws it.
+
+use std::{future::pending, sync::Arc};
+
+use commonware_actor::Feedback;
+use commonware_consensus::{
+    Automaton, CertifiableAutomaton, Relay, Reporter,
+    marshal::coding::types::hash_context,
+    simplex::{
+        Plan,
+        types::{Activity, Certificate},
+    },
+    types::Round,
+};
+use commonware_cryptography::{Sha256, ed25519::PublicKey};
+use kestrel_ledger::engine::{Commitment, Context};
+use tokio::sync::oneshot;
+
+use crate::{
+    blocks::{Blocks, shard_counts},
+    fence::Allowance,
+    guard::Guarded,
+    proposer::Proposer,
+    review::Reviews,
+    roster::Roster,
+};
+
+#[derive(Clone)]
+pub(crate) struct Adapter {
+    roster: Roster,
+    reviews: Arc<Reviews>,
+    proposer: Arc<Proposer>,
+    blocks: Blocks,
+}
+
+impl Adapter {
+    pub fn new(roster: Roster, reviews: Arc<Reviews>) -> Self {
+        let proposer = Arc::new(Proposer::new(reviews.clone(), roster.clone()));
+        Self { roster, blocks: reviews.blocks.clone(), reviews, proposer }
+    }
+
+    /// What can be told from the commitment alone. A block that is proposed again names itself as
+    /// its parent, and keeps the context that it was made for.
+    fn fits(&self, context: &Context, commitment: Commitment) -> bool {
+        let (parent_view, parent) = context.parent;
+        let is_for_context = match commitment == parent {
+            true => !parent_view.is_zero(),
+            false => commitment.context() == hash_context::<Sha256, _>(context),
+        };
+        is_for_context && commitment.config() == shard_counts(&self.roster.set)
+    }
+}
+
+/// Works on an answer for as long as the engine waits for it. `None` closes the question.
+fn answer<T: Send + 'static>(
+    work: impl Future<Output = Option<T>> + Send + 'static,
+) -> oneshot::Receiver<T> {
+    let (mut sender, receiver) = oneshot::channel();
+    tokio::spawn(async move {
+        let answer = tokio::select! {
+            answer = work => answer,
+            () = sender.closed() => None,
+        };
+        answer.map(|answer| sender.send(answer));
+    });
+    receiver
+}
+
+impl Automaton for Adapter {
+    type Context = Context;
+    type Digest = Commitment;
+
+    async fn propose(&mut self, context: Context) -> oneshot::Receiver<Commitment> {
+        let proposer = self.proposer.clone();
+        answer(async move { proposer.propose(context).await })
+    }
+
+    async fn verify(
+        &mut self,
+        context: Context,
+        commitment: Commitment,
+    ) -> oneshot::Receiver<bool> {
+        if !self.fits(&context, commitment) {
+            return answer(async { Some(false) });
+        }
+        let review = self.reviews.of(&self.roster, context.round, commitment);
+        let (guard, roster) = (self.reviews.guard.clone(), self.roster.clone());
+        answer(async move {
+            let Some(review) = review else { return pending().await };
+            let Some(valid) = review.verdict().await else { return pending().await };
+            // The engine would not ask for a refused signature again.
+            let may_vote = |allowance| !valid || allowance == Allowance::Everything;
+            guard.wait_for(context.round, roster.voters(), may_vote).await;
+            Some(valid)
+        })
+    }
+}
+
+impl CertifiableAutomaton for Adapter {
+    async fn certify(&mut self, round: Round, commitment: Commitment) -> oneshot::Receiver<bool> {
+        let (reviews, roster) = (self.reviews.clone(), self.roster.clone());
+        answer(async move {
+            // A review may have been given up just before the notarization arrived.
+            while let Some(review) = reviews.of(&roster, round, commitment) {
+                if let Some(valid) = review.verdict().await {
+                    return Some(valid);
+                }
+            }
+            pending().await
+        })
+    }
+}
+
+impl Relay for Adapter {
+    type Digest = Commitment;
+    type PublicKey = PublicKey;
+    type Plan = Plan<PublicKey>;
+
+    fn broadcast(&mut self, commitment: Commitment, plan: Plan<PublicKey>) -> Feedback {
+        if let Plan::Propose { round } = plan {
+            self.proposer.send(round, commitment);
+        }
+        Feedback::Ok
+    }
+}
+
+impl Reporter for Adapter {
+    type Activity = Activity<Guarded, Commitment>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let (roster, progress) = (&self.roster, &self.reviews.progress);
+        match &activity {
+            Activity::Notarization(notarization) => {
+                self.reviews.notarized(roster, &notarization.proposal);
+            }
+            Activity::Certification(notarization) => {
+                progress.pass(roster, Certificate::Notarization(notarization.clone()));
+            }
+            Activity::Nullification(nullification) => {
+                progress.pass(roster, Certificate::Nullification(nullification.clone()));
+            }
+            Activity::Finalization(finalization) => {
+                self.reviews.notarized(roster, &finalization.proposal);
+                progress.finalize(finalization.round());
+                progress.pass(roster, Certificate::Finalization(finalization.clone()));
+            }
+            _ => {}
+        }
+        self.blocks.report(activity);
+        Feedback::Ok
+    }
+}

@@ -1,0 +1,168 @@
+//! Recent blocks: spreading them as shards, storing them, and fetching those that did not arrive.
+//!
+//! This wraps the engine's `marshal`, which keeps only the last few dozen. History is the node's.
+
+mod delivery;
+mod start;
+
+use std::{sync::Arc, time::Duration};
+
+use commonware_consensus::{
+    Reporter,
+    marshal::{
+        coding::{
+            Coding, shards,
+            types::{CodedBlock, coding_config_for_participants},
+        },
+        core::{CommitmentFallback, Mailbox},
+    },
+    simplex::types::Activity,
+    types::{Height, Round},
+};
+use commonware_cryptography::{Digested, Sha256, ed25519::PublicKey};
+use commonware_parallel::Rayon;
+use kestrel_ledger::{
+    Block, Header, Tip, ValidatorSet,
+    engine::{self, Commitment},
+};
+use tokio::time::timeout;
+
+pub(crate) use self::{
+    delivery::Delivery,
+    start::{Parts, start},
+};
+use crate::guard::Guarded;
+
+/// How long [`Ancestors::next`] waits for peers.
+const ANCESTOR_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A block with the commitment to its shards.
+pub(crate) type Coded = Arc<CodedBlock<Block, engine::Coding, Sha256>>;
+type Marshal = Mailbox<Guarded, Coding<Block, engine::Coding, Sha256, PublicKey>>;
+
+/// A block that was proposed in a round and has reached this node's disk.
+pub(crate) struct Synced {
+    round: Round,
+    block: Coded,
+}
+
+impl Synced {
+    pub fn round(&self) -> Round {
+        self.round
+    }
+
+    pub fn block(&self) -> &Coded {
+        &self.block
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Blocks {
+    marshal: Marshal,
+    shards: shards::Mailbox<Block, engine::Coding, Sha256, PublicKey>,
+    strategy: Rayon,
+}
+
+impl Blocks {
+    /// Cuts a block into one shard for each validator.
+    pub async fn encode(&self, block: Block, set: &ValidatorSet) -> Coded {
+        encode(Arc::new(block), set, &self.strategy).await
+    }
+
+    /// Sends each validator its shard.
+    pub fn spread(&self, round: Round, block: &Coded) {
+        self.shards.proposed(round, CodedBlock::clone(block));
+    }
+
+    /// Relays our shard of a proposal and waits for the block. `None` if the shards are not one.
+    pub async fn gather(
+        &self,
+        round: Round,
+        commitment: Commitment,
+        leader: PublicKey,
+    ) -> Option<Coded> {
+        self.shards.discovered(commitment, leader, round);
+        self.marshal.subscribe_by_commitment(commitment, CommitmentFallback::Wait).await.ok()
+    }
+
+    /// Asks a peer for a whole notarized block, unless it is here.
+    pub fn request(&self, round: Round, commitment: Commitment) {
+        self.marshal.hint_notarized(round, commitment);
+    }
+
+    /// The block that was notarized in `round`, from peers if need be.
+    pub async fn notarized(&self, round: Round, commitment: Commitment) -> Option<Coded> {
+        let fallback = CommitmentFallback::FetchByRound { round };
+        self.marshal.subscribe_by_commitment(commitment, fallback).await.ok()
+    }
+
+    /// The parent that `child` names, from peers if need be.
+    pub async fn parent(&self, child: &Header) -> Option<Arc<Block>> {
+        let height = Height::new(child.height.checked_sub(1)?);
+        let fallback = CommitmentFallback::FetchByCommitment { height };
+        let parent = self.marshal.subscribe_by_commitment(child.context.parent.1, fallback);
+        Some(parent.await.ok()?.inner_shared())
+    }
+
+    /// Writes and syncs a block. `None` only when shutting down.
+    pub async fn store(&self, round: Round, block: Coded) -> Option<Synced> {
+        self.marshal.verified(round, block.clone()).await.then_some(Synced { round, block })
+    }
+
+    /// Goes on from `tip`, leaving out any blocks between. Its epoch's scheme must be known.
+    pub fn leap_to(&self, tip: &Tip) {
+        let proposal = &tip.certificate.proposal;
+        let block = CodedBlock::precomputed(digested(tip.block.clone()), proposal.payload);
+        // Handing over the block first spares fetching it again.
+        let (unwatched, _) = tokio::sync::oneshot::channel();
+        self.marshal.verified_deferred(proposal.round, block, unwatched);
+        self.marshal.set_floor(tip.certificate.to_finalization());
+    }
+
+    pub fn report(&mut self, activity: Activity<Guarded, Commitment>) {
+        self.marshal.report(activity);
+    }
+
+    /// `first`, and then its ancestors.
+    pub fn starting_with(&self, first: Arc<Block>) -> Ancestors {
+        Ancestors { blocks: self.clone(), last: first, unread: true }
+    }
+
+    pub fn ancestors_of(&self, block: Arc<Block>) -> Ancestors {
+        Ancestors { blocks: self.clone(), last: block, unread: false }
+    }
+}
+
+/// Walks from a block towards genesis, through the blocks that consensus holds or can fetch.
+#[derive(Clone)]
+pub struct Ancestors {
+    blocks: Blocks,
+    last: Arc<Block>,
+    unread: bool,
+}
+
+impl Ancestors {
+    /// The next older block, or `None` if it cannot be had within a second. Blocks below the tip
+    /// may be gone, so look for those in the node's own history first.
+    pub async fn next(&mut self) -> Option<Arc<Block>> {
+        if !std::mem::take(&mut self.unread) {
+            self.last =
+                timeout(ANCESTOR_TIMEOUT, self.blocks.parent(self.last.header())).await.ok()??;
+        }
+        Some(self.last.clone())
+    }
+}
+
+fn digested(block: Arc<Block>) -> Digested<Block> {
+    let digest = Block::digest(&block).into();
+    Digested::precomputed(block, digest)
+}
+
+/// How many shards a block has under `set`, and how many of them rebuild it.
+pub(crate) fn shard_counts(set: &ValidatorSet) -> commonware_coding::Config {
+    coding_config_for_participants(u16::try_from(set.len()).expect("a set's size is bounded"))
+}
+
+async fn encode(block: Arc<Block>, set: &ValidatorSet, strategy: &Rayon) -> Coded {
+    Arc::new(CodedBlock::encode(digested(block), shard_counts(set), strategy).await)
+}

@@ -1,0 +1,73 @@
+//! What a node tells consensus about itself, and the timeouts that follow from the block time.
+
+use std::{
+    net::SocketAddr,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+/// How to run consensus.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// A folder of its own, for the engine's votes and the last few dozen blocks.
+    pub directory: PathBuf,
+    /// Where other validators connect.
+    pub listen: SocketAddr,
+    /// The mean time between blocks. All validators must agree on it.
+    pub block_time: Duration,
+    /// A moment by which every earlier process with this key had ended. The earlier it is, the
+    /// sooner this one may vote, so take it as soon as the data folder is locked.
+    pub started: Instant,
+}
+
+impl Config {
+    /// A block a second, started now.
+    pub fn new(directory: PathBuf, listen: SocketAddr) -> Self {
+        Self { directory, listen, block_time: Duration::from_secs(1), started: Instant::now() }
+    }
+}
+
+/// The timeouts. All run from the start of a view, which is up to a block time before its proposal
+/// is due.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timing {
+    pub block: Duration,
+}
+
+impl Timing {
+    /// For the proposal to arrive. An epoch's first leader cannot be skipped, as a new engine has
+    /// heard from nobody yet, so this bounds the gap at a boundary.
+    pub fn leader(self) -> Duration {
+        self.block * 3 / 2
+    }
+
+    /// For our own block to be built, leaving time to store and send it.
+    pub fn build(self) -> Duration {
+        self.block * 11 / 10
+    }
+
+    /// For a quorum to execute it.
+    pub fn certification(self) -> Duration {
+        self.block * 3
+    }
+
+    /// A leader that has been silent for this long is skipped at once.
+    pub fn silence(self) -> Duration {
+        self.certification() + self.block / 10
+    }
+
+    /// Between repeats of a `nullify`.
+    pub fn retry(self) -> Duration {
+        self.block / 2
+    }
+
+    /// A view that lasted this long had no quorum even for its timeout.
+    pub fn halt(self) -> Duration {
+        self.certification() + self.retry()
+    }
+
+    /// How long after its first sight a proposal is still worked on, when the chain has moved on.
+    pub fn grace(self) -> Duration {
+        self.block * 2
+    }
+}

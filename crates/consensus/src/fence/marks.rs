@@ -1,0 +1,68 @@
+//! What this disk knows of the rounds in which it has signed, without opening the engine.
+//!
+//! The engine keeps one journal an epoch, with one file a view, and syncs a vote before sending
+//! it. A *mark* is an empty file named after a round. One is made before an epoch's journal is
+//! opened, so that the journal can be found again, and one for a vote that the engine would not
+//! journal. So no vote lies above both the highest mark and its epoch's highest journal file.
+
+use commonware_codec::{DecodeExt, Encode};
+use commonware_consensus::types::{Epoch, Round, View};
+use commonware_runtime::{Error, Storage, tokio::Context};
+
+const PARTITION: &str = "marks";
+
+pub(crate) fn journal_partition(epoch: Epoch) -> String {
+    format!("votes-{epoch}")
+}
+
+pub(crate) struct Marks {
+    context: Context,
+    /// A file cannot be opened twice at once.
+    writing: tokio::sync::Mutex<()>,
+}
+
+impl Marks {
+    pub fn new(context: Context) -> Self {
+        Self { context, writing: Default::default() }
+    }
+
+    /// A round above which this disk has signed nothing.
+    pub async fn highest(&self) -> Result<Round, Error> {
+        let Some(mark) = self.list().await?.into_iter().max() else {
+            return Ok(Round::zero());
+        };
+        let sections = self.names(&journal_partition(mark.epoch())).await?;
+        let views = sections.into_iter().filter_map(|name| u64::decode(name).ok());
+        Ok(mark.max(Round::new(mark.epoch(), View::new(views.max().unwrap_or(0)))))
+    }
+
+    /// Durable on return.
+    pub async fn mark(&self, round: Round) -> Result<(), Error> {
+        let _alone = self.writing.lock().await;
+        self.context.open(PARTITION, &round.encode()).await.map(drop)
+    }
+
+    /// Deletes the journals and marks of earlier epochs. `epoch` must have been marked.
+    pub async fn forget_before(&self, epoch: Epoch) -> Result<(), Error> {
+        for mark in self.list().await?.into_iter().filter(|mark| mark.epoch() < epoch) {
+            match self.context.remove(&journal_partition(mark.epoch()), None).await {
+                Ok(()) | Err(Error::PartitionMissing(_)) => {}
+                Err(error) => return Err(error),
+            }
+            self.context.remove(PARTITION, Some(&mark.encode())).await?;
+        }
+        Ok(())
+    }
+
+    async fn list(&self) -> Result<Vec<Round>, Error> {
+        let names = self.names(PARTITION).await?;
+        Ok(names.into_iter().filter_map(|name| Round::decode(name).ok()).collect())
+    }
+
+    async fn names(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
+        match self.context.scan(partition).await {
+            Err(Error::PartitionMissing(_)) => Ok(Vec::new()),
+            names => names,
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Asks the other validators what they had signed when this process started, and answers them.
+//!
+//! Each validator is asked as soon as it is connected, and again until it answers. While this node
+//! is stuck in a view where it may not sign, it keeps asking who else has timed out there. It also
+//! spreads the certificate that let it into that view, since the engine does so only along with a
+//! vote, and validators that lack it would never join the timeout.
+
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use commonware_codec::{DecodeExt, Encode};
+use commonware_consensus::types::Round;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{Receiver, Recipients, Sender};
+use commonware_runtime::IoBuf;
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::{Allowance, Claim, Marks};
+use crate::{
+    Error,
+    guard::Guard,
+    handle::Status,
+    mesh::{Connected, Inlet, Outlet},
+    outbox::Outbox,
+    progress::Progress,
+};
+
+const TICK: Duration = Duration::from_millis(50);
+const ASK_AGAIN: Duration = Duration::from_millis(400);
+/// Our age is understated by this share, in case the other's clock runs slower than ours.
+const CLOCK_RATE_MARGIN: f64 = 0.05;
+
+/// The nonce names the asking process, so that no answer to an earlier one is taken for fresh.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Message {
+    Ask { nonce: u128, age_ms: u64 },
+    Answer { nonce: u128, claim: Claim },
+}
+
+impl Message {
+    fn encode(self) -> IoBuf {
+        match self {
+            Self::Ask { nonce, age_ms } => (0u8, nonce, age_ms).encode(),
+            Self::Answer { nonce, claim } => (1u8, nonce, claim.signed, claim.timed_out).encode(),
+        }
+        .into()
+    }
+
+    fn decode(bytes: IoBuf) -> Option<Self> {
+        match bytes.as_ref().first()? {
+            0 => {
+                let (_, nonce, age_ms) = <(u8, u128, u64)>::decode(bytes).ok()?;
+                Some(Self::Ask { nonce, age_ms })
+            }
+            1 => {
+                let (_, nonce, signed, timed_out) =
+                    <(u8, u128, Round, Round)>::decode(bytes).ok()?;
+                Some(Self::Answer { nonce, claim: Claim { signed, timed_out } })
+            }
+            _ => None,
+        }
+    }
+}
+
+pub(crate) struct Prober {
+    pub started: Instant,
+    pub guard: Arc<Guard>,
+    pub marks: Arc<Marks>,
+    pub progress: Arc<Progress>,
+    pub outbox: Arc<Outbox>,
+    pub connected: Connected,
+    pub status: Arc<Status>,
+}
+
+impl Prober {
+    pub async fn run(self, (outlet, inlet): (Outlet, Inlet)) -> Result<Infallible, Error> {
+        let nonce = rand::random();
+        tokio::select! {
+            failed = self.listen(nonce, outlet.clone(), inlet) => failed,
+            failed = self.ask(nonce, outlet) => failed,
+        }
+    }
+
+    async fn listen(
+        &self,
+        ours: u128,
+        mut outlet: Outlet,
+        mut inlet: Inlet,
+    ) -> Result<Infallible, Error> {
+        while let Ok((peer, bytes)) = inlet.recv().await {
+            match Message::decode(bytes) {
+                Some(Message::Ask { nonce, age_ms }) => {
+                    let claim = self.guard.claim(Duration::from_millis(age_ms));
+                    outlet.send(
+                        Recipients::One(peer),
+                        Message::Answer { nonce, claim }.encode(),
+                        true,
+                    );
+                }
+                Some(Message::Answer { nonce, claim }) if nonce == ours => {
+                    self.guard.hear(peer, claim)
+                }
+                _ => {}
+            }
+        }
+        Err(Error::Stopped("the mesh"))
+    }
+
+    async fn ask(&self, nonce: u128, mut outlet: Outlet) -> Result<Infallible, Error> {
+        let mut asked: HashMap<PublicKey, Instant> = HashMap::new();
+        let mut next_spread = Instant::now();
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            ticks.tick().await;
+            let Some((roster, round)) = self.progress.current() else {
+                self.status.voting.store(false, Relaxed);
+                continue;
+            };
+            let (now, connected) = (Instant::now(), self.connected.borrow().clone());
+            let allowance = self.guard.allowance(round, roster.voters());
+            let is_member = roster.me().is_some();
+            let reaches_quorum = connected.len() + 1 >= roster.set.quorum();
+            let voting = is_member && reaches_quorum && allowance == Allowance::Everything;
+            self.status.voting.store(voting, Relaxed);
+
+            asked.retain(|_, at| now - *at < ASK_AGAIN);
+            let peers: Vec<_> = (connected.iter())
+                .filter(|peer| self.guard.wants_answer(peer, round) && !asked.contains_key(peer))
+                .cloned()
+                .collect();
+            if !peers.is_empty() {
+                asked.extend(peers.iter().map(|peer| (peer.clone(), now)));
+                let age = (now - self.started).mul_f64(1.0 - CLOCK_RATE_MARGIN);
+                let ask = Message::Ask { nonce, age_ms: age.as_millis() as u64 };
+                outlet.send(Recipients::Some(peers), ask.encode(), true);
+            }
+
+            if !self.guard.is_stuck(round) {
+                continue;
+            }
+            if allowance.admits_nullify() {
+                self.marks.mark(round).await?;
+                self.guard.marked(round);
+            } else if let Some(entry) = self.progress.entry().filter(|_| now >= next_spread) {
+                next_spread = now + ASK_AGAIN;
+                self.outbox.certificate(round.epoch(), entry.encode().into());
+            }
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! The one place that decides whether a vote is signed.
+//!
+//! The vote key is reachable only through [`Guarded`], which asks the [`Guard`] first. The guard
+//! wants an [`Executed`] for a `notarize` or a `finalize`, and the fence's leave for any vote. The
+//! engine treats a refusal as a vote that was lost on the way, and goes on following the chain.
+
+mod scheme;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use commonware_consensus::{simplex::types::Subject, types::Round};
+use commonware_cryptography::{Committable, Digest, ed25519::PublicKey};
+use kestrel_ledger::engine::Commitment;
+use kestrel_trie::Hash;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+pub(crate) use self::scheme::Guarded;
+use crate::{
+    Voted,
+    blocks::Synced,
+    fence::{Allowance, Claim, Fence, History, Moment, Voters},
+};
+
+/// Rounds for which executed blocks are remembered. Votes in older ones are refused.
+const ROUNDS_KEPT: usize = 64;
+
+/// A proposed block that is on this node's disk, and whose state root this node has computed.
+#[derive(Debug)]
+pub(crate) struct Executed {
+    round: Round,
+    commitment: Commitment,
+    voted: Voted,
+}
+
+impl Executed {
+    /// The only constructor. Fails if the header names another root than the one `computed`.
+    pub fn new(synced: &Synced, computed: Hash) -> Option<Self> {
+        let block = synced.block().inner();
+        (block.header().state_root == computed).then(|| Self {
+            round: synced.round(),
+            commitment: synced.block().commitment(),
+            voted: Voted { height: block.height(), block: block.digest(), state_root: computed },
+        })
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Guard {
+    me: PublicKey,
+    state: Mutex<State>,
+    /// Signalled when the fence may have moved, and when the engine times out.
+    changed: watch::Sender<()>,
+}
+
+#[derive(Debug)]
+struct State {
+    fence: Fence,
+    history: History,
+    rounds: BTreeMap<Round, Signable>,
+    /// Everything up to here has been dropped from `rounds`.
+    forgotten: Round,
+    /// The latest round in which the engine asked for a `nullify`.
+    timed_out: Round,
+    /// The engine journals only its first attempt at a `nullify`. If that was refused, the round
+    /// must be marked on disk before a later attempt is signed.
+    unmarked: Option<Round>,
+}
+
+#[derive(Debug, Default)]
+struct Signable {
+    /// The leader's proposal, and the notarized one if the leader equivocated.
+    executed: Vec<Executed>,
+    notarized: Option<Commitment>,
+}
+
+impl Guard {
+    /// `on_disk` is a round above which this disk holds no vote.
+    pub fn new(me: PublicKey, on_disk: Round) -> Self {
+        let mut fence = Fence::default();
+        fence.hear(me.clone(), Claim { signed: on_disk, timed_out: Round::zero() });
+        let state = State {
+            fence,
+            history: History::new(on_disk),
+            rounds: BTreeMap::new(),
+            forgotten: Round::zero(),
+            timed_out: Round::zero(),
+            unmarked: None,
+        };
+        Self { me, state: Mutex::new(state), changed: watch::Sender::default() }
+    }
+
+    /// Lets this block be voted for, in its round.
+    pub fn admit(&self, executed: Executed) {
+        let mut state = self.state.lock();
+        if executed.round > state.forgotten {
+            state.rounds.entry(executed.round).or_default().executed.push(executed);
+        }
+        if state.rounds.len() > ROUNDS_KEPT
+            && let Some((oldest, _)) = state.rounds.pop_first()
+        {
+            state.forgotten = oldest;
+        }
+    }
+
+    /// What a vote for `commitment` in `round` stands for.
+    pub fn voted(&self, round: Round, commitment: &Commitment) -> Option<Voted> {
+        Some(self.state.lock().rounds.get(&round)?.find(commitment)?.voted)
+    }
+
+    pub fn has_notarized(&self, round: Round) -> bool {
+        self.state.lock().rounds.get(&round).is_some_and(|round| round.notarized.is_some())
+    }
+
+    pub fn allowance(&self, round: Round, voters: &Voters) -> Allowance {
+        self.state.lock().fence.allowance(round, voters)
+    }
+
+    /// Waits for an allowance that is `wanted`.
+    pub async fn wait_for(
+        &self,
+        round: Round,
+        voters: &Voters,
+        wanted: impl Fn(Allowance) -> bool,
+    ) -> Allowance {
+        let mut changes = self.changes();
+        loop {
+            let allowance = self.allowance(round, voters);
+            if wanted(allowance) {
+                return allowance;
+            }
+            let _ = changes.changed().await;
+        }
+    }
+
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.changed.subscribe()
+    }
+
+    /// Our answer to a validator that started `age` ago.
+    pub fn claim(&self, age: Duration) -> Claim {
+        let state = self.state.lock();
+        Claim { signed: state.history.signed_by(age, Moment::now()), timed_out: state.timed_out }
+    }
+
+    /// Records a validator's answer to this process.
+    pub fn hear(&self, validator: PublicKey, claim: Claim) {
+        self.state.lock().fence.hear(validator, claim);
+        self.changed.send_replace(());
+    }
+
+    /// Whether an answer from `validator` could still open something in `round` or after it.
+    pub fn wants_answer(&self, validator: &PublicKey, round: Round) -> bool {
+        let state = self.state.lock();
+        !state.fence.is_clear(round.epoch())
+            && (state.unmarked == Some(round) || !state.fence.has_heard(validator))
+    }
+
+    /// Records that a block first proposed in `round` is final.
+    pub fn observe_final(&self, round: Round, voters: Arc<Voters>) {
+        self.state.lock().fence.observe_final(round, voters);
+        self.changed.send_replace(());
+    }
+
+    /// Whether the engine has timed out in `round` and is being refused its `nullify`.
+    pub fn is_stuck(&self, round: Round) -> bool {
+        self.state.lock().unmarked == Some(round)
+    }
+
+    /// Records that the disk now shows that this node may have signed in `round`.
+    pub fn marked(&self, round: Round) {
+        self.state.lock().unmarked.take_if(|unmarked| *unmarked == round);
+    }
+
+    /// Decides on one signature, and takes it as made if the answer is yes.
+    fn permit<D: Digest>(&self, subject: &Subject<'_, D>, voters: &Voters) -> bool {
+        let mut state = self.state.lock();
+        let (round, permitted) = match *subject {
+            Subject::Nullify { round } => {
+                let permitted = state.permit_nullify(&self.me, round, voters);
+                self.changed.send_replace(());
+                (round, permitted)
+            }
+            Subject::Notarize { proposal } => {
+                let vote = state.signable(proposal.round, &proposal.payload, voters);
+                let first = vote.is_some_and(|(round, commitment)| {
+                    *round.notarized.get_or_insert(commitment) == commitment
+                });
+                (proposal.round, first)
+            }
+            Subject::Finalize { proposal } => (
+                proposal.round,
+                state.signable(proposal.round, &proposal.payload, voters).is_some(),
+            ),
+        };
+        if permitted {
+            state.history.record(round, Moment::now());
+        }
+        permitted
+    }
+}
+
+impl State {
+    fn signable(
+        &mut self,
+        round: Round,
+        payload: &[u8],
+        voters: &Voters,
+    ) -> Option<(&mut Signable, Commitment)> {
+        if self.fence.allowance(round, voters) != Allowance::Everything {
+            return None;
+        }
+        let signable = self.rounds.get_mut(&round)?;
+        let commitment = signable.find(payload)?.commitment;
+        Some((signable, commitment))
+    }
+
+    fn permit_nullify(&mut self, me: &PublicKey, round: Round, voters: &Voters) -> bool {
+        self.timed_out = self.timed_out.max(round);
+        self.fence.hear(me.clone(), Claim { signed: self.history.latest(), timed_out: round });
+        if !self.fence.allowance(round, voters).admits_nullify() {
+            self.unmarked = Some(round);
+        }
+        self.unmarked != Some(round)
+    }
+}
+
+impl Signable {
+    fn find(&self, payload: &[u8]) -> Option<&Executed> {
+        self.executed.iter().find(|executed| *executed.commitment == *payload)
+    }
+}

@@ -1,0 +1,128 @@
+//! Starts consensus on its own threads, and lets the node watch and stop it.
+
+use std::{
+    io,
+    net::{SocketAddr, TcpListener},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+};
+
+use commonware_runtime::{Runner as _, tokio as runtime};
+use kestrel_ledger::{Genesis, NodeKey, Tip};
+use tokio::sync::watch;
+
+use crate::{Application, Config, Turn, epochs, host, mesh};
+
+/// Why consensus could not start or go on.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error("cannot listen for validators on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error("cannot start consensus: {0}")]
+    Start(io::Error),
+    #[error("consensus cannot use its disk: {0}")]
+    Disk(#[from] commonware_runtime::Error),
+    #[error("consensus cannot open its recent blocks: {0}")]
+    Archive(#[from] commonware_storage::archive::Error),
+    #[error("a part of consensus has stopped: {0}")]
+    Stopped(&'static str),
+}
+
+/// What the node can see of consensus.
+#[derive(Debug, Default)]
+pub(crate) struct Status {
+    pub voting: AtomicBool,
+    pub turn: watch::Sender<Option<Turn>>,
+    pub bytes_sent: AtomicU64,
+    pub bytes_received: AtomicU64,
+}
+
+/// Running consensus. It stops when the last clone is dropped.
+#[derive(Clone, Debug)]
+pub struct Handle {
+    status: Arc<Status>,
+    stop: watch::Sender<bool>,
+    failure: watch::Receiver<Option<Arc<Error>>>,
+}
+
+/// Starts consensus and returns at once. `tip` is `None` while the node knows only genesis: do not
+/// wait for a better one, since connecting to the validators takes time too.
+///
+/// # Panics
+///
+/// Outside a tokio runtime.
+pub fn spawn(
+    config: Config,
+    key: NodeKey,
+    genesis: Genesis,
+    tip: watch::Receiver<Option<Tip>>,
+    application: impl Application,
+) -> Result<Handle, Error> {
+    // The engine would panic on either of these, on another thread.
+    TcpListener::bind(config.listen).map_err(|error| Error::Listen(config.listen, error))?;
+    std::fs::create_dir_all(&config.directory).map_err(Error::Start)?;
+
+    let status = Arc::new(Status::default());
+    let (stop, mut stopping) = watch::channel(false);
+    let (report, failure) = watch::channel(None);
+    let settings = runtime::Config::new()
+        .with_storage_directory(&config.directory)
+        .with_connect_timeout(mesh::CONNECT_TIMEOUT)
+        .with_read_write_timeout(mesh::SILENCE_TIMEOUT);
+    let host = host::on_current_runtime(application);
+    let setup = epochs::Setup { config, key, genesis, tip, host, status: status.clone() };
+    let run = move || {
+        let status = setup.status.clone();
+        let error = runtime::Runner::new(settings).start(|context| async move {
+            tokio::select! {
+                Err(error) = epochs::run(context, setup) => Some(Arc::new(error)),
+                _ = stopping.wait_for(|stop| *stop) => None,
+            }
+        });
+        status.voting.store(false, Relaxed);
+        report.send_replace(error);
+    };
+    thread::Builder::new().name("consensus".into()).spawn(run).map_err(Error::Start)?;
+    Ok(Handle { status, stop, failure })
+}
+
+impl Handle {
+    /// Whether this node is a validator, reaches a quorum, and may sign any vote in this view.
+    pub fn voting(&self) -> bool {
+        self.status.voting.load(Relaxed)
+    }
+
+    /// The view that this node is in, or `None` while it is not a validator.
+    pub fn turn(&self) -> watch::Receiver<Option<Turn>> {
+        self.status.turn.subscribe()
+    }
+
+    /// Bytes of messages sent to validators, without the transport's framing.
+    pub fn bytes_sent(&self) -> u64 {
+        self.status.bytes_sent.load(Relaxed)
+    }
+
+    /// Bytes of messages received from validators, without the transport's framing.
+    pub fn bytes_received(&self) -> u64 {
+        self.status.bytes_received.load(Relaxed)
+    }
+
+    /// Returns only if consensus has ended. A validator should then exit.
+    pub async fn failed(&self) -> Arc<Error> {
+        let mut failure = self.failure.clone();
+        while failure.changed().await.is_ok() {}
+        let error = failure.borrow().clone();
+        error.unwrap_or_else(|| Arc::new(Error::Stopped("its thread")))
+    }
+
+    /// Stops consensus, and waits until it has let go of its port and its files. Nothing is
+    /// flushed: all that matters is already on disk.
+    pub async fn stop(&self) {
+        self.stop.send_replace(true);
+        self.failed().await;
+    }
+}

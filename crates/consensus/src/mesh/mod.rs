@@ -1,0 +1,130 @@
+//! The authenticated, encrypted connections between validators, one to each.
+//!
+//! Only the current set, and validators about to enter it, are let in. A message to a peer that is
+//! not connected is lost. A peer that exceeds a channel's rate is paused.
+
+mod dialing;
+mod members;
+mod port;
+mod sorter;
+
+use std::{convert::Infallible, net::SocketAddr, num::NonZeroU32, sync::Arc, time::Duration};
+
+use commonware_cryptography::{ChaCha20Poly1305, Signer, ed25519::PublicKey};
+use commonware_p2p::authenticated::lookup::{self, Network, Oracle};
+use commonware_runtime::{Quota, tokio::Context};
+use commonware_stream::{
+    cups::{self, Cups},
+    sake::{self, Sake},
+};
+use commonware_utils::{NZU32, NZUsize};
+use futures::{FutureExt, future::BoxFuture};
+use kestrel_ledger::{Block, Genesis, MAX_CHANGES, MAX_VALIDATORS, NodeKey, engine};
+use tokio::sync::watch;
+
+pub(crate) use self::{
+    members::{Connected, Members},
+    port::{Inlet, Outlet, Tap},
+    sorter::Sorter,
+};
+use crate::{Error, handle::Status};
+
+/// Shorter than the kernel's first retransmission would make it, so a healed link is found soon.
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A peer cannot connect again until its dead connection has been noticed.
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+const PING: Duration = Duration::from_secs(2);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How far apart two validators' clocks may be.
+pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_hours(1);
+/// A whole block with its certificate and framing.
+const MAX_MESSAGE: usize = Block::MAX_SIZE + 4096;
+
+pub(crate) struct Mesh {
+    pub votes: (Outlet, Inlet),
+    pub certificates: (Outlet, Inlet),
+    pub certificate_requests: (Outlet, Inlet),
+    pub shards: (Outlet, Inlet),
+    pub block_requests: (Outlet, Inlet),
+    pub probes: (Outlet, Inlet),
+    pub blocker: Oracle<PublicKey>,
+    pub connected: Connected,
+    /// Must be polled for peers to be dialed.
+    pub task: BoxFuture<'static, Result<Infallible, Error>>,
+}
+
+pub(crate) fn start(
+    context: Context,
+    listen: SocketAddr,
+    key: &NodeKey,
+    genesis: &Genesis,
+    members: Members,
+    status: &Arc<Status>,
+) -> Mesh {
+    let handshake = Sake {
+        signer: key.mesh().clone(),
+        synchrony_bound: MAX_CLOCK_SKEW,
+        max_handshake_age: MAX_CLOCK_SKEW,
+        version: sake::Version::V1,
+    };
+    // Every validator may be behind one address.
+    let handshakes = Quota::per_second(NZU32!(2048));
+    let config = lookup::Config {
+        handshake: Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
+        namespace: [engine::namespace(genesis.chain_id()).as_slice(), b"_MESH"].concat(),
+        listen,
+        allow_private_ips: true,
+        allow_dns: true,
+        bypass_ip_check: true,
+        max_message_size: MAX_MESSAGE as u32,
+        max_peers_per_set: NZUsize!(MAX_VALIDATORS + MAX_CHANGES),
+        tracked_peer_sets: NZUsize!(1),
+        mailbox_size: NZUsize!(128),
+        send_batch_size: NZUsize!(8),
+        handshake_timeout: HANDSHAKE_TIMEOUT,
+        dial_timeout: HANDSHAKE_TIMEOUT,
+        // `dialing` sets the real pace. These only say how soon the transport follows it.
+        peer_connection_cooldown: Duration::from_millis(40),
+        dial_frequency: Duration::from_micros(100),
+        max_concurrent_handshakes: NZU32!(1024),
+        allowed_handshake_rate_per_ip: handshakes,
+        allowed_handshake_rate_per_subnet: handshakes,
+        ping_frequency: PING,
+        // Short, since the fence's exception can make an honest validator look faulty.
+        block_duration: Duration::from_secs(10),
+    };
+    let (mut network, oracle) = Network::new(context, config);
+
+    // A burst costs memory for every possible peer, so bursts are small and rates high.
+    let mut register = |id, per_second: NonZeroU32, burst| {
+        port::ends(network.register(id, Quota::per_second(per_second).allow_burst(burst)), status)
+    };
+    let votes = register(0, NZU32!(1000), NZU32!(16));
+    let certificates = register(1, NZU32!(1000), NZU32!(8));
+    let certificate_requests = register(2, NZU32!(100), NZU32!(4));
+    let shards = register(3, NZU32!(100), NZU32!(8));
+    let block_requests = register(4, NZU32!(50), NZU32!(4));
+    let probes = register(5, NZU32!(200), NZU32!(4));
+
+    let running = network.start();
+    let (publish, connected) = watch::channel(Arc::from([]));
+    let me = key.mesh().public_key();
+    let dialing = members.keep_connected(me, oracle.clone(), probes.0.clone(), publish);
+    let task = async move {
+        tokio::select! {
+            _ = running => Err(Error::Stopped("the mesh")),
+            failed = dialing => failed,
+        }
+    };
+    Mesh {
+        votes,
+        certificates,
+        certificate_requests,
+        shards,
+        block_requests,
+        probes,
+        blocker: oracle,
+        connected,
+        task: task.boxed(),
+    }
+}

@@ -1,0 +1,115 @@
+//! Where this node stands: its epoch, its view, and the newest round that it knows to be final.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use commonware_consensus::{
+    Roundable,
+    simplex::types::Certificate,
+    types::{Round, View},
+};
+use kestrel_ledger::engine::Commitment;
+use tokio::sync::watch;
+
+use crate::{guard::Guarded, handle::Status, host::Host, roster::Roster};
+
+pub(crate) type Entry = Certificate<Guarded, Commitment>;
+
+pub(crate) struct Progress {
+    state: watch::Sender<State>,
+    status: Arc<Status>,
+    host: Arc<dyn Host>,
+}
+
+pub(crate) struct State {
+    pub round: Round,
+    pub finalized: Round,
+    roster: Option<Roster>,
+    /// The certificate that ended the view before.
+    entry: Option<Entry>,
+    entered: Instant,
+    previous_view_took: Duration,
+}
+
+impl Progress {
+    pub fn new(status: Arc<Status>, host: Arc<dyn Host>) -> Self {
+        let state = State {
+            round: Round::zero(),
+            finalized: Round::zero(),
+            roster: None,
+            entry: None,
+            entered: Instant::now(),
+            previous_view_took: Duration::ZERO,
+        };
+        Self { state: watch::Sender::new(state), status, host }
+    }
+
+    pub fn current(&self) -> Option<(Roster, Round)> {
+        let state = self.state.borrow();
+        Some((state.roster.clone()?, state.round))
+    }
+
+    pub fn entry(&self) -> Option<Entry> {
+        self.state.borrow().entry.clone()
+    }
+
+    pub fn round(&self) -> Round {
+        self.state.borrow().round
+    }
+
+    pub fn finalized(&self) -> Round {
+        self.state.borrow().finalized
+    }
+
+    pub fn previous_view_took(&self) -> Duration {
+        self.state.borrow().previous_view_took
+    }
+
+    pub async fn wait_for(&self, holds: impl Fn(&State) -> bool) {
+        let _ = self.state.subscribe().wait_for(|state| holds(state)).await;
+    }
+
+    /// Moves to the first view of a new epoch.
+    pub fn begin(&self, roster: &Roster) {
+        self.state.send_modify(|state| {
+            state.round = Round::new(roster.epoch, View::new(1));
+            state.roster = Some(roster.clone());
+            state.entry = None;
+            state.entered = Instant::now();
+            state.previous_view_took = Duration::ZERO;
+        });
+        self.announce(roster, 1);
+    }
+
+    /// Moves past the view that `certificate` ends, unless this node is past it already.
+    pub fn pass(&self, roster: &Roster, certificate: Entry) {
+        let next = Round::new(roster.epoch, certificate.round().view().next());
+        let moved = self.state.send_if_modified(|state| {
+            if next <= state.round {
+                return false;
+            }
+            state.round = next;
+            state.entry = Some(certificate);
+            state.previous_view_took = state.entered.elapsed();
+            state.entered = Instant::now();
+            true
+        });
+        if moved {
+            self.announce(roster, next.view().get());
+        }
+    }
+
+    pub fn finalize(&self, round: Round) {
+        self.state.send_modify(|state| state.finalized = state.finalized.max(round));
+    }
+
+    fn announce(&self, roster: &Roster, view: u64) {
+        self.status.turn.send_replace(roster.me().map(|_| roster.turn(view)));
+        let next = roster.turn(view + 1);
+        if roster.me() == Some(next.leader) {
+            self.host.turn_coming(next);
+        }
+    }
+}

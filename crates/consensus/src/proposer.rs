@@ -1,0 +1,95 @@
+//! This node's turn to lead.
+//!
+//! The block is built, cut into shards and synced *before* it is due, so that at its time only the
+//! sending is left. A leader that cannot propose passes at once, which the others follow.
+
+use std::{
+    sync::Arc,
+    time::{Instant, SystemTime},
+};
+
+use commonware_consensus::types::Round;
+use commonware_cryptography::Committable;
+use commonware_utils::SystemTimeExt;
+use kestrel_ledger::engine::{Commitment, Context};
+use parking_lot::Mutex;
+use tokio::time::sleep_until;
+
+use crate::{
+    Slot, blocks::Coded, fence::Allowance, guard::Executed, review::Reviews, roster::Roster,
+};
+
+pub(crate) struct Proposer {
+    reviews: Arc<Reviews>,
+    roster: Roster,
+    /// Built, and waiting for the engine to accept it.
+    ready: Mutex<Option<Coded>>,
+}
+
+impl Proposer {
+    pub fn new(reviews: Arc<Reviews>, roster: Roster) -> Self {
+        Self { reviews, roster, ready: Mutex::new(None) }
+    }
+
+    /// Returns when the proposal is due. `None` passes the turn.
+    pub async fn propose(&self, context: Context) -> Option<Commitment> {
+        let Reviews { blocks, guard, pace, progress, timing, epochs, .. } = &*self.reviews;
+        let (entered, round) = (Instant::now(), context.round);
+        let known = |allowance| allowance != Allowance::Unknown;
+        if guard.wait_for(round, self.roster.voters(), known).await != Allowance::Everything {
+            return None;
+        }
+        // A halt ends when validators come back, and those may only nullify in this view.
+        if progress.previous_view_took() > timing.halt() {
+            return None;
+        }
+
+        let (parent_view, parent_commitment) = context.parent;
+        let parent_round = Round::new(round.epoch(), parent_view);
+        let parent = blocks.notarized(parent_round, parent_commitment).await?;
+        let height = parent.inner().height();
+        let due = pace.lock().due(height, Instant::now());
+        if height == epochs.last(round.epoch().get()) {
+            // The epoch ends when this block is final, which normally happens during the wait.
+            sleep_until(due.max(entered + timing.retry()).into()).await;
+            let review = self.reviews.of(&self.roster, round, parent_commitment)?;
+            return review.verdict().await?.then_some(parent_commitment);
+        }
+
+        let head_start = pace.lock().build_time();
+        sleep_until(due.checked_sub(head_start).unwrap_or(entered).into()).await;
+        let wait = due.saturating_duration_since(Instant::now());
+        let slot = Slot {
+            context,
+            set: self.roster.set.clone(),
+            timestamp: (SystemTime::now() + wait).epoch_millis(),
+            deadline: due.max(entered + timing.build()),
+        };
+        let block = self.build(&parent, slot).await?;
+        let commitment = block.commitment();
+        *self.ready.lock() = Some(block);
+        sleep_until(due.into()).await;
+        Some(commitment)
+    }
+
+    async fn build(&self, parent: &Coded, slot: Slot) -> Option<Coded> {
+        let Reviews { host, blocks, guard, pace, .. } = &*self.reviews;
+        let (began, round, parent) = (Instant::now(), slot.context.round, parent.inner_shared());
+        let block = host.propose(parent.clone(), blocks.ancestors_of(parent), slot).await?;
+        // The application computed this root in building the block.
+        let root = block.header().state_root;
+        let block = blocks.encode(block, &self.roster.set).await;
+        guard.admit(Executed::new(&blocks.store(round, block.clone()).await?, root)?);
+        pace.lock().built_in(began.elapsed());
+        Some(block)
+    }
+
+    /// Sends the block that `propose` named. A block proposed again is with everyone already.
+    pub fn send(&self, round: Round, commitment: Commitment) {
+        let ready = self.ready.lock().take();
+        if let Some(block) = ready.filter(|block| block.commitment() == commitment) {
+            self.reviews.proposed(round, commitment, block.inner().height());
+            self.reviews.blocks.spread(round, &block);
+        }
+    }
+}

@@ -1,0 +1,302 @@
+//! Takes each proposal from first sight to a vote or an abstention.
+//!
+//! A review gathers the block, executes it and syncs it, in a task that outlives the engine's
+//! interest. The engine drops its question when a quorum has moved on, which a validator that has
+//! to fetch state would meet in every view. So once the proposal has a certificate, the review
+//! sends the `notarize` itself. Nothing is held back for that, and the node never falls behind.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+
+use commonware_consensus::{
+    simplex::types::{Notarize, Vote},
+    types::Round,
+};
+use commonware_utils::SystemTimeExt;
+use kestrel_ledger::{
+    Block, Digest, Epochs,
+    engine::{Commitment, Proposal},
+};
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{sleep, sleep_until},
+};
+
+use crate::{
+    Event, Verdict,
+    blocks::Blocks,
+    config::Timing,
+    fence::Allowance,
+    guard::{Executed, Guard},
+    host::Host,
+    mesh::MAX_CLOCK_SKEW,
+    outbox::Outbox,
+    pace::Pace,
+    progress::Progress,
+    roster::Roster,
+};
+
+/// Shards travel ahead of votes, so a notarized block is most likely being decoded right now.
+const WAIT_FOR_SHARDS: Duration = Duration::from_millis(150);
+const EXECUTE_AGAIN: Duration = Duration::from_millis(50);
+
+pub(crate) struct Reviews {
+    pub host: Arc<dyn Host>,
+    pub blocks: Blocks,
+    pub guard: Arc<Guard>,
+    pub outbox: Arc<Outbox>,
+    pub progress: Arc<Progress>,
+    pub pace: Mutex<Pace>,
+    pub epochs: Epochs,
+    pub timing: Timing,
+    pub open: Mutex<BTreeMap<(Round, Commitment), Arc<Review>>>,
+}
+
+pub(crate) struct Review {
+    round: Round,
+    commitment: Commitment,
+    seen: Instant,
+    stage: watch::Sender<Stage>,
+    /// The proposal as a quorum signed it.
+    notarized: watch::Sender<Option<Proposal>>,
+    /// Why there is no vote yet.
+    obstacle: Mutex<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Working,
+    Valid,
+    Invalid,
+    GivenUp,
+}
+
+impl Review {
+    fn new(round: Round, commitment: Commitment, stage: Stage) -> Arc<Self> {
+        Arc::new(Self {
+            round,
+            commitment,
+            seen: Instant::now(),
+            stage: watch::Sender::new(stage),
+            notarized: watch::Sender::new(None),
+            obstacle: Mutex::new("the block did not arrive".into()),
+        })
+    }
+
+    /// Whether the block is valid, or `None` if the review was given up.
+    pub async fn verdict(&self) -> Option<bool> {
+        let stage =
+            *self.stage.subscribe().wait_for(|stage| *stage != Stage::Working).await.ok()?;
+        (stage != Stage::GivenUp).then_some(stage == Stage::Valid)
+    }
+
+    async fn certificate(&self) -> Option<Proposal> {
+        self.notarized.subscribe().wait_for(Option::is_some).await.ok()?.clone()
+    }
+
+    fn waits_for(&self, obstacle: impl Into<String>) {
+        *self.obstacle.lock() = obstacle.into();
+    }
+}
+
+impl Reviews {
+    /// The review of a proposal, which begins now unless it has. The commitment must have been
+    /// checked against the round, by this node or by a quorum. `None` if the round is long decided.
+    pub fn of(
+        self: &Arc<Self>,
+        roster: &Roster,
+        round: Round,
+        commitment: Commitment,
+    ) -> Option<Arc<Review>> {
+        let finalized = self.progress.finalized();
+        let mut open = self.open.lock();
+        open.retain(|_, review| match *review.stage.borrow() {
+            Stage::Working => true,
+            Stage::Valid | Stage::Invalid => review.round >= finalized,
+            Stage::GivenUp => false,
+        });
+        if let Some(review) = open.get(&(round, commitment)) {
+            return Some(review.clone());
+        }
+        if round <= finalized {
+            return None;
+        }
+        let review = Review::new(round, commitment, Stage::Working);
+        open.insert((round, commitment), review.clone());
+        self.announce(round, commitment, None);
+        tokio::spawn(self.clone().run(roster.clone(), review.clone()));
+        Some(review)
+    }
+
+    /// Records that a quorum has voted for `proposal`.
+    pub fn notarized(self: &Arc<Self>, roster: &Roster, proposal: &Proposal) {
+        if let Some(review) = self.of(roster, proposal.round, proposal.payload) {
+            review.notarized.send_replace(Some(proposal.clone()));
+        }
+    }
+
+    /// Records this node's own proposal as it is sent.
+    pub fn proposed(&self, round: Round, commitment: Commitment, height: u64) {
+        let review = Review::new(round, commitment, Stage::Valid);
+        self.pace.lock().saw(height, review.seen);
+        self.open.lock().insert((round, commitment), review);
+        self.announce(round, commitment, Some(height));
+    }
+
+    /// Waits a little for a running execution of `block`, so that the node need not begin another.
+    pub async fn let_finish(&self, block: Digest) {
+        let is_of_block = |review: &&Arc<Review>| Digest::from(review.commitment.block()) == block;
+        let Some(review) = self.open.lock().values().find(is_of_block).cloned() else { return };
+        tokio::select! {
+            _ = review.verdict() => {}
+            () = sleep_until((review.seen + self.timing.block).into()) => {}
+        }
+    }
+
+    fn announce(&self, round: Round, commitment: Commitment, height: Option<u64>) {
+        let (epoch, view) = (round.epoch().get(), round.view().get());
+        self.host.observe(Event::Proposal {
+            epoch,
+            view,
+            block: commitment.block().into(),
+            height,
+        });
+    }
+
+    async fn run(self: Arc<Self>, roster: Roster, review: Arc<Review>) {
+        tokio::select! {
+            () = self.examine_and_vote(&roster, &review) => {}
+            () = self.becomes_pointless(&review) => {}
+        }
+        review.stage.send_if_modified(|stage| {
+            let unfinished = *stage == Stage::Working;
+            *stage = if unfinished { Stage::GivenUp } else { *stage };
+            unfinished
+        });
+        if !self.guard.has_notarized(review.round) {
+            let (epoch, view) = (review.round.epoch().get(), review.round.view().get());
+            let reason = review.obstacle.lock().clone();
+            tracing::debug!(epoch, view, reason, "abstained");
+            self.host.observe(Event::Abstain { epoch, view, reason });
+        }
+    }
+
+    /// A notarized block may yet be built on, so its review goes on until something is final.
+    async fn becomes_pointless(&self, review: &Review) {
+        sleep_until((review.seen + self.timing.grace()).into()).await;
+        let round = review.round;
+        (self.progress)
+            .wait_for(|now| {
+                now.finalized >= round || (now.round > round && review.notarized.borrow().is_none())
+            })
+            .await;
+    }
+
+    async fn examine_and_vote(&self, roster: &Roster, review: &Review) {
+        match self.examine(roster, review).await {
+            Ok(executed) => self.guard.admit(executed),
+            Err(Refusal::Invalid(why)) => {
+                tracing::warn!(round = %review.round, why, "refused an invalid proposal");
+                review.waits_for(why);
+                review.stage.send_replace(Stage::Invalid);
+                return;
+            }
+            Err(Refusal::Unknown(why)) => {
+                review.waits_for(why);
+                return std::future::pending().await;
+            }
+        }
+        review.stage.send_replace(Stage::Valid);
+
+        review.waits_for("an earlier process may have voted in this view");
+        self.guard.wait_for(review.round, roster.voters(), |it| it == Allowance::Everything).await;
+        review.waits_for("the view timed out");
+        // Until there is a certificate, only the engine may vote, for it alone keeps a journal.
+        if let Some(proposal) = review.certificate().await
+            && !self.guard.has_notarized(review.round)
+            && let Some(vote) = Notarize::sign(&roster.scheme, proposal)
+        {
+            self.outbox.vote(&Vote::Notarize(vote));
+        }
+    }
+
+    async fn examine(&self, roster: &Roster, review: &Review) -> Result<Executed, Refusal> {
+        let (round, commitment) = (review.round, review.commitment);
+        let fall_back = async {
+            review.certificate().await;
+            sleep(WAIT_FOR_SHARDS).await;
+            self.blocks.request(round, commitment);
+            std::future::pending().await
+        };
+        let coded = tokio::select! {
+            coded = self.blocks.gather(round, commitment, roster.leader(round).clone()) => coded,
+            never = fall_back => never,
+        };
+        let coded = coded.ok_or(Refusal::Unknown("its shards do not make a block"))?;
+        let block = coded.inner_shared();
+        self.check_round(&block, round)?;
+
+        let execute = async {
+            review.waits_for("its parent did not arrive");
+            let parent = self.blocks.parent(block.header()).await;
+            let parent = parent.ok_or(Refusal::Unknown("its parent is not a block"))?;
+            check_parent(&block, &parent)?;
+            if block.header().context.round == round {
+                self.pace.lock().saw(block.height(), review.seen);
+            }
+            review.waits_for("executing it took too long");
+            loop {
+                let ancestors = self.blocks.starting_with(parent.clone());
+                match self.host.execute(block.clone(), roster.set.clone(), ancestors).await {
+                    Verdict::Valid { root } => break Ok(root),
+                    Verdict::Invalid(why) => break Err(Refusal::Invalid(why)),
+                    Verdict::Missing(why) => review.waits_for(why),
+                }
+                sleep(EXECUTE_AGAIN).await;
+            }
+        };
+        let store = async {
+            self.blocks.store(round, coded.clone()).await.ok_or(Refusal::Unknown("shutting down"))
+        };
+        let (root, synced) = futures::try_join!(execute, store)?;
+        Executed::new(&synced, root).ok_or_else(|| invalid("it names a wrong state root"))
+    }
+
+    /// Only an epoch's last block may appear in another round than the one it was made for.
+    fn check_round(&self, block: &Block, round: Round) -> Result<(), Refusal> {
+        if self.epochs.of(block.height()) != round.epoch().get() || block.height() == 0 {
+            return Err(invalid("its height is not in this epoch"));
+        }
+        if block.header().context.round != round && !self.epochs.is_last(block.height()) {
+            return Err(invalid("it was made for another view"));
+        }
+        Ok(())
+    }
+}
+
+enum Refusal {
+    /// Every honest validator will say the same.
+    Invalid(String),
+    /// Others may know better.
+    Unknown(&'static str),
+}
+
+fn invalid(why: &str) -> Refusal {
+    Refusal::Invalid(why.into())
+}
+
+fn check_parent(block: &Block, parent: &Block) -> Result<(), Refusal> {
+    if block.header().parent != parent.digest() || block.height() != parent.height() + 1 {
+        return Err(invalid("it does not follow the parent that consensus chose"));
+    }
+    // Timestamps must rise, so one leader could otherwise use them all up and halt the chain.
+    let latest = (SystemTime::now() + MAX_CLOCK_SKEW).epoch_millis();
+    if block.header().timestamp > latest.max(parent.header().timestamp.saturating_add(1)) {
+        return Err(Refusal::Unknown("its timestamp is far ahead of this clock"));
+    }
+    Ok(())
+}
