@@ -1,0 +1,183 @@
+//! A disk in memory that fills up, rots, and loses unsynced writes. A seed replays every fault.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{Disk, File};
+
+const SECTOR: usize = 512;
+
+/// A folder for [`Store::open_on`](crate::Store::open_on). Clones share it.
+///
+/// Opening a second store on it, once the first is dropped, is a restart after `kill -9`.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    files: BTreeMap<String, Shared>,
+    synced_files: BTreeMap<String, Shared>,
+    capacity: Option<u64>,
+    changes_left: Option<u64>,
+}
+
+type Shared = Arc<Mutex<Content>>;
+
+#[derive(Default)]
+struct Content {
+    bytes: Vec<u8>,
+    synced: Vec<u8>,
+}
+
+impl MemoryDisk {
+    /// An empty disk without limits.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// The disk as the machine finds it after a power cut now. This one is left as it is.
+    ///
+    /// Each unsynced sector, length, creation and removal may or may not have got there.
+    #[must_use]
+    pub fn after_power_loss(&self, seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let luck = [0.0, 0.5, 0.9, 0.99][rng.random_range(0..4)];
+        let state = self.0.lock();
+        let names: BTreeSet<_> = state.files.keys().chain(state.synced_files.keys()).collect();
+        let mut files = BTreeMap::new();
+        for name in names {
+            let listing = if rng.random_bool(luck) { &state.files } else { &state.synced_files };
+            let Some(content) = listing.get(name) else { continue };
+            let content = content.lock();
+            let mut bytes = content.synced.clone();
+            if rng.random_bool(luck) {
+                bytes.resize(content.bytes.len(), 0);
+            }
+            for (sector, written) in bytes.chunks_mut(SECTOR).zip(content.bytes.chunks(SECTOR)) {
+                if rng.random_bool(luck) {
+                    sector.copy_from_slice(&written[..sector.len()]);
+                }
+            }
+            let content = Content { synced: bytes.clone(), bytes };
+            files.insert(name.clone(), Arc::new(Mutex::new(content)));
+        }
+        let state = State { synced_files: files.clone(), files, ..State::default() };
+        Self(Arc::new(Mutex::new(state)))
+    }
+
+    /// Lets so many more writes, syncs, creations and removals through, and fails the rest, as if
+    /// the process had died there. `None` lifts it.
+    pub fn fail_after(&self, changes: Option<u64>) {
+        self.0.lock().changes_left = changes;
+    }
+
+    /// Cuts short any write that would take the files past so many bytes. `None` lifts it.
+    pub fn set_capacity(&self, bytes: Option<u64>) {
+        self.0.lock().capacity = bytes;
+    }
+
+    /// The size of all files.
+    pub fn used_bytes(&self) -> u64 {
+        self.0.lock().used_bytes()
+    }
+
+    /// Flips one bit, drawn evenly from all that are stored.
+    pub fn flip_bit(&self, seed: u64) {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let state = self.0.lock();
+        let mut at = rng.random_range(0..state.used_bytes().max(1)) as usize;
+        let bit = 1 << rng.random_range(0..8);
+        for content in state.files.values() {
+            let Content { bytes, synced } = &mut *content.lock();
+            if at < bytes.len() {
+                [bytes, synced].into_iter().filter_map(|b| b.get_mut(at)).for_each(|b| *b ^= bit);
+                return;
+            }
+            at -= bytes.len();
+        }
+    }
+
+    fn change(&self) -> io::Result<parking_lot::MutexGuard<'_, State>> {
+        let mut state = self.0.lock();
+        match &mut state.changes_left {
+            Some(0) => return Err(io::Error::other("the simulated disk has stopped")),
+            Some(left) => *left -= 1,
+            None => {}
+        }
+        Ok(state)
+    }
+}
+
+impl State {
+    fn used_bytes(&self) -> u64 {
+        self.files.values().map(|content| content.lock().bytes.len() as u64).sum()
+    }
+}
+
+impl Disk for MemoryDisk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.0.lock().files.keys().cloned().collect())
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        let existing = self.0.lock().files.get(name).cloned();
+        let content = match existing {
+            Some(content) => content,
+            None => self.change()?.files.entry(name.to_owned()).or_default().clone(),
+        };
+        Ok(Arc::new(MemoryFile { disk: self.clone(), content }))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.change()?.files.remove(name);
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.change()?;
+        state.synced_files = state.files.clone();
+        Ok(())
+    }
+}
+
+struct MemoryFile {
+    disk: MemoryDisk,
+    content: Shared,
+}
+
+impl File for MemoryFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.content.lock().bytes.len() as u64)
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        let content = self.content.lock();
+        let found = content.bytes.get(offset as usize..offset as usize + buffer.len());
+        Ok(found.map(|bytes| buffer.copy_from_slice(bytes)).is_some())
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let state = self.disk.change()?;
+        let free = state.capacity.map(|most| most.saturating_sub(state.used_bytes()) as usize);
+        let file = &mut self.content.lock().bytes;
+        let (start, wanted) = (offset as usize, offset as usize + bytes.len());
+        let end = free.map_or(wanted, |free| wanted.min(file.len() + free));
+        if end > start {
+            file.resize(end.max(file.len()), 0);
+            file[start..end].copy_from_slice(&bytes[..end - start]);
+        }
+        if end == wanted { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let _state = self.disk.change()?;
+        let Content { bytes, synced } = &mut *self.content.lock();
+        synced.clone_from(bytes);
+        Ok(())
+    }
+}

@@ -1,0 +1,33 @@
+//! All that the store asks of a file system, so that a simulation can stand in for one.
+//!
+//! Nothing is assumed of what was not synced: after a power cut any part of it may be there.
+
+mod folder;
+#[cfg(feature = "sim")]
+mod memory;
+
+use std::io;
+use std::sync::Arc;
+
+pub(crate) use folder::Folder;
+#[cfg(feature = "sim")]
+pub use memory::MemoryDisk;
+
+/// One flat folder.
+pub(crate) trait Disk: Send + Sync {
+    fn list(&self) -> io::Result<Vec<String>>;
+    /// Creates the file if need be.
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Whoever has the file open can go on reading it.
+    fn remove(&self, name: &str) -> io::Result<()>;
+    /// Makes creations and removals durable.
+    fn sync(&self) -> io::Result<()>;
+}
+
+pub(crate) trait File: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+    /// Fills `buffer`. False if the file ends first, or those sectors are lost.
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool>;
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}

@@ -1,0 +1,193 @@
+//! The log's unit: pages written together, with a hash table that finds each by its node's id.
+//!
+//! ```text
+//! header  checksum u64 | table's offset u32 | home slots u32 | note's offset u32 | length u32
+//! pages   each: checksum u32 | bytes
+//! table   each: fingerprint u32 | page's offset u32 | page's length u16
+//! note    what the batch does to the kept versions, opaque here
+//! ```
+//!
+//! The header's checksum covers the batch and is seeded with that of the batch before, so recovery
+//! stops at the first one that is torn or left from an earlier life. A page's is seeded with its
+//! node's id, which settles whether a matching fingerprint is the page that was asked for.
+
+use std::io;
+
+use bytes::{Buf, BufMut};
+use kestrel_trie::NodeId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Stamp;
+use crate::disk::File;
+
+const HEADER: usize = 24;
+const CHECKSUM: usize = 4;
+const ENTRY: usize = 10;
+/// Entries read at once. With a fifth of the slots spare, a search seldom needs more.
+const WINDOW: usize = 16;
+
+/// About what a page takes in the log beside its own bytes.
+pub(crate) const PAGE_OVERHEAD: usize = CHECKSUM + ENTRY * 5 / 4;
+
+/// Pages on their way to the log. It takes each node at most once.
+pub(crate) struct Batch {
+    stamp: Stamp,
+    bytes: Vec<u8>,
+    entries: Vec<Entry>,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    fingerprint: u32,
+    offset: u32,
+    length: u16,
+}
+
+/// Where the parts of a written batch are.
+#[derive(Clone, Copy)]
+pub(super) struct Header {
+    checksum: u64,
+    table: u32,
+    homes: u32,
+    note: u32,
+    length: u32,
+}
+
+/// A batch that recovery found whole.
+pub(super) struct Recovered {
+    pub checksum: u64,
+    pub length: u64,
+    pub note: Vec<u8>,
+}
+
+impl Batch {
+    pub(super) fn new(stamp: Stamp, mut bytes: Vec<u8>) -> Self {
+        bytes.clear();
+        bytes.resize(HEADER, 0);
+        Self { stamp, bytes, entries: Vec::new() }
+    }
+
+    /// The stamp under which its pages will be found.
+    pub fn stamp(&self) -> Stamp {
+        self.stamp
+    }
+
+    pub fn size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Adds the page that `encode` appends, and returns its length.
+    pub fn put(&mut self, id: &NodeId, encode: impl FnOnce(&mut Vec<u8>)) -> usize {
+        let offset = self.bytes.len();
+        self.bytes.put_u32_le(0);
+        encode(&mut self.bytes);
+        let (checksum, page) = self.bytes[offset..].split_at_mut(CHECKSUM);
+        checksum.copy_from_slice(&page_checksum(id, page));
+        self.entries.push(Entry {
+            fingerprint: fingerprint(id, self.stamp),
+            offset: offset as u32,
+            length: u16::try_from(page.len()).expect("pages are bounded"),
+        });
+        page.len()
+    }
+
+    /// Returns the bytes to write and their checksum.
+    pub(super) fn seal(self, note: &[u8], previous: u64) -> (Vec<u8>, u64) {
+        let Self { mut bytes, mut entries, .. } = self;
+        let (table, homes) = (bytes.len(), (entries.len() * 5 / 4) as u32);
+        // In order, each at its home slot or the first free one after it.
+        entries.sort_unstable_by_key(|entry| entry.fingerprint);
+        for entry in entries {
+            bytes.resize(bytes.len().max(table + ENTRY * home(entry.fingerprint, homes)), 0);
+            bytes.put_u32_le(entry.fingerprint);
+            bytes.put_u32_le(entry.offset);
+            bytes.put_u16_le(entry.length);
+        }
+        let note_offset = bytes.len();
+        bytes.extend_from_slice(note);
+        let length = u32::try_from(bytes.len()).expect("a batch holds one bounded change");
+        let mut fields = &mut bytes[8..HEADER];
+        for field in [table as u32, homes, note_offset as u32, length] {
+            fields.put_u32_le(field);
+        }
+        let checksum = xxh3_64_with_seed(&bytes[8..], previous);
+        bytes[..8].copy_from_slice(&checksum.to_le_bytes());
+        (bytes, checksum)
+    }
+}
+
+impl Header {
+    pub fn read(file: &dyn File, start: u64) -> io::Result<Option<Self>> {
+        let mut bytes = [0; HEADER];
+        let found = file.read(start, &mut bytes)?;
+        let mut bytes = &bytes[..];
+        let checksum = bytes.get_u64_le();
+        let [table, homes, note, length] = [(); 4].map(|()| bytes.get_u32_le());
+        let ordered = HEADER as u32 <= table && table <= note && note <= length;
+        Ok((found && ordered).then_some(Self { checksum, table, homes, note, length }))
+    }
+
+    /// Looks a page up in the batch at `start`. `None` if it is not there or not intact.
+    pub fn find(
+        &self,
+        file: &dyn File,
+        start: u64,
+        id: &NodeId,
+        stamp: Stamp,
+    ) -> io::Result<Option<Vec<u8>>> {
+        let wanted = fingerprint(id, stamp);
+        let first = self.table as usize + ENTRY * home(wanted, self.homes);
+        for offset in (first..self.note as usize).step_by(WINDOW * ENTRY) {
+            let mut window = [0; WINDOW * ENTRY];
+            let window = &mut window[..(self.note as usize - offset).min(WINDOW * ENTRY)];
+            if !file.read(start + offset as u64, window)? {
+                break;
+            }
+            for mut entry in window.chunks_exact(ENTRY) {
+                let (fingerprint, offset) = (entry.get_u32_le(), entry.get_u32_le());
+                if offset == 0 || fingerprint > wanted {
+                    return Ok(None);
+                }
+                if fingerprint == wanted {
+                    let mut page = vec![0; CHECKSUM + usize::from(entry.get_u16_le())];
+                    if file.read(start + u64::from(offset), &mut page)?
+                        && page[..CHECKSUM] == page_checksum(id, &page[CHECKSUM..])
+                    {
+                        page.drain(..CHECKSUM);
+                        return Ok(Some(page));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Reads the batch at `start`, if it is whole and follows the one whose checksum is `previous`.
+pub(super) fn recover(file: &dyn File, start: u64, previous: u64) -> io::Result<Option<Recovered>> {
+    let Some(Header { checksum, note, length, .. }) = Header::read(file, start)? else {
+        return Ok(None);
+    };
+    if start + u64::from(length) > file.size()? {
+        return Ok(None);
+    }
+    let mut bytes = vec![0; length as usize];
+    let whole =
+        file.read(start, &mut bytes)? && xxh3_64_with_seed(&bytes[8..], previous) == checksum;
+    let note = bytes[note as usize..].to_vec();
+    Ok(whole.then_some(Recovered { checksum, length: length.into(), note }))
+}
+
+/// Salted, so that hashes ground in advance do not crowd one slot.
+fn fingerprint(id: &NodeId, stamp: Stamp) -> u32 {
+    xxh3_64_with_seed(&id.hash.0, stamp.0) as u32
+}
+
+fn home(fingerprint: u32, homes: u32) -> usize {
+    ((u64::from(fingerprint) * u64::from(homes)) >> 32) as usize
+}
+
+fn page_checksum(id: &NodeId, page: &[u8]) -> [u8; CHECKSUM] {
+    let seed = (&id.hash.0[..]).get_u64_le() ^ id.position.depth() as u64;
+    (xxh3_64_with_seed(page, seed) as u32).to_le_bytes()
+}

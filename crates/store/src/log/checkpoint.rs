@@ -1,0 +1,83 @@
+//! The record from which recovery starts.
+//!
+//! Two files take turns, so a torn write leaves the one before. They are overwritten in place, so
+//! a full disk can still take a checkpoint, and with it free the segments that have died.
+//!
+//! ```text
+//! checksum u64 | length u32 | format u32 | sequence u64 | tail u64 | chain u64 | notes
+//! ```
+
+use bytes::{Buf, BufMut};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Stamp, Tail};
+use crate::disk::Disk;
+use crate::error::{Error, Result};
+
+/// Changes whenever the meaning of any stored byte does.
+pub(super) const FORMAT: u32 = 1;
+
+const FILES: [&str; 2] = ["checkpoint.0", "checkpoint.1"];
+
+pub(super) struct Checkpoint {
+    pub sequence: u64,
+    /// The log is durable up to here.
+    pub tail: Tail,
+    /// Notes that stand for all those before `tail`.
+    pub notes: Vec<u8>,
+}
+
+impl Checkpoint {
+    /// The newest intact one among the files in `names`.
+    pub fn read(disk: &dyn Disk, names: &[String]) -> Result<Option<Self>> {
+        let mut found = Vec::new();
+        for name in names.iter().filter(|name| is_file(name)) {
+            let file = disk.open(name)?;
+            let mut bytes = vec![0; file.size()? as usize];
+            if let (true, Some(body)) = (file.read(0, &mut bytes)?, intact_body(&bytes)) {
+                found.push(Self::decode(body)?);
+            }
+        }
+        Ok(found.into_iter().max_by_key(|checkpoint| checkpoint.sequence))
+    }
+
+    /// Durable once it returns.
+    pub fn write(&self, disk: &dyn Disk) -> std::io::Result<()> {
+        let turn = (self.sequence % 2) as usize;
+        let (file, other) = (disk.open(FILES[turn])?, disk.open(FILES[1 - turn])?);
+        // A process that was killed may have left the other unsynced, and it is the fallback.
+        other.sync()?;
+        disk.sync()?;
+        file.write(0, &self.encode())?;
+        file.sync()
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut body = Vec::new();
+        body.put_u32_le(FORMAT);
+        for field in [self.sequence, self.tail.stamp.0, self.tail.chain] {
+            body.put_u64_le(field);
+        }
+        body.extend_from_slice(&self.notes);
+        [&xxh3_64(&body).to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat()
+    }
+
+    fn decode(mut body: &[u8]) -> Result<Self> {
+        let found = body.try_get_u32_le().map_err(|_| Error::NoCheckpoint)?;
+        if found != FORMAT {
+            return Err(Error::Format { found, expected: FORMAT });
+        }
+        let mut field = || body.try_get_u64_le().map_err(|_| Error::NoCheckpoint);
+        let (sequence, stamp, chain) = (field()?, Stamp(field()?), field()?);
+        Ok(Self { sequence, tail: Tail { stamp, chain }, notes: body.to_vec() })
+    }
+}
+
+pub(super) fn is_file(name: &str) -> bool {
+    FILES.contains(&name)
+}
+
+fn intact_body(mut bytes: &[u8]) -> Option<&[u8]> {
+    let (checksum, length) = (bytes.try_get_u64_le().ok()?, bytes.try_get_u32_le().ok()?);
+    bytes.get(..length as usize).filter(|body| xxh3_64(body) == checksum)
+}

@@ -1,0 +1,166 @@
+//! Verified pages: the log, with a cache in front.
+//!
+//! Whatever comes from the disk is hashed before it is used. A page that is lost or fails counts
+//! as missing, and is remembered until a writer cuts the links to it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use kestrel_trie::{Hash, NodeId};
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use crate::error::Result;
+use crate::log::{Batch, Log, PageKey, Stamp};
+use crate::page::{Link, Page};
+
+/// Damaged pages remembered at once. Any more are found again when they are next read.
+const DAMAGED: usize = 4096;
+const TYPICAL_PAGE_BYTES: u64 = 2048;
+
+type CacheKey = (Stamp, Hash);
+
+/// Whether a read is likely to be followed by another of the same bucket.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    /// A block's keys are read to execute it, and again to write it.
+    Again,
+    /// A scan must not push those out of the cache.
+    Once,
+}
+
+pub(crate) struct Pages {
+    pub log: Log,
+    cache: Cache<CacheKey, Arc<Page>, HeapBytes>,
+    damaged: Mutex<BTreeSet<PageKey>>,
+    pub reads: AtomicU64,
+    pub damaged_reads: AtomicU64,
+}
+
+#[derive(Clone)]
+struct HeapBytes;
+
+impl Weighter<CacheKey, Arc<Page>> for HeapBytes {
+    fn weight(&self, _: &CacheKey, page: &Arc<Page>) -> u64 {
+        (2 * size_of::<CacheKey>() + page.heap_bytes()) as u64
+    }
+}
+
+impl Pages {
+    pub fn new(log: Log, cache_bytes: u64) -> Self {
+        let pages = (cache_bytes / TYPICAL_PAGE_BYTES) as usize;
+        Self {
+            log,
+            cache: Cache::with_weighter(pages, cache_bytes, HeapBytes),
+            damaged: Mutex::default(),
+            reads: AtomicU64::new(0),
+            damaged_reads: AtomicU64::new(0),
+        }
+    }
+
+    /// `None` if the page is damaged.
+    pub fn get(&self, key: &PageKey, access: Access) -> Result<Option<Arc<Page>>> {
+        if let Some(page) = self.cached(key) {
+            return Ok(Some(page));
+        }
+        let Some(bytes) = self.read(key)? else { return Ok(None) };
+        let page = self.verify(key, &bytes).map(Arc::new);
+        if let Some(page) = page.as_ref().filter(|p| access == Access::Again || !p.is_bucket()) {
+            self.cache.insert(cache_key(key), page.clone());
+        }
+        Ok(page)
+    }
+
+    pub fn cached(&self, key: &PageKey) -> Option<Arc<Page>> {
+        self.cache.get(&cache_key(key))
+    }
+
+    /// The page's bytes on disk, with their checksum passed but not yet hashed.
+    pub fn read(&self, key: &PageKey) -> Result<Option<Vec<u8>>> {
+        self.reads.fetch_add(1, Relaxed);
+        Ok(self.log.get(key)?.or_else(|| self.report(key)))
+    }
+
+    pub fn verify(&self, key: &PageKey, bytes: &[u8]) -> Option<Page> {
+        Page::decode(bytes, key).or_else(|| self.report(key))
+    }
+
+    fn report<T>(&self, key: &PageKey) -> Option<T> {
+        self.damaged_reads.fetch_add(1, Relaxed);
+        let mut damaged = self.damaged.lock();
+        if damaged.len() < DAMAGED && damaged.insert(*key) && damaged.len() == 1 {
+            let NodeId { position, hash } = key.id;
+            tracing::error!(%position, %hash, "a page of the state is damaged; it counts as missing");
+        }
+        None
+    }
+
+    /// The damaged pages to which links may still lead.
+    pub fn damaged(&self) -> Vec<PageKey> {
+        self.damaged.lock().iter().copied().collect()
+    }
+
+    pub fn forget_damaged(&self, keys: &[PageKey]) {
+        self.damaged.lock().retain(|key| keys.binary_search(key).is_err());
+    }
+
+    pub fn cache_bytes(&self) -> u64 {
+        self.cache.weight()
+    }
+
+    /// Starts the next batch. There is one writer, with one draft at a time.
+    pub fn draft(&self) -> Draft<'_> {
+        Draft { pages: self, batch: self.log.batch(), fresh: Vec::new(), replaced: Vec::new() }
+    }
+}
+
+/// A batch being put together. The cache learns of it only once it is in the log.
+pub(crate) struct Draft<'a> {
+    pub pages: &'a Pages,
+    batch: Batch,
+    fresh: Vec<Arc<Page>>,
+    replaced: Vec<CacheKey>,
+}
+
+impl Draft<'_> {
+    /// Writes a page, which is cached if it is an inner one or will be wanted again.
+    pub fn put(&mut self, page: Page, access: Access) -> Link {
+        let stamp = self.batch.stamp();
+        let length = self.batch.put(&page.fragment.id(), |out| page.encode(stamp, out));
+        let link = page.link(stamp, length);
+        if access == Access::Again || !page.is_bucket() {
+            self.fresh.push(Arc::new(page));
+        }
+        link
+    }
+
+    /// Writes the bytes of a bucket as they were read.
+    pub fn copy(&mut self, id: &NodeId, link: Link, bytes: &[u8]) -> Link {
+        self.batch.put(id, |out| out.extend_from_slice(bytes));
+        link.moved_to(self.batch.stamp())
+    }
+
+    /// Says that a page has a successor, and so is unlikely to be read again.
+    pub fn replace(&mut self, key: &PageKey) {
+        self.replaced.push(cache_key(key));
+    }
+
+    pub fn size(&self) -> usize {
+        self.batch.size()
+    }
+
+    pub fn append(self, note: &[u8]) -> Result<()> {
+        let (cache, stamp) = (&self.pages.cache, self.batch.stamp());
+        self.pages.log.append(self.batch, note)?;
+        self.replaced.iter().for_each(|key| drop(cache.remove(key)));
+        self.fresh.into_iter().for_each(|page| cache.insert((stamp, page.fragment.hash()), page));
+        Ok(())
+    }
+}
+
+/// A branch's hash fixes its position.
+fn cache_key(key: &PageKey) -> CacheKey {
+    (key.stamp, key.id.hash)
+}

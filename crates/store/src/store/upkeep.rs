@@ -1,0 +1,161 @@
+//! Durability, pruning and repair.
+//!
+//! Every link knows the oldest batch below it, so the start of the log can go as soon as no held
+//! root reaches back to it. Pages that stay alive are moved to the end a slice at a time, at a
+//! pace set by how much is written. Nothing keeps a list of dead pages, so none can be forgotten,
+//! and a mistake in the pace costs disk but never data.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::MutexGuard;
+
+use super::{Store, Writer};
+use crate::catalog::Note;
+use crate::error::Result;
+use crate::log::{PageKey, Stamp};
+use crate::rewrite::{mend, relocate};
+use crate::root::Root;
+
+/// Bytes moved for every hundred written. The head then spreads over 1 + 100/70 times its size.
+const PACE_PERCENT: i64 = 70;
+/// Nothing is moved while the head spreads over less than this percentage of its size.
+const EASY_PERCENT: u64 = 150;
+/// Past this, pages are moved whatever the pace.
+const URGENT_PERCENT: u64 = 300;
+/// Blocks between checkpoints. They are durable elsewhere, and replayed after a power cut.
+const CHECKPOINT_BLOCKS: u64 = 2;
+/// Recovery never has to read much more than so many segments' worth.
+const UNSYNCED_SEGMENTS: u64 = 8;
+
+impl Writer {
+    pub(super) fn earn(&mut self, written: usize) {
+        self.credit += written as i64 * PACE_PERCENT / 100;
+    }
+}
+
+impl Store {
+    /// Does a slice of syncing, pruning and repair, of a few milliseconds' CPU, and returns whether
+    /// there may be more. Call it until it says no, at least once a block, on a thread that can wait.
+    pub fn maintain(&self) -> Result<bool> {
+        {
+            let mut last = self.0.checkpoint.lock();
+            if self.is_checkpoint_due(*last) {
+                return self.checkpoint(&mut last).map(|()| true);
+            }
+        }
+        let mut writer = self.0.writer.lock();
+        let more = self.mend(&mut writer).and_then(|()| self.move_oldest(&mut writer));
+        // A caller in a loop must not overtake a finalization that is waiting.
+        MutexGuard::unlock_fair(writer);
+        more
+    }
+
+    /// Makes everything so far survive a power cut.
+    pub fn flush(&self) -> Result<()> {
+        self.checkpoint(&mut self.0.checkpoint.lock())
+    }
+
+    /// What every change starts with.
+    pub(super) fn begin(&self) -> Result<MutexGuard<'_, Writer>> {
+        if self.is_far_from_checkpoint() {
+            self.flush()?;
+        }
+        let mut writer = self.0.writer.lock();
+        self.mend(&mut writer)?;
+        Ok(writer)
+    }
+
+    pub(super) fn is_far_from_checkpoint(&self) -> bool {
+        self.0.pages.log.unsynced_bytes() > UNSYNCED_SEGMENTS * self.0.config.segment_bytes
+    }
+
+    fn is_checkpoint_due(&self, last: Option<(u64, bool)>) -> bool {
+        let log = &self.0.pages.log;
+        let worth_it = match (last, self.note()) {
+            (Some((height, complete)), Some(note)) => {
+                note.height.abs_diff(height) >= CHECKPOINT_BLOCKS
+                    || note.head.is_complete() != complete
+                    || log.unsynced_bytes() > 2 * self.0.config.segment_bytes
+            }
+            _ => true,
+        };
+        (worth_it && log.unsynced_bytes() > 0)
+            || log.has_segment_before(self.floor(&mut self.0.writer.lock()))
+    }
+
+    /// Writers wait only while the state to record is picked, not while it is synced.
+    fn checkpoint(&self, last: &mut Option<(u64, bool)>) -> Result<()> {
+        let log = &self.0.pages.log;
+        let mut writer = self.0.writer.lock();
+        let (tail, floor) = (log.tail(), self.floor(&mut writer));
+        let notes = self.0.catalog.read().encode();
+        let head = self.note().map(|note| (note.height, note.head.is_complete()));
+        drop(writer);
+        log.checkpoint(tail, notes, floor)?;
+        *last = head;
+        Ok(())
+    }
+
+    /// No root that is held now, or can be made from those, has a page before this.
+    fn floor(&self, writer: &mut Writer) -> Stamp {
+        writer.pins.floor().unwrap_or(self.0.pages.log.tail().stamp)
+    }
+
+    fn move_oldest(&self, writer: &mut Writer) -> Result<bool> {
+        let Some(mut note) = self.note() else { return Ok(false) };
+        let (tail, live) =
+            (self.0.pages.log.tail().stamp, note.roots().map(Root::bytes).sum::<u64>());
+        let reach = |percent| tail.before(live * percent / 100 + self.0.config.segment_bytes);
+        let roots = std::iter::once(&mut note.head).chain(&mut note.salvage);
+        let linked = roots.filter_map(|root| Some((root.link()?, root)));
+        let oldest = linked.min_by_key(|(link, _)| link.oldest);
+        let Some((link, root)) = oldest.filter(|(link, _)| link.oldest < reach(EASY_PERCENT))
+        else {
+            writer.credit = 0;
+            return Ok(false);
+        };
+        if writer.credit <= 0 && link.oldest >= reach(URGENT_PERCENT) {
+            return Ok(false);
+        }
+        let mut draft = self.0.pages.draft();
+        *root =
+            Root::new(root.id().hash, relocate(&mut draft, root.id(), link, reach(EASY_PERCENT))?);
+        let moved = draft.size();
+        self.commit(writer, draft, note, None)?;
+        writer.credit = (writer.credit - moved as i64).max(-(moved as i64));
+        self.0.moved_bytes.fetch_add(moved as u64, Relaxed);
+        Ok(true)
+    }
+
+    /// Turns the damaged pages that readers met into holes, durably, so that the fill sees them.
+    pub(super) fn mend(&self, writer: &mut Writer) -> Result<()> {
+        let damaged = self.0.pages.damaged();
+        let Some(old) = self.note().filter(|_| !damaged.is_empty()) else { return Ok(()) };
+        let mut note = Note { head: self.without(&old.head, &damaged)?, ..old.clone() };
+        if !note.head.is_complete() && note.salvage.is_empty() {
+            // The pages below a lost one are sound, and an earlier version may still lead to them.
+            let catalog = self.0.catalog.read();
+            let mut earlier = catalog.kept.iter().rev().map(|(_, root)| root);
+            note.salvage.extend(earlier.find(|root| root.link() != old.head.link()).cloned());
+        }
+        for root in &mut note.salvage {
+            *root = self.without(root, &damaged)?;
+        }
+        if !note.roots().map(Root::link).eq(old.roots().map(Root::link)) {
+            self.commit(writer, self.0.pages.draft(), note, None)?;
+        }
+        self.0.pages.forget_damaged(&damaged);
+        Ok(())
+    }
+
+    /// A batch of its own, because two roots may each make a page for the same node.
+    fn without(&self, root: &Root, damaged: &[PageKey]) -> Result<Root> {
+        let Some(link) = root.link() else { return Ok(root.clone()) };
+        let mut draft = self.0.pages.draft();
+        let mended = mend(&mut draft, root.id(), link, damaged)?;
+        if mended.is_some_and(|mended| mended != link) {
+            self.append(draft, &[])?;
+        }
+        Ok(Root::new(root.id().hash, mended))
+    }
+}
