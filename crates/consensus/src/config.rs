@@ -2,9 +2,15 @@
 
 use std::{
     net::SocketAddr,
+    num::NonZeroUsize,
     path::PathBuf,
     time::{Duration, Instant},
 };
+
+use commonware_utils::NZUsize;
+
+/// The size of each of the engine's file buffers.
+pub(crate) const BUFFER: NonZeroUsize = NZUsize!(64 * 1024);
 
 /// How to run consensus.
 #[derive(Clone, Debug)]

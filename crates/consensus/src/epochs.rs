@@ -1,4 +1,4 @@
-//! Puts the parts together, and runs one engine for each epoch.
+//! Runs one engine for each epoch.
 //!
 //! The node's tip alone drives this. An epoch's last block, once final, stops that epoch's engine
 //! and starts the next. A tip that consensus did not bring itself, at the start or after an
@@ -7,7 +7,6 @@
 use std::{
     convert::Infallible,
     future::pending,
-    num::NonZeroUsize,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -19,194 +18,62 @@ use commonware_consensus::{
     simplex::{self, Engine, Floor, ForwardPolicy, SkipBudget, SkipPolicy},
     types::{Epoch, Round, View, ViewDelta},
 };
-use commonware_cryptography::{Signer, certificate::Scheme, ed25519::PublicKey};
+use commonware_cryptography::{certificate::Scheme, ed25519::PublicKey};
 use commonware_p2p::authenticated::lookup::Oracle;
 use commonware_parallel::Rayon;
-use commonware_runtime::{
-    Handle, Strategizer, Supervisor,
-    buffer::paged::{CacheRef, page_size},
-    tokio::Context,
-};
+use commonware_runtime::{Handle, Supervisor, buffer::paged::CacheRef, tokio::Context};
 use commonware_utils::{NZUsize, NonZeroDuration};
-use kestrel_ledger::{Digest, Genesis, NodeKey, Tip, ValidatorSet, engine::Commitment};
-use parking_lot::Mutex;
+use kestrel_ledger::{Genesis, NodeKey, Tip, ValidatorSet, engine::Commitment};
 use tokio::sync::watch;
 
 use crate::{
-    Config, Error,
+    Error,
     automaton::Adapter,
-    blocks,
-    config::Timing,
-    fence::{Marks, Prober, journal_partition},
-    guard::{Guard, Guarded},
-    handle::Status,
-    host::Host,
-    mesh::{self, Members, Outlet, Sorter, Tap},
-    outbox::Outbox,
-    pace::Pace,
-    progress::{Entry, Progress},
+    config::BUFFER,
+    fence::{Marks, journal_partition},
+    guard::Guarded,
+    mesh::{Members, Outlet, Sorter, Tap},
+    progress::Entry,
     review::Reviews,
     roster::{Roster, Schemes},
 };
 
-/// The size of each of the engine's file buffers.
-pub(crate) const BUFFER: NonZeroUsize = NZUsize!(64 * 1024);
+/// The engine's three channels.
+#[derive(Default)]
+pub(crate) struct Sorters {
+    pub votes: Sorter,
+    pub certificates: Sorter,
+    pub requests: Sorter,
+}
 
-pub(crate) struct Setup {
-    pub config: Config,
+pub(crate) struct Epochs<'a> {
+    pub context: Context,
     pub key: NodeKey,
     pub genesis: Genesis,
-    pub tip: watch::Receiver<Option<Tip>>,
-    pub host: Arc<dyn Host>,
-    pub status: Arc<Status>,
-}
-
-pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Error> {
-    let Setup { config, key, genesis, tip, host, status } = setup;
-    let me = key.mesh().public_key();
-    let marks = Arc::new(Marks::new(context.child("marks")));
-    let guard = Arc::new(Guard::new(me.clone(), marks.highest().await?));
-    let progress = Arc::new(Progress::new(status.clone(), host.clone()));
-    let (members, schemes) = (Members::default(), Schemes::default());
-    let cache = CacheRef::new(page_size(4096), NZUsize!(256));
-    let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-    let strategy = context.strategy(cores.min(NZUsize!(2)));
-
-    let mesh =
-        mesh::start(context.child("mesh"), config.listen, &key, &genesis, members.clone(), &status);
-    let outbox = Arc::new(Outbox {
-        votes: mesh.votes.0,
-        certificates: mesh.certificates.0,
-        connected: mesh.connected.clone(),
-        guard: guard.clone(),
-        host: host.clone(),
-        sent: Mutex::default(),
-    });
-    let prober = Prober {
-        started: config.started,
-        guard: guard.clone(),
-        marks: marks.clone(),
-        progress: progress.clone(),
-        outbox: outbox.clone(),
-        connected: mesh.connected,
-        status,
-    };
-    let sorters = Sorters::default();
-    let mut membership = Membership { members: members.clone(), me: me.clone(), seen: None };
-    membership.follow(&genesis, tip.borrow().as_ref());
-
-    // The mesh is connecting while this opens the disk.
-    let chain = async {
-        let parts = blocks::Parts {
-            me,
-            genesis: genesis.clone(),
-            schemes: schemes.clone(),
-            members,
-            blocker: mesh.blocker.clone(),
-            shards: mesh.shards,
-            requests: mesh.block_requests,
-            cache: cache.clone(),
-            strategy: strategy.clone(),
-        };
-        let started = blocks::start(context.child("blocks"), parts).await?;
-        let reviews = Arc::new(Reviews {
-            host: host.clone(),
-            blocks: started.blocks,
-            guard,
-            outbox,
-            progress,
-            pace: Mutex::new(Pace::new(config.block_time)),
-            epochs: genesis.epochs(),
-            timing: Timing { block: config.block_time },
-            open: Mutex::default(),
-        });
-        let epochs = Epochs {
-            context: context.child("epochs"),
-            key,
-            genesis,
-            origin: started.origin,
-            reached: started.delivery.reached.clone(),
-            reviews: reviews.clone(),
-            membership,
-            schemes,
-            marks,
-            sorters: &sorters,
-            requests: mesh.certificate_requests.0,
-            blocker: mesh.blocker,
-            cache,
-            strategy,
-        };
-        tokio::select! {
-            failed = started.task => failed,
-            failed = started.delivery.run(&*host, &reviews) => failed,
-            failed = epochs.run(tip) => failed,
-        }
-    };
-    tokio::select! {
-        failed = mesh.task => failed,
-        failed = sorters.votes.run(mesh.votes.1) => failed,
-        failed = sorters.certificates.run(mesh.certificates.1) => failed,
-        failed = sorters.requests.run(mesh.certificate_requests.1) => failed,
-        failed = prober.run(mesh.probes) => failed,
-        failed = chain => failed,
-    }
-}
-
-#[derive(Default)]
-struct Sorters {
-    votes: Sorter,
-    certificates: Sorter,
-    requests: Sorter,
-}
-
-/// Keeps the mesh's members in step with the tip.
-struct Membership {
-    members: Members,
-    me: PublicKey,
-    /// The current set, and how many changes to it have been accepted.
-    seen: Option<(Digest, usize)>,
-}
-
-impl Membership {
-    fn follow(&mut self, genesis: &Genesis, tip: Option<&Tip>) {
-        let set = tip.map_or(genesis.validators(), |tip| &tip.next_set);
-        let changes =
-            tip.map_or(&[][..], |tip| tip.block.header().carried_changes(genesis.epochs()));
-        let seen = Some((set.digest(), changes.len()));
-        if std::mem::replace(&mut self.seen, seen) != seen {
-            let upcoming = set.apply(changes, 0).unwrap_or_else(|_| set.clone());
-            self.members.set(&self.me, set, &upcoming);
-        }
-    }
-}
-
-struct Epochs<'a> {
-    context: Context,
-    key: NodeKey,
-    genesis: Genesis,
-    origin: Commitment,
+    pub origin: Commitment,
     /// The highest block that consensus has brought itself.
-    reached: Arc<AtomicU64>,
-    reviews: Arc<Reviews>,
-    membership: Membership,
-    schemes: Schemes,
-    marks: Arc<Marks>,
-    sorters: &'a Sorters,
-    requests: Outlet,
-    blocker: Oracle<PublicKey>,
-    cache: CacheRef,
-    strategy: Rayon,
+    pub reached: Arc<AtomicU64>,
+    pub reviews: Arc<Reviews>,
+    pub me: PublicKey,
+    pub members: Members,
+    pub schemes: Schemes,
+    pub marks: Arc<Marks>,
+    pub sorters: &'a Sorters,
+    pub requests: Outlet,
+    pub blocker: Oracle<PublicKey>,
+    pub cache: CacheRef,
+    pub strategy: Rayon,
 }
 
 impl Epochs<'_> {
-    async fn run(mut self, mut tips: watch::Receiver<Option<Tip>>) -> Result<Infallible, Error> {
+    pub async fn run(self, mut tips: watch::Receiver<Option<Tip>>) -> Result<Infallible, Error> {
         let mut current: Option<Epoch> = None;
         let mut engine: Option<Handle<()>> = None;
         loop {
             let tip = tips.borrow_and_update().clone();
             let height = tip.as_ref().map_or(0, |tip| tip.block.height());
             let epoch = Epoch::new(self.genesis.epochs().of(height + 1));
-            self.membership.follow(&self.genesis, tip.as_ref());
+            self.members.follow(&self.me, &self.genesis, tip.as_ref());
             let leapt = tip.as_ref().is_some_and(|tip| self.take_in(tip));
 
             if current < Some(epoch) {
@@ -218,8 +85,11 @@ impl Epochs<'_> {
                 engine = self.begin(epoch, tip.as_ref()).await?;
             } else if let Some(tip) = tip.filter(|_| leapt) {
                 let certificate = Entry::Finalization(tip.certificate.to_finalization());
-                let me = self.membership.me.clone();
-                self.sorters.certificates.deliver(me, epoch, certificate.encode().into());
+                self.sorters.certificates.deliver(
+                    self.me.clone(),
+                    epoch,
+                    certificate.encode().into(),
+                );
             }
 
             let stopped = async {

@@ -14,7 +14,7 @@ use commonware_runtime::{Runner as _, tokio as runtime};
 use kestrel_ledger::{Genesis, NodeKey, Tip};
 use tokio::sync::watch;
 
-use crate::{Application, Config, Turn, epochs, host, mesh};
+use crate::{Application, Config, Turn, host, mesh, wiring};
 
 /// Why consensus could not start or go on.
 #[derive(Debug, thiserror::Error)]
@@ -74,12 +74,12 @@ pub fn spawn(
         .with_connect_timeout(mesh::CONNECT_TIMEOUT)
         .with_read_write_timeout(mesh::SILENCE_TIMEOUT);
     let host = host::on_current_runtime(application);
-    let setup = epochs::Setup { config, key, genesis, tip, host, status: status.clone() };
+    let setup = wiring::Setup { config, key, genesis, tip, host, status: status.clone() };
     let run = move || {
         let status = setup.status.clone();
         let error = runtime::Runner::new(settings).start(|context| async move {
             tokio::select! {
-                Err(error) = epochs::run(context, setup) => Some(Arc::new(error)),
+                Err(error) = wiring::run(context, setup) => Some(Arc::new(error)),
                 _ = stopping.wait_for(|stop| *stop) => None,
             }
         });

@@ -17,6 +17,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `handle`, `wiring` | start everything |
 //! | `epochs` | runs one engine for each epoch, as the tip dictates |
 //! | `automaton`, `proposer` | answer the engine: is this block valid, what do we propose |
 //! | `review` | takes a proposal from first sight to a vote or an abstention |
@@ -41,6 +42,7 @@ mod progress;
 mod proposer;
 mod review;
 mod roster;
+mod wiring;
 
 pub use application::{Application, Event, Slot, Step, Turn, Verdict, Voted};
 pub use blocks::Ancestors;

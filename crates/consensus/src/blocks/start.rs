@@ -21,7 +21,7 @@ use kestrel_ledger::{Genesis, MAX_VALIDATORS, engine::Commitment};
 use super::{Blocks, Delivery, encode};
 use crate::{
     Error,
-    epochs::BUFFER,
+    config::BUFFER,
     mesh::{Inlet, Members, Outlet},
     roster::Schemes,
 };

@@ -18,7 +18,7 @@ use commonware_utils::{
     Hostname,
     ordered::{Map, Set},
 };
-use kestrel_ledger::{Endpoint, ValidatorSet};
+use kestrel_ledger::{Digest, Endpoint, Genesis, Tip, ValidatorSet};
 use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, watch},
@@ -43,6 +43,8 @@ pub(crate) struct Members(Arc<Mutex<State>>);
 #[derive(Debug, Default)]
 struct State {
     version: u64,
+    /// The current set, and how many changes to it have been accepted.
+    basis: Option<(Digest, usize)>,
     addresses: Arc<BTreeMap<PublicKey, Address>>,
     /// Validators are primary, and those about to become one are secondary.
     tracked: TrackedPeers<PublicKey>,
@@ -60,7 +62,16 @@ impl State {
 }
 
 impl Members {
-    pub fn set(&self, me: &PublicKey, current: &ValidatorSet, upcoming: &ValidatorSet) {
+    /// Takes the members from the node's tip.
+    pub fn follow(&self, me: &PublicKey, genesis: &Genesis, tip: Option<&Tip>) {
+        let current = tip.map_or(genesis.validators(), |tip| &tip.next_set);
+        let changes =
+            tip.map_or(&[][..], |tip| tip.block.header().carried_changes(genesis.epochs()));
+        let basis = Some((current.digest(), changes.len()));
+        if std::mem::replace(&mut self.0.lock().basis, basis) == basis {
+            return;
+        }
+        let upcoming = &current.apply(changes, 0).unwrap_or_else(|_| current.clone());
         // An address that is about to change counts from the next epoch.
         let mut addresses: BTreeMap<_, _> = addresses(upcoming).chain(addresses(current)).collect();
         let mut tracked = TrackedPeers::new(keys(current), keys(upcoming));

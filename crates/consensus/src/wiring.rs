@@ -1,0 +1,130 @@
+//! Puts the parts of consensus together, and runs them until one fails.
+
+use std::{convert::Infallible, num::NonZeroUsize, sync::Arc};
+
+use commonware_cryptography::Signer;
+use commonware_runtime::{
+    Strategizer, Supervisor,
+    buffer::paged::{CacheRef, page_size},
+    tokio::Context,
+};
+use commonware_utils::NZUsize;
+use kestrel_ledger::{Genesis, NodeKey, Tip};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use crate::{
+    Config, Error, blocks,
+    config::Timing,
+    epochs::{Epochs, Sorters},
+    fence::{Marks, Prober},
+    guard::Guard,
+    handle::Status,
+    host::Host,
+    mesh::{self, Members},
+    outbox::Outbox,
+    pace::Pace,
+    progress::Progress,
+    review::Reviews,
+    roster::Schemes,
+};
+
+pub(crate) struct Setup {
+    pub config: Config,
+    pub key: NodeKey,
+    pub genesis: Genesis,
+    pub tip: watch::Receiver<Option<Tip>>,
+    pub host: Arc<dyn Host>,
+    pub status: Arc<Status>,
+}
+
+pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Error> {
+    let Setup { config, key, genesis, tip, host, status } = setup;
+    let me = key.mesh().public_key();
+    let marks = Arc::new(Marks::new(context.child("marks")));
+    let guard = Arc::new(Guard::new(me.clone(), marks.highest().await?));
+    let progress = Arc::new(Progress::new(status.clone(), host.clone()));
+    let (members, schemes) = (Members::default(), Schemes::default());
+    let cache = CacheRef::new(page_size(4096), NZUsize!(256));
+    let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    let strategy = context.strategy(cores.min(NZUsize!(2)));
+
+    let mesh =
+        mesh::start(context.child("mesh"), config.listen, &key, &genesis, members.clone(), &status);
+    let outbox = Arc::new(Outbox {
+        votes: mesh.votes.0,
+        certificates: mesh.certificates.0,
+        connected: mesh.connected.clone(),
+        guard: guard.clone(),
+        host: host.clone(),
+        sent: Mutex::default(),
+    });
+    let prober = Prober {
+        started: config.started,
+        guard: guard.clone(),
+        marks: marks.clone(),
+        progress: progress.clone(),
+        outbox: outbox.clone(),
+        connected: mesh.connected,
+        status,
+    };
+    let sorters = Sorters::default();
+    members.follow(&me, &genesis, tip.borrow().as_ref());
+
+    // The mesh is connecting while this opens the disk.
+    let chain = async {
+        let parts = blocks::Parts {
+            me: me.clone(),
+            genesis: genesis.clone(),
+            schemes: schemes.clone(),
+            members: members.clone(),
+            blocker: mesh.blocker.clone(),
+            shards: mesh.shards,
+            requests: mesh.block_requests,
+            cache: cache.clone(),
+            strategy: strategy.clone(),
+        };
+        let started = blocks::start(context.child("blocks"), parts).await?;
+        let reviews = Arc::new(Reviews {
+            host: host.clone(),
+            blocks: started.blocks,
+            guard,
+            outbox,
+            progress,
+            pace: Mutex::new(Pace::new(config.block_time)),
+            epochs: genesis.epochs(),
+            timing: Timing { block: config.block_time },
+            open: Mutex::default(),
+        });
+        let epochs = Epochs {
+            context: context.child("epochs"),
+            key,
+            genesis,
+            origin: started.origin,
+            reached: started.delivery.reached.clone(),
+            reviews: reviews.clone(),
+            me,
+            members,
+            schemes,
+            marks,
+            sorters: &sorters,
+            requests: mesh.certificate_requests.0,
+            blocker: mesh.blocker,
+            cache,
+            strategy,
+        };
+        tokio::select! {
+            failed = started.task => failed,
+            failed = started.delivery.run(&*host, &reviews) => failed,
+            failed = epochs.run(tip) => failed,
+        }
+    };
+    tokio::select! {
+        failed = mesh.task => failed,
+        failed = sorters.votes.run(mesh.votes.1) => failed,
+        failed = sorters.certificates.run(mesh.certificates.1) => failed,
+        failed = sorters.requests.run(mesh.certificate_requests.1) => failed,
+        failed = prober.run(mesh.probes) => failed,
+        failed = chain => failed,
+    }
+}

@@ -1,0 +1,91 @@
+//! A node for tests. Its state is a hash chain, and it learns of missed blocks from the record.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
+
+use kestrel_consensus::{Ancestors, Application, Event, Slot, Verdict};
+use kestrel_ledger::{Block, Certificate, Draft, Genesis, Tip, ValidatorSet};
+use kestrel_trie::{Hash, Key};
+use tokio::{sync::watch, time::sleep};
+
+use crate::record::Record;
+
+/// How a node behaves. A test may change it at any time.
+#[derive(Default)]
+pub struct Behaviour {
+    pub execution_ms: AtomicU64,
+    pub lacks_data: AtomicBool,
+    pub proposes_wrong_root: AtomicBool,
+}
+
+pub struct TestNode {
+    pub index: usize,
+    pub genesis: Genesis,
+    pub record: Arc<Record>,
+    pub behaviour: Arc<Behaviour>,
+    pub tip: watch::Sender<Option<Tip>>,
+}
+
+fn root_after(parent: &Block) -> Hash {
+    Hash(Key::of(&parent.digest().0).0)
+}
+
+/// Moves a node's tip forward, never back.
+pub fn advance(tip: &watch::Sender<Option<Tip>>, newer: Tip) {
+    tip.send_if_modified(|tip| {
+        let is_newer = tip.as_ref().is_none_or(|tip| tip.block.height() < newer.block.height());
+        if is_newer {
+            *tip = Some(newer);
+        }
+        is_newer
+    });
+}
+
+impl Application for TestNode {
+    async fn propose(&self, parent: Arc<Block>, _: Ancestors, slot: Slot) -> Option<Block> {
+        if self.behaviour.lacks_data.load(SeqCst) {
+            return None;
+        }
+        let lies = self.behaviour.proposes_wrong_root.load(SeqCst);
+        let draft = Draft {
+            context: slot.context,
+            timestamp: slot.timestamp,
+            state_root: if lies { Hash([0xbd; 32]) } else { root_after(&parent) },
+            transfers: Vec::new(),
+            changes: self.record.lock().changes.clone(),
+        };
+        let block = Block::child(parent.header(), &slot.set, &self.genesis, draft);
+        let mut log = self.record.lock();
+        log.executed.insert((self.index, block.digest()));
+        log.wrong.extend(lies.then(|| block.digest()));
+        Some(block)
+    }
+
+    async fn execute(&self, block: Arc<Block>, set: ValidatorSet, mut line: Ancestors) -> Verdict {
+        if self.behaviour.lacks_data.load(SeqCst) {
+            return Verdict::Missing("no data".into());
+        }
+        let parent = line.next().await.expect("the parent is at hand");
+        if let Err(error) = block.header().check_follows(parent.header(), &set, &self.genesis) {
+            return Verdict::Invalid(error.to_string());
+        }
+        sleep(Duration::from_millis(self.behaviour.execution_ms.load(SeqCst))).await;
+        self.record.lock().executed.insert((self.index, block.digest()));
+        Verdict::Valid { root: root_after(&parent) }
+    }
+
+    async fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) {
+        if let Some(tip) = self.record.finalized(self.index, block, certificate) {
+            advance(&self.tip, tip);
+        }
+    }
+
+    fn observe(&self, event: Event) {
+        self.record.observe(self.index, event);
+    }
+}

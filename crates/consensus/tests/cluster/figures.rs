@@ -1,0 +1,122 @@
+//! The measurements that the journal quotes, at a block a second. They assert nothing.
+//!
+//!     cargo test -p kestrel-consensus --test cluster -- --ignored --nocapture NAME
+//!
+//! For a round trip, run that in a network namespace whose loopback device has a `netem` delay.
+
+use std::{
+    sync::atomic::Ordering::SeqCst,
+    time::{Duration, Instant},
+};
+
+use tokio::time::sleep;
+
+use crate::network::Network;
+
+async fn running(validators: usize, started: usize, epoch_blocks: u64) -> Network {
+    let mut network = Network::new(validators, 0, epoch_blocks);
+    network.block_time = Duration::from_secs(1);
+    network.start(0..started);
+    network.blocks(3).await;
+    network
+}
+
+fn print(what: &str, mut times: Vec<Duration>) {
+    times.sort();
+    let (least, median, most) = (times[0], times[times.len() / 2], times[times.len() - 1]);
+    println!("{what}: least {least:.2?}, median {median:.2?}, most {most:.2?} of {}", times.len());
+}
+
+/// Starts `nodes` and returns how long the slowest took to vote for a block that became final.
+async fn time_to_vote(network: &mut Network, nodes: std::ops::Range<usize>) -> Duration {
+    let started = Instant::now();
+    network.start(nodes.clone());
+    network.blocks(2).await;
+    network.all_vote(nodes.clone()).await;
+    let log = network.record.lock();
+    let first_vote = |node| {
+        let votes =
+            log.finals.values().filter_map(|(block, _)| log.notarized.get(&(node, block.digest())));
+        votes.filter_map(|at| at.checked_duration_since(started)).min()
+    };
+    nodes.filter_map(first_vote).max().expect("they voted")
+}
+
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn first_vote_of_a_blank_validator() {
+    let mut network = running(16, 15, 60).await;
+    let mut times = Vec::new();
+    for tenth in 0..20 {
+        sleep(Duration::from_millis(4000 + 100 * tenth)).await;
+        times.push(time_to_vote(&mut network, 15..16).await);
+        network.kill([15]).await;
+        network.wipe([15]);
+    }
+    print("first vote", times);
+}
+
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn first_vote_of_a_herd() {
+    let validators = std::env::var("VALIDATORS").map_or(31, |n| n.parse().expect("a number"));
+    let quorum = validators - (validators - 1) / 3;
+    let mut network = running(validators, quorum, 60).await;
+    let mut times = Vec::new();
+    for _ in 0..5 {
+        sleep(Duration::from_millis(4200)).await;
+        times.push(time_to_vote(&mut network, quorum..validators).await);
+        network.kill(quorum..validators).await;
+        network.wipe(quorum..validators);
+    }
+    print("the slowest first vote", times);
+}
+
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn first_vote_on_a_halted_chain() {
+    let mut network = running(9, 9, 60).await;
+    let (mut wiped, mut restarted) = (Vec::new(), Vec::new());
+    for fifth in 0..5 {
+        sleep(Duration::from_millis(200 * fifth)).await;
+        network.kill(6..9).await;
+        network.wipe(6..9);
+        sleep(Duration::from_secs(5)).await;
+        wiped.push(time_to_vote(&mut network, 6..9).await);
+        sleep(Duration::from_millis(200 * fifth)).await;
+        network.kill(0..9).await;
+        restarted.push(time_to_vote(&mut network, 0..9).await);
+    }
+    print("a wiped third", wiped);
+    print("everyone restarted", restarted);
+}
+
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn pace_with_a_third_absent() {
+    let network = running(16, 11, 10).await;
+    network.blocks(10).await;
+    let from = network.height();
+    network.blocks(50).await;
+    network.blocks(50).await;
+    let log = network.record.lock();
+    let gap = |height: u64| log.finals[&height].1 - log.finals[&(height - 1)].1;
+    let heights = from + 1..=from + 100;
+    println!("100 blocks in {:.2?}", heights.clone().map(gap).sum::<Duration>());
+    print("gap at a boundary", heights.clone().filter(|h| h % 10 == 0).map(gap).collect());
+    print("other gaps", heights.filter(|h| h % 10 != 0).map(gap).collect());
+}
+
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn votes_of_a_slow_validator() {
+    let network = running(7, 7, 20).await;
+    for slower_ms in [60, 250, 700] {
+        network.behaviour(6).execution_ms.store(slower_ms, SeqCst);
+        let from = network.height() + 1;
+        network.blocks(32).await;
+        let log = network.record.lock();
+        let votes = (from..from + 30).filter(|&height| log.voted_at(6, height)).count();
+        println!("{slower_ms} ms slower: voted for {votes} of 30 blocks");
+    }
+}

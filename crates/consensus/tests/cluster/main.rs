@@ -1,0 +1,188 @@
+//! Whole networks of validators in one process, on real sockets and disks.
+//!
+//! Every test also checks, through the record, that no two blocks are final at one height, that
+//! nobody votes for a block that it did not execute, and that nobody signs twice in a view.
+
+mod application;
+mod figures;
+mod network;
+mod record;
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use network::{BLOCK_TIME, Network};
+use tokio::time::sleep;
+
+async fn running(validators: usize, epoch_blocks: u64) -> Network {
+    let mut network = Network::new(validators, 0, epoch_blocks);
+    network.start(0..validators);
+    network.all_vote(0..validators).await;
+    network
+}
+
+#[tokio::test]
+async fn a_cold_network_starts_without_its_last_validator_which_joins_later() {
+    let mut network = Network::new(4, 0, 5);
+    network.start(0..3);
+    network.blocks(12).await;
+    network.start([3]);
+    network.all_vote([3]).await;
+    network.until("its status", |_| network.handle(3).voting()).await;
+    assert!(network.handle(3).bytes_sent() > 0 && network.handle(3).bytes_received() > 0);
+
+    // Now every certificate needs it.
+    network.kill([0]).await;
+    network.blocks(6).await;
+}
+
+#[tokio::test]
+async fn a_validator_slower_than_the_quorum_votes_for_every_block() {
+    let network = running(4, 5).await;
+    network.behaviour(3).execution_ms.store(BLOCK_TIME.as_millis() as u64 / 2, SeqCst);
+    let from = network.height() + 1;
+    network.blocks(12).await;
+    network
+        .until("every vote", |log| (from..from + 12).all(|height| log.voted_at(3, height)))
+        .await;
+}
+
+#[tokio::test]
+async fn a_validator_that_lacks_data_abstains_and_follows() {
+    let network = running(4, 1000).await;
+    network.behaviour(3).lacks_data.store(true, SeqCst);
+    let from = network.height() + 4;
+    network.until("it to follow", |log| log.delivered.get(&3) > Some(&(from + 4))).await;
+    network.until("its reason", |log| log.abstentions.contains(&(3, "no data".into()))).await;
+    assert!((from..from + 4).all(|height| !network.record.lock().voted_at(3, height)));
+
+    network.behaviour(3).lacks_data.store(false, SeqCst);
+    network.all_vote([3]).await;
+}
+
+#[tokio::test]
+async fn a_quorum_that_lacks_data_halts_rather_than_guesses() {
+    let network = running(4, 1000).await;
+    (2..4).for_each(|node| network.behaviour(node).lacks_data.store(true, SeqCst));
+    sleep(BLOCK_TIME * 10).await;
+    network.behaviour(2).lacks_data.store(false, SeqCst);
+    network.blocks(3).await;
+}
+
+#[tokio::test]
+async fn a_wrong_root_gets_no_honest_vote() {
+    let network = running(4, 1000).await;
+    network.behaviour(0).proposes_wrong_root.store(true, SeqCst);
+    network.until("two wrong blocks", |log| log.wrong.len() >= 2).await;
+    network.blocks(3).await;
+    let log = network.record.lock();
+    assert!(log.notarized.keys().all(|(node, block)| *node == 0 || !log.wrong.contains(block)));
+    assert!(log.abstentions.iter().any(|(_, reason)| reason.contains("wrong state root")));
+}
+
+#[tokio::test]
+async fn everyone_restarts_together_at_any_point_of_a_view() {
+    let mut network = running(4, 4).await;
+    for fifth in 0..5 {
+        sleep(BLOCK_TIME * fifth / 5).await;
+        network.kill(0..4).await;
+        // Every other time with no validator to spare.
+        let back = 0..4 - fifth as usize % 2;
+        network.start(back.clone());
+        network.all_vote(back).await;
+    }
+}
+
+#[tokio::test]
+async fn a_validator_that_the_quorum_needs_restarts() {
+    let mut network = running(4, 1000).await;
+    network.kill([3]).await;
+    for node in 0..3 {
+        // Dying with a block half executed leaves the others with votes that it may have matched.
+        network.behaviour(node).execution_ms.store(BLOCK_TIME.as_millis() as u64, SeqCst);
+        sleep(BLOCK_TIME * 3 / 2).await;
+        network.kill([node]).await;
+        network.behaviour(node).execution_ms.store(0, SeqCst);
+        network.start([node]);
+        network.all_vote([node]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_wiped_validator_or_one_with_an_old_disk_votes_again() {
+    let mut network = running(4, 8).await;
+    network.kill([3]).await;
+    let old = network.back_up(3);
+    for restores in [true, false, true, false] {
+        network.start([3]);
+        network.all_vote([3]).await;
+        network.kill([3]).await;
+        match restores {
+            true => network.restore(3, &old),
+            false => network.wipe([3]),
+        }
+    }
+    network.start([3]);
+    network.all_vote([3]).await;
+}
+
+#[tokio::test]
+async fn a_halted_chain_goes_on_when_its_wiped_third_returns() {
+    let mut network = running(9, 1000).await;
+    network.kill(6..9).await;
+    network.wipe(6..9);
+    sleep(BLOCK_TIME * 6).await;
+    let halted = network.height();
+    sleep(BLOCK_TIME * 2).await;
+    assert_eq!(network.height(), halted);
+    network.start(6..9);
+    network.all_vote(0..9).await;
+}
+
+#[tokio::test]
+async fn a_validator_alone_signs_nothing() {
+    let mut network = running(4, 1000).await;
+    network.kill(0..4).await;
+    network.wipe([0]);
+    let votes = network.record.lock().votes.len();
+    network.start(0..2);
+    sleep(BLOCK_TIME * 8).await;
+    assert_eq!(network.record.lock().votes.len(), votes);
+    assert!(!network.handle(0).voting());
+    network.start(2..4);
+    network.all_vote(0..4).await;
+}
+
+#[tokio::test]
+async fn the_whole_set_is_replaced_while_the_chain_runs() {
+    let mut network = Network::new(4, 4, 8);
+    network.start(0..8);
+    network.all_vote(0..4).await;
+    (4..8).for_each(|node| network.add_validator(node));
+    network.all_vote(0..8).await;
+
+    (0..4).for_each(|node| network.remove_validator(node));
+    let shrunk = |log: &record::Log| log.tip.as_ref().is_some_and(|tip| tip.set.serial() == 8);
+    network.until("the last set", shrunk).await;
+    network.until("it to stand down", |_| !network.handle(0).voting()).await;
+    network.kill(0..5).await;
+    // It knows only genesis, of whose validators none is left.
+    network.wipe([4]);
+    network.start([4]);
+    network.all_vote(4..8).await;
+}
+
+#[tokio::test]
+async fn old_blocks_and_epochs_leave_the_disk() {
+    fn files(folder: &std::path::Path) -> usize {
+        let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
+        entries.map(|entry| 1 + files(&entry.path())).sum()
+    }
+    let mut network = Network::new(4, 0, 16);
+    network.block_time = BLOCK_TIME / 3;
+    network.start(0..4);
+    network.until("pruning to begin", |log| log.height() >= 60).await;
+    let early = files(&network.directory(0));
+    network.until("six more epochs", |log| log.height() >= 156).await;
+    let late = files(&network.directory(0));
+    assert!(late < early * 3 / 2, "from {early} files to {late}");
+}

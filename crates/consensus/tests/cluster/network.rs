@@ -1,0 +1,219 @@
+//! Validators in one process, each with its own threads, sockets and folder.
+
+use std::{
+    fs,
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use kestrel_consensus::{Config, Handle};
+use kestrel_ledger::{
+    Action, Candidate, Change, Endpoint, Tip,
+    testing::{Committee, node_key},
+};
+use kestrel_trie::Hash;
+use tempfile::TempDir;
+use tokio::{sync::watch, task::JoinHandle, time::sleep};
+
+use crate::{
+    application::{Behaviour, TestNode, advance},
+    record::{Log, Record},
+};
+
+pub const BLOCK_TIME: Duration = Duration::from_millis(300);
+/// Only a hang takes this long.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+pub struct Network {
+    pub record: Arc<Record>,
+    pub block_time: Duration,
+    committee: Committee,
+    nodes: Vec<Node>,
+    folder: TempDir,
+    changes: u64,
+}
+
+struct Node {
+    address: SocketAddr,
+    behaviour: Arc<Behaviour>,
+    tip: watch::Sender<Option<Tip>>,
+    running: Option<(Handle, JoinHandle<()>)>,
+}
+
+/// A copy of a node's disk.
+pub struct Backup(PathBuf, Option<Tip>);
+
+impl Network {
+    /// `validators` are in genesis, and `spare` more nodes may be added. None runs yet.
+    pub fn new(validators: usize, spare: usize, epoch_blocks: u64) -> Self {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
+        let nodes: Vec<_> = (0..validators + spare).map(|_| Node::new()).collect();
+        let candidates =
+            nodes.iter().take(validators).enumerate().map(|(i, node)| node.candidate(i));
+        let committee = Committee::of(candidates.collect(), epoch_blocks, Hash([0; 32]));
+        let record = Arc::new(Record::new(committee.genesis()));
+        let folder = TempDir::new().expect("a temporary folder");
+        Self { record, block_time: BLOCK_TIME, committee, nodes, folder, changes: 0 }
+    }
+
+    pub fn behaviour(&self, node: usize) -> &Behaviour {
+        &self.nodes[node].behaviour
+    }
+
+    pub fn handle(&self, node: usize) -> &Handle {
+        &self.nodes[node].running.as_ref().expect("a running node").0
+    }
+
+    pub fn directory(&self, node: usize) -> PathBuf {
+        self.folder.path().join(node.to_string())
+    }
+
+    pub fn start(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for index in nodes {
+            let config = Config::new(self.directory(index), self.nodes[index].address);
+            let config = Config { block_time: self.block_time, ..config };
+            let (node, genesis) = (&mut self.nodes[index], self.committee.genesis().clone());
+            let application = TestNode {
+                index,
+                genesis: genesis.clone(),
+                record: self.record.clone(),
+                behaviour: node.behaviour.clone(),
+                tip: node.tip.clone(),
+            };
+            let handle = kestrel_consensus::spawn(
+                config,
+                node_key(index),
+                genesis,
+                node.tip.subscribe(),
+                application,
+            );
+            let follower =
+                tokio::spawn(follow(self.record.clone(), node.tip.clone(), self.block_time));
+            node.running = Some((handle.expect("consensus starts"), follower));
+        }
+    }
+
+    /// Drops every task where it stands, as the end of a process would.
+    pub async fn kill(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        let running: Vec<_> =
+            nodes.into_iter().filter_map(|i| self.nodes[i].running.take()).collect();
+        running.iter().for_each(|(_, follower)| follower.abort());
+        futures::future::join_all(running.iter().map(|(handle, _)| handle.stop())).await;
+    }
+
+    pub fn wipe(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for node in nodes {
+            fs::remove_dir_all(self.directory(node)).expect("a folder to wipe");
+            self.nodes[node].tip.send_replace(None);
+        }
+    }
+
+    pub fn back_up(&self, node: usize) -> Backup {
+        let copy = self.folder.path().join(format!("backup-{node}"));
+        copy_folder(&self.directory(node), &copy);
+        Backup(copy, self.nodes[node].tip.borrow().clone())
+    }
+
+    pub fn restore(&mut self, node: usize, backup: &Backup) {
+        self.wipe([node]);
+        copy_folder(&backup.0, &self.directory(node));
+        self.nodes[node].tip.send_replace(backup.1.clone());
+    }
+
+    pub fn add_validator(&mut self, node: usize) {
+        self.change(Action::Add(self.nodes[node].candidate(node)));
+    }
+
+    pub fn remove_validator(&mut self, node: usize) {
+        self.change(Action::Remove(node_key(node).mesh_key()));
+    }
+
+    fn change(&mut self, action: Action) {
+        let change = self.committee.approved(Change::new(self.changes, action));
+        self.changes += 1;
+        self.record.lock().changes.push(change);
+    }
+
+    pub fn height(&self) -> u64 {
+        self.record.lock().height()
+    }
+
+    /// Waits for `holds`, and fails on any broken promise meanwhile.
+    pub async fn until(&self, what: &str, holds: impl Fn(&Log) -> bool) {
+        let began = Instant::now();
+        loop {
+            {
+                let log = self.record.lock();
+                assert_eq!(log.broken, [""; 0]);
+                if holds(&log) {
+                    return;
+                }
+                assert!(
+                    began.elapsed() < PATIENCE,
+                    "at height {}, waited in vain for {what}",
+                    log.height()
+                );
+            }
+            sleep(Duration::from_millis(5)).await;
+        }
+    }
+
+    pub async fn blocks(&self, count: u64) {
+        let goal = self.height() + count;
+        self.until("more blocks", |log| log.height() >= goal).await;
+    }
+
+    /// Waits until each of `nodes` has voted for a final block above the present height.
+    pub async fn all_vote(&self, nodes: impl IntoIterator<Item = usize>) {
+        let from = self.height() + 1;
+        for node in nodes {
+            let has_voted =
+                |log: &Log| (from..=log.height()).any(|height| log.voted_at(node, height));
+            self.until(&format!("a vote of node {node}"), has_voted).await;
+        }
+    }
+}
+
+impl Node {
+    fn new() -> Self {
+        // An address of its own, so that no other test takes the port while this node is down.
+        let [a, b, c] = rand::random::<[u8; 3]>().map(|byte| byte.clamp(2, 254));
+        let own = TcpListener::bind((Ipv4Addr::new(127, a, b, c), 0));
+        let listener = own.or_else(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
+        let address = listener.and_then(|listener| listener.local_addr()).expect("a free port");
+        Self { address, behaviour: Arc::default(), tip: watch::Sender::new(None), running: None }
+    }
+
+    fn candidate(&self, index: usize) -> Candidate {
+        let at = Endpoint::new(&self.address.ip().to_string(), self.address.port());
+        let at = at.expect("a valid address");
+        node_key(index).candidate(at.clone(), at)
+    }
+}
+
+/// Stands in for asking peers: at the start, and whenever consensus brings nothing for a while.
+async fn follow(record: Arc<Record>, tip: watch::Sender<Option<Tip>>, block_time: Duration) {
+    let mut changes = tip.subscribe();
+    sleep(block_time / 4).await;
+    loop {
+        if let Some(newest) = record.lock().tip.clone() {
+            advance(&tip, newest);
+        }
+        changes.mark_unchanged();
+        while tokio::time::timeout(block_time * 2, changes.changed()).await.is_ok() {}
+    }
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    fs::create_dir_all(to).expect("a new folder");
+    for entry in fs::read_dir(from).expect("a folder").flatten() {
+        let target = to.join(entry.file_name());
+        match entry.path().is_dir() {
+            true => copy_folder(&entry.path(), &target),
+            false => drop(fs::copy(entry.path(), target).expect("a copy")),
+        }
+    }
+}

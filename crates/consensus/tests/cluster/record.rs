@@ -1,0 +1,113 @@
+//! Everything that the nodes of a test did, checked against the promises as it comes in.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    sync::Arc,
+    time::Instant,
+};
+
+use kestrel_consensus::{Event, Step};
+use kestrel_ledger::{Block, Certificate, Change, Digest, Genesis, Tip, Trust};
+use parking_lot::{Mutex, MutexGuard};
+
+pub struct Record(Mutex<Log>);
+
+pub struct Log {
+    trust: Trust,
+    pub tip: Option<Tip>,
+    pub finals: BTreeMap<u64, (Arc<Block>, Instant)>,
+    /// The highest block that consensus gave each node.
+    pub delivered: HashMap<usize, u64>,
+    pub executed: HashSet<(usize, Digest)>,
+    pub notarized: HashMap<(usize, Digest), Instant>,
+    /// By node, epoch, view, and whether it is the first vote. `None` is a `nullify`.
+    pub votes: HashMap<(usize, u64, u64, bool), Option<Digest>>,
+    pub abstentions: Vec<(usize, String)>,
+    /// Blocks proposed with a wrong root.
+    pub wrong: HashSet<Digest>,
+    /// Changes of the set for leaders to include.
+    pub changes: Vec<Change>,
+    pub broken: Vec<String>,
+}
+
+impl Record {
+    pub fn new(genesis: &Genesis) -> Self {
+        Self(Mutex::new(Log {
+            trust: Trust::new(genesis),
+            tip: None,
+            finals: BTreeMap::new(),
+            delivered: HashMap::new(),
+            executed: HashSet::new(),
+            notarized: HashMap::new(),
+            votes: HashMap::new(),
+            abstentions: Vec::new(),
+            wrong: HashSet::new(),
+            changes: Vec::new(),
+            broken: Vec::new(),
+        }))
+    }
+
+    pub fn lock(&self) -> MutexGuard<'_, Log> {
+        self.0.lock()
+    }
+
+    pub fn observe(&self, node: usize, event: Event) {
+        tracing::debug!(node, ?event);
+        let mut log = self.lock();
+        match event {
+            Event::Vote { step, epoch, view, voted, .. } => {
+                let block = voted.map(|voted| voted.block);
+                if block.is_none() != (step == Step::Nullify) {
+                    log.broken.push(format!("node {node} reported a {step:?} for {block:?}"));
+                }
+                if block.is_some_and(|block| !log.executed.contains(&(node, block))) {
+                    log.broken.push(format!("node {node} voted unseen in {epoch}/{view}"));
+                }
+                let is_first = step == Step::Notarize;
+                if *log.votes.entry((node, epoch, view, is_first)).or_insert(block) != block {
+                    log.broken.push(format!("node {node} signed twice in {epoch}/{view}"));
+                }
+                if let Some(block) = block.filter(|_| is_first) {
+                    log.notarized.entry((node, block)).or_insert_with(Instant::now);
+                }
+            }
+            Event::Abstain { reason, .. } => log.abstentions.push((node, reason)),
+            Event::Proposal { .. } => {}
+        }
+    }
+
+    /// Returns the tip, if the block has a certificate.
+    pub fn finalized(
+        &self,
+        node: usize,
+        block: Arc<Block>,
+        certificate: Option<Certificate>,
+    ) -> Option<Tip> {
+        let (mut log, height) = (self.lock(), block.height());
+        let first = log.finals.entry(height).or_insert_with(|| (block.clone(), Instant::now()));
+        if first.0.digest() != block.digest() || log.wrong.contains(&block.digest()) {
+            log.broken.push(format!("a second or a wrong block is final at height {height}"));
+        }
+        log.delivered.insert(node, height);
+        let tip = log.trust.tip(block, certificate?).expect("a valid certificate");
+        if log.height() < height {
+            if let Some(handover) = tip.handover() {
+                log.trust.advance(&handover).expect("the next handover");
+            }
+            log.tip = Some(tip.clone());
+        }
+        Some(tip)
+    }
+}
+
+impl Log {
+    pub fn height(&self) -> u64 {
+        self.tip.as_ref().map_or(0, |tip| tip.block.height())
+    }
+
+    /// Whether `node` sent a `notarize` for the final block at `height`.
+    pub fn voted_at(&self, node: usize, height: u64) -> bool {
+        let block = self.finals.get(&height).map(|(block, _)| block.digest());
+        block.is_some_and(|block| self.notarized.contains_key(&(node, block)))
+    }
+}
