@@ -1,0 +1,88 @@
+//! Turns a peer's bytes into verified fragments, or into a verdict on the peer.
+//!
+//! Nothing else in this crate makes a [`Fragment`] from a reply.
+
+use kestrel_trie::{Fragment, Hole, Leaf, NodeId};
+
+use crate::wire::{self, Body, MAX_LEAVES, MAX_LEVELS, NOT_HELD, Refusal};
+
+/// Two nodes for each level that a path can have.
+const MAX_NODES_A_KEY: usize = 513;
+/// Random keys make 3 nodes a leaf, and keys ground to share 64 bits about 50.
+const MAX_NODES_A_CHUNK: usize = 64 * MAX_LEAVES;
+const MAX_NODES_A_PAGE: usize = 2 << MAX_LEVELS;
+
+/// Why a call brought nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Failure {
+    Unreachable,
+    TimedOut,
+    Refused(Refusal),
+    /// The reply does not decode or does not verify.
+    Lie,
+    /// Changes do not rebuild the subtree, which is a lie or, rarely, a digest's false hit.
+    Mismatch,
+}
+
+/// What a reply to a lookup brought.
+#[derive(Debug)]
+pub(crate) struct Found {
+    pub pieces: Vec<Fragment>,
+    /// What is still missing for the keys that were asked.
+    pub rest: Vec<Hole>,
+    /// Whether the server left out something that the request covered.
+    pub short: bool,
+}
+
+/// Checks the reply to a request for `holes`, which named so many bits of each key, or none if it
+/// was by hash.
+pub(crate) fn paths(body: Body, holes: &[Hole], bits: Option<usize>) -> Result<Found, Failure> {
+    let bytes = match body {
+        Body::Fragments(bytes) => bytes,
+        other => return Err(unexpected(other)),
+    };
+    let mut bytes = &bytes[..];
+    let mut found = Found { pieces: Vec::new(), rest: Vec::new(), short: false };
+    for hole in holes {
+        if let Some(after) = bytes.strip_prefix(&[NOT_HELD]) {
+            bytes = after;
+            found.rest.push(hole.clone());
+            found.short = true;
+            continue;
+        }
+        let limit = bits.map_or(MAX_NODES_A_PAGE, |_| MAX_NODES_A_KEY * hole.keys.len());
+        let piece = Fragment::verify_next(&mut bytes, hole.id, limit).map_err(|_| Failure::Lie)?;
+        let rest = piece.holes(&hole.keys);
+        let promised = bits.unwrap_or(hole.id.position.depth());
+        found.short |= rest.iter().any(|hole| hole.id.position.depth() <= promised);
+        found.rest.extend(rest);
+        found.pieces.extend((!piece.root().is_stub()).then_some(piece));
+    }
+    if bytes.is_empty() { Ok(found) } else { Err(Failure::Lie) }
+}
+
+/// Checks the reply to a request for the subtree `id`. If that carried a digest, `old` are its
+/// leaves.
+pub(crate) fn subtree(body: Body, id: NodeId, mut old: Vec<Leaf>) -> Result<Fragment, Failure> {
+    match body {
+        Body::Fragments(bytes) => {
+            let mut bytes = &bytes[..];
+            let fragment = Fragment::verify_next(&mut bytes, id, MAX_NODES_A_CHUNK);
+            fragment.ok().filter(|_| bytes.is_empty()).ok_or(Failure::Lie)
+        }
+        Body::Leaves(bytes) if !old.is_empty() => {
+            // Nothing is ever deleted, so the subtree is the old leaves with the new laid over.
+            old.extend(wire::decode_leaves(&bytes).map_err(|_| Failure::Lie)?);
+            let rebuilt = Fragment::from_leaves(id.position, &old).map_err(|_| Failure::Lie)?;
+            if rebuilt.hash() == id.hash { Ok(rebuilt) } else { Err(Failure::Mismatch) }
+        }
+        other => Err(unexpected(other)),
+    }
+}
+
+fn unexpected(body: Body) -> Failure {
+    match body {
+        Body::Refused(refusal) => Failure::Refused(refusal),
+        _ => Failure::Lie,
+    }
+}

@@ -1,0 +1,308 @@
+//! One task that feeds events to the lookups and the fill, and starts a task for each action that
+//! they ask for. It makes no protocol decisions, and never blocks.
+
+mod imports;
+mod tasks;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kestrel_trie::{Fragment, Hole, Key, NodeId, Position};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::{AbortHandle, JoinSet};
+
+use self::imports::Imports;
+use self::tasks::{Line, Probe};
+use crate::check::{Failure, Found};
+use crate::fill::{self, Arrival, Fill, Stored, Survey};
+use crate::lookup::{self, CallId, Load, Lookups};
+use crate::peers::{PeerId, Peers};
+use crate::syncer::Shared;
+use crate::wire::{Purpose, Target};
+use crate::{Config, Priority, Transport};
+
+const BUSY_TICK: Duration = Duration::from_millis(5);
+const IDLE_TICK: Duration = Duration::from_millis(50);
+/// How long after its deadline a waiter is still listening for what has come by then.
+pub(crate) const LAST_CALL: Duration = Duration::from_millis(20);
+const REFRESH_PEERS: Duration = Duration::from_millis(100);
+/// The paths of so many random keys give the size of the state to within about 15%.
+const SIZE_SAMPLE: usize = 64;
+const SIZE_DEADLINE: Duration = Duration::from_secs(1);
+
+pub(crate) enum Command {
+    Load(Load<Waiter>),
+    Release,
+}
+
+pub(crate) type Waiter = oneshot::Sender<Delivery>;
+
+pub(crate) enum Delivery {
+    /// Shared by all who waited for one batch. They may not fill every hole.
+    Pieces(Arc<Vec<Fragment>>),
+    Refused,
+}
+
+enum Event {
+    Probed(PeerId, Probe),
+    Claims(PeerId, bool),
+    Looked(CallId, Result<Found, Failure>),
+    Sized(Option<f64>),
+    Surveyed(Option<Survey>),
+    Arrived(Position, Arrival),
+    Fetched(Position, Result<Stored, Failure>),
+    Imported,
+    /// Of a chunk, or else of the waiting pieces.
+    CannotStore(Option<Position>, kestrel_store::Error),
+}
+
+struct Driver<T: Transport> {
+    shared: Arc<Shared>,
+    transport: Arc<T>,
+    events: mpsc::UnboundedSender<Event>,
+    /// Dropped with the driver, which ends them all.
+    tasks: JoinSet<()>,
+    calls: BTreeMap<CallId, AbortHandle>,
+    names: BTreeMap<PeerId, T::Peer>,
+    next_name: u64,
+    next_refresh: Option<Instant>,
+    peers: Peers,
+    lookups: Lookups<Waiter>,
+    fill: Option<Fill>,
+    imports: Imports,
+    rng: ChaCha8Rng,
+}
+
+/// Runs until every handle is gone.
+pub(crate) async fn run<T: Transport>(
+    shared: Arc<Shared>,
+    transport: T,
+    config: Config,
+    mut commands: mpsc::UnboundedReceiver<Command>,
+    complete: watch::Sender<bool>,
+) {
+    let (events, mut inbox) = mpsc::unbounded_channel();
+    let mut driver = Driver::new(shared, transport, &config, events);
+    loop {
+        let is_complete = driver.shared.store.is_complete();
+        complete.send_if_modified(|was| std::mem::replace(was, is_complete) != is_complete);
+        let tick = if driver.poll(now(), is_complete) { BUSY_TICK } else { IDLE_TICK };
+        tokio::select! {
+            biased;
+            Some(event) = inbox.recv() => driver.on_event(now(), event),
+            command = commands.recv() => match command {
+                Some(command) => driver.on_command(now(), command),
+                None => return,
+            },
+            () = tokio::time::sleep(tick) => {}
+        }
+        while let Some(ended) = driver.tasks.try_join_next() {
+            assert!(!ended.is_err_and(|error| error.is_panic()), "a task of the syncer panicked");
+        }
+    }
+}
+
+/// Through tokio, so that a simulation can move it.
+fn now() -> Instant {
+    tokio::time::Instant::now().into_std()
+}
+
+impl<T: Transport> Driver<T> {
+    fn new(
+        shared: Arc<Shared>,
+        transport: T,
+        config: &Config,
+        events: mpsc::UnboundedSender<Event>,
+    ) -> Self {
+        #[cfg(feature = "baselines")]
+        let by_hash = config.node_by_node;
+        #[cfg(not(feature = "baselines"))]
+        let by_hash = false;
+        let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
+        Self {
+            shared,
+            transport: Arc::new(transport),
+            events,
+            tasks: JoinSet::new(),
+            calls: BTreeMap::new(),
+            names: BTreeMap::new(),
+            next_name: 0,
+            next_refresh: None,
+            peers: Peers::new(rng.random()),
+            lookups: Lookups::new(config.cold_queries_a_second, by_hash),
+            fill: config.fill.then(|| Fill::new(Key(rng.random()))),
+            imports: Imports::default(),
+            rng,
+        }
+    }
+
+    fn on_command(&mut self, now: Instant, command: Command) {
+        match command {
+            Command::Load(load) => {
+                self.refresh(now);
+                self.lookups.on_load(now, load, &mut self.peers);
+            }
+            Command::Release => self.fill.iter_mut().for_each(Fill::release),
+        }
+    }
+
+    fn on_event(&mut self, now: Instant, event: Event) {
+        if let Event::CannotStore(_, error) = &event {
+            tracing::warn!(%error, "cannot keep fetched state");
+        }
+        let peers = &mut self.peers;
+        match (event, &mut self.fill) {
+            (Event::Probed(peer, answer), _) => peers.probed(now, peer, answer),
+            (Event::Claims(peer, complete), _) => peers.claims(peer, complete),
+            (Event::Looked(call, outcome), _) => {
+                self.calls.remove(&call);
+                self.lookups.on_reply(now, call, outcome, peers);
+            }
+            (Event::Imported | Event::CannotStore(None, _), _) => self.imports.written(),
+            (Event::Sized(size), Some(fill)) => fill.on_size(now, size),
+            (Event::Surveyed(survey), Some(fill)) => fill.on_survey(now, survey),
+            (Event::Arrived(at, arrival), Some(fill)) => fill.on_arrival(now, at, &arrival),
+            (Event::Fetched(at, outcome), Some(fill)) => fill.on_done(now, at, outcome, peers),
+            (Event::CannotStore(Some(at), _), Some(fill)) => fill.on_store_error(now, at),
+            (_, None) => {}
+        }
+    }
+
+    /// Returns whether something may soon fall due.
+    fn poll(&mut self, now: Instant, is_complete: bool) -> bool {
+        // A node that holds everything sends nothing.
+        if !is_complete {
+            self.refresh(now);
+        }
+        for action in self.lookups.poll(now, &mut self.peers) {
+            self.do_lookup(action);
+        }
+        let hold = self.lookups.holds_fill(now);
+        let actions = match &mut self.fill {
+            Some(fill) if !is_complete => fill.poll(now, hold, &mut self.peers),
+            Some(fill) => {
+ fill.on_complete();
+ Vec::new()
+}
+            None => Vec::new(),
+        };
+        for action in actions {
+            self.do_fill(now, action);
+        }
+        if let Some(batches) = self.imports.take(now) {
+            self.on_worker(move |store| {
+                let pieces: Vec<_> = batches.iter().flat_map(|batch| batch.iter()).collect();
+                store.import(&pieces).map_or_else(|e| Event::CannotStore(None, e), |_| Event::Imported)
+            });
+        }
+        !self.lookups.is_idle() || (self.fill.is_some() && !is_complete)
+    }
+
+    /// Reads the transport's list of peers, and probes those that are due.
+    fn refresh(&mut self, now: Instant) {
+        if self.next_refresh > Some(now) {
+            return;
+        }
+        self.next_refresh = Some(now + REFRESH_PEERS);
+        for peer in self.peers.useless(now).iter().filter_map(|id| self.names.get(id)) {
+            self.transport.exchange(peer);
+        }
+        let old = std::mem::take(&mut self.names).into_iter();
+        let mut known: BTreeMap<_, _> = old.map(|(id, peer)| (peer, id)).collect();
+        self.peers.set(self.transport.peers().into_iter().map(|(peer, round_trip)| {
+            self.next_name += 1;
+            let id = known.remove(&peer).unwrap_or(PeerId(self.next_name));
+            self.names.insert(id, peer);
+            (id, round_trip)
+        }));
+        for peer in self.peers.probes(now) {
+            self.spawn(self.line(peer).probe());
+        }
+        self.fill.iter_mut().for_each(|fill| fill.tidy(now, &mut self.peers));
+        let mut stats = self.shared.stats.lock();
+        (stats.good_peers, stats.suspect_peers) = self.peers.census(now);
+        stats.fill_window = self.fill.as_ref().map_or(0, Fill::window);
+    }
+
+    fn do_lookup(&mut self, action: lookup::Action<Waiter>) {
+        match action {
+            lookup::Action::Call(call) => {
+                self.shared.stats.lock().hedges += u64::from(call.hedge);
+                let (id, task) = (call.id, self.line(call.peer).look_up(call));
+                let task = self.spawn(task);
+                self.calls.insert(id, task);
+            }
+            lookup::Action::Cancel(id) => self.calls.remove(&id).iter().for_each(AbortHandle::abort),
+            lookup::Action::Refuse(waiter) => drop(waiter.send(Delivery::Refused)),
+            lookup::Action::Deliver { waiters, priority, pieces, whole } => {
+                let (pieces, mut taken) = (Arc::new(pieces), false);
+                for waiter in waiters {
+                    taken |= waiter.send(Delivery::Pieces(pieces.clone())).is_ok();
+                }
+                if !(priority == Priority::Witness && whole && taken) {
+                    self.imports.push(pieces);
+                }
+            }
+        }
+    }
+
+    fn do_fill(&mut self, now: Instant, action: fill::Action) {
+        match action {
+            fill::Action::Size => self.sample_size(now),
+            fill::Action::Survey { from, pass, limit } => self.on_worker(move |store| {
+                let survey = tasks::survey(store, from, pass, limit);
+                let survey = survey.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
+                Event::Surveyed(survey.ok().flatten())
+            }),
+            fill::Action::Fetch(fetch) => {
+                let task = self.line(fetch.peer).fetch(fetch, self.rng.random());
+                self.spawn(task);
+            }
+        }
+    }
+
+    /// Looks up random keys from the bare root, like any query.
+    fn sample_size(&mut self, now: Instant) {
+        let keys: Vec<_> = (0..SIZE_SAMPLE).map(|_| Key(self.rng.random())).collect();
+        let (waiter, delivery) = oneshot::channel();
+        let head = self.shared.store.head();
+        let root = head.as_ref().map(|head| Fragment::stub(NodeId::root(head.root())));
+        if let (Some(head), Some(root)) = (head, &root) {
+            let target = Target { height: head.height(), root: head.root() };
+            let (holes, deadline): (Vec<Hole>, _) = (root.holes(&keys), now + SIZE_DEADLINE);
+            let load = Load { waiter, target, priority: Priority::Prefetch, holes, deadline };
+            self.lookups.on_load(now, load, &mut self.peers);
+        }
+        self.spawn(async move {
+            let (Some(root), Ok(Delivery::Pieces(pieces))) = (root, delivery.await) else {
+                return Event::Sized(None);
+            };
+            let proof = root.merge(&pieces);
+            Event::Sized(proof.holes(&keys).is_empty().then(|| fill::estimate_size(&proof, &keys)))
+        });
+    }
+
+    fn line(&self, id: PeerId) -> Line<T> {
+        Line {
+            shared: self.shared.clone(),
+            transport: self.transport.clone(),
+            events: self.events.clone(),
+            id,
+            peer: self.names.get(&id).cloned(),
+        }
+    }
+
+    fn on_worker(&mut self, work: impl FnOnce(&kestrel_store::Store) -> Event + Send + 'static) {
+        let shared = self.shared.clone();
+        let store = shared.store.clone();
+        self.spawn(async move { shared.workers.run(Purpose::Fill, move || work(&store)).await });
+    }
+
+    fn spawn(&mut self, task: impl Future<Output = Event> + Send + 'static) -> AbortHandle {
+        let events = self.events.clone();
+        self.tasks.spawn(async move { drop(events.send(task.await)) })
+    }
+}

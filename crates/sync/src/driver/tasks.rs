@@ -1,0 +1,167 @@
+//! The I/O behind each action: one call or one visit to the store, reported as events.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_store::{Error, Limit, Store};
+use kestrel_trie::{Fragment, Leaf, NodeId, Position};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout};
+
+use super::Event;
+use crate::check::{self, Failure};
+use crate::fill::{Arrival, Fetch, Pass, Stored, Survey, Want};
+use crate::lookup::Call;
+use crate::peers::{PROBE_TIMEOUT, PeerId};
+use crate::syncer::Shared;
+use crate::wire::{Body, Digest, MAX_LEAVES, Purpose, Reply, Request, Shape, Target};
+use crate::{Lane, Transport};
+
+/// A digest of fewer leaves saves less than a mismatch would cost.
+const LEAST_SALVAGE: usize = 16;
+
+/// All that a task needs to talk to one peer.
+pub(super) struct Line<T: Transport> {
+    pub shared: Arc<Shared>,
+    pub transport: Arc<T>,
+    pub events: mpsc::UnboundedSender<Event>,
+    pub id: PeerId,
+    /// `None` if it has left the transport's list.
+    pub peer: Option<T::Peer>,
+}
+
+impl<T: Transport> Line<T> {
+    pub async fn probe(self) -> Event {
+        let sent = Instant::now();
+        let answer = match timeout(PROBE_TIMEOUT, self.ask(&Request::Status)).await {
+            Ok(Ok(Reply { complete, took, body: Body::Status(held) })) => {
+                Some((sent.elapsed().saturating_sub(took), (!complete).then_some(held)))
+            }
+            _ => None,
+        };
+        Event::Probed(self.id, answer)
+    }
+
+    pub async fn look_up(self, call: Call) -> Event {
+        let Call { id, purpose, target, holes, by_hash, .. } = call;
+        let request = if by_hash {
+            Request::Nodes { purpose, ids: holes.iter().map(|hole| hole.id).collect() }
+        } else {
+            Request::paths(purpose, target, &holes)
+        };
+        let bits = if let Request::Paths { prefix, .. } = request { Some(8 * prefix) } else { None };
+        let outcome = async {
+            let Reply { complete, body, .. } = self.ask(&request).await?;
+            let _ = self.events.send(Event::Claims(self.id, complete));
+            self.shared.workers.run(purpose, move || check::paths(body, &holes, bits)).await
+        };
+        Event::Looked(id, self.counted(outcome.await))
+    }
+
+    pub async fn fetch(self, fetch: Fetch, salt: u64) -> Event {
+        let Fetch { target, id, want, .. } = fetch;
+        let outcome = async {
+            let (old, shape) = match want {
+                Want::Levels(levels) => (Vec::new(), Shape::Levels(levels)),
+                Want::Leaves => (Vec::new(), Shape::Leaves),
+                Want::Changes => {
+                    let store = self.shared.store.clone();
+                    self.shared.workers.run(Purpose::Fill, move || salvage(&store, id, salt)).await
+                }
+            };
+            let (request, sent) = (Request::Subtree { target, id, shape }, Instant::now());
+            let reply = timeout(fetch.timeout, self.ask(&request)).await;
+            let Reply { took, body, .. } = reply.map_err(|_| Failure::TimedOut)??;
+            let (bytes, latency) = (body.data().len(), sent.elapsed());
+            let took = (!matches!(body, Body::Refused(_))).then_some(took);
+            let _ = self.events.send(Event::Arrived(id.position, Arrival { bytes, latency, took }));
+
+            let store = self.shared.store.clone();
+            let keep = move || Ok(keep(&store, check::subtree(body, id, old)?, want));
+            self.shared.workers.run(Purpose::Fill, keep).await
+        };
+        match self.counted(outcome.await) {
+            Ok(Ok(stored)) => Event::Fetched(id.position, Ok(stored)),
+            Ok(Err(error)) => Event::CannotStore(Some(id.position), error),
+            Err(failure) => Event::Fetched(id.position, Err(failure)),
+        }
+    }
+
+    async fn ask(&self, request: &Request) -> Result<Reply, Failure> {
+        let peer = self.peer.as_ref().ok_or(Failure::Unreachable)?;
+        let (purpose, bytes) = (request.purpose(), request.encode());
+        let lane = if purpose == Some(Purpose::Fill) { Lane::Bulk } else { Lane::Urgent };
+        let count = |calls, sent: usize, received: usize| {
+            if let Some(purpose) = purpose {
+                self.shared.stats.lock().count(purpose, calls, sent, received);
+            }
+        };
+        count(1, bytes.len(), 0);
+        let reply = self.transport.call(peer, lane, bytes, request.max_reply()).await;
+        let reply = reply.map_err(|_| Failure::Unreachable)?;
+        count(0, 0, reply.len());
+        Reply::decode(reply).map_err(|_| Failure::Lie)
+    }
+
+    fn counted<V>(&self, outcome: Result<V, Failure>) -> Result<V, Failure> {
+        outcome.inspect_err(|failure| {
+            tracing::debug!(peer = ?self.peer, ?failure, "a request for state failed");
+            let mut stats = self.shared.stats.lock();
+            match failure {
+                Failure::Refused(_) => stats.refusals += 1,
+                Failure::Lie => stats.lies += 1,
+                Failure::Mismatch => stats.mismatches += 1,
+                Failure::Unreachable | Failure::TimedOut => {}
+            }
+        })
+    }
+}
+
+/// The leaves left under `id` from before a jump, and the request that makes use of them.
+fn salvage(store: &Store, id: NodeId, salt: u64) -> (Vec<Leaf>, Shape) {
+    let old = store.salvage(id.position, MAX_LEAVES).unwrap_or_default();
+    if old.len() < LEAST_SALVAGE {
+        return (Vec::new(), Shape::Leaves);
+    }
+    let digest = Digest::new(salt, &old);
+    (old, Shape::Changes(digest))
+}
+
+fn keep(store: &Store, chunk: Fragment, want: Want) -> Result<Stored, Error> {
+    let mut rest = chunk.stubs();
+    if let Want::Levels(levels) = want {
+        rest.retain(|stub| stub.position.depth() < chunk.position().depth() + levels);
+    }
+    let full = chunk.leaves().len() >= MAX_LEAVES / 2;
+    store.import(&[chunk])?;
+    Ok(Stored { rest, full })
+}
+
+/// The mark pass: the next `limit` incomplete subtrees of the head. `None` if there is no head.
+pub(super) fn survey(
+    store: &Store,
+    from: Position,
+    pass: Pass,
+    limit: usize,
+) -> Result<Option<Survey>, Error> {
+    let Some(head) = store.head() else { return Ok(None) };
+    let listed = head.missing(from, pass.depth, limit)?;
+    let next = listed.last().filter(|_| listed.len() >= limit).and_then(|last| last.position.next());
+    let mut missing = Vec::new();
+    for id in listed {
+        // An incomplete subtree may well have its top already.
+        let lacks_top = |down_to: usize| -> Result<bool, Error> {
+            let levels = Limit::Levels(down_to - id.position.depth());
+            let stubs = head.subtree(id.position, levels)?.map(|top| top.stubs());
+            Ok(stubs.is_none_or(|stubs| stubs.iter().any(|stub| stub.position.depth() < down_to)))
+        };
+        if pass.down_to.map_or(Ok(true), lacks_top)? {
+            missing.push(id);
+        }
+    }
+    let target = Target { height: head.height(), root: head.root() };
+    Ok(Some(Survey { target, missing, next, salvage: store.has_salvage() }))
+}
+
+/// The answer to a probe: its round trip, and what the peer holds unless that is everything.
+pub(super) type Probe = Option<(Duration, Option<crate::wire::HeldMap>)>;

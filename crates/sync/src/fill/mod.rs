@@ -1,0 +1,322 @@
+//! The schedule of the background fill. Told the time; does no I/O.
+//!
+//! The store is the only record of progress. The fill asks it what is missing under its newest
+//! root, a few chunks at a time, and fetches those. Whatever goes wrong with a chunk, it is still
+//! missing on the next lap. So a restart, a jump and a page found corrupt need no handling here.
+
+mod pace;
+mod plan;
+mod sources;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use kestrel_trie::{Key, NodeId, Position};
+
+use self::pace::Pace;
+use self::plan::Plan;
+pub(crate) use self::plan::{Pass, estimate_size};
+use self::sources::Sources;
+use crate::check::Failure;
+use crate::peers::{Fault, PeerId, Peers};
+use crate::wire::{Refusal, Target};
+
+/// All that the fill takes before it is released, less what may then be on its way.
+const ALLOWANCE: u64 = 40_000_000;
+/// No chunk of random keys is longer.
+const LARGEST_CHUNK: u64 = 512 << 10;
+/// Chunks received and waiting for the core, as they do while a block is executed.
+const MAX_BACKLOG: usize = 64;
+/// A chunk surveyed longer ago is left for the next lap, before peers prune its root.
+const STALE: Duration = Duration::from_secs(3);
+/// The pause after the store or the network has nothing to offer.
+const PAUSE: Duration = Duration::from_millis(250);
+const PAUSE_FOR_DISK: Duration = Duration::from_secs(5);
+/// A reply that leaves more holes than this is not worth following up piece by piece.
+const MAX_FOLLOW_UPS: usize = 64;
+/// After so many rebuilds that do not match, a chunk is asked for plainly.
+const MAX_MISMATCHES: u32 = 2;
+const LONGEST_REST_AFTER_REFUSING: Duration = Duration::from_secs(2);
+const LONGEST_REST_AFTER_CHEATING: Duration = Duration::from_secs(30);
+
+pub(crate) enum Action {
+    /// Estimate the size of the state, for [`Fill::on_size`].
+    Size,
+    /// List the next incomplete subtrees, for [`Fill::on_survey`].
+    Survey { from: Position, pass: Pass, limit: usize },
+    /// Fetch, check and store a chunk. Tell [`Fill::on_arrival`] if a reply comes, and then in any
+    /// case [`Fill::on_done`].
+    Fetch(Fetch),
+}
+
+pub(crate) struct Fetch {
+    pub peer: PeerId,
+    pub target: Target,
+    pub id: NodeId,
+    pub want: Want,
+    pub timeout: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Want {
+    Levels(usize),
+    Leaves,
+    /// Leaves, with a digest of any that are left from before a jump.
+    Changes,
+}
+
+pub(crate) struct Survey {
+    pub target: Target,
+    pub missing: Vec<NodeId>,
+    /// Where to go on, unless it reached the end of the key space.
+    pub next: Option<Position>,
+    /// Whether the store has leaves from before a jump.
+    pub salvage: bool,
+}
+
+pub(crate) struct Arrival {
+    pub bytes: usize,
+    pub latency: Duration,
+    /// The part of the latency that the server owns up to. `None` for a reply without data.
+    pub took: Option<Duration>,
+}
+
+/// What a stored chunk still lacks of what was asked.
+pub(crate) struct Stored {
+    pub rest: Vec<NodeId>,
+    /// It was cut off because it had reached the most leaves that a reply may carry.
+    pub full: bool,
+}
+
+struct Chunk {
+    target: Target,
+    id: NodeId,
+    want: Want,
+    surveyed: Instant,
+    is_retry: bool,
+    mismatches: u32,
+}
+
+struct Flight {
+    chunk: Chunk,
+    peer: PeerId,
+    is_trial: bool,
+    arrived: bool,
+}
+
+pub(crate) struct Fill {
+    start: Key,
+    /// `None` until the size of the state is known.
+    plan: Option<Plan>,
+    /// A size or a survey is awaited.
+    asking: bool,
+    ask_after: Option<Instant>,
+    queue: VecDeque<Chunk>,
+    flights: BTreeMap<Position, Flight>,
+    sources: Sources,
+    pace: Pace,
+    last_arrival: Option<Instant>,
+    /// The bytes left until it must be released.
+    allowance: Option<u64>,
+}
+
+impl Fill {
+    /// Nodes that `start` in different places ask for different chunks, and can serve each other.
+    pub fn new(start: Key) -> Self {
+        Self {
+            start,
+            plan: None,
+            asking: false,
+            ask_after: None,
+            queue: VecDeque::new(),
+            flights: BTreeMap::new(),
+            sources: Sources::default(),
+            pace: Pace::new(),
+            last_arrival: None,
+            allowance: Some(ALLOWANCE),
+        }
+    }
+
+    pub fn release(&mut self) {
+        self.allowance = None;
+    }
+
+    pub fn window(&self) -> usize {
+        self.pace.window()
+    }
+
+    /// The store is complete. If that ends, the fill begins again from the top.
+    pub fn on_complete(&mut self) {
+        self.plan = None;
+        self.queue.clear();
+    }
+
+    /// A chunk that had arrived could not be stored. While the disk is full, fetching is waste.
+    pub fn on_store_error(&mut self, now: Instant, position: Position) {
+        self.flights.remove(&position);
+        self.queue.clear();
+        self.ask_after = Some(now + PAUSE_FOR_DISK);
+    }
+
+    pub fn on_size(&mut self, now: Instant, log_size: Option<f64>) {
+        self.plan = log_size.map(|log_size| Plan::new(log_size, self.start));
+        (self.asking, self.ask_after) = (false, log_size.is_none().then_some(now + PAUSE));
+    }
+
+    pub fn on_survey(&mut self, now: Instant, survey: Option<Survey>) {
+        self.asking = false;
+        self.ask_after = self.ask_after.max(survey.is_none().then_some(now + PAUSE));
+        let (Some(plan), Some(survey)) = (&mut self.plan, survey) else { return };
+        plan.advance(survey.next);
+        let leaves = if survey.salvage { Want::Changes } else { Want::Leaves };
+        for id in survey.missing {
+            let want = plan.levels(id.position).map_or(leaves, Want::Levels);
+            let overlaps = |other: &Position| id.position.contains(other);
+            let queued = self.queue.iter().map(|chunk| &chunk.id.position);
+            if !self.flights.keys().chain(queued).any(overlaps) {
+                let (target, surveyed) = (survey.target, now);
+                self.queue.push_back(Chunk { target, id, want, surveyed, is_retry: false, mismatches: 0 });
+            }
+        }
+    }
+
+    pub fn on_arrival(&mut self, now: Instant, position: Position, arrival: &Arrival) {
+        let Some(flight) = self.flights.get_mut(&position) else { return };
+        flight.arrived = true;
+        self.sources.landed(flight.peer);
+        self.last_arrival = Some(now);
+        self.allowance = self.allowance.map(|left| left.saturating_sub(arrival.bytes as u64));
+        if let Some(took) = arrival.took {
+            // Only chunks of about one size can be compared.
+            let kind = (arrival.bytes.max(1).ilog2() as usize / 4).clamp(2, 4) - 2;
+            let queued = self.sources.timed(flight.peer, kind, arrival.latency, took);
+            self.pace.arrived(now, arrival.latency, queued);
+        }
+    }
+
+    pub fn on_done(
+        &mut self,
+        now: Instant,
+        position: Position,
+        outcome: Result<Stored, Failure>,
+        peers: &mut Peers,
+    ) {
+        let Some(Flight { mut chunk, peer, arrived, .. }) = self.flights.remove(&position) else {
+            return;
+        };
+        if !arrived {
+            self.sources.landed(peer);
+        }
+        chunk.is_retry = true;
+        match outcome {
+            Ok(Stored { rest, full }) => {
+                if rest.is_empty() || full {
+                    self.sources.succeeded(peer);
+                    chunk.surveyed = now;
+                } else {
+                    self.sources.failed(now, peer, LONGEST_REST_AFTER_REFUSING);
+                }
+                if rest.len() <= MAX_FOLLOW_UPS && !matches!(chunk.want, Want::Levels(_)) {
+                    rest.into_iter().for_each(|id| self.queue.push_front(Chunk { id, ..chunk }));
+                    return;
+                }
+                if rest.is_empty() {
+                    return;
+                }
+            }
+            Err(failure) => {
+                self.on_failure(now, peer, failure, peers);
+                chunk.mismatches += u32::from(failure == Failure::Mismatch);
+                if chunk.mismatches == MAX_MISMATCHES {
+                    chunk.want = Want::Leaves;
+                }
+            }
+        }
+        self.queue.push_front(chunk);
+    }
+
+    fn on_failure(&mut self, now: Instant, peer: PeerId, failure: Failure, peers: &mut Peers) {
+        match failure {
+            Failure::Unreachable => peers.unreachable(now, peer),
+            Failure::Refused(Refusal::Busy { retry_after }) => {
+                self.sources.rest(peer, now + peers.rest(retry_after));
+            }
+            Failure::Refused(_) | Failure::Mismatch => {
+                self.sources.failed(now, peer, LONGEST_REST_AFTER_REFUSING);
+            }
+            Failure::Lie => {
+                peers.blame(now, peer, Fault::Lie);
+                self.sources.failed(now, peer, LONGEST_REST_AFTER_CHEATING);
+            }
+            Failure::TimedOut => {
+                peers.doubt(now, peer);
+                self.sources.failed(now, peer, LONGEST_REST_AFTER_CHEATING);
+                if self.last_arrival.is_none_or(|at| now > at + self.pace.timeout()) {
+                    self.last_arrival = Some(now);
+                    self.pace.starved();
+                }
+            }
+        }
+    }
+
+    /// Call it a few times a second.
+    pub fn tidy(&mut self, now: Instant, peers: &mut Peers) {
+        self.sources.tidy(&peers.for_fill(now, Position::ROOT));
+    }
+
+    /// What to do now, while the store is incomplete. With `hold`, the link is wanted for a witness.
+    pub fn poll(&mut self, now: Instant, hold: bool, peers: &mut Peers) -> Vec<Action> {
+        self.queue.retain(|chunk| now < chunk.surveyed + STALE);
+        let mut actions = Vec::new();
+        while !hold && let Some(fetch) = self.next_fetch(now, peers) {
+            actions.push(Action::Fetch(fetch));
+        }
+        actions.extend(self.next_question(now));
+        actions
+    }
+
+    fn next_fetch(&mut self, now: Instant, peers: &mut Peers) -> Option<Fetch> {
+        let backlog = self.flights.values().filter(|flight| flight.arrived).count();
+        let in_window = self.flights.values().filter(|flight| !flight.arrived && !flight.is_trial);
+        let promised = (self.flights.len() - backlog + 1) as u64 * LARGEST_CHUNK;
+        if self.queue.is_empty()
+            || backlog >= MAX_BACKLOG
+            || self.allowance.is_some_and(|left| left < promised)
+            || !self.pace.may_send(now, in_window.count())
+        {
+            return None;
+        }
+        // Flights are named by their position.
+        while self.queue.pop_front_if(|chunk| self.flights.contains_key(&chunk.id.position)).is_some() {}
+        let front = self.queue.front()?;
+        let choices = peers.for_fill(now, front.id.position);
+        let (peer, is_trial) = self.sources.choose(now, choices, front.is_retry)?;
+        let chunk = self.queue.pop_front()?;
+        self.pace.sent(now);
+        let Chunk { target, id, want, .. } = chunk;
+        self.flights.insert(id.position, Flight { chunk, peer, is_trial, arrived: false });
+        Some(Fetch { peer, target, id, want, timeout: self.pace.timeout() })
+    }
+
+    fn next_question(&mut self, now: Instant) -> Option<Action> {
+        // A survey queues behind the chunks being stored, so it is asked for well ahead.
+        let wanted = 16 + 2 * self.pace.window();
+        if self.asking || self.ask_after > Some(now) || self.queue.len() >= wanted {
+            return None;
+        }
+        let Some(plan) = &mut self.plan else {
+            self.asking = true;
+            return Some(Action::Size);
+        };
+        let Some(from) = plan.cursor else {
+            // A pass looks for holes in what the last one stored. A trial may never answer.
+            if self.queue.is_empty() && self.flights.values().all(|flight| flight.is_trial) {
+                self.ask_after = plan.pass.down_to.is_none().then_some(now + PAUSE);
+                plan.next_pass();
+            }
+            return None;
+        };
+        self.asking = true;
+        Some(Action::Survey { from, pass: plan.pass, limit: wanted })
+    }
+}

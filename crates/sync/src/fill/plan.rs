@@ -1,0 +1,85 @@
+//! The order of the fill: the top of the trie, and then chunks of leaves, each as a lap round the
+//! key space from this node's own starting place.
+
+use kestrel_trie::{Fragment, Key, Position, Side, View};
+
+use crate::wire::MAX_LEVELS;
+
+/// A chunk has about two to this power leaves: 150 KB, or 6 ms of a 200 Mbit/s link.
+const CHUNK_LEVELS: f64 = 12.0;
+/// The top is fetched this far below the chunks. Each level takes a hash off every path of every
+/// witness and doubles the top's cost, which here is 0.3% of the fill.
+const TOP_BELOW_CHUNKS: usize = 4;
+/// Keys that are all alike make a deep trie of few leaves.
+const MAX_CHUNK_DEPTH: usize = 32;
+
+/// The base-two logarithm of the number of leaves, from how deep some random keys' paths end.
+/// `proof` is verified, so no peer can bend the estimate.
+pub(crate) fn estimate_size(proof: &Fragment, keys: &[Key]) -> f64 {
+    let depth = |key: &Key| {
+        let (mut node, mut depth) = (proof.root(), 0);
+        while let View::Branch(left, right) = node.view() {
+            node = if key.side(depth) == Side::Left { left } else { right };
+ depth += 1;
+        }
+        depth
+    };
+    // The path of an absent key ends a third of a level deeper, on average.
+    keys.iter().map(depth).sum::<usize>() as f64 / keys.len() as f64 - 1.0 / 3.0
+}
+
+/// One pass over the key space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Pass {
+    /// It asks for the incomplete subtrees at this depth.
+    pub depth: usize,
+    /// Down to this depth, or else for their leaves.
+    pub down_to: Option<usize>,
+}
+
+pub(super) struct Plan {
+    chunk_depth: usize,
+    pub pass: Pass,
+    start: Key,
+    /// Where the next survey begins, or `None` once the lap is done.
+    pub cursor: Option<Position>,
+    wrapped: bool,
+}
+
+impl Plan {
+    pub fn new(log_size: f64, start: Key) -> Self {
+        let chunk_depth = ((log_size - CHUNK_LEVELS).round() as usize).min(MAX_CHUNK_DEPTH);
+        let first = (chunk_depth + TOP_BELOW_CHUNKS - 1) % MAX_LEVELS + 1;
+        let pass = Pass { depth: 0, down_to: Some(first) };
+        Self { chunk_depth, pass, start, cursor: Some(Position::ROOT), wrapped: false }
+    }
+
+    /// How many levels to ask of a hole that this pass found at `position`, or `None` for leaves.
+    pub fn levels(&self, position: Position) -> Option<usize> {
+        let depth = position.depth();
+        let down_to = self.pass.down_to.or((depth < self.chunk_depth).then_some(self.top()))?;
+        Some(down_to.saturating_sub(depth).clamp(1, MAX_LEVELS))
+    }
+
+    /// A survey has covered all before `next`, or the rest of the key space.
+    pub fn advance(&mut self, next: Option<Position>) {
+        let start = Position::of(&self.start, self.pass.depth);
+        let wraps = next.is_none() && !self.wrapped;
+        self.cursor = if wraps { Some(Position::ROOT) } else { next };
+        self.wrapped |= wraps;
+        self.cursor.take_if(|cursor| self.wrapped && cursor.first_key() >= start.first_key());
+    }
+
+    /// Begins the next pass. The last is repeated until nothing is missing.
+    pub fn next_pass(&mut self) {
+        self.pass = match self.pass.down_to.filter(|&depth| depth < self.top()) {
+            Some(depth) => Pass { depth, down_to: Some(depth + MAX_LEVELS) },
+            None => Pass { depth: self.chunk_depth, down_to: None },
+        };
+        (self.cursor, self.wrapped) = (Some(Position::of(&self.start, self.pass.depth)), false);
+    }
+
+    fn top(&self) -> usize {
+        self.chunk_depth + TOP_BELOW_CHUNKS
+    }
+}

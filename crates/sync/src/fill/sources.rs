@@ -1,0 +1,107 @@
+//! Which peer gets the next chunk.
+//!
+//! This record is apart from the one that lookups use: a server that is too busy for the fill, or
+//! has pruned the old root of a node that is about to jump, is still good for a witness.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use crate::peers::{Choice, PeerId};
+
+/// No more than a server lets one caller have.
+const MAX_IN_FLIGHT: usize = 16;
+const FIRST_REST: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+struct Source {
+    in_flight: usize,
+    latency: Option<Duration>,
+    /// The least time that a chunk of this kind has spent on the network.
+    best: [Option<Duration>; 3],
+    /// In a row. While there are any, it gets one chunk at a time, outside the window.
+    failures: u32,
+    resting_until: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(super) struct Sources(BTreeMap<PeerId, Source>);
+
+impl Sources {
+    /// The peer that should deliver soonest, and whether that is a trial of one that has failed.
+    /// A chunk that has been let down once is not risked on a trial if that can be helped.
+    pub fn choose(
+        &mut self,
+        now: Instant,
+        mut choices: Vec<Choice>,
+        is_retry: bool,
+    ) -> Option<(PeerId, bool)> {
+        for choice in &choices {
+            self.0.entry(choice.peer).or_default();
+        }
+        let sound = |choice: &Choice| self.0[&choice.peer].failures == 0;
+        let best = choices.iter().filter(|choice| sound(choice)).map(|choice| choice.rank).min();
+        choices.retain(|choice| {
+            let source = &self.0[&choice.peer];
+            let room = if sound(choice) { MAX_IN_FLIGHT } else { 1 };
+            source.in_flight < room
+                && source.resting_until <= Some(now)
+                && best.is_none_or(|best| choice.rank <= best)
+                && (sound(choice) || !is_retry || best != Some(0))
+        });
+        let chosen = choices.iter().min_by_key(|choice| {
+            let source = &self.0[&choice.peer];
+            let latency = source.latency.unwrap_or(choice.round_trip) + Duration::from_millis(5);
+            // A peer that has yet to deliver may be one that never will.
+            let load = if source.latency.is_some() { 0.25 } else { 4.0 } * source.in_flight as f64;
+            (sound(choice), latency.mul_f64(choice.jitter * (1.0 + load)))
+        })?;
+        let (peer, is_trial) = (chosen.peer, !sound(chosen));
+        self.0.entry(peer).or_default().in_flight += 1;
+        Some((peer, is_trial))
+    }
+
+    /// The call is no longer on the network.
+    pub fn landed(&mut self, peer: PeerId) {
+        self.0.entry(peer).and_modify(|source| source.in_flight -= 1);
+    }
+
+    /// Notes a timing, and returns by how much its time on the network exceeds this peer's best.
+    pub fn timed(&mut self, peer: PeerId, kind: usize, latency: Duration, took: Duration) -> Duration {
+        let source = self.0.entry(peer).or_default();
+        source.latency = Some(source.latency.map_or(latency, |old| (3 * old + latency) / 4));
+        let travelled = latency.saturating_sub(took);
+        // The best creeps up, so that a route that has become longer does not look like a queue.
+        let best = source.best[kind].map_or(travelled, |best| travelled.min(best + best / 256));
+        source.best[kind] = Some(best);
+        travelled - best
+    }
+
+    pub fn succeeded(&mut self, peer: PeerId) {
+        self.0.entry(peer).and_modify(|source| source.failures = 0);
+    }
+
+    /// It rests twice as long for each failure in a row, up to `longest`.
+    pub fn failed(&mut self, now: Instant, peer: PeerId, longest: Duration) {
+        let source = self.0.entry(peer).or_default();
+        if source.resting_until <= Some(now) {
+            source.resting_until = Some(now + (FIRST_REST * (1 << source.failures)).min(longest));
+            source.failures = (source.failures + 1).min(10);
+        }
+    }
+
+    pub fn rest(&mut self, peer: PeerId, until: Instant) {
+        self.0.entry(peer).or_default().resting_until = Some(until);
+    }
+
+    /// Forgets idle peers that are gone or down, so one that comes back starts afresh. A latency
+    /// fades too, or a peer that was slow once would never be tried again.
+    pub fn tidy(&mut self, up: &[Choice]) {
+        self.0.retain(|peer, source| {
+            let choice = up.iter().find(|choice| choice.peer == *peer);
+            if let (Some(choice), Some(latency), 0) = (choice, &mut source.latency, source.in_flight) {
+                *latency = (7 * *latency + choice.round_trip) / 8;
+            }
+            choice.is_some() || source.in_flight > 0
+        });
+    }
+}

@@ -1,0 +1,310 @@
+//! One batch of holes on its way: striped, hedged when a peer is late, and asked elsewhere at once
+//! when one fails, until the deadline.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kestrel_trie::{Fragment, Hole};
+
+use super::{Action, Call, CallId, Load, stripe};
+use crate::Priority;
+use crate::check::{Failure, Found};
+use crate::peers::{Choice, Fault, PeerId, Peers};
+use crate::wire::{Refusal, Target};
+
+/// A call is late after two round trips, this, and [`PATIENCE_A_KEY`] for the whole job, since all
+/// its stripes share our link and our cores.
+const PATIENCE: Duration = Duration::from_millis(50);
+const PATIENCE_A_KEY: Duration = Duration::from_micros(30);
+const MAX_CALLS_A_STRIPE: usize = 3;
+/// A call that takes this much longer than it should is given up, to make room for another.
+const GIVE_UP: Duration = Duration::from_secs(1);
+/// The pause before a peer is asked again for a stripe that it failed. It doubles.
+const RETRY_SAME_PEER: Duration = Duration::from_millis(50);
+const TRIAL_LASTS: Duration = Duration::from_millis(600);
+
+pub(super) struct Job<W> {
+    pub priority: Priority,
+    pub started: Instant,
+    pub keys: usize,
+    id: u64,
+    target: Target,
+    waiters: Vec<W>,
+    /// No call is made after this. Those in flight may still bring something worth keeping.
+    deadline: Instant,
+    by_hash: bool,
+    is_trial: bool,
+    /// One key of it, for a suspect's trial.
+    sample: Option<Hole>,
+    /// Those not yet delivered.
+    stripes: Vec<Stripe>,
+    delivered: usize,
+    next_call: u32,
+    pieces: Vec<Fragment>,
+    /// Peers that disown the root. They are blamed only once another has served it.
+    refusers: BTreeSet<PeerId>,
+    root_served: bool,
+}
+
+struct Stripe {
+    holes: Arc<[Hole]>,
+    calls: Vec<Pending>,
+    /// For each peer that failed it, how often, and when it may be asked again.
+    failed: BTreeMap<PeerId, (u32, Instant)>,
+}
+
+struct Pending {
+    id: CallId,
+    choice: Choice,
+    holes: Arc<[Hole]>,
+    by_hash: bool,
+    sent: Instant,
+    due: Instant,
+    late: bool,
+}
+
+impl<W> Job<W> {
+    pub fn start(
+        id: u64,
+        now: Instant,
+        mut load: Load<Vec<W>>,
+        by_hash: bool,
+        peers: &mut Peers,
+        actions: &mut Vec<Action<W>>,
+    ) -> Self {
+        let holes = std::mem::take(&mut load.holes);
+        let mut job = Self::new(id, now, load, &holes);
+        job.by_hash = by_hash;
+        let chosen = stripe::choose(peers.for_lookup(now), job.keys);
+        job.stripes = stripe::cut(holes, chosen.len()).into_iter().map(Stripe::new).collect();
+        for (index, &choice) in (0..job.stripes.len()).zip(chosen.iter().cycle()) {
+            job.call(now, index, choice, actions);
+        }
+        job
+    }
+
+    /// Asks `suspect` alone, once, for something that nobody waits for.
+    pub fn trial(
+        id: u64,
+        now: Instant,
+        (target, hole): (Target, Hole),
+        suspect: PeerId,
+        actions: &mut Vec<Action<W>>,
+    ) -> Self {
+        let (waiter, holes, priority) = (Vec::new(), Vec::new(), Priority::Query);
+        let mut job = Self::new(id, now, Load { waiter, target, priority, holes, deadline: now }, &[]);
+        (job.is_trial, job.root_served) = (true, true);
+        job.stripes.push(Stripe::new(vec![hole]));
+        let round_trip = TRIAL_LASTS / 2;
+        let choice = Choice { peer: suspect, rank: 0, delivers: false, round_trip, jitter: 1.0 };
+        job.call(now, 0, choice, actions);
+        job
+    }
+
+    fn new(id: u64, now: Instant, load: Load<Vec<W>>, holes: &[Hole]) -> Self {
+        let sample = |hole: &Hole| Hole { id: hole.id, keys: hole.keys[..1].to_vec() };
+        Self {
+            priority: load.priority,
+            started: now,
+            keys: stripe::count_keys(holes),
+            id,
+            target: load.target,
+            waiters: load.waiter,
+            deadline: load.deadline,
+            by_hash: false,
+            is_trial: false,
+            sample: holes.first().map(sample),
+            stripes: Vec::new(),
+            delivered: 0,
+            next_call: 0,
+            pieces: Vec::new(),
+            refusers: BTreeSet::new(),
+            root_served: false,
+        }
+    }
+
+    /// Something that a good peer is now known to be able to serve.
+    pub fn sample(&self) -> Option<(Target, Hole)> {
+        let served = self.root_served && self.stripes.is_empty();
+        Some((self.target, self.sample.clone().filter(|_| served)?))
+    }
+
+    pub fn is_over(&self, now: Instant) -> bool {
+        self.stripes.iter().all(|stripe| now >= self.deadline && stripe.calls.is_empty())
+    }
+
+    pub fn finish(mut self, now: Instant, peers: &mut Peers, actions: &mut Vec<Action<W>>) {
+        for &peer in self.refusers.iter().filter(|_| self.root_served) {
+            peers.blame(now, peer, Fault::Miss);
+        }
+        if !self.is_trial {
+            self.hand_over(actions);
+        }
+    }
+
+    fn hand_over(&mut self, actions: &mut Vec<Action<W>>) {
+        actions.push(Action::Deliver {
+            waiters: std::mem::take(&mut self.waiters),
+            priority: self.priority,
+            pieces: std::mem::take(&mut self.pieces),
+            whole: self.stripes.is_empty(),
+        });
+    }
+
+    pub fn poll(&mut self, now: Instant, peers: &mut Peers, actions: &mut Vec<Action<W>>) {
+        if now >= self.deadline && !self.waiters.is_empty() {
+            self.hand_over(actions);
+        }
+        for index in 0..self.stripes.len() {
+            let stripe = &mut self.stripes[index];
+            stripe.watch(now, peers, actions);
+            let wanted = stripe.calls.iter().all(|call| call.late)
+                && stripe.calls.len() < MAX_CALLS_A_STRIPE;
+            if wanted
+                && now < self.deadline
+                && let Some(choice) = self.next_peer(now, &self.stripes[index], peers)
+            {
+                self.call(now, index, choice, actions);
+            }
+        }
+    }
+
+    pub fn on_reply(
+        &mut self,
+        now: Instant,
+        id: CallId,
+        outcome: Result<Found, Failure>,
+        peers: &mut Peers,
+        actions: &mut Vec<Action<W>>,
+    ) {
+        let place = self.stripes.iter().enumerate().find_map(|(index, stripe)| {
+            Some((index, stripe.calls.iter().position(|call| call.id == id)?))
+        });
+        let Some((index, call)) = place else { return };
+        let stripe = &mut self.stripes[index];
+        let call = stripe.calls.remove(call);
+        let peer = call.choice.peer;
+
+        let found = match outcome {
+            Ok(found) => found,
+            Err(failure) => {
+                stripe.fail(now, peer);
+                return self.on_failure(now, peer, failure, peers);
+            }
+        };
+        self.root_served |= !call.by_hash && !found.short;
+        self.pieces.extend(found.pieces);
+        if found.short {
+            stripe.fail(now, peer);
+            // A peer that admits to being incomplete is ranked low for that, and not blamed.
+            if !call.by_hash && !peers.is_partial(peer) {
+                peers.blame(now, peer, Fault::Miss);
+            }
+        } else if !call.by_hash {
+            peers.delivered(now, peer);
+        }
+        if found.rest.is_empty() {
+            self.deliver(now, index, peers, actions);
+        } else if Arc::ptr_eq(&call.holes, &stripe.holes) {
+            stripe.holes = found.rest.into();
+        }
+    }
+
+    fn on_failure(&mut self, now: Instant, peer: PeerId, failure: Failure, peers: &mut Peers) {
+        match failure {
+            Failure::Unreachable => peers.unreachable(now, peer),
+            Failure::Lie | Failure::Mismatch => peers.blame(now, peer, Fault::Lie),
+            Failure::Refused(Refusal::Pruned { .. } | Refusal::NotHeld) => {
+                self.refusers.insert(peer);
+                peers.doubt(now, peer);
+            }
+            Failure::Refused(Refusal::Busy { retry_after }) => {
+                peers.busy(now, peer, retry_after);
+                peers.blame(now, peer, Fault::Miss);
+            }
+            Failure::TimedOut | Failure::Refused(Refusal::NotUnderstood) => {
+                peers.blame(now, peer, Fault::Miss);
+            }
+        }
+    }
+
+    fn deliver(
+        &mut self,
+        now: Instant,
+        index: usize,
+        peers: &mut Peers,
+        actions: &mut Vec<Action<W>>,
+    ) {
+        for loser in self.stripes.remove(index).calls {
+            actions.push(Action::Cancel(loser.id));
+            if loser.late {
+                peers.blame(now, loser.choice.peer, Fault::Miss);
+            }
+        }
+        // Half the stripes are in, and show better than any estimate how long one should take.
+        self.delivered += 1;
+        if self.delivered >= self.stripes.len() {
+            let usual = (now - self.started).mul_f64(1.5) + PATIENCE / 2;
+            for call in self.stripes.iter_mut().flat_map(|stripe| &mut stripe.calls) {
+                call.due = call.due.min(call.sent + usual.max(2 * call.choice.round_trip));
+            }
+        }
+    }
+
+    /// With time lost already, a peer that is known to deliver beats one that is only nearer.
+    fn next_peer(&self, now: Instant, stripe: &Stripe, peers: &mut Peers) -> Option<Choice> {
+        let free = peers.for_lookup(now).into_iter().filter(|choice| {
+            stripe.calls.iter().all(|call| call.choice.peer != choice.peer)
+                && stripe.failed.get(&choice.peer).is_none_or(|(_, until)| *until <= now)
+        });
+        free.min_by_key(|choice| {
+            let failures = stripe.failed.get(&choice.peer).map_or(0, |(times, _)| *times);
+            let refused = u32::from(self.refusers.contains(&choice.peer));
+            let rank = choice.rank + 4 * failures + 16 * refused;
+            (rank, !choice.delivers, choice.round_trip.mul_f64(choice.jitter))
+        })
+    }
+
+    fn call(&mut self, now: Instant, index: usize, choice: Choice, actions: &mut Vec<Action<W>>) {
+        self.next_call += 1;
+        let (id, peer) = (CallId(self.id, self.next_call), choice.peer);
+        let by_hash = self.by_hash || self.refusers.contains(&peer);
+        let stripe = &mut self.stripes[index];
+        let (holes, hedge) = (stripe.holes.clone(), !stripe.calls.is_empty());
+        let (purpose, target) = (self.priority.purpose(), self.target);
+        actions.push(Action::Call(Call { id, peer, purpose, target, holes, by_hash, hedge }));
+
+        let due = now + 2 * choice.round_trip + PATIENCE + PATIENCE_A_KEY * self.keys as u32;
+        let holes = stripe.holes.clone();
+        stripe.calls.push(Pending { id, choice, holes, by_hash, sent: now, due, late: false });
+    }
+}
+
+impl Stripe {
+    fn new(holes: Vec<Hole>) -> Self {
+        Self { holes: holes.into(), calls: Vec::new(), failed: BTreeMap::new() }
+    }
+
+    fn fail(&mut self, now: Instant, peer: PeerId) {
+        let (times, until) = self.failed.entry(peer).or_insert((0, now));
+        *until = now + RETRY_SAME_PEER * (1 << (*times).min(4));
+        *times += 1;
+    }
+
+    /// Notes the calls that have become late, and gives up those that have long been. The oldest
+    /// try gets longer with each that is given up, so that a slow link gets there in the end.
+    fn watch<W>(&mut self, now: Instant, peers: &mut Peers, actions: &mut Vec<Action<W>>) {
+        for call in self.calls.iter_mut().filter(|call| !call.late && now >= call.due) {
+            call.late = true;
+            peers.doubt(now, call.choice.peer);
+        }
+        let grace = GIVE_UP * (1 + self.failed.values().map(|(times, _)| times).sum::<u32>().min(4));
+        while let Some(index) = self.calls.iter().position(|call| now >= call.due + grace) {
+            let call = self.calls.remove(index);
+            actions.push(Action::Cancel(call.id));
+            peers.blame(now, call.choice.peer, Fault::Miss);
+            self.fail(now, call.choice.peer);
+        }
+    }
+}

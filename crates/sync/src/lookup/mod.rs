@@ -1,0 +1,177 @@
+//! Fetching the paths that a block or a query is waiting for. Told the time; does no I/O.
+//!
+//! A witness starts a [`Job`] at once. Queries for one version are gathered for a few milliseconds
+//! into one job, and admitted at a bounded rate, so a flood costs refusals and not votes.
+
+mod job;
+mod stripe;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kestrel_trie::{Fragment, Hole};
+
+use self::job::Job;
+use crate::Priority;
+use crate::check::{Failure, Found};
+use crate::debt::Debt;
+use crate::peers::{PeerId, Peers};
+use crate::wire::{Purpose, Target};
+
+/// The least time between two batches of queries.
+const BATCH_EVERY: Duration = Duration::from_millis(10);
+/// With this many jobs open, batches grow instead of multiplying.
+const MAX_JOBS: usize = 64;
+/// How many seconds' worth of cold queries may come at once.
+const QUERY_BURST: Duration = Duration::from_millis(500);
+/// A witness that takes longer is not waiting for the link, and must not starve the fill.
+const HOLD_FILL: Duration = Duration::from_millis(400);
+const KEYS_TO_HOLD_FILL: usize = 128;
+
+/// One caller's wish.
+pub(crate) struct Load<W> {
+    /// Comes back in [`Action::Deliver`].
+    pub waiter: W,
+    pub target: Target,
+    pub priority: Priority,
+    pub holes: Vec<Hole>,
+    pub deadline: Instant,
+}
+
+/// Names a call: its job, and its number within that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CallId(u64, u32);
+
+/// A request to send. Its outcome goes to [`Lookups::on_reply`], unless it is cancelled.
+pub(crate) struct Call {
+    pub id: CallId,
+    pub peer: PeerId,
+    pub purpose: Purpose,
+    pub target: Target,
+    pub holes: Arc<[Hole]>,
+    /// Ask for nodes by position and hash, which needs no root but takes several round trips.
+    pub by_hash: bool,
+    /// Another call for the same holes is late.
+    pub hedge: bool,
+}
+
+pub(crate) enum Action<W> {
+    Call(Call),
+    Cancel(CallId),
+    /// Verified pieces, which fill all of a job's holes if `whole`. A job that misses its deadline
+    /// delivers what it has by then, and what comes later to no waiters.
+    Deliver { waiters: Vec<W>, priority: Priority, pieces: Vec<Fragment>, whole: bool },
+    /// There is no room for this query.
+    Refuse(W),
+}
+
+pub(crate) struct Lookups<W> {
+    jobs: BTreeMap<u64, Job<W>>,
+    next_job: u64,
+    batches: BTreeMap<Target, Vec<Load<W>>>,
+    next_batch: Option<Instant>,
+    queries: Debt,
+    query_cost: Duration,
+    by_hash: bool,
+    actions: Vec<Action<W>>,
+}
+
+impl<W> Lookups<W> {
+    pub fn new(cold_queries_a_second: u32, by_hash: bool) -> Self {
+        Self {
+            jobs: BTreeMap::new(),
+            next_job: 0,
+            batches: BTreeMap::new(),
+            next_batch: None,
+            queries: Debt::default(),
+            query_cost: Duration::from_secs(1) / cold_queries_a_second.max(1),
+            by_hash,
+            actions: Vec::new(),
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.jobs.is_empty() && self.batches.is_empty()
+    }
+
+    /// Whether a witness is about to need the link.
+    pub fn holds_fill(&self, now: Instant) -> bool {
+        self.jobs.values().any(|job| {
+            job.priority != Priority::Query
+                && job.keys >= KEYS_TO_HOLD_FILL
+                && now < job.started + HOLD_FILL
+        })
+    }
+
+    pub fn on_load(&mut self, now: Instant, load: Load<W>, peers: &mut Peers) {
+        if load.priority != Priority::Query {
+            self.start(now, vec![load], peers);
+        } else if self.queries.owed(now) > QUERY_BURST {
+            self.actions.push(Action::Refuse(load.waiter));
+        } else {
+            self.queries.add(now, self.query_cost * stripe::count_keys(&load.holes) as u32);
+            self.batches.entry(load.target).or_default().push(load);
+        }
+    }
+
+    pub fn on_reply(
+        &mut self,
+        now: Instant,
+        call: CallId,
+        outcome: Result<Found, Failure>,
+        peers: &mut Peers,
+    ) {
+        if let Some(job) = self.jobs.get_mut(&call.0) {
+            job.on_reply(now, call, outcome, peers, &mut self.actions);
+        }
+    }
+
+    /// What to do now. Call it after every event, and every few milliseconds unless idle.
+    pub fn poll(&mut self, now: Instant, peers: &mut Peers) -> Vec<Action<W>> {
+        if !self.batches.is_empty() && self.next_batch <= Some(now) && self.jobs.len() < MAX_JOBS {
+            self.next_batch = Some(now + BATCH_EVERY);
+            for loads in std::mem::take(&mut self.batches).into_values() {
+                self.start(now, loads, peers);
+            }
+        }
+        let over: Vec<_> = self.jobs.extract_if(.., |_, job| job.is_over(now)).collect();
+        for (_, job) in over {
+            // A root that has just been served is a fair one to try a suspect on.
+            if let Some(sample) = job.sample()
+                && let Some(suspect) = peers.take_trial(now)
+            {
+                let id = self.job_id();
+                self.jobs.insert(id, Job::trial(id, now, sample, suspect, &mut self.actions));
+            }
+            job.finish(now, peers, &mut self.actions);
+        }
+        for job in self.jobs.values_mut() {
+            job.poll(now, peers, &mut self.actions);
+        }
+        std::mem::take(&mut self.actions)
+    }
+
+    /// Makes one job of loads that have the same target and priority.
+    fn start(&mut self, now: Instant, loads: Vec<Load<W>>, peers: &mut Peers) {
+        let Some(first) = loads.first() else { return };
+        let (target, priority) = (first.target, first.priority);
+        let (mut waiters, mut holes, mut deadline) = (Vec::new(), Vec::new(), now);
+        for load in loads {
+            waiters.push(load.waiter);
+            holes.extend(load.holes);
+            deadline = deadline.max(load.deadline);
+        }
+        let holes = stripe::combine(holes);
+        let id = self.job_id();
+        let load = Load { waiter: waiters, target, priority, holes, deadline };
+        self.jobs.insert(id, Job::start(id, now, load, self.by_hash, peers, &mut self.actions));
+    }
+
+    fn job_id(&mut self) -> u64 {
+        self.next_job += 1;
+        self.next_job
+    }
+}

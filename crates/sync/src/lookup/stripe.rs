@@ -1,0 +1,80 @@
+//! Dividing a batch of holes between peers.
+
+use std::time::Duration;
+
+use kestrel_trie::Hole;
+
+use crate::peers::Choice;
+use crate::wire::MAX_KEYS;
+
+const MAX_STRIPES: usize = 12;
+/// Less than this is not worth a message of its own.
+const MIN_KEYS: usize = 128;
+/// About how many keys' paths a connection that has been idle carries in its first round trip.
+const KEYS_IN_FIRST_WINDOW: f64 = 128.0;
+/// What a key costs a server that is busy with the same block.
+const SERVER_SECONDS_A_KEY: f64 = 20e-6;
+
+pub(super) fn count_keys(holes: &[Hole]) -> usize {
+    holes.iter().map(|hole| hole.keys.len()).sum()
+}
+
+/// Sorts the holes of several askers, and makes one of those that are the same.
+pub(super) fn combine(mut holes: Vec<Hole>) -> Vec<Hole> {
+    holes.sort_by_key(|hole| hole.id);
+    holes.dedup_by(|later, first| {
+        let same = later.id == first.id;
+        if same {
+            first.keys.append(&mut later.keys);
+        }
+        same
+    });
+    for hole in &mut holes {
+        hole.keys.sort_unstable();
+        hole.keys.dedup();
+    }
+    holes
+}
+
+/// The best-ranked peers over which `keys` are expected to arrive soonest.
+///
+/// Another stripe means less work for each server and fewer rounds of TCP's slow start on each
+/// connection, but the batch is as slow as its farthest peer.
+pub(super) fn choose(mut choices: Vec<Choice>, keys: usize) -> Vec<Choice> {
+    let best = choices.iter().map(|choice| choice.rank).min();
+    choices.retain(|choice| Some(choice.rank) == best);
+    choices.sort_by_key(|choice| choice.round_trip.mul_f64(choice.jitter));
+    choices.truncate(keys.div_ceil(MIN_KEYS).min(MAX_STRIPES));
+
+    let expected = |stripes: &usize| {
+        let farthest = choices[..*stripes].iter().map(|choice| choice.round_trip).max();
+        let share = keys as f64 / *stripes as f64;
+        let rounds = 1.0 + 0.5 * (share / KEYS_IN_FIRST_WINDOW).max(1.0).log2();
+        farthest.unwrap_or_default().mul_f64(rounds)
+            + Duration::from_secs_f64(share * SERVER_SECONDS_A_KEY)
+    };
+    let stripes = (1..=choices.len()).min_by_key(expected);
+    choices.truncate(stripes.unwrap_or(0));
+    choices
+}
+
+/// Cuts `holes` into at least `stripes` runs of as many keys, each of which fits a request.
+/// Neighbouring keys stay together, so that two replies share only the path between them.
+pub(super) fn cut(holes: Vec<Hole>, stripes: usize) -> Vec<Vec<Hole>> {
+    let (keys, stripes) = (count_keys(&holes), stripes.max(1));
+    let share = keys.div_ceil(keys.div_ceil(MAX_KEYS).next_multiple_of(stripes).max(1));
+    let (mut runs, mut run, mut room) = (Vec::new(), Vec::new(), share);
+    for mut hole in holes {
+        while hole.keys.len() > room {
+            if room > 0 {
+                run.push(Hole { id: hole.id, keys: hole.keys.drain(..room).collect() });
+            }
+            runs.push(std::mem::take(&mut run));
+            room = share;
+        }
+        room -= hole.keys.len();
+        run.push(hole);
+    }
+    runs.push(run);
+    runs
+}

@@ -1,0 +1,285 @@
+//! What is known of each peer, whom to ask next, and whom to probe.
+//!
+//! Peers are ranked and never banned, so a node among liars still finds the one honest peer, and
+//! one that was cut off has nothing to wait out. A peer that fails becomes a *suspect*: it is asked
+//! only when nobody better is left, until it passes a trial on which nothing depends. Each strike
+//! doubles the wait for that trial.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use kestrel_trie::Position;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::wire::HeldMap;
+
+/// Includes the time to connect.
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+const PROBE_EVERY: Duration = Duration::from_secs(3);
+const MAX_PROBES: usize = 32;
+/// With fewer good peers than this, lost ones are probed eagerly and useless ones are exchanged.
+const ENOUGH_PEERS: usize = 8;
+const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(100);
+const FIRST_SHUN: Duration = Duration::from_millis(250);
+const MAX_STRIKES: u32 = 8;
+const STRIKE_LASTS: Duration = Duration::from_secs(20);
+const DOUBT_LASTS: Duration = Duration::from_secs(2);
+/// The longest that a busy peer is believed.
+const MAX_REST: Duration = Duration::from_secs(1);
+
+/// The driver's short name for a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct PeerId(pub u64);
+
+/// How a peer let us down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Fault {
+    /// It was too slow, or kept back what it should have had. Honest peers do this at times.
+    Miss,
+    /// It sent what does not verify.
+    Lie,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Link {
+    #[default]
+    Untried,
+    Up,
+    Down,
+}
+
+#[derive(Default)]
+struct Peer {
+    link: Link,
+    /// As the transport measures it, or failing that, as probes do.
+    round_trip: Option<Duration>,
+    probe_took: Option<Duration>,
+    /// What it holds, if it says that it lacks some.
+    partial: Option<HeldMap>,
+    probing: bool,
+    next_probe: Option<Instant>,
+    /// Whether it delivered the last thing asked of it.
+    delivers: bool,
+    strikes: u32,
+    struck: Option<Instant>,
+    /// Set while it is a suspect.
+    next_trial: Option<Instant>,
+    /// It is late or has refused, and the fault may yet prove to be ours.
+    doubted_until: Option<Instant>,
+    busy_until: Option<Instant>,
+}
+
+impl Peer {
+    /// Lower is better, and 0 is a peer with nothing against it.
+    fn rank(&self, now: Instant) -> u32 {
+        let record = match self.next_trial {
+            None => 0,
+            Some(_) if self.delivers => 1 + self.strikes / 4,
+            Some(_) => 3 + self.strikes,
+        };
+        let link = match self.link {
+            Link::Up => 0,
+            Link::Untried => 1,
+            Link::Down => 100,
+        };
+        let doubt = 2 * u32::from(self.doubted_until > Some(now));
+        record + link + doubt + 6 * u32::from(self.partial.is_some())
+    }
+}
+
+/// One peer that could be asked.
+#[derive(Clone, Copy)]
+pub(crate) struct Choice {
+    pub peer: PeerId,
+    pub rank: u32,
+    pub delivers: bool,
+    pub round_trip: Duration,
+    /// Between 1 and 1.25, and new each time, to share the load between peers that are alike.
+    pub jitter: f64,
+}
+
+pub(crate) struct Peers {
+    all: BTreeMap<PeerId, Peer>,
+    rng: ChaCha8Rng,
+}
+
+impl Peers {
+    pub fn new(seed: u64) -> Self {
+        Self { all: BTreeMap::new(), rng: ChaCha8Rng::seed_from_u64(seed) }
+    }
+
+    /// Replaces the list of peers, and keeps what is known of those that stay.
+    pub fn set(&mut self, peers: impl Iterator<Item = (PeerId, Option<Duration>)>) {
+        let kept = peers.map(|(id, round_trip)| {
+            (id, Peer { round_trip, ..self.all.remove(&id).unwrap_or_default() })
+        });
+        self.all = kept.collect();
+    }
+
+    /// Peers that a stranger would probably do better than.
+    pub fn useless(&self, now: Instant) -> Vec<PeerId> {
+        let short = self.census(now).0 < ENOUGH_PEERS;
+        let useless = |peer: &Peer| {
+            (peer.next_trial > Some(now) && peer.strikes >= weight(Fault::Lie))
+                || (short && peer.partial.is_some())
+        };
+        self.all.iter().filter(|(_, peer)| useless(peer)).map(|(&id, _)| id).collect()
+    }
+
+    /// How many peers have nothing against them, and how many are suspects.
+    pub fn census(&self, now: Instant) -> (usize, usize) {
+        let good = self.all.values().filter(|peer| peer.rank(now) == 0);
+        (good.count(), self.all.values().filter(|peer| peer.next_trial.is_some()).count())
+    }
+
+    /// The peers to ask for their status now. Each must come back to [`Self::probed`].
+    pub fn probes(&mut self, now: Instant) -> Vec<PeerId> {
+        let probing = self.all.values().filter(|peer| peer.probing).count();
+        let due = self.all.iter().filter(|(_, peer)| !peer.probing && peer.next_probe <= Some(now));
+        let mut due: Vec<_> = due.map(|(&id, peer)| (peer.next_probe, id)).collect();
+        due.sort_unstable();
+        due.truncate(MAX_PROBES - probing);
+        for (_, id) in &due {
+            self.edit(*id, |peer| peer.probing = true);
+        }
+        due.into_iter().map(|(_, id)| id).collect()
+    }
+
+    /// A probe ended: with its round trip and what the peer holds unless that is everything, or
+    /// with no answer.
+    pub fn probed(&mut self, now: Instant, id: PeerId, answer: Option<(Duration, Option<HeldMap>)>) {
+        let routine = PROBE_EVERY.mul_f64(self.rng.random_range(0.75..1.25));
+        let short_of_peers = self.census(now).0 < ENOUGH_PEERS;
+        self.edit(id, |peer| {
+            peer.probing = false;
+            let Some((sample, partial)) = answer else {
+                peer.link = Link::Down;
+                peer.next_probe = Some(now + if short_of_peers { FIRST_SHUN } else { routine });
+                return;
+            };
+            // The first answer paid for the connection, so a second is taken at once.
+            peer.next_probe = Some(if peer.link == Link::Up { now + routine } else { now });
+            peer.probe_took = Some(match peer.probe_took {
+                Some(old) if old < sample => old + (sample - old) / 8,
+                _ => sample,
+            });
+            (peer.link, peer.partial) = (Link::Up, partial);
+        });
+    }
+
+    /// Everyone who may be asked for something urgent.
+    pub fn for_lookup(&mut self, now: Instant) -> Vec<Choice> {
+        self.choices(|peer| (peer.busy_until <= Some(now)).then(|| peer.rank(now)))
+    }
+
+    /// Everyone who may be asked for the subtree at `position`. The fill keeps its own record of
+    /// slowness, so only lies and what a peer holds count here.
+    pub fn for_fill(&mut self, now: Instant, position: Position) -> Vec<Choice> {
+        self.choices(|peer| {
+            let shunned = peer.next_trial > Some(now) && peer.strikes >= weight(Fault::Lie);
+            let lacks = peer.partial.is_some_and(|held| !held.holds(position));
+            (peer.link == Link::Up).then_some(2 * u32::from(shunned) + u32::from(lacks))
+        })
+    }
+
+    fn choices(&mut self, rank: impl Fn(&Peer) -> Option<u32>) -> Vec<Choice> {
+        let choices = self.all.iter().filter_map(|(&id, peer)| {
+            Some(Choice {
+                peer: id,
+                rank: rank(peer)?,
+                delivers: peer.delivers,
+                round_trip: peer.round_trip.or(peer.probe_took).unwrap_or(UNKNOWN_ROUND_TRIP),
+                jitter: self.rng.random_range(1.0..1.25),
+            })
+        });
+        choices.collect()
+    }
+
+    /// A suspect whose trial is due. It is not offered again while that trial may be running.
+    pub fn take_trial(&mut self, now: Instant) -> Option<PeerId> {
+        let (&id, peer) = self.all.iter_mut().find(|(_, peer)| {
+            peer.next_trial.is_some_and(|at| at <= now)
+                && peer.doubted_until <= Some(now)
+                && peer.link == Link::Up
+        })?;
+        peer.doubted_until = Some(now + DOUBT_LASTS);
+        Some(id)
+    }
+
+    /// A reply said whether its sender is complete.
+    pub fn claims(&mut self, id: PeerId, complete: bool) {
+        self.edit(id, |peer| peer.partial = (!complete).then(|| peer.partial.unwrap_or_default()));
+    }
+
+    pub fn is_partial(&self, id: PeerId) -> bool {
+        self.all.get(&id).is_some_and(|peer| peer.partial.is_some())
+    }
+
+    /// It sent all that was asked.
+    pub fn delivered(&mut self, now: Instant, id: PeerId) {
+        self.edit(id, |peer| {
+            (peer.link, peer.delivers, peer.doubted_until) = (Link::Up, true, None);
+            peer.next_trial.take_if(|at| *at <= now);
+            if peer.next_trial.is_none() && peer.struck.is_some_and(|at| now > at + STRIKE_LASTS) {
+                (peer.strikes, peer.struck) = (peer.strikes.saturating_sub(1), Some(now));
+            }
+        });
+    }
+
+    /// It is late or has refused. Others are preferred for a moment, and its link is checked.
+    pub fn doubt(&mut self, now: Instant, id: PeerId) {
+        self.edit(id, |peer| {
+            if peer.doubted_until <= Some(now) {
+                peer.next_probe = Some(now);
+            }
+            (peer.delivers, peer.doubted_until) = (false, Some(now + DOUBT_LASTS));
+        });
+    }
+
+    pub fn blame(&mut self, now: Instant, id: PeerId, fault: Fault) {
+        self.edit(id, |peer| {
+            (peer.delivers, peer.doubted_until) = (false, None);
+            // One hiccup spoils every call in flight, and a dead link is nobody's fault.
+            let excused = peer.next_trial > Some(now) || peer.link == Link::Down;
+            if fault == Fault::Miss && excused {
+                return;
+            }
+            peer.strikes = (peer.strikes + weight(fault)).min(MAX_STRIKES);
+            peer.struck = Some(now);
+            peer.next_trial = Some(now + FIRST_SHUN * (1 << peer.strikes));
+        });
+    }
+
+    /// It asked to be left alone for a while.
+    pub fn busy(&mut self, now: Instant, id: PeerId, retry_after: Duration) {
+        let until = now + self.rest(retry_after);
+        self.edit(id, |peer| peer.busy_until = Some(until));
+    }
+
+    /// How long to leave a busy peer alone: bounded, and jittered so that a herd does not return
+    /// in step.
+    pub fn rest(&mut self, retry_after: Duration) -> Duration {
+        let rest = retry_after.clamp(Duration::from_millis(10), MAX_REST);
+        rest.mul_f64(self.rng.random_range(1.0..1.5))
+    }
+
+    pub fn unreachable(&mut self, now: Instant, id: PeerId) {
+        self.edit(id, |peer| {
+            if peer.link != Link::Down {
+                (peer.link, peer.next_probe) = (Link::Down, Some(now + FIRST_SHUN));
+            }
+        });
+    }
+
+    fn edit(&mut self, id: PeerId, edit: impl FnOnce(&mut Peer)) {
+        self.all.get_mut(&id).map(edit);
+    }
+}
+
+fn weight(fault: Fault) -> u32 {
+    match fault {
+        Fault::Miss => 1,
+        Fault::Lie => 4,
+    }
+}

@@ -1,0 +1,81 @@
+//! Builds the answer to one request from the store. It blocks.
+
+use kestrel_store::{Error, Limit, Store, Version};
+use kestrel_trie::{Fragment, Key, NodeId};
+
+use crate::wire::{
+    Asked, Body, MAX_LEAVES, MAX_REPLY_BYTES, NOT_HELD, Refusal, Request, Shape, encode_leaves,
+};
+
+/// What a node asked for by hash comes with: as much as a 16-way node holds.
+const LEVELS_BY_HASH: usize = 4;
+/// The store may overshoot a limit by the rest of a page.
+const CHUNK: Limit = Limit::Leaves(MAX_LEAVES - 512);
+const HEADER_BYTES: usize = 64;
+
+/// `version` is the one that the request names, or else why this node does not have that.
+pub(super) fn answer(
+    store: &Store,
+    request: &Request,
+    version: Result<Version, Refusal>,
+) -> Result<Body, Error> {
+    Ok(match (request, version) {
+        (Request::Status, _) => Body::Refused(Refusal::NotUnderstood),
+        (Request::Paths { holes, .. }, Ok(version)) => paths(&version, holes)?,
+        (Request::Paths { .. }, Err(refusal)) => Body::Refused(refusal),
+        (Request::Nodes { ids, .. }, _) => {
+            let pages = ids.iter().map(|id| store.node(*id, Limit::Levels(LEVELS_BY_HASH)));
+            fragments(pages.collect::<Result<Vec<_>, _>>()?.into_iter())
+        }
+        (Request::Subtree { id, shape, .. }, version) => subtree(store, version, *id, shape)?,
+    })
+}
+
+fn paths(version: &Version, holes: &[Asked]) -> Result<Body, Error> {
+    let keys: Vec<Key> = holes.iter().flat_map(|hole| &hole.keys).copied().collect();
+    let proof = version.prove(&keys)?;
+    Ok(fragments(holes.iter().map(|hole| proof.prove(hole.position, &hole.keys))))
+}
+
+fn subtree(
+    store: &Store,
+    version: Result<Version, Refusal>,
+    id: NodeId,
+    shape: &Shape,
+) -> Result<Body, Error> {
+    let limit = if let Shape::Levels(levels) = shape { Limit::Levels(*levels) } else { CHUNK };
+    let found = match &version {
+        Ok(version) => version.subtree(id.position, limit)?,
+        Err(_) => store.node(id, limit)?,
+    };
+    let Some(found) = found.filter(|found| found.id() == id && !found.root().is_stub()) else {
+        return Ok(Body::Refused(version.err().unwrap_or(Refusal::NotHeld)));
+    };
+    if let Shape::Changes(digest) = shape
+        && found.root().is_whole()
+    {
+        let changed: Vec<_> = found.leaves().iter().filter(|leaf| !digest.contains(leaf)).collect();
+        // With most leaves changed there is little to save, and a false hit is likely.
+        if 4 * changed.len() < 3 * found.leaves().len() {
+            return Ok(Body::Leaves(encode_leaves(changed.into_iter())));
+        }
+    }
+    Ok(Body::Fragments(found.encode().into()))
+}
+
+/// Pieces that do not fit the reply are left for the asker to ask again.
+fn fragments(pieces: impl ExactSizeIterator<Item = Option<Fragment>>) -> Body {
+    let room = MAX_REPLY_BYTES - HEADER_BYTES - pieces.len();
+    let mut out = Vec::new();
+    for piece in pieces {
+        let start = out.len();
+        if let Some(piece) = piece.filter(|piece| !piece.root().is_stub()) {
+            piece.encode_into(&mut out);
+        }
+        if out.len() == start || out.len() > room {
+            out.truncate(start);
+            out.push(NOT_HELD);
+        }
+    }
+    Body::Fragments(out.into())
+}

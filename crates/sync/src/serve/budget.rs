@@ -1,0 +1,165 @@
+//! Who may be served now. Told the time; does no I/O.
+//!
+//! Bytes and CPU time are spent from one budget. What a purpose spends also counts against every
+//! less urgent one, so the fill gets what queries leave, and queries what witnesses leave. Anyone is
+//! served while the budget is far from spent. Near its end only callers that have had no more than
+//! their share are, so a greedy one cannot shut the others out.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use crate::debt::Debt;
+use crate::wire::Purpose;
+
+/// How many seconds of the budget may be spent at once: all of a block's witnesses come together,
+/// and the fill can always wait.
+const BURST: [Duration; 3] =
+    [Duration::from_secs(2), Duration::from_secs(1), Duration::from_millis(600)];
+/// The least share of each budget that is left while this node's own votes are late. Witnesses keep
+/// most of theirs, since other validators' votes wait for them.
+const LEAST_SHARE: [f64; 3] = [0.5, 0.125, 0.0625];
+const REGAINED_A_SECOND: f64 = 0.1;
+/// Requests being served or parked, for each purpose.
+const MAX_OPEN: usize = 512;
+const MAX_OPEN_A_CALLER: usize = 32;
+const MAX_CALLERS: usize = 2048;
+/// How long it takes for what a caller has had to fade to a third.
+const MEMORY_SECONDS: f64 = 1.0;
+
+/// What serving a request takes.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Cost {
+    pub bytes: usize,
+    pub cpu: Duration,
+}
+
+/// An admitted request, to be handed back to [`Budget::settle`].
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ticket {
+    caller: u64,
+    purpose: Purpose,
+    /// Its estimated cost, charged in advance so that a burst cannot slip in before the first bill.
+    deposit: Duration,
+}
+
+#[derive(Default)]
+struct Account {
+    debt: Debt,
+    open: usize,
+    callers: BTreeMap<u64, Caller>,
+}
+
+#[derive(Default)]
+struct Caller {
+    open: usize,
+    /// Seconds of the budget, fading.
+    had: f64,
+}
+
+pub(super) struct Budget {
+    bytes_a_second: f64,
+    cores: f64,
+    /// Halved by a late vote, and regained with time.
+    share: f64,
+    updated: Option<Instant>,
+    accounts: [Account; 3],
+}
+
+impl Budget {
+    pub fn new(bytes_a_second: u64, cores: f64) -> Self {
+        Self {
+            bytes_a_second: bytes_a_second.max(1) as f64,
+            cores: cores.max(0.01),
+            share: 1.0,
+            updated: None,
+            accounts: Default::default(),
+        }
+    }
+
+    /// A ticket, or when to come back.
+    pub fn admit(
+        &mut self,
+        now: Instant,
+        caller: u64,
+        purpose: Purpose,
+        estimate: Cost,
+    ) -> Result<Ticket, Duration> {
+        self.age(now);
+        let (account, burst) = (&self.accounts[purpose as usize], BURST[purpose as usize]);
+        let owed = account.debt.owed(now);
+        let (open, had) = account.callers.get(&caller).map_or((0, 0.0), |own| (own.open, own.had));
+        let within_share = || {
+            let all: f64 = account.callers.values().map(|caller| caller.had).sum();
+            had * (account.callers.len() as f64) < all
+        };
+        let crowded = account.open >= MAX_OPEN
+            || open >= MAX_OPEN_A_CALLER
+            || (account.callers.len() >= MAX_CALLERS && had == 0.0);
+        if crowded || owed > burst || (owed > burst / 2 && !within_share()) {
+            return Err(owed.saturating_sub(burst / 2).max(Duration::from_millis(20)));
+        }
+        let ticket = Ticket { caller, purpose, deposit: self.seconds(estimate) };
+        self.charge(now, &ticket, ticket.deposit, Debt::add);
+        let account = &mut self.accounts[purpose as usize];
+        let own = account.callers.entry(caller).or_default();
+        own.had += ticket.deposit.as_secs_f64();
+        own.open += 1;
+        account.open += 1;
+        Ok(ticket)
+    }
+
+    /// The request is over, and this is what it really took.
+    pub fn settle(&mut self, now: Instant, ticket: Ticket, cost: Cost) {
+        let spent = self.seconds(cost);
+        self.charge(now, &ticket, spent, Debt::add);
+        self.charge(now, &ticket, ticket.deposit, Debt::refund);
+        let account = &mut self.accounts[ticket.purpose as usize];
+        let own = account.callers.entry(ticket.caller).or_default();
+        own.had = (own.had + spent.as_secs_f64() - ticket.deposit.as_secs_f64()).max(0.0);
+        own.open -= 1;
+        account.open -= 1;
+    }
+
+    pub fn back_off(&mut self, now: Instant) {
+        self.age(now);
+        self.share = (self.share / 2.0).max(LEAST_SHARE[Purpose::Fill as usize]);
+    }
+
+    /// How much of one second's budget `cost` is.
+    fn seconds(&self, cost: Cost) -> Duration {
+        let for_bytes = Duration::from_secs_f64(cost.bytes as f64 / self.bytes_a_second);
+        for_bytes.max(cost.cpu.div_f64(self.cores))
+    }
+
+    fn charge(
+        &mut self,
+        now: Instant,
+        ticket: &Ticket,
+        seconds: Duration,
+        apply: fn(&mut Debt, Instant, Duration),
+    ) {
+        let accounts = self.accounts.iter_mut().zip(LEAST_SHARE);
+        for (account, least) in accounts.skip(ticket.purpose as usize) {
+            apply(&mut account.debt, now, seconds.div_f64(self.share.max(least)));
+            // A long rush of witnesses must not leave the fill with a debt for long after.
+            let excess = account.debt.owed(now).saturating_sub(2 * BURST[0]);
+            account.debt.refund(now, excess);
+        }
+    }
+
+    fn age(&mut self, now: Instant) {
+        let seconds = (now - *self.updated.get_or_insert(now)).as_secs_f64();
+        if seconds < MEMORY_SECONDS / 10.0 {
+            return;
+        }
+        self.updated = Some(now);
+        self.share = (self.share + REGAINED_A_SECOND * seconds).min(1.0);
+        let kept = (-seconds / MEMORY_SECONDS).exp();
+        for account in &mut self.accounts {
+            account.callers.retain(|_, caller| {
+                caller.had *= kept;
+                caller.open > 0 || caller.had > 1e-4
+            });
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Threads for work that blocks: reading and writing the store, and hashing.
+//!
+//! Each purpose has its own, so a witness never queues behind a query, nor a query behind the
+//! fill, and on one core the kernel's priorities decide between them.
+
+use std::time::Duration;
+use std::{io, thread};
+
+use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::oneshot;
+
+use crate::wire::Purpose;
+
+/// Where blocking work runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Threads {
+    /// On threads of this crate's own.
+    #[default]
+    Dedicated,
+    /// On the caller's task, so that a simulation on one thread replays exactly.
+    Inline,
+}
+
+/// A tenth of a contested core. At the lowest priority a thread that holds one of the store's
+/// locks could keep a vote waiting for as long as anything else wants the core.
+const BACKGROUND_NICE: i32 = 10;
+
+type Task = Box<dyn FnOnce() + Send>;
+
+/// Callers bound how much they submit. The threads end with the last clone.
+#[derive(Clone)]
+pub(crate) struct Workers(Option<[flume::Sender<Task>; 3]>);
+
+impl Workers {
+    pub fn start(name: &str, threads: Threads) -> io::Result<Self> {
+        if threads == Threads::Inline {
+            return Ok(Self(None));
+        }
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        Ok(Self(Some([
+            pool(format!("{name}-witness"), cores.clamp(2, 8), 0)?,
+            pool(format!("{name}-query"), cores.div_ceil(2).min(4), 0)?,
+            pool(format!("{name}-fill"), cores.div_ceil(2).min(4), BACKGROUND_NICE)?,
+        ])))
+    }
+
+    /// Work whose future is dropped before its turn is not done.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        purpose: Purpose,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let Some(pools) = &self.0 else { return work() };
+        let (done, result) = oneshot::channel();
+        let _ = pools[purpose as usize].send(Box::new(move || {
+            if !done.is_closed() {
+                let _ = done.send(work());
+            }
+        }));
+        result.await.expect("a worker panicked")
+    }
+
+    /// The same, with the CPU time that it took. Inline work takes none, as in simulated time.
+    pub async fn run_metered<T: Send + 'static>(
+        &self,
+        purpose: Purpose,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> (T, Duration) {
+        if self.0.is_none() {
+            return (work(), Duration::ZERO);
+        }
+        let clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let metered = move || {
+            let before = clock();
+            (work(), clock().saturating_sub(before))
+        };
+        self.run(purpose, metered).await
+    }
+}
+
+fn pool(name: String, threads: usize, nice: i32) -> io::Result<flume::Sender<Task>> {
+    let (sender, tasks) = flume::unbounded::<Task>();
+    for _ in 0..threads {
+        let tasks = tasks.clone();
+        thread::Builder::new().name(name.clone()).spawn(move || {
+            // Only Linux has a priority for each thread. Without one the budgets still hold.
+            if cfg!(target_os = "linux") && nice != 0 {
+                let _ = rustix::process::nice(nice);
+            }
+            tasks.into_iter().for_each(|task| task());
+        })?;
+    }
+    Ok(sender)
+}
