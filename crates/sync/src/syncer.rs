@@ -129,7 +129,7 @@ impl Syncer {
         deadline: impl Into<Instant>,
     ) -> Result<Fragment, Unavailable> {
         let (deadline, purpose) = (deadline.into(), priority.purpose());
-        let target = Target { height: version.height(), root: version.root() };
+        let target = Target::of(version);
         let place = (priority == Priority::Query).then(|| self.shared.local_queries.try_acquire());
         let place = place.transpose().map_err(|_| self.overloaded())?;
         let (version, mut keys) = (version.clone(), keys.to_vec());

@@ -271,7 +271,7 @@ impl<T: Transport> Driver<T> {
         let head = self.shared.store.head();
         let root = head.as_ref().map(|head| Fragment::stub(NodeId::root(head.root())));
         if let (Some(head), Some(root)) = (head, &root) {
-            let target = Target { height: head.height(), root: head.root() };
+            let target = Target::of(&head);
             let (holes, deadline): (Vec<Hole>, _) = (root.holes(&keys), now + SIZE_DEADLINE);
             let load = Load { waiter, target, priority: Priority::Prefetch, holes, deadline };
             self.lookups.on_load(now, load, &mut self.peers);

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_store::{Error, Limit, Store};
-use kestrel_trie::{Fragment, Leaf, NodeId, Position};
+use kestrel_store::{Error, Limit, Missing, Store};
+use kestrel_trie::{Fragment, Leaf, Position};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
@@ -61,15 +61,16 @@ impl<T: Transport> Line<T> {
     pub async fn fetch(self, fetch: Fetch, salt: u64) -> Event {
         let Fetch { target, id, want, .. } = fetch;
         let outcome = async {
-            let (old, shape) = match want {
-                Want::Levels(levels) => (Vec::new(), Shape::Levels(levels)),
-                Want::Leaves => (Vec::new(), Shape::Leaves),
-                Want::Changes => {
-                    let store = self.shared.store.clone();
-                    self.shared.workers.run(Purpose::Fill, move || salvage(&store, id, salt)).await
-                }
-            };
-            let (request, sent) = (Request::Subtree { target, id, shape }, Instant::now());
+            let mut reuse = None;
+            if want == Want::Changes {
+                let store = self.shared.store.clone();
+                let read = move || salvage(&store, id.position, salt);
+                reuse = self.shared.workers.run(Purpose::Fill, read).await;
+            }
+            let shape = if let Want::Levels(levels) = want { Shape::Levels(levels) } else { Shape::Leaves };
+            let (old, request) = reuse.unwrap_or((Vec::new(), Request::Subtree { target, id, shape }));
+            let id = if let Request::Subtree { id, .. } = request { id } else { id };
+            let sent = Instant::now();
             let reply = timeout(fetch.timeout, self.ask(&request)).await;
             let Reply { took, body, .. } = reply.map_err(|_| Failure::TimedOut)??;
             let (bytes, latency) = (body.data().len(), sent.elapsed());
@@ -117,14 +118,16 @@ impl<T: Transport> Line<T> {
     }
 }
 
-/// The leaves left under `id` from before a jump, and the request that makes use of them.
-fn salvage(store: &Store, id: NodeId, salt: u64) -> (Vec<Leaf>, Shape) {
-    let old = store.salvage(id.position, MAX_LEAVES).unwrap_or_default();
-    if old.len() < LEAST_SALVAGE {
-        return (Vec::new(), Shape::Leaves);
-    }
-    let digest = Digest::new(salt, &old);
-    (old, Shape::Changes(digest))
+/// What the store has of a subtree from before a jump, and a request for the rest.
+///
+/// Those leaves include any that the head has gained since the survey, and no change can take one
+/// away. So it is the subtree as it is now that is asked for.
+fn salvage(store: &Store, position: Position, salt: u64) -> Option<(Vec<Leaf>, Request)> {
+    let old = store.salvage(position, MAX_LEAVES).ok().filter(|old| old.len() >= LEAST_SALVAGE)?;
+    let head = store.head()?;
+    let id = head.subtree(position, Limit::Levels(0)).ok()??.id();
+    let shape = Shape::Changes(Digest::new(salt, &old));
+    Some((old, Request::Subtree { target: Target::of(&head), id, shape }))
 }
 
 fn keep(store: &Store, chunk: Fragment, want: Want) -> Result<Stored, Error> {
@@ -144,8 +147,9 @@ pub(super) fn survey(
     pass: Pass,
     limit: usize,
 ) -> Result<Option<Survey>, Error> {
-    let Some(head) = store.head() else { return Ok(None) };
-    let listed = head.missing(from, pass.depth, limit)?;
+    let Some(Missing { head, subtrees: listed }) = store.missing(from, pass.depth, limit)? else {
+        return Ok(None);
+    };
     let next = listed.last().filter(|_| listed.len() >= limit).and_then(|last| last.position.next());
     let mut missing = Vec::new();
     for id in listed {
@@ -159,8 +163,7 @@ pub(super) fn survey(
             missing.push(id);
         }
     }
-    let target = Target { height: head.height(), root: head.root() };
-    Ok(Some(Survey { target, missing, next, salvage: store.has_salvage() }))
+    Ok(Some(Survey { target: Target::of(&head), missing, next, salvage: store.has_salvage() }))
 }
 
 /// The answer to a probe: its round trip, and what the peer holds unless that is everything.

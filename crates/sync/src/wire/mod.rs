@@ -10,6 +10,7 @@ mod request;
 mod tests;
 
 use bytes::{Buf, TryGetError};
+use kestrel_store::Version;
 use kestrel_trie::Hash;
 
 pub use digest::Digest;
@@ -39,6 +40,13 @@ pub struct Target {
     pub height: u64,
     /// Its root hash.
     pub root: Hash,
+}
+
+impl Target {
+    /// Names this version.
+    pub fn of(version: &Version) -> Self {
+        Self { height: version.height(), root: version.root() }
+    }
 }
 
 /// What a request is for, most urgent first.

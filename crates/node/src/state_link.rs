@@ -1,0 +1,55 @@
+//! Carries the state layer's requests over the node's network.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_net::{Caller, Network, Peer, ServiceId};
+use kestrel_sync::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES};
+use kestrel_sync::{Lane, Server, Transport, Unreachable};
+
+const STATE: ServiceId =
+    ServiceId::new("state").max_request(MAX_REQUEST_BYTES).max_reply(MAX_REPLY_BYTES);
+
+/// Answers other nodes' requests for state from now on.
+pub fn serve(network: &Network, server: Server) {
+    network.register(STATE, move |caller: Caller, _, request| {
+        let server = server.clone();
+        async move { server.handle(caller, request).await }
+    });
+}
+
+/// The network, as a [`kestrel_sync::Syncer`] needs it.
+pub struct StateLink(Network);
+
+impl StateLink {
+    /// Asks the peers of this network's working set.
+    pub fn new(network: Network) -> Self {
+        Self(network)
+    }
+}
+
+impl Transport for StateLink {
+    type Peer = Peer;
+
+    fn peers(&self) -> Vec<(Peer, Option<Duration>)> {
+        self.0.peers().into_iter().map(|info| (info.peer, info.rtt)).collect()
+    }
+
+    fn exchange(&self, peer: &Peer) {
+        self.0.shun(peer);
+    }
+
+    async fn call(
+        &self,
+        peer: &Peer,
+        lane: Lane,
+        request: Bytes,
+        max_reply: usize,
+    ) -> Result<Bytes, Unreachable> {
+        let lane = match lane {
+            Lane::Urgent => kestrel_net::Lane::Urgent,
+            Lane::Bulk => kestrel_net::Lane::Bulk,
+        };
+        self.0.call(peer, STATE.max_reply(max_reply), lane, request).await.map_err(|_| Unreachable)
+    }
+}
