@@ -1,0 +1,190 @@
+//! The fill, and serving it.
+
+use std::time::Duration;
+
+use kestrel_store::{Limit, MemoryDisk};
+use kestrel_sync::{ServerConfig, Spoil};
+use kestrel_trie::Position;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::chain::{self, Chain};
+use crate::world::{Joiner, SECOND, World, config, millis, server_config, simulate};
+
+fn world(leaves: usize, honest: usize) -> World {
+    let world = World::new(2, Chain::new(2, leaves, 5, 0.0));
+    (0..honest).for_each(|peer| _ = world.honest(millis(50 + 50 * (peer as u64 % 3))));
+    world
+}
+
+/// A joiner whose fill is released, on a link of so many bytes a second.
+fn join(world: &World, bytes_a_second: u32) -> Joiner {
+    let joiner = world.join(config(world.net.hosts() as u64, true));
+    world.net.host(joiner.host, |host| host.bytes_a_second = bytes_a_second);
+    joiner.syncer.release_fill();
+    joiner
+}
+
+/// The bytes of the whole state as one fragment.
+fn size(world: &World) -> u64 {
+    let all = world.chain.store.head().unwrap().subtree(Position::ROOT, Limit::Leaves(usize::MAX));
+    all.unwrap().unwrap().encode().len() as u64
+}
+
+fn fill_bytes(joiner: &Joiner) -> u64 {
+    let traffic = joiner.syncer.stats().fill;
+    traffic.received + traffic.sent
+}
+
+/// Makes a block a second until `done`, which must come within `limit`. The joiner must execute
+/// each in time. Returns how long it all took.
+async fn run_until(world: &World, joiner: &Joiner, limit: u64, done: impl Fn() -> bool) -> Duration {
+    let started = Instant::now();
+    for tick in 0..100 * limit {
+        if done() {
+            return started.elapsed();
+        }
+        if tick % 100 == 0 {
+            world.chain.grow(200);
+            joiner.step().await.unwrap();
+        }
+        sleep(millis(10)).await;
+    }
+    panic!("not done after {limit} s, with {} held", joiner.store.progress());
+}
+
+#[test]
+fn the_fill_follows_a_moving_root_and_fetches_little_twice() {
+    simulate(async {
+        let world = world(200_000, 3);
+        let joiner = join(&world, 700_000);
+        let took = run_until(&world, &joiner, 30, || joiner.store.is_complete()).await;
+        assert!(took > 8 * SECOND, "the root that it began with should be pruned by now");
+        assert!(fill_bytes(&joiner) < size(&world) * 102 / 100);
+        joiner.audit();
+
+        sleep(5 * SECOND).await;
+        let trace = world.net.trace();
+        sleep(10 * SECOND).await;
+        assert_eq!(world.net.trace(), trace, "a complete node is silent");
+    });
+}
+
+#[test]
+fn the_fill_waits_at_40_mb_and_then_uses_the_link_without_filling_its_queue() {
+    simulate(async {
+        let world = world(2_500_000, 9);
+        let joiner = world.join(config(1, true));
+        sleep(10 * SECOND).await;
+        let before = fill_bytes(&joiner);
+        assert!((35_000_000..=40_000_000).contains(&before), "{before}");
+
+        joiner.syncer.release_fill();
+        let (started, mut slowest) = (Instant::now(), Duration::ZERO);
+        while !joiner.store.is_complete() {
+            slowest = slowest.max(joiner.query(world.chain.random_key()).await.unwrap());
+            sleep(millis(5)).await;
+        }
+        let rate = (fill_bytes(&joiner) - before) as f64 / started.elapsed().as_secs_f64();
+        assert!(rate > 20e6, "{rate} bytes a second");
+        assert!(slowest < millis(50 + 80), "a query took {slowest:?}");
+    });
+}
+
+#[test]
+fn a_restart_goes_on_where_it_was() {
+    simulate(async {
+        let world = world(300_000, 3);
+        let first = join(&world, 2_000_000);
+        run_until(&world, &first, 30, || first.store.progress() > 0.5).await;
+        first.store.flush().unwrap();
+        let (host, disk, before) = (first.host, first.disk.after_power_loss(1), fill_bytes(&first));
+        drop(first);
+        let second = world.start(host, disk, config(9, true));
+        run_until(&world, &second, 30, || second.store.is_complete()).await;
+        assert!(before + fill_bytes(&second) < size(&world) * 105 / 100);
+        second.audit();
+    });
+}
+
+#[test]
+fn after_a_jump_only_the_changed_leaves_are_fetched() {
+    simulate(async {
+        let world = world(200_000, 3);
+        let joiner = join(&world, 25_000_000);
+        run_until(&world, &joiner, 30, || joiner.store.is_complete()).await;
+        let blank = fill_bytes(&joiner);
+        (0..10).for_each(|_| drop(world.chain.grow(1000)));
+        joiner.step().await.unwrap();
+        assert!(!joiner.store.is_complete());
+        run_until(&world, &joiner, 30, || joiner.store.is_complete()).await;
+        assert!(fill_bytes(&joiner) - blank < blank / 6);
+        joiner.audit();
+    });
+}
+
+#[test]
+fn a_damaged_page_is_fetched_again() {
+    simulate(async {
+        let world = world(30_000, 2);
+        let first = join(&world, 25_000_000);
+        first.syncer.completed().await;
+        first.store.flush().unwrap();
+        let disk = first.disk.after_power_loss(1);
+        (0..5).for_each(|seed| disk.flip_bit(seed));
+        let second = world.start(first.host, disk, config(9, true));
+        second.store.check().unwrap();
+        assert!(!second.store.is_complete());
+        timeout(5 * SECOND, second.syncer.completed()).await.unwrap();
+        second.audit();
+    });
+}
+
+#[test]
+fn one_honest_peer_is_enough_to_complete() {
+    for modes in Spoil::ALL.chunks(1).chain([&Spoil::ALL[..]]) {
+        simulate(async {
+            let world = world(100_000, 0);
+            (0..14).for_each(|_| _ = world.liar(millis(50), modes, 1.0));
+            world.honest(millis(150));
+            let joiner = join(&world, 25_000_000);
+            let completed = timeout(30 * SECOND, joiner.syncer.completed()).await;
+            assert!(completed.is_ok(), "{modes:?} {}", joiner.store.progress());
+            joiner.audit();
+        });
+    }
+}
+
+#[test]
+fn peers_that_each_hold_half_are_enough_to_complete() {
+    simulate(async {
+        let world = world(60_000, 0);
+        let head = world.chain.store.head().unwrap();
+        for half in <[_; 2]>::from(Position::ROOT.children()) {
+            let store = chain::open(MemoryDisk::new(), 4);
+            store.jump(head.height(), head.root()).unwrap();
+            let pieces = [(Position::ROOT, Limit::Levels(1)), (half, Limit::Leaves(usize::MAX))];
+            store.import(&pieces.map(|(at, limit)| head.subtree(at, limit).unwrap().unwrap())).unwrap();
+            world.serve(&store, millis(50), server_config());
+        }
+        let joiner = join(&world, 25_000_000);
+        timeout(20 * SECOND, joiner.syncer.completed()).await.unwrap();
+        joiner.audit();
+    });
+}
+
+#[test]
+fn a_herd_serves_itself_when_the_one_full_node_has_a_small_budget() {
+    simulate(async {
+        let world = world(200_000, 0);
+        let small = ServerConfig { bytes_a_second: 2_000_000, ..server_config() };
+        let full = world.serve(&world.chain.store, millis(50), small);
+        let herd: Vec<_> = (0..8).map(|_| join(&world, 25_000_000)).collect();
+        let started = Instant::now();
+        for joiner in &herd {
+            timeout(60 * SECOND, joiner.syncer.completed()).await.unwrap();
+        }
+        let served = world.net.host(full, |host| host.served);
+        assert!(served as f64 <= 2e6 * (started.elapsed().as_secs_f64() + 1.0));
+        assert!(served < 4 * size(&world), "{served} of {}", size(&world));
+    });
+}

@@ -1,0 +1,12 @@
+//! The real syncer, server and store, on a simulated network, disk and clock.
+//!
+//! Times here are simulated, and work takes none, so they count round trips and queues and do not
+//! depend on the machine.
+#![allow(clippy::unwrap_used)]
+
+mod chain;
+mod fill;
+mod loads;
+mod net;
+mod seeds;
+mod world;

@@ -1,0 +1,108 @@
+//! A network in simulated time: round trips, a first-in first-out bottleneck into each node, lost
+//! messages, and cuts.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_sync::{Lane, Server, Transport, Unreachable};
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::{Instant, sleep, sleep_until};
+
+/// How long a real transport takes to notice that a connection is dead.
+const SILENCE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Default)]
+pub struct Host {
+    pub server: Option<Server>,
+    /// Its part of the round trip to anyone.
+    pub delay: Duration,
+    /// Into it. Zero is unlimited.
+    pub bytes_a_second: u32,
+    pub cut_off: bool,
+    /// The share of messages to or from it that vanish.
+    pub loss: f64,
+    pub link_free: Option<Instant>,
+    pub served: u64,
+}
+
+struct State {
+    hosts: BTreeMap<usize, Host>,
+    rng: ChaCha8Rng,
+    started: Instant,
+    trace: DefaultHasher,
+}
+
+#[derive(Clone)]
+pub struct Net(Arc<Mutex<State>>);
+
+impl Net {
+    pub fn new(seed: u64) -> Self {
+        let (rng, started) = (ChaCha8Rng::seed_from_u64(seed), Instant::now());
+        let state = State { hosts: BTreeMap::new(), rng, started, trace: DefaultHasher::new() };
+        Self(Arc::new(Mutex::new(state)))
+    }
+
+    pub fn host<T>(&self, host: usize, edit: impl FnOnce(&mut Host) -> T) -> T {
+        edit(self.0.lock().hosts.entry(host).or_default())
+    }
+
+    pub fn hosts(&self) -> usize {
+        self.0.lock().hosts.len()
+    }
+
+    pub fn link(&self, from: usize) -> Link {
+        Link { net: self.clone(), from }
+    }
+
+    /// A hash of every message so far, and of when it was sent.
+    pub fn trace(&self) -> u64 {
+        self.0.lock().trace.finish()
+    }
+
+    async fn carry(&self, from: usize, to: usize, message: &Bytes) -> Result<(), Unreachable> {
+        let arrival = {
+            let State { hosts, rng, started, trace } = &mut *self.0.lock();
+            (started.elapsed(), from, to, message).hash(trace);
+            let ends = [&hosts[&from], &hosts[&to]];
+            let lost = ends.iter().any(|end| end.cut_off || rng.random::<f64>() < end.loss);
+            (!lost).then(|| (ends[0].delay + ends[1].delay) / 2)
+        };
+        sleep(arrival.unwrap_or(SILENCE)).await;
+        arrival.ok_or(Unreachable)?;
+        let through = self.host(to, |host| {
+            let takes = Duration::from_secs(message.len() as u64).checked_div(host.bytes_a_second);
+            let start = host.link_free.map_or(Instant::now(), |free| free.max(Instant::now()));
+            *host.link_free.insert(start + takes.unwrap_or_default())
+        });
+        sleep_until(through).await;
+        Ok(())
+    }
+}
+
+pub struct Link {
+    net: Net,
+    from: usize,
+}
+
+impl Transport for Link {
+    type Peer = usize;
+
+    fn peers(&self) -> Vec<(usize, Option<Duration>)> {
+        (0..self.net.hosts()).filter(|&peer| peer != self.from).map(|peer| (peer, None)).collect()
+    }
+
+    async fn call(&self, &to: &usize, _: Lane, request: Bytes, max_reply: usize) -> Result<Bytes, Unreachable> {
+        self.net.carry(self.from, to, &request).await?;
+        let server = self.net.host(to, |host| host.server.clone()).ok_or(Unreachable)?;
+        let reply = server.handle(self.from, request).await;
+        assert!(reply.len() <= max_reply, "a reply is longer than its asker allows");
+        self.net.host(to, |host| host.served += reply.len() as u64);
+        self.net.carry(to, self.from, &reply).await?;
+        Ok(reply)
+    }
+}
