@@ -197,14 +197,14 @@ impl Peers {
     }
 
     /// A suspect whose trial is due. It is not offered again while that trial may be running.
-    pub fn take_trial(&mut self, now: Instant) -> Option<PeerId> {
-        let (&id, peer) = self.all.iter_mut().find(|(_, peer)| {
-            peer.next_trial.is_some_and(|at| at <= now)
-                && peer.doubted_until <= Some(now)
-                && peer.link == Link::Up
-        })?;
-        peer.doubted_until = Some(now + DOUBT_LASTS);
-        Some(id)
+    pub fn take_trial(&mut self, now: Instant) -> Option<Choice> {
+        let due = self.choices(|peer| {
+            let is_due = peer.next_trial.is_some_and(|at| at <= now) && peer.doubted_until <= Some(now);
+            (is_due && peer.link == Link::Up).then_some(peer.strikes)
+        });
+        let suspect = due.into_iter().min_by_key(|choice| choice.rank)?;
+        self.edit(suspect.peer, |peer| peer.doubted_until = Some(now + DOUBT_LASTS));
+        Some(suspect)
     }
 
     /// A reply said whether its sender is complete.

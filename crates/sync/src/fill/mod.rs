@@ -93,7 +93,8 @@ struct Chunk {
     id: NodeId,
     want: Want,
     surveyed: Instant,
-    is_retry: bool,
+    /// Other chunks or the end of the fill wait for it, so it is not risked on a trial.
+    is_awaited: bool,
     mismatches: u32,
 }
 
@@ -175,7 +176,8 @@ impl Fill {
             let queued = self.queue.iter().map(|chunk| &chunk.id.position);
             if !self.flights.keys().chain(queued).any(overlaps) {
                 let (target, surveyed) = (survey.target, now);
-                self.queue.push_back(Chunk { target, id, want, surveyed, is_retry: false, mismatches: 0 });
+                let is_awaited = want != leaves || plan.is_mopping_up();
+                self.queue.push_back(Chunk { target, id, want, surveyed, is_awaited, mismatches: 0 });
             }
         }
     }
@@ -207,7 +209,7 @@ impl Fill {
         if !arrived {
             self.sources.landed(peer);
         }
-        chunk.is_retry = true;
+        chunk.is_awaited = true;
         match outcome {
             Ok(Stored { rest, full }) => {
                 if rest.is_empty() || full {
@@ -289,8 +291,11 @@ impl Fill {
         // Flights are named by their position.
         while self.queue.pop_front_if(|chunk| self.flights.contains_key(&chunk.id.position)).is_some() {}
         let front = self.queue.front()?;
+        // Trials are outside the window, so that peers that stall cannot fill it.
+        let trials = self.flights.values().filter(|flight| !flight.arrived && flight.is_trial);
+        let may_try = !front.is_awaited && trials.count() <= self.pace.window() / 4;
         let choices = peers.for_fill(now, front.id.position);
-        let (peer, is_trial) = self.sources.choose(now, choices, front.is_retry)?;
+        let (peer, is_trial) = self.sources.choose(now, &choices, may_try)?;
         let chunk = self.queue.pop_front()?;
         self.pace.sent(now);
         let Chunk { target, id, want, .. } = chunk;

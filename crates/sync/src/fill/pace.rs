@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 const TARGET_QUEUE: Duration = Duration::from_millis(25);
-const MIN_WINDOW: f64 = 2.0;
-const FIRST_WINDOW: f64 = 4.0;
+const MIN_WINDOW: f64 = 1.0;
+const FIRST_WINDOW: f64 = 2.0;
 /// Enough for a gigabit link to peers 150 ms away.
 const MAX_WINDOW: f64 = 128.0;
 /// The median of so many delays is used, so no one peer can move the window.

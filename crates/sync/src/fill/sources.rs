@@ -18,7 +18,7 @@ struct Source {
     latency: Option<Duration>,
     /// The least time that a chunk of this kind has spent on the network.
     best: [Option<Duration>; 3],
-    /// In a row. While there are any, it gets one chunk at a time, outside the window.
+    /// In a row.
     failures: u32,
     resting_until: Option<Instant>,
 }
@@ -27,33 +27,29 @@ struct Source {
 pub(super) struct Sources(BTreeMap<PeerId, Source>);
 
 impl Sources {
-    /// The peer that should deliver soonest, and whether that is a trial of one that has failed.
-    /// A chunk that has been let down once is not risked on a trial if that can be helped.
-    pub fn choose(
-        &mut self,
-        now: Instant,
-        mut choices: Vec<Choice>,
-        is_retry: bool,
-    ) -> Option<(PeerId, bool)> {
-        for choice in &choices {
+    /// The peer that should deliver soonest, and whether that is a trial: a peer that has failed, or
+    /// has yet to deliver, gets one chunk at a time. Without `may_try` it gets one only if there is
+    /// no sound peer at all.
+    pub fn choose(&mut self, now: Instant, choices: &[Choice], may_try: bool) -> Option<(PeerId, bool)> {
+        for choice in choices {
             self.0.entry(choice.peer).or_default();
         }
-        let sound = |choice: &Choice| self.0[&choice.peer].failures == 0;
-        let best = choices.iter().filter(|choice| sound(choice)).map(|choice| choice.rank).min();
-        choices.retain(|choice| {
+        let sound = |choice: &Choice| {
             let source = &self.0[&choice.peer];
-            let room = if sound(choice) { MAX_IN_FLIGHT } else { 1 };
+            source.failures == 0 && (source.latency.is_some() || choice.delivers)
+        };
+        let best = choices.iter().filter(|choice| sound(choice)).map(|choice| choice.rank).min();
+        let free = choices.iter().filter(|choice| {
+            let source = &self.0[&choice.peer];
+            let room = if sound(choice) { MAX_IN_FLIGHT } else { usize::from(may_try || best != Some(0)) };
             source.in_flight < room
                 && source.resting_until <= Some(now)
                 && best.is_none_or(|best| choice.rank <= best)
-                && (sound(choice) || !is_retry || best != Some(0))
         });
-        let chosen = choices.iter().min_by_key(|choice| {
+        let chosen = free.min_by_key(|choice| {
             let source = &self.0[&choice.peer];
             let latency = source.latency.unwrap_or(choice.round_trip) + Duration::from_millis(5);
-            // A peer that has yet to deliver may be one that never will.
-            let load = if source.latency.is_some() { 0.25 } else { 4.0 } * source.in_flight as f64;
-            (sound(choice), latency.mul_f64(choice.jitter * (1.0 + load)))
+            (choice.rank, latency.mul_f64(choice.jitter * (1.0 + 0.25 * source.in_flight as f64)))
         })?;
         let (peer, is_trial) = (chosen.peer, !sound(chosen));
         self.0.entry(peer).or_default().in_flight += 1;

@@ -22,7 +22,6 @@ const MAX_CALLS_A_STRIPE: usize = 3;
 const GIVE_UP: Duration = Duration::from_secs(1);
 /// The pause before a peer is asked again for a stripe that it failed. It doubles.
 const RETRY_SAME_PEER: Duration = Duration::from_millis(50);
-const TRIAL_LASTS: Duration = Duration::from_millis(600);
 
 pub(super) struct Job<W> {
     pub priority: Priority,
@@ -89,16 +88,14 @@ impl<W> Job<W> {
         id: u64,
         now: Instant,
         (target, hole): (Target, Hole),
-        suspect: PeerId,
+        suspect: Choice,
         actions: &mut Vec<Action<W>>,
     ) -> Self {
         let (waiter, holes, priority) = (Vec::new(), Vec::new(), Priority::Query);
         let mut job = Self::new(id, now, Load { waiter, target, priority, holes, deadline: now }, &[]);
         (job.is_trial, job.root_served) = (true, true);
         job.stripes.push(Stripe::new(vec![hole]));
-        let round_trip = TRIAL_LASTS / 2;
-        let choice = Choice { peer: suspect, rank: 0, delivers: false, round_trip, jitter: 1.0 };
-        job.call(now, 0, choice, actions);
+        job.call(now, 0, suspect, actions);
         job
     }
 
@@ -201,6 +198,8 @@ impl<W> Job<W> {
             if !call.by_hash && !peers.is_partial(peer) {
                 peers.blame(now, peer, Fault::Miss);
             }
+        } else if self.is_trial && call.late {
+            peers.blame(now, peer, Fault::Miss);
         } else if !call.by_hash {
             peers.delivered(now, peer);
         }

@@ -5,8 +5,6 @@
 
 mod job;
 mod stripe;
-#[cfg(test)]
-mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

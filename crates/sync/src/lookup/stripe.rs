@@ -58,7 +58,7 @@ pub(super) fn choose(mut choices: Vec<Choice>, keys: usize) -> Vec<Choice> {
     choices
 }
 
-/// Cuts `holes` into at least `stripes` runs of as many keys, each of which fits a request.
+/// Cuts `holes` into `stripes` runs of as many keys, or more runs if those would not fit a request.
 /// Neighbouring keys stay together, so that two replies share only the path between them.
 pub(super) fn cut(holes: Vec<Hole>, stripes: usize) -> Vec<Vec<Hole>> {
     let (keys, stripes) = (count_keys(&holes), stripes.max(1));
@@ -77,4 +77,36 @@ pub(super) fn cut(holes: Vec<Hole>, stripes: usize) -> Vec<Vec<Hole>> {
     }
     runs.push(run);
     runs
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_trie::{Hash, Key, NodeId, Position};
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn stripes_hold_every_key_once_and_fit_a_request(
+            sizes in prop::collection::vec(1..3000_usize, 1..12),
+            stripes in 0..14_usize,
+        ) {
+            let hole = |(index, &size): (usize, &usize)| {
+                let key = Key([index as u8; 32]);
+                let id = NodeId { position: Position::of(&key, 8), hash: Hash(key.0) };
+                Hole { id, keys: vec![key; size] }
+            };
+            let holes: Vec<_> = sizes.iter().enumerate().map(hole).collect();
+            let pairs = |holes: &[Hole]| -> Vec<_> {
+                holes.iter().flat_map(|hole| hole.keys.iter().map(|key| (hole.id, *key))).collect()
+            };
+            let runs = cut(holes.clone(), stripes);
+            prop_assert!(pairs(&runs.concat()) == pairs(&holes));
+            for run in &runs {
+                prop_assert!((1..=MAX_KEYS).contains(&count_keys(run)));
+                prop_assert!(run.iter().all(|hole| !hole.keys.is_empty()));
+            }
+        }
+    }
 }

@@ -163,3 +163,67 @@ impl Budget {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RATE: u64 = 10_000_000;
+    const REPLY: Cost = Cost { bytes: 50_000, cpu: Duration::ZERO };
+
+    /// The bytes that each (caller, purpose) gets in 10 s, asking once in so many milliseconds.
+    fn serve(budget: &mut Budget, cost: Cost, askers: &[(Purpose, u64)]) -> Vec<u64> {
+        let (start, mut got) = (Instant::now(), vec![0; askers.len()]);
+        for tick in 0..10_000 {
+            let now = start + Duration::from_millis(tick);
+            for (caller, &(purpose, every)) in askers.iter().enumerate() {
+                if tick % every == 0
+                    && let Ok(ticket) = budget.admit(now, caller as u64, purpose, REPLY)
+                {
+                    budget.settle(now, ticket, cost);
+                    got[caller] += cost.bytes as u64;
+                }
+            }
+        }
+        got
+    }
+
+    #[test]
+    fn a_greedy_caller_gets_only_what_modest_ones_leave() {
+        let askers = [(Purpose::Fill, 1), (Purpose::Fill, 25), (Purpose::Fill, 50)];
+        let got = serve(&mut Budget::new(RATE, 1.0), REPLY, &askers);
+        assert_eq!(got[1..], [20_000_000, 10_000_000]);
+        assert!((70_000_000..77_000_000).contains(&got[0]), "{got:?}");
+    }
+
+    #[test]
+    fn the_fill_gets_only_what_witnesses_and_queries_leave() {
+        let askers = [(Purpose::Fill, 1), (Purpose::Witness, 10), (Purpose::Query, 20)];
+        let got = serve(&mut Budget::new(RATE, 1.0), REPLY, &askers);
+        assert_eq!(got[1..], [50_000_000, 25_000_000]);
+        assert!(got[0] < 30_000_000, "{got:?}");
+    }
+
+    #[test]
+    fn cpu_time_is_charged_when_it_is_the_dearer() {
+        let slow = Cost { cpu: Duration::from_millis(10), ..REPLY };
+        let got = serve(&mut Budget::new(RATE, 0.25), slow, &[(Purpose::Fill, 1)]);
+        assert!((250..270).contains(&(got[0] / REPLY.bytes as u64)), "{got:?}");
+    }
+
+    #[test]
+    fn late_votes_shrink_the_budget_for_a_while() {
+        let mut budget = Budget::new(RATE, 1.0);
+        (0..4).for_each(|_| budget.back_off(Instant::now()));
+        let got = serve(&mut budget, REPLY, &[(Purpose::Fill, 1)]);
+        assert!((40_000_000..65_000_000).contains(&got[0]), "{got:?}");
+    }
+
+    #[test]
+    fn open_requests_and_made_up_callers_are_bounded() {
+        let (mut budget, now) = (Budget::new(RATE, 1.0), Instant::now());
+        let mut admit = |caller| budget.admit(now, caller, Purpose::Query, Cost::default()).is_ok();
+        assert_eq!((0..1000).filter(|_| admit(0)).count(), MAX_OPEN_A_CALLER);
+        assert_eq!((1..9999).filter(|&caller| admit(caller)).count(), MAX_OPEN - MAX_OPEN_A_CALLER);
+    }
+}
