@@ -148,7 +148,12 @@ impl Peers {
 
     /// A probe ended: with its round trip and what the peer holds unless that is everything, or
     /// with no answer.
-    pub fn probed(&mut self, now: Instant, id: PeerId, answer: Option<(Duration, Option<HeldMap>)>) {
+    pub fn probed(
+        &mut self,
+        now: Instant,
+        id: PeerId,
+        answer: Option<(Duration, Option<HeldMap>)>,
+    ) {
         let routine = PROBE_EVERY.mul_f64(self.rng.random_range(0.75..1.25));
         let short_of_peers = self.census(now).0 < ENOUGH_PEERS;
         self.edit(id, |peer| {
@@ -199,7 +204,8 @@ impl Peers {
     /// A suspect whose trial is due. It is not offered again while that trial may be running.
     pub fn take_trial(&mut self, now: Instant) -> Option<Choice> {
         let due = self.choices(|peer| {
-            let is_due = peer.next_trial.is_some_and(|at| at <= now) && peer.doubted_until <= Some(now);
+            let is_due =
+                peer.next_trial.is_some_and(|at| at <= now) && peer.doubted_until <= Some(now);
             (is_due && peer.link == Link::Up).then_some(peer.strikes)
         });
         let suspect = due.into_iter().min_by_key(|choice| choice.rank)?;

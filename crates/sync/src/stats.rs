@@ -54,7 +54,9 @@ pub struct Stats {
 
 impl Stats {
     pub(crate) fn count(&mut self, purpose: Purpose, calls: u64, sent: usize, received: usize) {
-        purpose.pick([&mut self.witness, &mut self.query, &mut self.fill]).add(calls, sent, received);
+        purpose
+            .pick([&mut self.witness, &mut self.query, &mut self.fill])
+            .add(calls, sent, received);
     }
 }
 
@@ -77,7 +79,13 @@ pub struct ServerStats {
 
 impl ServerStats {
     /// `cpu` is `None` for a reply that did not have to be built.
-    pub(crate) fn count(&mut self, purpose: Purpose, asked: usize, body: &Body, cpu: Option<Duration>) {
+    pub(crate) fn count(
+        &mut self,
+        purpose: Purpose,
+        asked: usize,
+        body: &Body,
+        cpu: Option<Duration>,
+    ) {
         let traffic = purpose.pick([&mut self.witness, &mut self.query, &mut self.fill]);
         traffic.add(1, body.data().len(), asked);
         self.shared += u64::from(cpu.is_none());

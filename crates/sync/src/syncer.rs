@@ -154,7 +154,8 @@ impl Syncer {
         };
         let is_small = keys.len() <= FEW_KEYS;
         let assemble = move || assemble(&local, &pieces, &keys);
-        let proof = if is_small { assemble() } else { self.shared.workers.run(purpose, assemble).await };
+        let proof =
+            if is_small { assemble() } else { self.shared.workers.run(purpose, assemble).await };
         proof.inspect_err(|_| self.shared.stats.lock().late_loads += 1)
     }
 
@@ -187,7 +188,8 @@ impl Syncer {
 fn assemble(local: &Fragment, pieces: &[Fragment], keys: &[Key]) -> Result<Fragment, Unavailable> {
     let own = pieces.iter().filter(|piece| !piece.position().select(keys).is_empty());
     let merged = if keys.len() <= FEW_KEYS {
-        local.merge(&own.filter_map(|piece| piece.prove(piece.position(), keys)).collect::<Vec<_>>())
+        local
+            .merge(&own.filter_map(|piece| piece.prove(piece.position(), keys)).collect::<Vec<_>>())
     } else {
         local.merge(&own.collect::<Vec<_>>())
     };

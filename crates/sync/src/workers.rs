@@ -69,7 +69,8 @@ impl Workers {
         if self.0.is_none() {
             return (work(), Duration::ZERO);
         }
-        let clock = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
+        let clock =
+            || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
         let metered = move || {
             let before = clock();
             (work(), clock().saturating_sub(before))

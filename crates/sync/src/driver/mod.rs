@@ -184,9 +184,9 @@ impl<T: Transport> Driver<T> {
         let actions = match &mut self.fill {
             Some(fill) if !is_complete => fill.poll(now, hold, &mut self.peers),
             Some(fill) => {
- fill.on_complete();
- Vec::new()
-}
+                fill.on_complete();
+                Vec::new()
+            }
             None => Vec::new(),
         };
         for action in actions {
@@ -195,7 +195,9 @@ impl<T: Transport> Driver<T> {
         if let Some(batches) = self.imports.take(now) {
             self.on_worker(move |store| {
                 let pieces: Vec<_> = batches.iter().flat_map(|batch| batch.iter()).collect();
-                store.import(&pieces).map_or_else(|e| Event::CannotStore(None, e), |_| Event::Imported)
+                store
+                    .import(&pieces)
+                    .map_or_else(|e| Event::CannotStore(None, e), |_| Event::Imported)
             });
         }
         !self.lookups.is_idle() || (self.fill.is_some() && !is_complete)
@@ -235,7 +237,9 @@ impl<T: Transport> Driver<T> {
                 let task = self.spawn(task);
                 self.calls.insert(id, task);
             }
-            lookup::Action::Cancel(id) => self.calls.remove(&id).iter().for_each(AbortHandle::abort),
+            lookup::Action::Cancel(id) => {
+                self.calls.remove(&id).iter().for_each(AbortHandle::abort)
+            }
             lookup::Action::Refuse(waiter) => drop(waiter.send(Delivery::Refused)),
             lookup::Action::Deliver { waiters, priority, pieces, whole } => {
                 let (pieces, mut taken) = (Arc::new(pieces), false);
@@ -254,7 +258,8 @@ impl<T: Transport> Driver<T> {
             fill::Action::Size => self.sample_size(now),
             fill::Action::Survey { from, pass, limit } => self.on_worker(move |store| {
                 let survey = tasks::survey(store, from, pass, limit);
-                let survey = survey.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
+                let survey =
+                    survey.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
                 Event::Surveyed(survey.ok().flatten())
             }),
             fill::Action::Fetch(fetch) => {

@@ -49,7 +49,8 @@ impl<T: Transport> Line<T> {
         } else {
             Request::paths(purpose, target, &holes)
         };
-        let bits = if let Request::Paths { prefix, .. } = request { Some(8 * prefix) } else { None };
+        let bits =
+            if let Request::Paths { prefix, .. } = request { Some(8 * prefix) } else { None };
         let outcome = async {
             let Reply { complete, body, .. } = self.ask(&request).await?;
             let _ = self.events.send(Event::Claims(self.id, complete));
@@ -67,8 +68,10 @@ impl<T: Transport> Line<T> {
                 let read = move || salvage(&store, id.position, salt);
                 reuse = self.shared.workers.run(Purpose::Fill, read).await;
             }
-            let shape = if let Want::Levels(levels) = want { Shape::Levels(levels) } else { Shape::Leaves };
-            let (old, request) = reuse.unwrap_or((Vec::new(), Request::Subtree { target, id, shape }));
+            let shape =
+                if let Want::Levels(levels) = want { Shape::Levels(levels) } else { Shape::Leaves };
+            let (old, request) =
+                reuse.unwrap_or((Vec::new(), Request::Subtree { target, id, shape }));
             let id = if let Request::Subtree { id, .. } = request { id } else { id };
             let sent = Instant::now();
             let reply = timeout(fetch.timeout, self.ask(&request)).await;
@@ -150,7 +153,8 @@ pub(super) fn survey(
     let Some(Missing { head, subtrees: listed }) = store.missing(from, pass.depth, limit)? else {
         return Ok(None);
     };
-    let next = listed.last().filter(|_| listed.len() >= limit).and_then(|last| last.position.next());
+    let next =
+        listed.last().filter(|_| listed.len() >= limit).and_then(|last| last.position.next());
     let mut missing = Vec::new();
     for id in listed {
         // An incomplete subtree may well have its top already.
@@ -163,7 +167,13 @@ pub(super) fn survey(
             missing.push(id);
         }
     }
-    Ok(Some(Survey { target: Target::of(&head), missing, next, salvage: store.has_salvage() }))
+    Ok(Some(Survey {
+        target: Target::of(&head),
+        missing,
+        next,
+        salvage: store.has_salvage(),
+        progress: store.progress(),
+    }))
 }
 
 /// The answer to a probe: its round trip, and what the peer holds unless that is everything.

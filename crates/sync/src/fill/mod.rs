@@ -34,6 +34,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 const PAUSE_FOR_DISK: Duration = Duration::from_secs(5);
 /// A reply that leaves more holes than this is not worth following up piece by piece.
 const MAX_FOLLOW_UPS: usize = 64;
+const NEARLY_DONE: f64 = 0.95;
 /// After so many rebuilds that do not match, a chunk is asked for plainly.
 const MAX_MISMATCHES: u32 = 2;
 const LONGEST_REST_AFTER_REFUSING: Duration = Duration::from_secs(2);
@@ -72,6 +73,8 @@ pub(crate) struct Survey {
     pub next: Option<Position>,
     /// Whether the store has leaves from before a jump.
     pub salvage: bool,
+    /// The part of the state that is held.
+    pub progress: f64,
 }
 
 pub(crate) struct Arrival {
@@ -176,8 +179,15 @@ impl Fill {
             let queued = self.queue.iter().map(|chunk| &chunk.id.position);
             if !self.flights.keys().chain(queued).any(overlaps) {
                 let (target, surveyed) = (survey.target, now);
-                let is_awaited = want != leaves || plan.is_mopping_up();
-                self.queue.push_back(Chunk { target, id, want, surveyed, is_awaited, mismatches: 0 });
+                let is_awaited = want != leaves || survey.progress > NEARLY_DONE;
+                self.queue.push_back(Chunk {
+                    target,
+                    id,
+                    want,
+                    surveyed,
+                    is_awaited,
+                    mismatches: 0,
+                });
             }
         }
     }
@@ -289,7 +299,11 @@ impl Fill {
             return None;
         }
         // Flights are named by their position.
-        while self.queue.pop_front_if(|chunk| self.flights.contains_key(&chunk.id.position)).is_some() {}
+        while self
+            .queue
+            .pop_front_if(|chunk| self.flights.contains_key(&chunk.id.position))
+            .is_some()
+        {}
         let front = self.queue.front()?;
         // Trials are outside the window, so that peers that stall cannot fill it.
         let trials = self.flights.values().filter(|flight| !flight.arrived && flight.is_trial);
@@ -305,7 +319,7 @@ impl Fill {
 
     fn next_question(&mut self, now: Instant) -> Option<Action> {
         // A survey queues behind the chunks being stored, so it is asked for well ahead.
-        let wanted = 16 + 2 * self.pace.window();
+        let wanted = self.pace.window() + self.pace.lately(now);
         if self.asking || self.ask_after > Some(now) || self.queue.len() >= wanted {
             return None;
         }
@@ -322,6 +336,6 @@ impl Fill {
             return None;
         };
         self.asking = true;
-        Some(Action::Survey { from, pass: plan.pass, limit: wanted })
+        Some(Action::Survey { from, pass: plan.pass, limit: 4 + wanted / 2 })
     }
 }

@@ -14,6 +14,7 @@ const FIRST_WINDOW: f64 = 2.0;
 const MAX_WINDOW: f64 = 128.0;
 /// The median of so many delays is used, so no one peer can move the window.
 const SAMPLES: usize = 5;
+const LATELY: Duration = Duration::from_millis(600);
 /// Time lost between two polls may be made up to this much.
 const SLACK: Duration = Duration::from_millis(5);
 
@@ -23,6 +24,8 @@ pub(super) struct Pace {
     latency: Duration,
     queued: VecDeque<Duration>,
     next_send: Option<Instant>,
+    /// When each chunk of the last [`LATELY`] was asked for.
+    sent: VecDeque<Instant>,
     /// When the window last held a chunk back. It grows only while it is what limits the rate.
     last_full: Option<Instant>,
 }
@@ -34,12 +37,19 @@ impl Pace {
             latency: Duration::from_millis(100),
             queued: VecDeque::new(),
             next_send: None,
+            sent: VecDeque::new(),
             last_full: None,
         }
     }
 
     pub fn window(&self) -> usize {
         self.window as usize
+    }
+
+    /// How many chunks were asked for lately, and so are likely to be soon.
+    pub fn lately(&mut self, now: Instant) -> usize {
+        while self.sent.pop_front_if(|sent| now > *sent + LATELY).is_some() {}
+        self.sent.len()
     }
 
     /// When to give a chunk up.
@@ -56,6 +66,7 @@ impl Pace {
 
     /// Spreads a window over most of a round trip. Sent at once, it would all be queue.
     pub fn sent(&mut self, now: Instant) {
+        self.sent.push_back(now);
         let gap = self.latency.mul_f64(0.75 / self.window);
         self.next_send = Some(self.next_send.map_or(now, |at| at.max(now)) + gap);
     }

@@ -20,7 +20,7 @@ pub(crate) fn estimate_size(proof: &Fragment, keys: &[Key]) -> f64 {
         let (mut node, mut depth) = (proof.root(), 0);
         while let View::Branch(left, right) = node.view() {
             node = if key.side(depth) == Side::Left { left } else { right };
- depth += 1;
+            depth += 1;
         }
         depth
     };
@@ -44,8 +44,6 @@ pub(super) struct Plan {
     /// Where the next survey begins, or `None` once the lap is done.
     pub cursor: Option<Position>,
     wrapped: bool,
-    /// Laps finished in the last pass.
-    laps: usize,
 }
 
 impl Plan {
@@ -53,7 +51,7 @@ impl Plan {
         let chunk_depth = ((log_size - CHUNK_LEVELS).round() as usize).min(MAX_CHUNK_DEPTH);
         let first = (chunk_depth + TOP_BELOW_CHUNKS - 1) % MAX_LEVELS + 1;
         let pass = Pass { depth: 0, down_to: Some(first) };
-        Self { chunk_depth, pass, start, cursor: Some(Position::ROOT), wrapped: false, laps: 0 }
+        Self { chunk_depth, pass, start, cursor: Some(Position::ROOT), wrapped: false }
     }
 
     /// How many levels to ask of a hole that this pass found at `position`, or `None` for leaves.
@@ -74,17 +72,11 @@ impl Plan {
 
     /// Begins the next pass. The last is repeated until nothing is missing.
     pub fn next_pass(&mut self) {
-        self.laps += usize::from(self.pass.down_to.is_none());
         self.pass = match self.pass.down_to.filter(|&depth| depth < self.top()) {
             Some(depth) => Pass { depth, down_to: Some(depth + MAX_LEVELS) },
             None => Pass { depth: self.chunk_depth, down_to: None },
         };
         (self.cursor, self.wrapped) = (Some(Position::of(&self.start, self.pass.depth)), false);
-    }
-
-    /// Whether all that is left has gone wrong once.
-    pub fn is_mopping_up(&self) -> bool {
-        self.laps > 0
     }
 
     fn top(&self) -> usize {

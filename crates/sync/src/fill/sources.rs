@@ -30,7 +30,12 @@ impl Sources {
     /// The peer that should deliver soonest, and whether that is a trial: a peer that has failed, or
     /// has yet to deliver, gets one chunk at a time. Without `may_try` it gets one only if there is
     /// no sound peer at all.
-    pub fn choose(&mut self, now: Instant, choices: &[Choice], may_try: bool) -> Option<(PeerId, bool)> {
+    pub fn choose(
+        &mut self,
+        now: Instant,
+        choices: &[Choice],
+        may_try: bool,
+    ) -> Option<(PeerId, bool)> {
         for choice in choices {
             self.0.entry(choice.peer).or_default();
         }
@@ -41,7 +46,8 @@ impl Sources {
         let best = choices.iter().filter(|choice| sound(choice)).map(|choice| choice.rank).min();
         let free = choices.iter().filter(|choice| {
             let source = &self.0[&choice.peer];
-            let room = if sound(choice) { MAX_IN_FLIGHT } else { usize::from(may_try || best != Some(0)) };
+            let room =
+                if sound(choice) { MAX_IN_FLIGHT } else { usize::from(may_try || best != Some(0)) };
             source.in_flight < room
                 && source.resting_until <= Some(now)
                 && best.is_none_or(|best| choice.rank <= best)
@@ -62,7 +68,13 @@ impl Sources {
     }
 
     /// Notes a timing, and returns by how much its time on the network exceeds this peer's best.
-    pub fn timed(&mut self, peer: PeerId, kind: usize, latency: Duration, took: Duration) -> Duration {
+    pub fn timed(
+        &mut self,
+        peer: PeerId,
+        kind: usize,
+        latency: Duration,
+        took: Duration,
+    ) -> Duration {
         let source = self.0.entry(peer).or_default();
         source.latency = Some(source.latency.map_or(latency, |old| (3 * old + latency) / 4));
         let travelled = latency.saturating_sub(took);
@@ -94,7 +106,9 @@ impl Sources {
     pub fn tidy(&mut self, up: &[Choice]) {
         self.0.retain(|peer, source| {
             let choice = up.iter().find(|choice| choice.peer == *peer);
-            if let (Some(choice), Some(latency), 0) = (choice, &mut source.latency, source.in_flight) {
+            if let (Some(choice), Some(latency), 0) =
+                (choice, &mut source.latency, source.in_flight)
+            {
                 *latency = (7 * *latency + choice.round_trip) / 8;
             }
             choice.is_some() || source.in_flight > 0

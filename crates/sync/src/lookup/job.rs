@@ -92,7 +92,8 @@ impl<W> Job<W> {
         actions: &mut Vec<Action<W>>,
     ) -> Self {
         let (waiter, holes, priority) = (Vec::new(), Vec::new(), Priority::Query);
-        let mut job = Self::new(id, now, Load { waiter, target, priority, holes, deadline: now }, &[]);
+        let mut job =
+            Self::new(id, now, Load { waiter, target, priority, holes, deadline: now }, &[]);
         (job.is_trial, job.root_served) = (true, true);
         job.stripes.push(Stripe::new(vec![hole]));
         job.call(now, 0, suspect, actions);
@@ -298,7 +299,8 @@ impl Stripe {
             call.late = true;
             peers.doubt(now, call.choice.peer);
         }
-        let grace = GIVE_UP * (1 + self.failed.values().map(|(times, _)| times).sum::<u32>().min(4));
+        let grace =
+            GIVE_UP * (1 + self.failed.values().map(|(times, _)| times).sum::<u32>().min(4));
         while let Some(index) = self.calls.iter().position(|call| now >= call.due + grace) {
             let call = self.calls.remove(index);
             actions.push(Action::Cancel(call.id));

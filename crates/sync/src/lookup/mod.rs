@@ -61,7 +61,12 @@ pub(crate) enum Action<W> {
     Cancel(CallId),
     /// Verified pieces, which fill all of a job's holes if `whole`. A job that misses its deadline
     /// delivers what it has by then, and what comes later to no waiters.
-    Deliver { waiters: Vec<W>, priority: Priority, pieces: Vec<Fragment>, whole: bool },
+    Deliver {
+        waiters: Vec<W>,
+        priority: Priority,
+        pieces: Vec<Fragment>,
+        whole: bool,
+    },
     /// There is no room for this query.
     Refuse(W),
 }

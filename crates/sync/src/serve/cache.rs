@@ -29,7 +29,9 @@ pub(super) enum Question {
 impl Question {
     pub fn of(request: &Request, raw: &[u8]) -> Self {
         match request {
-            Request::Subtree { id, shape: Shape::Levels(levels), .. } => Self::Subtree(*id, Some(*levels)),
+            Request::Subtree { id, shape: Shape::Levels(levels), .. } => {
+                Self::Subtree(*id, Some(*levels))
+            }
             Request::Subtree { id, shape: Shape::Leaves, .. } => Self::Subtree(*id, None),
             // A copy, since the request may be a slice of a much larger buffer.
             _ => Self::Other(Bytes::copy_from_slice(raw)),

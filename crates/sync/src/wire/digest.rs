@@ -27,7 +27,8 @@ impl Digest {
     /// Summarizes the first [`MAX_LEAVES`] of `leaves`.
     pub fn new(salt: u64, leaves: &[Leaf]) -> Self {
         let count = leaves.len().min(MAX_LEAVES);
-        let mut marks: Vec<_> = leaves[..count].iter().map(|leaf| mark(salt, count, leaf)).collect();
+        let mut marks: Vec<_> =
+            leaves[..count].iter().map(|leaf| mark(salt, count, leaf)).collect();
         marks.sort_unstable();
         Self { salt, marks }
     }

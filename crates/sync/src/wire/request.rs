@@ -4,8 +4,8 @@ use bytes::{Buf, BufMut, Bytes};
 use kestrel_trie::{Hash, Hole, Key, NodeId, Position};
 
 use super::{
-    Digest, MAX_KEYS, MAX_LEAVES, MAX_LEVELS, MAX_REPLY_BYTES, Purpose, Target, VERSION, WireError, check_end, check_version,
-    get_padded,
+    Digest, MAX_KEYS, MAX_LEAVES, MAX_LEVELS, MAX_REPLY_BYTES, Purpose, Target, VERSION, WireError,
+    check_end, check_version, get_padded,
 };
 
 /// Among billions of random keys no path is 64 levels long, so 8 bytes of a key find its leaf.
@@ -242,10 +242,9 @@ fn get_holes(bytes: &mut &[u8], prefix: usize) -> Result<Vec<Asked>, WireError> 
         }
         Ok((Position::of(&key, depth), key))
     })?;
-    let holes = paths.chunk_by(|a, b| a.0 == b.0).map(|run| Asked {
-        position: run[0].0,
-        keys: run.iter().map(|(_, key)| *key).collect(),
-    });
+    let holes = paths
+        .chunk_by(|a, b| a.0 == b.0)
+        .map(|run| Asked { position: run[0].0, keys: run.iter().map(|(_, key)| *key).collect() });
     Ok(holes.collect())
 }
 

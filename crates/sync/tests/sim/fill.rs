@@ -37,7 +37,12 @@ fn fill_bytes(joiner: &Joiner) -> u64 {
 
 /// Makes a block a second until `done`, which must come within `limit`. The joiner must execute
 /// each in time. Returns how long it all took.
-async fn run_until(world: &World, joiner: &Joiner, limit: u64, done: impl Fn() -> bool) -> Duration {
+async fn run_until(
+    world: &World,
+    joiner: &Joiner,
+    limit: u64,
+    done: impl Fn() -> bool,
+) -> Duration {
     let started = Instant::now();
     for tick in 0..100 * limit {
         if done() {
@@ -163,7 +168,9 @@ fn peers_that_each_hold_half_are_enough_to_complete() {
             let store = chain::open(MemoryDisk::new(), 4);
             store.jump(head.height(), head.root()).unwrap();
             let pieces = [(Position::ROOT, Limit::Levels(1)), (half, Limit::Leaves(usize::MAX))];
-            store.import(&pieces.map(|(at, limit)| head.subtree(at, limit).unwrap().unwrap())).unwrap();
+            store
+                .import(&pieces.map(|(at, limit)| head.subtree(at, limit).unwrap().unwrap()))
+                .unwrap();
             world.serve(&store, millis(50), server_config());
         }
         let joiner = join(&world, 25_000_000);

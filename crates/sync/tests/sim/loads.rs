@@ -83,7 +83,8 @@ fn one_spoiling_peer_costs_no_block_and_is_then_avoided() {
             world.liar(ROUND_TRIP, &[spoil], 1.0);
             let times = blocks(&world, &join(&world).await, 8).await;
             assert!(times[0].is_some_and(|time| time < 4 * ROUND_TRIP), "{spoil:?} {times:?}");
-            let prompt = |time: &Option<Duration>| time.is_some_and(|time| time < ROUND_TRIP * 3 / 2);
+            let prompt =
+                |time: &Option<Duration>| time.is_some_and(|time| time < ROUND_TRIP * 3 / 2);
             assert!(times[1..].iter().all(prompt), "{spoil:?} {times:?}");
         });
     }
@@ -141,7 +142,8 @@ fn a_root_that_no_peer_has_is_served_by_hash() {
         let update = world.chain.store.head().unwrap().prove(&[leaf.key]).unwrap().update(&[leaf]);
         let fork = joiner.store.stage(&head, update.unwrap()).unwrap();
         let key = world.chain.random_key();
-        let proof = joiner.syncer.load(&fork, &[key], Priority::Witness, Instant::now() + SECOND).await;
+        let proof =
+            joiner.syncer.load(&fork, &[key], Priority::Witness, Instant::now() + SECOND).await;
         assert_eq!(proof.unwrap().get(&key), world.chain.get(&key, 0));
     });
 }
@@ -176,7 +178,11 @@ fn a_witness_that_comes_too_late_is_kept() {
 }
 
 /// Sends so many queries a millisecond for a second, beside a block.
-async fn queries(world: &World, joiner: &Joiner, rate: usize) -> Vec<Result<Duration, Unavailable>> {
+async fn queries(
+    world: &World,
+    joiner: &Joiner,
+    rate: usize,
+) -> Vec<Result<Duration, Unavailable>> {
     let mut answers = JoinSet::new();
     let ask = async {
         for _ in 0..1000 {
@@ -213,7 +219,8 @@ fn a_flood_of_queries_is_refused_and_costs_no_vote() {
         let world = world(3);
         let joiner = join(&world).await;
         let answers = queries(&world, &joiner, 30).await;
-        let refused = answers.iter().filter(|answer| matches!(answer, Err(Unavailable::Overloaded)));
+        let refused =
+            answers.iter().filter(|answer| matches!(answer, Err(Unavailable::Overloaded)));
         assert!(refused.count() > 10_000);
         assert!(answers.iter().flatten().count() > 4000);
     });

@@ -96,7 +96,13 @@ impl Transport for Link {
         (0..self.net.hosts()).filter(|&peer| peer != self.from).map(|peer| (peer, None)).collect()
     }
 
-    async fn call(&self, &to: &usize, _: Lane, request: Bytes, max_reply: usize) -> Result<Bytes, Unreachable> {
+    async fn call(
+        &self,
+        &to: &usize,
+        _: Lane,
+        request: Bytes,
+        max_reply: usize,
+    ) -> Result<Bytes, Unreachable> {
         self.net.carry(self.from, to, &request).await?;
         let server = self.net.host(to, |host| host.server.clone()).ok_or(Unreachable)?;
         let reply = server.handle(self.from, request).await;

@@ -29,7 +29,8 @@ struct Run {
 impl Run {
     fn new(seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let leaves = *[0, 1, 40, 700, 700, 3000, 3000, 9000, 9000, 30_000].choose(&mut rng).unwrap();
+        let leaves =
+            *[0, 1, 40, 700, 700, 3000, 3000, 9000, 9000, 30_000].choose(&mut rng).unwrap();
         let ground = if rng.random_bool(0.3) { 0.5 } else { 0.0 };
         let world = World::new(seed, Chain::new(seed, leaves, rng.random_range(5..9), ground));
         let liars = *[0, 0, 1, 3, 8].choose(&mut rng).unwrap();

@@ -104,7 +104,8 @@ impl Joiner {
             self.store.jump(tip.height, tip.root).unwrap();
         } else if let Some(block) = self.chain.block(head.height() + 1) {
             let keys = block.keys();
-            let witness = self.syncer.load(&head, &keys, Priority::Witness, started + SECOND).await?;
+            let witness =
+                self.syncer.load(&head, &keys, Priority::Witness, started + SECOND).await?;
             let next = self.store.stage(&head, witness.update(&block.changes).unwrap()).unwrap();
             assert_eq!(next.root(), block.root, "a joiner computed a wrong root");
             self.store.finalize(&next).unwrap();
