@@ -1,1 +1,33 @@
-//! Final blocks: the archive, finding the head, and following it.
+//! Final blocks: the one place where they enter a node, are kept, and are passed on.
+//!
+//! A [`Chain`] takes blocks from consensus ([`Chain::add`]) and, whenever consensus is silent,
+//! from peers. It believes a peer's block only if a quorum of the right validator set certified it,
+//! or if it is the ancestor by hash of one that was. So a lying peer can cost time and nothing
+//! else. `docs/network.md` describes the protocol.
+//!
+//! The decisions are plain structs that are told the time: `round` (whom to ask for the next
+//! block), `freshness` (whether the tip is current), `lineage` (who signs) and `limits` (whom to
+//! serve). `follow`, `attest`, `history` and `serve` drive them, and `archive` is the disk.
+
+#[cfg(feature = "adversary")]
+mod adversary;
+mod archive;
+mod attest;
+mod chain;
+mod error;
+mod follow;
+mod freshness;
+mod history;
+mod intake;
+mod limits;
+mod lineage;
+mod record;
+mod round;
+mod serve;
+mod shared;
+mod wire;
+
+#[cfg(feature = "adversary")]
+pub use adversary::Misbehave;
+pub use chain::{Chain, Config};
+pub use error::{Absent, AddError, Conflict, OpenError};

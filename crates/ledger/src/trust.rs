@@ -122,6 +122,17 @@ impl Trust {
         Ok(())
     }
 
+    /// [`Self::advance`] without checking the certificate, for a handover that was accepted before
+    /// and comes from the caller's own disk.
+    pub fn restore(&mut self, handover: &Handover) -> Result<(), ProofError> {
+        let header = &handover.0.header;
+        if header.set != self.latest().digest() {
+            return Err(ProofError::WrongSet);
+        }
+        self.sets.push(self.latest().next(header, &self.genesis)?);
+        Ok(())
+    }
+
     /// Checks that a header is final, and returns the set that signed it.
     pub fn verify(&self, certified: &Certified) -> Result<&ValidatorSet, ProofError> {
         self.verify_header(&certified.header, &certified.certificate)

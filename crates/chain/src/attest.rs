@@ -1,0 +1,121 @@
+//! Asks validators for their signed word that nothing newer is final, when no recent block says
+//! so: at genesis, on a halted chain, or with a wrong clock.
+//!
+//! It takes f + 1 of them. Then at least one is honest, and no minority that is cut off from a
+//! working quorum can assure itself. A node counts itself only once it has been current.
+
+use std::{collections::HashSet, sync::Arc, time::Duration};
+
+use commonware_cryptography::{
+    Signer, Verifier,
+    ed25519::{PublicKey, Signature},
+};
+use futures::{StreamExt, stream::FuturesUnordered};
+use kestrel_ledger::{ChainId, MeshKey, NodeKey, Validator, ValidatorSet, Wire};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use crate::{
+    follow::{ask, take},
+    intake::News,
+    shared::Shared,
+    wire::{Nonce, Want},
+};
+
+const NAMESPACE: &[u8] = b"kestrel/head/v1";
+/// A poll starts this long before the evidence runs out, when a block is already overdue.
+const LEAD: Duration = Duration::from_millis(900);
+/// How long a node that is not current waits for the last answers, which may be the honest ones.
+/// It is also when silent validators are passed over for others.
+const GRACE: Duration = Duration::from_millis(800);
+const DEADLINE: Duration = Duration::from_millis(2500);
+/// A set this small is asked whole, and often. In a larger one a poll means many new connections,
+/// so at the start a recent block is given the chance to make it needless.
+const SMALL_SET: usize = 32;
+const SMALL_PAUSE: Duration = Duration::from_millis(150);
+const LARGE_PAUSE: Duration = Duration::from_secs(1);
+
+fn statement(chain: &ChainId, nonce: &Nonce, height: u64) -> Vec<u8> {
+    [&chain.0[..], nonce, &height.to_be_bytes()].concat()
+}
+
+pub(crate) fn sign(key: &NodeKey, chain: &ChainId, nonce: &Nonce, height: u64) -> Signature {
+    key.mesh().sign(NAMESPACE, &statement(chain, nonce, height))
+}
+
+pub(crate) async fn run(shared: Arc<Shared>) {
+    // Those that answered last time are asked first, so that their connections are used again.
+    let mut responsive = HashSet::new();
+    let is_small = || shared.lineage().latest().len() <= SMALL_SET;
+    if !is_small() {
+        sleep(LARGE_PAUSE).await;
+    }
+    loop {
+        let until = shared.freshness.borrow().until();
+        if let Some(due) = until.map(|until| until - LEAD).filter(|due| *due > Instant::now()) {
+            sleep_until(due).await;
+            continue;
+        }
+        let (set, asked) = (shared.lineage().latest().clone(), Instant::now());
+        let height = poll(&shared, &set, until.is_some(), &mut responsive).await;
+        if let Some(height) = height.filter(|_| *shared.lineage().latest() == set) {
+            shared.freshness.send_modify(|freshness| freshness.attested(height, asked));
+        }
+        sleep(if is_small() { SMALL_PAUSE } else { LARGE_PAUSE }).await;
+    }
+}
+
+/// The highest head that anyone showed, if enough of `set` signed that they know none newer.
+async fn poll(
+    shared: &Arc<Shared>,
+    set: &ValidatorSet,
+    trust_self: bool,
+    responsive: &mut HashSet<MeshKey>,
+) -> Option<u64> {
+    let (me, started, nonce) = (shared.key.mesh_key(), Instant::now(), rand::random());
+    let needed = set.faults() + 1 - usize::from(trust_self && set.index_of(&me).is_some());
+    let mut order: Vec<_> = set.iter().filter(|member| member.mesh_key != me).collect();
+    order.shuffle(&mut rand::rng());
+    order.sort_by_key(|member| !responsive.contains(&member.mesh_key));
+    responsive.clear();
+
+    let mut waiting = order
+        .into_iter()
+        .map(|member| async move { (member.mesh_key, attestation(shared, member, nonce).await) });
+    let mut calls: FuturesUnordered<_> = waiting.by_ref().take(SMALL_SET.max(needed + 8)).collect();
+    let (mut highest, mut deadline) = (0, started + GRACE);
+    while responsive.len() < needed || !(shared.is_current() || deadline > started + GRACE) {
+        match timeout_at(deadline, calls.next()).await {
+            Ok(Some((key, Some(height)))) => {
+                responsive.insert(key);
+                highest = highest.max(height);
+            }
+            Ok(Some((_, None))) => calls.extend(waiting.next()),
+            Err(_) if deadline == started + GRACE => {
+                deadline = started + DEADLINE;
+                calls.extend(waiting.by_ref().take(3 * needed.saturating_sub(responsive.len())));
+            }
+            Ok(None) | Err(_) => break,
+        }
+    }
+    (responsive.len() >= needed).then_some(highest)
+}
+
+/// One validator's signed height. If that is above the tip it has been proved.
+async fn attestation(shared: &Arc<Shared>, member: &Validator, nonce: Nonce) -> Option<u64> {
+    let peer = member.state_address.to_string().parse().ok()?;
+    if shared.avoided.lock().contains(&peer, Instant::now()) {
+        return None;
+    }
+    let reply = ask(shared, &peer, shared.height(), Want::Attestation(nonce)).await?;
+    let (reply, news) = take(shared, &peer, reply).await?;
+    let height = reply.height();
+    match news {
+        News::Sets => return None,
+        News::Blocks(records) => drop(shared.save(records).await),
+        News::Nothing | News::Header { .. } => {}
+    }
+    let key = PublicKey::from_bytes(&member.mesh_key.0).ok()?;
+    let signed = statement(shared.genesis.chain_id(), &nonce, height);
+    key.verify(NAMESPACE, &signed, reply.signature.as_ref()?).then_some(height)
+}

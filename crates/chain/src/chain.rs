@@ -1,0 +1,219 @@
+//! The handle that the rest of a node holds.
+
+use std::{
+    ops::RangeInclusive,
+    path::PathBuf,
+    sync::{Arc, Once},
+};
+
+use kestrel_ledger::{
+    Block, Certificate, Checkpoint, FinalProof, Genesis, Handover, MAX_PROOF_HEADERS, NodeKey,
+    ProofError, Tip, ValidatorSet,
+};
+use kestrel_net::Network;
+use parking_lot::Mutex;
+use tokio::{
+    runtime::Handle,
+    sync::{Semaphore, watch},
+    time::Instant,
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Absent, AddError, Conflict, OpenError,
+    archive::Archive,
+    attest, follow,
+    freshness::Freshness,
+    history,
+    lineage::Lineage,
+    serve,
+    shared::{Shared, WRITES},
+};
+
+/// What a chain is opened with.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The archive's folder, which is made if need be. The caller sees to it that no other process
+    /// uses it, and that it belongs to this genesis.
+    pub dir: PathBuf,
+    /// The chain.
+    pub genesis: Genesis,
+    /// A newer validator set to start trusting from.
+    pub checkpoint: Option<Checkpoint>,
+    /// Signs this node's word on its head, which counts while it is a validator.
+    pub key: NodeKey,
+    /// How many of the newest blocks to keep. `None` keeps them all.
+    pub keep_blocks: Option<u64>,
+}
+
+/// A node's final blocks. Clones share them, and it runs until [`Chain::close`].
+#[derive(Clone)]
+pub struct Chain {
+    shared: Arc<Shared>,
+    backfill: Arc<Once>,
+    runtime: Handle,
+    closed: CancellationToken,
+}
+
+impl Chain {
+    /// Opens the archive, serves it, and starts looking for the head. Must be called inside a tokio
+    /// runtime, which it blocks for a few milliseconds.
+    pub fn open(config: Config, network: Network) -> Result<Self, OpenError> {
+        let Config { dir, genesis, checkpoint, key, keep_blocks } = config;
+        let disk = |source| OpenError::Disk { dir: dir.clone(), source };
+        let archive = Archive::open(&dir).map_err(disk)?;
+        let saved = archive.handovers().map_err(disk)?;
+        let lineage = Lineage::restore(&genesis, checkpoint.as_ref(), saved)
+            .map_err(|_| OpenError::ForeignCheckpoint)?;
+
+        // A block that cannot be verified, as after the loss of the handovers, is just not the tip.
+        let newest = archive.newest_certified().map_err(disk)?;
+        let newest = newest.filter(|record| record.height() >= lineage.first_height());
+        let tip = newest.clone().and_then(|r| Some(lineage.trust().tip(r.block, r.certificate?)));
+        if checkpoint.is_some() && tip == Some(Err(ProofError::WrongSet)) {
+            return Err(OpenError::Contradicted);
+        }
+        let tip = tip.and_then(Result::ok);
+        let tip = tip.filter(|tip| tip.next_set.serial() <= lineage.latest().serial());
+
+        let shared = Arc::new(Shared {
+            genesis,
+            key,
+            keep_blocks,
+            network,
+            archive,
+            writes: Arc::new(Semaphore::new(WRITES)),
+            saved_handovers: Mutex::new(lineage.since(0).len()),
+            verified: Mutex::new(tip.as_ref().map(Tip::certified)),
+            lineage: watch::Sender::new(Arc::new(lineage.clone())),
+            recent: Mutex::new(
+                newest.map(|record| (record.height(), record)).into_iter().collect(),
+            ),
+            freshness: watch::Sender::new(Freshness::new(tip.as_ref().map_or(0, Tip::height))),
+            tip: watch::Sender::new(tip),
+            consensus_heard: Mutex::default(),
+            avoided: Mutex::default(),
+            gaps: Default::default(),
+            conflict: Default::default(),
+            #[cfg(feature = "adversary")]
+            adversary: Mutex::default(),
+        });
+        shared.set_lineage(lineage);
+        serve::register(&shared);
+        let (backfill, closed) = (Arc::new(Once::new()), CancellationToken::new());
+        let chain = Self { shared, backfill, runtime: Handle::current(), closed };
+        chain.spawn(follow::run(chain.shared.clone()));
+        chain.spawn(attest::run(chain.shared.clone()));
+        Ok(chain)
+    }
+
+    /// Takes a block that consensus has made final, with its own certificate if it has one. It is
+    /// on disk when this returns. Adding a block again is harmless.
+    pub async fn add(
+        &self,
+        block: Arc<Block>,
+        certificate: Option<Certificate>,
+    ) -> Result<(), AddError> {
+        let shared = &self.shared;
+        if block.height() == 0 {
+            return Ok(());
+        }
+        if block.height() + 1 >= shared.height() {
+            *shared.consensus_heard.lock() = Some(Instant::now());
+        }
+        let record = shared.blocking(|shared| shared.take_final(block, certificate)).await?;
+        Ok(shared.save(vec![record]).await.synced().await?)
+    }
+
+    /// The newest certified block, or `None` at genesis. It only ever rises, and may skip heights.
+    /// It is shown before it is on this node's disk, so after a crash it can start a little lower.
+    pub fn tip(&self) -> watch::Receiver<Option<Tip>> {
+        self.shared.tip.subscribe()
+    }
+
+    /// A final block that this node holds. Height 0 is genesis.
+    pub async fn block(&self, height: u64) -> Result<Arc<Block>, Absent> {
+        if height == 0 {
+            return Ok(self.shared.genesis.block().clone());
+        }
+        Ok(self.shared.record(height).await?.block)
+    }
+
+    /// Shows that the block at `height`, from 1 up, is final.
+    pub async fn proof(&self, height: u64) -> Result<FinalProof, Absent> {
+        let mut headers = Vec::new();
+        for height in (height..=u64::MAX).take(MAX_PROOF_HEADERS) {
+            let record = self.shared.record(height).await?;
+            headers.push(record.block.header().clone());
+            if let Some(certificate) = record.certificate {
+                return Ok(FinalProof { headers, certificate });
+            }
+        }
+        Err(Absent::NotYet)
+    }
+
+    /// The final blocks at `heights`, ascending, from the archive or else from peers. Whatever is
+    /// missing between them and the tip is fetched too, so this is for short gaps. It gives up when
+    /// every peer has failed, which can take long: set a deadline. Cancelling loses nothing fetched.
+    pub async fn fetch(&self, heights: RangeInclusive<u64>) -> Result<Vec<Arc<Block>>, Absent> {
+        let mut blocks = Vec::new();
+        for height in heights {
+            let mut block = self.block(height).await;
+            if block == Err(Absent::NotYet) && height < self.shared.height() {
+                history::fill_down_to(&self.shared, height, history::URGENT).await?;
+                block = self.block(height).await;
+            }
+            blocks.push(block?);
+        }
+        Ok(blocks)
+    }
+
+    /// Up to `limit` handovers, of `epoch` and later, in order.
+    pub fn handovers(&self, epoch: u64, limit: usize) -> Vec<Handover> {
+        self.shared.lineage().since(epoch).iter().take(limit).cloned().collect()
+    }
+
+    /// The newest validator set known.
+    pub fn validators(&self) -> ValidatorSet {
+        self.shared.lineage().latest().clone()
+    }
+
+    /// Whether there is evidence from the last few seconds that nothing much newer than the tip is
+    /// final. False after a restart until peers have been heard, and soon after losing touch.
+    pub fn is_current(&self) -> bool {
+        self.shared.is_current()
+    }
+
+    /// Waits until [`Self::is_current`].
+    pub async fn caught_up(&self) {
+        let mut freshness = self.shared.freshness.subscribe();
+        while !self.is_current() {
+            let _ = freshness.changed().await;
+        }
+    }
+
+    /// From now on, fetches whatever the archive lacks, newest first and at a low rate.
+    pub fn start_backfill(&self) {
+        self.backfill.call_once(|| self.spawn(history::backfill(self.shared.clone())));
+    }
+
+    /// Waits for proof that two blocks are final at one height, upon which the node must stop.
+    pub async fn halted(&self) -> Conflict {
+        *self.shared.conflict.wait().await
+    }
+
+    /// Stops following and fetching. Serving ends with the network.
+    pub fn close(&self) {
+        self.closed.cancel();
+    }
+
+    /// Starts lying about the head.
+    #[cfg(feature = "adversary")]
+    pub fn misbehave(&self, modes: crate::Misbehave) {
+        self.shared.adversary.lock().modes = modes;
+    }
+
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.runtime.spawn(self.closed.clone().run_until_cancelled_owned(task));
+    }
+}

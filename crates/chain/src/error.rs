@@ -1,0 +1,56 @@
+//! What can go wrong, as callers see it.
+
+use std::{io, path::PathBuf};
+
+use kestrel_ledger::{Digest, ProofError};
+
+/// Why a block is not here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Absent {
+    /// It is not final yet, or not fetched yet.
+    #[error("the block is not here yet")]
+    NotYet,
+    /// It is older than the history that the operator keeps.
+    #[error("the block is older than the history that this node keeps")]
+    Dropped,
+}
+
+/// Two blocks were both made final at one height. More than a third of the validators have broken
+/// the protocol, and nothing that this node says can be relied on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "SAFETY VIOLATION: blocks {held} and {other} are both final at height {height}; \
+     keep this node's data as evidence and contact the other operators"
+)]
+pub struct Conflict {
+    /// The height.
+    pub height: u64,
+    /// The block that this node had.
+    pub held: Digest,
+    /// The one that came later.
+    pub other: Digest,
+}
+
+/// Why the chain did not open.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum OpenError {
+    #[error("cannot open the block archive in {}: {source}", dir.display())]
+    Disk { dir: PathBuf, source: io::Error },
+    #[error("the pinned checkpoint belongs to another chain")]
+    ForeignCheckpoint,
+    #[error("the stored blocks contradict the pinned checkpoint: check it, or remove the data")]
+    Contradicted,
+}
+
+/// Why a block from consensus was not saved.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum AddError {
+    #[error("cannot write to the block archive: {0}")]
+    Disk(#[from] io::Error),
+    #[error("the block's certificate does not hold: {0}")]
+    Proof(#[from] ProofError),
+    #[error(transparent)]
+    Conflict(#[from] Conflict),
+}

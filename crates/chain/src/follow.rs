@@ -1,0 +1,138 @@
+//! Finds the head and follows it, whenever consensus brings nothing: the driver of [`Round`].
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use kestrel_net::{Lane, Peer};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::{
+    freshness::recent_age,
+    intake::{Fault, News},
+    limits::LONG_POLL,
+    round::{Offer, Round},
+    shared::{Shared, clock_ms},
+    wire::{HeadReply, HeadRequest, Slot, Want},
+};
+
+/// How long consensus may be silent before peers are asked.
+const CONSENSUS_PATIENCE: Duration = Duration::from_secs(2);
+/// Time for a reply to arrive, beside any wait for a new block.
+const TRANSFER: Duration = Duration::from_secs(10);
+const FAST_TICK: Duration = Duration::from_millis(25);
+const SLOW_TICK: Duration = Duration::from_millis(250);
+/// A peer that was of no help for this long to a node that is not current is replaced.
+const FRUITLESS: Duration = Duration::from_secs(2);
+
+pub(crate) async fn run(shared: Arc<Shared>) {
+    let mut feed = None;
+    loop {
+        let heard = *shared.consensus_heard.lock();
+        match heard.map(|heard| heard + CONSENSUS_PATIENCE).filter(|due| *due > Instant::now()) {
+            Some(due) => {
+                feed = None;
+                sleep_until(due).await;
+            }
+            None => feed = next_block(&shared, feed).await,
+        }
+    }
+}
+
+/// Runs one round, and returns the feed for the next.
+async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
+    let after = shared.height();
+    let mut round = Round::new(feed, Instant::now());
+    let mut calls = FuturesUnordered::new();
+    let mut peer_changes = shared.network.peer_changes();
+    let mut rotate_at = Instant::now() + FRUITLESS;
+    let mut tip = shared.tip.subscribe();
+    // Replies that bring blocks are awaited here one at a time, so a tip that moves while none is
+    // being taken was moved by someone else.
+    while shared.height() == after {
+        let (now, current) = (Instant::now(), shared.is_current());
+        let mut peers = shared.network.peers();
+        peers.retain(|info| !shared.avoided.lock().contains(&info.peer, now));
+        peers.shuffle(&mut rand::rng());
+        if now >= rotate_at && !current && !round.has_offers() {
+            rotate_at = now + FRUITLESS;
+            peers.iter().filter(|info| info.connected).for_each(|i| shared.network.shun(&i.peer));
+        }
+        for (peer, want) in round.plan(&peers, current, now) {
+            calls.push(async move {
+                let reply = ask(shared, &peer, after, want).await;
+                (peer, want, reply)
+            });
+        }
+        let (peer, want, reply) = tokio::select! {
+            Some(finished) = calls.next() => finished,
+            _ = tip.changed() => continue,
+            _ = peer_changes.changed() => continue,
+            () = sleep(if round.has_offers() { FAST_TICK } else { SLOW_TICK }) => continue,
+        };
+        let outcome = match reply {
+            Some(reply) => take(shared, &peer, reply).await,
+            None => None,
+        };
+        let now = Instant::now();
+        match outcome {
+            Some((reply, News::Blocks(records))) => {
+                shared.save(records).await;
+                return (reply.slot == Slot::Granted).then_some(peer);
+            }
+            Some((reply, News::Header { .. })) if withheld(want, reply.slot) => {
+                shared.distrust(&peer, &"a header without its block");
+                round.brought_nothing(peer, Slot::Full, now);
+            }
+            Some((reply, News::Header { timestamp })) => {
+                let recent = recent_age(timestamp, clock_ms()).is_some();
+                round.offered(
+                    peer,
+                    Offer { height: reply.height(), slot: reply.slot, recent },
+                    now,
+                );
+            }
+            Some((_, News::Sets)) => round.has_more(&peer),
+            Some((reply, News::Nothing)) => round.brought_nothing(peer, reply.slot, now),
+            None => round.brought_nothing(peer, Slot::Full, now),
+        }
+    }
+    round.feed().cloned()
+}
+
+/// Whether a reply with a newer header should have had the block too.
+fn withheld(want: Want, slot: Slot) -> bool {
+    want == Want::Blocks || (want == Want::Feed && slot != Slot::Full)
+}
+
+/// One call to the head service. `None` if it fails.
+pub(crate) async fn ask(
+    shared: &Shared,
+    peer: &Peer,
+    after: u64,
+    want: Want,
+) -> Option<bytes::Bytes> {
+    let request = HeadRequest { epoch: shared.lineage().latest().first_epoch(), after, want };
+    let call = shared.network.call(peer, request.service(), Lane::Urgent, request.encode());
+    timeout(LONG_POLL + TRANSFER, call).await.ok()?.ok()
+}
+
+/// Decodes and checks a reply of the head service. `None` if it is refused.
+pub(crate) async fn take(
+    shared: &Arc<Shared>,
+    peer: &Peer,
+    reply: bytes::Bytes,
+) -> Option<(HeadReply, News)> {
+    let check = move |shared: &Shared| -> Result<_, Fault> {
+        let reply = HeadReply::decode(reply)?;
+        shared.take_head(&reply).map(|news| (reply, news))
+    };
+    let outcome = shared.blocking(check).await;
+    outcome
+        .inspect_err(|fault| {
+            if fault.is_lie() {
+                shared.distrust(peer, fault)
+            }
+        })
+        .ok()
+}

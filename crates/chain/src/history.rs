@@ -1,0 +1,222 @@
+//! Fills gaps in the archive: quickly when someone waits, slowly in the background.
+//!
+//! A gap is always filled from the top, and each block must be the parent by hash of one that is
+//! held. So not even a quorum of retired keys can slip a block into the history.
+
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{
+    StreamExt,
+    stream::{self, FuturesUnordered},
+};
+use kestrel_ledger::{Handover, Header, Trust, ValidatorSet};
+use kestrel_net::{Lane, Peer};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{
+    Absent,
+    intake::between,
+    shared::Shared,
+    wire::{self, BLOCKS, BlocksRequest, HeadReply, HeadRequest, MAX_BLOCKS, Want},
+};
+
+/// How a gap is fetched.
+#[derive(Clone, Copy)]
+pub(crate) struct Pace {
+    lane: Lane,
+    /// Blocks asked of one peer, and requests under way at once.
+    chunk: u64,
+    parallel: usize,
+    /// How long a peer has before another is asked as well.
+    hedge: Duration,
+    /// The pause after a reply: for each block, which bounds the CPU, or for each megabyte.
+    per_block: Duration,
+    per_megabyte: Duration,
+}
+
+pub(crate) const URGENT: Pace = Pace {
+    lane: Lane::Urgent,
+    chunk: 3,
+    parallel: 8,
+    hedge: Duration::from_millis(600),
+    per_block: Duration::ZERO,
+    per_megabyte: Duration::ZERO,
+};
+
+const BACKGROUND: Pace = Pace {
+    lane: Lane::Bulk,
+    chunk: MAX_BLOCKS as u64,
+    parallel: 1,
+    hedge: Duration::from_secs(3),
+    per_block: Duration::from_millis(20),
+    per_megabyte: Duration::from_millis(250),
+};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Peers that fail a chunk before the gap is given up for now.
+const MAX_LIES: usize = 32;
+/// The pause before gaps that nobody could fill are tried again.
+const FIRST_RETRY: Duration = Duration::from_secs(1);
+const LAST_RETRY: Duration = Duration::from_secs(30);
+
+/// Fetches every missing block from the tip down to `bottom`.
+pub(crate) async fn fill_down_to(
+    shared: &Arc<Shared>,
+    bottom: u64,
+    pace: Pace,
+) -> Result<(), Absent> {
+    let mut top = shared.height();
+    while let Some(gap) = shared.newest_gap(bottom.max(shared.floor())..=top).await {
+        top = gap.end() + 1;
+        let above = shared.record(top).await;
+        if above.is_err() && top <= shared.height() && shared.newest_gap(top..=top).await.is_some()
+        {
+            // Reading it showed damage, so the gap is larger than it looked.
+            continue;
+        }
+        top = gap.start() - 1;
+        let lowest = fill(shared, gap, above?.block.header().clone(), pace).await?;
+        if let Ok(below) = shared.record(top).await
+            && let Some(conflict) = between(below.block.header(), &lowest)
+        {
+            shared.halt(conflict);
+        }
+    }
+    Ok(())
+}
+
+/// Fetches the blocks of a gap below `above`, and returns the lowest one's header.
+async fn fill(
+    shared: &Arc<Shared>,
+    gap: RangeInclusive<u64>,
+    mut above: Header,
+    pace: Pace,
+) -> Result<Header, Absent> {
+    let chunks = gap.clone().rev().step_by(pace.chunk as usize).map(|top| BlocksRequest {
+        top,
+        bottom: top.saturating_sub(pace.chunk - 1).max(*gap.start()),
+    });
+    let mut downloads = stream::iter(chunks)
+        .map(|chunk| async move { (chunk, download(shared, chunk, pace).await) })
+        .buffered(pace.parallel);
+    while let Some((chunk, mut reply)) = downloads.next().await {
+        let mut lies = 0;
+        loop {
+            let (peer, encoded) = reply.filter(|_| lies < MAX_LIES).ok_or(Absent::NotYet)?;
+            let megabytes = encoded.iter().map(Bytes::len).sum::<usize>() as f64 / 1e6;
+            let pause =
+                (pace.per_block * encoded.len() as u32).max(pace.per_megabyte.mul_f64(megabytes));
+            let expected = above.parent;
+            match shared.blocking(move |shared| shared.take_ancestors(&encoded, expected)).await {
+                Ok(records) => {
+                    above = records.last().map_or(above, |lowest| lowest.block.header().clone());
+                    if !shared.save(records).await.written().await {
+                        return Err(Absent::NotYet);
+                    }
+                }
+                Err(fault) if fault.is_lie() => {
+                    lies += 1;
+                    shared.distrust(&peer, &fault);
+                }
+                Err(_) => return Err(Absent::NotYet),
+            }
+            sleep(pause).await;
+            if above.height <= chunk.bottom {
+                break;
+            }
+            reply = download(shared, BlocksRequest { top: above.height - 1, ..chunk }, pace).await;
+        }
+    }
+    Ok(above)
+}
+
+/// The first reply with any blocks in it, asking one peer after another without waiting long.
+async fn download(
+    shared: &Shared,
+    request: BlocksRequest,
+    pace: Pace,
+) -> Option<(Peer, Vec<Bytes>)> {
+    let most = (request.top - request.bottom + 1) as usize;
+    let mut waiting = sources(shared).into_iter().map(|peer| async move {
+        let call = shared.network.call(&peer, BLOCKS, pace.lane, request.encode());
+        let records =
+            wire::decode_list(timeout(CALL_TIMEOUT, call).await.ok()?.ok()?, most).ok()?;
+        (!records.is_empty()).then_some((peer, records))
+    });
+    let mut calls = FuturesUnordered::new();
+    loop {
+        calls.extend(waiting.next());
+        if let Ok(outcome) = timeout(pace.hedge, calls.next()).await
+            && let Some(reply) = outcome?
+        {
+            return Some(reply);
+        }
+    }
+}
+
+/// The working set in random order, without those that lied.
+fn sources(shared: &Shared) -> Vec<Peer> {
+    let mut peers = shared.network.peers();
+    peers.retain(|info| !shared.avoided.lock().contains(&info.peer, Instant::now()));
+    peers.shuffle(&mut rand::rng());
+    peers.sort_by_key(|info| !info.connected);
+    peers.into_iter().map(|info| info.peer).collect()
+}
+
+/// Keeps the archive whole, as far back as the operator wants it.
+pub(crate) async fn backfill(shared: Arc<Shared>) {
+    let mut retry = FIRST_RETRY;
+    loop {
+        if fetch_past_sets(&shared).await && fill_down_to(&shared, 1, BACKGROUND).await.is_ok() {
+            retry = FIRST_RETRY;
+            shared.gaps.notified().await;
+            // Whoever needs the blocks of a fresh gap is fetching them already.
+            sleep(FIRST_RETRY).await;
+        } else {
+            sleep(retry).await;
+            retry = LAST_RETRY.min(retry * 2);
+        }
+    }
+}
+
+/// Fetches the handovers from before a pinned checkpoint. True once they are all here.
+async fn fetch_past_sets(shared: &Arc<Shared>) -> bool {
+    for peer in sources(shared) {
+        if shared.lineage().reaches_genesis() {
+            break;
+        }
+        let anchor = shared.lineage().anchor().clone();
+        let Some(past) = past_sets_from(shared, &peer, &anchor).await else { continue };
+        let adopt = move |shared: &Shared| {
+            let _only_writer = shared.verified.lock();
+            shared.lineage().with_past(past).map(|whole| shared.set_lineage(whole))
+        };
+        shared.blocking(adopt).await;
+        shared.save(Vec::new()).await;
+    }
+    shared.lineage().reaches_genesis()
+}
+
+/// One peer's handovers from genesis up to the epoch of `anchor`, verified.
+async fn past_sets_from(
+    shared: &Arc<Shared>,
+    peer: &Peer,
+    anchor: &ValidatorSet,
+) -> Option<Vec<Handover>> {
+    let (mut trust, mut past) = (Trust::new(&shared.genesis), Vec::new());
+    while trust.latest().first_epoch() < anchor.first_epoch() {
+        let epoch = trust.latest().first_epoch();
+        let request = HeadRequest { epoch, after: 0, want: Want::Handovers };
+        let call = shared.network.call(peer, request.service(), Lane::Bulk, request.encode());
+        let reply = HeadReply::decode(timeout(CALL_TIMEOUT, call).await.ok()?.ok()?).ok()?;
+        reply.handovers.first().filter(|first| first.epoch() < anchor.first_epoch())?;
+        for handover in reply.handovers.into_iter().filter(|h| h.epoch() < anchor.first_epoch()) {
+            past.push(handover.clone());
+            trust = shared.blocking(move |_| trust.advance(&handover).ok().map(|()| trust)).await?;
+            sleep(BACKGROUND.per_block).await;
+        }
+    }
+    Some(past)
+}

@@ -1,0 +1,250 @@
+//! Where claims become facts: certificates are checked, sets learned, and the tip moved.
+//!
+//! Everything here checks signatures or hashes blocks, and so runs off the async threads.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kestrel_ledger::{Block, Certificate, Certified, Digest, Handover, Header, ProofError, Tip};
+use kestrel_net::Peer;
+use tokio::time::Instant;
+
+use crate::{
+    AddError, Conflict,
+    freshness::recent_age,
+    lineage::Lineage,
+    record::Record,
+    shared::{Shared, clock_ms},
+    wire::{HeadReply, Malformed},
+};
+
+/// Why a peer's reply was not taken.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error("a malformed reply")]
+    Malformed,
+    #[error("a block that is not on the chain")]
+    OffChain,
+    #[error("a false proof ({0})")]
+    Proof(#[from] ProofError),
+    #[error(transparent)]
+    Conflict(#[from] Conflict),
+}
+
+impl From<Malformed> for Fault {
+    fn from(_: Malformed) -> Self {
+        Self::Malformed
+    }
+}
+
+impl Fault {
+    /// An honest peer may hold a head without being able to show us the way to it.
+    pub(crate) fn is_lie(&self) -> bool {
+        !matches!(self, Self::Proof(ProofError::UnknownSet) | Self::Conflict(_))
+    }
+}
+
+/// What a head reply was good for.
+pub(crate) enum News {
+    /// Its head is no higher than the tip.
+    Nothing,
+    /// It brought handovers, but not enough of them to reach its head.
+    Sets,
+    /// A verified header above the tip.
+    Header { timestamp: u64 },
+    /// The tip has moved. These blocks are still to be saved.
+    Blocks(Vec<Record>),
+}
+
+impl Shared {
+    /// Checks a peer's head reply, and takes whatever is new in it.
+    pub(crate) fn take_head(&self, reply: &HeadReply) -> Result<News, Fault> {
+        let learned = self.learn(&reply.handovers)?;
+        let Some(head) = &reply.head else { return Ok(News::Nothing) };
+        let header = &head.header;
+        if header.height <= self.height() && self.conflict_with(header).is_none() {
+            return Ok(News::Nothing);
+        }
+        if header.height < self.lineage().first_height() {
+            return Ok(News::Nothing);
+        }
+        let certificate = match self.verify(head) {
+            Err(ProofError::UnknownSet) if learned => return Ok(News::Sets),
+            verdict => verdict??,
+        };
+        let Some((newest, older)) = reply.records.split_first() else {
+            return Ok(News::Header { timestamp: header.timestamp });
+        };
+        let mut newest = Record::decode(newest.clone())?;
+        if newest.block.header() != header {
+            return Err(Fault::OffChain);
+        }
+        if newest.certificate.as_ref() != Some(&certificate) {
+            newest = Record::new(newest.block, Some(certificate));
+        }
+        let mut records = self.take_ancestors(older, header.parent)?;
+        self.advance(&newest)?;
+        records.push(newest);
+        Ok(News::Blocks(records))
+    }
+
+    /// Checks records that should descend from the final block `expected`, highest first.
+    pub(crate) fn take_ancestors(
+        &self,
+        encoded: &[Bytes],
+        mut expected: Digest,
+    ) -> Result<Vec<Record>, Fault> {
+        let lineage = self.lineage();
+        let mut records = Vec::new();
+        for bytes in encoded {
+            let mut record = Record::decode(bytes.clone())?;
+            if record.block.digest() != expected {
+                return Err(Fault::OffChain);
+            }
+            let header = record.block.header();
+            expected = header.parent;
+            self.check_no_conflict(header)?;
+            match record.certificate.as_ref().map(|c| lineage.trust().verify_header(header, c)) {
+                Some(Err(ProofError::BeforeCheckpoint)) => record = Record::new(record.block, None),
+                Some(Err(error)) => return Err(error.into()),
+                Some(Ok(_)) | None => {}
+            }
+            self.remember(&record);
+            records.push(record);
+        }
+        Ok(records)
+    }
+
+    /// Takes a block that consensus has made final.
+    pub(crate) fn take_final(
+        &self,
+        block: Arc<Block>,
+        certificate: Option<Certificate>,
+    ) -> Result<Record, AddError> {
+        let header = block.header().clone();
+        self.check_no_conflict(&header)?;
+        let certified = certificate.map(|certificate| Certified { header, certificate });
+        let certificate = certified.map(|head| self.verify(&head)).transpose()?.transpose()?;
+        let record = Record::new(block, certificate);
+        self.advance(&record)?;
+        Ok(record)
+    }
+
+    /// Checks that a header is final. Returns a valid certificate for it, maybe an earlier one.
+    fn verify(&self, head: &Certified) -> Result<Result<Certificate, Conflict>, ProofError> {
+        let mut verified = self.verified.lock();
+        if let Some(known) = verified.as_ref().filter(|known| known.header == head.header) {
+            return Ok(Ok(known.certificate.clone()));
+        }
+        let (header, lineage) = (&head.header, self.lineage());
+        let next_set = lineage.trust().verify(head)?.next(header, &self.genesis);
+        let with_known = verified.as_ref().and_then(|known| between(&known.header, header));
+        if let Some(conflict) = self.conflict_with(header).or(with_known) {
+            return Ok(Err(self.halt(conflict)));
+        }
+        if next_set?.serial() > lineage.latest().serial() {
+            self.learn_locked(&[Handover(head.clone())])?;
+        }
+        if verified.as_ref().is_none_or(|known| known.header.height < header.height) {
+            *verified = Some(head.clone());
+            self.freshness.send_modify(|freshness| freshness.saw_header(header.height));
+        }
+        Ok(Ok(head.certificate.clone()))
+    }
+
+    /// Learns the sets that are new in `handovers`, as far as they hold. True if there were any.
+    fn learn(&self, handovers: &[Handover]) -> Result<bool, ProofError> {
+        if handovers.is_empty() {
+            return Ok(false);
+        }
+        let _only_writer = self.verified.lock();
+        self.learn_locked(handovers)
+    }
+
+    fn learn_locked(&self, handovers: &[Handover]) -> Result<bool, ProofError> {
+        let before = self.lineage();
+        let mut news = handovers.iter().skip_while(|handover| !before.is_news(handover)).peekable();
+        if news.peek().is_none() {
+            return Ok(false);
+        }
+        let mut lineage = Lineage::clone(&before);
+        let outcome = news.try_for_each(|handover| lineage.advance(handover));
+        if lineage.latest() != before.latest() {
+            self.set_lineage(lineage);
+        }
+        outcome.map(|()| true)
+    }
+
+    pub(crate) fn set_lineage(&self, lineage: Lineage) {
+        let addresses = lineage.latest().iter().map(|member| member.state_address.to_string());
+        self.network.set_validators(addresses.filter_map(|address| address.parse::<Peer>().ok()));
+        self.lineage.send_replace(Arc::new(lineage));
+    }
+
+    /// Remembers a verified block, and makes it the tip if it is certified and higher.
+    fn advance(&self, record: &Record) -> Result<(), ProofError> {
+        self.remember(record);
+        let Some(certificate) = record.certificate.clone() else { return Ok(()) };
+        let (header, lineage) = (record.block.header(), self.lineage());
+        let set_of = |height| {
+            let set = lineage.trust().set_for(self.genesis.epochs().of(height));
+            set.cloned().ok_or(ProofError::BeforeCheckpoint)
+        };
+        let (set, next_set) = (set_of(header.height)?, set_of(header.height.saturating_add(1))?);
+        // The tip moves inside the change of freshness, so nobody sees one without the other.
+        self.freshness.send_if_modified(|freshness| {
+            let before = self.height();
+            if header.height <= before {
+                return false;
+            }
+            self.tip.send_replace(Some(Tip {
+                block: record.block.clone(),
+                certificate,
+                set,
+                next_set,
+            }));
+            freshness.advanced(
+                header.height,
+                recent_age(header.timestamp, clock_ms()),
+                Instant::now(),
+            );
+            if header.height > before + 1 {
+                self.gaps.notify_one();
+            }
+            true
+        });
+        Ok(())
+    }
+
+    /// How `header` contradicts the newest blocks held, were it final.
+    fn conflict_with(&self, header: &Header) -> Option<Conflict> {
+        let around = header.height.saturating_sub(1)..=header.height.saturating_add(1);
+        self.recent.lock().range(around).find_map(|(_, held)| between(held.block.header(), header))
+    }
+
+    fn check_no_conflict(&self, final_header: &Header) -> Result<(), Conflict> {
+        match self.conflict_with(final_header) {
+            Some(conflict) => Err(self.halt(conflict)),
+            None => self.conflict.get().map_or(Ok(()), |conflict| Err(*conflict)),
+        }
+    }
+
+    pub(crate) fn halt(&self, conflict: Conflict) -> Conflict {
+        if self.conflict.set(conflict).is_ok() {
+            tracing::error!("{conflict}");
+        }
+        conflict
+    }
+}
+
+/// How two headers at the same or at adjacent heights contradict each other.
+pub(crate) fn between(held: &Header, other: &Header) -> Option<Conflict> {
+    let height = held.height.min(other.height);
+    let names = |header: &Header| match header.height - height {
+        0 => Some(header.digest()),
+        1 => Some(header.parent),
+        _ => None,
+    };
+    let (held, other) = (names(held)?, names(other)?);
+    (held != other).then_some(Conflict { height, held, other })
+}

@@ -1,0 +1,90 @@
+//! How much a node does for others, and whom it stays away from. No I/O: time is an argument.
+
+use std::{collections::HashMap, time::Duration};
+
+use kestrel_net::{Caller, Peer};
+use tokio::time::Instant;
+
+use crate::wire::Slot;
+
+/// How long a request for a new header may wait for one.
+pub(crate) const LONG_POLL: Duration = Duration::from_secs(4);
+
+/// The few callers that are sent every new block. A slot lapses unless its holder keeps asking.
+#[derive(Default)]
+pub(crate) struct Relay {
+    leases: HashMap<Caller, Instant>,
+}
+
+impl Relay {
+    pub(crate) fn peek(&mut self, caller: Caller, slots: usize, now: Instant) -> Slot {
+        self.leases.retain(|_, until| *until > now);
+        let free = self.leases.contains_key(&caller) || self.leases.len() < slots;
+        if free { Slot::Free } else { Slot::Full }
+    }
+
+    pub(crate) fn claim(&mut self, caller: Caller, slots: usize, now: Instant) -> Slot {
+        if self.peek(caller, slots, now) == Slot::Full {
+            return Slot::Full;
+        }
+        self.leases.insert(caller, now + LONG_POLL + Duration::from_secs(1));
+        Slot::Granted
+    }
+}
+
+/// Spaces out work to a rate in bytes.
+pub(crate) struct Pacer {
+    bytes_per_second: f64,
+    free_at: Instant,
+}
+
+impl Pacer {
+    pub(crate) fn new(bytes_per_second: usize, now: Instant) -> Self {
+        Self { bytes_per_second: bytes_per_second as f64, free_at: now }
+    }
+
+    /// When the work done so far will have been paid for.
+    pub(crate) fn free_at(&self) -> Instant {
+        self.free_at
+    }
+
+    pub(crate) fn spend(&mut self, bytes: usize, now: Instant) {
+        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
+        self.free_at = self.free_at.max(now) + cost;
+    }
+}
+
+/// Peers that lately lied, stalled or had nothing to offer.
+#[derive(Default)]
+pub(crate) struct Avoided {
+    until: HashMap<Peer, Instant>,
+}
+
+impl Avoided {
+    pub(crate) fn add(&mut self, peer: &Peer, time: Duration, now: Instant) {
+        self.until.retain(|_, until| *until > now);
+        let until = self.until.entry(peer.clone()).or_insert(now);
+        *until = (now + time).max(*until);
+    }
+
+    pub(crate) fn contains(&self, peer: &Peer, now: Instant) -> bool {
+        self.until.get(peer).is_some_and(|until| *until > now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slots_are_kept_by_use_and_lapse_without_it() {
+        let caller = |instance| Caller { ip: [127, 0, 0, 1].into(), instance };
+        let (mut relay, now) = (Relay::default(), Instant::now());
+        assert_eq!(relay.claim(caller(1), 2, now), Slot::Granted);
+        assert_eq!(relay.claim(caller(2), 2, now), Slot::Granted);
+        assert_eq!(relay.claim(caller(3), 2, now + LONG_POLL), Slot::Full);
+        assert_eq!(relay.claim(caller(1), 2, now + LONG_POLL), Slot::Granted);
+        assert_eq!(relay.claim(caller(3), 2, now + 2 * LONG_POLL), Slot::Granted);
+        assert_eq!(relay.claim(caller(2), 2, now + 2 * LONG_POLL), Slot::Full);
+    }
+}

@@ -1,0 +1,83 @@
+//! The chain of validator sets, with the handovers that prove it. No I/O.
+//!
+//! With a pinned checkpoint the chain starts there. The handovers before it are fetched later, only
+//! to be passed on and to check old certificates: no head from before the checkpoint is believed.
+
+use kestrel_ledger::{Checkpoint, Genesis, Handover, ProofError, Trust, ValidatorSet};
+
+#[derive(Clone)]
+pub(crate) struct Lineage {
+    trust: Trust,
+    /// Ascending, without a gap, and ending at the newest set.
+    handovers: Vec<Handover>,
+    /// The checkpoint's set, or that of genesis.
+    anchor: ValidatorSet,
+}
+
+impl Lineage {
+    /// From the handovers that were saved. Those that do not lead to or from the checkpoint are
+    /// left out.
+    pub(crate) fn restore(
+        genesis: &Genesis,
+        checkpoint: Option<&Checkpoint>,
+        saved: Vec<Handover>,
+    ) -> Result<Self, ProofError> {
+        let trust =
+            checkpoint.map_or(Ok(Trust::new(genesis)), |pin| Trust::pinned(genesis, pin))?;
+        let bare = Self { anchor: trust.latest().clone(), trust, handovers: Vec::new() };
+        let (past, since): (Vec<_>, Vec<_>) =
+            saved.into_iter().partition(|handover| handover.epoch() < bare.anchor.first_epoch());
+        Ok(bare.with_past(past).unwrap_or(bare).replay(since))
+    }
+
+    fn replay(mut self, handovers: Vec<Handover>) -> Self {
+        let fitting = handovers.into_iter().take_while(|next| self.trust.restore(next).is_ok());
+        self.handovers.extend(fitting);
+        self
+    }
+
+    /// This lineage continued back to genesis, if the verified handovers `past` lead to its anchor.
+    pub(crate) fn with_past(&self, past: Vec<Handover>) -> Option<Self> {
+        let trust = Trust::new(self.trust.genesis());
+        let whole = Self { trust, handovers: Vec::new(), anchor: self.anchor.clone() }.replay(past);
+        (*whole.latest() == self.anchor)
+            .then(|| whole.replay(self.since(self.anchor.first_epoch()).to_vec()))
+    }
+
+    pub(crate) fn reaches_genesis(&self) -> bool {
+        self.trust.set_for(0).is_some()
+    }
+
+    pub(crate) fn trust(&self) -> &Trust {
+        &self.trust
+    }
+
+    pub(crate) fn anchor(&self) -> &ValidatorSet {
+        &self.anchor
+    }
+
+    pub(crate) fn latest(&self) -> &ValidatorSet {
+        self.trust.latest()
+    }
+
+    /// The lowest height at which a certificate alone is believed.
+    pub(crate) fn first_height(&self) -> u64 {
+        self.trust.genesis().epochs().first(self.anchor.first_epoch())
+    }
+
+    /// The handovers of `epoch` and later.
+    pub(crate) fn since(&self, epoch: u64) -> &[Handover] {
+        &self.handovers[self.handovers.partition_point(|handover| handover.epoch() < epoch)..]
+    }
+
+    pub(crate) fn is_news(&self, handover: &Handover) -> bool {
+        handover.epoch() >= self.latest().first_epoch()
+    }
+
+    /// Verifies the next handover and learns its set.
+    pub(crate) fn advance(&mut self, handover: &Handover) -> Result<(), ProofError> {
+        self.trust.advance(handover)?;
+        self.handovers.push(handover.clone());
+        Ok(())
+    }
+}

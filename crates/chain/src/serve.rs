@@ -1,0 +1,143 @@
+//! Answers peers: the head with the way to it, new blocks for a few, and old blocks at a pace.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use kestrel_ledger::{Handover, Tip, Wire};
+use kestrel_net::{Caller, Lane};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::{
+    attest,
+    limits::{LONG_POLL, Pacer, Relay},
+    shared::Shared,
+    wire::{
+        self, BLOCK_BYTES, BLOCKS, BlocksRequest, HANDOVER_BYTES, HEAD, HeadReply, HeadRequest,
+        MAX_BLOCKS, MAX_HANDOVERS, Slot, Want,
+    },
+};
+
+/// Three copies of a block are about what a validator uploads for consensus.
+const VALIDATOR_SLOTS: usize = 3;
+const FOLLOWER_SLOTS: usize = 4;
+/// A caller this close behind gets the blocks in between with the head.
+const SHORT_GAP: u64 = 4;
+/// Bytes of old blocks served a second, to all callers together.
+const URGENT_RATE: usize = 32 << 20;
+const BULK_RATE: usize = 4 << 20;
+/// A caller that would wait longer for its turn is sent elsewhere.
+const QUEUE_TIME: Duration = Duration::from_secs(1);
+
+struct Server {
+    shared: Arc<Shared>,
+    relay: Mutex<Relay>,
+    /// Callers take turns in order of arrival.
+    urgent: tokio::sync::Mutex<Pacer>,
+    bulk: tokio::sync::Mutex<Pacer>,
+}
+
+pub(crate) fn register(shared: &Arc<Shared>) {
+    let server = Arc::new(Server {
+        shared: shared.clone(),
+        relay: Mutex::default(),
+        urgent: Pacer::new(URGENT_RATE, Instant::now()).into(),
+        bulk: Pacer::new(BULK_RATE, Instant::now()).into(),
+    });
+    let heads = server.clone();
+    shared.network.register(HEAD, move |caller, _, request| {
+        let server = heads.clone();
+        async move {
+            let Ok(request) = HeadRequest::decode(request) else { return Bytes::new() };
+            server.head(caller, request).await.encode()
+        }
+    });
+    shared.network.register(BLOCKS, move |_, lane, request| {
+        let server = server.clone();
+        async move {
+            let Ok(request) = BlocksRequest::decode(request) else { return Bytes::new() };
+            wire::encode_list(server.blocks(lane, request).await.iter())
+        }
+    });
+}
+
+impl Server {
+    async fn head(&self, caller: Caller, request: HeadRequest) -> HeadReply {
+        let (shared, HeadRequest { epoch, after, want }) = (&self.shared, request);
+        let claimed =
+            matches!(want, Want::Feed | Want::Blocks).then(|| self.slot(caller, Relay::claim));
+        let fed = claimed == Some(Slot::Granted);
+        if want == Want::Announcement || (want == Want::Feed && fed) {
+            let mut tip = shared.tip.subscribe();
+            let newer = tip.wait_for(|tip| tip.as_ref().is_some_and(|tip| tip.height() > after));
+            let _ = timeout(LONG_POLL, newer).await;
+        }
+
+        let tip = shared.tip.borrow().clone();
+        let mut reply = HeadReply {
+            slot: claimed.unwrap_or_else(|| self.slot(caller, Relay::peek)),
+            handovers: first_handovers(shared.lineage().since(epoch)),
+            head: tip.as_ref().map(Tip::certified),
+            signature: None,
+            records: Vec::new(),
+        };
+        let with_blocks = fed || want == Want::Blocks;
+        if with_blocks && reply.height() > after {
+            let top = reply.height();
+            let bottom = if top - after <= SHORT_GAP { after + 1 } else { top };
+            let held = |height| shared.remembered(height).map(|record| record.bytes().clone());
+            reply.records = collect_records(BlocksRequest { top, bottom }, held);
+        }
+        #[cfg(feature = "adversary")]
+        shared.adversary.lock().spoil(&mut reply, tip, with_blocks);
+        if let Want::Attestation(nonce) = want {
+            let chain = shared.genesis.chain_id();
+            reply.signature = Some(attest::sign(&shared.key, chain, &nonce, reply.height()));
+        }
+        reply
+    }
+
+    fn slot(&self, caller: Caller, how: fn(&mut Relay, Caller, usize, Instant) -> Slot) -> Slot {
+        let shared = &self.shared;
+        let slots = match shared.lineage().latest().index_of(&shared.key.mesh_key()) {
+            _ if !shared.is_current() => 0,
+            Some(_) => VALIDATOR_SLOTS,
+            None => FOLLOWER_SLOTS,
+        };
+        how(&mut self.relay.lock(), caller, slots, Instant::now())
+    }
+
+    async fn blocks(&self, lane: Lane, request: BlocksRequest) -> Vec<Bytes> {
+        let queue = if lane == Lane::Urgent { &self.urgent } else { &self.bulk };
+        let Ok(mut pacer) = timeout(QUEUE_TIME, queue.lock()).await else { return Vec::new() };
+        sleep_until(pacer.free_at()).await;
+        // Paid ahead, or a caller could have the disk read for nothing by hanging up.
+        pacer.spend(BLOCK_BYTES / MAX_BLOCKS, Instant::now());
+        let read = move |shared: &Shared| collect_records(request, |h| shared.read(h).ok());
+        let records = self.shared.blocking(read).await;
+        pacer.spend(records.iter().map(Bytes::len).sum(), Instant::now());
+        records
+    }
+}
+
+/// The records asked for, highest first, until one is missing or the reply is full.
+fn collect_records(request: BlocksRequest, held: impl Fn(u64) -> Option<Bytes>) -> Vec<Bytes> {
+    let mut size = 0;
+    let heights = (request.bottom..=request.top).rev().take(MAX_BLOCKS);
+    let within_size = |height| {
+        let record = (size < BLOCK_BYTES).then(|| held(height))??;
+        size += record.len();
+        Some(record)
+    };
+    heights.map_while(within_size).collect()
+}
+
+fn first_handovers(handovers: &[Handover]) -> Vec<Handover> {
+    let mut size = 0;
+    let fits = |handover: &&Handover| {
+        let fits = size < HANDOVER_BYTES;
+        size += handover.to_bytes().len();
+        fits
+    };
+    handovers.iter().take(MAX_HANDOVERS).take_while(fits).cloned().collect()
+}

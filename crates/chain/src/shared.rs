@@ -1,0 +1,212 @@
+//! What the chain's tasks share, and how they read and write blocks.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    ops::RangeInclusive,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use kestrel_ledger::{Certified, Genesis, NodeKey, Tip};
+use kestrel_net::{Network, Peer};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, Semaphore, SetOnce, oneshot, watch},
+    task::JoinHandle,
+    time::Instant,
+};
+
+use crate::{
+    Absent, Conflict,
+    archive::{Archive, Lookup},
+    freshness::Freshness,
+    limits::Avoided,
+    lineage::Lineage,
+    record::Record,
+};
+
+/// The newest blocks stay in memory, to be relayed, compared, and read before they are written.
+const RECENT: usize = 12;
+/// Fewer than [`RECENT`], so that a new block is always in one place or the other.
+pub(crate) const WRITES: usize = 8;
+/// How long a peer that lied is not asked.
+const DISTRUST: Duration = Duration::from_secs(10);
+
+pub(crate) struct Shared {
+    pub(crate) genesis: Genesis,
+    pub(crate) key: NodeKey,
+    pub(crate) keep_blocks: Option<u64>,
+    pub(crate) network: Network,
+    pub(crate) archive: Archive,
+    pub(crate) writes: Arc<Semaphore>,
+    /// How many handovers are on disk. Held while they are written.
+    pub(crate) saved_handovers: Mutex<usize>,
+    /// The highest verified header. Held while certificates are checked, so that the same one from
+    /// many peers is checked once; never taken on an async thread.
+    pub(crate) verified: Mutex<Option<Certified>>,
+    pub(crate) lineage: watch::Sender<Arc<Lineage>>,
+    pub(crate) recent: Mutex<BTreeMap<u64, Record>>,
+    pub(crate) tip: watch::Sender<Option<Tip>>,
+    pub(crate) freshness: watch::Sender<Freshness>,
+    /// When consensus last delivered a block at the tip.
+    pub(crate) consensus_heard: Mutex<Option<Instant>>,
+    pub(crate) avoided: Mutex<Avoided>,
+    /// Signalled when the archive may have gained a gap.
+    pub(crate) gaps: Notify,
+    pub(crate) conflict: SetOnce<Conflict>,
+    #[cfg(feature = "adversary")]
+    pub(crate) adversary: Mutex<crate::adversary::Adversary>,
+}
+
+/// A write under way.
+pub(crate) struct Saving {
+    written: oneshot::Receiver<()>,
+    synced: JoinHandle<io::Result<()>>,
+}
+
+impl Saving {
+    /// Waits until the records can be read back. False if the write failed.
+    pub(crate) async fn written(self) -> bool {
+        self.written.await.is_ok()
+    }
+
+    pub(crate) async fn synced(self) -> io::Result<()> {
+        self.synced.await?
+    }
+}
+
+impl Shared {
+    pub(crate) fn height(&self) -> u64 {
+        self.tip.borrow().as_ref().map_or(0, Tip::height)
+    }
+
+    /// The lowest height that the operator keeps.
+    pub(crate) fn floor(&self) -> u64 {
+        self.keep_blocks.map_or(0, |keep| self.height().saturating_sub(keep.max(1))) + 1
+    }
+
+    pub(crate) fn lineage(&self) -> Arc<Lineage> {
+        self.lineage.borrow().clone()
+    }
+
+    pub(crate) fn is_current(&self) -> bool {
+        self.freshness.borrow().is_current(Instant::now()) && !self.conflict.initialized()
+    }
+
+    pub(crate) fn distrust(&self, peer: &Peer, why: &dyn std::fmt::Display) {
+        tracing::warn!(%peer, "avoiding a peer that sent {why}");
+        self.avoided.lock().add(peer, DISTRUST, Instant::now());
+        self.network.shun(peer);
+    }
+
+    /// Runs disk or CPU work off the async threads.
+    pub(crate) async fn blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let this = self.clone();
+        match tokio::task::spawn_blocking(move || work(&this)).await.map_err(|e| e.try_into_panic())
+        {
+            Ok(result) => result,
+            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+            // The runtime is shutting down, and will drop this task.
+            Err(Err(_)) => std::future::pending().await,
+        }
+    }
+
+    /// Keeps a final block in memory, if it is among the newest.
+    pub(crate) fn remember(&self, record: &Record) {
+        let mut recent = self.recent.lock();
+        let held = recent.entry(record.height()).or_insert_with(|| record.clone());
+        if held.certificate.is_none() {
+            *held = record.clone();
+        }
+        if recent.len() > RECENT {
+            recent.pop_first();
+        }
+    }
+
+    pub(crate) fn remembered(&self, height: u64) -> Option<Record> {
+        self.recent.lock().get(&height).cloned()
+    }
+
+    /// Starts to write final blocks, once the disk has room in its queue. The write goes on if the
+    /// result is dropped.
+    pub(crate) async fn save(self: &Arc<Self>, records: Vec<Record>) -> Saving {
+        let permit = self.writes.clone().acquire_owned().await;
+        let (this, (done, written)) = (self.clone(), oneshot::channel());
+        let synced = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            this.write(&records, done).inspect_err(|error| {
+                tracing::error!(%error, "cannot write to the block archive");
+                this.gaps.notify_one();
+            })
+        });
+        Saving { written, synced }
+    }
+
+    fn write(&self, records: &[Record], done: oneshot::Sender<()>) -> io::Result<()> {
+        // A block is of no use after a restart without the set that signed it.
+        let mut saved = self.saved_handovers.lock();
+        let lineage = self.lineage();
+        if *saved != lineage.since(0).len() {
+            self.archive.save_handovers(lineage.since(0))?;
+            *saved = lineage.since(0).len();
+        }
+        drop(saved);
+        let unsynced = self.archive.put(records)?;
+        let _ = done.send(());
+        unsynced.sync()?;
+        self.archive.drop_below(self.floor())
+    }
+
+    /// A block's encoded record. Blocks on the disk.
+    pub(crate) fn read(&self, height: u64) -> Result<Bytes, Absent> {
+        if height < self.floor() {
+            return Err(Absent::Dropped);
+        }
+        if let Some(record) = self.remembered(height) {
+            return Ok(record.bytes().clone());
+        }
+        match self.archive.get(height) {
+            Ok(Lookup::Found(bytes)) => return Ok(bytes),
+            Ok(Lookup::Absent) => {}
+            Ok(Lookup::Damaged) => {
+                tracing::warn!(height, "a block on disk is damaged, and will be fetched again");
+                self.gaps.notify_one();
+            }
+            Err(error) => tracing::error!(height, %error, "cannot read the block archive"),
+        }
+        Err(Absent::NotYet)
+    }
+
+    pub(crate) async fn record(self: &Arc<Self>, height: u64) -> Result<Record, Absent> {
+        match self.remembered(height).filter(|_| height >= self.floor()) {
+            Some(record) => Ok(record),
+            None => {
+                let load =
+                    move |this: &Self| Record::decode(this.read(height)?).or(Err(Absent::NotYet));
+                self.blocking(load).await
+            }
+        }
+    }
+
+    /// The highest run of missing blocks `within`.
+    pub(crate) async fn newest_gap(
+        self: &Arc<Self>,
+        within: RangeInclusive<u64>,
+    ) -> Option<RangeInclusive<u64>> {
+        let held: Vec<u64> = self.recent.lock().keys().copied().collect();
+        let gap = self.blocking(move |this| this.archive.newest_gap(within, |h| held.contains(&h)));
+        gap.await
+            .inspect_err(|error| tracing::error!(%error, "cannot read the block archive"))
+            .ok()?
+    }
+}
+
+/// The wall clock, in milliseconds since 1970.
+pub(crate) fn clock_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}

@@ -1,0 +1,284 @@
+//! The two services' messages. Integers are big-endian, and every other field has a 32-bit length
+//! before it, of zero if it is absent. Decoding proves nothing and never panics.
+
+use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
+use commonware_cryptography::ed25519::Signature;
+use kestrel_ledger::{Certified, Handover, Wire};
+use kestrel_net::ServiceId;
+
+use crate::record::Record;
+
+/// The most handovers in a reply, and the size after which no more are added.
+pub(crate) const MAX_HANDOVERS: usize = 256;
+pub(crate) const HANDOVER_BYTES: usize = 256 << 10;
+/// The most blocks in a reply, and the size after which no more are added.
+pub(crate) const MAX_BLOCKS: usize = 16;
+pub(crate) const BLOCK_BYTES: usize = 1 << 20;
+
+const MAX_RECORDS_SIZE: usize = BLOCK_BYTES + Record::MAX_SIZE + 4 * MAX_BLOCKS + 8;
+const MAX_HEAD_SIZE: usize = 4 * HANDOVER_BYTES;
+
+pub(crate) const HEAD: ServiceId =
+    ServiceId::new("head").max_request(64).max_reply(MAX_HEAD_SIZE + MAX_RECORDS_SIZE);
+pub(crate) const BLOCKS: ServiceId =
+    ServiceId::new("blocks").max_request(16).max_reply(MAX_RECORDS_SIZE);
+
+pub(crate) type Nonce = [u8; 32];
+
+/// Asks for a peer's newest certified header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct HeadRequest {
+    /// The first epoch of the newest set that the asker knows; handovers from it on are sent.
+    pub(crate) epoch: u64,
+    /// The height of the asker's tip.
+    pub(crate) after: u64,
+    pub(crate) want: Want,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Want {
+    /// The header, as soon as there is one above `after`.
+    Announcement,
+    /// The same with the blocks, if the peer has a slot for the asker. Otherwise a prompt refusal.
+    Feed,
+    /// The header and the blocks at once, slot or not.
+    Blocks,
+    /// The header at once, with the peer's signature that it knows none newer.
+    Attestation(Nonce),
+    /// Only the handovers, at once.
+    Handovers,
+}
+
+/// Whether the peer will send the asker each new block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Slot {
+    Full,
+    Free,
+    Granted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct HeadReply {
+    pub(crate) slot: Slot,
+    pub(crate) handovers: Vec<Handover>,
+    /// Absent at genesis.
+    pub(crate) head: Option<Certified>,
+    pub(crate) signature: Option<Signature>,
+    /// Encoded records, from the head downwards.
+    pub(crate) records: Vec<Bytes>,
+}
+
+/// Asks for the records from `top` down to `bottom`. The reply is a list of them, which may stop
+/// early, and is empty if the peer lacks `top` or is too busy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct BlocksRequest {
+    pub(crate) top: u64,
+    pub(crate) bottom: u64,
+}
+
+impl HeadRequest {
+    pub(crate) fn encode(&self) -> Bytes {
+        let mut out = Writer::default();
+        out.0.put_u64(self.epoch);
+        out.0.put_u64(self.after);
+        out.0.put_u8(match self.want {
+            Want::Announcement => 0,
+            Want::Feed => 1,
+            Want::Blocks => 2,
+            Want::Attestation(_) => 3,
+            Want::Handovers => 4,
+        });
+        if let Want::Attestation(nonce) = &self.want {
+            out.0.put_slice(nonce);
+        }
+        out.finish()
+    }
+
+    pub(crate) fn decode(bytes: Bytes) -> Result<Self, Malformed> {
+        let mut reader = Reader::new(bytes);
+        let (epoch, after) = (reader.0.try_get_u64()?, reader.0.try_get_u64()?);
+        let want = match reader.0.try_get_u8()? {
+            0 => Want::Announcement,
+            1 => Want::Feed,
+            2 => Want::Blocks,
+            3 => {
+                let mut nonce = Nonce::default();
+                reader.0.try_copy_to_slice(&mut nonce)?;
+                Want::Attestation(nonce)
+            }
+            4 => Want::Handovers,
+            _ => return Err(Malformed),
+        };
+        reader.end().map(|()| Self { epoch, after, want })
+    }
+
+    /// The service, with a reply no larger than this request can honestly get.
+    pub(crate) fn service(&self) -> ServiceId {
+        match self.want {
+            Want::Feed | Want::Blocks => HEAD,
+            _ => HEAD.max_reply(MAX_HEAD_SIZE),
+        }
+    }
+}
+
+impl HeadReply {
+    pub(crate) fn height(&self) -> u64 {
+        self.head.as_ref().map_or(0, |head| head.header.height)
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        let mut out = Writer::default();
+        out.0.put_u8(self.slot as u8);
+        out.list(self.handovers.iter().map(Wire::to_bytes));
+        out.optional(self.head.as_ref());
+        out.optional(self.signature.as_ref());
+        out.list(self.records.iter());
+        out.finish()
+    }
+
+    pub(crate) fn decode(bytes: Bytes) -> Result<Self, Malformed> {
+        let mut reader = Reader::new(bytes);
+        let slots = [Slot::Full, Slot::Free, Slot::Granted];
+        let reply = Self {
+            slot: *slots.get(usize::from(reader.0.try_get_u8()?)).ok_or(Malformed)?,
+            handovers: reader.list(MAX_HANDOVERS)?.iter().map(parse).collect::<Result<_, _>>()?,
+            head: reader.optional()?,
+            signature: reader.optional()?,
+            records: reader.list(MAX_BLOCKS)?,
+        };
+        reader.end().map(|()| reply)
+    }
+}
+
+impl BlocksRequest {
+    pub(crate) fn encode(&self) -> Bytes {
+        [self.top.to_be_bytes(), self.bottom.to_be_bytes()].concat().into()
+    }
+
+    pub(crate) fn decode(bytes: Bytes) -> Result<Self, Malformed> {
+        let mut reader = Reader::new(bytes);
+        let request = Self { top: reader.0.try_get_u64()?, bottom: reader.0.try_get_u64()? };
+        reader.end().map(|()| request)
+    }
+}
+
+pub(crate) fn encode_list(items: impl ExactSizeIterator<Item: AsRef<[u8]>>) -> Bytes {
+    let mut out = Writer::default();
+    out.list(items);
+    out.finish()
+}
+
+pub(crate) fn decode_list(bytes: Bytes, most: usize) -> Result<Vec<Bytes>, Malformed> {
+    let mut reader = Reader::new(bytes);
+    let items = reader.list(most)?;
+    reader.end().map(|()| items)
+}
+
+pub(crate) fn parse<T: Wire>(bytes: &Bytes) -> Result<T, Malformed> {
+    T::from_bytes(bytes).map_err(|_| Malformed)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Malformed;
+
+impl From<TryGetError> for Malformed {
+    fn from(_: TryGetError) -> Self {
+        Self
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Writer(BytesMut);
+
+impl Writer {
+    pub(crate) fn field(&mut self, bytes: &[u8]) {
+        self.0.put_u32(bytes.len() as u32);
+        self.0.put_slice(bytes);
+    }
+
+    pub(crate) fn optional(&mut self, value: Option<&impl Wire>) {
+        self.field(&value.map(Wire::to_bytes).unwrap_or_default());
+    }
+
+    fn list(&mut self, items: impl ExactSizeIterator<Item: AsRef<[u8]>>) {
+        self.0.put_u32(items.len() as u32);
+        items.for_each(|item| self.field(item.as_ref()));
+    }
+
+    pub(crate) fn finish(self) -> Bytes {
+        self.0.freeze()
+    }
+}
+
+pub(crate) struct Reader(Bytes);
+
+impl Reader {
+    pub(crate) fn new(bytes: Bytes) -> Self {
+        Self(bytes)
+    }
+
+    fn field(&mut self) -> Result<Bytes, Malformed> {
+        let len = self.0.try_get_u32()? as usize;
+        if len > self.0.len() { Err(Malformed) } else { Ok(self.0.split_to(len)) }
+    }
+
+    pub(crate) fn value<T: Wire>(&mut self) -> Result<T, Malformed> {
+        parse(&self.field()?)
+    }
+
+    pub(crate) fn optional<T: Wire>(&mut self) -> Result<Option<T>, Malformed> {
+        Some(self.field()?).filter(|bytes| !bytes.is_empty()).as_ref().map(parse).transpose()
+    }
+
+    fn list(&mut self, most: usize) -> Result<Vec<Bytes>, Malformed> {
+        let count = self.0.try_get_u32()? as usize;
+        if count > most { Err(Malformed) } else { (0..count).map(|_| self.field()).collect() }
+    }
+
+    pub(crate) fn end(self) -> Result<(), Malformed> {
+        if self.0.is_empty() { Ok(()) } else { Err(Malformed) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::testing::Committee;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn reply() -> HeadReply {
+        let tip = Committee::new(4, 10, kestrel_trie::Hash([1; 32])).step();
+        HeadReply {
+            slot: Slot::Granted,
+            handovers: vec![Handover(tip.certified())],
+            head: Some(tip.certified()),
+            signature: None,
+            records: vec![Record::new(tip.block, Some(tip.certificate)).bytes().clone()],
+        }
+    }
+
+    #[test]
+    fn messages_survive_the_trip() {
+        use Want::*;
+        for want in [Announcement, Feed, Blocks, Attestation([7; 32]), Handovers] {
+            let request = HeadRequest { epoch: 1, after: u64::MAX, want };
+            assert_eq!(HeadRequest::decode(request.encode()), Ok(request));
+        }
+        assert_eq!(HeadReply::decode(reply().encode()), Ok(reply()));
+    }
+
+    #[test]
+    fn damaged_replies_never_panic() {
+        let intact = reply().encode();
+        proptest!(|(at in 0..intact.len(), byte: u8, len in 0..=intact.len())| {
+            let mut bytes = intact.to_vec();
+            bytes[at] = byte;
+            if let Ok(reply) = HeadReply::decode(bytes.clone().into()) {
+                reply.records.into_iter().for_each(|record| drop(Record::decode(record)));
+            }
+            bytes.truncate(len);
+            let _ = HeadReply::decode(bytes.into());
+        });
+    }
+}

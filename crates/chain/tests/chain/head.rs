@@ -1,0 +1,150 @@
+//! Finding the head, knowing that it is current, and following it.
+
+use std::time::Duration;
+
+use kestrel_chain::{AddError, Misbehave};
+use kestrel_ledger::{Action, Block, Header, testing};
+use tokio::time::sleep;
+
+use crate::world::{FOLLOWER, Options, World, eventually, via};
+
+const STALE: Misbehave = Misbehave { stale_head: true, forge_head: false, share: 1.0 };
+const FORGE: Misbehave = Misbehave { stale_head: false, forge_head: true, share: 1.0 };
+
+#[tokio::test]
+async fn validators_at_genesis_are_current_only_together() {
+    let mut world = World::new();
+    let pair = [0, 1].map(|index| world.start(index, Options::default()));
+    sleep(Duration::from_secs(3)).await;
+    assert!(pair.iter().all(|node| !node.chain.is_current()), "one other may be the liar");
+
+    let third = world.start(2, Options::default());
+    eventually(async || pair.iter().chain([&third]).all(|node| node.chain.is_current())).await;
+
+    let [alone, other] = pair;
+    drop((other, third));
+    eventually(async || !alone.chain.is_current()).await;
+}
+
+#[tokio::test]
+async fn an_old_disk_is_current_only_once_it_has_reached_a_halted_head() {
+    let mut world = World::new();
+    world.grow(5);
+    let disk = world.start_full(FOLLOWER).await.stop();
+    world.grow(1);
+    let old = world.start(FOLLOWER, Options { dir: Some(disk), ..Options::default() });
+    assert_eq!((old.height(), old.chain.is_current()), (5, false));
+
+    let _validators = [world.start_full(0).await, {
+        old.reaches(6).await;
+        assert!(!old.chain.is_current(), "one validator's word is not enough");
+        world.start_full(1).await
+    }];
+    old.chain.caught_up().await;
+}
+
+#[tokio::test]
+async fn a_blank_node_follows_the_sets_from_genesis_and_passes_them_on() {
+    let mut world = World::new();
+    // More handovers than fit one reply, and none of the first validators left.
+    for index in 0..130 {
+        world.change(Action::Add(testing::candidate(4 + index % 5)));
+        let leaver = if index < 4 { index } else { 4 + (index + 1) % 5 };
+        world.change(Action::Remove(testing::node_key(leaver).mesh_key()));
+    }
+    let source = world.start(FOLLOWER, Options::default());
+    source
+        .add(&world.tips.iter().filter(|t| t.handover().is_some()).cloned().collect::<Vec<_>>())
+        .await;
+    source.add(world.grow(3)).await;
+
+    let first = world.start(FOLLOWER + 1, via(&[&source]));
+    first.reaches(world.height()).await;
+    drop(source);
+    let second = world.start(FOLLOWER + 2, via(&[&first]));
+    second.reaches(world.height()).await;
+    assert_eq!(second.chain.handovers(0, usize::MAX).len(), 260);
+
+    second.add(&world.tips[world.tips.len() - 1..]).await;
+    let restarted = world.start(FOLLOWER + 2, Options { dir: Some(second.stop()), ..via(&[]) });
+    assert_eq!(restarted.chain.tip().borrow().as_ref(), world.tips.last());
+    assert_eq!(restarted.chain.validators(), *world.committee.set());
+}
+
+#[tokio::test]
+async fn one_honest_peer_among_liars_is_enough() {
+    let mut world = World::new();
+    world.grow(3);
+    let mut validators = Vec::new();
+    for (index, lies) in [STALE, STALE, FORGE, Misbehave::default()].into_iter().enumerate() {
+        validators.push(world.start_full(index).await);
+        validators[index].chain.misbehave(lies);
+    }
+    eventually(async || validators[3].chain.is_current()).await;
+    world.grow(20);
+    for validator in &validators {
+        validator.add(&world.tips[3..]).await;
+    }
+
+    let joiner = world.start(FOLLOWER, Options::default());
+    for _ in 0..5 {
+        let tip = world.live(Vec::new());
+        validators[3].add(std::slice::from_ref(&tip)).await;
+        joiner.reaches(tip.height()).await;
+        assert_eq!(joiner.chain.tip().borrow().as_ref(), Some(&tip));
+    }
+    eventually(async || {
+        validators[3].add(&[world.live(Vec::new())]).await;
+        joiner.reaches(world.height()).await;
+        joiner.chain.is_current()
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn followers_relay_so_that_a_validator_sends_few_copies() {
+    const FOLLOWERS: usize = 24;
+    const BLOCKS: u64 = 8;
+    let mut world = World::new();
+    let validator = world.start(0, Options::default());
+    let followers: Vec<_> = (0..FOLLOWERS).map(|i| world.start(FOLLOWER + i, via(&[]))).collect();
+    let key = testing::account_key(0);
+    let transfers = vec![key.transfer(world.genesis().chain_id(), key.address(), 1, 0); 1000];
+    let mut run = async |blocks| {
+        let before = validator.network.traffic().sent;
+        for _ in 0..blocks {
+            validator.add(&[world.live(transfers.clone())]).await;
+            for follower in &followers {
+                follower.reaches(world.height()).await;
+            }
+            sleep(Duration::from_millis(200)).await;
+        }
+        (validator.network.traffic().sent - before) / (blocks * 144_000)
+    };
+    run(5).await;
+    let copies = run(BLOCKS).await;
+    assert!(copies < FOLLOWERS as u64 / 2, "{copies} copies of each block");
+}
+
+#[tokio::test]
+async fn two_final_blocks_at_one_height_halt_the_node() {
+    let mut world = World::new();
+    world.grow(3);
+    let (real, set) = (world.tips[2].clone(), world.committee.set().clone());
+    let header = Header { timestamp: 1, ..real.block.header().clone() };
+    let rival = world.certify(Block::seal(header, Vec::new()), &set);
+
+    let from_consensus = world.start_full(FOLLOWER).await;
+    let added =
+        from_consensus.chain.add(rival.block.clone(), Some(rival.certificate.clone())).await;
+    assert!(matches!(added, Err(AddError::Conflict(_))));
+
+    let (from_peer, forked) = (world.start_full(0).await, world.start(1, Options::default()));
+    // The other node may have fetched the real block first, and then it is the one to halt.
+    let _ = forked.chain.add(rival.block.clone(), Some(rival.certificate.clone())).await;
+    let conflict = tokio::select! {
+        conflict = from_peer.chain.halted() => conflict,
+        conflict = forked.chain.halted() => conflict,
+    };
+    assert_eq!(conflict.height, 3);
+}

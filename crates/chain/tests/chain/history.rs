@@ -1,0 +1,116 @@
+//! The blocks below the head: fetching, backfill, bounds, damage and checkpoints.
+
+use std::{fs, os::unix::fs::FileExt};
+
+use bytes::Bytes;
+use kestrel_chain::Absent;
+use kestrel_ledger::{Action, Block, Checkpoint, Header, Trust, testing};
+use kestrel_net::{Lane, ServiceId};
+
+use crate::world::{FOLLOWER, Node, Options, World, eventually, via};
+
+async fn holds_all(node: &Node, world: &World) -> bool {
+    for tip in &world.tips {
+        match node.chain.block(tip.height()).await {
+            Ok(block) => assert_eq!(block, tip.block),
+            Err(_) => return false,
+        }
+    }
+    true
+}
+
+#[tokio::test]
+async fn a_gap_is_fetched_past_peers_that_corrupt_and_stall() {
+    const BLOCKS: ServiceId = ServiceId::new("blocks");
+    let mut world = World::new();
+    world.grow(40);
+    let honest = world.start_full(0).await;
+    let (corrupting, stalling) = (world.start_full(1).await, world.start_full(2).await);
+    let (network, source) = (corrupting.network.clone(), honest.network.address().clone());
+    corrupting.network.register(BLOCKS, move |_, _, request| {
+        let (network, source) = (network.clone(), source.clone());
+        async move {
+            let mut reply =
+                network.call(&source, BLOCKS, Lane::Urgent, request).await.unwrap().to_vec();
+            let at = rand::random_range(0..reply.len());
+            reply[at] ^= 1;
+            Bytes::from(reply)
+        }
+    });
+    stalling.network.register(BLOCKS, |_, _, _| std::future::pending());
+
+    let joiner = world.start(FOLLOWER, Options::default());
+    joiner.reaches(40).await;
+    assert_eq!(joiner.chain.block(10).await, Err(Absent::NotYet));
+    eventually(async || joiner.chain.fetch(10..=20).await.is_ok()).await;
+    let expected: Vec<_> = world.tips[9..].iter().map(|tip| tip.block.clone()).collect();
+    assert_eq!(joiner.chain.fetch(10..=40).await, Ok(expected));
+    assert_eq!(joiner.chain.fetch(40..=41).await, Err(Absent::NotYet));
+}
+
+#[tokio::test]
+async fn history_is_backfilled_with_proofs_and_repaired() {
+    let mut world = World::new();
+    world.grow(61);
+    let source = world.start(0, Options::default());
+    for tip in &world.tips {
+        let certificate = (tip.height() % 5 != 0).then(|| tip.certificate.clone());
+        source.chain.add(tip.block.clone(), certificate).await.unwrap();
+    }
+    let joiner = world.start(FOLLOWER, Options::default());
+    joiner.chain.start_backfill();
+    eventually(async || holds_all(&joiner, &world).await).await;
+    for tip in &world.tips {
+        let proof = joiner.chain.proof(tip.height()).await.unwrap();
+        assert_eq!(Trust::new(world.genesis()).verify_final(&proof), Ok(tip.block.header()));
+    }
+
+    let file = fs::read_dir(joiner.dir.path()).unwrap().next().unwrap().unwrap().path();
+    let file = fs::File::options().write(true).open(file).unwrap();
+    file.write_all_at(&[0xff; 3000], file.metadata().unwrap().len() - 5000).unwrap();
+    assert!(!holds_all(&joiner, &world).await);
+    eventually(async || holds_all(&joiner, &world).await).await;
+}
+
+#[tokio::test]
+async fn a_bound_tells_dropped_from_not_yet() {
+    let mut world = World::new();
+    world.grow(30);
+    let _source = world.start_full(0).await;
+    let node = world.start(FOLLOWER, Options { keep_blocks: Some(10), ..Options::default() });
+    node.chain.start_backfill();
+    eventually(async || node.chain.block(21).await.is_ok()).await;
+    assert_eq!(node.chain.block(20).await, Err(Absent::Dropped));
+    assert_eq!(node.chain.fetch(20..=30).await, Err(Absent::Dropped));
+    assert_eq!(node.chain.block(31).await, Err(Absent::NotYet));
+}
+
+#[tokio::test]
+async fn a_pinned_node_ignores_retired_keys_and_still_serves_the_old_handovers() {
+    let mut world = World::new();
+    let retired = world.committee.set().clone();
+    world.change(Action::Add(testing::candidate(4)));
+    world.change(Action::Remove(testing::node_key(0).mesh_key()));
+    let chain_id = *world.genesis().chain_id();
+    let checkpoint = Some(Checkpoint { chain_id, set: world.committee.set().clone() });
+    world.grow(5);
+
+    let mut elsewhere = world.committee.clone();
+    let far_ahead = (0..100).map(|_| elsewhere.step()).last().unwrap();
+    let header = Header { set: retired.digest(), ..far_ahead.block.header().clone() };
+    let forger = world.start(FOLLOWER, Options::default());
+    forger.add(&[world.certify(Block::seal(header, Vec::new()), &retired)]).await;
+    let honest = world.start_full(FOLLOWER + 1).await;
+    let pinned = world.start(FOLLOWER + 2, Options { checkpoint, ..via(&[&forger]) });
+    eventually(async || pinned.network.peers().iter().any(|info| info.connected)).await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert_eq!(pinned.height(), 0);
+    drop(forger);
+
+    pinned.network.add_peers([honest.network.address().clone()]);
+    pinned.chain.start_backfill();
+    eventually(async || holds_all(&pinned, &world).await).await;
+    assert!(pinned.chain.proof(1).await.is_ok_and(|proof| proof.headers.len() == 1));
+    drop(honest);
+    world.start(FOLLOWER + 3, via(&[&pinned])).reaches(world.height()).await;
+}

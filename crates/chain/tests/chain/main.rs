@@ -1,0 +1,6 @@
+//! Whole chains over real sockets and disks.
+#![allow(clippy::unwrap_used)]
+
+mod head;
+mod history;
+mod world;

@@ -1,0 +1,162 @@
+//! A chain with real certificates, and nodes that hold it on real disks behind real sockets.
+
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use kestrel_chain::{Chain, Config};
+use kestrel_ledger::{
+    Action, Block, Checkpoint, Genesis, Header, Tip, Transfer, ValidatorSet,
+    testing::{self, Committee},
+};
+use kestrel_net::{Network, Peer};
+use kestrel_trie::Hash;
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+pub const EPOCH: u64 = 10;
+/// Test keys from here on never join a set.
+pub const FOLLOWER: usize = 100;
+
+pub struct Node {
+    pub chain: Chain,
+    pub network: Network,
+    pub dir: Arc<TempDir>,
+}
+
+impl Node {
+    pub fn height(&self) -> u64 {
+        self.chain.tip().borrow().as_ref().map_or(0, Tip::height)
+    }
+
+    pub async fn reaches(&self, height: u64) {
+        eventually(async || self.height() >= height).await;
+    }
+
+    pub async fn add(&self, tips: &[Tip]) {
+        for tip in tips {
+            self.chain.add(tip.block.clone(), Some(tip.certificate.clone())).await.unwrap();
+        }
+    }
+
+    /// Stops the node and leaves its disk.
+    pub fn stop(self) -> Arc<TempDir> {
+        self.dir.clone()
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.chain.close();
+        self.network.close();
+    }
+}
+
+#[derive(Default)]
+pub struct Options {
+    pub seeds: Vec<Peer>,
+    pub dir: Option<Arc<TempDir>>,
+    pub checkpoint: Option<Checkpoint>,
+    pub keep_blocks: Option<u64>,
+}
+
+pub fn via(nodes: &[&Node]) -> Options {
+    let seeds = nodes.iter().map(|node| node.network.address().clone()).collect();
+    Options { seeds, ..Options::default() }
+}
+
+pub struct World {
+    pub committee: Committee,
+    /// Every final block, from height 1.
+    pub tips: Vec<Tip>,
+    /// Keeps the genesis validators' ports until their nodes start.
+    ports: Vec<Option<std::net::TcpListener>>,
+}
+
+impl World {
+    pub fn new() -> Self {
+        let ports = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let validators = ports.iter().enumerate().map(|(index, port)| {
+            let address = || port.local_addr().unwrap().to_string().parse().unwrap();
+            testing::node_key(index).candidate(address(), address())
+        });
+        let committee = Committee::of(validators.collect(), EPOCH, Hash([1; 32]));
+        Self { committee, tips: Vec::new(), ports: ports.map(Some).into() }
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        self.committee.genesis()
+    }
+
+    pub fn height(&self) -> u64 {
+        self.tips.len() as u64
+    }
+
+    /// Starts the node with test key `index`. The first four listen where genesis says.
+    pub fn start(&mut self, index: usize, options: Options) -> Node {
+        let reserved = self.ports.get_mut(index).and_then(Option::take);
+        let listen = reserved.map_or(([127, 0, 0, 1], 0).into(), |port| port.local_addr().unwrap());
+        let network_id = self.genesis().chain_id().0;
+        let config =
+            kestrel_net::Config { network_id, listen, advertise: None, seeds: options.seeds };
+        let network = Network::bind(config).unwrap();
+        let dir = options.dir.unwrap_or_else(|| Arc::new(TempDir::new().unwrap()));
+        let config = Config {
+            dir: dir.path().into(),
+            genesis: self.genesis().clone(),
+            checkpoint: options.checkpoint,
+            key: testing::node_key(index),
+            keep_blocks: options.keep_blocks,
+        };
+        Node { chain: Chain::open(config, network.clone()).unwrap(), network, dir }
+    }
+
+    /// Starts a node that has every block so far.
+    pub async fn start_full(&mut self, index: usize) -> Node {
+        let node = self.start(index, Options::default());
+        node.add(&self.tips).await;
+        node
+    }
+
+    /// Makes blocks whose timestamps are long past.
+    pub fn grow(&mut self, blocks: u64) -> &[Tip] {
+        let from = self.tips.len();
+        self.tips.extend((0..blocks).map(|_| self.committee.step()));
+        &self.tips[from..]
+    }
+
+    /// Makes blocks to the end of an epoch that changes the set.
+    pub fn change(&mut self, action: Action) {
+        let change = self.committee.change(action);
+        self.tips.push(self.committee.extend(Hash([1; 32]), Vec::new(), vec![change]));
+        self.grow(EPOCH - 1 - self.height() % EPOCH);
+        assert!(self.tips.last().unwrap().handover().is_some());
+    }
+
+    /// Makes a block that is stamped now, on top of `parent` or of the last old block.
+    pub fn live(&mut self, transfers: Vec<Transfer>) -> Tip {
+        let parent = self.tips.last().map_or(self.genesis().block(), |tip| &tip.block).clone();
+        let template = self.committee.step();
+        let timestamp = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+        let header =
+            Header { parent: parent.digest(), timestamp, ..template.block.header().clone() };
+        let tip = self.certify(Block::seal(header, transfers), &template.set);
+        self.tips.push(tip.clone());
+        tip
+    }
+
+    pub fn certify(&mut self, block: Block, set: &ValidatorSet) -> Tip {
+        let certificate = self.committee.certify(block.header(), set, 0..set.quorum());
+        Tip { block: Arc::new(block), certificate, set: set.clone(), next_set: set.clone() }
+    }
+}
+
+pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
+    let wait = async {
+        while !holds().await {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(90), wait).await.expect("it never happened");
+}
