@@ -1,0 +1,49 @@
+//! The ledger's rules, through its public interface.
+#![expect(clippy::unwrap_used, reason = "a test's helpers may fail as its body does")]
+
+mod changes;
+mod encoding;
+mod engine;
+mod execution;
+mod signatures;
+mod trust;
+mod vectors;
+
+use kestrel_ledger::{
+    Action, Tip,
+    testing::{Committee, candidate},
+};
+use kestrel_trie::Hash;
+
+const ROOT: Hash = Hash([7; 32]);
+
+/// Four validators and epochs of eight blocks, of which the last two take no changes.
+fn committee() -> Committee {
+    Committee::new(4, 8, ROOT)
+}
+
+fn add(node: usize) -> Action {
+    Action::Add(candidate(node))
+}
+
+fn remove(node: usize) -> Action {
+    Action::Remove(candidate(node).validator.mesh_key)
+}
+
+/// Makes a block final that brings `action`.
+fn enact(chain: &mut Committee, action: Action) -> Tip {
+    let change = chain.change(action);
+    let tip = chain.extend(ROOT, Vec::new(), vec![change.clone()]);
+    assert_eq!(tip.block.header().changes.last(), Some(&change));
+    tip
+}
+
+/// Makes empty blocks final, up to the end of an epoch.
+fn finish_epoch(chain: &mut Committee) -> Tip {
+    loop {
+        let tip = chain.step();
+        if chain.genesis().epochs().is_last(tip.height()) {
+            return tip;
+        }
+    }
+}

@@ -1,0 +1,76 @@
+use kestrel_ledger::{
+    Address, ChainId, Signature, Transfer, all_signed, badly_signed, testing::account_key,
+};
+
+const CHAIN: ChainId = ChainId([1; 32]);
+
+fn signed(count: usize) -> Vec<Transfer> {
+    (0..count)
+        .map(|i| account_key(i % 50).transfer(&CHAIN, Address([2; 32]), 1, i as u64))
+        .collect()
+}
+
+/// The verdict of all three ways to check, which must agree.
+fn verdict(transfer: Transfer) -> bool {
+    let batch = [signed(20), vec![transfer]].concat();
+    let alone = transfer.is_signed(&CHAIN);
+    assert_eq!(all_signed(&CHAIN, &batch), alone);
+    assert_eq!(badly_signed(&CHAIN, &batch), if alone { vec![] } else { vec![20] });
+    alone
+}
+
+#[test]
+fn the_signature_covers_every_field_and_the_chain() {
+    let good = signed(1)[0];
+    assert!(verdict(good));
+    assert!(!verdict(Transfer { from: account_key(1).address(), ..good }));
+    assert!(!verdict(Transfer { to: good.from, ..good }));
+    assert!(!verdict(Transfer { amount: 2, ..good }));
+    assert!(!verdict(Transfer { nonce: 1, ..good }));
+    assert!(!good.is_signed(&ChainId([2; 32])));
+}
+
+#[test]
+fn exactly_the_forged_ones_are_found() {
+    assert!(all_signed(&CHAIN, &[]));
+    let all: Vec<usize> = (0..300).collect();
+    for forged in [&[][..], &[0], &[299], &[17, 18, 19, 150], &all] {
+        let mut transfers = signed(300);
+        forged.iter().for_each(|&index| transfers[index].amount += 1);
+        assert_eq!(badly_signed(&CHAIN, &transfers), forged);
+        assert_eq!(all_signed(&CHAIN, &transfers), forged.is_empty());
+    }
+}
+
+#[test]
+fn small_order_and_non_canonical_points_pass_as_zip_215_says() {
+    let points = [
+        "0100000000000000000000000000000000000000000000000000000000000000",
+        "0100000000000000000000000000000000000000000000000000000000000080",
+        "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+        "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+    ];
+    for (key, commitment) in points.iter().flat_map(|key| points.map(|point| (key, point))) {
+        let signature = format!("{commitment}{}", "00".repeat(32)).parse().unwrap();
+        assert!(verdict(Transfer { from: key.parse().unwrap(), signature, ..signed(1)[0] }));
+    }
+}
+
+#[test]
+fn a_scalar_raised_by_the_group_order_fails() {
+    let order: Address =
+        "edd3f55c1a631258d69cf7a2def9de1400000000000000000000000000000010".parse().unwrap();
+    let good = signed(1)[0];
+    let (mut bytes, mut carry) = (good.signature.0, 0);
+    for (byte, add) in bytes[32..].iter_mut().zip(order.0) {
+        [carry, *byte] = (u16::from(*byte) + u16::from(add) + u16::from(carry)).to_be_bytes();
+    }
+    assert!(!verdict(Transfer { signature: Signature(bytes), ..good }));
+}
+
+#[test]
+fn a_sender_that_is_no_curve_point_fails() {
+    let mut from = Address([0; 32]);
+    from.0[0] = 2;
+    assert!(!verdict(Transfer { from, ..signed(1)[0] }));
+}
