@@ -1,3 +1,103 @@
-//! The operator's command.
+//! The operator's command. Results go to standard output and all else to standard error. A failure
+//! is one line and exit code 1.
 
-fn main() {}
+/// `println!` that returns an error where that would panic, as when a pipe's reader has left.
+macro_rules! say {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        writeln!(std::io::stdout(), $($argument)*)?
+    }};
+}
+
+mod accounts;
+mod db;
+mod devnet;
+mod keys;
+mod remote;
+mod run;
+mod setup;
+mod signals;
+mod status;
+mod testnet;
+mod validator;
+mod wallet;
+
+use std::{io, process::ExitCode};
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs and operates the nodes of a Kestrel payments chain.
+#[derive(Parser)]
+#[command(name = "kestrel", version)]
+enum Command {
+    /// Make a home for a new node of an existing chain
+    Init(setup::Init),
+    /// Run a node
+    Run(run::Args),
+    /// Show what a node is doing
+    Status(status::Args),
+    /// Look up an account, and check the answer against the validators' signatures
+    Balance(wallet::Balance),
+    /// Make a payment and wait until it is final
+    Send(wallet::Send),
+    /// Make a key for an account, a governor or a node
+    Keygen(keys::Keygen),
+    /// Print the address of an account's or a governor's key
+    Address(keys::Address),
+    /// List and change the validators
+    #[command(subcommand)]
+    Validator(validator::Command),
+    /// Look inside a stopped node's state
+    #[command(subcommand)]
+    Db(db::Command),
+    /// Make the genesis file of a new chain
+    Genesis(setup::NewGenesis),
+    /// Write the homes of a whole test network
+    Testnet(testnet::Args),
+    /// Run a whole local network until Ctrl-C
+    Devnet(devnet::Args),
+    /// Print the completion script for a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    let Err(error) = dispatch(Command::parse()) else { return ExitCode::SUCCESS };
+    if error.downcast_ref().is_none_or(|io: &io::Error| io.kind() != io::ErrorKind::BrokenPipe) {
+        eprintln!("error: {error:#}");
+    }
+    ExitCode::FAILURE
+}
+
+fn dispatch(command: Command) -> Result<()> {
+    match command {
+        Command::Init(args) => args.run(),
+        Command::Run(args) => args.run(),
+        Command::Status(args) => block_on(args.run()),
+        Command::Balance(args) => block_on(args.run()),
+        Command::Send(args) => block_on(args.run()),
+        Command::Keygen(args) => args.run(),
+        Command::Address(args) => args.run(),
+        Command::Validator(command) => block_on(command.run()),
+        Command::Db(command) => command.run(),
+        Command::Genesis(args) => args.run(),
+        Command::Testnet(args) => args.run(),
+        Command::Devnet(args) => block_on(args.run()),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "kestrel", &mut script);
+            Ok(io::Write::write_all(&mut io::stdout(), &script)?)
+        }
+    }
+}
+
+fn block_on(task: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(task);
+    // A name lookup that hangs must not hold up the exit.
+    runtime.shutdown_background();
+    result
+}

@@ -59,7 +59,7 @@ pub struct State {
     pub retain_blocks: NonZeroU64,
     /// Whether missing state is fetched in the background.
     pub fill: bool,
-    /// Memory for cached pages, in megabytes.
+    /// Memory for cached pages, in MiB.
     pub cache_mb: u32,
 }
 
@@ -95,22 +95,22 @@ impl Default for Listen {
 
 impl Default for State {
     fn default() -> Self {
-        Self { retain_blocks: const { NonZeroU64::new(120).unwrap() }, fill: true, cache_mb: 512 }
+        Self { retain_blocks: const { NonZeroU64::new(120).unwrap() }, fill: true, cache_mb: 256 }
     }
 }
 
 impl State {
     /// `cache_mb` in bytes.
-    pub fn cache_bytes(&self) -> usize {
-        self.cache_mb as usize * 1_000_000
+    pub fn cache_bytes(&self) -> u64 {
+        u64::from(self.cache_mb) << 20
     }
 }
 
 impl Default for Mempool {
     fn default() -> Self {
         Self {
-            max_transfers: const { NonZeroUsize::new(200_000).unwrap() },
-            max_per_sender: const { NonZeroUsize::new(20_000).unwrap() },
+            max_transfers: const { NonZeroUsize::new(100_000).unwrap() },
+            max_per_sender: const { NonZeroUsize::new(16_384).unwrap() },
         }
     }
 }

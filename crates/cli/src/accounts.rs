@@ -1,0 +1,128 @@
+//! Turns a chain's first accounts into a state root or a store, in bounded memory.
+//!
+//! The trie wants leaves in key order. Keys are hashes, so dealing them into 256 temporary files by
+//! their first byte gives equal shares, and only one share at a time is sorted in memory.
+
+use std::{
+    convert::Infallible,
+    fs::File,
+    io::{BufRead, BufReader, BufWriter, Read, Seek, Write},
+    num::NonZeroUsize,
+    path::Path,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_ledger::{Account, Address, Population};
+use kestrel_store::Store;
+use kestrel_trie::{
+    Hash, Key, Leaf,
+    stream::{self, Packing},
+};
+use rayon::prelude::*;
+
+/// An address or a key, then a big-endian balance.
+type Record = [u8; RECORD];
+const RECORD: usize = 40;
+
+/// Accounts whose supply fits 64 bits, dealt into files that vanish when closed.
+pub struct Accounts {
+    shares: Vec<BufWriter<File>>,
+    supply: u64,
+}
+
+impl Accounts {
+    /// Reads a file of 40-byte records in any order. `scratch` needs room for as much again.
+    pub fn read(path: &Path, scratch: &Path) -> Result<Self> {
+        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+        let mut file = BufReader::with_capacity(1 << 20, file);
+        let mut accounts = Self::new(scratch)?;
+        let mut record = [0; RECORD];
+        while !file.fill_buf()?.is_empty() {
+            file.read_exact(&mut record).with_context(|| {
+                format!("{} is not whole records of 40 bytes (address, balance)", path.display())
+            })?;
+            let (address, balance) = split(&record);
+            accounts.push(Address(address).key(), balance)?;
+        }
+        Ok(accounts)
+    }
+
+    /// Works out a test network's accounts, on all cores.
+    pub fn derive(population: &Population, scratch: &Path) -> Result<Self> {
+        const BATCH: u64 = 1 << 18;
+        let mut accounts = Self::new(scratch)?;
+        for start in (0..population.accounts).step_by(BATCH as usize) {
+            let batch = start..population.accounts.min(start + BATCH);
+            let keys: Vec<Key> =
+                batch.into_par_iter().map(|index| population.address(index).key()).collect();
+            keys.into_iter().try_for_each(|key| accounts.push(key, population.balance))?;
+        }
+        Ok(accounts)
+    }
+
+    fn new(scratch: &Path) -> Result<Self> {
+        let shares = (0..=u8::MAX)
+            .map(|_| Ok(BufWriter::with_capacity(1 << 16, tempfile::tempfile_in(scratch)?)))
+            .collect::<Result<_>>()
+            .with_context(|| format!("cannot write in {}", scratch.display()))?;
+        Ok(Self { shares, supply: 0 })
+    }
+
+    fn push(&mut self, key: Key, balance: u64) -> Result<()> {
+        self.supply =
+            self.supply.checked_add(balance).context("the balances add up to more than 64 bits")?;
+        let share = &mut self.shares[usize::from(key.0[0])];
+        share.write_all(&key.0)?;
+        Ok(share.write_all(&balance.to_be_bytes())?)
+    }
+
+    /// The state root. Nothing is stored.
+    pub fn root(self) -> Result<Hash> {
+        let packing = const {
+            Packing {
+                levels: NonZeroUsize::new(8).unwrap(),
+                bucket: NonZeroUsize::new(512).unwrap(),
+            }
+        };
+        self.feed(|leaves| Ok(stream::build(leaves, packing, |_| Ok::<_, Infallible>(()))?))
+    }
+
+    /// Writes a new store whose height 0 is these accounts, and returns its root.
+    pub fn store(self, path: &Path) -> Result<Hash> {
+        let store = Store::open(path, kestrel_store::Config::default())?;
+        self.feed(|leaves| Ok(store.load(leaves)?.root()))
+    }
+
+    /// A share that cannot be read ends the leaves early, and its error replaces the result.
+    fn feed(
+        self,
+        consume: impl FnOnce(&mut dyn Iterator<Item = Leaf>) -> Result<Hash>,
+    ) -> Result<Hash> {
+        ensure!(self.supply > 0, "the accounts hold no money, and a chain can never mint any");
+        let mut failure = None;
+        let shares = self.shares.into_iter().map(sorted);
+        let records = shares.map_while(|share| share.map_err(|error| failure = Some(error)).ok());
+        let root = consume(&mut records.flatten().map(|record| {
+            let (key, balance) = split(&record);
+            Leaf { key: Key(key), value: Account { balance, nonce: 0 }.to_value() }
+        }));
+        failure.map_or(root, Err)
+    }
+}
+
+fn sorted(share: BufWriter<File>) -> Result<Vec<Record>> {
+    let mut file = share.into_inner()?;
+    let mut records = vec![[0; RECORD]; usize::try_from(file.stream_position()?)? / RECORD];
+    file.rewind()?;
+    file.read_exact(records.as_flattened_mut())?;
+    records.sort_unstable();
+    if let Some(pair) = records.windows(2).find(|pair| split(&pair[0]).0 == split(&pair[1]).0) {
+        let key = hex::encode(split(&pair[0]).0);
+        bail!("an address is listed twice: keep one record of the one whose SHA-256 is {key}");
+    }
+    Ok(records)
+}
+
+fn split(record: &Record) -> ([u8; 32], u64) {
+    (record.as_chunks().0[0], u64::from_be_bytes(record.as_chunks().0[4]))
+}

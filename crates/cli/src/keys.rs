@@ -1,0 +1,46 @@
+//! `kestrel keygen` and `kestrel address`.
+
+use std::{
+    fs::File,
+    path::{self, Path, PathBuf},
+};
+
+use anyhow::Result;
+use kestrel_node::home::Secret;
+
+#[derive(clap::Args)]
+pub struct Keygen {
+    /// The new file, which only its owner can read. Its address is printed
+    file: PathBuf,
+}
+
+impl Keygen {
+    pub fn run(self) -> Result<()> {
+        let secret = Secret::generate();
+        secret.write(&self.file)?;
+        make_durable(&self.file)?;
+        say!("{}", secret.account_key().address());
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Address {
+    /// A key file
+    file: PathBuf,
+}
+
+impl Address {
+    pub fn run(self) -> Result<()> {
+        say!("{}", Secret::read(&self.file)?.account_key().address());
+        Ok(())
+    }
+}
+
+/// Once its public half has been shown, a key must survive a power cut.
+pub fn make_durable(key_file: &Path) -> Result<()> {
+    for path in path::absolute(key_file)?.ancestors().take(2) {
+        File::open(path)?.sync_all()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,80 @@
+//! `kestrel run`: the node itself, until SIGTERM or Ctrl-C.
+
+use std::{
+    io::{self, IsTerminal},
+    path::PathBuf,
+};
+
+use anyhow::Result;
+use kestrel_node::home::Home;
+use tracing_subscriber::EnvFilter;
+
+use crate::signals;
+
+/// Quiet when all is well. `RUST_LOG` overrides it.
+const LOG_FILTER: &str = "error,kestrel=info";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's folder, from `kestrel init` or `kestrel testnet`
+    #[arg(long, env = "KESTREL_HOME", value_name = "DIR")]
+    home: PathBuf,
+    /// Whether to fetch all missing state in the background [default: as the config says]
+    #[arg(long)]
+    fill: Option<Switch>,
+    /// Log one JSON object a line
+    #[arg(long)]
+    log_json: bool,
+    /// Attack the other nodes in these ways
+    #[cfg(feature = "adversary")]
+    #[arg(long, value_name = "MODE,...", value_delimiter = ',')]
+    #[arg(value_parser = ["corrupt", "omit", "missing", "stall", "drip", "junk", "stale_head", "forge_head", "bad_root"])]
+    misbehave: Vec<String>,
+    /// The share of chances to misbehave that it takes, from 0 to 1
+    #[cfg(feature = "adversary")]
+    #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = parse_share)]
+    misbehave_share: f64,
+    /// Join in a simpler way, for comparison
+    #[cfg(feature = "baselines")]
+    #[arg(long, value_parser = ["download-first", "download", "node-by-node"])]
+    baseline: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Switch {
+    On,
+    Off,
+}
+
+impl Args {
+    pub fn run(self) -> Result<()> {
+        let runtime = tokio::runtime::Runtime::new()?;
+        let result = runtime.block_on(self.serve());
+        // The node has saved what it must. A name lookup that hangs must not hold up the exit.
+        runtime.shutdown_background();
+        result
+    }
+
+    async fn serve(self) -> Result<()> {
+        let stop = signals::stop_request()?;
+        let mut home = Home::open(&self.home)?;
+        if let Some(fill) = self.fill {
+            home.config.state.fill = fill == Switch::On;
+        }
+        start_logging(self.log_json);
+        drop((home, stop));
+        anyhow::bail!("this build has no node yet")
+    }
+}
+
+fn start_logging(json: bool) {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new(LOG_FILTER));
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    if json { logs.json().init() } else { logs.with_ansi(io::stderr().is_terminal()).init() }
+}
+
+#[cfg(feature = "adversary")]
+fn parse_share(text: &str) -> Result<f64, &'static str> {
+    let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
+    share.ok_or("expected a number from 0 to 1")
+}

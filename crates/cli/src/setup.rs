@@ -1,0 +1,133 @@
+//! `kestrel genesis` and `kestrel init`: a real chain's first file, and a real node's home.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use kestrel_ledger::{Address, Checkpoint, Endpoint, Epochs, Genesis, Governance, Trust};
+use kestrel_node::{
+    config::Config,
+    home::{self, Home, Secret},
+};
+
+use crate::{accounts::Accounts, keys::make_durable};
+
+const CHECKPOINT_FILE: &str = "checkpoint.json";
+
+#[derive(clap::Args)]
+pub struct NewGenesis {
+    /// The first validators: files from `kestrel validator candidate`
+    #[arg(required = true, value_name = "CANDIDATE")]
+    candidates: Vec<PathBuf>,
+    /// The first accounts, in 40-byte records: an address and a big-endian balance
+    #[arg(long, value_name = "FILE")]
+    accounts_file: PathBuf,
+    /// The address of a governance key. Repeat for each
+    #[arg(long = "governor", value_name = "ADDRESS", required = true)]
+    governors: Vec<Address>,
+    /// How many governors must approve a change of the validators
+    #[arg(long, value_name = "N")]
+    threshold: u8,
+    /// Blocks in an epoch
+    #[arg(long, value_name = "N", default_value = "60", value_parser = parse_epochs)]
+    epoch_blocks: Epochs,
+}
+
+impl NewGenesis {
+    pub fn run(self) -> Result<()> {
+        let validators = self.candidates.iter().map(|file| home::read_json(file));
+        let validators = validators.collect::<Result<_, _>>()?;
+        let root = Accounts::read(&self.accounts_file, &std::env::temp_dir())?.root()?;
+        let governance = Governance { threshold: self.threshold, keys: self.governors };
+        let genesis = Genesis::new(root, validators, governance, self.epoch_blocks)?;
+        genesis.check_possession()?;
+        say!("{}", serde_json::to_string_pretty(&genesis)?);
+        Ok(())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Init {
+    /// The folder to make
+    #[arg(long, env = "KESTREL_HOME", value_name = "DIR")]
+    home: PathBuf,
+    /// The chain's genesis file
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The state address of a running node. Repeat, or separate with commas
+    #[arg(long = "peer", value_name = "HOST:PORT", value_delimiter = ',')]
+    peers: Vec<Endpoint>,
+    /// Trust this validator set in place of genesis's (from `kestrel validator checkpoint`)
+    #[arg(long, value_name = "FILE")]
+    checkpoint: Option<PathBuf>,
+    /// The API takes this port, votes the next and state the one after
+    #[arg(long, value_name = "P", default_value_t = 9000)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=65533))]
+    base_port: u16,
+    /// The name or address at which other nodes reach this machine
+    #[arg(long)]
+    host: Option<String>,
+    /// Use a copy of this node key, and not a new one
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// Load the accounts of genesis. Only a new chain's first validators need to
+    #[arg(long, value_name = "FILE")]
+    accounts_file: Option<PathBuf>,
+}
+
+impl Init {
+    pub fn run(self) -> Result<()> {
+        let genesis: Genesis = home::read_json(&self.genesis)?;
+        genesis.check_possession().context("get the genesis file again")?;
+        let checkpoint: Option<Checkpoint> =
+            self.checkpoint.as_deref().map(home::read_json).transpose()?;
+        if let Some(checkpoint) = &checkpoint {
+            Trust::pinned(&genesis, checkpoint)?;
+        }
+        let secret = self.key.as_deref().map_or_else(|| Ok(Secret::generate()), Secret::read)?;
+        let config = self.config()?;
+
+        // Built aside, so that wrong accounts leave no half-made home.
+        fs::create_dir_all(&self.home)
+            .with_context(|| format!("cannot make {}", self.home.display()))?;
+        let scratch = tempfile::tempdir_in(&self.home)?;
+        let state = scratch.path().join("state");
+        if let Some(file) = &self.accounts_file {
+            let root = Accounts::read(file, scratch.path())?.store(&state)?;
+            let file = file.display();
+            ensure!(root == genesis.state_root(), "{file} does not hold this genesis's accounts");
+        }
+
+        Home::create(&self.home, &config, &genesis, &secret)?;
+        make_durable(&self.home.join(home::KEY_FILE))?;
+        if let Some(checkpoint) = &checkpoint {
+            home::write_json(&self.home.join(CHECKPOINT_FILE), checkpoint)?;
+        }
+        if self.accounts_file.is_some() {
+            fs::rename(state, Home::open(&self.home)?.state_dir())?;
+        }
+        say!("chain  {}", genesis.chain_id());
+        say!("node   {}", secret.node_key().mesh_key());
+        eprintln!("Start it with: kestrel run --home {}", self.home.display());
+        Ok(())
+    }
+
+    fn config(&self) -> Result<Config> {
+        let mut config = Config::default();
+        config.listen.api.set_port(self.base_port);
+        config.listen.mesh.set_port(self.base_port + 1);
+        config.listen.state.set_port(self.base_port + 2);
+        config.network.peers = self.peers.clone();
+        if let Some(host) = &self.host {
+            let advertise = Endpoint::new(host, config.listen.state.port()).ok();
+            config.network.advertise =
+                Some(advertise.context("--host takes a name or an IP address, without a port")?);
+        }
+        config.chain.checkpoint = self.checkpoint.as_ref().map(|_| CHECKPOINT_FILE.into());
+        Ok(config)
+    }
+}
+
+pub fn parse_epochs(text: &str) -> Result<Epochs, String> {
+    let epochs = text.parse().ok().and_then(Epochs::new);
+    epochs.ok_or_else(|| format!("expected a number in {:?}", Epochs::LENGTHS))
+}

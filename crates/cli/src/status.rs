@@ -1,0 +1,119 @@
+//! `kestrel status`: a node's own account of itself, once or every second.
+
+use std::{
+    io::{self, IsTerminal},
+    time::Duration,
+};
+
+use anyhow::Result;
+use kestrel_client::{Outcome, Overview, Phase, Role, Status, VoteRecord};
+
+use crate::remote::{Remote, explain};
+
+const WIDTH: usize = 64;
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Show it again every second, until Ctrl-C
+    #[arg(long)]
+    watch: bool,
+    /// Print the node's status as one line of JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        let client = self.remote.client()?;
+        let redraw = self.watch && !self.json && io::stdout().is_terminal();
+        let clear = if redraw { CLEAR_SCREEN } else { "" };
+        loop {
+            match client.overview().await.map_err(|error| explain(&client, error)) {
+                Ok(overview) if self.json => say!("{}", serde_json::to_string(&overview.status)?),
+                Ok(overview) => say!("{clear}{}", render(&overview)),
+                // A watch outlives a restart of the node.
+                Err(error) if self.watch => eprintln!("{clear}{error:#}"),
+                Err(error) => return Err(error),
+            }
+            if !self.watch {
+                return Ok(());
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+}
+
+fn render(Overview { status, held, votes, .. }: &Overview) -> String {
+    let phase = match status.phase {
+        Phase::Starting => "starting",
+        Phase::CatchingUp => "catching up",
+        Phase::Filling => "on duty with a partial state",
+        Phase::Complete => "on duty with the whole state",
+    };
+    let role = match (status.role, status.voting) {
+        (Role::Validator, true) => "validator, voting",
+        (Role::Validator, false) => "validator, NOT voting",
+        (Role::Follower, _) => "follower",
+    };
+    let height = status.height.map_or_else(
+        || "none known yet".into(),
+        |height| format!("{height}, {} behind the newest known", status.lag),
+    );
+    let [received, sent] = [status.bytes_received, status.bytes_sent].map(|b| b as f64 / 1e6);
+    let mut rows = vec![
+        ("phase", phase.into()),
+        ("role", role.into()),
+        ("height", height),
+        ("queries", if status.ready { "answered" } else { "refused for now" }.into()),
+        ("state", fill(status)),
+        ("", held_map(held)),
+        ("peers", format!("{}, {received:.1} MB received, {sent:.1} MB sent", status.peers)),
+        ("mempool", format!("{} transfers", status.pending_transfers)),
+    ];
+    if !votes.is_empty() {
+        rows.push(("votes", vote_strip(votes)));
+        rows.push(("", "+ on time   ~ late   x abstained   . pending".into()));
+    }
+    if let Some(reason) = votes.iter().rev().find_map(|vote| vote.reason.as_ref()) {
+        rows.push(("", format!("last abstention: {}", reason.escape_debug())));
+    }
+    rows.iter()
+        .map(|(name, value)| format!("{name:<9}{value}\n"))
+        .collect::<String>()
+        .trim_end()
+        .into()
+}
+
+fn fill(status: &Status) -> String {
+    // Rounded down, so that only a complete state shows 100%.
+    let percent = (status.fill * 1000.0).floor().min(999.0) / 10.0;
+    match status.fill_seconds_left {
+        _ if status.complete => "complete".into(),
+        Some(left) => {
+            format!("{percent:.1}% held, {:.2}% a second, {left:.0} s left", status.fill_rate * 1e2)
+        }
+        None => format!("{percent:.1}% held"),
+    }
+}
+
+/// The key space from left to right, darker where more of it is held.
+fn held_map(held: &[f32]) -> String {
+    const SHADES: [char; 5] = ['·', '░', '▒', '▓', '█'];
+    let cells = held.chunks(held.len().div_ceil(WIDTH).max(1));
+    let shares = cells.map(|cell| cell.iter().sum::<f32>() / cell.len() as f32);
+    shares.map(|share| SHADES[(share.clamp(0.0, 1.0) * 4.0) as usize]).collect()
+}
+
+fn vote_strip(votes: &[VoteRecord]) -> String {
+    let recent = votes.iter().skip(votes.len().saturating_sub(WIDTH));
+    let mark = |vote: &VoteRecord| match vote.outcome {
+        Outcome::OnTime => '+',
+        Outcome::Late => '~',
+        Outcome::Abstained => 'x',
+        Outcome::Pending => '.',
+    };
+    recent.map(mark).collect()
+}

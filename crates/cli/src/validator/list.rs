@@ -1,0 +1,64 @@
+//! `kestrel validator list`. It shows the node's word; `checkpoint` gives a verified set.
+
+use anyhow::Result;
+use kestrel_client::Validators;
+use kestrel_ledger::Validator;
+use kestrel_node::census::{self, Holding};
+
+use super::change::{describe, validators};
+use crate::remote::Remote;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Also ask each validator whether it holds the whole state
+    #[arg(long)]
+    ask: bool,
+    /// Print JSON
+    #[arg(long, conflicts_with = "ask")]
+    json: bool,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        let genesis = self.ask.then(|| self.remote.genesis()).transpose()?;
+        let answer = validators(&self.remote.connect(genesis.as_ref()).await?).await?;
+        if self.json {
+            say!("{}", serde_json::to_string(&answer)?);
+            return Ok(());
+        }
+
+        let Validators { height, epoch, current, next, pending, .. } = answer;
+        let newcomers = next.iter().filter(|new| current.index_of(&new.mesh_key).is_none());
+        let all: Vec<&Validator> = current.iter().chain(newcomers).collect();
+        let holdings = match &genesis {
+            Some(genesis) => census::take(genesis.chain_id(), all.iter().copied()).await?,
+            None => Vec::new(),
+        };
+
+        let (count, quorum) = (current.len(), current.quorum());
+        say!("epoch {epoch}, height {height}: {count} validators, of which {quorum} must sign");
+        for (row, validator) in all.into_iter().enumerate() {
+            let Validator { mesh_key, mesh_address, state_address, .. } = validator;
+            let index = current.index_of(mesh_key);
+            let holding = holdings.get(row).map_or("", |holding| match holding {
+                Holding::Complete => "  complete",
+                Holding::Partial => "  partial",
+                Holding::Unknown => "  no answer",
+            });
+            let fate = match next.index_of(mesh_key).and_then(|index| next.get(index)) {
+                None => "  leaves after this epoch",
+                Some(_) if index.is_none() => "  joins after this epoch",
+                Some(later) if later != validator => "  moves after this epoch",
+                Some(_) => "",
+            };
+            let index = index.map_or_else(String::new, |index| index.to_string());
+            say!("{index:>4}  {mesh_key}  {mesh_address}  {state_address}{holding}{fate}");
+        }
+        for change in &pending {
+            say!("not final yet: {}", describe(change));
+        }
+        Ok(())
+    }
+}
