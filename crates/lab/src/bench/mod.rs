@@ -1,12 +1,19 @@
 //! Benchmarks of one part at a time, without a network.
 
+mod state;
+
 /// What to measure.
 #[derive(clap::Subcommand)]
-pub enum Bench {}
+pub enum Bench {
+    /// The trie and the store under a stream of blocks. Pin it to one core with `taskset`.
+    State(state::Options),
+}
 
 impl Bench {
     /// Runs the benchmark and prints its figures.
     pub fn run(self) -> anyhow::Result<()> {
-        match self {}
+        match self {
+            Self::State(options) => state::run(&options),
+        }
     }
 }

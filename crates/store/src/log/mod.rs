@@ -80,6 +80,8 @@ pub(crate) struct Log {
     durable: Mutex<(u64, Stamp)>,
     spare: Mutex<Vec<u8>>,
     poisoned: AtomicBool,
+    /// Where the log started when it was opened.
+    opened_from: Stamp,
 }
 
 impl Log {
@@ -118,6 +120,7 @@ impl Log {
         let log = Self {
             disk,
             segment_bytes,
+            opened_from: segments.keys().next().copied().unwrap_or(tail.stamp),
             segments: RwLock::new(segments),
             headers: Cache::new(CACHED_HEADERS),
             tail: Mutex::new(tail),
@@ -190,6 +193,10 @@ impl Log {
     pub fn disk_bytes(&self) -> u64 {
         let first = self.segments.read().keys().next().copied();
         first.map_or(0, |first| self.tail().stamp.bytes_since(first))
+    }
+
+    pub fn freed_bytes(&self) -> u64 {
+        self.segments.read().keys().next().map_or(0, |first| first.bytes_since(self.opened_from))
     }
 
     /// Whether checkpoints with this floor would free a segment.

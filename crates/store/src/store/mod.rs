@@ -58,6 +58,8 @@ pub struct Stats {
     pub written_bytes: u64,
     /// The part of that which only moved pages, to free the start of the log.
     pub moved_bytes: u64,
+    /// Disk that pruning gave back.
+    pub freed_bytes: u64,
     /// Pages read from the log.
     pub page_reads: u64,
     /// Reads that met a damaged page.
@@ -255,6 +257,7 @@ impl Store {
             cache_bytes: pages.cache_bytes(),
             written_bytes: self.0.written_bytes.load(Relaxed),
             moved_bytes: self.0.moved_bytes.load(Relaxed),
+            freed_bytes: pages.log.freed_bytes(),
             page_reads: pages.reads.load(Relaxed),
             damaged_reads: pages.damaged_reads.load(Relaxed),
         }
