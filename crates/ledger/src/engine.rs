@@ -40,7 +40,8 @@ pub(crate) fn bare_commitment(block: Digest, set: &ValidatorSet) -> Commitment {
     (block.into(), none, none, coding_config_for_participants(shards)).into()
 }
 
-pub(crate) fn round(epoch: u64, view: u64) -> Round {
+/// The engine's name for a view of an epoch.
+pub fn round(epoch: u64, view: u64) -> Round {
     Round::new(Epoch::new(epoch), View::new(view))
 }
 

@@ -18,6 +18,8 @@ mod recent;
 mod route;
 mod select;
 #[cfg(test)]
+mod simulation;
+#[cfg(test)]
 mod testing;
 mod wire;
 

@@ -1,0 +1,232 @@
+//! The real pool, router and schedule on every node of a modelled chain, in simulated time.
+//!
+//! Three sites are 50, 100 and 150 ms apart. A leader cuts a block each second, its view ends 350 ms
+//! later, and the block is final after 550 ms. Each transfer goes to a node drawn anew, so one
+//! sender's nonces arrive at different nodes. `--nocapture` shows the figures.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    time::{Duration, Instant},
+};
+
+use kestrel_ledger::{
+    Block, MAX_TRANSFERS, MeshKey, Transfer, execute,
+    testing::{Committee, candidate},
+};
+use kestrel_net::Peer;
+use kestrel_trie::Fragment;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    Config, Round,
+    pool::{Identified, Pool},
+    route::{Receipt, Router, Standing, Turn, coming_turns, pause_for},
+    select,
+    testing::{pay, state},
+};
+
+const SENDERS: u64 = 2000;
+const TICK_MS: u64 = 20;
+
+#[derive(Clone, Copy, Debug)]
+struct Case {
+    validators: usize,
+    /// The last validators are down, and swallow calls.
+    down: usize,
+    /// Followers take the clients' transfers if there are any, and otherwise the live validators.
+    followers: usize,
+    /// Every so many blocks, a leader takes transfers and then leaves them all out.
+    censor_every: u64,
+    rate: u64,
+    seconds: u64,
+}
+
+struct Node {
+    key: MeshKey,
+    pool: Pool,
+    router: Router,
+    head: Block,
+    legs: Vec<Vec<Turn>>,
+}
+
+enum Happening {
+    Cut,
+    Enter(Round),
+    Final(Block, Vec<Identified>),
+    Call { from: usize, to: usize, turn: Turn, transfers: Vec<Transfer> },
+    Reply { to: usize, turn: Turn, receipt: Option<Receipt> },
+}
+
+#[derive(Debug)]
+#[expect(dead_code, reason = "some figures are only printed")]
+struct Figures {
+    p50_ms: u64,
+    p99_ms: u64,
+    worst_ms: u64,
+    copies: f64,
+    busiest_leader_calls_a_second: u64,
+}
+
+fn one_way_ms(from: usize, to: usize) -> u64 {
+    [25, 50, 75][(from + to) % 3]
+}
+
+fn run(case: Case) -> Figures {
+    let Case { validators, down, followers, censor_every, rate, seconds } = case;
+    let mut accounts: Fragment = state((0..SENDERS).map(|index| (index, 1 << 40, 0)));
+    let mut chain = Committee::new(validators, 20, accounts.id().hash);
+    let (genesis, set) = (chain.genesis().clone(), chain.set().clone());
+    let members: Vec<_> = (0..validators + followers).map(|i| candidate(i).validator).collect();
+    let index_of: HashMap<Peer, usize> =
+        members.iter().map(|it| it.state_address.to_string().parse().unwrap()).zip(0..).collect();
+    let node = |key| Node {
+        key,
+        pool: Pool::new(Config { remembered: 4 * rate as usize, ..Config::default() }),
+        router: Router::default(),
+        head: Block::clone(genesis.block()),
+        legs: Vec::new(),
+    };
+    let mut nodes: Vec<_> = members.iter().map(|member| node(member.mesh_key)).collect();
+    let (live, mut round) = (validators - down, Round { epoch: 0, view: 1 });
+    let entries = if followers > 0 { validators..validators + followers } else { 0..live };
+
+    let mut agenda = BTreeMap::<u64, Vec<Happening>>::new();
+    agenda.insert(0, vec![Happening::Enter(round)]);
+    let (mut random, start) = (ChaCha8Rng::seed_from_u64(1), Instant::now());
+    let (mut nonces, mut sent, mut waits) = (vec![0; SENDERS as usize], HashMap::new(), Vec::new());
+    let (mut dialled, mut calls, mut copies) = (HashSet::new(), HashMap::<_, u64>::new(), 0);
+
+    for ms in 0..1000 * (seconds + 8) {
+        let now = start + Duration::from_millis(ms);
+        let due = agenda.remove(&ms).unwrap_or_default();
+        let mut after = |delay: u64, what| agenda.entry(ms + delay.max(1)).or_default().push(what);
+        let mut replan = false;
+        for happening in due {
+            let leader = |round: Round| set.leader(round.epoch, round.view).mesh_key;
+            let leader = |round| nodes.iter().position(|it| it.key == leader(round)).unwrap();
+            let next_view = |round: Round| Round { view: round.view + 1, ..round };
+            match happening {
+                Happening::Enter(entered) => {
+                    (round, replan) = (entered, true);
+                    let slot = 1000 * (chain.head().height() + 1);
+                    match leader(round) < live {
+                        true => after(slot.saturating_sub(ms), Happening::Cut),
+                        false => after(100, Happening::Enter(next_view(round))),
+                    }
+                }
+                Happening::Cut => {
+                    let height = chain.head().height() + 1;
+                    let limit = if height % censor_every == 0 { 0 } else { 2 * MAX_TRANSFERS };
+                    let chosen = select(&nodes[leader(round)].pool.candidates(limit), &accounts);
+                    accounts = execute(accounts, &chosen).unwrap().after().clone();
+                    let chosen = chosen.iter().map(|it| (it.id(), *it)).collect();
+                    let mut header = chain.step().block.header().clone();
+                    header.context.round = kestrel_ledger::engine::round(round.epoch, round.view);
+                    after(550, Happening::Final(Block::seal(header, Vec::new()), chosen));
+                    let ends = genesis.epochs().is_last(height);
+                    let first = Round { epoch: round.epoch + 1, view: 1 };
+                    let (delay, next) = if ends { (560, first) } else { (350, next_view(round)) };
+                    after(delay, Happening::Enter(next));
+                }
+                Happening::Final(block, transfers) => {
+                    waits
+                        .extend(transfers.iter().map(|(id, _)| ms - sent.remove(id).unwrap_or(ms)));
+                    for node in &mut nodes {
+                        node.pool.on_final(block.height(), &transfers);
+                        node.head = block.clone();
+                    }
+                    replan = true;
+                }
+                Happening::Call { from, to, turn, transfers } => {
+                    *calls.entry((to, ms / 1000)).or_default() += 1;
+                    let (pool, origin) = (&mut nodes[to].pool, (from as u32).to_be_bytes().into());
+                    let batch: Vec<_> = transfers.iter().map(|it| (it.id(), *it)).collect();
+                    let (standing, taken) = match round > turn.round {
+                        true => (Standing::Over, 0),
+                        false => (Standing::Coming, pool.add_relayed(origin, &batch)),
+                    };
+                    let receipt =
+                        Some(Receipt { standing, taken, pause: pause_for(pool.origins()) });
+                    after(one_way_ms(from, to), Happening::Reply { to: from, turn, receipt });
+                }
+                Happening::Reply { to, turn, receipt } => {
+                    nodes[to].router.on_receipt(now, &turn, receipt);
+                }
+            }
+        }
+        let arrivals =
+            if ms < 1000 * seconds { rate * (ms + 1) / 1000 - rate * ms / 1000 } else { 0 };
+        for _ in 0..arrivals {
+            // Uniform in the logarithm, which is Zipf's law: the first sender sends a tenth of all.
+            let sender = (SENDERS as f64).powf(random.random()) as u64 - 1;
+            let transfer = pay(sender, random.random_range(0..SENDERS), 1, nonces[sender as usize]);
+            nonces[sender as usize] += 1;
+            nodes[random.random_range(entries.clone())].pool.add_own(&[transfer]).unwrap();
+            sent.insert(transfer.0, ms);
+        }
+        for from in entries.clone() {
+            let node = &mut nodes[from];
+            if replan {
+                let voting_in = (from < validators).then_some(round);
+                node.legs = coming_turns(&genesis, node.head.header(), &set, &node.key, voting_in);
+            }
+            if !(ms + from as u64).is_multiple_of(TICK_MS) || node.pool.counts().outbox == 0 {
+                continue;
+            }
+            for parcel in node.router.poll(now, &node.legs, &node.pool, 0) {
+                let (turn, transfers) = (parcel.turn, parcel.transfers);
+                let to = index_of[turn.leader.as_ref().unwrap()];
+                let trips = if dialled.insert((from, to)) { 3 } else { 1 };
+                copies += transfers.len();
+                match to < live {
+                    true => after(
+                        trips * one_way_ms(from, to),
+                        Happening::Call { from, to, turn, transfers },
+                    ),
+                    false => after(3000, Happening::Reply { to: from, turn, receipt: None }),
+                }
+            }
+        }
+    }
+
+    assert!(sent.is_empty(), "{} transfers never became final in {case:?}", sent.len());
+    assert!(nodes.iter().all(|node| node.pool.counts().outbox == 0));
+    waits.sort_unstable();
+    let figures = Figures {
+        p50_ms: waits[waits.len() / 2],
+        p99_ms: waits[waits.len() * 99 / 100],
+        worst_ms: waits[waits.len() - 1],
+        copies: (100 * copies / waits.len()) as f64 / 100.0,
+        busiest_leader_calls_a_second: calls.into_values().max().unwrap_or(0),
+    };
+    println!("{case:?}\n  {figures:?}");
+    figures
+}
+
+fn check_cases(validators: usize, rate: u64, seconds: u64) {
+    let plain = Case { validators, down: 0, followers: 0, censor_every: u64::MAX, rate, seconds };
+    let down = (validators - 1) / 3;
+    for case in [plain, Case { down, ..plain }, Case { down, followers: 4, ..plain }] {
+        let figures = run(case);
+        assert!(figures.p99_ms <= 2500 && figures.copies < 6.0, "{case:?}: {figures:?}");
+    }
+    assert!(run(Case { censor_every: 3, ..plain }).worst_ms <= 3500);
+}
+
+#[test]
+fn every_transfer_is_soon_final_among_seven() {
+    check_cases(7, 600, 45);
+}
+
+#[test]
+fn every_transfer_is_soon_final_among_a_hundred() {
+    check_cases(100, 300, 25);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn every_transfer_is_soon_final_at_full_size() {
+    check_cases(7, 3000, 120);
+    check_cases(300, 3000, 120);
+}
