@@ -53,7 +53,7 @@ struct Node {
 enum Happening {
     Cut,
     Enter(Round),
-    Final(Block, Vec<Identified>),
+    Final(Box<Block>, Vec<Identified>),
     Call { from: usize, to: usize, turn: Turn, transfers: Vec<Transfer> },
     Reply { to: usize, turn: Turn, receipt: Option<Receipt> },
 }
@@ -117,13 +117,14 @@ fn run(case: Case) -> Figures {
                 }
                 Happening::Cut => {
                     let height = chain.head().height() + 1;
-                    let limit = if height % censor_every == 0 { 0 } else { 2 * MAX_TRANSFERS };
+                    let limit =
+                        if height.is_multiple_of(censor_every) { 0 } else { 2 * MAX_TRANSFERS };
                     let chosen = select(&nodes[leader(round)].pool.candidates(limit), &accounts);
                     accounts = execute(accounts, &chosen).unwrap().after().clone();
                     let chosen = chosen.iter().map(|it| (it.id(), *it)).collect();
                     let mut header = chain.step().block.header().clone();
                     header.context.round = kestrel_ledger::engine::round(round.epoch, round.view);
-                    after(550, Happening::Final(Block::seal(header, Vec::new()), chosen));
+                    after(550, Happening::Final(Block::seal(header, Vec::new()).into(), chosen));
                     let ends = genesis.epochs().is_last(height);
                     let first = Round { epoch: round.epoch + 1, view: 1 };
                     let (delay, next) = if ends { (560, first) } else { (350, next_view(round)) };
@@ -134,7 +135,7 @@ fn run(case: Case) -> Figures {
                         .extend(transfers.iter().map(|(id, _)| ms - sent.remove(id).unwrap_or(ms)));
                     for node in &mut nodes {
                         node.pool.on_final(block.height(), &transfers);
-                        node.head = block.clone();
+                        node.head = Block::clone(&block);
                     }
                     replan = true;
                 }
