@@ -3,4 +3,5 @@
 pub mod census;
 pub mod config;
 pub mod home;
+pub mod http;
 pub mod state_link;

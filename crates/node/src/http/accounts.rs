@@ -1,0 +1,62 @@
+//! Answers about accounts.
+//!
+//! The answer is read here from the very fragment whose hash it names as the state root, so the
+//! two cannot disagree, and an account behind a stub can only be refused.
+
+use std::time::Duration;
+
+use axum::{Json, extract::State};
+use kestrel_client::{
+    AccountAnswer, AccountProof, AccountQuery, ApiError, ErrorCode, schema::Hex32,
+};
+use kestrel_ledger::{Account, Address};
+use kestrel_trie::{Lookup, Position};
+use tokio::time::timeout;
+
+use super::{
+    Api,
+    reply::{Path, Query, Refusal, Reply},
+};
+
+/// The backend has its own, shorter deadline. This one frees the connection if that fails.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// An account, or its proven absence, at a final height.
+#[utoipa::path(get, path = "/v1/accounts/{address}",
+    params(("address" = Hex32, Path), AccountQuery),
+    responses(
+        (status = 200, description = "Right for the height that it names", body = AccountAnswer),
+        (status = 400, description = "Not an address, or a bad query string", body = ApiError),
+        (status = 503, description = "No right answer can be given now", body = ApiError),
+    ),
+)]
+pub(super) async fn account(
+    State(api): State<Api>,
+    Path(address): Path<Address>,
+    Query(query): Query<AccountQuery>,
+) -> Reply<Json<AccountAnswer>> {
+    let node = api.node()?;
+    let not_held = || Refusal::not_yet("the account has not arrived yet");
+    let found = timeout(PATIENCE, node.backend.account(address, query)).await;
+    let (height, state) = found.map_err(|_| not_held())??;
+    if query.min_height.is_some_and(|least| height < least) {
+        return Err(Refusal::not_yet(format!("the node is at height {height}")));
+    }
+    let key = address.key();
+    let account = match state.get(&key) {
+        Lookup::Present(value) => Some(Account::from_value(&value)),
+        Lookup::Absent => None,
+        Lookup::Missing => return Err(not_held()),
+    };
+    let account = account.transpose().map_err(|error| Refusal::new(ErrorCode::Internal, error))?;
+    let mut answer = AccountAnswer::new(height, state.id().hash, account);
+    if query.proof {
+        let path = state.prove(Position::ROOT, &[key]).ok_or_else(not_held)?;
+        let finality = match height {
+            0 => None,
+            _ => Some(node.chain.proof(height).await.map_err(Refusal::not_yet)?),
+        };
+        answer.proof = Some(AccountProof::new(&path, finality));
+    }
+    Ok(Json(answer))
+}

@@ -1,0 +1,112 @@
+//! Final blocks, in JSON and as they are.
+//!
+//! A full block is 7 MB of JSON, so few are written at once, on blocking threads, and their bytes
+//! count against a budget until the socket has taken them.
+
+use std::sync::Arc;
+
+use axum::{
+    body::Bytes,
+    extract::State,
+    http::header::CONTENT_TYPE,
+    response::{IntoResponse, Response},
+};
+use kestrel_chain::Absent;
+use kestrel_client::{ApiError, BlockAnswer, ErrorCode};
+use kestrel_ledger::{Block, FinalProof, Transfer, Wire};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::{
+    Api,
+    reply::{BINARY, JSON, Path, Refusal, Reply, blocking},
+};
+
+/// Blocks that are read and written out at once.
+const WRITERS: usize = 2;
+/// A transfer in JSON with the longest numbers.
+const JSON_TRANSFER_BYTES: usize = 354;
+const HEADER_BYTES: usize = 4096;
+
+pub(super) struct Budget {
+    writers: Arc<Semaphore>,
+    bytes: Arc<Semaphore>,
+}
+
+impl Budget {
+    pub fn new(bytes: usize) -> Self {
+        Self { writers: Arc::new(Semaphore::new(WRITERS)), bytes: Arc::new(Semaphore::new(bytes)) }
+    }
+}
+
+/// A final block with its certificate.
+#[utoipa::path(get, path = "/v1/blocks/{height}", params(("height" = u64, Path)), responses(
+    (status = 200, description = "The block", body = BlockAnswer),
+    (status = 400, description = "Not a height", body = ApiError),
+    (status = 404, description = "Height 0 is the genesis file", body = ApiError),
+    (status = 410, description = "The operator had it dropped", body = ApiError),
+    (status = 503, description = "The node does not have it yet", body = ApiError),
+))]
+pub(super) async fn block(State(api): State<Api>, Path(height): Path<u64>) -> Reply<Response> {
+    let body = write(&api, height, JSON_TRANSFER_BYTES, |block, proof, size| {
+        let mut json = Vec::with_capacity(size);
+        serde_json::to_writer(&mut json, &BlockAnswer::new(block, proof)).expect("plain data");
+        json
+    });
+    Ok(([(CONTENT_TYPE, JSON)], body.await?).into_response())
+}
+
+/// A final block in its canonical encoding: the header, then the transfers.
+#[utoipa::path(get, path = "/v1/blocks/{height}/raw", params(("height" = u64, Path)), responses(
+    (status = 200, description = "The block", content_type = "application/octet-stream"),
+    (status = 400, description = "Not a height", body = ApiError),
+    (status = 404, description = "Height 0 is the genesis file", body = ApiError),
+    (status = 410, description = "The operator had it dropped", body = ApiError),
+    (status = 503, description = "The node does not have it yet", body = ApiError),
+))]
+pub(super) async fn raw_block(State(api): State<Api>, Path(height): Path<u64>) -> Reply<Response> {
+    let body = write(&api, height, Transfer::SIZE, |block, _, _| block.to_bytes());
+    Ok(([(CONTENT_TYPE, BINARY)], body.await?).into_response())
+}
+
+async fn write(
+    api: &Api,
+    height: u64,
+    transfer_bytes: usize,
+    encode: fn(&Block, FinalProof, usize) -> Vec<u8>,
+) -> Reply<Bytes> {
+    if height == 0 {
+        return Err(Refusal::new(ErrorCode::NotFound, "height 0 is the genesis file"));
+    }
+    let (chain, budget) = (&api.node()?.chain, &api.0.blocks);
+    let writer = budget.writers.clone().acquire_owned().await;
+    let (block, proof) = (chain.block(height).await?, chain.proof(height).await?);
+    let size = HEADER_BYTES + block.transfers().len() * transfer_bytes;
+    let charge = budget.bytes.clone().try_acquire_many_owned(size as u32);
+    let _charge =
+        charge.map_err(|_| Refusal::new(ErrorCode::Busy, "too many blocks are being sent"))?;
+    blocking(move || {
+        let _writer = writer;
+        Bytes::from_owner(Charged { bytes: encode(&block, proof, size), _charge })
+    })
+    .await
+}
+
+struct Charged {
+    bytes: Vec<u8>,
+    _charge: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl From<Absent> for Refusal {
+    fn from(absent: Absent) -> Self {
+        match absent {
+            Absent::NotYet => Self::not_yet(absent),
+            Absent::Dropped => Self::new(ErrorCode::Gone, absent),
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Prometheus metrics. `deploy/` has a dashboard and alerts, and a test holds them to these names.
+//!
+//! Only what cannot be read off the node at the time of a scrape is counted here. The rest comes
+//! from the status, so that the two never disagree.
+
+use std::{sync::atomic::AtomicU64, time::Instant};
+
+use axum::{
+    extract::{MatchedPath, Request, State},
+    http::header::CONTENT_TYPE,
+    middleware::Next,
+    response::{IntoResponse, Response},
+};
+use kestrel_client::{Outcome, Role, VoteRecord};
+use prometheus_client::{
+    encoding::text::encode,
+    metrics::{
+        counter::{ConstCounter, Counter},
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+        histogram::Histogram,
+    },
+    registry::Registry,
+};
+
+use super::Api;
+
+const SECONDS: [f64; 12] = [0.005, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.6, 0.8, 1.0, 2.5];
+
+type Labels<const N: usize> = [(&'static str, String); N];
+
+pub(super) struct Metrics {
+    votes: Family<Labels<1>, Counter>,
+    vote_delay: Histogram,
+    requests: Family<Labels<2>, Counter>,
+    request_time: Family<Labels<1>, Histogram>,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let metrics = Self {
+            votes: Family::default(),
+            vote_delay: Histogram::new(SECONDS),
+            requests: Family::default(),
+            request_time: Family::new_with_constructor(|| Histogram::new(SECONDS)),
+        };
+        // A series that appears only with its first miss would hide that miss from `rate`.
+        for outcome in [Outcome::OnTime, Outcome::Late, Outcome::Abstained] {
+            metrics.count_votes(outcome, 0);
+        }
+        metrics
+    }
+
+    pub fn note_vote(&self, record: &VoteRecord) {
+        self.count_votes(record.outcome, 1);
+        if let (Outcome::OnTime | Outcome::Late, Some(ms)) = (record.outcome, record.delay_ms) {
+            self.vote_delay.observe(ms as f64 / 1000.0);
+        }
+    }
+
+    fn count_votes(&self, outcome: Outcome, count: u64) {
+        let name = match outcome {
+            Outcome::Pending => return,
+            Outcome::OnTime => "on_time",
+            Outcome::Late => "late",
+            Outcome::Abstained => "abstained",
+        };
+        self.votes.get_or_create(&[("outcome", name.to_owned())]).inc_by(count);
+    }
+}
+
+/// Counts and times a request by its route, of which there are few, and never by its path.
+pub(super) async fn measure(State(api): State<Api>, request: Request, next: Next) -> Response {
+    let route = request.extensions().get().map_or("other", MatchedPath::as_str);
+    let (route, began) = (("route", route.to_owned()), Instant::now());
+    let response = next.run(request).await;
+    let Metrics { requests, request_time, .. } = &api.0.metrics;
+    let status = ("status", response.status().as_str().to_owned());
+    requests.get_or_create(&[route.clone(), status]).inc();
+    request_time.get_or_create(&[route]).observe(began.elapsed().as_secs_f64());
+    response
+}
+
+/// Metrics for Prometheus.
+#[utoipa::path(get, path = "/metrics", responses(
+    (status = 200, description = "OpenMetrics text", content_type = "application/openmetrics-text"),
+))]
+pub(super) async fn metrics(State(api): State<Api>) -> Response {
+    let mut registry = Registry::with_prefix("kestrel");
+    register_status(&mut registry, &api);
+    register_mempool(&mut registry, &api);
+    let Metrics { votes, vote_delay, requests, request_time } = &api.0.metrics;
+    registry.register("votes", "Proposals, by what this node did about them", votes.clone());
+    registry.register("vote_delay_seconds", "From seeing a proposal to voting", vote_delay.clone());
+    registry.register("http_requests", "Requests answered", requests.clone());
+    registry.register("http_request_seconds", "Time to answer a request", request_time.clone());
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("writing to a string cannot fail");
+    let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    ([(CONTENT_TYPE, media_type)], text).into_response()
+}
+
+fn register_status(registry: &mut Registry, api: &Api) {
+    let status = api.status();
+    let mut gauge = |name, help, value: f64| registry.register(name, help, ConstGauge::new(value));
+    gauge("start_time_seconds", "When the process started", status.started_ms as f64 / 1000.0);
+    gauge("validator", "1 if it is in the current set", (status.role == Role::Validator).into());
+    gauge("voting", "1 if it signs votes", status.voting.into());
+    gauge("ready", "1 if it answers queries", status.ready.into());
+    gauge("state_complete", "1 if it holds the whole state", status.complete.into());
+    gauge("state_held_ratio", "The share of the state that it holds", status.fill);
+    gauge("lag_blocks", "How far its state is behind the newest known block", status.lag as f64);
+    gauge("peers", "Peers connected for state and history", status.peers as f64);
+    if let Some(height) = status.height {
+        gauge("height", "The final height that its state has reached", height as f64);
+    }
+    if let Some(tip) = api.0.node.get().and_then(|node| node.chain.tip().borrow().clone()) {
+        let (time, transfers) = (tip.block.header().timestamp, tip.block.transfers().len());
+        gauge("block_time_seconds", "The newest final block's timestamp", time as f64 / 1000.0);
+        gauge("block_transfers", "Transfers in the newest final block", transfers as f64);
+        gauge("validators", "The size of the current set", tip.next_set.len() as f64);
+    }
+    let bytes = Family::<Labels<2>, Counter>::default();
+    for (purpose, traffic) in status.bytes_by_purpose {
+        for (direction, count) in [("received", traffic.received), ("sent", traffic.sent)] {
+            let labels = [("purpose", purpose.clone()), ("direction", direction.to_owned())];
+            bytes.get_or_create(&labels).inc_by(count);
+        }
+    }
+    registry.register("peer_bytes", "Traffic with peers", bytes);
+}
+
+fn register_mempool(registry: &mut Registry, api: &Api) {
+    let (counts, forwarding) = (api.0.mempool.counts(), api.0.mempool.forwarding());
+    let held = Family::<Labels<1>, Gauge<u64, AtomicU64>>::default();
+    for (kind, count) in
+        [("outbox", counts.outbox), ("parked", counts.parked), ("relayed", counts.relayed)]
+    {
+        held.get_or_create(&[("kind", kind.to_owned())]).set(count as u64);
+    }
+    registry.register("mempool_transfers", "Transfers held", held);
+    let mut counter = |name, help, value: u64| {
+        registry.register(name, help, ConstCounter::new(value));
+    };
+    counter("mempool_forward_calls", "Calls to coming leaders", forwarding.calls);
+    counter("mempool_forwarded_transfers", "Transfers in those calls", forwarding.transfers);
+}

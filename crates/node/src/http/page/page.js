@@ -1,0 +1,127 @@
+// The status page: it draws /v1/overview twice a second. All text goes in as text, never as markup.
+
+const $ = (id) => document.getElementById(id);
+const show = (id, text) => ($(id).textContent = text);
+const count = (number) => number.toLocaleString("en");
+
+function size(bytes) {
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(bytes, 1)) / 3));
+  return `${(bytes / 1000 ** power).toFixed(power && 1)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+function span(seconds) {
+  if (seconds < 120) return `${Math.round(seconds)} s`;
+  if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
+  return seconds < 172800 ? `${(seconds / 3600).toFixed(1)} h` : `${Math.round(seconds / 86400)} days`;
+}
+
+function fillTable(id, rows) {
+  $(id).replaceChildren();
+  for (const cells of rows) {
+    const row = $(id).insertRow();
+    for (const text of cells) row.insertCell().textContent = text;
+  }
+}
+
+function duty({ role, voting, ready }) {
+  if (voting) return "Voting";
+  if (role === "validator") return "Not voting";
+  return ready ? "Following" : "Not yet";
+}
+
+function fillRate({ complete, fill_rate, fill_seconds_left }) {
+  if (complete) return "The whole state";
+  if (fill_seconds_left === null) return "Not growing";
+  return `${(100 * fill_rate).toPrecision(2)}% a second, ${span(fill_seconds_left)} left`;
+}
+
+function drawStatus(status) {
+  for (const phase of $("phases").children) phase.ariaCurrent = phase.dataset.phase === status.phase;
+  show("identity", `${status.role} on chain ${status.chain_id.slice(0, 8)}`);
+  show("height", status.height === null ? "–" : count(status.height));
+  const lag = status.lag ? `${count(status.lag)} behind the newest block` : "At the newest block";
+  show("lag", status.ready || status.lag ? lag : "Not in touch with the chain");
+  show("duty", duty(status));
+  const uptime = span(Math.max(0, Date.now() - status.started_ms) / 1000);
+  show("uptime", `${status.ready ? "Answering" : "Refusing"} queries, up ${uptime}`);
+  show("fill", `${(Math.floor(1000 * status.fill) / 10).toFixed(1)}%`);
+  show("rate", fillRate(status));
+  $("progress").value = status.fill;
+  show("received", size(status.bytes_received));
+  show("sent", `${size(status.bytes_sent)} sent`);
+  const purposes = Object.entries(status.bytes_by_purpose);
+  fillTable("traffic", purposes.map(([name, { received, sent }]) => [name, size(received), size(sent)]));
+}
+
+function drawMap(held) {
+  const canvas = $("map");
+  const { color, borderTopColor } = getComputedStyle(canvas);
+  canvas.width = canvas.clientWidth * devicePixelRatio;
+  canvas.height = canvas.clientHeight * devicePixelRatio;
+  const columns = 2 ** Math.ceil(Math.log2(2 * held.length) / 2);
+  const [width, height] = [canvas.width / columns, canvas.height / Math.ceil(held.length / columns)];
+  const pen = canvas.getContext("2d");
+  held.forEach((share, index) => {
+    const [x, y] = [(index % columns) * width, Math.floor(index / columns) * height];
+    const [left, top] = [Math.round(x), Math.round(y)];
+    for (const [style, alpha] of [[borderTopColor, 1], [color, share < 1 ? 0.7 * share : 1]]) {
+      [pen.fillStyle, pen.globalAlpha] = [style, alpha];
+      pen.fillRect(left, top, Math.round(x + width) - left - 1, Math.round(y + height) - top - 1);
+    }
+  });
+}
+
+function drawVotes(votes) {
+  const name = ({ height, epoch, view }) => (height ? `Block ${count(height)}` : `View ${view} of epoch ${epoch}`);
+  const story = ({ outcome, reason, delay_ms }) =>
+    ({ pending: "deciding", abstained: `abstained: ${reason}` })[outcome] ?? `voted after ${delay_ms} ms`;
+  $("votes").replaceChildren(...votes.map((vote) => {
+    const bar = Object.assign(document.createElement("i"), { className: vote.outcome });
+    bar.style.height = `${vote.outcome === "abstained" ? 100 : Math.min(100, vote.delay_ms / 10)}%`;
+    bar.title = `${name(vote)}: ${story(vote)}`;
+    return bar;
+  }));
+  for (const outcome of ["on_time", "late", "abstained"]) {
+    show(outcome, votes.filter((vote) => vote.outcome === outcome).length);
+  }
+  const misses = votes.filter(({ outcome }) => outcome === "late" || outcome === "abstained");
+  fillTable("misses", misses.slice(-3).reverse().map((vote) => [name(vote), story(vote)]));
+}
+
+function drawPeers(peers) {
+  show("connected", `· ${peers.filter((peer) => peer.connected).length} of ${peers.length} connected`);
+  fillTable("peers", peers.map(({ address, connected, round_trip_ms }) =>
+    [address, connected ? "open" : "closed", round_trip_ms === null ? "–" : `${Math.round(round_trip_ms)} ms`]));
+}
+
+async function get(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(4000) });
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.retryable ? `${body.message}. Try again.` : body.message);
+  return body;
+}
+
+async function refresh() {
+  const overview = await get("v1/overview").catch(() => null);
+  $("offline").hidden = overview !== null;
+  setTimeout(refresh, document.hidden ? 5000 : 500);
+  if (!overview) return;
+  drawStatus(overview.status);
+  drawMap(overview.held);
+  drawVotes(overview.votes.slice(-60));
+  drawPeers(overview.peers);
+}
+
+$("lookup").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  show("answer", "Asking…");
+  try {
+    const { exists, balance, nonce, height } = await get(`v1/accounts/${$("address").value.trim()}`);
+    const account = exists ? `Balance ${count(BigInt(balance))}, nonce ${nonce},` : "No such account";
+    show("answer", `${account} at final height ${count(height)}`);
+  } catch (error) {
+    show("answer", `No answer: ${error.message}`);
+  }
+});
+
+refresh();

@@ -1,0 +1,139 @@
+//! Reading requests and refusing them, so that every error has the API's one shape.
+
+use axum::{
+    Json,
+    body::Body,
+    extract::{self, FromRequestParts},
+    http::{HeaderMap, HeaderValue, StatusCode, header, request::Parts},
+    response::{IntoResponse, Response},
+};
+use http_body_util::BodyExt;
+use kestrel_client::{ApiError, ErrorCode};
+use serde::de::DeserializeOwned;
+use tokio::{sync::OwnedSemaphorePermit as Charge, task::spawn_blocking, time::timeout};
+
+use super::Api;
+
+pub(super) const JSON: &str = "application/json";
+pub(super) const BINARY: &str = "application/octet-stream";
+
+const MAX_JSON_BYTES: usize = 16 << 10;
+
+pub(super) type Reply<T> = Result<T, Refusal>;
+
+/// An error on its way to a client.
+pub(super) struct Refusal(pub ApiError);
+
+impl Refusal {
+    pub fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self(ApiError::new(code, message))
+    }
+
+    pub fn malformed(why: impl ToString) -> Self {
+        Self::new(ErrorCode::Malformed, why)
+    }
+
+    pub fn not_yet(why: impl ToString) -> Self {
+        Self(ApiError::not_yet(why))
+    }
+}
+
+impl From<ApiError> for Refusal {
+    fn from(error: ApiError) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.0.code.status()).expect("every code has a status");
+        let mut response = (status, Json(&self.0)).into_response();
+        if self.0.retryable {
+            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));
+        }
+        response
+    }
+}
+
+macro_rules! extractor {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        pub(super) struct $name<T>(pub T);
+
+        impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for $name<T> {
+            type Rejection = Refusal;
+
+            async fn from_request_parts(parts: &mut Parts, state: &S) -> Reply<Self> {
+                match extract::$name::from_request_parts(parts, state).await {
+                    Ok(extract::$name(value)) => Ok(Self(value)),
+                    Err(rejection) => Err(Refusal::malformed(rejection.body_text())),
+                }
+            }
+        }
+    };
+}
+
+extractor!(
+    /// The parameters in a request's path.
+    Path
+);
+extractor!(
+    /// A request's query string.
+    Query
+);
+
+/// Whether the body is of this media type, whatever parameters follow it.
+pub(super) fn has_type(headers: &HeaderMap, media_type: &str) -> bool {
+    let given = headers.get(header::CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    let essence = given.and_then(|text| text.split(';').next());
+    essence.is_some_and(|essence| essence.trim().eq_ignore_ascii_case(media_type))
+}
+
+/// Reads a whole body of at most `limit` bytes, which count against the budget for bodies until
+/// the charge is dropped. Only bytes that have arrived count, so a slow client holds little.
+pub(super) async fn read_body(api: &Api, mut body: Body, limit: usize) -> Reply<(Vec<u8>, Charge)> {
+    let charge_for = |bytes: usize| {
+        let charge = api.0.body_bytes.clone().try_acquire_many_owned(bytes as u32);
+        charge.map_err(|_| Refusal::new(ErrorCode::Busy, "too many requests are being read"))
+    };
+    let reading = async {
+        let (mut bytes, mut charge) = (Vec::new(), charge_for(0)?);
+        while let Some(frame) = body.frame().await {
+            let Ok(data) = frame.map_err(Refusal::malformed)?.into_data() else { continue };
+            if bytes.len() + data.len() > limit {
+                let why = format!("the body is over {limit} bytes");
+                return Err(Refusal::new(ErrorCode::TooLarge, why));
+            }
+            charge.merge(charge_for(data.len())?);
+            bytes.extend_from_slice(&data);
+        }
+        Ok((bytes, charge))
+    };
+    let late = |_| Refusal::new(ErrorCode::Timeout, "the body came too slowly");
+    timeout(api.0.limits.stall, reading).await.map_err(late)?
+}
+
+/// Reads a small body that must be JSON.
+pub(super) async fn read_json<T: DeserializeOwned>(
+    api: &Api,
+    headers: &HeaderMap,
+    body: Body,
+) -> Reply<(T, Charge)> {
+    if !has_type(headers, JSON) {
+        let why = format!("set Content-Type to {JSON}, or for a batch of transfers to {BINARY}");
+        return Err(Refusal::new(ErrorCode::UnsupportedMediaType, why));
+    }
+    let (bytes, charge) = read_body(api, body, MAX_JSON_BYTES).await?;
+    // Serde would also take a struct's fields as an array.
+    if !bytes.trim_ascii_start().starts_with(b"{") {
+        return Err(Refusal::malformed("expected a JSON object"));
+    }
+    Ok((serde_json::from_slice(&bytes).map_err(Refusal::malformed)?, charge))
+}
+
+/// Runs work off the async threads.
+pub(super) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Reply<T> {
+    spawn_blocking(work).await.map_err(|error| Refusal::new(ErrorCode::Internal, error))
+}

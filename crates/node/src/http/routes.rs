@@ -1,0 +1,51 @@
+//! Every route, and the OpenAPI description that is generated from the same list.
+
+use axum::{Router, body::Bytes, http::header, middleware, routing::get};
+use kestrel_client::ErrorCode;
+use tower_http::cors::CorsLayer;
+use utoipa::OpenApi;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use super::{
+    Api, accounts, blocks, events, metrics, page,
+    reply::{JSON, Refusal},
+    status, transfers, validators,
+};
+
+#[derive(OpenApi)]
+#[openapi(info(
+    title = "Kestrel",
+    description = "Bytes are hex. Balances, amounts and nonces are decimal strings."
+))]
+struct Description;
+
+pub(super) fn router(api: Api) -> Router {
+    let (router, description) = OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(status::status))
+        .routes(routes!(status::overview))
+        .routes(routes!(accounts::account))
+        .routes(routes!(transfers::submit))
+        .routes(routes!(transfers::fate))
+        .routes(routes!(blocks::block))
+        .routes(routes!(blocks::raw_block))
+        .routes(routes!(events::events))
+        .routes(routes!(validators::validators))
+        .routes(routes!(validators::change))
+        .routes(routes!(validators::handovers))
+        .routes(routes!(status::live))
+        .routes(routes!(status::ready))
+        .routes(routes!(metrics::metrics))
+        .split_for_parts();
+    let description = Bytes::from(description.to_json().expect("a description is plain data"));
+    router
+        .route("/openapi.json", get(([(header::CONTENT_TYPE, JSON)], description)))
+        .merge(page::router())
+        .fallback(async || Refusal::new(ErrorCode::NotFound, "no such route: see /openapi.json"))
+        .method_not_allowed_fallback(async || {
+            Refusal::new(ErrorCode::MethodNotAllowed, "this route does not take that method")
+        })
+        .layer(middleware::from_fn_with_state(api.clone(), metrics::measure))
+        // Any page may call: there are no cookies, and whatever changes anything is signed.
+        .layer(CorsLayer::permissive().max_age(std::time::Duration::from_secs(7200)))
+        .with_state(api)
+}

@@ -1,0 +1,155 @@
+//! Accepts connections, and keeps any one client from holding more than its share.
+//!
+//! The number of connections is bounded, and at the bound the address with most of them gives way.
+//! One is closed when its request's head does not arrive in time (which also ends an idle one), or
+//! when its client stops reading. Bodies are bounded in size and time where they are read.
+
+use std::{
+    collections::HashMap,
+    io,
+    net::{IpAddr, SocketAddr},
+    pin::Pin,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::{TcpListener, TcpSocket, TcpStream},
+    task::AbortHandle,
+    time::{Sleep, sleep},
+};
+
+use super::Limits;
+
+/// The longest head of a request, and the most of a reply that is gathered for one write.
+const BUFFER_BYTES: usize = 64 << 10;
+const BACKLOG: u32 = 2048;
+
+pub(super) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+pub(super) async fn run(listener: TcpListener, router: Router, limits: Limits) {
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new()).header_read_timeout(limits.idle).max_buf_size(BUFFER_BYTES);
+    let mut open = Vec::<(IpAddr, AbortHandle)>::new();
+    loop {
+        let (stream, client) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an API connection");
+                sleep(Duration::from_millis(250)).await;
+                continue;
+            }
+        };
+        if stream.set_nodelay(true).is_err() {
+            continue;
+        }
+        if open.len() >= limits.connections {
+            open.retain(|(_, task)| !task.is_finished());
+        }
+        if open.len() >= limits.connections {
+            let Some(index) = displaced_by(client.ip(), &open) else { continue };
+            open.remove(index).1.abort();
+        }
+        let stream = Impatient { stream, patience: limits.stall, stalled: None };
+        let service = TowerToHyperService::new(router.clone());
+        let task = tokio::spawn(http.serve_connection(TokioIo::new(stream), service));
+        open.push((client.ip(), task.abort_handle()));
+    }
+}
+
+/// The newest connection of the address that has most, if the newcomer's address has fewer.
+fn displaced_by<T>(newcomer: IpAddr, open: &[(IpAddr, T)]) -> Option<usize> {
+    let mut counts = HashMap::from([(newcomer, 1)]);
+    open.iter().for_each(|(address, _)| *counts.entry(*address).or_default() += 1);
+    let heaviest = (0..open.len()).max_by_key(|&index| counts[&open[index].0]);
+    heaviest.filter(|&index| counts[&open[index].0] > counts[&newcomer])
+}
+
+/// A stream whose writes fail once the client has taken nothing for a while.
+struct Impatient {
+    stream: TcpStream,
+    patience: Duration,
+    stalled: Option<Pin<Box<Sleep>>>,
+}
+
+impl Impatient {
+    fn watch<T>(
+        &mut self,
+        cx: &mut Context<'_>,
+        write: Poll<io::Result<T>>,
+    ) -> Poll<io::Result<T>> {
+        if write.is_ready() {
+            self.stalled = None;
+            return write;
+        }
+        let stalled = self.stalled.get_or_insert_with(|| Box::pin(sleep(self.patience)));
+        stalled.as_mut().poll(cx).map(|()| Err(io::ErrorKind::TimedOut.into()))
+    }
+}
+
+impl AsyncRead for Impatient {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for Impatient {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[io::IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let write = Pin::new(&mut self.stream).poll_write_vectored(cx, slices);
+        self.watch(cx, write)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_connections_crowds_out_only_its_own_address() {
+        let ip = |last| IpAddr::from([10, 0, 0, last]);
+        let open = [1, 2, 2, 2, 3].map(|last| (ip(last), ()));
+        assert_eq!(displaced_by(ip(4), &open), Some(3));
+        assert_eq!(displaced_by(ip(1), &open), Some(3));
+        assert_eq!(displaced_by(ip(2), &open), None);
+    }
+}

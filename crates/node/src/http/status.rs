@@ -1,0 +1,78 @@
+//! What the node says about itself.
+
+use std::time::{Instant, UNIX_EPOCH};
+
+use axum::{Json, extract::State};
+use kestrel_client::{ApiError, Overview, Peer, Status};
+
+use super::{
+    Api,
+    reply::{Refusal, Reply, blocking},
+};
+
+impl Api {
+    pub(super) fn status(&self) -> Status {
+        let mut status = Status::default();
+        if let Some(node) = self.0.node.get() {
+            status = node.backend.status();
+            status.peers = node.network.peers().iter().filter(|peer| peer.connected).count() as u64;
+            let rate = self.0.fill_rate.lock().observe(Instant::now(), status.fill);
+            let growing = !status.complete && rate > 0.0;
+            status.fill_rate = if growing { rate } else { 0.0 };
+            status.fill_seconds_left = growing.then(|| (1.0 - status.fill) / rate);
+        }
+        let held = self.0.mempool.counts();
+        let started = self.0.started.duration_since(UNIX_EPOCH).unwrap_or_default();
+        Status {
+            chain_id: Some(*self.0.genesis.chain_id()),
+            started_ms: started.as_millis() as u64,
+            pending_transfers: (held.outbox + held.parked + held.relayed) as u64,
+            ..status
+        }
+    }
+}
+
+/// The node's height, its part in the chain, and how far its join has come.
+#[utoipa::path(get, path = "/v1/status", responses(
+    (status = 200, description = "Always, from the moment the process starts", body = Status),
+))]
+pub(super) async fn status(State(api): State<Api>) -> Json<Status> {
+    Json(api.status())
+}
+
+/// The status, with the map of held state, recent votes and peers.
+#[utoipa::path(get, path = "/v1/overview", responses(
+    (status = 200, description = "All that the status page draws", body = Overview),
+))]
+pub(super) async fn overview(State(api): State<Api>) -> Reply<Json<Overview>> {
+    blocking(move || {
+        let node = api.0.node.get();
+        let peers = node.iter().flat_map(|node| node.network.peers()).map(|info| Peer {
+            address: info.peer.to_string(),
+            connected: info.connected,
+            round_trip_ms: info.rtt.map(|rtt| 1000.0 * rtt.as_secs_f64()),
+        });
+        let (status, peers) = (api.status(), peers.collect());
+        let held = node.map(|node| node.backend.held()).unwrap_or_default();
+        Json(Overview { status, held, peers, votes: api.0.votes.lock().records() })
+    })
+    .await
+}
+
+/// Whether the process is running.
+#[utoipa::path(get, path = "/health/live", responses(
+    (status = 200, description = "It is", body = String),
+))]
+pub(super) async fn live() -> &'static str {
+    "live\n"
+}
+
+/// Whether the node answers queries. Its state need not be complete for that.
+#[utoipa::path(get, path = "/health/ready", responses(
+    (status = 200, description = "It does", body = String),
+    (status = 503, description = "It is starting, behind or out of touch", body = ApiError),
+))]
+pub(super) async fn ready(State(api): State<Api>) -> Reply<&'static str> {
+    let refusal = || Refusal::not_yet("the node is not in touch with the chain");
+    api.node()?.backend.status().ready.then_some("ready\n").ok_or_else(refusal)
+}

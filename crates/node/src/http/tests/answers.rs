@@ -1,0 +1,144 @@
+//! What the routes say, and that a client can check it.
+
+use kestrel_client::{
+    AccountAnswer, RejectCode, Rejected, Submitted, TransferFate, VerifyError, VerifyingClient,
+    retry, verify_account,
+};
+use kestrel_ledger::{
+    Action, ProofError, Trust,
+    testing::{candidate, governor_key},
+};
+use kestrel_trie::NodeId;
+
+use super::*;
+
+const PROOF: AccountQuery = AccountQuery { min_height: None, stale: false, proof: true };
+
+#[tokio::test]
+async fn a_starting_node_streams_events_takes_transfers_and_refuses_the_rest() {
+    let rig = Rig::starting(Limits::default());
+    let mut events = rig.client.events().await.unwrap();
+    let event = Event::Abstain { epoch: 1, view: 2, reason: "line\nbreak".into() };
+    rig.api.publish(event.clone());
+    assert_eq!(events.next().await.unwrap(), Some(event));
+    assert_eq!(rig.client.status().await.unwrap().height, None);
+    assert_eq!(rig.client.submit(&[rig.pay(0, 1, 0)]).await.unwrap().accepted, 1);
+    assert!(rig.request("GET", "/health/live").send().await.unwrap().status().is_success());
+    let account = format!("/v1/accounts/{}", address(0));
+    for path in [&account, "/v1/blocks/1", "/v1/validators", "/v1/handovers", "/health/ready"] {
+        assert_eq!(refusal(rig.request("GET", path)).await, ErrorCode::NotYetAvailable, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn an_account_behind_a_stub_or_below_the_asked_height_is_refused() {
+    let rig = Rig::running();
+    let later = AccountQuery { min_height: Some(1), ..PROOF };
+    assert!(rig.client.account(&address(0), later).await.unwrap_err().is_retryable());
+    let root = rig.committee.genesis().state_root();
+    rig.state.0.lock().1 = Fragment::stub(NodeId::root(root));
+    let refused = rig.client.account(&address(0), AccountQuery::default()).await.unwrap_err();
+    assert_eq!(refused.code(), Some(ErrorCode::NotYetAvailable));
+}
+
+#[tokio::test]
+async fn a_batch_lists_what_can_never_apply_and_the_rest_is_followed_to_its_block() {
+    let mut rig = Rig::running();
+    let good = rig.pay(0, 5, 0);
+    let forged = Transfer { signature: rig.pay(0, 6, 0).signature, ..good };
+    let answer = rig.client.submit(&[good, forged, rig.pay(1, 0, 0), good]).await.unwrap();
+    let rejected = [(1, RejectCode::BadSignature), (2, RejectCode::ZeroAmount)]
+        .map(|(index, code)| Rejected { index, code });
+    assert_eq!(answer, Submitted { accepted: 2, rejected: rejected.into() });
+    assert_eq!(rig.client.transfer(&good.id()).await.unwrap(), TransferFate::Pending);
+
+    rig.finalize(vec![good], Vec::new(), true).await;
+    assert_eq!(rig.client.wait_final(&good.id(), PATIENCE).await.unwrap(), 1);
+    let again = rig.client.submit(&[good, rig.pay(0, 6, 0)]).await.unwrap();
+    assert_eq!(again.rejected, [Rejected { index: 1, code: RejectCode::StaleNonce }]);
+}
+
+#[tokio::test]
+async fn a_block_without_a_certificate_is_proven_by_its_descendants() {
+    let mut rig = Rig::running();
+    let transfers = vec![rig.pay(0, 5, 0), rig.pay(0, 5, 1)];
+    rig.finalize(transfers.clone(), Vec::new(), false).await;
+    rig.finalize(Vec::new(), Vec::new(), true).await;
+    let (block, raw) = (rig.client.block(1).await.unwrap(), rig.client.raw_block(1).await.unwrap());
+    assert_eq!((&block.transfers, block.hash), (&transfers, raw.digest()));
+    assert_eq!((block.certificate.height, &block.certificate.signers[..]), (2, &[0, 1, 2][..]));
+    let (trust, proof) = (Trust::new(rig.committee.genesis()), block.proof());
+    assert_eq!(trust.verify_final(&proof), Ok(raw.header()));
+    assert!(rig.client.block(3).await.unwrap_err().is_retryable());
+}
+
+#[tokio::test]
+async fn a_verifying_client_follows_the_set_from_genesis_or_a_checkpoint() {
+    let mut rig = Rig::running();
+    let genesis = rig.committee.genesis().clone();
+    let mut client = VerifyingClient::new(rig.client.clone(), &genesis);
+    assert_eq!(client.account(&address(0)).await.unwrap().height, 0);
+    for height in 1..=3 * EPOCH_BLOCKS {
+        let add = rig.committee.change(Action::Add(candidate(4 + height as usize)));
+        let changes = Vec::from_iter((height % EPOCH_BLOCKS == 1).then_some(add));
+        rig.finalize(vec![rig.pay(0, 1, height - 1)], changes, true).await;
+    }
+    let verified = client.account(&address(0)).await.unwrap();
+    assert_eq!((verified.height, verified.account), (12, Some(Account { balance: 88, nonce: 12 })));
+    assert_eq!(client.trust().latest().len(), 7);
+
+    let checkpoint = client.trust().checkpoint();
+    let mut pinned = VerifyingClient::pinned(rig.client.clone(), &genesis, &checkpoint).unwrap();
+    assert_eq!(pinned.account(&address(77)).await.unwrap().account, None);
+}
+
+#[tokio::test]
+async fn no_altered_answer_verifies() {
+    let mut rig = Rig::running();
+    rig.finalize(vec![rig.pay(0, 1, 0)], Vec::new(), true).await;
+    let trust = Trust::new(rig.committee.genesis());
+    let honest = rig.client.account(&address(0), PROOF).await.unwrap();
+    let check = |alter: &dyn Fn(&mut AccountAnswer)| {
+        let mut answer = honest.clone();
+        alter(&mut answer);
+        verify_account(&trust, &address(0), &answer).err()
+    };
+    assert_eq!(check(&|_| {}), None);
+    assert_eq!(check(&|it| it.balance += 1), Some(VerifyError::Contradiction));
+    assert_eq!(check(&|it| it.height += 1), Some(VerifyError::Contradiction));
+    assert_eq!(check(&|it| it.exists = false), Some(VerifyError::Contradiction));
+    assert_eq!(check(&|it| it.proof = None), Some(VerifyError::NoProof));
+    assert!(check(&|it| it.proof.as_mut().unwrap().certificate = None).is_some());
+    assert!(check(&|it| *it.proof.as_mut().unwrap().path.last_mut().unwrap() ^= 1).is_some());
+
+    let (header, set) = (rig.committee.head().header().clone(), rig.committee.set().clone());
+    let short = rig.committee.certify(&header, &set, 0..2);
+    let verdict = check(&|it| it.proof.as_mut().unwrap().certificate = Some(short.clone()));
+    assert_eq!(verdict, Some(VerifyError::Finality(ProofError::NoQuorum)));
+
+    // Another account's true proof must not pass for this one's absence.
+    let other = rig.client.account(&address(1), PROOF).await.unwrap();
+    let absent = AccountAnswer { exists: false, balance: 0, nonce: 0, ..other };
+    assert!(verify_account(&trust, &address(0), &absent).is_err());
+}
+
+#[tokio::test]
+async fn changes_are_taken_in_order_and_only_with_authority() {
+    let rig = Rig::running();
+    let send = async |change: &Change| {
+        retry(PATIENCE, || rig.client.change_validators(change)).await.map_err(|it| it.code())
+    };
+    let add = rig.committee.change(Action::Add(candidate(4)));
+    let mut lone = Change::new(0, add.action.clone());
+    lone.approve(rig.committee.genesis(), &governor_key(0)).unwrap();
+    let shrink = rig.committee.change(Action::Remove(node_key(0).mesh_key()));
+    let twice = rig.committee.approved(Change::new(1, add.action.clone()));
+
+    assert_eq!(send(&lone).await, Err(Some(ErrorCode::InvalidChange)));
+    assert_eq!(send(&shrink).await, Err(Some(ErrorCode::InvalidChange)));
+    assert!(rig.client.change_validators(&twice).await.unwrap_err().is_retryable());
+    assert!(send(&add).await.is_ok() && send(&add).await.is_ok());
+    assert_eq!(send(&twice).await, Err(Some(ErrorCode::InvalidChange)));
+    let validators = retry(PATIENCE, || rig.client.validators()).await.unwrap();
+    assert_eq!((validators.pending, validators.next_serial), (vec![add], 1));
+}

@@ -1,0 +1,98 @@
+//! Clients that are wrong, greedy or slow.
+
+use kestrel_client::MAX_BATCH;
+use serde_json::json;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::timeout,
+};
+
+use super::*;
+use crate::http::reply::{BINARY, JSON};
+
+#[tokio::test]
+async fn bad_input_gets_a_stable_code_and_changes_nothing() {
+    let rig = Rig::running();
+    let get = |path: &str| rig.request("GET", path);
+    let post = |media_type, body: Vec<u8>| {
+        rig.request("POST", "/v1/transfers").header("content-type", media_type).body(body)
+    };
+    let with = |field: &str, value| {
+        let mut transfer = json!(rig.pay(0, 1, 0));
+        transfer[field] = value;
+        post(JSON, transfer.to_string().into())
+    };
+    let batch = async |transfers: Vec<_>| rig.client.submit(&transfers).await.unwrap_err().code();
+
+    use ErrorCode::*;
+    let cases = [
+        (get("/v2/status"), NotFound),
+        (get("/v1/blocks/0"), NotFound),
+        (get(&format!("/v1/transfers/{}", address(0))), NotFound),
+        (rig.request("DELETE", "/v1/status"), MethodNotAllowed),
+        (get("/v1/accounts/abc"), Malformed),
+        (get("/v1/accounts/%ff"), Malformed),
+        (get(&format!("/v1/accounts/{}?stale=maybe", address(0))), Malformed),
+        (get("/v1/blocks/-1"), Malformed),
+        (get("/v1/handovers?from_epoch=x"), Malformed),
+        (post("text/plain", b"{}".into()), UnsupportedMediaType),
+        (post(JSON, b"{".into()), Malformed),
+        (post(BINARY, vec![0; 145]), Malformed),
+        (post(BINARY, vec![0; MAX_BATCH * Transfer::SIZE + 1]), TooLarge),
+        (with("amount", json!(1)), Malformed),
+        (with("amount", json!("18446744073709551616")), Malformed),
+        (with("amount", json!("2")), BadSignature),
+    ];
+    for (index, (request, code)) in cases.into_iter().enumerate() {
+        assert_eq!(refusal(request).await, code, "case {index}");
+    }
+    assert_eq!(batch((0..21).map(|nonce| rig.pay(0, 1, nonce)).collect()).await, Some(SenderFull));
+    assert_eq!(batch((0..51).map(|from| rig.pay(from, 1, 0)).collect()).await, Some(MempoolFull));
+    assert_eq!(rig.client.status().await.unwrap().pending_transfers, 0);
+
+    assert_eq!(with("amount", json!("1")).send().await.unwrap().status(), 202);
+}
+
+#[tokio::test]
+async fn a_client_that_stops_sending_is_cut_off() {
+    let short = Duration::from_millis(300);
+    let rig = Rig::starting(Limits { idle: short, stall: short, ..Limits::default() });
+    let heard_after = async |request: &str| {
+        let mut stream = TcpStream::connect(rig.api.address()).await.unwrap();
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut reply = String::new();
+        timeout(PATIENCE, stream.read_to_string(&mut reply)).await.unwrap().unwrap();
+        reply
+    };
+    heard_after("").await;
+    heard_after("GET /v1/status HTTP/1.1\r\nHost").await;
+    let head = "POST /v1/transfers HTTP/1.1\r\nContent-Type: application/octet-stream\r\n";
+    let reply = heard_after(&format!("{head}Content-Length: 144\r\n\r\nonly this")).await;
+    assert!(reply.starts_with("HTTP/1.1 408") && reply.contains(r#""code":"timeout""#), "{reply}");
+    assert_eq!(rig.api.0.body_bytes.available_permits(), rig.api.0.limits.body_bytes);
+}
+
+#[tokio::test]
+async fn a_reader_that_stops_loses_its_stream_and_holds_nobody_up() {
+    let rig =
+        Rig::starting(Limits { stall: Duration::from_secs(2), streams: 2, ..Limits::default() });
+    let (_stopped, mut reading) = (rig.client.events().await, rig.client.events().await.unwrap());
+    assert_eq!(refusal(rig.request("GET", "/v1/events")).await, ErrorCode::Busy);
+    let deadline = Instant::now() + PATIENCE;
+    for view in (0..).take_while(|_| rig.api.0.hub.readers() == 2) {
+        assert!(Instant::now() < deadline);
+        let event = Event::Abstain { epoch: 0, view, reason: "x".repeat(4096) };
+        rig.api.publish(event.clone());
+        assert_eq!(reading.next().await.unwrap(), Some(event));
+    }
+}
+
+#[tokio::test]
+async fn connections_are_bounded_and_their_places_come_back() {
+    let rig = Rig::starting(Limits { connections: 2, ..Limits::default() });
+    let held = [rig.client.events().await.unwrap(), rig.client.events().await.unwrap()];
+    assert!(rig.client.status().await.is_err());
+    drop(held);
+    kestrel_client::retry(PATIENCE, || rig.client.status()).await.unwrap();
+}

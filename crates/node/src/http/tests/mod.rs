@@ -1,0 +1,140 @@
+//! The API over real sockets, in front of a real chain and mempool, with the state in memory.
+
+mod answers;
+mod clients;
+mod operators;
+
+use futures::FutureExt;
+use kestrel_client::{Client, ErrorCode};
+use kestrel_ledger::{
+    Account, Change, Transfer, execute,
+    testing::{Committee, account_key, node_key},
+};
+use kestrel_trie::{Leaf, Position};
+use tempfile::TempDir;
+
+use super::*;
+
+const EPOCH_BLOCKS: u64 = 4;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The final height and its state.
+#[derive(Clone)]
+struct State(Arc<Mutex<(u64, Fragment)>>);
+
+impl Backend for State {
+    fn status(&self) -> Status {
+        let (height, state) = &*self.0.lock();
+        Status {
+            height: Some(*height),
+            state_root: Some(state.id().hash),
+            ready: true,
+            bytes_by_purpose: [("fill".to_owned(), Default::default())].into(),
+            ..Status::default()
+        }
+    }
+
+    fn held(&self) -> Vec<f32> {
+        vec![1.0; 4]
+    }
+
+    fn account(
+        &self,
+        _: Address,
+        _: AccountQuery,
+    ) -> BoxFuture<'_, Result<(u64, Fragment), ApiError>> {
+        std::future::ready(Ok(self.0.lock().clone())).boxed()
+    }
+}
+
+/// One node's API, and the other validators' chains, which tell it that it is current.
+struct Rig {
+    api: Api,
+    client: Client,
+    committee: Committee,
+    state: State,
+    chains: Vec<(Chain, Network)>,
+    _folder: TempDir,
+}
+
+impl Rig {
+    /// A node that has only just started. Test accounts 0 to 9 hold 100 each.
+    fn starting(limits: Limits) -> Self {
+        let value = Account { balance: 100, nonce: 0 }.to_value();
+        let mut leaves: Vec<_> = (0..10).map(|i| Leaf { key: address(i).key(), value }).collect();
+        leaves.sort_by_key(|leaf| leaf.key);
+        let state = Fragment::from_leaves(Position::ROOT, &leaves).unwrap();
+
+        let listen = SocketAddr::from(([127, 0, 0, 1], 0));
+        let config =
+            kestrel_net::Config { network_id: [0; 32], listen, advertise: None, seeds: Vec::new() };
+        let networks = [(); 4].map(|()| Network::bind(config.clone()).unwrap());
+        let candidate = |(index, network): (usize, &Network)| {
+            let at = || network.address().as_str().parse().unwrap();
+            node_key(index).candidate(at(), at())
+        };
+        let candidates = networks.iter().enumerate().map(candidate).collect();
+        let committee = Committee::of(candidates, EPOCH_BLOCKS, state.id().hash);
+        let folder = TempDir::new().unwrap();
+        let open = |(index, network): (usize, Network)| {
+            let config = kestrel_chain::Config {
+                dir: folder.path().join(index.to_string()),
+                genesis: committee.genesis().clone(),
+                checkpoint: None,
+                key: node_key(index),
+                keep_blocks: None,
+            };
+            (Chain::open(config, network.clone()).unwrap(), network)
+        };
+        let chains = networks.into_iter().enumerate().map(open).collect();
+
+        let bounds = kestrel_mempool::Config { capacity: 50, per_sender: 20, ..Default::default() };
+        let mempool = Mempool::new(committee.genesis(), bounds);
+        let api = serve(listen, committee.genesis(), mempool, limits).unwrap();
+        let client = Client::new(&format!("http://{}", api.address())).unwrap();
+        let (client, state) = (client.with_timeout(PATIENCE), State(Arc::new((0, state).into())));
+        Self { api, client, committee, state, chains, _folder: folder }
+    }
+
+    fn running() -> Self {
+        let rig = Self::starting(Limits::default());
+        let (chain, network) = rig.chains[0].clone();
+        rig.api.attach(rig.state.clone(), chain, network);
+        rig
+    }
+
+    fn pay(&self, from: usize, amount: u64, nonce: u64) -> Transfer {
+        account_key(from).transfer(self.committee.genesis().chain_id(), address(9), amount, nonce)
+    }
+
+    /// Makes a block final, with a certificate of its own or through the next that has one.
+    async fn finalize(&mut self, transfers: Vec<Transfer>, changes: Vec<Change>, certified: bool) {
+        let after = execute(self.state.0.lock().1.clone(), &transfers).unwrap().after().clone();
+        let tip = self.committee.extend(after.id().hash, transfers, changes);
+        for (chain, _) in &self.chains {
+            let certificate = certified.then(|| tip.certificate.clone());
+            chain.add(tip.block.clone(), certificate).await.unwrap();
+        }
+        self.api.0.mempool.on_final(&tip.block);
+        *self.state.0.lock() = (tip.height(), after);
+    }
+
+    fn request(&self, method: &str, path: &str) -> reqwest::RequestBuilder {
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        http.request(method.parse().unwrap(), format!("{}{path}", self.client.url()))
+    }
+}
+
+fn address(index: usize) -> Address {
+    account_key(index).address()
+}
+
+/// The code of a refusal, which must have the API's shape and the status that goes with it.
+async fn refusal(request: reqwest::RequestBuilder) -> ErrorCode {
+    let response = request.send().await.unwrap();
+    let (status, retry) = (response.status(), response.headers().contains_key("retry-after"));
+    assert_eq!(response.headers()["access-control-allow-origin"], "*");
+    let error: ApiError = response.json().await.unwrap();
+    assert_eq!((status.as_u16(), retry), (error.code.status(), error.retryable));
+    error.code
+}

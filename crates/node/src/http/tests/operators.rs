@@ -1,0 +1,37 @@
+//! What operators' tools rely on.
+
+use std::collections::HashSet;
+
+use super::*;
+
+#[tokio::test]
+async fn the_dashboard_and_the_alerts_name_only_metrics_that_exist() {
+    let mut rig = Rig::running();
+    rig.finalize(Vec::new(), Vec::new(), true).await;
+    rig.client.status().await.unwrap();
+    let scrape = rig.request("GET", "/metrics").send().await.unwrap().text().await.unwrap();
+    let names = |text: &str| -> HashSet<String> {
+        let words = text.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
+        words.filter(|word| word.starts_with("kestrel_")).map(str::to_owned).collect()
+    };
+    let samples = scrape.lines().filter(|line| !line.starts_with('#'));
+    let served: HashSet<_> = samples.flat_map(names).collect();
+    for file in ["grafana-dashboard.json", "alerts.yml", "alerts.test.yml"] {
+        let path = format!("{}/../../deploy/{file}", env!("CARGO_MANIFEST_DIR"));
+        let used = names(&std::fs::read_to_string(path).unwrap());
+        assert!(!used.is_empty());
+        assert_eq!(&used - &served, HashSet::new(), "in {file}");
+    }
+}
+
+#[tokio::test]
+async fn the_description_defines_every_schema_that_it_names() {
+    let rig = Rig::starting(Limits::default());
+    let text = rig.request("GET", "/openapi.json").send().await.unwrap().text().await.unwrap();
+    let description: serde_json::Value = serde_json::from_str(&text).unwrap();
+    for reference in text.split(r##""$ref":"#"##).skip(1) {
+        let pointer = reference.split('"').next().unwrap();
+        assert!(description.pointer(pointer).is_some(), "{pointer}");
+    }
+    assert!(text.contains("$ref"));
+}

@@ -1,0 +1,93 @@
+//! The validator set: what it is, how it came to be, and changes to it.
+
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::{HeaderMap, StatusCode},
+};
+use kestrel_chain::Chain;
+use kestrel_client::{ApiError, ChangeAccepted, ErrorCode, Handovers, Validators, schema};
+use kestrel_ledger::Change;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::{
+    Api,
+    reply::{Query, Refusal, Reply, read_json},
+};
+
+/// A handover is about a kilobyte, and at most 60.
+const HANDOVERS_A_PAGE: usize = 64;
+
+/// The current validator set, the next, and the changes that wait.
+#[utoipa::path(get, path = "/v1/validators", responses(
+    (status = 200, description = "As of the newest final block", body = Validators),
+    (status = 503, description = "The node is out of touch", body = ApiError),
+))]
+pub(super) async fn validators(State(api): State<Api>) -> Reply<Json<Validators>> {
+    let genesis = &api.0.genesis;
+    let (head, current) = match current_chain(&api)?.tip().borrow().clone() {
+        Some(tip) => (tip.block, tip.next_set),
+        None => (genesis.block().clone(), genesis.validators().clone()),
+    };
+    let (height, epoch) = (head.height(), genesis.epochs().of(head.height() + 1));
+    let next = current.apply(head.header().carried_changes(genesis.epochs()), epoch + 1);
+    let next = next.map_err(|error| Refusal::new(ErrorCode::Internal, error))?;
+    let mut pending = api.0.mempool.own_changes();
+    pending.retain(|change| change.serial >= next.serial());
+    let next_serial = next.serial() + pending.len() as u64;
+    Ok(Json(Validators { height, epoch, current, next, pending, next_serial }))
+}
+
+/// Takes a change of the validator set that enough governors have approved.
+#[utoipa::path(post, path = "/v1/validators/changes", request_body = schema::Change, responses(
+    (status = 202, description = "It is on its way to a block", body = ChangeAccepted),
+    (status = 400, description = "Malformed, unauthorized, replayed or impossible", body = ApiError),
+    (status = 408, description = "The body came too slowly", body = ApiError),
+    (status = 413, description = "The body is too long", body = ApiError),
+    (status = 415, description = "Not JSON", body = ApiError),
+    (status = 503, description = "Its number is not due, or the node is out of touch", body = ApiError),
+))]
+pub(super) async fn change(
+    State(api): State<Api>,
+    headers: HeaderMap,
+    body: Body,
+) -> Reply<(StatusCode, Json<ChangeAccepted>)> {
+    let (change, _charge) = read_json::<Change>(&api, &headers, body).await?;
+    current_chain(&api)?;
+    let serial = change.serial;
+    match api.0.mempool.submit_change(change).await {
+        Ok(()) => Ok((StatusCode::ACCEPTED, Json(ChangeAccepted { serial }))),
+        Err(error) if error.is_retryable() => Err(Refusal::not_yet(error)),
+        Err(error) => Err(Refusal::new(ErrorCode::InvalidChange, error)),
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Since {
+    /// The first epoch of the newest set that the asker knows. By default 0.
+    #[serde(default)]
+    from_epoch: u64,
+}
+
+/// The proofs that lead from one validator set to the next.
+#[utoipa::path(get, path = "/v1/handovers", params(Since), responses(
+    (status = 200, description = "The first of them", body = Handovers),
+    (status = 400, description = "A bad query string", body = ApiError),
+    (status = 503, description = "The node is starting", body = ApiError),
+))]
+pub(super) async fn handovers(
+    State(api): State<Api>,
+    Query(since): Query<Since>,
+) -> Reply<Json<Handovers>> {
+    let handovers = api.node()?.chain.handovers(since.from_epoch, HANDOVERS_A_PAGE);
+    Ok(Json(Handovers { handovers }))
+}
+
+fn current_chain(api: &Api) -> Reply<&Chain> {
+    let chain = &api.node()?.chain;
+    let refusal = || Refusal::not_yet("the node is not in touch with the chain");
+    chain.is_current().then_some(chain).ok_or_else(refusal)
+}

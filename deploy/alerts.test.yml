@@ -1,0 +1,42 @@
+# Every alert fires for a sick node, and none for a healthy one that is still filling its state.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - name: a healthy joiner
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kestrel"}', values: 1x30}
+      - {series: kestrel_start_time_seconds, values: 0x30}
+      - {series: kestrel_block_time_seconds, values: 0+60x30}
+      - {series: kestrel_validator, values: 1x30}
+      - {series: kestrel_voting, values: 0 1x29}
+      - {series: kestrel_ready, values: 0 1x29}
+      - {series: kestrel_peers, values: 0 8x29}
+      - {series: kestrel_state_complete, values: 0x30}
+      - {series: kestrel_state_held_ratio, values: 0+0.001x30}
+      - {series: 'kestrel_votes_total{outcome="on_time"}', values: 0+60x30}
+      - {series: 'kestrel_votes_total{outcome="abstained"}', values: 0 1x29}
+    promql_expr_test:
+      - expr: max_over_time(ALERTS{alertstate="firing"}[30m])
+        eval_time: 30m
+        exp_samples: []
+
+  - name: a sick node
+    interval: 1m
+    input_series:
+      - {series: 'up{job="kestrel"}', values: 0x30}
+      - {series: kestrel_start_time_seconds, values: 0+60x30}
+      - {series: kestrel_block_time_seconds, values: 0x30}
+      - {series: kestrel_validator, values: 1x30}
+      - {series: kestrel_voting, values: 0x30}
+      - {series: kestrel_ready, values: 0x30}
+      - {series: kestrel_peers, values: 1x30}
+      - {series: kestrel_state_complete, values: 0x30}
+      - {series: kestrel_state_held_ratio, values: 0.5x30}
+      - {series: 'kestrel_votes_total{outcome="on_time"}', values: 0+57x30}
+      - {series: 'kestrel_votes_total{outcome="late"}', values: 0+3x30}
+      - {series: 'kestrel_http_requests_total{route="/v1/transfers", status="429"}', values: 0+5x30}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 30m
+        exp_samples: [{labels: "{}", value: 9}]

@@ -1,0 +1,58 @@
+# Prometheus alert rules. They assume a job named `kestrel` that scrapes each node's API port,
+# as in prometheus.yml. Test them with `promtool test rules deploy/alerts.test.yml`.
+groups:
+  - name: kestrel
+    rules:
+      - alert: KestrelNodeDown
+        expr: up{job="kestrel"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The node does not answer. Look at its process and its log."}
+
+      - alert: KestrelChainHalted
+        expr: time() - max(kestrel_block_time_seconds) > 60
+        labels: {severity: page}
+        annotations: {summary: "No node has seen a new block for a minute. Over a third of the validators may be down."}
+
+      - alert: KestrelValidatorNotVoting
+        expr: kestrel_voting == 0 and kestrel_validator == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "A member of the set is not voting. Check that its mesh port reaches the others."}
+
+      - alert: KestrelNotAnswering
+        expr: kestrel_ready == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The node refuses queries. It is behind, or out of touch with its peers."}
+
+      - alert: KestrelVotesMissed
+        expr: |
+          sum without (outcome) (increase(kestrel_votes_total{outcome!="on_time"}[10m]))
+            / sum without (outcome) (increase(kestrel_votes_total[10m])) > 0.02
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 2% of votes are late or missing. The node's status page gives the reasons."}
+
+      - alert: KestrelFillStalled
+        expr: kestrel_state_complete == 0 and changes(kestrel_state_held_ratio[10m]) == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The state is incomplete and not growing. Check that the fill is on and a peer is complete."}
+
+      - alert: KestrelFewPeers
+        expr: kestrel_peers < 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The node has fewer than two peers. Check its state port."}
+
+      - alert: KestrelTransfersRefused
+        expr: rate(kestrel_http_requests_total{route="/v1/transfers", status="429"}[2m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The mempool keeps refusing transfers for lack of room."}
+
+      - alert: KestrelRestarting
+        expr: changes(kestrel_start_time_seconds[15m]) > 2
+        labels: {severity: ticket}
+        annotations: {summary: "The node keeps restarting. Its log says why it stops."}
