@@ -1,4 +1,4 @@
-//! The project's own commands: `cargo xtask test`.
+//! The project's own commands: `cargo xtask test` and `cargo xtask demo`.
 
 use std::process::Command;
 
@@ -8,7 +8,8 @@ fn main() -> Result<()> {
     std::env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/.."))?;
     match std::env::args().nth(1).as_deref() {
         Some("test") => test(),
-        _ => bail!("usage: cargo xtask test"),
+        Some("demo") => demo(),
+        _ => bail!("usage: cargo xtask test | demo"),
     }
 }
 
@@ -21,6 +22,14 @@ fn test() -> Result<()> {
     cargo("clippy --locked --workspace --all-targets -- -D warnings")?;
     cargo("clippy --locked --workspace --all-targets --all-features -- -D warnings")?;
     cargo("test --locked --workspace --all-features")
+}
+
+/// A small network under load, and a blank validator that joins it.
+fn demo() -> Result<()> {
+    cargo("build --locked --release")?;
+    cargo(
+        "run --locked --release --quiet --bin kestrel-lab -- run scenarios/demo.toml --out out/demo",
+    )
 }
 
 fn install(subcommand: &str) -> Result<()> {

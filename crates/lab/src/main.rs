@@ -1,6 +1,17 @@
 //! Load, scenarios and benchmarks.
 
 mod bench;
+mod judge;
+mod lab;
+mod links;
+mod load;
+mod local;
+mod record;
+mod run;
+mod scenario;
+mod watch;
+
+use std::{path::PathBuf, process::ExitCode};
 
 use clap::Parser;
 
@@ -11,13 +22,32 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(version)]
 enum Command {
+    /// Run a scenario on a network of real nodes. Exits with 0 only if its limits hold.
+    Run(Box<run::Args>),
+    /// Judge the record of an earlier run again.
+    Judge {
+        /// That run's --out
+        folder: PathBuf,
+    },
     /// Measure one part by itself.
     #[command(subcommand)]
     Bench(bench::Bench),
+    #[command(hide = true)]
+    Confine(local::Confine),
 }
 
-fn main() -> anyhow::Result<()> {
-    match Command::parse() {
-        Command::Bench(bench) => bench.run(),
+fn main() -> ExitCode {
+    let passed = match Command::parse() {
+        Command::Run(args) => args.run(),
+        Command::Judge { folder } => run::judge(&folder),
+        Command::Bench(bench) => bench.run().map(|()| true),
+        Command::Confine(confine) => confine.run().map(|()| true),
+    };
+    match passed {
+        Ok(passed) => u8::from(!passed).into(),
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            2.into()
+        }
     }
 }

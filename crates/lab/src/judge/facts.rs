@@ -1,0 +1,233 @@
+//! A record, indexed for judging. It is built one line at a time, so a run in progress can ask
+//! the same questions as the final report. Forks, double votes and bad blocks are caught on the
+//! way in.
+
+use std::collections::{BTreeMap, HashMap};
+
+use kestrel_client::{Event, Step as Vote};
+use kestrel_ledger::Digest;
+use kestrel_trie::Hash;
+use serde::Deserialize;
+
+use super::replay::Replay;
+use crate::{
+    record::{Audit, Done, Entry, Line, Query, Reply, Run, Serials, Time, Usage},
+    scenario::{Action, Node},
+};
+
+/// One bug can break a promise a million times, and the first few say it all.
+const MAX_COMPLAINTS: usize = 20;
+
+pub struct Facts {
+    pub run: Run,
+    pub steps: Vec<(Time, Done)>,
+    pub nodes: Vec<NodeFacts>,
+    pub replay: Replay,
+    /// The first sight anywhere of each proposal.
+    pub proposed: HashMap<Digest, Time>,
+    /// The block and root at each height, as first reported.
+    pub finals: BTreeMap<u64, (Digest, Hash)>,
+    /// Each time that the newest final height rose.
+    pub heads: Vec<(Time, u64)>,
+    /// Why the run itself went wrong.
+    pub failures: Vec<String>,
+    pub finish: Option<Time>,
+    latest: Time,
+    broken: Vec<String>,
+}
+
+#[derive(Default)]
+pub struct NodeFacts {
+    /// Whether it was last started without `--misbehave`.
+    honest: bool,
+    /// Its first-step votes: when it first voted for each block, and with which root.
+    pub votes: HashMap<Digest, (Time, Hash)>,
+    /// What it signed in each epoch and view, in the first step or not. A `finalize` and a
+    /// `nullify` exclude each other, so they share a slot.
+    signed: HashMap<(u64, u64, bool), Option<Digest>>,
+    pub abstentions: Vec<(Time, String)>,
+    pub queries: Vec<(Time, Query)>,
+    pub statuses: Vec<(Time, Said)>,
+    pub usage: Vec<(Time, Usage)>,
+    pub audits: Vec<Audit>,
+}
+
+/// The parts of a status that are judged.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Said {
+    pub height: Option<u64>,
+    pub state_root: Option<Hash>,
+    pub complete: bool,
+    pub fill: f64,
+    pub received: u64,
+    pub sent: u64,
+    pub filled: u64,
+}
+
+impl Facts {
+    pub fn new(run: Run) -> Self {
+        let genesis_root = Hash::deserialize(&run.genesis["state_root"]).ok();
+        let node = |_| NodeFacts { honest: true, ..NodeFacts::default() };
+        Self {
+            nodes: run.nodes.iter().map(node).collect(),
+            replay: Replay::new(run.accounts.clone(), genesis_root),
+            run,
+            steps: Vec::new(),
+            proposed: HashMap::new(),
+            finals: BTreeMap::new(),
+            heads: Vec::new(),
+            failures: Vec::new(),
+            finish: None,
+            latest: 0.0,
+            broken: Vec::new(),
+        }
+    }
+
+    pub fn absorb(&mut self, Line { t, entry }: Line) {
+        self.latest = self.latest.max(t);
+        match entry {
+            Entry::Step(done) => {
+                if let Action::Start(launch) = &done.step.action {
+                    let honest = launch.misbehave.is_empty();
+                    done.nodes.iter().for_each(|node| self.nodes[*node].honest = honest);
+                }
+                self.steps.push((t, *done));
+            }
+            Entry::Event { node, event } if self.nodes[node].honest => self.event(t, node, event),
+            Entry::Status { node, status } => {
+                let said = Said {
+                    height: status.height,
+                    state_root: status.state_root.filter(|_| self.nodes[node].honest),
+                    complete: status.complete,
+                    fill: status.fill,
+                    received: status.bytes_received,
+                    sent: status.bytes_sent,
+                    filled: status.fill_bytes,
+                };
+                self.nodes[node].statuses.push((t, said));
+            }
+            Entry::Usage { node, usage } => self.nodes[node].usage.push((t, usage)),
+            Entry::Batch(batch) => self.replay.sent(t, batch),
+            Entry::Submission { node, serials, reply: Reply::Ok(reply), .. } => {
+                // A transfer that is sent again may be refused for the nonce that it used itself.
+                let Serials::Fresh { first, .. } = serials else { return };
+                let mut rejected = reply.rejected.iter().map(|entry| first + entry.index as u64);
+                if let Some(serial) = rejected.find(|serial| self.replay.is_valid(*serial)) {
+                    self.complain(format!("node {node} rejected valid transfer {serial}"));
+                }
+            }
+            Entry::Block { node, block, transfers } => {
+                if let Err(why) = self.replay.apply(&block, &transfers) {
+                    self.complain(format!("block {} from node {node} {why}", block.height));
+                }
+                self.finalized(t, node, block.height, (block.hash, block.state_root));
+            }
+            Entry::Query(query) if self.nodes[query.node].honest => {
+                self.nodes[query.node].queries.push((t, query));
+            }
+            Entry::Audit(audit) => self.nodes[audit.node].audits.push(audit),
+            Entry::Exit { node, how } => self.failures.push(format!("node {node} ended: {how}")),
+            Entry::Failure { why } => self.failures.push(why),
+            Entry::Finish => self.finish = Some(t),
+            _ => {}
+        }
+    }
+
+    fn event(&mut self, t: Time, node: Node, event: Event) {
+        match event {
+            Event::Proposal { block, .. } => {
+                self.proposed.entry(block).or_insert(t);
+            }
+            Event::Final { height, block, state_root } => {
+                self.finalized(t, node, height, (block, state_root));
+            }
+            Event::Abstain { reason, .. } => self.nodes[node].abstentions.push((t, reason)),
+            Event::Vote { step, epoch, view, block, state_root, .. } => {
+                let first_step = step == Vote::Notarize;
+                if let (true, Some(block), Some(root)) = (first_step, block, state_root) {
+                    self.proposed.entry(block).or_insert(t);
+                    self.nodes[node].votes.entry(block).or_insert((t, root));
+                }
+                let earlier = self.nodes[node].signed.entry((epoch, view, first_step));
+                if *earlier.or_insert(block) != block {
+                    self.complain(format!("node {node} signed twice in view {epoch}/{view}"));
+                }
+            }
+        }
+    }
+
+    fn finalized(&mut self, t: Time, node: Node, height: u64, block: (Digest, Hash)) {
+        if *self.finals.entry(height).or_insert(block) != block {
+            self.complain(format!("a fork: node {node} has another block at height {height}"));
+        }
+        let (since, head) = self.heads.last().copied().unwrap_or_default();
+        if height > head {
+            self.heads.push((t.max(since), height));
+        }
+    }
+
+    fn complain(&mut self, complaint: String) {
+        if self.broken.len() < MAX_COMPLAINTS {
+            self.broken.push(complaint);
+        }
+    }
+
+    /// When measuring ended, or the present.
+    pub fn horizon(&self) -> Time {
+        self.finish.unwrap_or(self.latest)
+    }
+
+    /// The newest final height anywhere at `time`.
+    pub fn head_at(&self, time: Time) -> u64 {
+        let known = &self.heads[..self.heads.partition_point(|(since, _)| *since <= time)];
+        known.last().map_or(0, |(_, height)| *height)
+    }
+
+    /// When `height` was first final anywhere.
+    pub fn final_at(&self, height: u64) -> Option<Time> {
+        Some(self.heads.get(self.heads.partition_point(|(_, head)| *head < height))?.0)
+    }
+
+    /// The promises broken, some of each kind. Call it once the replay has caught up.
+    pub fn broken_promises(&self) -> Vec<String> {
+        let nodes = || self.nodes.iter().enumerate();
+        let queries = self.nodes.iter().flat_map(|node| &node.queries);
+        let answers = queries.filter_map(|(_, query)| self.fault_in(query));
+        let statuses = nodes().filter_map(|(node, facts)| {
+            let wrong = |said: &Said| Some(self.replay.root(said.height?)? != said.state_root?);
+            let (t, _) = facts.statuses.iter().find(|(_, said)| wrong(said) == Some(true))?;
+            Some(format!("node {node}'s status at {t:.1} s names a root that is not final"))
+        });
+        let votes = nodes().filter_map(|(node, facts)| {
+            let (height, _) = self.finals.iter().find(|(_, (block, root))| {
+                facts.votes.get(block).is_some_and(|(_, voted)| voted != root)
+            })?;
+            Some(format!("node {node} voted for block {height} with another root"))
+        });
+        let audits = (self.nodes.iter().flat_map(|node| &node.audits))
+            .filter(|audit| audit.claimed_complete && !audit.answered_all)
+            .map(|audit| {
+                format!("node {} said it was complete but cannot answer alone", audit.node)
+            });
+        let by_node = votes.chain(audits).chain(statuses).take(MAX_COMPLAINTS);
+        self.broken.iter().cloned().chain(by_node).chain(answers.take(MAX_COMPLAINTS)).collect()
+    }
+
+    fn fault_in(&self, Query { node, asked, account, reply, .. }: &Query) -> Option<String> {
+        let fault = match reply {
+            Reply::Ok(answer) if answer.height > self.replay.height() => {
+                format!("named height {}, at which no node served a final block", answer.height)
+            }
+            Reply::Ok(answer) if !self.replay.agrees(*account, answer) => {
+                format!("answered wrongly at height {}", answer.height)
+            }
+            Reply::Error(error)
+                if error.code != kestrel_client::ErrorCode::NotYetAvailable || !error.retryable =>
+            {
+                format!("failed with {:?} ({error}) in place of the retryable refusal", error.code)
+            }
+            _ => return None,
+        };
+        Some(format!("node {node}, asked for account {account} at {asked:.3} s, {fault}"))
+    }
+}

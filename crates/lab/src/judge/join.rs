@@ -1,0 +1,179 @@
+//! The figures of each stint.
+
+use std::collections::{BTreeMap, HashMap};
+
+use serde::Serialize;
+
+use super::{
+    Facts, Progress, Stint,
+    duty::{Ballot, ballot},
+    facts::Said,
+    stats::{NEVER_MS, Spread, between, growth, mean, ratio},
+    stint::Cause,
+};
+use crate::{
+    record::{Purpose, Time},
+    scenario::Action,
+};
+
+/// A stint that a fault ends before a streak and this much more is not expected to reach duty.
+const GRACE_S: Time = 15.0;
+
+/// Times are in seconds from the stint's beginning.
+#[derive(Debug, Serialize)]
+pub struct Join {
+    #[serde(flatten)]
+    pub stint: Stint,
+    /// Whether the next fault came too soon to tell if it was on duty.
+    pub cut_short: bool,
+    pub next_block_s: Option<f64>,
+    pub first_vote_s: Option<f64>,
+    pub first_answer_s: Option<f64>,
+    pub voting_s: Option<f64>,
+    pub answering_s: Option<f64>,
+    /// Before the gates.
+    pub duty_s: Option<f64>,
+    pub mb_before_duty: Option<f64>,
+    /// Final heights from its streak on, or all if it had none.
+    pub heights: usize,
+    pub votes_on_time: Option<f64>,
+    pub votes_on_time_while_incomplete: Option<f64>,
+    pub missed_heights: Vec<u64>,
+    pub abstentions: BTreeMap<String, usize>,
+    /// From the proposal's first sight, for the votes that were cast.
+    pub vote_delay_ms: Option<Spread>,
+    pub full_nodes_vote_delay_ms: Option<Spread>,
+    /// Once answering.
+    pub probes_good: Option<f64>,
+    /// Once answering and while incomplete. An answer that is not good counts as never.
+    pub cold_query_ms: Option<Spread>,
+    pub complete_s: Option<f64>,
+    pub audit: Option<Audited>,
+    pub fill_mb: f64,
+    /// What a fill that was interrupted took beyond the first undisturbed one, as a share of it.
+    pub fetched_twice: Option<f64>,
+    /// What it took to be complete again, as a share of the first undisturbed fill.
+    pub refill: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Audited {
+    Passed,
+    /// It answered everything, but was not cut off.
+    PassedConnected,
+    Failed,
+}
+
+pub fn joins(facts: &Facts, stints: &[Stint]) -> Vec<Join> {
+    let mut joins: Vec<_> = stints.iter().map(|stint| Join::of(facts, stint)).collect();
+    compare_fills(&mut joins);
+    joins
+}
+
+impl Join {
+    fn of(facts: &Facts, stint: &Stint) -> Self {
+        let progress = Progress::of(facts, stint);
+        let since = |time: Option<Time>| time.map(|time| time - stint.from);
+        let (duty, answering, complete) =
+            (progress.duty(), progress.answering(), progress.complete());
+        let incomplete = |time: Time| complete.is_none_or(|complete| time < complete);
+
+        let ballots = &progress.ballots[progress.streak().unwrap_or(0)..];
+        let on_time = |ballot: &Ballot| f64::from(ballot.on_time());
+        let while_incomplete =
+            ballots.iter().filter(|ballot| ballot.proposed.is_none_or(incomplete));
+        let full_nodes = (0..facts.run.scenario.network.joiners().start)
+            .filter(|node| *node != stint.node)
+            .flat_map(|node| ballots.iter().map(move |own| ballot(facts, node, own.height)));
+
+        let began = answering.or(progress.first_answer()).unwrap_or(stint.from);
+        let queries = || progress.queries.iter().filter(move |query| query.at >= began);
+        let probes = queries().filter(|query| query.purpose.is_probe());
+        let cold = queries()
+            .filter(|q| matches!(q.purpose, Purpose::Cold | Purpose::Flood) && incomplete(q.at))
+            .map(|query| if query.good { 1000.0 * (query.back - query.at) } else { NEVER_MS });
+
+        let mut abstentions = BTreeMap::new();
+        for (_, reason) in between(&facts.nodes[stint.node].abstentions, stint.from, progress.end) {
+            *abstentions.entry(reason.clone()).or_default() += 1;
+        }
+        let needed_s = facts.run.scenario.watch.streak as Time + GRACE_S;
+        Self {
+            stint: stint.clone(),
+            cut_short: duty.is_none() && since(stint.until).is_some_and(|lasted| lasted < needed_s),
+            next_block_s: since(facts.final_at(facts.head_at(stint.from) + 1)),
+            first_vote_s: since(progress.first_vote()),
+            first_answer_s: since(progress.first_answer()),
+            voting_s: since(progress.voting()),
+            answering_s: since(answering),
+            duty_s: since(duty),
+            mb_before_duty: duty.map(|duty| megabytes(&progress, duty, |said| said.received)),
+            heights: ballots.len(),
+            votes_on_time: mean(ballots.iter().map(on_time)),
+            votes_on_time_while_incomplete: mean(while_incomplete.map(on_time)),
+            missed_heights: ballots.iter().filter(|b| !b.on_time()).map(|b| b.height).collect(),
+            abstentions,
+            vote_delay_ms: delays(ballots.iter().copied()),
+            full_nodes_vote_delay_ms: delays(full_nodes),
+            probes_good: mean(probes.map(|probe| f64::from(probe.good))),
+            cold_query_ms: Spread::of(cold),
+            complete_s: since(complete),
+            audit: complete.and_then(|complete| audit(facts, stint, complete)),
+            fill_mb: megabytes(&progress, complete.unwrap_or(progress.end), |said| said.filled),
+            fetched_twice: None,
+            refill: None,
+        }
+    }
+
+    pub fn on_duty_at(&self) -> Option<Time> {
+        Some(self.stint.from + self.duty_s?)
+    }
+}
+
+fn delays(ballots: impl Iterator<Item = Ballot>) -> Option<Spread> {
+    Spread::of(ballots.filter_map(|ballot| Some(1000.0 * ballot.delay_s()?)))
+}
+
+/// A counter's growth in the stint up to the first status at or after `time`: never too little.
+fn megabytes(progress: &Progress, time: Time, counter: impl Fn(&Said) -> u64) -> f64 {
+    let before = progress.statuses.partition_point(|(at, _)| *at < time);
+    let statuses = progress.statuses.get(..=before).unwrap_or(progress.statuses);
+    let first = statuses.first().filter(|_| progress.stint.cause == Cause::Start);
+    (first.map_or(0, |(_, said)| counter(said)) as f64 + growth(statuses, counter)) / 1e6
+}
+
+/// The first audit after the claim, unless the node was restarted in between.
+fn audit(facts: &Facts, stint: &Stint, complete: Time) -> Option<Audited> {
+    let audit = facts.nodes[stint.node].audits.iter().find(|audit| audit.began >= complete)?;
+    let restarted = facts.steps.iter().any(|(t, done)| {
+        matches!(done.step.action, Action::Start(_))
+            && done.nodes.contains(&stint.node)
+            && (complete..audit.began).contains(t)
+    });
+    (!restarted).then_some(match (audit.answered_all, audit.cut_off) {
+        (false, _) => Audited::Failed,
+        (true, true) => Audited::Passed,
+        (true, false) => Audited::PassedConnected,
+    })
+}
+
+/// Sets later fills against the first that ran undisturbed from blank to complete.
+fn compare_fills(joins: &mut [Join]) {
+    let undisturbed = joins.iter().find(|join| join.stint.blank && join.complete_s.is_some());
+    let Some(reference) = undisturbed.map(|join| join.fill_mb) else { return };
+    // For each node with a fill under way: whether it began blank, and what it has taken so far.
+    let mut under_way = HashMap::new();
+    for join in joins.iter_mut().filter(|join| join.stint.cause != Cause::Probe) {
+        let earlier = under_way.remove(&join.stint.node).filter(|_| !join.stint.blank);
+        let (blank, taken) = earlier.unwrap_or((join.stint.blank, 0.0));
+        let taken = taken + join.fill_mb;
+        if join.complete_s.is_none() {
+            under_way.insert(join.stint.node, (blank, taken));
+        } else if !blank {
+            join.refill = ratio(taken, reference);
+        } else if earlier.is_some() {
+            join.fetched_twice = ratio(taken - reference, reference);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Holds a report's figures against the scenario's limits.
+
+use std::fmt;
+
+use serde::Serialize;
+
+use super::{Report, join::Join, window::Window};
+use crate::scenario::Limits;
+
+#[derive(Debug, Serialize)]
+pub struct Check {
+    pub name: &'static str,
+    pub bound: Bound,
+    pub limit: f64,
+    /// `None` if the figure is missing for anyone who should have it.
+    pub worst: Option<f64>,
+    pub holds: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Bound {
+    AtMost,
+    AtLeast,
+}
+
+type Figures = Vec<Option<f64>>;
+
+pub fn check(limits: &Limits, report: &Report) -> Vec<Check> {
+    use Bound::{AtLeast, AtMost};
+
+    let joins = || report.joins.iter().filter(|join| !join.cut_short);
+    let each = |figure: fn(&Join) -> Option<f64>| joins().map(figure).collect::<Figures>();
+    let any = |figure: fn(&Join) -> Option<f64>| {
+        report.joins.iter().filter_map(figure).map(Some).collect::<Figures>()
+    };
+    let windows = |figure: fn(&Window) -> Option<f64>| report.windows.iter().map(figure).collect();
+    let voters = joins().filter(|join| join.stint.validator).map(|join| join.votes_on_time);
+    let fillers = joins()
+        .filter(|join| join.stint.fill && (join.stint.until.is_none() || join.complete_s.is_some()))
+        .map(|join| join.complete_s);
+    let slowdown = report.slowdown.as_ref().map(|by| by.block_rate.max(by.finality_p99));
+    let busiest = report.during_join.as_ref().and_then(|window| window.busiest_server);
+    let first_votes = report.additions.iter().map(|added| added.first_vote_s).collect();
+
+    macro_rules! checks {
+        ($($name:ident $bound:ident $figures:expr;)+) => {
+            [$(limits.$name.map(|limit| Check::new(stringify!($name), $bound, limit, $figures))),+]
+        };
+    }
+    let checks = checks! {
+        duty_s AtMost each(|join| join.duty_s);
+        complete_s AtMost fillers.collect();
+        votes_on_time AtLeast voters.collect();
+        cold_query_p99_ms AtMost any(|join| Some(join.cold_query_ms?.p99));
+        fetched_twice AtMost any(|join| join.fetched_twice);
+        refill AtMost any(|join| join.refill);
+        next_block_s AtMost each(|join| join.next_block_s);
+        first_vote_s AtMost first_votes;
+        blocks_per_s AtLeast windows(|window| Some(window.blocks_per_s));
+        largest_gap_s AtMost windows(|window| Some(window.largest_gap_s));
+        finality_p99_ms AtMost windows(|window| Some(window.finality_ms?.p99));
+        finalized AtLeast windows(|window| window.finalized);
+        cpu_ms_per_block AtMost windows(|window| window.worst(|cost| cost.cpu_ms_per_block));
+        heap_mb AtMost windows(|window| window.worst(|cost| cost.peak_heap_mb));
+        state_growth AtMost windows(|window| window.worst(|cost| cost.state_growth));
+        slowdown AtMost vec![slowdown];
+        busiest_server AtMost vec![busiest];
+    };
+    checks.into_iter().flatten().collect()
+}
+
+impl Check {
+    fn new(name: &'static str, bound: Bound, limit: f64, figures: Figures) -> Self {
+        let worse = if bound == Bound::AtMost { f64::max } else { f64::min };
+        let figures: Option<Vec<f64>> = figures.into_iter().collect();
+        let worst = figures.and_then(|figures| figures.into_iter().reduce(worse));
+        let holds = worst.is_some_and(|worst| worse(worst, limit) == limit);
+        Self { name, bound, limit, worst, holds }
+    }
+}
+
+impl fmt::Display for Check {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { name, limit, .. } = self;
+        let bound = if self.bound == Bound::AtMost { "at most" } else { "at least" };
+        match self.worst {
+            Some(worst) => write!(f, "{name} is {worst:.3}, and must be {bound} {limit}"),
+            None => write!(f, "{name} has no figure, and must be {bound} {limit}"),
+        }
+    }
+}

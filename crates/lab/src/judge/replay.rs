@@ -1,0 +1,169 @@
+//! The lab's own ledger: every account at every final height.
+//!
+//! It applies the rules by itself, not through the node's code, so that a bug there shows up here
+//! as a difference.
+
+use std::collections::{BTreeMap, HashMap};
+
+use kestrel_client::AccountAnswer;
+use kestrel_ledger::{Account, Digest, Population};
+use kestrel_trie::{Fragment, Hash, Leaf, Position};
+
+use crate::record::{Batch, Block, Included, Number, Payment, Serial, Time};
+
+/// Up to this size the lab keeps the whole trie too, and checks every block's root.
+const MAX_ACCOUNTS_IN_TRIE: u64 = 200_000;
+
+pub struct Replay {
+    population: Population,
+    /// Each changed account's states, by the height from which they hold.
+    history: HashMap<Number, Vec<(u64, Account)>>,
+    trie: Option<Fragment>,
+    /// From height 1 on.
+    blocks: Vec<Applied>,
+    genesis_root: Option<Hash>,
+    batches: BTreeMap<Serial, Sent>,
+}
+
+pub struct Applied {
+    pub hash: Digest,
+    pub state_root: Hash,
+    pub transfers: usize,
+}
+
+struct Sent {
+    due: Time,
+    batch: Batch,
+    /// The height that took each transfer.
+    heights: Vec<Option<u64>>,
+}
+
+impl Sent {
+    fn is_flawed(&self, index: usize) -> bool {
+        self.batch.flaws.iter().any(|(flawed, _)| *flawed == index)
+    }
+}
+
+impl Replay {
+    pub fn new(population: Population, genesis_root: Option<Hash>) -> Self {
+        let trie = (population.accounts <= MAX_ACCOUNTS_IN_TRIE).then(|| {
+            let leaves: Vec<_> = (0..population.accounts).map(|n| population.leaf(n)).collect();
+            Fragment::from_leaves(Position::ROOT, &leaves).expect("the root covers every key")
+        });
+        let (history, blocks, batches) = Default::default();
+        Self { population, history, trie, blocks, genesis_root, batches }
+    }
+
+    pub fn height(&self) -> u64 {
+        self.blocks.len() as u64
+    }
+
+    pub fn block(&self, height: u64) -> Option<&Applied> {
+        self.blocks.get(height.checked_sub(1)? as usize)
+    }
+
+    pub fn root(&self, height: u64) -> Option<Hash> {
+        if height == 0 { self.genesis_root } else { Some(self.block(height)?.state_root) }
+    }
+
+    pub fn account(&self, number: Number, height: u64) -> Option<Account> {
+        let states = self.history.get(&number).map_or(&[][..], Vec::as_slice);
+        let held = states[..states.partition_point(|(from, _)| *from <= height)].last();
+        let original = Account { balance: self.population.balance, nonce: 0 };
+        held.map(|(_, account)| *account)
+            .or((number < self.population.accounts).then_some(original))
+    }
+
+    /// Whether the answer is right for the height that it names, which must have been replayed.
+    pub fn agrees(&self, number: Number, answer: &AccountAnswer) -> bool {
+        let height = answer.height;
+        let right = |root| AccountAnswer::new(height, root, self.account(number, height));
+        self.root(height).is_some_and(|root| *answer == right(root))
+    }
+
+    /// When each valid transfer was due, and the height that took it.
+    pub fn transfers(&self) -> impl Iterator<Item = (Time, Option<u64>)> {
+        self.batches.values().flat_map(|sent| {
+            let valid =
+                sent.heights.iter().enumerate().filter(|(index, _)| !sent.is_flawed(*index));
+            valid.map(|(_, height)| (sent.due, *height))
+        })
+    }
+
+    pub fn is_valid(&self, serial: Serial) -> bool {
+        let batch = self.batches.range(..=serial).next_back();
+        batch.is_some_and(|(first, sent)| !sent.is_flawed((serial - first) as usize))
+    }
+
+    pub fn sent(&mut self, due: Time, batch: Batch) {
+        let heights = vec![None; batch.transfers.len()];
+        self.batches.insert(batch.first, Sent { due, batch, heights });
+    }
+
+    /// Applies the next block as far as it can be, and returns the first thing wrong with it.
+    pub fn apply(&mut self, block: &Block, transfers: &[Included]) -> Result<(), String> {
+        let height = self.height() + 1;
+        if block.height != height {
+            return Err(format!("came where block {height} was asked for"));
+        }
+        let follows = self.blocks.last().is_none_or(|parent| parent.hash == block.parent);
+        let (hash, state_root) = (block.hash, block.state_root);
+        self.blocks.push(Applied { hash, state_root, transfers: transfers.len() });
+
+        let mut verdict = if follows { Ok(()) } else { Err("has the wrong parent".to_owned()) };
+        let mut touched = Vec::new();
+        for (place, transfer) in transfers.iter().enumerate() {
+            match self.take(transfer, height).and_then(|payment| self.pay(payment, height)) {
+                Ok(accounts) => touched.extend(accounts),
+                Err(why) => {
+                    verdict = verdict.and(Err(format!("has transfer {place}, which {why}")))
+                }
+            }
+        }
+        verdict.and(self.check_root(&touched, block))
+    }
+
+    fn take(&mut self, transfer: &Included, height: u64) -> Result<Payment, &'static str> {
+        const UNKNOWN: &str = "the lab did not send, or an earlier block took";
+        let Included::Ours(serial) = transfer else { return Err(UNKNOWN) };
+        let (first, sent) = self.batches.range_mut(..=serial).next_back().ok_or(UNKNOWN)?;
+        let index = (serial - first) as usize;
+        let taken = sent.heights.get_mut(index).filter(|taken| taken.is_none()).ok_or(UNKNOWN)?;
+        *taken = Some(height);
+        if sent.is_flawed(index) { Err("is invalid") } else { Ok(sent.batch.transfers[index]) }
+    }
+
+    fn pay(&mut self, payment: Payment, height: u64) -> Result<[Number; 2], &'static str> {
+        let Payment(from, to, amount, nonce) = payment;
+        let sender = self.account(from, height).unwrap_or_default();
+        if nonce != sender.nonce {
+            return Err("has the wrong nonce");
+        }
+        let balance = sender.balance.checked_sub(amount).ok_or("overdraws")?;
+        self.set(from, height, Account { balance, nonce: nonce + 1 });
+        let receiver = self.account(to, height).unwrap_or_default();
+        self.set(to, height, Account { balance: receiver.balance + amount, ..receiver });
+        Ok([from, to])
+    }
+
+    fn set(&mut self, number: Number, height: u64, account: Account) {
+        let states = self.history.entry(number).or_insert_with(|| Vec::with_capacity(1));
+        states.pop_if(|(from, _)| *from == height);
+        states.push((height, account));
+    }
+
+    fn check_root(&mut self, touched: &[Number], block: &Block) -> Result<(), String> {
+        let Some(mut trie) = self.trie.take() else { return Ok(()) };
+        if !touched.is_empty() {
+            let leaf = |number: &Number| Leaf {
+                key: self.population.address(*number).key(),
+                value: self.account(*number, block.height).unwrap_or_default().to_value(),
+            };
+            let leaves: Vec<_> = touched.iter().map(leaf).collect();
+            trie = trie.update(&leaves).expect("the whole trie has no holes").after().clone();
+        }
+        let right = trie.hash() == block.state_root;
+        self.trie = Some(trie);
+        if right { Ok(()) } else { Err("names the wrong state root".to_owned()) }
+    }
+}

@@ -1,0 +1,133 @@
+//! Which nodes are measured when. A stint runs from the moment that a node could come on duty to
+//! the next thing done to it.
+
+use std::collections::BTreeSet;
+
+use serde::Serialize;
+
+use super::Facts;
+use crate::{
+    record::{Time, Timing},
+    scenario::{Action, Node},
+};
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Stint {
+    pub node: Node,
+    pub cause: Cause,
+    /// The step that opened it, and how its time is known.
+    pub step: usize,
+    pub timing: Timing,
+    pub from: Time,
+    /// `None` if it lasts until measuring ends.
+    pub until: Option<Time>,
+    /// Whether it began with an empty disk.
+    pub blank: bool,
+    pub fill: bool,
+    pub validator: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    Start,
+    Resume,
+    Heal,
+    /// Nothing happened to it: the scenario only wants it measured.
+    Probe,
+}
+
+#[derive(Default)]
+struct State {
+    running: bool,
+    paused: bool,
+    honest: bool,
+    blank: bool,
+    fill: bool,
+    validator: bool,
+    stint: Option<usize>,
+}
+
+/// Every stint so far, in the order of the steps that opened them.
+pub fn stints(facts: &Facts) -> Vec<Stint> {
+    let network = &facts.run.scenario.network;
+    let state = |node| State {
+        blank: network.starts_blank(node),
+        validator: node < network.validators,
+        ..State::default()
+    };
+    let mut states: Vec<State> = (0..facts.nodes.len()).map(state).collect();
+    let mut stints: Vec<Stint> = Vec::new();
+    let mut cut_off = BTreeSet::new();
+    let mut first_start = None;
+
+    for (t, done) in facts.steps.iter().filter(|(t, _)| facts.finish.is_none_or(|end| *t < end)) {
+        let action = &done.step.action;
+        let nodes = match action {
+            Action::Heal {} => std::mem::take(&mut cut_off).into_iter().collect(),
+            _ => done.nodes.clone(),
+        };
+        for node in nodes {
+            let state = &mut states[node];
+            let cause = match action {
+                Action::Start(launch) => {
+                    (state.running, state.paused) = (true, false);
+                    (state.honest, state.fill) = (launch.misbehave.is_empty(), launch.fill);
+                    // Those who found the chain do not join it.
+                    let founder = *first_start.get_or_insert(done.index) == done.index;
+                    (state.blank || !founder).then_some(Cause::Start)
+                }
+                Action::Resume {} => {
+                    state.paused = false;
+                    Some(Cause::Resume)
+                }
+                Action::Heal {} => Some(Cause::Heal),
+                Action::Probe {} => Some(Cause::Probe),
+                Action::Kill {} => {
+                    state.running = false;
+                    None
+                }
+                Action::Pause {} => {
+                    state.paused = true;
+                    None
+                }
+                Action::Partition { .. } => {
+                    cut_off.insert(node);
+                    None
+                }
+                Action::RemoveValidator { .. } => {
+                    state.validator = false;
+                    None
+                }
+                Action::AddValidator {} => {
+                    state.validator = true;
+                    continue;
+                }
+                Action::Wipe {} | Action::Init { .. } | Action::Restore {} => {
+                    state.blank = !matches!(action, Action::Restore {});
+                    continue;
+                }
+                _ => continue,
+            };
+            if let Some(open) = state.stint.take() {
+                stints[open].until = Some(*t);
+            }
+            let able = state.running && state.honest && !state.paused && !cut_off.contains(&node);
+            if let Some(cause) = cause.filter(|_| able) {
+                state.stint = Some(stints.len());
+                stints.push(Stint {
+                    node,
+                    cause,
+                    step: done.index,
+                    timing: done.timing,
+                    from: *t,
+                    until: None,
+                    blank: std::mem::take(&mut state.blank),
+                    fill: state.fill,
+                    validator: state.validator,
+                });
+            }
+        }
+    }
+    stints
+}

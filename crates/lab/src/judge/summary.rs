@@ -1,0 +1,130 @@
+//! The report, for people.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{Report, join::Join, stats::Spread, window::Window};
+
+/// Of a herd, only the slowest are shown.
+const MAX_JOINS: usize = 5;
+const MAX_FAILURES: usize = 12;
+
+/// A figure to so many decimals, or a dash.
+fn show(figure: Option<f64>, decimals: usize) -> String {
+    figure.map_or("-".to_owned(), |figure| format!("{figure:.decimals$}"))
+}
+
+fn percent(share: Option<f64>) -> String {
+    share.map_or("-".to_owned(), |share| format!("{:.1}%", 100.0 * share))
+}
+
+fn spread(spread: Option<Spread>) -> String {
+    spread
+        .map_or("-".to_owned(), |Spread { p50, p99, .. }| format!("p50 {p50:.0}, p99 {p99:.0} ms"))
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let (conditions, checked) = (&self.conditions, &self.checked);
+        let remarks = [
+            (conditions.attached, ", attached"),
+            (conditions.planned_starts, ", start times as planned"),
+            (conditions.detected_starts, ", start times detected"),
+            (!conditions.attached && !conditions.emulated_links, ", loopback"),
+            (conditions.emulated_links, ", emulated links"),
+            (!conditions.attached && conditions.cores_per_node == 0, ", not pinned"),
+        ];
+        let remarks: String = remarks.iter().filter(|(so, _)| *so).map(|(_, text)| *text).collect();
+        writeln!(
+            f,
+            "{}: {} validators, {} accounts, {} transfers a second{remarks}, seed {}",
+            self.scenario, conditions.validators, conditions.accounts, conditions.rate, self.seed
+        )?;
+
+        let mut joins: Vec<&Join> = self.joins.iter().collect();
+        if joins.len() > MAX_JOINS {
+            let slowness =
+                |join: &Join| join.duty_s.unwrap_or(if join.cut_short { 0.0 } else { f64::MAX });
+            joins.sort_by(|a, b| slowness(b).total_cmp(&slowness(a)));
+            writeln!(f, "the slowest {MAX_JOINS} of {} joins:", joins.len())?;
+        }
+        joins.iter().take(MAX_JOINS).try_for_each(|join| join.fmt(f))?;
+        let mut windows = self.before_join.iter().chain(&self.during_join).chain(&self.windows);
+        windows.try_for_each(|window| window.fmt(f))?;
+
+        writeln!(
+            f,
+            "checked {} blocks, {} transfers, {} answers, {} votes and {} audits",
+            checked.blocks, checked.transfers, checked.answers, checked.votes, checked.audits
+        )?;
+        match (self.time_to_duty_s, self.failed_gates.first()) {
+            (Some(seconds), _) => writeln!(f, "time to duty: {seconds:.2} s")?,
+            (None, Some(gate)) => writeln!(f, "no time to duty: {gate}")?,
+            (None, None) => {}
+        }
+        self.limits
+            .iter()
+            .filter(|check| check.holds)
+            .try_for_each(|check| writeln!(f, "ok: {check}"))?;
+        self.failures.iter().take(MAX_FAILURES).try_for_each(|why| writeln!(f, "FAILED: {why}"))?;
+        f.write_str(if self.passed { "passed" } else { "failed" })
+    }
+}
+
+impl Display for Join {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let stint = &self.stint;
+        let cause = if stint.blank { "Blank".to_owned() } else { format!("{:?}", stint.cause) };
+        writeln!(
+            f,
+            "node {}, {} at {:.1} s: first vote {} s, first answer {} s, duty {} s after {} MB{}",
+            stint.node,
+            cause.to_lowercase(),
+            stint.from,
+            show(self.first_vote_s, 2),
+            show(self.first_answer_s, 2),
+            show(self.duty_s, 2),
+            show(self.mb_before_duty, 1),
+            if self.cut_short { " (cut short)" } else { "" },
+        )?;
+        if stint.validator {
+            writeln!(
+                f,
+                "    votes: {} of {} on time; {} (full nodes: {})",
+                percent(self.votes_on_time),
+                self.heights,
+                spread(self.vote_delay_ms),
+                spread(self.full_nodes_vote_delay_ms),
+            )?;
+        }
+        writeln!(
+            f,
+            "    probes: {} good; cold {}",
+            percent(self.probes_good),
+            spread(self.cold_query_ms)
+        )?;
+        writeln!(f, "    fill: {:.1} MB; complete {} s", self.fill_mb, show(self.complete_s, 1))
+    }
+}
+
+impl Display for Window {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "{} ({:.0} s): {:.3} blocks and {:.0} transfers a second, largest gap {:.2} s, finality {}",
+            self.name,
+            self.until - self.from,
+            self.blocks_per_s,
+            self.transfers_per_s,
+            self.largest_gap_s,
+            spread(self.finality_ms),
+        )?;
+        writeln!(
+            f,
+            "    most on a node: {} ms of CPU a block, {} MB of heap, {} MB of state, {} MB sent",
+            show(self.worst(|cost| cost.cpu_ms_per_block), 0),
+            show(self.worst(|cost| cost.peak_heap_mb), 0),
+            show(self.worst(|cost| cost.peak_state_mb), 0),
+            show(self.worst(|cost| Some(cost.sent_mb)), 0),
+        )
+    }
+}

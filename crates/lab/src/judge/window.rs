@@ -1,0 +1,144 @@
+//! How the chain and the nodes fared in a span of time.
+
+use serde::Serialize;
+
+use super::{
+    Facts,
+    facts::NodeFacts,
+    stats::{NEVER_MS, Spread, between, growth, max, mean, ratio},
+};
+use crate::{
+    record::{Time, Usage},
+    scenario::Node,
+};
+
+#[derive(Debug, Serialize)]
+pub struct Window {
+    pub name: String,
+    pub from: Time,
+    pub until: Time,
+    pub blocks_per_s: f64,
+    pub largest_gap_s: f64,
+    /// In the blocks that became final in the window.
+    pub transfers_per_s: f64,
+    /// The same, as a share of those that fell due in it.
+    pub finalized: Option<f64>,
+    /// From due to final, for the transfers that fell due in it.
+    pub finality_ms: Option<Spread>,
+    /// The most that a node other than a joiner sent, over their mean.
+    pub busiest_server: Option<f64>,
+    pub nodes: Vec<Cost>,
+}
+
+/// What one node used. CPU, heap and disk are known only for processes that the lab started.
+#[derive(Debug, Serialize)]
+pub struct Cost {
+    pub node: Node,
+    pub sent_mb: f64,
+    pub received_mb: f64,
+    pub cpu_ms_per_block: Option<f64>,
+    pub peak_heap_mb: Option<f64>,
+    pub peak_state_mb: Option<f64>,
+    /// The state's mean size on disk in the window's last third over its middle third, less 1.
+    pub state_growth: Option<f64>,
+}
+
+/// How much worse one window is than another, as a share.
+#[derive(Debug, Serialize)]
+pub struct Slowdown {
+    pub block_rate: f64,
+    pub finality_p50: f64,
+    pub finality_p99: f64,
+}
+
+impl Window {
+    pub fn of(facts: &Facts, name: &str, from: Time, until: Time) -> Option<Self> {
+        let blocks_per_s = block_rate(facts, from, until)?;
+        let finals = between(&facts.heads, from, until).iter().map(|(time, _)| *time);
+        let edges: Vec<Time> = [from].into_iter().chain(finals).chain([until]).collect();
+        let heights = facts.head_at(from) + 1..=facts.head_at(until);
+        let blocks = heights.filter_map(|height| facts.replay.block(height));
+        let transfers = blocks.map(|block| block.transfers).sum::<usize>() as f64;
+        let waits: Vec<f64> = (facts.replay.transfers())
+            .filter(|(due, _)| (from..until).contains(due))
+            .map(|(due, height)| {
+                let at = height.and_then(|height| facts.final_at(height));
+                at.map_or(NEVER_MS, |at| 1000.0 * (at - due))
+            })
+            .collect();
+
+        let cost = |(node, facts)| Cost::of(node, facts, from, until, blocks_per_s);
+        let nodes: Vec<Cost> = facts.nodes.iter().enumerate().filter_map(cost).collect();
+        let joiners = facts.run.scenario.network.joiners();
+        let served =
+            || nodes.iter().filter(|cost| !joiners.contains(&cost.node)).map(|c| c.sent_mb);
+        Some(Self {
+            name: name.to_owned(),
+            from,
+            until,
+            blocks_per_s,
+            largest_gap_s: max(edges.windows(2).map(|pair| pair[1] - pair[0]))?,
+            transfers_per_s: transfers / (until - from),
+            finalized: ratio(transfers, waits.len() as f64),
+            finality_ms: Spread::of(waits),
+            busiest_server: max(served()).zip(mean(served())).and_then(|(a, b)| ratio(a, b)),
+            nodes,
+        })
+    }
+
+    /// The largest of one figure over the nodes.
+    pub fn worst(&self, figure: impl Fn(&Cost) -> Option<f64>) -> Option<f64> {
+        max(self.nodes.iter().filter_map(figure))
+    }
+
+    pub fn slowdown_from(&self, before: &Self) -> Option<Slowdown> {
+        let (old, new) = (before.finality_ms?, self.finality_ms?);
+        Some(Slowdown {
+            block_rate: 1.0 - ratio(self.blocks_per_s, before.blocks_per_s)?,
+            finality_p50: ratio(new.p50, old.p50)? - 1.0,
+            finality_p99: ratio(new.p99, old.p99)? - 1.0,
+        })
+    }
+}
+
+impl Cost {
+    fn of(node: Node, facts: &NodeFacts, from: Time, until: Time, rate: f64) -> Option<Self> {
+        let (statuses, usage) =
+            (between(&facts.statuses, from, until), between(&facts.usage, from, until));
+        statuses.first()?;
+        let sampled_s =
+            usage.first().zip(usage.last()).map_or(0.0, |(first, last)| last.0 - first.0);
+        let peak_mb =
+            |bytes: fn(&Usage) -> u64| max(usage.iter().map(|(_, u)| bytes(u) as f64 / 1e6));
+        let third = |index: usize| {
+            let samples = &usage[usage.len() * index / 3..usage.len() * (index + 1) / 3];
+            mean(samples.iter().map(|(_, usage)| usage.state_bytes as f64))
+        };
+        Some(Self {
+            node,
+            sent_mb: growth(statuses, |said| said.sent) / 1e6,
+            received_mb: growth(statuses, |said| said.received) / 1e6,
+            cpu_ms_per_block: ratio(growth(usage, |usage| usage.cpu_ms), sampled_s * rate),
+            peak_heap_mb: peak_mb(|usage| usage.heap_bytes),
+            peak_state_mb: peak_mb(|usage| usage.state_bytes),
+            state_growth: third(2)
+                .zip(third(1))
+                .and_then(|(last, middle)| ratio(last - middle, middle)),
+        })
+    }
+}
+
+/// Blocks a second. A block under way at either end counts in part, or a window of 30 s could not
+/// tell 0.97 from 1.
+pub fn block_rate(facts: &Facts, from: Time, until: Time) -> Option<f64> {
+    let height = |time: Time| {
+        let next = facts.heads.partition_point(|(since, _)| *since <= time);
+        match (facts.heads[..next].last(), facts.heads.get(next)) {
+            (Some((since, head)), Some((then, _))) => {
+                *head as f64 + (time - since) / (then - since)
+            }
+            _ => facts.head_at(time) as f64,
+        }
+    };
+    ratio(height(until) - height(from), until - from)
+}

@@ -1,0 +1,125 @@
+//! What the tasks of one run share: the clients, the record, and the little that one task must
+//! know of another's work without waiting for the record.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use anyhow::Result;
+use kestrel_client::Client;
+use kestrel_ledger::{ChainId, Genesis, Transfer};
+use parking_lot::{Mutex, RwLock};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use serde::Deserialize;
+use tokio::sync::watch;
+
+use crate::{
+    judge::Facts,
+    load::Accounts,
+    record::{Number, Recorder, Run, Serial, Time},
+    scenario::Scenario,
+};
+
+/// Twice what a good answer may take.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Lab {
+    pub scenario: Scenario,
+    pub accounts: Accounts,
+    pub chain_id: ChainId,
+    pub nodes: Vec<Watched>,
+    pub recorder: Recorder,
+    /// The record so far, a moment behind.
+    pub facts: Arc<RwLock<Facts>>,
+    /// The highest height that any node has called final.
+    pub head: AtomicU64,
+    /// The highest height whose block is in the record.
+    pub fetched: AtomicU64,
+    /// Transfers that were made and are in no fetched block.
+    pub pending: Mutex<HashMap<Transfer, Pending>>,
+    /// Who was paid in the newest block that had transfers.
+    pub changed: Mutex<Vec<Number>>,
+    seed: String,
+}
+
+pub struct Watched {
+    pub client: Client,
+    /// Whether its event stream is open.
+    pub up: AtomicBool,
+    /// When the last attempt began that could not open the stream.
+    pub last_down: Mutex<Time>,
+    /// The highest height that it has called final.
+    pub height: AtomicU64,
+    /// Whether it is in a stint.
+    pub measured: watch::Sender<bool>,
+}
+
+pub struct Pending {
+    pub serial: Serial,
+    pub to: Number,
+    pub valid: bool,
+}
+
+impl Lab {
+    pub fn new(
+        run: Run,
+        accounts: Accounts,
+        recorder: Recorder,
+        facts: Arc<RwLock<Facts>>,
+    ) -> Result<Arc<Self>> {
+        let watched = |api| -> Result<Watched> {
+            Ok(Watched {
+                client: Client::new(api)?.with_timeout(REQUEST_TIMEOUT),
+                up: AtomicBool::new(false),
+                last_down: Mutex::new(0.0),
+                height: AtomicU64::new(0),
+                measured: watch::Sender::new(false),
+            })
+        };
+        Ok(Arc::new(Self {
+            nodes: run.nodes.iter().map(|node| watched(&node.api)).collect::<Result<_>>()?,
+            accounts,
+            chain_id: *Genesis::deserialize(&run.genesis)?.chain_id(),
+            scenario: run.scenario,
+            recorder,
+            facts,
+            head: AtomicU64::new(0),
+            fetched: AtomicU64::new(0),
+            pending: Mutex::default(),
+            changed: Mutex::default(),
+            seed: run.seed,
+        }))
+    }
+
+    pub fn now(&self) -> Time {
+        self.recorder.clock.now()
+    }
+
+    /// Randomness that the run's seed repeats, apart for each use.
+    pub fn rng(&self, purpose: &str, index: usize) -> ChaCha8Rng {
+        let label = format!("{}/{purpose}/{index}", self.seed);
+        ChaCha8Rng::from_seed(kestrel_trie::Key::of(label.as_bytes()).0)
+    }
+
+    /// Notes that a node called `height` final.
+    pub fn reached(&self, node: usize, height: u64) {
+        self.nodes[node].height.fetch_max(height, Relaxed);
+        self.head.fetch_max(height, Relaxed);
+    }
+}
+
+/// Looks again and again until `holds`, and says whether it did within `patience`.
+pub async fn eventually(patience: Duration, mut holds: impl FnMut() -> bool) -> bool {
+    let polling = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::time::timeout(patience, polling).await.is_ok()
+}

@@ -1,0 +1,196 @@
+//! A wide-area network on one machine.
+//!
+//! Each node lives in a network namespace whose only way out is a TUN device, and the lab carries
+//! IP packets between the devices as [`shape`] dictates. The lab has a namespace and a device too,
+//! and its own traffic is never delayed, capped or lost. Nothing is named or mounted, so the
+//! kernel removes it all when the processes end, and no packet can reach a real network.
+
+mod shape;
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    net::Ipv4Addr,
+    os::fd::AsRawFd,
+    path::PathBuf,
+    sync::Arc,
+    thread,
+    time::Instant,
+};
+
+use anyhow::{Context, Result, anyhow};
+use netconfig_rs::{Interface, sys::InterfaceExt};
+use nix::{
+    sched::{CloneFlags, unshare},
+    unistd::{getegid, geteuid},
+};
+use parking_lot::{Condvar, Mutex, RwLock, RwLockWriteGuard};
+use tun_rs::{DeviceBuilder, SyncDevice};
+
+pub use self::shape::Paths;
+use self::shape::Wire;
+use crate::scenario::{Links, Network, Node};
+
+const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 200, 0, 1);
+const PREFIX_BITS: u8 = 16;
+
+/// A node's address. The lab takes the one after the last node's.
+pub fn address(node: Node) -> Ipv4Addr {
+    Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + node as u32)
+}
+
+pub struct Switch {
+    /// The nodes', then the lab's.
+    ports: Vec<Port>,
+    paths: RwLock<Paths>,
+}
+
+struct Port {
+    device: SyncDevice,
+    namespace: File,
+    inbox: Mutex<Inbox>,
+    arrived: Condvar,
+}
+
+/// Packets on their way to one port, by the time they are due and then in order of sending.
+#[derive(Default)]
+struct Inbox {
+    packets: BTreeMap<(Instant, u64), (Leg, Vec<u8>)>,
+    count: u64,
+}
+
+/// What a packet reaches when it is due.
+enum Leg {
+    Wire,
+    Device,
+}
+
+impl Switch {
+    /// Moves this process off the machine's network, so it must not have other threads yet.
+    pub fn start(links: &Links, network: &Network) -> Result<Arc<Self>> {
+        leave_network().context("links need network namespaces, which this user may not make")?;
+        let mut ports = Vec::new();
+        for node in 0..network.nodes() {
+            let mtu = links.mtu;
+            let port = thread::spawn(move || {
+                unshare(CloneFlags::CLONE_NEWNET)?;
+                Port::open(node, mtu)
+            });
+            ports.push(port.join().map_err(|_| anyhow!("a namespace's thread panicked"))??);
+        }
+        ports.push(Port::open(network.nodes(), links.mtu)?);
+
+        let switch = Arc::new(Self { ports, paths: RwLock::new(Paths::new(links, network)) });
+        for port in 0..switch.ports.len() {
+            let (this, wire) = (switch.clone(), Wire::new(links, network, port));
+            thread::spawn(move || this.collect(port, wire));
+            let (this, wire) = (switch.clone(), Wire::new(links, network, port));
+            thread::spawn(move || this.ports[port].deliver(wire));
+        }
+        Ok(switch)
+    }
+
+    /// A path by which a child process can enter the node's namespace.
+    pub fn namespace(&self, node: Node) -> PathBuf {
+        let descriptor = self.ports[node].namespace.as_raw_fd();
+        format!("/proc/{}/fd/{descriptor}", std::process::id()).into()
+    }
+
+    pub fn paths(&self) -> RwLockWriteGuard<'_, Paths> {
+        self.paths.write()
+    }
+
+    fn collect(&self, from: usize, mut wire: Wire) {
+        let lab = self.ports.len() - 1;
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok(length) = self.ports[from].device.recv(&mut buffer) {
+            let packet = &buffer[..length];
+            let Some(to) = destination(packet).filter(|to| *to <= lab) else { continue };
+            if from == lab || to == lab {
+                // A packet that the kernel refuses is a lost packet.
+                let _ = self.ports[to].device.send(packet);
+            } else if let Some(sent) = wire.pass(Instant::now(), length)
+                && let Some(delay) = self.paths.read().cross(from, to, rand::random())
+            {
+                self.ports[to].post(sent + delay, Leg::Wire, packet.to_vec());
+            }
+        }
+    }
+}
+
+impl Port {
+    /// Sets up the calling thread's namespace.
+    fn open(index: usize, mtu: u16) -> Result<Self> {
+        let device = DeviceBuilder::new()
+            .ipv4(address(index), PREFIX_BITS, None)
+            .mtu(mtu)
+            .build_sync()
+            .context("links need /dev/net/tun")?;
+        Interface::try_from_name("lo")
+            .and_then(|loopback| loopback.set_up(true))
+            .map_err(|error| anyhow!("cannot bring loopback up: {error}"))?;
+        let namespace = File::open("/proc/thread-self/ns/net")?;
+        Ok(Self { device, namespace, inbox: Mutex::default(), arrived: Condvar::new() })
+    }
+
+    fn post(&self, due: Instant, leg: Leg, packet: Vec<u8>) {
+        let mut inbox = self.inbox.lock();
+        inbox.count += 1;
+        let key = (due, inbox.count);
+        if inbox.packets.first_key_value().is_none_or(|(first, _)| key < *first) {
+            self.arrived.notify_one();
+        }
+        inbox.packets.insert(key, (leg, packet));
+    }
+
+    fn next_due(&self) -> (Instant, Leg, Vec<u8>) {
+        let mut inbox = self.inbox.lock();
+        loop {
+            let Some(first) = inbox.packets.first_entry() else {
+                self.arrived.wait(&mut inbox);
+                continue;
+            };
+            let due = first.key().0;
+            if due <= Instant::now() {
+                let (leg, packet) = first.remove();
+                return (due, leg, packet);
+            }
+            self.arrived.wait_until(&mut inbox, due);
+        }
+    }
+
+    fn deliver(&self, mut wire: Wire) {
+        loop {
+            match self.next_due() {
+                // The wire is booked on arrival, not on sending, or a far sender's packet would
+                // hold up a near one's.
+                (due, Leg::Wire, packet) => {
+                    if let Some(passed) = wire.pass(due, packet.len()) {
+                        self.post(passed, Leg::Device, packet);
+                    }
+                }
+                (_, Leg::Device, packet) => drop(self.device.send(&packet)),
+            }
+        }
+    }
+}
+
+/// The port that an IPv4 packet is addressed to.
+fn destination(packet: &[u8]) -> Option<usize> {
+    let address = packet.get(16..20).filter(|_| packet[0] >> 4 == 4)?;
+    let index =
+        u32::from_be_bytes(address.try_into().ok()?).checked_sub(FIRST_ADDRESS.to_bits())?;
+    Some(index as usize)
+}
+
+fn leave_network() -> Result<()> {
+    let (user, group) = (geteuid(), getegid());
+    if user.is_root() {
+        return Ok(unshare(CloneFlags::CLONE_NEWNET)?);
+    }
+    unshare(CloneFlags::CLONE_NEWUSER | CloneFlags::CLONE_NEWNET)?;
+    fs::write("/proc/self/setgroups", "deny")?;
+    fs::write("/proc/self/uid_map", format!("0 {user} 1"))?;
+    fs::write("/proc/self/gid_map", format!("0 {group} 1"))?;
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! Which account numbers are used for what. No two uses overlap, so a probe for an account that
+//! the node "has never seen" really is one.
+
+use std::ops::Range;
+
+use kestrel_ledger::Population;
+
+use super::LANES;
+use crate::{record::Number, scenario::Load};
+
+const GROUND_PAIRS: usize = 2000;
+
+pub struct Accounts {
+    pub population: Population,
+    /// Those who send valid transfers: a whole number of them for each lane.
+    pub senders: Range<Number>,
+    /// Pairs of accounts outside genesis whose keys share long prefixes.
+    pub ground: Vec<Number>,
+}
+
+impl Accounts {
+    /// Outside genesis, and below 2^53 so that any JSON reader keeps them exact.
+    pub const NEW: Range<Number> = 1 << 40..1 << 41;
+    pub const ABSENT: Range<Number> = 1 << 41..1 << 42;
+    const FIRST_GROUND: Number = 1 << 42;
+
+    pub fn new(population: Population, load: &Load) -> Self {
+        let ground = if load.ground > 0.0 { grind(&population, load.ground_bits) } else { vec![] };
+        Self { senders: 0..(population.spenders / LANES - 1) * LANES, population, ground }
+    }
+
+    /// Sends a lane's overdrafts and nothing else, since a node may hold one against its nonce.
+    pub fn pauper(&self, lane: u64) -> Number {
+        self.senders.end + lane
+    }
+
+    pub fn hot(&self) -> Range<Number> {
+        0..(self.population.accounts / 20).max(self.population.spenders)
+    }
+
+    pub fn cold(&self) -> Range<Number> {
+        self.hot().end..self.unseen().start
+    }
+
+    /// The last tenth, which only queries touch.
+    pub fn unseen(&self) -> Range<Number> {
+        self.population.accounts / 10 * 9..self.population.accounts
+    }
+}
+
+/// A birthday search: the closest neighbours among 2^bits keys.
+fn grind(population: &Population, bits: u32) -> Vec<Number> {
+    let prefix = |number| {
+        let key = population.address(number).key().0;
+        key[..8].iter().fold(0u64, |prefix, byte| prefix << 8 | u64::from(*byte))
+    };
+    let numbers = Accounts::FIRST_GROUND..Accounts::FIRST_GROUND + (1 << bits);
+    let mut keys: Vec<_> = numbers.map(|number| (prefix(number), number)).collect();
+    keys.sort_unstable();
+    let mut pairs: Vec<_> =
+        keys.windows(2).map(|two| (two[0].0 ^ two[1].0, [two[0].1, two[1].1])).collect();
+    pairs.select_nth_unstable(GROUND_PAIRS);
+    pairs[..GROUND_PAIRS].iter().flat_map(|(_, pair)| *pair).collect()
+}

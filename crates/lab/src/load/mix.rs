@@ -1,0 +1,164 @@
+//! Draws one lane's transfers. A lane owns the senders whose number leaves its remainder, so it
+//! knows their nonces without asking anyone.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use kestrel_ledger::{ChainId, Transfer};
+use rand::{RngExt, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Zipf;
+
+use super::{Accounts, LANES};
+use crate::{
+    record::{Flaw, Number, Payment},
+    scenario::{Load, Senders},
+};
+
+const MAX_AMOUNT: u64 = 99;
+const OVERDRAFT: u64 = 1 << 52;
+
+pub struct Mix<'a> {
+    accounts: &'a Accounts,
+    load: &'a Load,
+    lane: u64,
+    rng: ChaCha8Rng,
+    zipf: Option<Zipf<f64>>,
+    nonces: HashMap<Number, u64>,
+    drawn: u64,
+}
+
+impl<'a> Mix<'a> {
+    pub fn new(accounts: &'a Accounts, load: &'a Load, lane: u64, rng: ChaCha8Rng) -> Result<Self> {
+        let zipf = load.zipf.map(|s| Zipf::new(accounts.senders.end as f64, s)).transpose()?;
+        Ok(Self { accounts, load, lane, rng, zipf, nonces: HashMap::new(), drawn: 0 })
+    }
+
+    /// `count` valid transfers, with invalid ones among them.
+    pub fn draw(&mut self, count: u64) -> Vec<(Payment, Option<Flaw>)> {
+        let mut drawn = Vec::new();
+        for _ in 0..count {
+            let valid = self.valid();
+            if self.rng.random::<f64>() < self.load.invalid {
+                drawn.push(self.spoil(valid));
+            }
+            drawn.push((valid, None));
+        }
+        drawn
+    }
+
+    fn valid(&mut self) -> Payment {
+        // Counts over all lanes without meeting another lane's.
+        let turn = self.drawn * LANES + self.lane;
+        self.drawn += 1;
+        let from = match self.load.senders {
+            Senders::Hot => self.popular(self.accounts.senders.end) / LANES * LANES + self.lane,
+            Senders::Cold => turn % self.accounts.senders.end,
+        };
+        let Load { cold, new, ground, .. } = *self.load;
+        let to = match self.rng.random::<f64>() {
+            luck if luck < cold => self.rng.random_range(self.accounts.cold()),
+            luck if luck < cold + new => Accounts::NEW.start + turn,
+            luck if luck < cold + new + ground => {
+                *self.accounts.ground.choose(&mut self.rng).expect("ground keys were searched for")
+            }
+            _ => self.popular(self.accounts.hot().end),
+        };
+        let next = self.nonces.entry(from).or_default();
+        *next += 1;
+        Payment(from, to, self.rng.random_range(1..=MAX_AMOUNT), *next - 1)
+    }
+
+    fn popular(&mut self, among: u64) -> Number {
+        match self.zipf {
+            Some(zipf) => self.rng.sample(zipf) as u64 - 1,
+            None => self.rng.random_range(0..among),
+        }
+    }
+
+    /// It goes out just before the valid one, whose place it must not take.
+    fn spoil(&mut self, Payment(from, to, amount, nonce): Payment) -> (Payment, Option<Flaw>) {
+        let pauper = self.accounts.pauper(self.lane);
+        match self.rng.random_range(0..3) {
+            0 => (Payment(from, to, amount, nonce), Some(Flaw::Signature)),
+            1 => (Payment(from, to, 0, nonce), Some(Flaw::Zero)),
+            _ => (Payment(pauper, to, OVERDRAFT + self.drawn, 0), Some(Flaw::Overdraft)),
+        }
+    }
+}
+
+pub fn sign(
+    accounts: &Accounts,
+    chain: &ChainId,
+    payment: Payment,
+    flaw: Option<Flaw>,
+) -> Transfer {
+    let Payment(from, to, amount, nonce) = payment;
+    let key = accounts.population.key(from).expect("only spenders are drawn as senders");
+    let mut transfer = key.transfer(chain, accounts.population.address(to), amount, nonce);
+    if flaw == Some(Flaw::Signature) {
+        transfer.signature.0[32] ^= 1;
+    }
+    transfer
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use kestrel_ledger::Population;
+    use rand::SeedableRng;
+
+    use super::*;
+
+    fn draw(load: &Load, count: u64) -> (Accounts, Vec<(Payment, Option<Flaw>)>) {
+        let accounts = Accounts::new(Population::new("mix", 1_000_000), load);
+        let lane = |lane| Mix::new(&accounts, load, lane, ChaCha8Rng::seed_from_u64(lane)).unwrap();
+        let drawn = (0..LANES).flat_map(|index| lane(index).draw(count / LANES)).collect();
+        (accounts, drawn)
+    }
+
+    #[test]
+    fn nine_picks_in_ten_are_hot_and_nonces_count_up() {
+        for zipf in [None, Some(1.0)] {
+            let (accounts, drawn) = draw(&Load { zipf, invalid: 0.0, ..Load::default() }, 40_000);
+            let picks = || drawn.iter().flat_map(|(Payment(from, to, ..), _)| [from, to]);
+            let hot = picks().filter(|pick| **pick < 50_000).count();
+            assert!((71_500..72_500).contains(&hot), "{hot} of 80,000");
+            assert!(picks().all(|pick| !accounts.unseen().contains(pick)));
+
+            let mut nonces = HashMap::new();
+            for (Payment(from, _, _, nonce), _) in &drawn {
+                assert_eq!(nonces.insert(from, nonce + 1).unwrap_or(0), *nonce);
+            }
+        }
+    }
+
+    #[test]
+    fn cold_senders_and_new_receivers_never_repeat() {
+        let load =
+            Load { senders: Senders::Cold, cold: 0.0, new: 1.0, invalid: 0.0, ..Load::default() };
+        let (_, drawn) = draw(&load, 8000);
+        let keys: HashSet<_> = drawn.iter().flat_map(|(Payment(a, b, ..), _)| [a, b]).collect();
+        assert_eq!(keys.len(), 16_000);
+    }
+
+    #[test]
+    fn only_the_flaw_in_the_signature_breaks_it() {
+        let (accounts, drawn) = draw(&Load { invalid: 1.0, ..Load::default() }, 40);
+        let chain = ChainId([7; 32]);
+        for (payment, flaw) in drawn {
+            let signed = sign(&accounts, &chain, payment, flaw).is_signed(&chain);
+            assert_eq!(signed, flaw != Some(Flaw::Signature));
+        }
+    }
+
+    #[test]
+    fn ground_keys_share_long_prefixes() {
+        let (accounts, _) = draw(&Load { ground: 0.5, ground_bits: 18, ..Load::default() }, 8);
+        let first_bytes = |number| accounts.population.address(number).key().0[..3].to_vec();
+        let close =
+            accounts.ground.chunks(2).filter(|two| first_bytes(two[0]) == first_bytes(two[1]));
+        assert!(close.count() > 1800);
+    }
+}

@@ -1,0 +1,109 @@
+//! Open-loop load: transfers fall due on a schedule that nothing the nodes do can slow.
+//!
+//! Each of a few lanes has a thread that signs ahead of time and a task that delivers. A node that
+//! is slow, full or dead makes transfers late, and their finality counts from when they were due.
+
+mod accounts;
+mod courier;
+mod mix;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    thread::{self, JoinHandle},
+    time::Instant,
+};
+
+use anyhow::{Result, anyhow};
+use kestrel_ledger::Transfer;
+use tokio::sync::mpsc;
+
+pub use self::accounts::Accounts;
+use self::{courier::Courier, mix::Mix};
+use crate::{
+    lab::{Lab, Pending},
+    record::{Batch, Entry, Serial},
+    scenario::Node,
+};
+
+const LANES: u64 = 8;
+const TICKS_A_SECOND: u64 = 10;
+
+type Parcel = Vec<(Serial, Transfer)>;
+
+pub struct Generator {
+    shared: Arc<Shared>,
+    lanes: Vec<JoinHandle<Result<()>>>,
+}
+
+#[derive(Default)]
+struct Shared {
+    stopped: AtomicBool,
+    serials: AtomicU64,
+}
+
+impl Generator {
+    /// Transfers fall due from the first final block on.
+    pub fn start(lab: &Arc<Lab>, entries: &[Node]) -> Self {
+        let shared = Arc::new(Shared::default());
+        let lane = |lane: u64| {
+            let (parcels, inbox) = mpsc::unbounded_channel();
+            let first = lane as usize * entries.len().div_ceil(LANES as usize);
+            tokio::spawn(Courier::new(lab.clone(), entries.to_vec(), first).run(inbox));
+            let (lab, shared) = (lab.clone(), shared.clone());
+            thread::spawn(move || make(&lab, &shared, lane, &parcels))
+        };
+        Self { lanes: (0..LANES).map(lane).collect(), shared }
+    }
+
+    /// No more fall due. Those that did are still delivered.
+    pub fn stop(self) -> Result<()> {
+        self.shared.stopped.store(true, Relaxed);
+        self.lanes
+            .into_iter()
+            .try_for_each(|lane| lane.join().map_err(|_| anyhow!("a lane panicked"))?)
+    }
+}
+
+fn make(
+    lab: &Lab,
+    shared: &Shared,
+    lane: u64,
+    parcels: &mpsc::UnboundedSender<Parcel>,
+) -> Result<()> {
+    let load = &lab.scenario.load;
+    let mut mix = Mix::new(&lab.accounts, load, lane, lab.rng("load", lane as usize))?;
+    let slots_a_second = LANES * TICKS_A_SECOND;
+    let due_before = |slot: u64| slot * u64::from(load.rate) / slots_a_second;
+
+    // The lanes take the slots in turn, so that the load is even within a tick.
+    for slot in (lane..).step_by(LANES as usize) {
+        let started = lab.head.load(Relaxed) > 0;
+        let drawn = mix.draw(if started { due_before(slot + 1) - due_before(slot) } else { 0 });
+        let sign =
+            |(payment, flaw): &(_, _)| mix::sign(&lab.accounts, &lab.chain_id, *payment, *flaw);
+        let signed: Vec<Transfer> = drawn.iter().map(sign).collect();
+
+        let due = slot as f64 / slots_a_second as f64;
+        thread::sleep(lab.recorder.clock.instant(due).saturating_duration_since(Instant::now()));
+        if shared.stopped.load(Relaxed) {
+            break;
+        }
+        if drawn.is_empty() {
+            continue;
+        }
+        let first = shared.serials.fetch_add(drawn.len() as u64, Relaxed);
+        let parcel: Parcel = (first..).zip(signed).collect();
+        let pending = parcel.iter().zip(&drawn).map(|((serial, transfer), (payment, flaw))| {
+            (*transfer, Pending { serial: *serial, to: payment.1, valid: flaw.is_none() })
+        });
+        lab.pending.lock().extend(pending);
+        let flaws = drawn.iter().enumerate().filter_map(|(at, (_, flaw))| Some((at, (*flaw)?)));
+        let transfers = drawn.iter().map(|(payment, _)| *payment).collect();
+        lab.recorder.note_at(due, Entry::Batch(Batch { first, transfers, flaws: flaws.collect() }));
+        parcels.send(parcel)?;
+    }
+    Ok(())
+}

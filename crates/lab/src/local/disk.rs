@@ -1,0 +1,61 @@
+//! What the lab does to a node's files.
+
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use rand::{Rng, RngExt, seq::IndexedRandom};
+use walkdir::WalkDir;
+
+/// Bytes allocated to the files under `folder`, which may be changing.
+pub fn size(folder: &Path) -> u64 {
+    files(folder).map(|(_, metadata)| metadata.blocks() * 512).sum()
+}
+
+pub fn remove(folder: &Path) -> Result<()> {
+    match fs::remove_dir_all(folder) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Makes `to` a copy of `from`.
+pub fn copy(from: &Path, to: &Path) -> Result<()> {
+    ensure!(from.exists(), "there is no {}", from.display());
+    remove(to)?;
+    for entry in WalkDir::new(from) {
+        let entry = entry?;
+        let copy = to.join(entry.path().strip_prefix(from)?);
+        if entry.file_type().is_dir() {
+            fs::create_dir_all(copy)?;
+        } else {
+            fs::copy(entry.path(), copy)?;
+        }
+    }
+    Ok(())
+}
+
+/// Inverts `count` bytes, each equally likely, of the files under `folder`.
+pub fn flip(folder: &Path, count: usize, rng: &mut impl Rng) -> Result<()> {
+    let files: Vec<_> = files(folder).map(|(path, metadata)| (path, metadata.len())).collect();
+    for _ in 0..count {
+        let (path, length) = files
+            .choose_weighted(rng, |(_, length)| *length)
+            .with_context(|| format!("{} holds no bytes", folder.display()))?;
+        let file = File::options().read(true).write(true).open(path)?;
+        let (offset, mut byte) = (rng.random_range(0..*length), [0]);
+        file.read_exact_at(&mut byte, offset)?;
+        file.write_all_at(&[!byte[0]], offset)?;
+    }
+    Ok(())
+}
+
+fn files(folder: &Path) -> impl Iterator<Item = (PathBuf, fs::Metadata)> {
+    let entries = WalkDir::new(folder).sort_by_file_name().into_iter().flatten();
+    let files = entries.filter(|entry| entry.file_type().is_file());
+    files.filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?)))
+}

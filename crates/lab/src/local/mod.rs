@@ -1,0 +1,228 @@
+//! A network of real `kestrel` processes on this machine, and all that can be done to it.
+//!
+//! Dropping it kills the processes and removes their data. So does the death of the lab.
+
+mod child;
+mod claim;
+mod disk;
+mod operator;
+mod processes;
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_node::home::DATA_DIR;
+use nix::sys::signal::Signal;
+use rand::Rng;
+
+pub use self::child::Confine;
+use self::{child::Scratch, claim::Claims, processes::Processes};
+use crate::{
+    lab::Lab,
+    links::{self, Switch},
+    scenario::{Action, Launch, Node, Scenario},
+};
+
+/// Where a local network's things are.
+#[derive(clap::Args)]
+#[command(next_help_heading = "On this machine")]
+pub struct Options {
+    /// The node's binary [default: `kestrel` beside this program]
+    #[arg(long, value_name = "FILE")]
+    kestrel: Option<PathBuf>,
+    /// Where the nodes' data lives during the run
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
+    scratch: PathBuf,
+    /// The first of the nodes' ports [default: a free range]
+    #[arg(long, value_name = "P")]
+    base_port: Option<u16>,
+}
+
+pub struct Local {
+    processes: Arc<Processes>,
+    switch: Option<Arc<Switch>>,
+    pub cores: Vec<Vec<usize>>,
+    kestrel: PathBuf,
+    logs: PathBuf,
+    scratch: Scratch,
+    _claims: Claims,
+}
+
+impl Local {
+    /// Makes the homes and the links. The process must not have other threads yet.
+    pub fn prepare(
+        scenario: &Scenario,
+        options: &Options,
+        seed: &str,
+        logs: &Path,
+    ) -> Result<Self> {
+        let network = &scenario.network;
+        let scratch = Scratch::new(&options.scratch)?;
+        // A copy, so that a build during the run cannot change what a restart runs.
+        let kestrel = scratch.path.join("kestrel");
+        let built =
+            options.kestrel.clone().unwrap_or(std::env::current_exe()?.with_file_name("kestrel"));
+        fs::copy(&built, &kestrel).with_context(|| {
+            format!("cannot read {}: build it, or pass --kestrel", built.display())
+        })?;
+
+        let mut claims = Claims::default();
+        let base_port =
+            options.base_port.map_or_else(|| claims.ports(3 * network.nodes() as u16), Ok)?;
+        let claimed =
+            if network.cores > 0 { claims.cores(network.cores * network.nodes())? } else { None };
+        let cores = match claimed {
+            Some(cores) => cores.chunks(network.cores).map(<[usize]>::to_vec).collect(),
+            None => vec![Vec::new(); network.nodes()],
+        };
+        let switch =
+            scenario.links_needed().map(|links| Switch::start(&links, network)).transpose()?;
+        let processes = Arc::new(Processes::new(network.nodes()));
+        let local = Self {
+            processes,
+            switch,
+            cores,
+            kestrel,
+            logs: logs.to_owned(),
+            scratch,
+            _claims: claims,
+        };
+        for node in 0..network.nodes() {
+            File::create(local.log(node))?;
+        }
+        local.make_homes(scenario, seed, base_port)?;
+        Ok(local)
+    }
+
+    fn make_homes(&self, scenario: &Scenario, seed: &str, base_port: u16) -> Result<()> {
+        let network = &scenario.network;
+        let mut testnet = self.command();
+        testnet.arg("testnet").arg(self.folder()).args([
+            format!("--validators={}", network.validators),
+            format!("--blank={}", network.blank),
+            format!("--followers={}", network.followers),
+            format!("--accounts={}", network.accounts),
+            format!("--retain-blocks={}", network.retain_blocks),
+            format!("--seed={seed}"),
+            format!("--base-port={base_port}"),
+        ]);
+        if self.switch.is_some() {
+            let hosts = self.scratch.path.join("hosts");
+            let lines: Vec<_> =
+                (0..network.nodes()).map(|node| links::address(node).to_string()).collect();
+            fs::write(&hosts, lines.join("\n"))?;
+            testnet.arg("--hosts").arg(hosts);
+        }
+        operator::output(testnet.args(&network.testnet_args)).map(drop)
+    }
+
+    /// The test network's folder.
+    pub fn folder(&self) -> PathBuf {
+        self.scratch.path.join("net")
+    }
+
+    pub fn has_links(&self) -> bool {
+        self.switch.is_some()
+    }
+
+    /// Records each process's usage, and any that ends by itself, until the runtime ends.
+    pub fn observe(&self, lab: &Arc<Lab>) {
+        let data = (0..lab.nodes.len()).map(|node| self.data(node)).collect();
+        tokio::spawn(self.processes.clone().observe(lab.clone(), data));
+    }
+
+    /// Carries out an action on `nodes`. `others` are the far side of a partition.
+    pub fn perform(
+        &self,
+        lab: &Lab,
+        action: &Action,
+        nodes: &[Node],
+        others: &[Node],
+        rng: &mut impl Rng,
+    ) -> Result<()> {
+        let each = |act: &mut dyn FnMut(Node) -> Result<()>| {
+            nodes.iter().try_for_each(|&node| act(node).with_context(|| format!("node {node}")))
+        };
+        let paths = || self.switch.as_ref().map(|switch| switch.paths());
+        match action {
+            Action::Start(launch) => each(&mut |node| self.start(node, launch))?,
+            Action::Kill {} => self.processes.kill(nodes),
+            Action::Pause {} => each(&mut |node| self.processes.signal(node, Signal::SIGSTOP))?,
+            Action::Resume {} => each(&mut |node| self.processes.signal(node, Signal::SIGCONT))?,
+            Action::Wipe {} => each(&mut |node| disk::remove(&self.idle_data(node)?))?,
+            Action::Snapshot {} => each(&mut |node| {
+                self.processes.frozen(node, || disk::copy(&self.data(node), &self.snapshot(node)))
+            })?,
+            Action::Restore {} => {
+                each(&mut |node| disk::copy(&self.snapshot(node), &self.idle_data(node)?))?;
+            }
+            Action::Flip { bytes, under } => {
+                each(&mut |node| disk::flip(&self.data(node).join(under), *bytes, rng))?;
+            }
+            Action::Partition { one_way, .. } => {
+                let mut paths = paths().context("a partition needs links")?;
+                paths.block(nodes, others);
+                if !one_way {
+                    paths.block(others, nodes);
+                }
+            }
+            Action::Loss { share } => {
+                let mut paths = paths().context("loss needs links")?;
+                nodes.iter().for_each(|&node| paths.lose(node, *share));
+            }
+            Action::Heal {} => paths().into_iter().for_each(|mut paths| paths.heal()),
+            Action::Init { peers } => each(&mut |node| self.init(node, peers))?,
+            Action::AddValidator {} => each(&mut |node| self.add_validator(lab, node))?,
+            Action::RemoveValidator { force } => {
+                each(&mut |node| self.remove_validator(lab, node, *force))?;
+            }
+            Action::Wait(_) | Action::Measure {} | Action::Probe {} | Action::Audit {} => {
+                bail!("this step does nothing to nodes")
+            }
+        }
+        Ok(())
+    }
+
+    fn start(&self, node: Node, launch: &Launch) -> Result<()> {
+        let log = File::options().append(true).open(self.log(node))?;
+        let network = self.switch.as_ref().map(|switch| switch.namespace(node));
+        let mut command = Confine::command(&self.kestrel, &self.cores[node], network);
+        command.args(["run", "--home"]).arg(self.home(node)).args(launch.arguments());
+        self.processes.spawn(node, command.stdout(log.try_clone()?).stderr(log))
+    }
+
+    fn command(&self) -> std::process::Command {
+        Confine::command(&self.kestrel, &[], None)
+    }
+
+    fn home(&self, node: Node) -> PathBuf {
+        self.folder().join(format!("node{node}"))
+    }
+
+    fn data(&self, node: Node) -> PathBuf {
+        self.home(node).join(DATA_DIR)
+    }
+
+    fn idle_data(&self, node: Node) -> Result<PathBuf> {
+        ensure!(!self.processes.is_running(node), "it is running: kill it first");
+        Ok(self.data(node))
+    }
+
+    fn snapshot(&self, node: Node) -> PathBuf {
+        self.scratch.path.join(format!("snapshot{node}"))
+    }
+
+    fn log(&self, node: Node) -> PathBuf {
+        self.logs.join(format!("node{node}.log"))
+    }
+}
+
+impl Drop for Local {
+    fn drop(&mut self) {
+        self.processes.kill(&Vec::from_iter(0..self.cores.len()));
+    }
+}

@@ -1,0 +1,77 @@
+//! What an operator does at the command line, done with the same commands.
+
+use std::{fs, process::Command, sync::atomic::Ordering::Relaxed};
+
+use anyhow::{Context, Result, ensure};
+use kestrel_ledger::{Endpoint, MeshKey};
+use kestrel_node::{
+    config::Config,
+    home::{self, CONFIG_FILE, GENESIS_FILE, KEY_FILE, Secret},
+};
+
+use super::{Local, disk};
+use crate::{lab::Lab, scenario::Node};
+
+/// Runs a command to its end, and gives its output or its complaint.
+pub fn output(command: &mut Command) -> Result<Vec<u8>> {
+    let output = command.output()?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "kestrel failed ({}): {}", output.status, complaint.trim());
+    Ok(output.stdout)
+}
+
+impl Local {
+    pub fn mesh_key(&self, node: Node) -> Result<MeshKey> {
+        Ok(Secret::read(&self.home(node).join(KEY_FILE))?.node_key().mesh_key())
+    }
+
+    pub(super) fn init(&self, node: Node, peers: &[Node]) -> Result<()> {
+        self.idle_data(node)?;
+        let home = self.home(node);
+        let (old, host) = (home::read_config(&home)?, self.state_address(node)?);
+        disk::remove(&home)?;
+        let mut init = self.command();
+        init.args(["init", "--host", host.host(), "--home"]).arg(&home);
+        init.arg("--genesis").arg(self.folder().join(GENESIS_FILE));
+        init.arg(format!("--base-port={}", old.listen.api.port()));
+        for peer in peers {
+            init.arg(format!("--peer={}", self.state_address(*peer)?));
+        }
+        output(&mut init)?;
+        // The lab must reach its API where it did before, and the scenario's window still holds.
+        let config = Config { listen: old.listen, state: old.state, ..home::read_config(&home)? };
+        Ok(fs::write(home.join(CONFIG_FILE), config.to_toml())?)
+    }
+
+    pub(super) fn add_validator(&self, lab: &Lab, node: Node) -> Result<()> {
+        let candidate = self.scratch.path.join("candidate.json");
+        let mut describe = self.command();
+        describe.args(["validator", "candidate", "--home"]).arg(self.home(node));
+        fs::write(&candidate, output(&mut describe)?)?;
+        self.govern(lab, self.command().args(["validator", "add"]).arg(candidate))
+    }
+
+    pub(super) fn remove_validator(&self, lab: &Lab, node: Node, force: bool) -> Result<()> {
+        let mut remove = self.command();
+        remove.args(["validator", "remove", &self.mesh_key(node)?.to_string()]);
+        self.govern(lab, remove.args(force.then_some("--force")))
+    }
+
+    /// Signs a change with two of the test network's governors, and waits until it is final.
+    fn govern(&self, lab: &Lab, command: &mut Command) -> Result<()> {
+        let up = lab.nodes.iter().rev().filter(|watched| watched.up.load(Relaxed));
+        let newest =
+            up.max_by_key(|watched| watched.height.load(Relaxed)).context("no node is up")?;
+        command
+            .args(["--api", newest.client.url(), "--genesis"])
+            .arg(self.folder().join(GENESIS_FILE));
+        for key in ["0.key", "1.key"] {
+            command.arg("--key").arg(self.folder().join("governance").join(key));
+        }
+        output(command).map(drop)
+    }
+
+    fn state_address(&self, node: Node) -> Result<Endpoint> {
+        home::read_config(&self.home(node))?.network.advertise.context("it advertises no address")
+    }
+}

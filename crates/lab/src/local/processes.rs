@@ -1,0 +1,115 @@
+//! The nodes' processes: starting and signalling them, and what they use.
+
+use std::{
+    path::{Path, PathBuf},
+    process::{Child, Command},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use parking_lot::Mutex;
+use procfs::process::{ProcState, Process};
+use tokio::{task::block_in_place, time::interval};
+
+use super::disk;
+use crate::{
+    lab::Lab,
+    record::{Entry, Usage},
+    scenario::Node,
+};
+
+/// A child stays in its slot until it is reaped, so a signal can never reach a stranger.
+pub struct Processes(Vec<Mutex<Option<Child>>>);
+
+impl Processes {
+    pub fn new(nodes: usize) -> Self {
+        Self((0..nodes).map(|_| Mutex::new(None)).collect())
+    }
+
+    pub fn is_running(&self, node: Node) -> bool {
+        self.0[node].lock().is_some()
+    }
+
+    pub fn spawn(&self, node: Node, command: &mut Command) -> Result<()> {
+        let mut slot = self.0[node].lock();
+        ensure!(slot.is_none(), "it is already running");
+        *slot = Some(command.spawn()?);
+        Ok(())
+    }
+
+    /// Signals all before it waits for any, so that they die together.
+    pub fn kill(&self, nodes: &[Node]) {
+        let mut children: Vec<Child> =
+            nodes.iter().filter_map(|node| self.0[*node].lock().take()).collect();
+        children.iter_mut().for_each(|child| drop(child.kill()));
+        children.iter_mut().for_each(|child| drop(child.wait()));
+    }
+
+    pub fn signal(&self, node: Node, signal: Signal) -> Result<()> {
+        let slot = self.0[node].lock();
+        let child = slot.as_ref().context("it is not running")?;
+        Ok(kill(Pid::from_raw(child.id() as i32), signal)?)
+    }
+
+    /// Does `work` while the node cannot write.
+    pub fn frozen(&self, node: Node, work: impl FnOnce() -> Result<()>) -> Result<()> {
+        let Some(process) = self.process(node).filter(|process| !is_still(process)) else {
+            return work();
+        };
+        self.signal(node, Signal::SIGSTOP)?;
+        while !is_still(&process) {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        work().and(self.signal(node, Signal::SIGCONT))
+    }
+
+    pub async fn observe(self: Arc<Self>, lab: Arc<Lab>, data: Vec<PathBuf>) {
+        let mut seconds = interval(Duration::from_secs(1));
+        loop {
+            seconds.tick().await;
+            for (node, data) in data.iter().enumerate() {
+                if let Some(how) = self.reap(node) {
+                    lab.recorder.note(Entry::Exit { node, how });
+                }
+                if let Some(usage) = block_in_place(|| usage(&self.process(node)?, data)) {
+                    lab.recorder.note(Entry::Usage { node, usage });
+                }
+            }
+        }
+    }
+
+    fn reap(&self, node: Node) -> Option<String> {
+        let mut slot = self.0[node].lock();
+        let status = slot.as_mut()?.try_wait().ok()??;
+        *slot = None;
+        Some(status.to_string())
+    }
+
+    fn process(&self, node: Node) -> Option<Process> {
+        Process::new(self.0[node].lock().as_ref()?.id() as i32).ok()
+    }
+}
+
+/// Whether every thread has stopped or ended.
+fn is_still(process: &Process) -> bool {
+    let threads = process.tasks().into_iter().flatten().flatten();
+    let mut states = threads.filter_map(|thread| thread.stat().ok()?.state().ok());
+    states.all(|state| matches!(state, ProcState::Stopped | ProcState::Zombie))
+}
+
+fn usage(process: &Process, data: &Path) -> Option<Usage> {
+    let (state_bytes, data_bytes) = (disk::size(&data.join("state")), disk::size(data));
+    let stat = process.stat().ok()?;
+    let cpu_ms = (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second();
+    Some(Usage {
+        cpu_ms,
+        heap_bytes: process.status().ok()?.rssanon? * 1024,
+        state_bytes,
+        data_bytes,
+    })
+}

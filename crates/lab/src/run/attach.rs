@@ -1,0 +1,109 @@
+//! Steps that someone else carries out. An attached lab touches nodes only through their API, so
+//! it must be told when a step happens, or see it happen.
+
+use std::{collections::HashMap, str::FromStr, sync::atomic::Ordering::Relaxed, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{FutureExt, future::LocalBoxFuture, stream::FuturesUnordered};
+use tokio::time::sleep_until;
+
+use crate::{
+    lab::{Lab, eventually},
+    record::{Time, Timing},
+    scenario::{Action, Node, Scenario, Step},
+};
+
+const PATIENCE: Duration = Duration::from_secs(900);
+
+/// `STEP=TIME`: a step's name, and a Unix time.
+#[derive(Clone)]
+pub struct Planned(String, f64);
+
+impl FromStr for Planned {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (name, time) = text.split_once('=').context("expected STEP=TIME")?;
+        Ok(Self(name.to_owned(), time.parse()?))
+    }
+}
+
+pub struct Outside {
+    plan: HashMap<String, f64>,
+}
+
+/// When something happened, how that is known, and to whom.
+type Happened = (Time, Timing, Vec<Node>);
+
+impl Outside {
+    pub fn new(scenario: &Scenario, plan: &[Planned]) -> Result<Self> {
+        for Planned(name, _) in plan {
+            let named = scenario.timeline.iter().any(|step| step.name.as_ref() == Some(name));
+            ensure!(named, "--at: no step is named `{name}`");
+        }
+        let plan = plan.iter().map(|Planned(name, time)| (name.clone(), *time)).collect();
+        let outside = Self { plan };
+        for (index, step) in scenario.timeline.iter().enumerate() {
+            let invisible = matches!(
+                step.action,
+                Action::Pause {}
+                    | Action::Resume {}
+                    | Action::Partition { .. }
+                    | Action::Loss { .. }
+                    | Action::Heal {}
+                    | Action::AddValidator {}
+                    | Action::RemoveValidator { .. }
+            );
+            if invisible && outside.unix_time(step).is_none() {
+                bail!(
+                    "step {index} cannot be seen from here: name it, and give its time with --at"
+                );
+            }
+        }
+        Ok(outside)
+    }
+
+    fn unix_time(&self, step: &Step) -> Option<f64> {
+        self.plan.get(step.name.as_ref()?).copied()
+    }
+
+    fn time(&self, lab: &Lab, step: &Step) -> Option<Time> {
+        Some(self.unix_time(step)? - lab.recorder.clock.unix_s)
+    }
+
+    /// The time of the first planned step after this one.
+    pub fn next_planned(&self, lab: &Lab, index: usize) -> Option<Time> {
+        lab.scenario.timeline[index..].iter().find_map(|step| self.time(lab, step))
+    }
+
+    /// Yields the step as it happens: at once for all nodes if it was planned, else node by node.
+    pub fn expect<'a>(
+        &self,
+        lab: &'a Lab,
+        step: &Step,
+        nodes: Vec<Node>,
+    ) -> FuturesUnordered<LocalBoxFuture<'a, Result<Happened>>> {
+        let each = |up| nodes.iter().map(|node| detect(lab, *node, up).boxed_local()).collect();
+        let time = match (self.time(lab, step), &step.action) {
+            (Some(time), _) => time,
+            (None, Action::Start(_)) => return each(true),
+            (None, Action::Kill {}) => return each(false),
+            // What is done to a stopped node's disk needs no exact time.
+            (None, _) => lab.now(),
+        };
+        let arrives = async move {
+            sleep_until(lab.recorder.clock.instant(time).into()).await;
+            Ok((time, Timing::Planned, nodes))
+        };
+        FuturesUnordered::from_iter([arrives.boxed_local()])
+    }
+}
+
+/// A start is dated to the last attempt that found no API. That leaves out the milliseconds from
+/// the launch to the open port, and adds up to a round trip and the pause between attempts.
+async fn detect(lab: &Lab, node: Node, up: bool) -> Result<Happened> {
+    let watched = &lab.nodes[node];
+    let seen = eventually(PATIENCE, || watched.up.load(Relaxed) == up).await;
+    ensure!(seen, "node {node} was not {}", if up { "started" } else { "stopped" });
+    Ok((*watched.last_down.lock(), Timing::Detected, vec![node]))
+}

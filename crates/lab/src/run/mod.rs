@@ -1,0 +1,225 @@
+//! `kestrel-lab run` and `kestrel-lab judge`: from a scenario to a record, and from that to a
+//! report.
+
+mod attach;
+mod narrate;
+mod roster;
+mod timeline;
+mod wait;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, Result, anyhow, bail};
+use kestrel_ledger::Population;
+use kestrel_node::home::{GENESIS_FILE, read_json};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use parking_lot::RwLock;
+use serde_json::Value;
+
+use self::{
+    attach::{Outside, Planned},
+    timeline::{Director, Stage},
+};
+use crate::{
+    judge::{Facts, Report},
+    lab::Lab,
+    local::{self, Local},
+    record::{self, Clock, Entry, FORMAT, NodeInfo, Recorder, Run},
+    scenario::{self, Override, Scenario},
+};
+
+const RECORD_FILE: &str = "record.jsonl.gz";
+const MAX_THREADS: usize = 8;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A file such as scenarios/join.toml
+    scenario: PathBuf,
+    /// Where the record, the report and the nodes' logs go
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Seeds the accounts, the load and random targets [default: random]
+    #[arg(long)]
+    seed: Option<String>,
+    #[command(flatten)]
+    changes: Changes,
+    #[command(flatten)]
+    local: local::Options,
+    /// Drive nodes that someone else runs. DIR has their nodes.json, genesis.json and accounts.json
+    #[arg(long, value_name = "DIR", help_heading = "On other machines")]
+    attach: Option<PathBuf>,
+    /// The Unix time at which someone else carries out the step with this name
+    #[arg(long, value_name = "STEP=TIME", requires = "attach", help_heading = "On other machines")]
+    at: Vec<Planned>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Changes to the scenario")]
+struct Changes {
+    /// Validators in all
+    #[arg(long, value_name = "N")]
+    validators: Option<u32>,
+    /// Validators without state
+    #[arg(long, value_name = "N")]
+    blank: Option<u32>,
+    /// Accounts at genesis
+    #[arg(long, value_name = "N")]
+    accounts: Option<u32>,
+    /// Transfers a second
+    #[arg(long, value_name = "N")]
+    rate: Option<u32>,
+    /// The pruning window, which a join waits out
+    #[arg(long, value_name = "N")]
+    retain_blocks: Option<u32>,
+    /// Multiplies the seconds of every wait
+    #[arg(long, value_name = "X", default_value_t = 1.0)]
+    time_scale: f64,
+    /// Any other key, such as watch.cold_queries=2000 or timeline.join.fill=false
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<Override>,
+}
+
+impl Changes {
+    fn apply(&self, path: &Path) -> Result<Scenario> {
+        let sizes = [
+            ("network.validators", self.validators),
+            ("network.blank", self.blank),
+            ("network.accounts", self.accounts),
+            ("network.retain_blocks", self.retain_blocks),
+            ("load.rate", self.rate),
+        ];
+        let sizes = sizes.into_iter().filter_map(|(key, size)| Some(Override::new(key, size?)));
+        scenario::read(path, &sizes.chain(self.set.clone()).collect::<Vec<_>>(), self.time_scale)
+    }
+}
+
+impl Args {
+    /// Returns whether the run passed.
+    pub fn run(self) -> Result<bool> {
+        let scenario = self.changes.apply(&self.scenario)?;
+        let seed = self.seed.clone().unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
+        fs::create_dir_all(&self.out)
+            .with_context(|| format!("cannot make {}", self.out.display()))?;
+        // Probes to nodes that do not answer hold many sockets.
+        let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+        setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
+
+        let (stage, folder) = match &self.attach {
+            Some(folder) => (Stage::Outside(Outside::new(&scenario, &self.at)?), folder.clone()),
+            None => {
+                eprintln!(
+                    "making {} nodes and {} accounts",
+                    scenario.network.nodes(),
+                    scenario.network.accounts
+                );
+                let local = Local::prepare(&scenario, &self.local, &seed, &self.out)?;
+                let folder = local.folder();
+                (Stage::Local(Box::new(local)), folder)
+            }
+        };
+        let mut run = self.describe(scenario, seed, &folder, &stage)?;
+        let mut facts = Facts::new(run.clone());
+        let accounts = crate::load::Accounts::new(run.accounts.clone(), &run.scenario.load);
+
+        // All that takes time is done, so the clock starts with the timeline.
+        let clock = Clock::start();
+        (run.unix_s, facts.run.unix_s) = (clock.unix_s, clock.unix_s);
+        let facts = Arc::new(RwLock::new(facts));
+        let (first, indexed) = (Entry::Run(Box::new(run.clone())), facts.clone());
+        let (recorder, writer) =
+            Recorder::create(&self.out.join(RECORD_FILE), clock, first, move |line| {
+                indexed.write().absorb(line)
+            })?;
+        let lab = Lab::new(run, accounts, recorder, facts.clone())?;
+
+        let threads = std::thread::available_parallelism()?.get().clamp(2, MAX_THREADS);
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(threads)
+            .enable_all()
+            .build()?;
+        let directed = runtime.block_on(Director::new(lab.clone(), &stage).run());
+        lab.recorder.note(Entry::End);
+        drop((runtime, stage));
+        writer.join().map_err(|_| anyhow!("the record's writer panicked"))??;
+        directed?;
+        publish(&Report::of(&facts.read()), &self.out)
+    }
+
+    fn describe(
+        &self,
+        mut scenario: Scenario,
+        seed: String,
+        folder: &Path,
+        stage: &Stage,
+    ) -> Result<Run> {
+        let mut nodes: Vec<NodeInfo> = read_json(&folder.join("nodes.json"))?;
+        let accounts: Population = read_json(&folder.join(Population::FILE))?;
+        match stage {
+            Stage::Local(local) => {
+                nodes
+                    .iter_mut()
+                    .zip(&local.cores)
+                    .for_each(|(node, cores)| node.cores = cores.clone());
+            }
+            Stage::Outside(_) => {
+                let validators = nodes.iter().filter(|node| node.role == "validator").count();
+                let network = &mut scenario.network;
+                (network.validators, network.followers) = (validators, nodes.len() - validators);
+                network.accounts = accounts.accounts;
+                scenario.check()?;
+            }
+        }
+        Ok(Run {
+            format: FORMAT,
+            name: self.scenario.file_stem().unwrap_or_default().display().to_string(),
+            unix_s: 0.0,
+            seed,
+            attached: self.attach.is_some(),
+            scenario,
+            genesis: read_json(&folder.join(GENESIS_FILE))?,
+            accounts,
+            nodes,
+        })
+    }
+}
+
+/// Judges the record in `folder` again. Returns whether the run passed.
+pub fn judge(folder: &Path) -> Result<bool> {
+    let mut lines = record::read(&folder.join(RECORD_FILE))?;
+    let Entry::Run(run) = lines.next().context("the record is empty")??.entry else {
+        bail!("the record does not begin with a run");
+    };
+    let mut facts = Facts::new(*run);
+    for line in lines {
+        facts.absorb(line.context("the record is damaged or cut short")?);
+    }
+    publish(&Report::of(&facts), folder)
+}
+
+fn publish(report: &Report, folder: &Path) -> Result<bool> {
+    let (mut figures, mut series) =
+        (serde_json::to_value(report)?, serde_json::to_value(&report.series)?);
+    round(&mut figures);
+    round(&mut series);
+    fs::write(folder.join("report.json"), format!("{figures:#}\n"))?;
+    fs::write(folder.join("series.json"), format!("{series}\n"))?;
+    fs::write(folder.join("summary.txt"), format!("{report}\n"))?;
+    println!("{report}");
+    Ok(report.passed)
+}
+
+/// Cuts every fraction to four decimals.
+fn round(value: &mut Value) {
+    match value {
+        Value::Number(number) if number.is_f64() => {
+            *value = number.as_f64().map(|fraction| (fraction * 1e4).round() / 1e4).into();
+        }
+        Value::Array(items) => items.iter_mut().for_each(round),
+        Value::Object(fields) => fields.values_mut().for_each(round),
+        _ => {}
+    }
+}

@@ -1,0 +1,258 @@
+//! Plays a scenario's timeline, then closes the run: lets the last transfers become final, audits
+//! the joiners, and fetches every block that anyone named.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures::{StreamExt, stream};
+use rand_chacha::ChaCha8Rng;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    time::sleep,
+};
+
+use super::{attach::Outside, narrate, roster::Roster, wait};
+use crate::{
+    judge::{Progress, stints},
+    lab::{Lab, eventually},
+    load::Generator,
+    local::Local,
+    record::{Done, Entry, Time, Timing},
+    scenario::{Action, Group, Node, Step, Target},
+    watch,
+};
+
+const CLOSING_PATIENCE: Duration = Duration::from_secs(60);
+/// Every probe has ended by then.
+const LAST_PROBES: Duration = Duration::from_millis(2100);
+const AUDITS_AT_ONCE: usize = 32;
+
+/// Who does things to the nodes.
+pub enum Stage {
+    Local(Box<Local>),
+    Outside(Outside),
+}
+
+pub struct Director<'a> {
+    lab: Arc<Lab>,
+    stage: &'a Stage,
+    roster: Roster,
+    rng: ChaCha8Rng,
+    /// The step being played.
+    index: usize,
+    steps_recorded: usize,
+}
+
+impl<'a> Director<'a> {
+    pub fn new(lab: Arc<Lab>, stage: &'a Stage) -> Self {
+        let (roster, rng) = (Roster::new(&lab.scenario.network), lab.rng("timeline", 0));
+        Self { lab, stage, roster, rng, index: 0, steps_recorded: 0 }
+    }
+
+    /// What goes wrong with the network goes into the record. An error is the lab's own.
+    pub async fn run(mut self) -> Result<()> {
+        let lab = self.lab.clone();
+        let entries = self.roster.resolve(&lab.scenario.load.to, &mut self.rng)?;
+        ensure!(!entries.is_empty(), "the load has no node to go to");
+        let [mut interrupt, mut terminate] =
+            [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
+        let mut stop = async || {
+            tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+            Err(anyhow!("interrupted"))
+        };
+        if let Stage::Local(local) = self.stage {
+            local.observe(&lab);
+        }
+        let mut while_measuring = watch::start(&lab);
+        while_measuring.spawn(narrate::joins(lab.clone()));
+        let load = Generator::start(&lab, &entries);
+
+        let played = tokio::select! { played = self.play() => played, stopped = stop() => stopped };
+        lab.recorder.note(Entry::Finish);
+        drop(while_measuring);
+        load.stop()?;
+        let closed = match played {
+            Ok(()) => {
+                tokio::select! { closed = self.close() => closed, stopped = stop() => stopped }
+            }
+            failed => failed,
+        };
+        if let Err(error) = closed {
+            lab.recorder.note(Entry::Failure { why: format!("{error:#}") });
+            let _ = self.fetch_named_blocks(LAST_PROBES).await;
+        }
+        Ok(())
+    }
+
+    async fn play(&mut self) -> Result<()> {
+        for step in self.lab.scenario.timeline.clone() {
+            self.step(&step)
+                .await
+                .with_context(|| format!("step {} ({})", self.index, narrate::verb(&step)))?;
+            self.index += 1;
+        }
+        Ok(())
+    }
+
+    async fn step(&mut self, step: &Step) -> Result<()> {
+        let mut nodes = Vec::new();
+        if let Some(who) = &step.who {
+            nodes = self.resolve(who).await?;
+            self.roster.remember(&nodes);
+        }
+        narrate::step(&self.lab, step, &nodes);
+        let began = self.lab.now();
+        match &step.action {
+            Action::Wait(until) => {
+                let planned = match self.stage {
+                    Stage::Local(_) => None,
+                    Stage::Outside(outside) => outside.next_planned(&self.lab, self.index),
+                };
+                wait::wait(&self.lab, until, &nodes, planned).await?;
+            }
+            Action::Audit {} => self.audit(&nodes).await?,
+            Action::Measure {} | Action::Probe {} => {}
+            _ => return self.act(step, nodes).await,
+        }
+        self.record(began, Timing::Own, step, nodes, Vec::new()).await
+    }
+
+    /// Has something done to the nodes.
+    async fn act(&mut self, step: &Step, nodes: Vec<Node>) -> Result<()> {
+        let others = match &step.action {
+            Action::Partition { from: Some(from), .. } => self.resolve(from).await?,
+            Action::Partition { from: None, .. } => {
+                (0..self.lab.nodes.len()).filter(|node| !nodes.contains(node)).collect()
+            }
+            _ => Vec::new(),
+        };
+        self.roster.apply(&step.action, &nodes);
+        let lab = self.lab.clone();
+        match self.stage {
+            Stage::Local(local) => {
+                let began = lab.now();
+                local.perform(&lab, &step.action, &nodes, &others, &mut self.rng)?;
+                self.record(began, Timing::Own, step, nodes, others).await
+            }
+            Stage::Outside(outside) => {
+                let mut happenings = outside.expect(&lab, step, nodes);
+                while let Some(happened) = happenings.next().await {
+                    let (time, timing, nodes) = happened?;
+                    self.record(time, timing, step, nodes, others.clone()).await?;
+                }
+                Ok(())
+            }
+        }
+    }
+
+    /// Records a step, and from then on watches closely just the nodes that are in a stint.
+    async fn record(
+        &mut self,
+        time: Time,
+        timing: Timing,
+        step: &Step,
+        nodes: Vec<Node>,
+        others: Vec<Node>,
+    ) -> Result<()> {
+        let lab = &self.lab;
+        let done =
+            Done { index: self.index, step: step.clone(), nodes, others, ended: lab.now(), timing };
+        lab.recorder.note_at(time, Entry::Step(Box::new(done)));
+        self.steps_recorded += 1;
+        let written = || lab.facts.read().steps.len() == self.steps_recorded;
+        ensure!(eventually(CLOSING_PATIENCE, written).await, "the record is not being written");
+
+        let open = stints(&lab.facts.read()).into_iter().filter(|stint| stint.until.is_none());
+        let open: BTreeSet<Node> = open.map(|stint| stint.node).collect();
+        for (node, watched) in lab.nodes.iter().enumerate() {
+            let now = open.contains(&node);
+            watched.measured.send_if_modified(|measured| std::mem::replace(measured, now) != now);
+        }
+        Ok(())
+    }
+
+    async fn resolve(&mut self, target: &Target) -> Result<Vec<Node>> {
+        if target.names_leader() {
+            self.roster.leader = self.leader().await;
+        }
+        self.roster.resolve(target, &mut self.rng)
+    }
+
+    async fn leader(&self) -> Option<Node> {
+        let Stage::Local(local) = self.stage else { return None };
+        for node in self.roster.running() {
+            let client = &self.lab.nodes[node].client;
+            if let (Ok(sets), Ok(status)) = (client.validators().await, client.status().await)
+                && let (true, Some(epoch), Some(view)) = (status.voting, status.epoch, status.view)
+            {
+                let key = sets.current.leader(epoch, view).mesh_key;
+                return (0..self.lab.nodes.len())
+                    .find(|node| local.mesh_key(*node).ok() == Some(key));
+            }
+        }
+        None
+    }
+
+    async fn audit(&mut self, nodes: &[Node]) -> Result<()> {
+        let lab = self.lab.clone();
+        let ask = |nodes: Vec<Node>, isolated| {
+            let lab = &lab;
+            stream::iter(nodes)
+                .for_each_concurrent(AUDITS_AT_ONCE, move |node| watch::audit(lab, node, isolated))
+        };
+        let part = |action| Step { name: None, who: None, action };
+        match self.stage {
+            Stage::Outside(_) => ask(nodes.to_vec(), false).await,
+            Stage::Local(local) if local.has_links() => {
+                let from = Some(Target::Group(Group::Everyone));
+                self.act(&part(Action::Partition { from, one_way: false }), nodes.to_vec()).await?;
+                ask(nodes.to_vec(), true).await;
+                self.act(&part(Action::Heal {}), Vec::new()).await?;
+            }
+            // Loopback cannot be cut, so everyone else falls silent.
+            Stage::Local(_) => {
+                for &node in nodes {
+                    let mut rest = self.roster.running();
+                    rest.retain(|other| *other != node);
+                    self.act(&part(Action::Pause {}), rest.clone()).await?;
+                    ask(vec![node], true).await;
+                    self.act(&part(Action::Resume {}), rest).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn close(&mut self) -> Result<()> {
+        let lab = self.lab.clone();
+        let unsaved = || lab.pending.lock().values().filter(|sent| sent.valid).count();
+        let (saved, ()) =
+            tokio::join!(eventually(CLOSING_PATIENCE, || unsaved() == 0), sleep(LAST_PROBES));
+        ensure!(saved, "{} valid transfers never became final", unsaved());
+
+        let complete: Vec<Node> = {
+            let facts = lab.facts.read();
+            let open = stints(&facts).into_iter().filter(|stint| stint.until.is_none());
+            open.filter(|stint| Progress::of(&facts, stint).complete().is_some())
+                .map(|stint| stint.node)
+                .collect()
+        };
+        if !complete.is_empty() {
+            narrate::say(&lab, format_args!("audit {}", narrate::list(&complete)));
+            self.audit(&complete).await?;
+        }
+        self.fetch_named_blocks(CLOSING_PATIENCE).await
+    }
+
+    async fn fetch_named_blocks(&self, patience: Duration) -> Result<()> {
+        let head = self.lab.head.load(Relaxed);
+        let fetched = || self.lab.fetched.load(Relaxed);
+        let served = eventually(patience, || fetched() >= head).await;
+        ensure!(served, "no node serves final block {}", fetched() + 1);
+        Ok(())
+    }
+}

@@ -1,0 +1,68 @@
+//! The timeline's waits. They ask the judge, so a milestone means here what it means in the report.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use anyhow::{Result, ensure};
+use tokio::time::sleep;
+
+use super::narrate;
+use crate::{
+    judge::{Facts, Progress, Stint, stints},
+    lab::Lab,
+    record::Time,
+    scenario::{Milestone, Node, Wait},
+};
+
+const DEFAULT_TIMEOUT_S: Time = 240.0;
+/// A wait for a new block should end well before the next proposal.
+const POLL: Duration = Duration::from_millis(50);
+/// Enough for the first versions to have been pruned.
+const BLOCKS_PAST_WINDOW: u64 = 5;
+
+/// Ends early at `planned`, when something is done from outside whether the lab is ready or not.
+pub async fn wait(lab: &Lab, wait: &Wait, nodes: &[Node], planned: Option<Time>) -> Result<()> {
+    let (began, head) = (lab.now(), || lab.head.load(Relaxed));
+    let heights = [
+        wait.height,
+        wait.blocks.map(|blocks| head() + blocks),
+        wait.pruning.then_some(lab.scenario.network.retain_blocks + BLOCKS_PAST_WINDOW),
+    ];
+    let height = heights.into_iter().flatten().max().unwrap_or(0);
+    let seconds = wait.seconds.unwrap_or(0.0);
+    let expected = seconds.max(height.saturating_sub(head()) as Time);
+    let deadline = began + expected + wait.timeout_s.unwrap_or(DEFAULT_TIMEOUT_S);
+
+    let mut behind =
+        if wait.until.is_some() || wait.fill.is_some() { nodes.to_vec() } else { vec![] };
+    loop {
+        {
+            let facts = lab.facts.read();
+            ensure!(facts.failures.is_empty(), "given up");
+            let stints = stints(&facts);
+            while behind.pop_if(|node| has_reached(&facts, &stints, *node, wait)).is_some() {}
+        }
+        let now = lab.now();
+        if behind.is_empty() && head() >= height && now >= began + seconds {
+            return Ok(());
+        }
+        if planned.is_some_and(|planned| now + POLL.as_secs_f64() >= planned) {
+            narrate::say(lab, format_args!("the wait is cut short by the next planned step"));
+            return Ok(());
+        }
+        let laggard =
+            behind.last().map_or(String::new(), |node| format!(", waiting for node {node}"));
+        ensure!(now < deadline, "timed out at height {}{laggard}", head());
+        sleep(POLL).await;
+    }
+}
+
+fn has_reached(facts: &Facts, stints: &[Stint], node: Node, wait: &Wait) -> bool {
+    let open = stints.iter().rfind(|stint| stint.node == node && stint.until.is_none());
+    let Some(progress) = open.map(|stint| Progress::of(facts, stint)) else { return false };
+    wait.fill.is_none_or(|share| progress.fill() >= share)
+        && wait.until.is_none_or(|milestone| match milestone {
+            Milestone::Working => progress.is_working(),
+            Milestone::Duty => progress.duty().is_some(),
+            Milestone::Complete => progress.complete().is_some(),
+        })
+}

@@ -1,0 +1,251 @@
+//! What a run does: the network, its links, the load, a timeline of steps, and the limits.
+//!
+//! A scenario is plain data. Unknown keys are errors, so that a misspelt limit cannot pass
+//! silently. `docs/lab.md` describes every key.
+
+mod file;
+mod step;
+mod target;
+
+use std::ops::Range;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+pub use self::{
+    file::{Override, read},
+    step::{Action, Launch, Milestone, Step, Wait},
+    target::{Group, Target},
+};
+
+/// A node's place in `nodes.json`.
+pub type Node = usize;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    pub about: String,
+    pub timeline: Vec<Step>,
+    pub network: Network,
+    /// Without this, and without a step that needs links, nodes talk over plain loopback.
+    pub links: Option<Links>,
+    pub load: Load,
+    pub watch: Watch,
+    pub limits: Limits,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Network {
+    pub validators: usize,
+    /// How many validators, the last ones, get no state.
+    pub blank: usize,
+    pub followers: usize,
+    /// How many validators, the last ones, the scenario treats as joiners. By default the blank.
+    pub joining: Option<usize>,
+    pub accounts: u64,
+    pub retain_blocks: u64,
+    /// Cores reserved for each node, if the machine has enough. 0 pins nothing.
+    pub cores: usize,
+    /// Further arguments for `kestrel testnet`.
+    pub testnet_args: Vec<String>,
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        Self {
+            validators: 4,
+            blank: 0,
+            followers: 0,
+            joining: None,
+            accounts: 100_000,
+            retain_blocks: 120,
+            cores: 0,
+            testnet_args: Vec::new(),
+        }
+    }
+}
+
+impl Network {
+    pub fn nodes(&self) -> usize {
+        self.validators + self.followers
+    }
+
+    /// The joining validators and all followers.
+    pub fn joiners(&self) -> Range<Node> {
+        self.validators - self.joining.unwrap_or(self.blank)..self.nodes()
+    }
+
+    pub fn starts_blank(&self, node: Node) -> bool {
+        node >= self.validators - self.blank
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Links {
+    /// A symmetric table of round trips between sites. Nodes take the sites in turn.
+    pub round_trip_ms: Vec<Vec<f64>>,
+    /// Puts the joiners, and only them, at this site.
+    pub joiner_site: Option<usize>,
+    /// Caps every node, each way.
+    pub mbit_s: Option<f64>,
+    /// Caps each joiner, each way, in place of `mbit_s`.
+    pub joiner_mbit_s: Option<f64>,
+    /// A capped link drops what would wait longer than this.
+    pub queue_ms: f64,
+    pub mtu: u16,
+}
+
+impl Default for Links {
+    fn default() -> Self {
+        Self {
+            round_trip_ms: vec![vec![0.0]],
+            joiner_site: None,
+            mbit_s: None,
+            joiner_mbit_s: None,
+            queue_ms: 100.0,
+            mtu: 60_000,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Load {
+    /// Valid transfers a second.
+    pub rate: u32,
+    /// The nodes that take them.
+    pub to: Target,
+    pub senders: Senders,
+    /// Shares of receivers: outside the hot 5%, not yet in the ledger, and ground to share a
+    /// prefix. The rest are hot.
+    pub cold: f64,
+    pub new: f64,
+    pub ground: f64,
+    /// Ground keys are the closest pairs among 2^bits, and share about 2 * bits - 12 or more.
+    pub ground_bits: u32,
+    /// The exponent of a Zipf law over the hot accounts. Without it they are equally likely.
+    pub zipf: Option<f64>,
+    /// Invalid transfers, sent on top, as a share of the valid ones.
+    pub invalid: f64,
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        // Every sender is hot, so 80% of hot receivers put 90% of all picks on the hot accounts.
+        Self {
+            rate: 3000,
+            to: Target::Group(Group::Full),
+            senders: Senders::Hot,
+            cold: 0.18,
+            new: 0.02,
+            ground: 0.0,
+            ground_bits: 22,
+            zipf: None,
+            invalid: 0.001,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Senders {
+    /// Drawn from the hot accounts.
+    Hot,
+    /// Each account with a key in turn, so that none sends twice before all have.
+    Cold,
+}
+
+/// How closely the nodes are watched.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Watch {
+    /// Probes a second to each node that is being measured.
+    pub probes: f64,
+    /// Further cold queries a second to each of them.
+    pub cold_queries: f64,
+    /// Probes a second to each other node.
+    pub background_probes: f64,
+    /// Between statuses of a measured node. The others are asked a fifth as often.
+    pub status_ms: u64,
+    /// Queries in an audit.
+    pub audit: usize,
+    /// Votes in a row, and seconds of good answers, that make duty.
+    pub streak: usize,
+    /// Whether the record keeps the signatures of votes: with hundreds of nodes, most of its bytes.
+    pub signatures: bool,
+}
+
+impl Default for Watch {
+    fn default() -> Self {
+        Self {
+            probes: 50.0,
+            cold_queries: 0.0,
+            background_probes: 2.0,
+            status_ms: 200,
+            audit: 3000,
+            streak: 30,
+            signatures: true,
+        }
+    }
+}
+
+/// What must hold besides the promises and the timeline's own waits. A limit whose figure could
+/// not be measured has not held.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// All five gates on the time to duty.
+    pub gates: bool,
+    pub duty_s: Option<f64>,
+    pub complete_s: Option<f64>,
+    pub votes_on_time: Option<f64>,
+    pub cold_query_p99_ms: Option<f64>,
+    pub fetched_twice: Option<f64>,
+    pub refill: Option<f64>,
+    pub blocks_per_s: Option<f64>,
+    pub largest_gap_s: Option<f64>,
+    pub finality_p99_ms: Option<f64>,
+    /// Transfers finalized, as a share of those due.
+    pub finalized: Option<f64>,
+    pub cpu_ms_per_block: Option<f64>,
+    pub heap_mb: Option<f64>,
+    pub state_growth: Option<f64>,
+    pub slowdown: Option<f64>,
+    pub busiest_server: Option<f64>,
+    /// From a join's start to the next final block.
+    pub next_block_s: Option<f64>,
+    /// From `add_validator` to the node's first vote.
+    pub first_vote_s: Option<f64>,
+}
+
+impl Scenario {
+    /// The links to emulate, if any are asked for or a step needs them.
+    pub fn links_needed(&self) -> Option<Links> {
+        let needed = self.timeline.iter().any(|step| step.action.needs_links());
+        self.links.clone().or_else(|| needed.then(Links::default))
+    }
+
+    pub fn check(&self) -> Result<()> {
+        let Self { network, load, watch, .. } = self;
+        ensure!(
+            network.blank.max(network.joining.unwrap_or(0)) < network.validators,
+            "at least one validator must be neither blank nor joining"
+        );
+        ensure!(network.accounts >= 2000, "the load needs at least 2,000 accounts");
+        ensure!(load.cold + load.new + load.ground <= 1.0, "the receivers' shares exceed 1");
+        ensure!((12..=28).contains(&load.ground_bits), "`ground_bits` is from 12 to 28");
+        ensure!(watch.streak > 0 && watch.status_ms > 0, "`streak` and `status_ms` cannot be 0");
+        if let Some(Links { round_trip_ms: table, joiner_site, .. }) = &self.links {
+            let sites = table.len();
+            let square = sites > 0 && table.iter().all(|row| row.len() == sites);
+            ensure!(square, "`round_trip_ms` must be a square table");
+            ensure!(
+                joiner_site.is_none_or(|site| site < sites && sites > 1),
+                "`joiner_site` must be one of at least two sites"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,154 @@
+//! The steps of a timeline, which run one after another.
+//!
+//! To add a fault: add a variant to [`Action`], carry it out in `Local::perform`, and, if it takes a
+//! node off duty or gives it back, say so in `judge::stint`.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Node, Target};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Step {
+    /// Lets the command line refer to the step, and names the window that `measure` opens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// The nodes acted on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub who: Option<Target>,
+    #[serde(flatten)]
+    pub action: Action,
+}
+
+// Variants without fields keep their braces, or serde would ignore misspelt keys beside them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "do", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Action {
+    Wait(Wait),
+    /// Ends the open window, and opens another if the step has a name.
+    Measure {},
+    /// Measures nodes that are already running as if they had just started.
+    Probe {},
+    /// Cuts each node off, asks it for random accounts, and connects it again.
+    Audit {},
+    Start(Launch),
+    /// SIGKILL.
+    Kill {},
+    /// SIGSTOP.
+    Pause {},
+    Resume {},
+    /// Removes a stopped node's data.
+    Wipe {},
+    /// Copies a node's data aside, as a crash at this moment would leave it.
+    Snapshot {},
+    /// Puts the snapshot in place of a stopped node's data.
+    Restore {},
+    /// Inverts bytes at random places in the files under a folder of the node's data.
+    Flip {
+        bytes: usize,
+        #[serde(default)]
+        under: String,
+    },
+    /// Drops all packets between the nodes and `from`, by default all the rest. If `one_way`, the
+    /// nodes still hear but are not heard. Partitions add up.
+    Partition {
+        from: Option<Target>,
+        #[serde(default)]
+        one_way: bool,
+    },
+    /// Drops a share of the packets to and from the nodes.
+    Loss {
+        share: f64,
+    },
+    /// Ends all partitions and loss.
+    Heal {},
+    /// Gives a stopped node a new home with new keys, that knows only genesis and these peers.
+    Init {
+        peers: Vec<Node>,
+    },
+    AddValidator {},
+    RemoveValidator {
+        #[serde(default)]
+        force: bool,
+    },
+}
+
+/// How a node is started.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Launch {
+    pub fill: bool,
+    /// Needs a build with the feature `adversary`. Such a node is not judged.
+    pub misbehave: Vec<String>,
+    pub misbehave_share: Option<f64>,
+    /// Needs a build with the feature `baselines`.
+    pub baseline: Option<String>,
+    /// Further arguments for `kestrel run`.
+    pub args: Vec<String>,
+}
+
+impl Default for Launch {
+    fn default() -> Self {
+        Self {
+            fill: true,
+            misbehave: Vec::new(),
+            misbehave_share: None,
+            baseline: None,
+            args: Vec::new(),
+        }
+    }
+}
+
+impl Launch {
+    pub fn arguments(&self) -> Vec<String> {
+        let options = [
+            ("--fill", (!self.fill).then(|| "off".to_owned())),
+            ("--misbehave", (!self.misbehave.is_empty()).then(|| self.misbehave.join(","))),
+            ("--misbehave-share", self.misbehave_share.map(|share| share.to_string())),
+            ("--baseline", self.baseline.clone()),
+        ];
+        let given = options.into_iter().filter_map(|(flag, value)| Some([flag.into(), value?]));
+        given.flatten().chain(self.args.clone()).collect()
+    }
+}
+
+/// Ends once every condition that is given holds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Wait {
+    pub seconds: Option<f64>,
+    pub height: Option<u64>,
+    /// This many more final blocks.
+    pub blocks: Option<u64>,
+    /// The chain is older than its pruning window.
+    pub pruning: bool,
+    /// The step's nodes each hold this share of the state.
+    pub fill: Option<f64>,
+    /// The step's nodes have each got this far since they last started, resumed or were healed.
+    pub until: Option<Milestone>,
+    /// The run fails if the wait takes this much longer than its seconds and blocks should.
+    pub timeout_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Milestone {
+    /// A vote for a block that became final, and an answer, however late.
+    Working,
+    Duty,
+    Complete,
+}
+
+impl Action {
+    pub fn needs_links(&self) -> bool {
+        matches!(self, Self::Partition { .. } | Self::Loss { .. })
+    }
+
+    /// Whether the step makes no sense without `who`.
+    pub fn needs_nodes(&self) -> bool {
+        match self {
+            Self::Wait(wait) => wait.fill.is_some() || wait.until.is_some(),
+            Self::Measure {} | Self::Heal {} => false,
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! How a scenario names nodes. The roster resolves a target when its step is reached.
+
+use serde::{Deserialize, Serialize};
+
+use super::Node;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(
+    untagged,
+    expecting = "a node's number, a group's name, a list, or { of, except, count, random }"
+)]
+pub enum Target {
+    Node(Node),
+    Group(Group),
+    Union(Vec<Target>),
+    Part(Box<Part>),
+}
+
+/// Some of a target's nodes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Part {
+    pub of: Target,
+    pub except: Option<Target>,
+    /// Keeps only this many: the last ones, unless `random`.
+    pub count: Option<usize>,
+    #[serde(default)]
+    pub random: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Group {
+    Everyone,
+    /// The validators as of now, added ones included.
+    Validators,
+    Followers,
+    Joiners,
+    /// Everyone but the joiners.
+    Full,
+    /// The validator whose proposal is due next.
+    Leader,
+    /// As many validators as may be faulty, drawn from the running ones that are not joiners.
+    Third,
+    /// One running node, drawn at random.
+    Any,
+    Running,
+    /// Nodes that ran, and are not running or paused now.
+    Killed,
+    Paused,
+    /// The nodes of the last step that had any.
+    Same,
+}
+
+impl Target {
+    pub fn names_leader(&self) -> bool {
+        match self {
+            Self::Node(_) => false,
+            Self::Group(group) => *group == Group::Leader,
+            Self::Union(targets) => targets.iter().any(Self::names_leader),
+            Self::Part(part) => part.except.iter().chain([&part.of]).any(Self::names_leader),
+        }
+    }
+}

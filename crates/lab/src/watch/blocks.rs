@@ -1,0 +1,75 @@
+//! Fetches every final block once, in order, from the nodes in turn.
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use kestrel_client::BlockAnswer;
+use serde_json::Value;
+use tokio::time::sleep;
+
+use crate::{
+    lab::Lab,
+    record::{Block, Entry, Included},
+    scenario::Node,
+};
+
+const PAUSE: Duration = Duration::from_millis(40);
+/// A node that is being measured is spared the work, unless the others fail this often.
+const TRIES_WITHOUT_MEASURED: usize = 5;
+
+pub async fn fetch(lab: Arc<Lab>) {
+    for height in 1.. {
+        while lab.head.load(Relaxed) < height {
+            sleep(PAUSE).await;
+        }
+        for tries in 0.. {
+            if let Some(node) = source(&lab, height, tries)
+                && let Ok(answer) = lab.nodes[node].client.block(height).await
+            {
+                record(&lab, node, answer);
+                break;
+            }
+            sleep(PAUSE).await;
+        }
+        lab.fetched.store(height, Relaxed);
+    }
+}
+
+fn source(lab: &Lab, height: u64, tries: usize) -> Option<Node> {
+    let able = |node: &Node| {
+        let watched = &lab.nodes[*node];
+        let spared = *watched.measured.borrow() && tries < TRIES_WITHOUT_MEASURED;
+        watched.up.load(Relaxed) && watched.height.load(Relaxed) >= height && !spared
+    };
+    let sources: Vec<Node> = (0..lab.nodes.len()).filter(able).collect();
+    Some(sources[(height as usize + tries).checked_rem(sources.len())?])
+}
+
+fn record(lab: &Lab, node: Node, mut answer: BlockAnswer) {
+    let mut paid = Vec::new();
+    let mut pending = lab.pending.lock();
+    let recognize = |transfer| match pending.remove(&transfer) {
+        Some(sent) => {
+            paid.push(sent.to);
+            Included::Ours(sent.serial)
+        }
+        None => Included::Other(Box::new(transfer)),
+    };
+    let transfers = answer.transfers.drain(..).map(recognize).collect();
+    drop(pending);
+    if !paid.is_empty() {
+        *lab.changed.lock() = paid;
+    }
+
+    let Ok(Value::Object(mut rest)) = serde_json::to_value(&answer) else {
+        unreachable!("a block is a JSON object")
+    };
+    rest.retain(|field, _| {
+        !["height", "hash", "parent", "state_root", "transfers"].contains(&&**field)
+    });
+    let BlockAnswer { height, hash, parent, state_root, .. } = answer;
+    let block = Block { height, hash, parent, state_root, rest };
+    lab.recorder.note(Entry::Block { node, block, transfers });
+}

@@ -1,0 +1,134 @@
+//! Probes, floods of cold queries, and audits.
+
+use std::{
+    future::pending,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use kestrel_client::{AccountQuery, Client};
+use rand::{RngExt, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use tokio::time::{Interval, interval, sleep};
+
+use crate::{
+    lab::Lab,
+    load::Accounts,
+    record::{Audit, Entry, Number, Purpose, Query, Reply},
+    scenario::Node,
+};
+
+const PROBES: [Purpose; 5] =
+    [Purpose::Cold, Purpose::Cold, Purpose::Cold, Purpose::Absent, Purpose::Changed];
+const AUDIT_TIMEOUT: Duration = Duration::from_secs(10);
+const AUDIT_TRIES: usize = 3;
+const AUDIT_AT_ONCE: usize = 8;
+
+/// Chooses the accounts for one node's queries.
+struct Picker<'a> {
+    lab: &'a Lab,
+    rng: ChaCha8Rng,
+    /// Walks the unseen accounts, so that none is asked for twice before all were.
+    cursor: u64,
+}
+
+impl<'a> Picker<'a> {
+    fn new(lab: &'a Lab, mut rng: ChaCha8Rng) -> Self {
+        Self { cursor: rng.random::<u32>().into(), lab, rng }
+    }
+
+    fn pick(&mut self, purpose: Purpose) -> Number {
+        let accounts = &self.lab.accounts;
+        match purpose {
+            Purpose::Cold | Purpose::Flood => {
+                let unseen = accounts.unseen();
+                self.cursor += 1;
+                unseen.start + self.cursor % (unseen.end - unseen.start)
+            }
+            Purpose::Absent => self.rng.random_range(Accounts::ABSENT),
+            Purpose::Changed => self.lab.changed.lock().choose(&mut self.rng).copied().unwrap_or(0),
+            Purpose::Audit => match self.rng.random_range(0..10) {
+                0 => self.pick(Purpose::Absent),
+                1 => self.pick(Purpose::Changed),
+                2 => self.rng.random_range(accounts.hot()),
+                _ => self.rng.random_range(0..accounts.population.accounts),
+            },
+        }
+    }
+}
+
+/// Asks on a fixed schedule, however the node answers.
+pub async fn probe(lab: Arc<Lab>, node: Node) {
+    let (watch, watched) = (&lab.scenario.watch, &lab.nodes[node]);
+    let mut picker = Picker::new(&lab, lab.rng("probe", node));
+    let mut purposes = PROBES.into_iter().cycle();
+    let mut changes = watched.measured.subscribe();
+    loop {
+        let measured = *changes.borrow_and_update();
+        let mut probes = schedule(if measured { watch.probes } else { watch.background_probes });
+        let mut flood = schedule(if measured { watch.cold_queries } else { 0.0 });
+        loop {
+            let purpose = tokio::select! {
+                () = tick(&mut probes) => purposes.next().unwrap_or(Purpose::Cold),
+                () = tick(&mut flood) => Purpose::Flood,
+                _ = changes.changed() => break,
+            };
+            if measured || watched.up.load(Relaxed) {
+                let (lab, account) = (lab.clone(), picker.pick(purpose));
+                tokio::spawn(async move {
+                    ask(&lab, &lab.nodes[node].client, node, purpose, account).await
+                });
+            }
+        }
+    }
+}
+
+fn schedule(per_second: f64) -> Option<Interval> {
+    (per_second > 0.0).then(|| interval(Duration::from_secs_f64(1.0 / per_second)))
+}
+
+async fn tick(schedule: &mut Option<Interval>) {
+    match schedule {
+        Some(interval) => drop(interval.tick().await),
+        None => pending().await,
+    }
+}
+
+/// Records one query, and says whether it was answered.
+async fn ask(lab: &Lab, client: &Client, node: Node, purpose: Purpose, account: Number) -> bool {
+    let address = lab.accounts.population.address(account);
+    let options = AccountQuery { stale: purpose == Purpose::Audit, ..AccountQuery::default() };
+    let asked = lab.now();
+    let answer = client.account(&address, options).await;
+    let answered = answer.as_ref().map(|answer| lab.reached(node, answer.height)).is_ok();
+    let reply = Reply::from(answer.map(Box::new));
+    lab.recorder.note(Entry::Query(Query { node, asked, purpose, account, reply }));
+    answered
+}
+
+/// Asks a node for random accounts. `isolated` says that the caller has cut it off.
+pub async fn audit(lab: &Lab, node: Node, isolated: bool) {
+    let client = &lab.nodes[node].client.clone().with_timeout(AUDIT_TIMEOUT);
+    let mut picker = Picker::new(lab, lab.rng(&format!("audit/{}", lab.head.load(Relaxed)), node));
+    let (began, before) = (lab.now(), client.status().await.ok());
+    let insist = |account| async move {
+        for _ in 0..AUDIT_TRIES {
+            if ask(lab, client, node, Purpose::Audit, account).await {
+                return true;
+            }
+            sleep(Duration::from_millis(500)).await;
+        }
+        false
+    };
+    let accounts = (0..lab.scenario.watch.audit).map(|_| picker.pick(Purpose::Audit));
+    let answers = stream::iter(accounts).map(insist).buffer_unordered(AUDIT_AT_ONCE);
+    let answered_all = answers.all(std::future::ready).await;
+
+    let after = client.status().await.ok();
+    let silent =
+        before.as_ref().zip(after).is_some_and(|(a, b)| a.bytes_received == b.bytes_received);
+    let claimed_complete = before.is_some_and(|status| status.complete);
+    let cut_off = isolated || silent;
+    lab.recorder.note(Entry::Audit(Audit { node, began, claimed_complete, cut_off, answered_all }));
+}

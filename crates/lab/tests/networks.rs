@@ -1,0 +1,165 @@
+//! Real `kestrel` processes under load, through the scenarios in `scenarios/tests`.
+//!
+//! A scenario passes only if its waits end, every valid transfer becomes final, and every answer,
+//! vote, block and state root agrees with the lab's own replay. None of them limits a time.
+#![expect(clippy::unwrap_used, reason = "all of this is a test")]
+
+use std::{
+    collections::{HashMap, HashSet},
+    fs::{self, File},
+    io::{BufRead, BufReader},
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    sync::LazyLock,
+    thread,
+    time::{Duration, Instant},
+};
+
+use flate2::read::GzDecoder;
+use parking_lot::{Mutex, MutexGuard};
+use serde_json::Value;
+
+/// Cargo builds only this package's binary for its tests. The node's lands beside it.
+static NODE_BUILT: LazyLock<()> = LazyLock::new(|| {
+    let release = (!cfg!(debug_assertions)).then_some("--release");
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args(["build", "--workspace", "--all-features", "--bin", "kestrel"]).args(release);
+    assert!(cargo.status().unwrap().success());
+});
+
+/// A network needs about two cores, so a small machine runs one at a time.
+fn wait_for_cores() -> Option<MutexGuard<'static, ()>> {
+    static ONE_NETWORK: Mutex<()> = Mutex::new(());
+    (thread::available_parallelism().unwrap().get() < 16).then(|| ONE_NETWORK.lock())
+}
+
+fn lab(scenario: &str, out: &Path) -> Command {
+    LazyLock::force(&NODE_BUILT);
+    let scenarios = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/tests");
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_kestrel-lab"));
+    lab.arg("run").arg(scenarios.join(scenario).with_extension("toml")).arg("--out").arg(out);
+    lab
+}
+
+/// A run that passed. Its files stay behind for a look if an assertion fails.
+struct Passed {
+    out: PathBuf,
+    report: Value,
+}
+
+fn run(scenario: &str) -> Passed {
+    let out = Path::new(env!("CARGO_TARGET_TMPDIR")).join(scenario);
+    let _turn = wait_for_cores();
+    let output = lab(scenario, &out).output().unwrap();
+    let told = String::from_utf8_lossy(&[output.stderr, output.stdout].concat()).into_owned();
+    assert!(output.status.success(), "{told}\nThe record and the logs are in {}", out.display());
+
+    let report: Value =
+        serde_json::from_slice(&fs::read(out.join("report.json")).unwrap()).unwrap();
+    for checked in ["blocks", "transfers", "answers", "votes"] {
+        assert_ne!(report["checked"][checked], 0, "{told}");
+    }
+    Passed { out, report }
+}
+
+impl Passed {
+    fn joins(&self) -> &[Value] {
+        self.report["joins"].as_array().unwrap()
+    }
+
+    fn record(&self) -> impl Iterator<Item = Value> {
+        let file = GzDecoder::new(File::open(self.out.join("record.jsonl.gz")).unwrap());
+        BufReader::new(file).lines().map(|line| serde_json::from_str(&line.unwrap()).unwrap())
+    }
+
+    #[track_caller]
+    fn assert_audited(&self, joins: usize) {
+        assert_eq!(self.joins().len(), joins);
+        assert!(
+            self.joins().iter().all(|join| join["audit"] == "passed"),
+            "{:#}",
+            self.report["joins"]
+        );
+    }
+}
+
+#[test]
+fn the_chain_outlives_its_leader() {
+    run("leader-killed").assert_audited(1);
+}
+
+#[test]
+fn the_chain_goes_on_after_all_nodes_are_killed_at_once() {
+    assert_eq!(run("all-killed").joins().len(), 4);
+}
+
+#[test]
+fn a_wrong_root_gets_no_honest_vote() {
+    const LIAR: u64 = 3;
+    let run = run("wrong-root");
+    let (mut voters, mut finals) = (HashMap::<_, HashSet<_>>::new(), HashSet::new());
+    for line in run.record() {
+        let (event, node) = (&line["event"], line["node"].as_u64());
+        if event["step"] == "notarize" {
+            voters.entry(event["block"].clone()).or_default().extend(node);
+        } else if event["type"] == "final" {
+            finals.insert(event["block"].clone());
+        }
+    }
+    // The lab has checked the roots of the final blocks, so the wrong ones are among the rest.
+    let alone = |(block, voters): &(&Value, &HashSet<u64>)| {
+        !finals.contains(block) && **voters == [LIAR].into()
+    };
+    assert!(voters.iter().filter(alone).count() >= 2, "{voters:?}");
+}
+
+#[test]
+fn blank_nodes_join_and_become_complete() {
+    let run = run("join");
+    run.assert_audited(2);
+
+    let first = fs::read(run.out.join("report.json")).unwrap();
+    let mut judge = Command::new(env!("CARGO_BIN_EXE_kestrel-lab"));
+    assert!(judge.arg("judge").arg(&run.out).output().unwrap().status.success());
+    assert!(first == fs::read(run.out.join("report.json")).unwrap(), "the record holds it all");
+}
+
+#[test]
+fn a_joiner_carries_the_quorum_with_the_fill_off() {
+    assert!(run("join-no-fill").joins().iter().all(|join| join["complete_s"].is_null()));
+}
+
+#[test]
+fn wiped_nodes_restart_a_halted_chain() {
+    run("halted").assert_audited(3);
+}
+
+#[test]
+fn a_killed_lab_leaves_no_process_and_no_data() {
+    let (out, scratch) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let nodes = || {
+        let ours = |words: &Vec<String>| {
+            words.iter().any(|word| Path::new(word).starts_with(scratch.path()))
+        };
+        let processes = procfs::process::all_processes().unwrap().flatten();
+        let commands = processes.filter_map(|process| process.cmdline().ok());
+        commands.filter(|words| ours(words) && words.contains(&"--home".to_owned())).count()
+    };
+    let eventually = |holds: &dyn Fn() -> bool| {
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while !holds() && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(50));
+        }
+        holds()
+    };
+    let mut command = lab("base", out.path());
+    command.args(["--set", "timeline=[{ do = 'start', who = 0 }, { do = 'wait', seconds = 120 }]"]);
+    let mut lab =
+        command.arg("--scratch").arg(scratch.path()).stderr(Stdio::null()).spawn().unwrap();
+    let started = eventually(&|| nodes() == 1);
+    lab.kill().unwrap();
+    lab.wait().unwrap();
+    assert!(
+        started && eventually(&|| nodes() == 0 && scratch.path().read_dir().unwrap().count() == 0)
+    );
+}
