@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::Result;
 use kestrel_node::home::Home;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
 
 use crate::signals;
@@ -28,16 +29,15 @@ pub struct Args {
     /// Attack the other nodes in these ways
     #[cfg(feature = "adversary")]
     #[arg(long, value_name = "MODE,...", value_delimiter = ',')]
-    #[arg(value_parser = ["corrupt", "omit", "missing", "stall", "drip", "junk", "stale_head", "forge_head", "bad_root"])]
-    misbehave: Vec<String>,
+    misbehave: Vec<kestrel_node::Misbehave>,
     /// The share of chances to misbehave that it takes, from 0 to 1
     #[cfg(feature = "adversary")]
     #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = parse_share)]
     misbehave_share: f64,
     /// Join in a simpler way, for comparison
     #[cfg(feature = "baselines")]
-    #[arg(long, value_parser = ["download-first", "download", "node-by-node"])]
-    baseline: Option<String>,
+    #[arg(long)]
+    baseline: Option<kestrel_node::Baseline>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -48,6 +48,7 @@ enum Switch {
 
 impl Args {
     pub fn run(self) -> Result<()> {
+        allow_many_sockets();
         let runtime = tokio::runtime::Runtime::new()?;
         let result = runtime.block_on(self.serve());
         // The node has saved what it must. A name lookup that hangs must not hold up the exit.
@@ -62,9 +63,22 @@ impl Args {
             home.config.state.fill = fill == Switch::On;
         }
         start_logging(self.log_json);
-        drop((home, stop));
-        anyhow::bail!("this build has no node yet")
+        let options = kestrel_node::Options {
+            #[cfg(feature = "adversary")]
+            misbehave: self.misbehave,
+            #[cfg(feature = "adversary")]
+            misbehave_share: self.misbehave_share,
+            #[cfg(feature = "baselines")]
+            baseline: self.baseline,
+        };
+        Ok(kestrel_node::run(home, options, stop).await?)
     }
+}
+
+/// The usual soft limit of 1,024 files is less than the API alone may have open.
+fn allow_many_sockets() {
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
 fn start_logging(json: bool) {

@@ -32,4 +32,4 @@ pub use serve::{Server, ServerConfig};
 pub use stats::{ServerStats, Stats, Traffic};
 pub use syncer::{Config, Priority, Syncer, Unavailable};
 pub use transport::{Lane, Transport, Unreachable};
-pub use workers::Threads;
+pub use workers::{Threads, yield_to_votes};

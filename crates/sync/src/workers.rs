@@ -38,9 +38,9 @@ impl Workers {
         }
         let cores = thread::available_parallelism().map_or(1, usize::from);
         Ok(Self(Some([
-            pool(format!("{name}-witness"), cores.clamp(2, 8), 0)?,
-            pool(format!("{name}-query"), cores.div_ceil(2).min(4), 0)?,
-            pool(format!("{name}-fill"), cores.div_ceil(2).min(4), BACKGROUND_NICE)?,
+            pool(format!("{name}-witness"), cores.clamp(2, 8), false)?,
+            pool(format!("{name}-query"), cores.div_ceil(2).min(4), false)?,
+            pool(format!("{name}-fill"), cores.div_ceil(2).min(4), true)?,
         ])))
     }
 
@@ -79,14 +79,21 @@ impl Workers {
     }
 }
 
-fn pool(name: String, threads: usize, nice: i32) -> io::Result<flume::Sender<Task>> {
+/// Gives the calling thread the priority of background work.
+pub fn yield_to_votes() {
+    // Only Linux has a priority for each thread. Without one the budgets still hold.
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(BACKGROUND_NICE);
+    }
+}
+
+fn pool(name: String, threads: usize, background: bool) -> io::Result<flume::Sender<Task>> {
     let (sender, tasks) = flume::unbounded::<Task>();
     for _ in 0..threads {
         let tasks = tasks.clone();
         thread::Builder::new().name(name.clone()).spawn(move || {
-            // Only Linux has a priority for each thread. Without one the budgets still hold.
-            if cfg!(target_os = "linux") && nice != 0 {
-                let _ = rustix::process::nice(nice);
+            if background {
+                yield_to_votes();
             }
             tasks.into_iter().for_each(|task| task());
         })?;

@@ -1,0 +1,135 @@
+//! The running node, as the API and the mempool see it.
+
+use std::sync::{Arc, OnceLock};
+
+use futures::future::BoxFuture;
+use kestrel_client::{AccountQuery, ApiError, Phase, Role, Status, Traffic};
+use kestrel_consensus::{Handle, Turn};
+use kestrel_ledger::{Address, MeshKey};
+use kestrel_mempool::{Host, Mempool, Round};
+use kestrel_net::Network;
+use kestrel_sync::Server;
+use kestrel_trie::Fragment;
+
+use crate::http;
+use crate::state::State;
+
+/// The status page draws 512 parts.
+const MAP_DEPTH: usize = 9;
+
+#[derive(Clone)]
+pub struct Backend {
+    pub own: MeshKey,
+    pub state: Arc<State>,
+    pub network: Network,
+    pub server: Server,
+    pub mempool: Mempool,
+    /// Empty until consensus has started. Nothing is answered before that.
+    pub consensus: Arc<OnceLock<Handle>>,
+}
+
+impl Backend {
+    fn turn(&self) -> Option<Turn> {
+        *self.consensus.get().filter(|consensus| consensus.voting())?.turn().borrow()
+    }
+
+    fn mesh_traffic(&self) -> Traffic {
+        let traffic =
+            |mesh: &Handle| Traffic { received: mesh.bytes_received(), sent: mesh.bytes_sent() };
+        self.consensus.get().map(traffic).unwrap_or_default()
+    }
+
+    /// What the state sockets carried that is not listed goes under `blocks`.
+    fn traffic_by_purpose(&self) -> Vec<(&'static str, Traffic)> {
+        let (asked, served) = (self.state.syncer.stats(), self.server.stats());
+        let traffic = |t: kestrel_sync::Traffic| Traffic { received: t.received, sent: t.sent };
+        let forwarding = self.mempool.forwarding();
+        let mut parts = vec![
+            ("witness", traffic(asked.witness)),
+            ("query", traffic(asked.query)),
+            ("fill", traffic(asked.fill)),
+            ("served_witness", traffic(served.witness)),
+            ("served_query", traffic(served.query)),
+            ("served_fill", traffic(served.fill)),
+            (
+                "transfers",
+                Traffic { received: forwarding.bytes_received, sent: forwarding.bytes_sent },
+            ),
+        ];
+        let (all, listed) = (self.network.traffic(), total(&parts));
+        let received = all.received.saturating_sub(listed.received);
+        parts.push(("blocks", Traffic { received, sent: all.sent.saturating_sub(listed.sent) }));
+        parts.push(("consensus", self.mesh_traffic()));
+        parts
+    }
+}
+
+fn total(parts: &[(&str, Traffic)]) -> Traffic {
+    let sum = |field: fn(&Traffic) -> u64| parts.iter().map(|(_, traffic)| field(traffic)).sum();
+    Traffic { received: sum(|traffic| traffic.received), sent: sum(|traffic| traffic.sent) }
+}
+
+impl http::Backend for Backend {
+    fn status(&self) -> Status {
+        let (state, turn) = (&self.state, self.turn());
+        let (head, complete) = (state.head(), state.store.is_complete());
+        let ready = self.consensus.get().is_some() && state.is_ready();
+        let (mesh, sockets) = (self.mesh_traffic(), self.network.traffic());
+        let is_member = state.chain.validators().index_of(&self.own).is_some();
+        let by_purpose = self.traffic_by_purpose().into_iter();
+        Status {
+            height: head.as_ref().map(|head| head.height()),
+            state_root: head.as_ref().map(|head| head.root()),
+            voting: self.consensus.get().is_some_and(Handle::voting),
+            complete,
+            fill: state.store.progress(),
+            bytes_received: mesh.received + sockets.received,
+            bytes_sent: mesh.sent + sockets.sent,
+            bytes_by_purpose: by_purpose.map(|(name, traffic)| (name.into(), traffic)).collect(),
+            role: if is_member { Role::Validator } else { Role::Follower },
+            phase: match (ready, complete) {
+                (false, _) => Phase::CatchingUp,
+                (true, false) => Phase::Filling,
+                (true, true) => Phase::Complete,
+            },
+            ready,
+            lag: state.tip_height().saturating_sub(head.map_or(0, |head| head.height())),
+            fill_bytes: state.syncer.stats().fill.received,
+            epoch: turn.map(|turn| turn.epoch),
+            view: turn.map(|turn| turn.view),
+            leader: turn.map(|turn| turn.leader as u32),
+            ..Status::default()
+        }
+    }
+
+    fn held(&self) -> Vec<f32> {
+        let map = self.state.store.held_map(MAP_DEPTH).unwrap_or_default();
+        map.into_iter().map(|share| share as f32).collect()
+    }
+
+    fn account(
+        &self,
+        address: Address,
+        query: AccountQuery,
+    ) -> BoxFuture<'_, Result<(u64, Fragment), ApiError>> {
+        Box::pin(async move {
+            if self.consensus.get().is_none() {
+                return Err(ApiError::not_yet("the node is starting"));
+            }
+            let (keys, min_height) = ([address.key()], query.min_height.unwrap_or(0));
+            let read = self.state.read(&keys, min_height, query.stale).await;
+            read.map_err(|refusal| ApiError::not_yet(refusal.to_string()))
+        })
+    }
+}
+
+impl Host for Backend {
+    fn round(&self) -> Option<Round> {
+        self.turn().map(|Turn { epoch, view, .. }| Round { epoch, view })
+    }
+
+    async fn accounts(&self, addresses: &[Address]) -> Option<(u64, Fragment)> {
+        let keys: Vec<_> = addresses.iter().map(Address::key).collect();
+        self.state.read_some(&keys).await
+    }
+}

@@ -1,0 +1,66 @@
+//! Puts votes and answers before background work: the node's own fill, its history, and serving.
+
+use std::time::{Duration, Instant};
+
+use kestrel_consensus::{Event, Step};
+use kestrel_ledger::MeshKey;
+use kestrel_sync::Server;
+use parking_lot::Mutex;
+use tokio::sync::SetOnce;
+use tokio::time::timeout;
+use tracing::info;
+
+use crate::state::State;
+
+/// A vote this long after the first sight of its proposal is close to missing its second.
+const LATE: Duration = Duration::from_millis(700);
+/// A node that cannot vote, as on a halted chain, must still become complete.
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
+
+/// Watches this node's votes.
+pub struct Duty {
+    server: Server,
+    /// The newest proposal's epoch and view, and when it was first seen.
+    proposal: Mutex<Option<((u64, u64), Instant)>>,
+    voted: SetOnce<()>,
+}
+
+impl Duty {
+    pub fn new(server: Server) -> Self {
+        Self { server, proposal: Mutex::default(), voted: SetOnce::new() }
+    }
+
+    pub fn observe(&self, event: &Event) {
+        let mut proposal = self.proposal.lock();
+        match *event {
+            Event::Proposal { epoch, view, .. } if proposal.map(|p| p.0) < Some((epoch, view)) => {
+                *proposal = Some(((epoch, view), Instant::now()));
+            }
+            Event::Vote { step: Step::Notarize, epoch, view, .. } => match *proposal {
+                Some((round, seen)) if round == (epoch, view) && seen.elapsed() < LATE => {
+                    let _ = self.voted.set(());
+                }
+                _ => self.server.back_off(),
+            },
+            _ => {}
+        }
+    }
+
+    /// Lets the fill go once the node is on duty, and the history once the state is complete.
+    pub async fn release_background_work(&self, state: &State, own: MeshKey) {
+        let started = Instant::now();
+        let on_duty = async {
+            state.ready().await;
+            if state.chain.validators().index_of(&own).is_some() {
+                self.voted.wait().await;
+            }
+        };
+        if timeout(LONGEST_WAIT, on_duty).await.is_ok() {
+            info!(after = ?started.elapsed(), "on duty");
+        }
+        state.syncer.release_fill();
+        state.syncer.completed().await;
+        info!(after = ?started.elapsed(), "the state is complete");
+        state.chain.start_backfill();
+    }
+}

@@ -1,0 +1,188 @@
+//! Puts a node together and runs it.
+//!
+//! Nothing here waits for a peer. The API listens first, and then the search for the head, the
+//! dialling of the mesh and the fence all run side by side.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Instant;
+
+use kestrel_chain::Chain;
+use kestrel_client::Event;
+use kestrel_ledger::{Block, Endpoint};
+use kestrel_mempool::Mempool;
+use kestrel_net::{Network, Peer};
+use kestrel_store::Store;
+use kestrel_sync::{Server, ServerConfig, Syncer};
+use tracing::info;
+
+use crate::backend::Backend;
+use crate::duty::Duty;
+use crate::home::Home;
+use crate::http::{self, Api};
+use crate::state::{State, blocking, upkeep};
+use crate::state_link::{self, StateLink};
+use crate::validator::Validator;
+use crate::{Error, Options, census};
+
+/// Runs a node, a validator or a follower as the chain says, until `shutdown` or a fatal error.
+///
+/// Must be called on a multi-threaded tokio runtime, which should end when this returns.
+pub async fn run(
+    home: Home,
+    options: Options,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    let node = Node::start(home, options).await?;
+    let Backend { state, network, consensus, .. } = &node.backend;
+    let window = node.home.config.state.retain_blocks.get();
+    let Err(stop) = tokio::select! {
+        () = shutdown => Err(None),
+        failed = node.take_part() => failed.map_err(Some),
+        failed = state.apply_final_blocks(window, |block| node.on_final(block)) => failed.map_err(Some),
+        failed = upkeep(state.store.clone()) => failed.map_err(Some),
+        conflict = state.chain.halted() => Err(Some(conflict.into())),
+    };
+    if let Some(consensus) = consensus.get() {
+        consensus.stop().await;
+    }
+    state.chain.close();
+    network.close();
+    let store = state.store.clone();
+    let flushed = blocking(move || store.flush()).await;
+    stop.map_or(flushed.map_err(Error::from), Err)
+}
+
+struct Node {
+    home: Home,
+    #[cfg_attr(not(any(feature = "adversary", feature = "baselines")), expect(dead_code))]
+    options: Options,
+    started: Instant,
+    api: Api,
+    backend: Backend,
+}
+
+impl Node {
+    async fn start(home: Home, options: Options) -> Result<Self, Error> {
+        let (started, config) = (Instant::now(), &home.config);
+        let mempool = open_mempool(&home);
+        let address = config.listen.api;
+        let api = http::serve(address, &home.genesis, mempool.clone(), http::Limits::default())
+            .map_err(|reason| Error::Listen { setting: "api", address, reason })?;
+
+        let network = open_network(&home)?;
+        let chain = open_chain(&home, &network)?;
+        #[cfg(feature = "adversary")]
+        chain.misbehave(options.false_heads());
+        let store = open_store(&home).await?;
+
+        let serving = ServerConfig {
+            #[cfg(feature = "adversary")]
+            misbehave: options.spoiled_replies(),
+            ..ServerConfig::default()
+        };
+        let server = Server::new(store.clone(), serving).map_err(Error::Thread)?;
+        state_link::serve(&network, server.clone());
+        let (own, counted) = (home.key.mesh_key(), store.clone());
+        census::serve(&network, own, move || counted.is_complete());
+
+        let syncing = kestrel_sync::Config {
+            fill: config.state.fill,
+            #[cfg(feature = "baselines")]
+            node_by_node: options.baseline == Some(crate::Baseline::NodeByNode),
+            ..kestrel_sync::Config::default()
+        };
+        let syncer = Syncer::spawn(store.clone(), StateLink::new(network.clone()), syncing)
+            .map_err(Error::Thread)?;
+
+        let height = store.head().map(|head| head.height());
+        info!(api = %api.address(), height, held = store.progress(), "started");
+        let state = State::new(store, syncer, chain.clone());
+        let backend = Backend { own, state, network, server, mempool, consensus: Arc::default() };
+        backend.mempool.start(backend.network.clone(), own, chain.tip(), backend.clone());
+        api.attach(backend.clone(), chain, backend.network.clone());
+        Ok(Self { home, options, started, api, backend })
+    }
+
+    /// Starts consensus, and with it the answering of queries.
+    async fn take_part(&self) -> Result<Infallible, Error> {
+        let (home, Backend { state, mempool, server, .. }) = (&self.home, &self.backend);
+        #[cfg(feature = "baselines")]
+        if self.options.baseline == Some(crate::Baseline::DownloadFirst) {
+            state.syncer.release_fill();
+            state.syncer.completed().await;
+        }
+        let duty = Arc::new(Duty::new(server.clone()));
+        let validator = Validator {
+            genesis: home.genesis.clone(),
+            state: state.clone(),
+            mempool: mempool.clone(),
+            api: self.api.clone(),
+            duty: duty.clone(),
+            runtime: tokio::runtime::Handle::current(),
+            #[cfg(feature = "adversary")]
+            bad_roots: self.options.bad_roots(),
+        };
+        let mut config =
+            kestrel_consensus::Config::new(home.consensus_dir(), home.config.listen.mesh);
+        config.started = self.started;
+        let (key, genesis, tip) = (home.key.clone(), home.genesis.clone(), state.chain.tip());
+        let consensus =
+            kestrel_consensus::spawn(config, key, genesis, tip, validator).map_err(Arc::new)?;
+        let consensus = self.backend.consensus.get_or_init(|| consensus);
+
+        let (state, own) = (state.clone(), self.backend.own);
+        tokio::spawn(async move { duty.release_background_work(&state, own).await });
+        Err(consensus.failed().await.into())
+    }
+
+    fn on_final(&self, block: &Block) {
+        let (height, state_root) = (block.height(), block.header().state_root);
+        self.api.publish(Event::Final { height, block: block.digest(), state_root });
+        self.backend.mempool.on_final(block);
+    }
+}
+
+fn open_mempool(home: &Home) -> Mempool {
+    let config = kestrel_mempool::Config {
+        capacity: home.config.mempool.max_transfers.get(),
+        per_sender: home.config.mempool.max_per_sender.get(),
+        ..kestrel_mempool::Config::default()
+    };
+    Mempool::new(&home.genesis, config)
+}
+
+fn open_network(home: &Home) -> Result<Network, Error> {
+    let peer = |endpoint: &Endpoint| {
+        endpoint.to_string().parse::<Peer>().map_err(|_| Error::Peer(endpoint.to_string()))
+    };
+    let (network, address) = (&home.config.network, home.config.listen.state);
+    let config = kestrel_net::Config {
+        network_id: home.genesis.chain_id().0,
+        listen: address,
+        advertise: network.advertise.as_ref().map(peer).transpose()?,
+        seeds: network.peers.iter().map(peer).collect::<Result<_, _>>()?,
+    };
+    Network::bind(config).map_err(|reason| Error::Listen { setting: "state", address, reason })
+}
+
+fn open_chain(home: &Home, network: &Network) -> Result<Chain, Error> {
+    let config = kestrel_chain::Config {
+        dir: home.chain_dir(),
+        genesis: home.genesis.clone(),
+        checkpoint: home.config.chain.checkpoint.as_ref().map(|_| home.trust.checkpoint()),
+        key: home.key.clone(),
+        keep_blocks: home.config.chain.history_blocks.map(u64::from),
+    };
+    Ok(Chain::open(config, network.clone())?)
+}
+
+async fn open_store(home: &Home) -> Result<Store, Error> {
+    let (dir, state) = (home.state_dir(), &home.config.state);
+    let config = kestrel_store::Config {
+        retain: state.retain_blocks.get() as usize,
+        cache_bytes: state.cache_bytes(),
+        ..kestrel_store::Config::default()
+    };
+    Ok(blocking(move || Store::open(dir, config)).await?)
+}

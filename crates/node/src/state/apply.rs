@@ -1,0 +1,167 @@
+//! Moves the store's head along the final blocks. Nothing else changes which version is the head.
+
+use std::convert::Infallible;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_ledger::Block;
+use kestrel_store::Version;
+use kestrel_sync::Priority;
+use kestrel_trie::Fragment;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{debug, info, warn};
+
+use super::catch_up::{Situation, Step};
+use super::execute::PATIENCE;
+use super::{Failure, State, blocking};
+use crate::Error;
+
+const RETRY: Duration = Duration::from_millis(100);
+const RETRY_FULL_DISK: Duration = Duration::from_secs(1);
+
+/// Why the head did not move.
+enum Stuck {
+    Missing(String),
+    Fatal(Error),
+}
+
+impl From<kestrel_store::Error> for Stuck {
+    fn from(error: kestrel_store::Error) -> Self {
+        Self::Fatal(error.into())
+    }
+}
+
+impl State {
+    /// Follows the tip for good. `on_final` hears of each block just before it is the head.
+    ///
+    /// `window` is how many old versions nodes keep.
+    pub async fn apply_final_blocks(
+        self: &Arc<Self>,
+        window: u64,
+        on_final: impl Fn(&Block),
+    ) -> Result<Infallible, Error> {
+        let mut failures = 0;
+        loop {
+            let tip = self.tip_above_head().await;
+            let before = self.head().map(|head| head.height());
+            match self.advance(tip, window, failures, &on_final).await {
+                Ok(()) => failures = 0,
+                Err(Stuck::Missing(reason)) => {
+                    debug!(reason, "cannot replay a final block yet");
+                    // Being cut off is no reason to give up what is held.
+                    failures += u32::from(self.chain.is_current());
+                    if self.head().map(|head| head.height()) != before {
+                        failures = 0;
+                    }
+                    sleep(RETRY).await;
+                }
+                Err(Stuck::Fatal(Error::Store(error @ kestrel_store::Error::DiskFull))) => {
+                    warn!("{error}");
+                    sleep(RETRY_FULL_DISK).await;
+                }
+                Err(Stuck::Fatal(error)) => return Err(error),
+            }
+        }
+    }
+
+    /// After a crash the head can be above the tip for a moment, and then this just waits.
+    async fn tip_above_head(&self) -> Arc<Block> {
+        let (head, mut tips) = (self.head().map(|head| head.height()), self.chain.tip());
+        loop {
+            let tip = tips.borrow_and_update().as_ref().map(|tip| tip.block.clone());
+            if let Some(tip) = tip.filter(|tip| Some(tip.height()) > head) {
+                return tip;
+            }
+            tokio::select! {
+                biased;
+                Ok(()) = tips.changed() => {}
+                // A blank node on a chain that has no block yet.
+                Ok(genesis) = async { self.chain.caught_up().await; self.chain.block(0).await },
+                    if head.is_none() => return genesis,
+            }
+        }
+    }
+
+    async fn advance(
+        self: &Arc<Self>,
+        tip: Arc<Block>,
+        window: u64,
+        failures: u32,
+        on_final: &impl Fn(&Block),
+    ) -> Result<(), Stuck> {
+        let Some(head) = self.head() else { return self.jump(&tip, on_final).await };
+        let situation = Situation {
+            head: head.height(),
+            tip: tip.height(),
+            complete: self.store.is_complete(),
+            held: self.store.progress(),
+            has_next_block: self.chain.block(head.height() + 1).await.is_ok(),
+            window,
+            failures,
+        };
+        match situation.step() {
+            Step::Jump => self.jump(&tip, on_final).await,
+            Step::Replay(heights) => self.replay(head, heights, on_final).await,
+        }
+    }
+
+    async fn jump(&self, tip: &Block, on_final: &impl Fn(&Block)) -> Result<(), Stuck> {
+        let (store, height, root) = (self.store.clone(), tip.height(), tip.header().state_root);
+        info!(from = self.head().map(|head| head.height()), to = height, "jumping to the head");
+        let head = blocking(move || store.jump(height, root)).await?;
+        if height > 0 {
+            on_final(tip);
+        }
+        self.publish(head);
+        Ok(())
+    }
+
+    async fn replay(
+        self: &Arc<Self>,
+        mut head: Version,
+        heights: RangeInclusive<u64>,
+        on_final: &impl Fn(&Block),
+    ) -> Result<(), Stuck> {
+        let Ok(Ok(blocks)) = timeout(PATIENCE, self.chain.fetch(heights)).await else {
+            return Err(Stuck::Missing("no peer delivered the skipped blocks".into()));
+        };
+        let ahead = self.witness_of_all(&head, &blocks).await?;
+        for block in blocks {
+            let next = self.execute(&block, head, ahead.clone()).await.map_err(|f| match f {
+                Failure::Missing(reason) => Stuck::Missing(reason),
+                Failure::Invalid(reason) => {
+                    Stuck::Fatal(Error::InvalidFinalBlock { height: block.height(), reason })
+                }
+            })?;
+            on_final(&block);
+            let store = self.store.clone();
+            head = blocking(move || store.finalize(&next).map(|()| next)).await?;
+            self.publish(head.clone());
+        }
+        Ok(())
+    }
+
+    /// One round trip for a whole gap, where block by block it would be one each.
+    async fn witness_of_all(
+        &self,
+        head: &Version,
+        blocks: &[Arc<Block>],
+    ) -> Result<Option<Arc<Fragment>>, Stuck> {
+        let mut blocks = blocks.to_vec();
+        blocks.retain(|block| self.runs.lock().get(block).is_none());
+        if blocks.len() < 2 || self.store.is_complete() {
+            return Ok(None);
+        }
+        let keys: Vec<_> = blocking(move || blocks.iter().flat_map(|b| b.keys()).collect()).await;
+        match self.syncer.load(head, &keys, Priority::Witness, Instant::now() + PATIENCE).await {
+            Ok(witness) => Ok(Some(Arc::new(witness))),
+            Err(error) => Err(Stuck::Missing(error.to_string())),
+        }
+    }
+
+    fn publish(&self, head: Version) {
+        self.runs.lock().forget_below(head.height());
+        self.head.send_replace(Some(head));
+    }
+}

@@ -1,0 +1,113 @@
+//! Whether to replay the blocks between the store's head and the tip, or to jump over them.
+//!
+//! A jump puts the node back on duty at once, whatever the gap. But after it the node must find out
+//! what of its state still counts, which takes as long as hashing all of it. A replay keeps
+//! everything and takes about a tenth of a second a block. So the more a node holds, the longer the
+//! gap that it replays.
+
+use std::ops::RangeInclusive;
+
+/// The longest gaps to replay. A complete node is back on duty within about three seconds.
+const COMPLETE_GAP: u64 = 24;
+const PARTIAL_GAP: u64 = 16;
+/// With next to nothing held there is nothing to lose. This much is just a late block or two.
+const BARE_GAP: u64 = 3;
+const BARE_SHARE: f64 = 0.01;
+/// Blocks whose witnesses are fetched as one.
+const BATCH: u64 = 6;
+/// Failed replays before a jump is the lesser evil.
+const TRIES: u32 = 3;
+
+/// What the decision rests on.
+#[derive(Clone, Copy, Debug)]
+pub struct Situation {
+    pub head: u64,
+    pub tip: u64,
+    pub complete: bool,
+    /// The share of the state that is held.
+    pub held: f64,
+    /// Whether this node's own archive has the block after the head.
+    pub has_next_block: bool,
+    /// How many versions peers can be expected to keep.
+    pub window: u64,
+    /// Replays from this head that failed although peers were in reach.
+    pub failures: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Step {
+    Replay(RangeInclusive<u64>),
+    Jump,
+}
+
+impl Situation {
+    /// `tip` must be above `head`.
+    pub fn step(&self) -> Step {
+        let gap = self.tip - self.head;
+        let longest = match self {
+            // Were every complete node to jump after a power cut, nobody would hold the new root.
+            Self { complete: true, has_next_block: true, .. } => {
+                return Step::Replay(self.head + 1..=self.head + 1);
+            }
+            Self { failures: TRIES.., .. } => 0,
+            Self { complete: true, .. } => COMPLETE_GAP,
+            Self { failures: 0, held, .. } if *held >= BARE_SHARE => {
+                // The witnesses hang from the head's root, which peers must not have pruned.
+                PARTIAL_GAP.min(self.window)
+            }
+            _ => BARE_GAP.min(self.window),
+        };
+        if gap > longest {
+            Step::Jump
+        } else {
+            Step::Replay(self.head + 1..=self.head + gap.min(BATCH))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn behind(gap: u64, held: f64) -> Situation {
+        let (complete, has_next_block) = (held == 1.0, false);
+        Situation {
+            head: 100,
+            tip: 100 + gap,
+            complete,
+            held,
+            has_next_block,
+            window: 120,
+            failures: 0,
+        }
+    }
+
+    #[test]
+    fn the_more_is_held_the_longer_the_gap_that_is_replayed() {
+        for (held, longest) in [(0.0, 3), (0.5, 16), (1.0, 24)] {
+            assert_eq!(behind(1, held).step(), Step::Replay(101..=101));
+            assert!(matches!(behind(longest, held).step(), Step::Replay(_)));
+            assert_eq!(behind(longest + 1, held).step(), Step::Jump);
+        }
+    }
+
+    #[test]
+    fn a_complete_node_never_jumps_over_a_block_that_it_has() {
+        let after_a_power_cut = Situation { has_next_block: true, failures: 9, ..behind(500, 1.0) };
+        assert_eq!(after_a_power_cut.step(), Step::Replay(101..=101));
+    }
+
+    #[test]
+    fn only_a_complete_node_replays_from_a_root_that_peers_have_pruned() {
+        assert_eq!(Situation { window: 5, ..behind(8, 0.5) }.step(), Step::Jump);
+        assert_eq!(Situation { window: 5, ..behind(8, 1.0) }.step(), Step::Replay(101..=106));
+    }
+
+    #[test]
+    fn no_gap_is_tried_for_ever() {
+        assert_eq!(Situation { failures: 1, ..behind(4, 0.5) }.step(), Step::Jump);
+        for held in [0.0, 0.5, 1.0] {
+            assert_eq!(Situation { failures: TRIES, ..behind(1, held) }.step(), Step::Jump);
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! Computing the state after a block.
+//!
+//! A vote, a child block and the final chain may all want the same block executed. It runs once,
+//! in a task of its own, so that a caller who gives up does not waste a witness on its way.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use kestrel_consensus::Ancestors;
+use kestrel_ledger::{Block, Digest, ExecuteError, Header};
+use kestrel_store::Version;
+use kestrel_sync::Priority;
+use kestrel_trie::Fragment;
+use tokio::time::{Instant, timeout};
+
+use super::{State, blocking};
+
+/// Longer than a vote may take: a late block is still the next one's parent.
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
+/// Each holds a witness and its successor. Forgetting one only means executing it again.
+const MAX_RUNS: usize = 16;
+
+/// Why there is no state after a block.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Failure {
+    /// This node cannot tell yet. It says nothing of the block.
+    #[error("{0}")]
+    Missing(String),
+    /// Every honest node finds the same.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl Failure {
+    pub fn missing(reason: impl ToString) -> Self {
+        Self::Missing(reason.to_string())
+    }
+}
+
+type Outcome = Shared<BoxFuture<'static, Result<Version, Failure>>>;
+
+/// Executions that are under way or done, oldest first.
+#[derive(Default)]
+pub(super) struct Runs(VecDeque<Run>);
+
+struct Run {
+    block: Digest,
+    height: u64,
+    outcome: Outcome,
+}
+
+impl Runs {
+    /// A run that lacked data does not count, so that the next caller tries again.
+    pub fn get(&mut self, block: &Block) -> Option<Outcome> {
+        let lacked_data = |run: &Run| matches!(run.outcome.peek(), Some(Err(Failure::Missing(_))));
+        self.0.retain(|run| !lacked_data(run));
+        self.0.iter().find(|run| run.block == block.digest()).map(|run| run.outcome.clone())
+    }
+
+    fn insert(&mut self, block: &Block, outcome: Outcome) {
+        if self.0.len() == MAX_RUNS {
+            self.0.pop_front();
+        }
+        self.0.push_back(Run { block: block.digest(), height: block.height(), outcome });
+    }
+
+    pub fn forget_below(&mut self, height: u64) {
+        self.0.retain(|run| run.height >= height);
+    }
+}
+
+impl State {
+    /// The state after `block`, computed from `parent`, the state after its parent. It has the root
+    /// that the block names. Signatures are not checked here.
+    ///
+    /// `ahead` may reveal the block's paths as they were under an earlier root.
+    pub async fn execute(
+        self: &Arc<Self>,
+        block: &Arc<Block>,
+        parent: Version,
+        ahead: Option<Arc<Fragment>>,
+    ) -> Result<Version, Failure> {
+        let outcome = {
+            let mut runs = self.runs.lock();
+            runs.get(block).unwrap_or_else(|| {
+                let outcome = self.clone().run(block.clone(), parent, ahead).boxed().shared();
+                tokio::spawn(outcome.clone());
+                runs.insert(block, outcome.clone());
+                outcome
+            })
+        };
+        outcome.await
+    }
+
+    /// Remembers the state after a block that this node built.
+    pub fn built(&self, block: &Block, state: Version) {
+        self.runs.lock().insert(block, std::future::ready(Ok(state)).boxed().shared());
+    }
+
+    /// The state after a block that a quorum has notarized, executing whichever of it and its
+    /// `ancestors` are not final yet.
+    pub async fn after(
+        self: &Arc<Self>,
+        mut block: Arc<Block>,
+        mut ancestors: Ancestors,
+    ) -> Result<Version, Failure> {
+        // Bounded by the length of an epoch, whose last block is final before the next begins.
+        let mut unexecuted = Vec::new();
+        let mut state = loop {
+            let height = block.height();
+            let known = self.runs.lock().get(&block);
+            let is_final = height <= self.tip_height().max(self.head().map_or(0, |h| h.height()));
+            match known {
+                Some(outcome) if !is_final => break outcome.await?,
+                // The head may get there first, by a jump.
+                Some(outcome) => tokio::select! {
+                    biased;
+                    Ok(state) = outcome => break state,
+                    state = self.final_state(block.header()) => break state?,
+                },
+                None if is_final => break self.final_state(block.header()).await?,
+                None => {
+                    let parent = ancestors.next().await;
+                    let parent =
+                        parent.ok_or_else(|| Failure::missing("an ancestor is not held"))?;
+                    unexecuted.push(std::mem::replace(&mut block, parent));
+                }
+            }
+        };
+        for block in unexecuted.iter().rev() {
+            state = self.execute(block, state, None).await?;
+        }
+        Ok(state)
+    }
+
+    async fn final_state(&self, header: &Header) -> Result<Version, Failure> {
+        let reached = timeout(PATIENCE, self.reach(header.height)).await;
+        reached.map_err(|_| Failure::missing("the state is still catching up"))?;
+        let kept = self.store.version_at(header.height);
+        let kept = kept.filter(|version| version.root() == header.state_root);
+        kept.ok_or_else(|| Failure::missing("the chain has moved on"))
+    }
+
+    async fn run(
+        self: Arc<Self>,
+        block: Arc<Block>,
+        parent: Version,
+        ahead: Option<Arc<Fragment>>,
+    ) -> Result<Version, Failure> {
+        let before = self.witness(&block, &parent, ahead).await?;
+        blocking(move || {
+            let update = match kestrel_ledger::execute(before, block.transfers()) {
+                Ok(update) => update,
+                Err(error @ ExecuteError::Missing(_)) => return Err(Failure::missing(error)),
+                Err(error) => return Err(Failure::Invalid(error.to_string())),
+            };
+            let (computed, named) = (update.after().hash(), block.header().state_root);
+            if computed != named {
+                return Err(Failure::Invalid(format!("its state root is {computed}, not {named}")));
+            }
+            self.store.stage(&parent, update).map_err(Failure::missing)
+        })
+        .await
+    }
+
+    async fn witness(
+        &self,
+        block: &Arc<Block>,
+        parent: &Version,
+        ahead: Option<Arc<Fragment>>,
+    ) -> Result<Fragment, Failure> {
+        let (block, version) = (block.clone(), parent.clone());
+        let (keys, held) = blocking(move || {
+            let keys = block.keys();
+            // A hole was not touched since the earlier root, so what filled it then fills it now.
+            let held = ahead.and_then(|ahead| {
+                let merged = version.prove(&keys).ok()?.merge(&[ahead]);
+                merged.prove(merged.position(), &keys).filter(|p| p.holes(&keys).is_empty())
+            });
+            (keys, held)
+        })
+        .await;
+        if let Some(held) = held {
+            return Ok(held);
+        }
+        let deadline = Instant::now() + PATIENCE;
+        self.syncer.load(parent, &keys, Priority::Witness, deadline).await.map_err(Failure::missing)
+    }
+}

@@ -1,0 +1,81 @@
+//! The node's state: executing blocks on it, keeping it at the newest final block, and reading it.
+//!
+//! A full node and a joiner run the same code. Each asks the syncer for the proof of the keys that
+//! a block or a query names, and the only difference is whether that takes a round trip.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `execute` | computes the state after a block, once, for whoever asks |
+//! | `apply` | moves the store's head along the final blocks |
+//! | `catch_up` | decides between replaying a gap and jumping over it |
+//! | `query` | reads accounts at a final height, or refuses |
+//! | `upkeep` | syncs and prunes the store in the background |
+
+mod apply;
+mod catch_up;
+mod execute;
+mod query;
+mod upkeep;
+
+use std::sync::Arc;
+
+use kestrel_chain::Chain;
+use kestrel_ledger::Tip;
+use kestrel_store::{Store, Version};
+use kestrel_sync::Syncer;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+pub use self::execute::Failure;
+use self::execute::Runs;
+pub use self::upkeep::upkeep;
+
+/// Shared by consensus, the API and the task that applies final blocks.
+pub struct State {
+    pub store: Store,
+    pub syncer: Syncer,
+    pub chain: Chain,
+    /// The store's head, once everyone who follows final blocks has been told of it.
+    head: watch::Sender<Option<Version>>,
+    runs: Mutex<Runs>,
+}
+
+impl State {
+    pub fn new(store: Store, syncer: Syncer, chain: Chain) -> Arc<Self> {
+        let head = watch::Sender::new(store.head());
+        Arc::new(Self { store, syncer, chain, head, runs: Mutex::default() })
+    }
+
+    /// The newest final state. Only a block with a verified certificate, or its ancestor, gets here.
+    pub fn head(&self) -> Option<Version> {
+        self.head.borrow().clone()
+    }
+
+    /// The newest height known to be final, which the head is on its way to.
+    pub fn tip_height(&self) -> u64 {
+        self.chain.tip().borrow().as_ref().map_or(0, Tip::height)
+    }
+
+    /// Waits for the head to be at `height` or above.
+    async fn reach(&self, height: u64) -> Version {
+        let mut heads = self.head.subscribe();
+        loop {
+            let head = heads.borrow_and_update().clone();
+            if let Some(head) = head.filter(|head| head.height() >= height) {
+                return head;
+            }
+            // The sender is in `self`, so this cannot fail.
+            let _ = heads.changed().await;
+        }
+    }
+}
+
+/// Runs disk or CPU work off the async threads.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,83 @@
+//! Reading accounts at a final height.
+//!
+//! Whatever is returned is a proof under the root of a final block. All that can go wrong is that
+//! there is none in time.
+
+use std::time::Duration;
+
+use kestrel_store::Version;
+use kestrel_sync::{Priority, Unavailable};
+use kestrel_trie::{Fragment, Key};
+use tokio::time::{Instant, timeout_at};
+
+use super::State;
+
+/// A client is promised an answer or a refusal within a second.
+const DEADLINE: Duration = Duration::from_millis(900);
+/// How far the head may be behind the tip: the blocks that are being executed and written.
+const MAX_LAG: u64 = 2;
+
+/// Why a query is refused. It may be answered later.
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error("this node cannot confirm with its peers that it is current")]
+    OutOfTouch,
+    #[error("this node's state has not reached height {0}")]
+    Behind(u64),
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
+}
+
+impl State {
+    /// Whether a query would be looked up at once.
+    pub fn is_ready(&self) -> bool {
+        let oldest = self.oldest_current_height();
+        self.chain.is_current() && self.head().is_some_and(|head| head.height() >= oldest)
+    }
+
+    /// Waits until [`Self::is_ready`], and returns the head.
+    pub async fn ready(&self) -> Version {
+        loop {
+            self.chain.caught_up().await;
+            let head = self.reach(self.oldest_current_height()).await;
+            if self.chain.is_current() && head.height() >= self.oldest_current_height() {
+                return head;
+            }
+        }
+    }
+
+    /// The proof of `keys` at a final height of at least `min_height`. Unless a `stale` one will
+    /// do, that height is also current.
+    pub async fn read(
+        &self,
+        keys: &[Key],
+        min_height: u64,
+        stale: bool,
+    ) -> Result<(u64, Fragment), Refusal> {
+        // A node that is nearly there waits, which saves the client a retry.
+        let deadline = Instant::now() + DEADLINE;
+        let head = async {
+            let head = self.reach(min_height).await;
+            if stale { head } else { self.ready().await }
+        };
+        let head = timeout_at(deadline, head).await.map_err(|_| match stale {
+            false if !self.chain.is_current() => Refusal::OutOfTouch,
+            false => Refusal::Behind(min_height.max(self.oldest_current_height())),
+            true => Refusal::Behind(min_height),
+        })?;
+        Ok((head.height(), self.syncer.load(&head, keys, Priority::Query, deadline).await?))
+    }
+
+    /// As much of the proof of `keys` at the head as can be had in a query's time.
+    pub async fn read_some(&self, keys: &[Key]) -> Option<(u64, Fragment)> {
+        let head = self.head()?;
+        match self.syncer.load(&head, keys, Priority::Query, Instant::now() + DEADLINE).await {
+            Ok(partial) | Err(Unavailable::Late { partial, .. }) => Some((head.height(), partial)),
+            Err(_) => None,
+        }
+    }
+
+    fn oldest_current_height(&self) -> u64 {
+        self.tip_height().saturating_sub(MAX_LAG)
+    }
+}

@@ -1,0 +1,188 @@
+//! What consensus asks of a node: judge a block, build one, and take the final ones.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kestrel_chain::AddError;
+use kestrel_consensus::{Ancestors, Application, Event, Slot, Step, Turn, Verdict};
+use kestrel_ledger::{Block, Certificate, Draft, Genesis, MAX_TRANSFERS, ValidatorSet};
+use kestrel_mempool::Mempool;
+use kestrel_store::Version;
+use kestrel_sync::{Priority, Unavailable};
+use kestrel_trie::{Fragment, Position};
+use tokio::runtime;
+use tracing::{debug, warn};
+
+use crate::duty::Duty;
+use crate::http::Api;
+use crate::state::{Failure, State, blocking};
+
+/// Twice a block, since some will turn out not to apply.
+const CANDIDATES: usize = 2 * MAX_TRANSFERS;
+/// What is kept back from a turn's deadline for executing the block.
+const BUILD_TIME: Duration = Duration::from_millis(150);
+/// A proposer waits so long for accounts. The transfers that lack theirs go in a later block.
+const ACCOUNTS_TIME: Duration = Duration::from_millis(500);
+const RETRY_ARCHIVE: Duration = Duration::from_secs(1);
+
+pub struct Validator {
+    pub genesis: Genesis,
+    pub state: Arc<State>,
+    pub mempool: Mempool,
+    pub api: Api,
+    pub duty: Arc<Duty>,
+    pub runtime: runtime::Handle,
+    /// The share of proposals that get a wrong root.
+    #[cfg(feature = "adversary")]
+    pub bad_roots: f64,
+}
+
+impl Validator {
+    async fn judge(
+        &self,
+        block: Arc<Block>,
+        set: ValidatorSet,
+        mut ancestors: Ancestors,
+    ) -> Result<Version, Failure> {
+        let parent = ancestors.next().await;
+        let parent = parent.ok_or_else(|| Failure::missing("the parent is not held"))?;
+        let follows = block.header().check_follows(parent.header(), &set, &self.genesis);
+        follows.map_err(|error| Failure::Invalid(error.to_string()))?;
+
+        let execute = async {
+            // Whatever is wrong with an ancestor, a quorum has vouched for it.
+            let parent = self.state.after(parent, ancestors).await.map_err(Failure::missing)?;
+            self.state.execute(&block, parent, None).await
+        };
+        let check_signatures = async {
+            let (mempool, block) = (self.mempool.clone(), block.clone());
+            let signed = blocking(move || mempool.all_signed(block.transfers())).await;
+            signed
+                .then_some(())
+                .ok_or_else(|| Failure::Invalid("a transfer is badly signed".into()))
+        };
+        Ok(tokio::try_join!(biased; execute, check_signatures)?.0)
+    }
+
+    async fn build(
+        &self,
+        parent: Arc<Block>,
+        ancestors: Ancestors,
+        slot: Slot,
+    ) -> Result<Block, Failure> {
+        let state = self.state.after(parent.clone(), ancestors).await?;
+        let mempool = self.mempool.clone();
+        let (candidates, keys) = blocking(move || {
+            let candidates = mempool.candidates(CANDIDATES);
+            let keys = kestrel_ledger::keys(&candidates);
+            (candidates, keys)
+        })
+        .await;
+        let deadline = (slot.deadline - BUILD_TIME).min(Instant::now() + ACCOUNTS_TIME);
+        let accounts =
+            match self.state.syncer.load(&state, &keys, Priority::Prefetch, deadline).await {
+                Ok(partial) | Err(Unavailable::Late { partial, .. }) => partial,
+                Err(error) => return Err(Failure::missing(error)),
+            };
+
+        let store = self.state.store.clone();
+        let (transfers, after) = blocking(move || {
+            let transfers = kestrel_mempool::select(&candidates, &accounts);
+            let before = least_proof(accounts, &transfers, candidates.len());
+            let update = kestrel_ledger::execute(before, &transfers).map_err(Failure::missing)?;
+            Ok((transfers, store.stage(&state, update).map_err(Failure::missing)?))
+        })
+        .await?;
+
+        let (context, timestamp, changes) = (slot.context, slot.timestamp, self.mempool.changes());
+        let draft = Draft { context, timestamp, state_root: after.root(), transfers, changes };
+        #[cfg(feature = "adversary")]
+        if rand::random_bool(self.bad_roots) {
+            let draft = Draft { state_root: kestrel_trie::Hash(rand::random()), ..draft };
+            return Ok(Block::child(parent.header(), &slot.set, &self.genesis, draft));
+        }
+        let block = Block::child(parent.header(), &slot.set, &self.genesis, draft);
+        self.state.built(&block, after);
+        Ok(block)
+    }
+}
+
+/// Cuts the proof of all the candidates down to that of the `chosen`.
+fn least_proof(
+    proof: Fragment,
+    chosen: &[kestrel_ledger::Transfer],
+    candidates: usize,
+) -> Fragment {
+    if chosen.len() == candidates {
+        return proof;
+    }
+    proof.prove(Position::ROOT, &kestrel_ledger::keys(chosen)).unwrap_or(proof)
+}
+
+impl Application for Validator {
+    async fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Option<Block> {
+        let built = self.build(parent, ancestors, slot).await;
+        built.inspect_err(|reason| debug!(%reason, "passing the turn")).ok()
+    }
+
+    async fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Verdict {
+        match self.judge(block, set, ancestors).await {
+            Ok(state) => Verdict::Valid { root: state.root() },
+            Err(Failure::Invalid(reason)) => Verdict::Invalid(reason),
+            Err(Failure::Missing(reason)) => Verdict::Missing(reason),
+        }
+    }
+
+    async fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) {
+        loop {
+            match self.state.chain.add(block.clone(), certificate.clone()).await {
+                // A conflict stops the whole node, by way of `Chain::halted`.
+                Ok(()) | Err(AddError::Conflict(_)) => return,
+                Err(error) => warn!(%error, height = block.height(), "cannot keep a final block"),
+            }
+            tokio::time::sleep(RETRY_ARCHIVE).await;
+        }
+    }
+
+    /// Fetches the accounts of the transfers that wait, so that the turn finds them in the store.
+    fn turn_coming(&self, _: Turn) {
+        let Some(head) = self.state.head().filter(|_| !self.state.store.is_complete()) else {
+            return;
+        };
+        let (syncer, mempool) = (self.state.syncer.clone(), self.mempool.clone());
+        self.runtime.spawn(async move {
+            let keys =
+                blocking(move || kestrel_ledger::keys(&mempool.candidates(CANDIDATES))).await;
+            let deadline = Instant::now() + ACCOUNTS_TIME;
+            drop(syncer.load(&head, &keys, Priority::Prefetch, deadline).await);
+        });
+    }
+
+    fn observe(&self, event: Event) {
+        self.duty.observe(&event);
+        self.api.publish(for_clients(event));
+    }
+}
+
+fn for_clients(event: Event) -> kestrel_client::Event {
+    use kestrel_client::{Event as Public, Step as PublicStep};
+    match event {
+        Event::Proposal { epoch, view, block, height } => {
+            Public::Proposal { epoch, view, block, height }
+        }
+        Event::Abstain { epoch, view, reason } => Public::Abstain { epoch, view, reason },
+        Event::Vote { step, epoch, view, signature, voted } => Public::Vote {
+            step: match step {
+                Step::Notarize => PublicStep::Notarize,
+                Step::Finalize => PublicStep::Finalize,
+                Step::Nullify => PublicStep::Nullify,
+            },
+            epoch,
+            view,
+            signature,
+            height: voted.map(|voted| voted.height),
+            block: voted.map(|voted| voted.block),
+            state_root: voted.map(|voted| voted.state_root),
+        },
+    }
+}
