@@ -2,7 +2,7 @@
 //!
 //!     cargo test -p kestrel-consensus --test cluster -- --ignored --nocapture NAME
 //!
-//! For a round trip, run that in a network namespace whose loopback device has a `netem` delay.
+//! For a round trip, run that under `tests/with_round_trip.py`.
 
 use std::{
     sync::atomic::Ordering::SeqCst,

@@ -181,17 +181,23 @@ impl Node {
     fn new() -> Self {
         // An address of its own, so that no other test takes the port while this node is down.
         let [a, b, c] = rand::random::<[u8; 3]>().map(|byte| byte.clamp(2, 254));
-        let own = TcpListener::bind((Ipv4Addr::new(127, a, b, c), 0));
+        let own = peer_host().map_or(Ipv4Addr::new(127, a, b, c), |_| Ipv4Addr::UNSPECIFIED);
+        let own = TcpListener::bind((own, 0));
         let listener = own.or_else(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
         let address = listener.and_then(|listener| listener.local_addr()).expect("a free port");
         Self { address, behaviour: Arc::default(), tip: watch::Sender::new(None), running: None }
     }
 
     fn candidate(&self, index: usize) -> Candidate {
-        let at = Endpoint::new(&self.address.ip().to_string(), self.address.port());
-        let at = at.expect("a valid address");
+        let host = peer_host().unwrap_or_else(|| self.address.ip().to_string());
+        let at = Endpoint::new(&host, self.address.port()).expect("a valid address");
         node_key(index).candidate(at.clone(), at)
     }
+}
+
+/// Set by `with_round_trip.py`.
+fn peer_host() -> Option<String> {
+    std::env::var("TEST_PEER_HOST").ok()
 }
 
 /// Stands in for asking peers: at the start, and whenever consensus brings nothing for a while.
