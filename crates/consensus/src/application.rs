@@ -93,7 +93,7 @@ pub struct Turn {
 }
 
 /// The kinds of vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Step {
     /// The block is valid.
     Notarize,

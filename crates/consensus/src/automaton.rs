@@ -147,6 +147,7 @@ impl Reporter for Adapter {
                 progress.finalize(finalization.round());
                 progress.pass(roster, Certificate::Finalization(finalization.clone()));
             }
+            Activity::Nullify(nullify) => self.proposer.saw_timeout(nullify.round),
             _ => {}
         }
         self.blocks.report(activity);

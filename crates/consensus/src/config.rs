@@ -57,9 +57,10 @@ impl Timing {
         self.block * 3
     }
 
-    /// A leader that has been silent for this long is skipped at once.
+    /// A leader that has been silent for this long is skipped at once. Well above the silence of a
+    /// view that times out, or validators would disagree on whom to skip after one.
     pub fn silence(self) -> Duration {
-        self.certification() + self.block / 10
+        self.certification() + self.leader()
     }
 
     /// Between repeats of a `nullify`.

@@ -143,7 +143,8 @@ impl Epochs<'_> {
         };
         self.marks.mark(Round::new(epoch, View::zero())).await?;
         let engine = self.start_engine(roster, floor);
-        self.marks.forget_before(epoch).await?;
+        // The tip may not be on disk yet, so a crash can still take us back one epoch.
+        self.marks.forget_before(epoch.previous().unwrap_or(epoch)).await?;
         Ok(Some(engine))
     }
 
@@ -152,7 +153,7 @@ impl Epochs<'_> {
         let adapter = Adapter::new(roster.clone(), self.reviews.clone());
         let config = simplex::Config {
             scheme: roster.scheme.clone(),
-            elector: roster.clone(),
+            elector: roster,
             blocker: self.blocker.clone(),
             automaton: adapter.clone(),
             relay: adapter.clone(),
@@ -179,13 +180,14 @@ impl Epochs<'_> {
             forward: ForwardPolicy::Disabled,
         };
 
-        let (outbox, reviews) = (self.reviews.outbox.clone(), self.reviews.clone());
+        let outbox = self.reviews.outbox.clone();
         let votes = Tap::new(move |vote| outbox.encoded_vote(vote));
-        // Peers take a certificate as a sign of life, and would wait for our turn in vain.
+        let outbox = self.reviews.outbox.clone();
         let certificates = Tap::new(move |certificate| {
-            let next = Round::new(epoch, reviews.progress.round().view().next());
-            if reviews.guard.allowance(next, roster.voters()).admits_nullify() {
-                reviews.outbox.certificate(epoch, certificate);
+            // A certificate is a sign of life. If it were our only one, the few who got it would
+            // wait for our turn while the rest skipped it.
+            if outbox.has_voted_within(timing.grace()) {
+                outbox.certificate(epoch, certificate);
             }
         });
         Engine::new(self.context.child("engine").with_attribute("epoch", epoch), config).start(

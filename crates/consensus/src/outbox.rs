@@ -4,7 +4,11 @@
 //! validator then assembles the certificates itself, those go to a few peers only, for whoever
 //! missed the votes.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::{
@@ -34,7 +38,13 @@ pub(crate) struct Outbox {
     pub connected: Connected,
     pub guard: Arc<Guard>,
     pub host: Arc<dyn Host>,
-    pub sent: Mutex<BTreeSet<(Round, u8)>>,
+    pub sent: Mutex<Sent>,
+}
+
+#[derive(Default)]
+pub(crate) struct Sent {
+    votes: BTreeSet<(Round, Step)>,
+    last: Option<Instant>,
 }
 
 impl Outbox {
@@ -67,6 +77,10 @@ impl Outbox {
         }
     }
 
+    pub fn has_voted_within(&self, time: Duration) -> bool {
+        self.sent.lock().last.is_some_and(|last| last.elapsed() < time)
+    }
+
     pub fn certificate(&self, epoch: Epoch, bytes: IoBuf) {
         let connected = self.connected.borrow().clone();
         let few = connected.sample(&mut rand::rng(), CERTIFICATE_PEERS).cloned().collect();
@@ -75,9 +89,10 @@ impl Outbox {
 
     fn remember(&self, round: Round, step: Step) -> bool {
         let mut sent = self.sent.lock();
-        if sent.len() >= VOTES_REMEMBERED {
-            sent.pop_first();
+        sent.last = Some(Instant::now());
+        if sent.votes.len() >= VOTES_REMEMBERED {
+            sent.votes.pop_first();
         }
-        sent.insert((round, step as u8))
+        sent.votes.insert((round, step))
     }
 }

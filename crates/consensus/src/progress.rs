@@ -55,15 +55,14 @@ impl Progress {
         self.state.borrow().entry.clone()
     }
 
-    pub fn round(&self) -> Round {
-        self.state.borrow().round
-    }
-
     pub fn finalized(&self) -> Round {
         self.state.borrow().finalized
     }
 
-    pub fn previous_view_took(&self) -> Duration {
+    /// How long the view before `round` lasted. The engine asks for a proposal just before it
+    /// reports the certificate that opened the view, so this waits for that.
+    pub async fn time_before(&self, round: Round) -> Duration {
+        self.wait_for(|now| now.round >= round).await;
         self.state.borrow().previous_view_took
     }
 

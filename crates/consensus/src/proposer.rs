@@ -4,6 +4,7 @@
 //! sending is left. A leader that cannot propose passes at once, which the others follow.
 
 use std::{
+    cmp::Ordering,
     sync::Arc,
     time::{Instant, SystemTime},
 };
@@ -13,7 +14,7 @@ use commonware_cryptography::Committable;
 use commonware_utils::SystemTimeExt;
 use kestrel_ledger::engine::{Commitment, Context};
 use parking_lot::Mutex;
-use tokio::time::sleep_until;
+use tokio::{sync::watch, time::sleep_until};
 
 use crate::{
     Slot, blocks::Coded, fence::Allowance, guard::Executed, review::Reviews, roster::Roster,
@@ -24,15 +25,51 @@ pub(crate) struct Proposer {
     roster: Roster,
     /// Built, and waiting for the engine to accept it.
     ready: Mutex<Option<Coded>>,
+    /// The latest of our turns that validators have timed out in, and how many have.
+    timeouts: watch::Sender<(Round, usize)>,
 }
 
 impl Proposer {
     pub fn new(reviews: Arc<Reviews>, roster: Roster) -> Self {
-        Self { reviews, roster, ready: Mutex::new(None) }
+        Self {
+            reviews,
+            roster,
+            ready: Mutex::new(None),
+            timeouts: watch::Sender::new((Round::zero(), 0)),
+        }
     }
 
     /// Returns when the proposal is due. `None` passes the turn.
     pub async fn propose(&self, context: Context) -> Option<Commitment> {
+        tokio::select! {
+            biased;
+            () = self.loses_quorum(context.round) => None,
+            commitment = self.prepare(context.clone()) => commitment,
+        }
+    }
+
+    /// Counts a `nullify`. The engine reports each validator's once.
+    pub fn saw_timeout(&self, round: Round) {
+        if self.roster.me() == Some(self.roster.turn(round.view().get()).leader) {
+            self.timeouts.send_modify(|(latest, count)| match round.cmp(latest) {
+                Ordering::Greater => (*latest, *count) = (round, 1),
+                Ordering::Equal => *count += 1,
+                Ordering::Less => {}
+            });
+        }
+    }
+
+    /// Validators that have not heard from this one lately skip it at once. If too few are left
+    /// to notarize, proposing would make those few wait out the whole view.
+    async fn loses_quorum(&self, round: Round) {
+        let too_few_left = |&(latest, count): &(Round, usize)| {
+            let reachable = self.reviews.outbox.connected.borrow().len() + 1;
+            latest == round && reachable < self.roster.set.quorum() + count
+        };
+        let _ = self.timeouts.subscribe().wait_for(too_few_left).await;
+    }
+
+    async fn prepare(&self, context: Context) -> Option<Commitment> {
         let Reviews { blocks, guard, pace, progress, timing, epochs, .. } = &*self.reviews;
         let (entered, round) = (Instant::now(), context.round);
         let known = |allowance| allowance != Allowance::Unknown;
@@ -40,7 +77,7 @@ impl Proposer {
             return None;
         }
         // A halt ends when validators come back, and those may only nullify in this view.
-        if progress.previous_view_took() > timing.halt() {
+        if progress.time_before(round).await > timing.halt() {
             return None;
         }
 

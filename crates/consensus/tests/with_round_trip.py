@@ -19,7 +19,7 @@ TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
 one_way, in_flight = int(sys.argv[1]) / 2000, queue.SimpleQueue()
 device = os.open("/dev/net/tun", os.O_RDWR)
 fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", b"mirror", IFF_TUN | IFF_NO_PI))
-for step in ["link set lo up", "addr add 10.9.0.1/24 dev mirror", "link set mirror txqueuelen 50000 up"]:
+for step in ["link set lo up", "addr add 10.9.0.1/24 dev mirror", "link set mirror txqueuelen 10000 up"]:
     subprocess.run(["ip", *step.split()], check=True)
 
 

@@ -42,7 +42,7 @@ impl Marks {
         self.context.open(PARTITION, &round.encode()).await.map(drop)
     }
 
-    /// Deletes the journals and marks of earlier epochs. `epoch` must have been marked.
+    /// Deletes the journals and marks of earlier epochs. `epoch` or a later one must be marked.
     pub async fn forget_before(&self, epoch: Epoch) -> Result<(), Error> {
         for mark in self.list().await?.into_iter().filter(|mark| mark.epoch() < epoch) {
             match self.context.remove(&journal_partition(mark.epoch()), None).await {

@@ -48,16 +48,26 @@ struct State {
     addresses: Arc<BTreeMap<PublicKey, Address>>,
     /// Validators are primary, and those about to become one are secondary.
     tracked: TrackedPeers<PublicKey>,
+    connected: HashSet<PublicKey>,
     subscribers: Vec<mpsc::UnboundedSender<PeerSetUpdate<PublicKey>>>,
 }
 
 impl State {
     fn update(&self) -> PeerSetUpdate<PublicKey> {
-        let latest = TrackedPeers::primary(self.tracked.primary.clone());
+        // Blocks are fetched from the latest. Asking an absent validator would cost a timeout.
+        let present = self.tracked.primary.iter().filter(|peer| self.connected.contains(peer));
+        let latest = TrackedPeers::primary(Set::from_iter_dedup(present.cloned()));
         // Shards are kept only from primary peers, and a newcomer's may arrive just before its
-        // epoch opens here. Blocks are fetched from the latest, which a newcomer does not hold.
+        // epoch opens here.
         let all = TrackedPeers::primary(self.tracked.clone().union());
         PeerSetUpdate { index: self.version, latest, all }
+    }
+
+    fn publish(&mut self) {
+        self.version += 1;
+        for subscriber in &self.subscribers {
+            let _ = subscriber.send(self.update());
+        }
     }
 }
 
@@ -79,11 +89,8 @@ impl Members {
             (addresses, tracked) = Default::default();
         }
         let mut state = self.0.lock();
-        state.version += 1;
         (state.addresses, state.tracked) = (Arc::new(addresses), tracked);
-        for subscriber in &state.subscribers {
-            let _ = subscriber.send(state.update());
-        }
+        state.publish();
     }
 
     /// Tells the transport whom to accept and whom to dial, and publishes who is connected.
@@ -99,15 +106,19 @@ impl Members {
         loop {
             // The transport tells who is connected only by listing a broadcast's recipients.
             if let Ok(broadcast) = any_channel.check(Recipients::All) {
-                connected.send_replace(broadcast.recipients().into());
+                let peers = broadcast.recipients();
+                if **connected.borrow() != *peers {
+                    let mut state = self.0.lock();
+                    state.connected = peers.iter().cloned().collect();
+                    state.publish();
+                    connected.send_replace(peers.into());
+                }
             }
-            let (version, addresses) = {
+            let (version, addresses, absent) = {
                 let state = self.0.lock();
-                (state.version, state.addresses.clone())
+                let absent = state.addresses.keys().filter(|peer| !state.connected.contains(peer));
+                (state.version, state.addresses.clone(), absent.cloned().collect::<Vec<_>>())
             };
-            let present = connected.borrow().clone();
-            let present: HashSet<_> = present.iter().collect();
-            let absent = addresses.keys().filter(|peer| !present.contains(peer)).cloned();
             let wanted = Some((version, dialing.poll(absent, Instant::now(), &mut rand::rng())));
             if wanted != tracked {
                 tracked = wanted;
