@@ -5,7 +5,7 @@ use std::{
     net::SocketAddr,
     pin::Pin,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
@@ -26,6 +26,8 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The kernel resends a lost SYN only after a second or more. Racing a fresh attempt this often
 /// notices a healed link sooner, without giving up on a slow one.
 const DIAL_AGAIN: Duration = Duration::from_millis(500);
+/// Left to itself the kernel takes several round trips to open the window this far.
+const RECEIVE_BUFFER: u32 = 4 << 20;
 /// A herd dials all at once.
 const BACKLOG: u32 = 4096;
 
@@ -86,6 +88,9 @@ pub(crate) async fn dial(peer: &Peer) -> io::Result<TcpStream> {
 fn open(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_nodelay(true)?;
+    if large_buffers_allowed() {
+        socket.set_recv_buffer_size(RECEIVE_BUFFER)?;
+    }
     #[cfg(target_os = "linux")]
     {
         // Both are optimizations that a kernel may lack. Loss-based congestion control falls back
@@ -96,6 +101,18 @@ fn open(address: SocketAddr) -> io::Result<TcpSocket> {
         let _ = options.set_tcp_notsent_lowat(crate::wire::FRAME_SIZE);
     }
     Ok(socket)
+}
+
+/// Asking for a buffer turns the kernel's own tuning off, so it must not be done where the request
+/// would be cut short (`net.core.rmem_max` on Linux).
+fn large_buffers_allowed() -> bool {
+    static ALLOWED: OnceLock<bool> = OnceLock::new();
+    let probe = || {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_recv_buffer_size(RECEIVE_BUFFER)?;
+        socket.recv_buffer_size()
+    };
+    *ALLOWED.get_or_init(|| probe().is_ok_and(|granted| granted >= RECEIVE_BUFFER))
 }
 
 /// When a connection last moved bytes.
