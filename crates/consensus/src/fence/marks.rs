@@ -66,3 +66,49 @@ impl Marks {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use commonware_runtime::{
+        Runner as _, Supervisor,
+        buffer::paged::{CacheRef, page_size},
+        tokio::{Config, Runner},
+    };
+    use commonware_storage::journal::segmented::variable::{self, Journal};
+    use commonware_utils::NZUsize;
+
+    use super::*;
+
+    fn round(epoch: u64, view: u64) -> Round {
+        Round::new(Epoch::new(epoch), View::new(view))
+    }
+
+    /// Fails if a new release of the engine's journal names its files differently.
+    #[test]
+    fn the_highest_round_comes_from_the_marks_and_the_newest_journal() {
+        let folder = tempfile::tempdir().unwrap();
+        Runner::new(Config::new().with_storage_directory(folder.path())).start(async |context| {
+            let marks = Marks::new(context.child("marks"));
+            assert_eq!(marks.highest().await.unwrap(), Round::zero());
+
+            marks.mark(round(200, 0)).await.unwrap();
+            let config = variable::Config {
+                partition: journal_partition(Epoch::new(200)),
+                compression: None,
+                codec_config: (),
+                page_cache: CacheRef::new(page_size(4096), NZUsize!(1)),
+                write_buffer: crate::config::BUFFER,
+            };
+            let journal = Journal::<_, u8>::init(context.child("journal"), config).await.unwrap();
+            let (journal, ..) = journal.append(300, &0).await.unwrap();
+            drop(journal.sync(300).await.unwrap());
+            assert_eq!(marks.highest().await.unwrap(), round(200, 300));
+
+            marks.mark(round(200, 301)).await.unwrap();
+            assert_eq!(marks.highest().await.unwrap(), round(200, 301));
+            marks.mark(round(201, 0)).await.unwrap();
+            marks.forget_before(Epoch::new(201)).await.unwrap();
+            assert_eq!(marks.list().await.unwrap(), [round(201, 0)]);
+        });
+    }
+}

@@ -5,6 +5,8 @@
 //! engine treats a refusal as a vote that was lost on the way, and goes on following the chain.
 
 mod scheme;
+#[cfg(test)]
+mod tests;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

@@ -8,12 +8,12 @@ use std::{
     time::Duration,
 };
 
-use kestrel_consensus::{Ancestors, Application, Event, Slot, Verdict};
+use kestrel_consensus::{Ancestors, Application, Event, Slot, Step, Verdict};
 use kestrel_ledger::{Block, Certificate, Draft, Genesis, Tip, ValidatorSet};
 use kestrel_trie::{Hash, Key};
 use tokio::{sync::watch, time::sleep};
 
-use crate::record::Record;
+use crate::{network::BLOCK_TIME, record::Record};
 
 /// How a node behaves. A test may change it at any time.
 #[derive(Default)]
@@ -21,6 +21,8 @@ pub struct Behaviour {
     pub execution_ms: AtomicU64,
     pub lacks_data: AtomicBool,
     pub proposes_wrong_root: AtomicBool,
+    /// After its `notarize` at this height, the engine freezes until the node is killed.
+    pub freezes_at: AtomicU64,
 }
 
 pub struct TestNode {
@@ -86,6 +88,18 @@ impl Application for TestNode {
     }
 
     fn observe(&self, event: Event) {
+        let at = self.behaviour.freezes_at.load(SeqCst);
+        let freezes = matches!(&event, Event::Vote { step: Step::Notarize, voted: Some(voted), .. }
+            if voted.height == at);
         self.record.observe(self.index, event);
+        if freezes {
+            tokio::task::block_in_place(|| {
+                while self.behaviour.freezes_at.load(SeqCst) > 0 {
+                    std::thread::sleep(Duration::from_millis(10));
+                }
+                // The kill is on its way.
+                std::thread::sleep(BLOCK_TIME);
+            });
+        }
     }
 }

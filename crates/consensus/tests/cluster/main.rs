@@ -11,6 +11,7 @@ mod record;
 use std::sync::atomic::Ordering::SeqCst;
 
 use network::{BLOCK_TIME, Network};
+use record::Log;
 use tokio::time::sleep;
 
 async fn running(validators: usize, epoch_blocks: u64) -> Network {
@@ -125,6 +126,39 @@ async fn a_wiped_validator_or_one_with_an_old_disk_votes_again() {
     network.all_vote([3]).await;
 }
 
+/// Leaves a block notarized but not final: of three validators, node 2 dies between its two votes.
+async fn strand_a_block(epoch_blocks: u64, height: u64) -> Network {
+    let mut network = Network::new(4, 0, epoch_blocks);
+    network.behaviour(2).freezes_at.store(height, SeqCst);
+    network.start(1..4);
+    network.until("node 3's finalize", |log| log.finalize_sent.contains(&(3, height))).await;
+    network.kill([2]).await;
+    assert!(network.height() < height);
+    network
+}
+
+#[tokio::test]
+async fn a_wiped_validator_does_not_time_out_a_view_that_it_voted_to_finalize() {
+    let mut network = strand_a_block(1000, 3).await;
+    network.kill([3]).await;
+    network.wipe([3]);
+
+    // It comes back in that view and cannot leave it. The record would catch a `nullify`.
+    network.behaviour(3).lacks_data.store(true, SeqCst);
+    network.start(2..4);
+    sleep(BLOCK_TIME * 12).await;
+    network.behaviour(3).lacks_data.store(false, SeqCst);
+    network.all_vote([3]).await;
+}
+
+#[tokio::test]
+async fn an_epochs_last_block_is_proposed_again_until_it_is_final() {
+    let mut network = strand_a_block(4, 3).await;
+    network.start([2]);
+    network.until("the next epoch", |log| log.height() > 3).await;
+    assert!(network.record.lock().proposed_again > 0);
+}
+
 #[tokio::test]
 async fn a_halted_chain_goes_on_when_its_wiped_third_returns() {
     let mut network = running(9, 1000).await;
@@ -161,7 +195,7 @@ async fn the_whole_set_is_replaced_while_the_chain_runs() {
     network.all_vote(0..8).await;
 
     (0..4).for_each(|node| network.remove_validator(node));
-    let shrunk = |log: &record::Log| log.tip.as_ref().is_some_and(|tip| tip.set.serial() == 8);
+    let shrunk = |log: &Log| log.tip.as_ref().is_some_and(|tip| tip.set.serial() == 8);
     network.until("the last set", shrunk).await;
     network.until("it to stand down", |_| !network.handle(0).voting()).await;
     network.kill(0..5).await;

@@ -4,7 +4,7 @@ use std::{
     fs,
     net::{Ipv4Addr, SocketAddr, TcpListener},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::SeqCst},
     time::{Duration, Instant},
 };
 
@@ -40,6 +40,13 @@ struct Node {
     behaviour: Arc<Behaviour>,
     tip: watch::Sender<Option<Tip>>,
     running: Option<(Handle, JoinHandle<()>)>,
+}
+
+/// A frozen engine would keep a failed test from ending.
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.end();
+    }
 }
 
 /// A copy of a node's disk.
@@ -98,8 +105,7 @@ impl Network {
 
     /// Drops every task where it stands, as the end of a process would.
     pub async fn kill(&mut self, nodes: impl IntoIterator<Item = usize>) {
-        let running: Vec<_> =
-            nodes.into_iter().filter_map(|i| self.nodes[i].running.take()).collect();
+        let running: Vec<_> = nodes.into_iter().filter_map(|i| self.nodes[i].end()).collect();
         running.iter().for_each(|(_, follower)| follower.abort());
         futures::future::join_all(running.iter().map(|(handle, _)| handle.stop())).await;
     }
@@ -186,6 +192,11 @@ impl Node {
         let listener = own.or_else(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
         let address = listener.and_then(|listener| listener.local_addr()).expect("a free port");
         Self { address, behaviour: Arc::default(), tip: watch::Sender::new(None), running: None }
+    }
+
+    fn end(&mut self) -> Option<(Handle, JoinHandle<()>)> {
+        self.behaviour.freezes_at.store(0, SeqCst);
+        self.running.take()
     }
 
     fn candidate(&self, index: usize) -> Candidate {

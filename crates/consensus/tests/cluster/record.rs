@@ -22,6 +22,10 @@ pub struct Log {
     pub notarized: HashMap<(usize, Digest), Instant>,
     /// By node, epoch, view, and whether it is the first vote. `None` is a `nullify`.
     pub votes: HashMap<(usize, u64, u64, bool), Option<Digest>>,
+    /// By node and height.
+    pub finalize_sent: HashSet<(usize, u64)>,
+    /// Certificates for a later view than the one that their block was made for.
+    pub proposed_again: usize,
     pub abstentions: Vec<(usize, String)>,
     /// Blocks proposed with a wrong root.
     pub wrong: HashSet<Digest>,
@@ -40,6 +44,8 @@ impl Record {
             executed: HashSet::new(),
             notarized: HashMap::new(),
             votes: HashMap::new(),
+            finalize_sent: HashSet::new(),
+            proposed_again: 0,
             abstentions: Vec::new(),
             wrong: HashSet::new(),
             changes: Vec::new(),
@@ -56,6 +62,8 @@ impl Record {
         let mut log = self.lock();
         match event {
             Event::Vote { step, epoch, view, voted, .. } => {
+                let finalized = voted.filter(|_| step == Step::Finalize);
+                log.finalize_sent.extend(finalized.map(|voted| (node, voted.height)));
                 let block = voted.map(|voted| voted.block);
                 if block.is_none() != (step == Step::Nullify) {
                     log.broken.push(format!("node {node} reported a {step:?} for {block:?}"));
@@ -90,6 +98,7 @@ impl Record {
         }
         log.delivered.insert(node, height);
         let tip = log.trust.tip(block, certificate?).expect("a valid certificate");
+        log.proposed_again += usize::from(tip.certificate.view() > tip.block.header().view());
         if log.height() < height {
             if let Some(handover) = tip.handover() {
                 log.trust.advance(&handover).expect("the next handover");

@@ -1,0 +1,97 @@
+use commonware_consensus::{
+    simplex::types::{Finalize, Notarize, Nullify},
+    types::{Epoch, View},
+};
+use commonware_cryptography::{Signer, certificate::Scheme};
+use kestrel_ledger::{
+    engine::Proposal,
+    testing::{Committee, node_key},
+};
+
+use super::*;
+
+fn round(view: u64) -> Round {
+    Round::new(Epoch::zero(), View::new(view))
+}
+
+struct Bench {
+    guard: Arc<Guard>,
+    scheme: Guarded,
+    /// Two different blocks.
+    blocks: [Commitment; 2],
+}
+
+impl Bench {
+    fn new() -> Self {
+        let mut committee = Committee::new(4, 100, Hash([0; 32]));
+        let guard = Arc::new(Guard::new(node_key(0).mesh().public_key(), Round::zero()));
+        let scheme =
+            Guarded::new(committee.genesis(), committee.set(), &node_key(0), guard.clone());
+        let blocks = [(); 2].map(|()| committee.step().certificate.proposal.payload);
+        Self { guard, scheme, blocks }
+    }
+
+    /// The other three have signed up to this view.
+    fn fenced_at(self, view: u64) -> Self {
+        for peer in self.scheme.participants().iter().filter(|peer| **peer != self.guard.me) {
+            self.guard.hear(peer.clone(), Claim { signed: round(view), timed_out: Round::zero() });
+        }
+        self
+    }
+
+    fn execute(&self, view: u64, block: usize) {
+        let commitment = self.blocks[block];
+        let voted =
+            Voted { height: 1, block: commitment.block().into(), state_root: Hash([0; 32]) };
+        self.guard.admit(Executed { round: round(view), commitment, voted });
+    }
+
+    /// Whether a `notarize` and a `finalize` are signed.
+    fn signs(&self, view: u64, block: usize) -> [bool; 2] {
+        let proposal = Proposal::new(round(view), View::zero(), self.blocks[block]);
+        let notarize = Notarize::sign(&self.scheme, proposal.clone());
+        [notarize.is_some(), Finalize::sign(&self.scheme, proposal).is_some()]
+    }
+
+    fn nullifies(&self, view: u64) -> bool {
+        Nullify::sign::<Commitment>(&self.scheme, round(view)).is_some()
+    }
+}
+
+#[test]
+fn only_the_executed_block_is_signed_and_only_in_its_round() {
+    let bench = Bench::new().fenced_at(0);
+    assert_eq!(bench.signs(5, 0), [false; 2]);
+    bench.execute(5, 0);
+    assert_eq!([bench.signs(5, 1), bench.signs(6, 0)], [[false; 2]; 2]);
+    assert_eq!(bench.signs(5, 0), [true; 2]);
+}
+
+#[test]
+fn a_second_block_in_a_round_gets_no_notarize_even_once_the_round_is_forgotten() {
+    let bench = Bench::new().fenced_at(0);
+    (0..2).for_each(|block| bench.execute(5, block));
+    assert!(bench.signs(5, 0)[0] && !bench.signs(5, 1)[0]);
+    (6..200).for_each(|view| bench.execute(view, 0));
+    bench.execute(5, 1);
+    assert_eq!(bench.signs(5, 1), [false; 2]);
+}
+
+#[test]
+fn executing_a_block_does_not_lift_the_fence() {
+    let bench = Bench::new().fenced_at(7);
+    (7..=9).for_each(|view| bench.execute(view, 0));
+    assert_eq!([7, 8, 9].map(|view| bench.signs(view, 0)), [[false; 2], [false; 2], [true; 2]]);
+    assert_eq!([7, 8].map(|view| bench.nullifies(view)), [false, true]);
+}
+
+#[test]
+fn a_nullify_that_the_engine_would_not_journal_waits_for_a_mark() {
+    let bench = Bench::new();
+    assert!(!bench.nullifies(8));
+    let bench = bench.fenced_at(7);
+    assert!(!bench.nullifies(8) && bench.guard.is_stuck(round(8)));
+    bench.guard.marked(round(8));
+    assert!(bench.nullifies(8));
+    assert_eq!(bench.guard.claim(Duration::ZERO), Claim { signed: round(8), timed_out: round(8) });
+}
