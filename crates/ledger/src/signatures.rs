@@ -10,9 +10,9 @@ use crate::{
     transfer::{PAYLOAD_SIZE, namespace},
 };
 
-/// A failed batch is cut into this many parts. Halving would check each transfer of a batch that
-/// is all forged a dozen times over.
-const PARTS: usize = 16;
+/// A failed batch is checked again in groups of this size, and a failed group one by one. A single
+/// check costs only four times a place in a batch, so deeper searches lose more than they save.
+const GROUP: usize = 24;
 
 /// Whether every signature holds. Takes any iterator, so that those already checked can be left out.
 pub fn all_signed<'a>(chain: &ChainId, transfers: impl IntoIterator<Item = &'a Transfer>) -> bool {
@@ -23,8 +23,17 @@ pub fn all_signed<'a>(chain: &ChainId, transfers: impl IntoIterator<Item = &'a T
 /// The indices, ascending, of the transfers whose signature does not hold.
 pub fn badly_signed(chain: &ChainId, transfers: &[Transfer]) -> Vec<usize> {
     let claims: Vec<_> = transfers.iter().map(Claim::from).collect();
+    let namespace = namespace(chain);
+    if claims.len() > GROUP && batch_holds(&namespace, &claims) {
+        return Vec::new();
+    }
     let mut bad = Vec::new();
-    search(&namespace(chain), &claims, 0, &mut bad);
+    for (start, group) in (0..).step_by(GROUP).zip(claims.chunks(GROUP)) {
+        if !batch_holds(&namespace, group) {
+            let failed = (start..).zip(group).filter(|(_, claim)| !claim.holds(&namespace));
+            bad.extend(failed.map(|(index, _)| index));
+        }
+    }
     bad
 }
 
@@ -44,6 +53,12 @@ struct Claim {
     signature: signing::Signature,
 }
 
+impl Claim {
+    fn holds(&self, namespace: &[u8]) -> bool {
+        self.key.verify(namespace, &self.payload, &self.signature)
+    }
+}
+
 impl From<&Transfer> for Claim {
     fn from(transfer: &Transfer) -> Self {
         let (key, signature) = lift(&transfer.from, &transfer.signature);
@@ -56,24 +71,6 @@ fn lift(signer: &Address, signature: &Signature) -> (VerifyingKey, signing::Sign
         Wire::from_bytes(&signer.0).expect("any 32 bytes decode"),
         Wire::from_bytes(&signature.0).expect("any 64 bytes decode"),
     )
-}
-
-fn search(namespace: &[u8], claims: &[Claim], offset: usize, bad: &mut Vec<usize>) {
-    match claims {
-        [] => {}
-        [Claim { key, payload, signature }] => {
-            if !key.verify(namespace, payload, signature) {
-                bad.push(offset);
-            }
-        }
-        _ if batch_holds(namespace, claims) => {}
-        _ => {
-            let size = claims.len().div_ceil(PARTS);
-            for (index, part) in claims.chunks(size).enumerate() {
-                search(namespace, part, offset + index * size, bad);
-            }
-        }
-    }
 }
 
 fn batch_holds(namespace: &[u8], claims: &[Claim]) -> bool {

@@ -1,0 +1,126 @@
+//! What the ledger's checks cost on one core:
+//! `cargo run --release -p kestrel-ledger --example costs [trust|signatures|execution]`.
+
+use std::{env, error::Error, hint::black_box, time::Instant};
+
+use kestrel_ledger::{
+    Action, Block, Change, Genesis, Handover, Population, Transfer, Trust, ValidatorSet, Wire,
+    all_signed, badly_signed, execute, keys,
+    testing::{Committee, candidate},
+};
+use kestrel_trie::{Fragment, Hash, Position};
+
+type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
+
+fn main() -> Result {
+    let wanted = |part| env::args().nth(1).is_none_or(|asked| asked == part);
+    if wanted("trust") {
+        trust()?;
+    }
+    if wanted("signatures") {
+        signatures();
+    }
+    if wanted("execution") {
+        execution()?;
+    }
+    Ok(())
+}
+
+/// Prints the least and the median of seven runs.
+fn time<T>(name: &str, mut work: impl FnMut() -> T) {
+    let mut runs = [(); 7].map(|()| {
+        let start = Instant::now();
+        black_box(work());
+        start.elapsed().as_secs_f64() * 1e3
+    });
+    runs.sort_by(f64::total_cmp);
+    println!("{name:<64} {:>9.2} ms (median {:.2})", runs[0], runs[3]);
+}
+
+fn trust() -> Result {
+    let chain = Committee::new(300, 4, Hash::EMPTY);
+    let (file, set) = (serde_json::to_vec(chain.genesis())?, chain.set().to_bytes());
+    time("read a genesis of 300", || serde_json::from_slice::<Genesis>(&file));
+    time("check its proofs of possession", || chain.genesis().check_possession());
+    time(&format!("decode a set of 300, {} bytes", set.len()), || ValidatorSet::from_bytes(&set));
+
+    for per_epoch in [1, 25] {
+        let handovers = thousand_changes(chain.clone(), per_epoch)?;
+        let bytes: usize = handovers.iter().map(Vec::len).sum();
+        let walk = || -> Result<Trust> {
+            let mut trust = Trust::new(chain.genesis());
+            for bytes in &handovers {
+                trust.advance(&Handover::from_bytes(bytes)?)?;
+            }
+            Ok(trust)
+        };
+        assert_eq!(walk()?.latest().serial(), 1000);
+        time(&format!("1,000 changes in {} handovers, {bytes} bytes", handovers.len()), walk);
+    }
+    Ok(())
+}
+
+/// Adds a newcomer and removes the oldest by turns, so the set stays at 300 or 301.
+fn thousand_changes(mut chain: Committee, per_epoch: usize) -> Result<Vec<Vec<u8>>> {
+    let action = |serial: usize| match serial % 2 {
+        0 => Action::Add(candidate(300 + serial / 2)),
+        _ => Action::Remove(candidate(serial / 2).validator.mesh_key),
+    };
+    let mut handovers = Vec::new();
+    for first in (0..1000).step_by(per_epoch) {
+        let serials = first..first + per_epoch;
+        let changes = serials.map(|n| chain.approved(Change::new(n as u64, action(n)))).collect();
+        let mut tip = chain.extend(Hash::EMPTY, Vec::new(), changes);
+        while !chain.genesis().epochs().is_last(tip.height()) {
+            tip = chain.step();
+        }
+        handovers.push(tip.handover().ok_or("no change was accepted")?.to_bytes());
+    }
+    Ok(handovers)
+}
+
+/// Each from a sender of its own, which is the dearest case.
+fn payments(people: &Population, chain: &Committee, count: u64) -> Vec<Transfer> {
+    let pay = |index| {
+        let to = people.address(people.accounts - 1 - index);
+        Some(people.key(index)?.transfer(chain.genesis().chain_id(), to, 1, 0))
+    };
+    (0..count).filter_map(pay).collect()
+}
+
+fn signatures() {
+    let chain = Committee::new(4, 4, Hash::EMPTY);
+    let (id, people) = (chain.genesis().chain_id(), Population::new("costs", 1_000_000));
+    for count in [30, 300, 3000, 20_000] {
+        let good = payments(&people, &chain, count);
+        time(&format!("{count} signatures in a batch"), || all_signed(id, &good));
+    }
+    let good = payments(&people, &chain, 3000);
+    time("3000 one by one", || good.iter().all(|transfer| transfer.is_signed(id)));
+    for forged in [1, 30, 300, 3000] {
+        let mut mixed = good.clone();
+        mixed.iter_mut().step_by(3000 / forged).for_each(|transfer| transfer.amount += 1);
+        time(&format!("find {forged} forged among 3000"), || badly_signed(id, &mixed));
+    }
+}
+
+fn execution() -> Result {
+    let (chain, people) = (Committee::new(4, 4, Hash::EMPTY), Population::new("costs", 2_000_000));
+    let leaves: Vec<_> = (0..people.accounts).map(|index| people.leaf(index)).collect();
+    let state = Fragment::from_leaves(Position::ROOT, &leaves)?;
+    for count in [3000, 20_000] {
+        let transfers = payments(&people, &chain, count);
+        let touched = keys(&transfers);
+        let witness = state.prove(Position::ROOT, &touched).ok_or("no root")?;
+        let changes: Vec<_> = execute(witness.clone(), &transfers)?.after().leaves().to_vec();
+        let block = chain.propose(Hash::EMPTY, transfers.clone(), Vec::new()).to_bytes();
+        time(&format!("{count} transfers: decode the block"), || Block::from_bytes(&block));
+        time("  list its keys", || keys(&transfers));
+        time("  execute it among 2 million accounts", || execute(witness.clone(), &transfers));
+        time("  the trie's update alone", || witness.clone().update(&changes));
+        time("  look up in one walk", || witness.get_many(&touched));
+        let each = || transfers.iter().flat_map(|t| [t.from, t.to]).map(|a| witness.get(&a.key()));
+        time("  look up from the root for each", || each().collect::<Vec<_>>());
+    }
+    Ok(())
+}
