@@ -1,0 +1,111 @@
+//! What can be done, and go wrong, without a running chain.
+
+use std::{
+    fs::{self, Permissions},
+    net::{Ipv4Addr, TcpListener},
+    os::unix::fs::PermissionsExt,
+};
+
+use rustix::process::Signal;
+
+use crate::shell::Shell;
+
+#[test]
+fn a_bad_home_is_one_line_of_advice() {
+    let shell = Shell::with_testnet("");
+    shell.fails("run --home nowhere", "kestrel init");
+
+    shell.write("net/node0/config.toml", "[state]\nretian_blocks = 5\n");
+    shell.fails("run --home net/node0", "line 2: unknown field `retian_blocks`");
+
+    let edited = shell.read("net/genesis.json").replace("\"threshold\": 2", "\"threshold\": 1");
+    shell.write("net/node1/genesis.json", edited);
+    shell.fails("run --home net/node1", "edited or damaged");
+
+    shell.ok("testnet other --validators 4 --accounts 1");
+    shell.write("net/node1/genesis.json", shell.read("other/genesis.json"));
+    shell.fails("run --home net/node1", "another chain");
+
+    let identity = "net/node2/data/identity.json";
+    shell.write(identity, shell.read(identity).replace("\"format\": ", "\"format\": 9"));
+    shell.fails("run --home net/node2", "run the release that wrote it");
+
+    fs::set_permissions(shell.path("net/node3/node.key"), Permissions::from_mode(0o644)).unwrap();
+    shell.fails("run --home net/node3", "chmod 600");
+}
+
+#[test]
+fn a_taken_port_names_its_setting() {
+    let shell = Shell::with_testnet("");
+    for (offset, setting) in (0..).zip(["api", "mesh", "state"]) {
+        let _taken = TcpListener::bind((Ipv4Addr::LOCALHOST, shell.base_port + offset)).unwrap();
+        shell.fails("run --home net/node0", &format!("`{setting}` under [listen]"));
+    }
+}
+
+#[test]
+fn a_running_node_keeps_its_folder_to_itself_and_stops_cleanly() {
+    let shell = Shell::with_testnet("");
+    shell.fails("status --home net/node0", "start the node");
+    for signal in [Signal::TERM, Signal::INT] {
+        let node = shell.start_node("net/node0", "");
+        shell.await_status("net/node0", |_| true);
+        shell.fails("run --home net/node0", "in use");
+        shell.fails("db stats --home net/node0", "in use");
+        assert!(node.stop(signal).success());
+    }
+    assert!(shell.ok("db stats --home net/node0").contains("complete"));
+}
+
+#[test]
+fn a_damaged_store_fails_its_check() {
+    let shell = Shell::with_testnet("--blank 1");
+    assert!(shell.ok("db verify --home net/node3").contains("empty"));
+    let files = fs::read_dir(shell.path("net/node0/data/state")).unwrap().map(Result::unwrap);
+    let largest = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap().path();
+    let mut bytes = fs::read(&largest).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(largest, bytes).unwrap();
+    shell.fails("db verify --home net/node0", "damaged");
+    assert!(shell.ok("db stats --home net/node0").contains("partial"));
+}
+
+#[test]
+fn a_key_is_never_overwritten() {
+    let shell = Shell::with_testnet("");
+    let address = shell.ok("keygen my.key");
+    shell.fails("keygen my.key", "already exists");
+    assert_eq!(shell.ok("address my.key"), address);
+    shell.fails("init --home net/node0 --genesis net/genesis.json", "already exists");
+}
+
+#[test]
+fn governors_sign_one_at_a_time_with_no_network() {
+    let shell = Shell::with_testnet("");
+    let chain = "--genesis net/genesis.json";
+    shell.ok(&format!("init --home new {chain} --host new.example"));
+    shell.write("new.json", shell.ok("validator candidate --home new"));
+    assert_eq!(shell.json("new.json")["mesh_address"], "new.example:9001");
+
+    shell.ok(&format!("validator add new.json --serial 0 --out change.json {chain}"));
+    let sign = |key: &str| format!("validator sign change.json {chain} --key net/{key}.key");
+    shell.fails(&sign("spenders/0"), "not a governance key");
+    assert!(shell.ok(&sign("governance/2")).contains("1 of the 2 approvals"));
+    shell.fails(&format!("validator submit change.json {chain}"), "1 of the 2 approvals");
+    assert!(shell.ok(&sign("governance/0")).contains("approved"));
+
+    shell.write("change.json", shell.read("change.json").replace("new.example", "evil.example"));
+    shell.fails(&format!("validator submit change.json {chain}"), "does not hold");
+}
+
+#[test]
+fn completions_know_the_commands() {
+    assert!(Shell::new().ok("completions bash").contains("--retain-blocks"));
+}
+
+#[cfg(not(feature = "adversary"))]
+#[test]
+fn a_default_build_cannot_misbehave() {
+    assert!(!Shell::new().ok("run --help").contains("misbehave"));
+}

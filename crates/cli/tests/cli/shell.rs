@@ -1,0 +1,149 @@
+//! A temporary folder in which commands run, with ports of its own.
+
+use std::{
+    env,
+    fs::{self, File},
+    net::{Ipv4Addr, TcpListener},
+    path::PathBuf,
+    process::{Child, Command, ExitStatus, Output},
+    thread,
+    time::{Duration, Instant},
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const PORTS: u16 = 24;
+/// Long enough for a busy machine. No test is about speed.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Shell {
+    dir: TempDir,
+    pub base_port: u16,
+    _claim: File,
+}
+
+impl Shell {
+    pub fn new() -> Self {
+        // Below the ports that the kernel hands out, and locked against other tests.
+        let claim = |base: u16| {
+            let lock =
+                File::create(env::temp_dir().join(format!("kestrel-cli-{base}.lock"))).ok()?;
+            lock.try_lock().ok()?;
+            let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
+            (base..base + PORTS).all(is_free).then_some((base, lock))
+        };
+        let (base_port, _claim) = (12_200..30_000).step_by(PORTS.into()).find_map(claim).unwrap();
+        Self { dir: TempDir::new().unwrap(), base_port, _claim }
+    }
+
+    /// With a network of four validators in `net`.
+    pub fn with_testnet(flags: &str) -> Self {
+        let shell = Self::new();
+        let port = shell.base_port;
+        shell.ok(&format!("testnet net --validators 4 --accounts 300 --base-port {port} {flags}"));
+        shell
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join(name)
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    pub fn json(&self, name: &str) -> Value {
+        serde_json::from_str(&self.read(name)).unwrap()
+    }
+
+    pub fn write(&self, name: &str, contents: impl AsRef<[u8]>) {
+        fs::write(self.path(name), contents).unwrap();
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
+        command.args(line.split_whitespace()).current_dir(self.dir.path()).env_clear();
+        command
+    }
+
+    pub fn output(&self, line: &str) -> Output {
+        self.command(line).output().unwrap()
+    }
+
+    /// What a command that must succeed prints.
+    #[track_caller]
+    pub fn ok(&self, line: &str) -> String {
+        let output = self.output(line);
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap().trim().into()
+    }
+
+    /// Runs a command that must fail, with one line of error that has `advice` in it.
+    #[track_caller]
+    pub fn fails(&self, line: &str, advice: &str) {
+        let output = self.output(line);
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(1), "{line}: {said}");
+        assert!(said.starts_with("error: ") && said.lines().count() == 1, "{line}: {said}");
+        assert!(said.contains(advice), "{line}: {said}");
+    }
+
+    /// Starts a command that runs until it is stopped. All that it prints goes to `log`.
+    pub fn start(&self, line: &str, log: &str) -> Running {
+        let log = self.path(log);
+        let file = File::create(&log).unwrap();
+        let child = self.command(line).stdout(file.try_clone().unwrap()).stderr(file).spawn();
+        Running { child: child.unwrap(), log }
+    }
+
+    pub fn start_node(&self, home: &str, flags: &str) -> Running {
+        self.start(&format!("run --home {home} {flags}"), &format!("{home}.log"))
+    }
+
+    /// Waits until the status of the node at `home` satisfies `wanted`.
+    #[track_caller]
+    pub fn await_status(&self, home: &str, wanted: impl Fn(&Value) -> bool) {
+        eventually(|| {
+            let output = self.output(&format!("status --json --home {home}"));
+            serde_json::from_slice(&output.stdout).is_ok_and(|status| wanted(&status))
+        });
+    }
+}
+
+#[track_caller]
+pub fn eventually(mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "waited in vain");
+        thread::sleep(Duration::from_millis(100));
+    }
+}
+
+pub struct Running {
+    child: Child,
+    log: PathBuf,
+}
+
+impl Running {
+    pub fn stop(mut self, signal: Signal) -> ExitStatus {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+        eventually(|| self.child.try_wait().unwrap().is_some());
+        self.child.wait().unwrap()
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        if let Ok(None) = self.child.try_wait() {
+            // Not SIGKILL, which would orphan a devnet's nodes.
+            let _ = kill_process(Pid::from_child(&self.child), Signal::TERM);
+            let _ = self.child.wait();
+        }
+        if thread::panicking() {
+            let log = fs::read_to_string(&self.log).unwrap_or_default();
+            eprintln!("--- {}\n{log}", self.log.display());
+        }
+    }
+}
