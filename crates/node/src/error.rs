@@ -48,3 +48,14 @@ pub enum Error {
         reason: String,
     },
 }
+
+impl From<kestrel_consensus::Error> for Error {
+    fn from(error: kestrel_consensus::Error) -> Self {
+        match error {
+            kestrel_consensus::Error::Listen(address, reason) => {
+                Self::Listen { setting: "mesh", address, reason }
+            }
+            other => Self::Consensus(other.into()),
+        }
+    }
+}

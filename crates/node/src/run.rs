@@ -95,8 +95,6 @@ impl Node {
         let syncer = Syncer::spawn(store.clone(), StateLink::new(network.clone()), syncing)
             .map_err(Error::Thread)?;
 
-        let height = store.head().map(|head| head.height());
-        info!(api = %api.address(), height, held = store.progress(), "started");
         let state = State::new(store, syncer, chain.clone());
         let backend = Backend { own, state, network, server, mempool, consensus: Arc::default() };
         backend.mempool.start(backend.network.clone(), own, chain.tip(), backend.clone());
@@ -127,9 +125,10 @@ impl Node {
             kestrel_consensus::Config::new(home.consensus_dir(), home.config.listen.mesh);
         config.started = self.started;
         let (key, genesis, tip) = (home.key.clone(), home.genesis.clone(), state.chain.tip());
-        let consensus =
-            kestrel_consensus::spawn(config, key, genesis, tip, validator).map_err(Arc::new)?;
+        let consensus = kestrel_consensus::spawn(config, key, genesis, tip, validator)?;
         let consensus = self.backend.consensus.get_or_init(|| consensus);
+        let height = state.store.head().map(|head| head.height());
+        info!(api = %self.api.address(), height, held = state.store.progress(), "started");
 
         let (state, own) = (state.clone(), self.backend.own);
         tokio::spawn(async move { duty.release_background_work(&state, own).await });
