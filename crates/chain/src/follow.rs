@@ -28,7 +28,8 @@ const FRUITLESS: Duration = Duration::from_secs(2);
 pub(crate) async fn run(shared: Arc<Shared>) {
     let mut feed = None;
     loop {
-        let heard = *shared.consensus_heard.lock();
+        // Consensus that is working through a backlog is no reason to leave the head unknown.
+        let heard = shared.consensus_heard.lock().filter(|_| shared.is_current());
         match heard.map(|heard| heard + CONSENSUS_PATIENCE).filter(|due| *due > Instant::now()) {
             Some(due) => {
                 feed = None;
