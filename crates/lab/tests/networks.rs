@@ -135,6 +135,11 @@ fn wiped_nodes_restart_a_halted_chain() {
 }
 
 #[test]
+fn the_chain_and_its_history_outlive_every_first_validator() {
+    run("growth").assert_audited(5);
+}
+
+#[test]
 fn a_killed_lab_leaves_no_process_and_no_data() {
     let (out, scratch) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let nodes = || {

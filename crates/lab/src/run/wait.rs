@@ -3,6 +3,7 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use anyhow::{Result, ensure};
+use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use super::narrate;
@@ -32,6 +33,9 @@ pub async fn wait(lab: &Lab, wait: &Wait, nodes: &[Node], planned: Option<Time>)
     let expected = seconds.max(height.saturating_sub(head()) as Time);
     let deadline = began + expected + wait.timeout_s.unwrap_or(DEFAULT_TIMEOUT_S);
 
+    if wait.history {
+        try_join_all(nodes.iter().map(|node| history(lab, *node, deadline))).await?;
+    }
     let mut behind =
         if wait.until.is_some() || wait.fill.is_some() { nodes.to_vec() } else { vec![] };
     loop {
@@ -54,6 +58,25 @@ pub async fn wait(lab: &Lab, wait: &Wait, nodes: &[Node], planned: Option<Time>)
         ensure!(now < deadline, "timed out at height {}{laggard}", head());
         sleep(POLL).await;
     }
+}
+
+/// Asks a node for every block so far, newest first as it fetches them, until it has them all.
+async fn history(lab: &Lab, node: Node, deadline: Time) -> Result<()> {
+    let finals = lab.facts.read().finals.clone();
+    for (height, (digest, _)) in finals.into_iter().rev() {
+        let block = loop {
+            match lab.nodes[node].client.raw_block(height).await {
+                Ok(block) => break block,
+                Err(error) => ensure!(
+                    error.is_retryable() && lab.now() < deadline,
+                    "node {node} does not serve block {height}: {error}"
+                ),
+            }
+            sleep(POLL).await;
+        };
+        ensure!(block.digest() == digest, "node {node} serves another block {height}");
+    }
+    Ok(())
 }
 
 fn has_reached(facts: &Facts, stints: &[Stint], node: Node, wait: &Wait) -> bool {

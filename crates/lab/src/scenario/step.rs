@@ -125,6 +125,8 @@ pub struct Wait {
     pub fill: Option<f64>,
     /// The step's nodes have each got this far since they last started, resumed or were healed.
     pub until: Option<Milestone>,
+    /// The step's nodes have each served every final block since genesis.
+    pub history: bool,
     /// The run fails if the wait takes this much longer than its seconds and blocks should.
     pub timeout_s: Option<f64>,
 }
@@ -146,7 +148,7 @@ impl Action {
     /// Whether the step makes no sense without `who`.
     pub fn needs_nodes(&self) -> bool {
         match self {
-            Self::Wait(wait) => wait.fill.is_some() || wait.until.is_some(),
+            Self::Wait(wait) => wait.fill.is_some() || wait.until.is_some() || wait.history,
             Self::Measure {} | Self::Heal {} => false,
             _ => true,
         }
