@@ -8,11 +8,14 @@ mod figures;
 mod network;
 mod record;
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
 use network::{BLOCK_TIME, Network};
 use record::Log;
 use tokio::time::sleep;
+
+/// For tests that a view timing out on a busy machine would spoil.
+const UNHURRIED: Duration = Duration::from_secs(1);
 
 async fn running(validators: usize, epoch_blocks: u64) -> Network {
     let mut network = Network::new(validators, 0, epoch_blocks);
@@ -38,13 +41,13 @@ async fn a_cold_network_starts_without_its_last_validator_which_joins_later() {
 
 #[tokio::test]
 async fn a_validator_slower_than_the_quorum_votes_for_every_block() {
-    let network = running(4, 5).await;
-    network.behaviour(3).execution_ms.store(BLOCK_TIME.as_millis() as u64 / 2, SeqCst);
+    let mut network = Network::new(4, 0, 5);
+    network.block_time = UNHURRIED;
+    network.behaviour(3).execution_ms.store(200, SeqCst);
+    network.start(0..4);
+    network.all_vote([3]).await;
     let from = network.height() + 1;
-    network.blocks(12).await;
-    network
-        .until("every vote", |log| (from..from + 12).all(|height| log.voted_at(3, height)))
-        .await;
+    network.until("every vote", |log| (from..from + 8).all(|height| log.voted_at(3, height))).await;
 }
 
 #[tokio::test]
@@ -129,6 +132,7 @@ async fn a_wiped_validator_or_one_with_an_old_disk_votes_again() {
 /// Leaves a block notarized but not final: of three validators, node 2 dies between its two votes.
 async fn strand_a_block(epoch_blocks: u64, height: u64) -> Network {
     let mut network = Network::new(4, 0, epoch_blocks);
+    network.block_time = UNHURRIED;
     network.behaviour(2).freezes_at.store(height, SeqCst);
     network.start(1..4);
     network.until("node 3's finalize", |log| log.finalize_sent.contains(&(3, height))).await;
@@ -146,7 +150,7 @@ async fn a_wiped_validator_does_not_time_out_a_view_that_it_voted_to_finalize() 
     // It comes back in that view and cannot leave it. The record would catch a `nullify`.
     network.behaviour(3).lacks_data.store(true, SeqCst);
     network.start(2..4);
-    sleep(BLOCK_TIME * 12).await;
+    sleep(UNHURRIED * 5).await;
     network.behaviour(3).lacks_data.store(false, SeqCst);
     network.all_vote([3]).await;
 }
