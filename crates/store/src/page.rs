@@ -166,6 +166,12 @@ impl Page {
         bytes.is_empty().then(|| Self::new(fragment, &links))
     }
 
+    /// Cached pages are seldom in the processor's cache.
+    pub fn prefetch(&self) {
+        std::hint::black_box(self.links.iter().flatten().count());
+        self.fragment.prefetch();
+    }
+
     pub fn heap_bytes(&self) -> usize {
         size_of::<Self>() + self.fragment.heap_bytes() + size_of_val(&*self.links)
     }

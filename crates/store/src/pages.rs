@@ -74,7 +74,7 @@ impl Pages {
     }
 
     pub fn cached(&self, key: &PageKey) -> Option<Arc<Page>> {
-        self.cache.get(&cache_key(key))
+        self.cache.get(&cache_key(key)).inspect(|page| page.prefetch())
     }
 
     /// The page's bytes on disk, with their checksum passed but not yet hashed.

@@ -16,7 +16,7 @@ pub struct Update {
 impl Fragment {
     /// Sets each of `changes`, adding the keys that are absent. Of equal keys the last wins.
     ///
-    /// If stubs hide any of the keys, nothing is computed and all those stubs are returned.
+    /// If stubs hide any of the keys, nothing is changed and all those stubs are returned.
     ///
     /// # Panics
     /// If a key is outside the fragment's position.
@@ -24,25 +24,24 @@ impl Fragment {
         let changes = in_key_order(changes);
         let inside = self.position.select(&changes).len();
         assert_eq!(inside, changes.len(), "a change is outside the fragment");
-        let holes = self.holes_of(&changes);
-        if !holes.is_empty() {
-            return Err(Holes(holes));
-        }
         let (nodes, leaves) = (self.slots.len(), self.leaves.len());
         let mut builder =
             Builder::with_capacity(self.position, nodes + changes.len(), leaves.max(changes.len()));
-        apply(&mut builder, self.root(), self.position.depth(), &changes);
-        Ok(Update { after: builder.finish(), before: self })
+        match apply(&mut builder, self.root(), self.position.depth(), &changes) {
+            Some(()) => Ok(Update { after: builder.finish(), before: self }),
+            None => Err(Holes(self.holes_of(&changes))),
+        }
     }
 }
 
-fn apply(builder: &mut Builder, node: Node<'_>, depth: usize, changes: &[Leaf]) {
+/// Gives up at the first stub in the way.
+fn apply(builder: &mut Builder, node: Node<'_>, depth: usize, changes: &[Leaf]) -> Option<()> {
     match node.view() {
         _ if changes.is_empty() => builder.push(node),
         View::Branch(left, right) => {
             let (left_changes, right_changes) = split(changes, depth);
-            apply(builder, left, depth + 1, left_changes);
-            apply(builder, right, depth + 1, right_changes);
+            apply(builder, left, depth + 1, left_changes)?;
+            apply(builder, right, depth + 1, right_changes)?;
             builder.join();
         }
         View::Leaf(old) => match changes.binary_search_by_key(&old.key, |leaf| leaf.key) {
@@ -52,8 +51,9 @@ fn apply(builder: &mut Builder, node: Node<'_>, depth: usize, changes: &[Leaf]) 
             }
         },
         View::Empty => builder.push_leaves(changes, depth),
-        View::Stub => unreachable!("holes were looked for first"),
+        View::Stub => return None,
     }
+    Some(())
 }
 
 impl Update {

@@ -54,6 +54,10 @@ impl Disk for Folder {
         }
     }
 
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.handle.sync_all()
     }
@@ -75,6 +79,10 @@ impl File for fs::File {
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -60,7 +60,8 @@ impl MemoryDisk {
             }
             for (sector, written) in bytes.chunks_mut(SECTOR).zip(content.bytes.chunks(SECTOR)) {
                 if rng.random_bool(luck) {
-                    sector.copy_from_slice(&written[..sector.len()]);
+                    let length = sector.len().min(written.len());
+                    sector[..length].copy_from_slice(&written[..length]);
                 }
             }
             let content = Content { synced: bytes.clone(), bytes };
@@ -138,6 +139,13 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.change()?;
+        let content = state.files.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        state.files.insert(to.to_owned(), content);
+        Ok(())
+    }
+
     fn sync(&self) -> io::Result<()> {
         let mut state = self.change()?;
         state.synced_files = state.files.clone();
@@ -172,6 +180,12 @@ impl File for MemoryFile {
             file[start..end].copy_from_slice(&bytes[..end - start]);
         }
         if end == wanted { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        let _state = self.disk.change()?;
+        self.content.lock().bytes.truncate(size as usize);
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -20,7 +20,8 @@ pub(crate) trait Disk: Send + Sync {
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
     /// Whoever has the file open can go on reading it.
     fn remove(&self, name: &str) -> io::Result<()>;
-    /// Makes creations and removals durable.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    /// Makes creations, renamings and removals durable.
     fn sync(&self) -> io::Result<()>;
 }
 
@@ -29,5 +30,6 @@ pub(crate) trait File: Send + Sync {
     /// Fills `buffer`. False if the file ends first, or those sectors are lost.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool>;
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn truncate(&self, size: u64) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
 }

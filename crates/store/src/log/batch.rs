@@ -17,14 +17,14 @@ use bytes::{Buf, BufMut};
 use kestrel_trie::NodeId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Stamp;
+use super::{PageKey, Stamp};
 use crate::disk::File;
 
 const HEADER: usize = 24;
 const CHECKSUM: usize = 4;
 const ENTRY: usize = 10;
-/// Entries read at once. With a fifth of the slots spare, a search seldom needs more.
-const WINDOW: usize = 16;
+/// What is read of a table at once. With a fifth of the slots spare, a search seldom needs more.
+const WINDOW: usize = 16 * ENTRY;
 
 /// About what a page takes in the log beside its own bytes.
 pub(crate) const PAGE_OVERHEAD: usize = CHECKSUM + ENTRY * 5 / 4;
@@ -45,12 +45,19 @@ struct Entry {
 
 /// Where the parts of a written batch are.
 #[derive(Clone, Copy)]
-pub(super) struct Header {
+struct Header {
     checksum: u64,
     table: u32,
     homes: u32,
     note: u32,
     length: u32,
+}
+
+/// Finds the pages of one batch.
+pub(super) struct Table {
+    header: Header,
+    /// A copy in memory, which saves a read a page.
+    entries: Option<Box<[u8]>>,
 }
 
 /// A batch that recovery found whole.
@@ -91,8 +98,8 @@ impl Batch {
         page.len()
     }
 
-    /// Returns the bytes to write and their checksum.
-    pub(super) fn seal(self, note: &[u8], previous: u64) -> (Vec<u8>, u64) {
+    /// Returns the bytes to write, their checksum, and their table.
+    pub(super) fn seal(self, note: &[u8], previous: u64) -> (Vec<u8>, u64, Table) {
         let Self { mut bytes, mut entries, .. } = self;
         let (table, homes) = (bytes.len(), (entries.len() * 5 / 4) as u32);
         // In order, each at its home slot or the first free one after it.
@@ -103,21 +110,22 @@ impl Batch {
             bytes.put_u32_le(entry.offset);
             bytes.put_u16_le(entry.length);
         }
-        let note_offset = bytes.len();
+        let (note_offset, entries) = (bytes.len() as u32, Some(bytes[table..].into()));
         bytes.extend_from_slice(note);
         let length = u32::try_from(bytes.len()).expect("a batch holds one bounded change");
         let mut fields = &mut bytes[8..HEADER];
-        for field in [table as u32, homes, note_offset as u32, length] {
+        for field in [table as u32, homes, note_offset, length] {
             fields.put_u32_le(field);
         }
         let checksum = xxh3_64_with_seed(&bytes[8..], previous);
         bytes[..8].copy_from_slice(&checksum.to_le_bytes());
-        (bytes, checksum)
+        let header = Header { checksum, table: table as u32, homes, note: note_offset, length };
+        (bytes, checksum, Table { header, entries })
     }
 }
 
 impl Header {
-    pub fn read(file: &dyn File, start: u64) -> io::Result<Option<Self>> {
+    fn read(file: &dyn File, start: u64) -> io::Result<Option<Self>> {
         let mut bytes = [0; HEADER];
         let found = file.read(start, &mut bytes)?;
         let mut bytes = &bytes[..];
@@ -126,23 +134,30 @@ impl Header {
         let ordered = HEADER as u32 <= table && table <= note && note <= length;
         Ok((found && ordered).then_some(Self { checksum, table, homes, note, length }))
     }
+}
+
+impl Table {
+    /// The table of the batch at `start`, left on the disk.
+    pub fn open(file: &dyn File, start: u64) -> io::Result<Option<Self>> {
+        Ok(Header::read(file, start)?.map(|header| Self { header, entries: None }))
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.entries.as_ref().map_or(0, |entries| entries.len())
+    }
 
     /// Looks a page up in the batch at `start`. `None` if it is not there or not intact.
-    pub fn find(
-        &self,
-        file: &dyn File,
-        start: u64,
-        id: &NodeId,
-        stamp: Stamp,
-    ) -> io::Result<Option<Vec<u8>>> {
-        let wanted = fingerprint(id, stamp);
-        let first = self.table as usize + ENTRY * home(wanted, self.homes);
-        for offset in (first..self.note as usize).step_by(WINDOW * ENTRY) {
-            let mut window = [0; WINDOW * ENTRY];
-            let window = &mut window[..(self.note as usize - offset).min(WINDOW * ENTRY)];
-            if !file.read(start + offset as u64, window)? {
-                break;
-            }
+    pub fn find(&self, file: &dyn File, start: u64, key: &PageKey) -> io::Result<Option<Vec<u8>>> {
+        let Header { table, homes, note, .. } = self.header;
+        let (wanted, size) = (fingerprint(&key.id, key.stamp), (note - table) as usize);
+        for at in (ENTRY * home(wanted, homes)..size).step_by(WINDOW) {
+            let mut buffer = [0; WINDOW];
+            let buffer = &mut buffer[..(size - at).min(WINDOW)];
+            let window = match &self.entries {
+                Some(entries) => &entries[at..][..buffer.len()],
+                None if file.read(start + u64::from(table) + at as u64, buffer)? => buffer,
+                None => break,
+            };
             for mut entry in window.chunks_exact(ENTRY) {
                 let (fingerprint, offset) = (entry.get_u32_le(), entry.get_u32_le());
                 if offset == 0 || fingerprint > wanted {
@@ -151,7 +166,7 @@ impl Header {
                 if fingerprint == wanted {
                     let mut page = vec![0; CHECKSUM + usize::from(entry.get_u16_le())];
                     if file.read(start + u64::from(offset), &mut page)?
-                        && page[..CHECKSUM] == page_checksum(id, &page[CHECKSUM..])
+                        && page[..CHECKSUM] == page_checksum(&key.id, &page[CHECKSUM..])
                     {
                         page.drain(..CHECKSUM);
                         return Ok(Some(page));

@@ -31,7 +31,7 @@ impl Checkpoint {
     /// The newest intact one among the files in `names`.
     pub fn read(disk: &dyn Disk, names: &[String]) -> Result<Option<Self>> {
         let mut found = Vec::new();
-        for name in names.iter().filter(|name| is_file(name)) {
+        for name in names.iter().filter(|name| FILES.contains(&name.as_str())) {
             let file = disk.open(name)?;
             let mut bytes = vec![0; file.size()? as usize];
             if let (true, Some(body)) = (file.read(0, &mut bytes)?, intact_body(&bytes)) {
@@ -41,7 +41,12 @@ impl Checkpoint {
         Ok(found.into_iter().max_by_key(|checkpoint| checkpoint.sequence))
     }
 
-    /// Durable once it returns.
+    /// Whether the first was written whole, for only then is the second begun.
+    pub fn ever_finished(disk: &dyn Disk, names: &[String]) -> std::io::Result<bool> {
+        Ok(names.iter().any(|name| name == FILES[0]) && disk.open(FILES[0])?.size()? > 0)
+    }
+
+    /// Durable once it returns, and so are the names of the segments before it.
     pub fn write(&self, disk: &dyn Disk) -> std::io::Result<()> {
         let turn = (self.sequence % 2) as usize;
         let (file, other) = (disk.open(FILES[turn])?, disk.open(FILES[1 - turn])?);
@@ -71,10 +76,6 @@ impl Checkpoint {
         let (sequence, stamp, chain) = (field()?, Stamp(field()?), field()?);
         Ok(Self { sequence, tail: Tail { stamp, chain }, notes: body.to_vec() })
     }
-}
-
-pub(super) fn is_file(name: &str) -> bool {
-    FILES.contains(&name)
 }
 
 fn intact_body(mut bytes: &[u8]) -> Option<&[u8]> {

@@ -33,7 +33,7 @@ use crate::version::Version;
 pub struct Config {
     /// Final versions kept behind the head.
     pub retain: usize,
-    /// Memory for verified pages. The inner pages of 20 million leaves take 140 MB.
+    /// Memory for verified pages and the log's tables. 20 million leaves can use 200 MB.
     pub cache_bytes: u64,
     /// The least size of a file of the log, which is the unit in which disk is given back.
     pub segment_bytes: u64,
@@ -52,7 +52,7 @@ pub struct Stats {
     pub disk_bytes: u64,
     /// The part of it that is the head's pages.
     pub head_bytes: u64,
-    /// Memory that cached pages take.
+    /// Memory that cached pages and tables take.
     pub cache_bytes: u64,
     /// Everything appended to the log.
     pub written_bytes: u64,
@@ -111,10 +111,11 @@ impl Store {
     }
 
     fn recover(disk: Box<dyn Disk>, config: Config) -> Result<Self> {
-        let (log, notes) = Log::open(disk, config.segment_bytes)?;
+        let table_bytes = config.cache_bytes / 6;
+        let (log, notes) = Log::open(disk, config.segment_bytes, table_bytes)?;
         let store = Self(Arc::new(Shared {
             config,
-            pages: Arc::new(Pages::new(log, config.cache_bytes)),
+            pages: Arc::new(Pages::new(log, config.cache_bytes - table_bytes)),
             checkpoint: Mutex::default(),
             writer: Mutex::default(),
             catalog: RwLock::default(),
@@ -254,7 +255,7 @@ impl Store {
         Stats {
             disk_bytes: pages.log.disk_bytes(),
             head_bytes: self.note().map_or(0, |note| note.head.bytes()),
-            cache_bytes: pages.cache_bytes(),
+            cache_bytes: pages.cache_bytes() + pages.log.table_bytes(),
             written_bytes: self.0.written_bytes.load(Relaxed),
             moved_bytes: self.0.moved_bytes.load(Relaxed),
             freed_bytes: pages.log.freed_bytes(),

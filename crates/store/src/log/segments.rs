@@ -1,0 +1,105 @@
+//! The files that the log is cut into, each named by the stamp of its first batch.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+
+use super::Stamp;
+use crate::disk::{Disk, File};
+
+/// A long log gets longer segments, to keep to about so many open files.
+const MOST_FILES: u64 = 256;
+/// Dead files kept to be written over, which spares the kernel finding memory and blocks for them.
+const SPARES: usize = 3;
+
+/// A file, and an offset in it.
+pub(super) type Place = (Arc<dyn File>, u64);
+
+pub(super) struct Segments {
+    pub disk: Box<dyn Disk>,
+    least_bytes: u64,
+    live: RwLock<BTreeMap<Stamp, Arc<dyn File>>>,
+    /// Still under their old names, so after a restart they are just dead segments again.
+    spares: Mutex<Vec<(Stamp, Arc<dyn File>)>>,
+}
+
+impl Segments {
+    pub fn open(disk: Box<dyn Disk>, names: &[String], least_bytes: u64) -> io::Result<Self> {
+        let mut live = BTreeMap::new();
+        for name in names {
+            if let Some(Ok(start)) = name.strip_suffix(".log").map(|n| u64::from_str_radix(n, 16)) {
+                live.insert(Stamp(start), disk.open(name)?);
+            }
+        }
+        Ok(Self { disk, least_bytes, live: RwLock::new(live), spares: Mutex::default() })
+    }
+
+    pub fn first(&self) -> Option<Stamp> {
+        self.live.read().keys().next().copied()
+    }
+
+    /// Where the batch with this stamp is.
+    pub fn locate(&self, stamp: Stamp) -> Option<Place> {
+        let live = self.live.read();
+        let (start, file) = live.range(..=stamp).next_back()?;
+        Some((file.clone(), stamp.bytes_since(*start)))
+    }
+
+    /// Where the next batch goes: in the last segment, or a new one if that is long enough.
+    pub fn extend(&self, tail: Stamp) -> io::Result<Place> {
+        let span = self.first().map_or(0, |first| tail.bytes_since(first));
+        let enough = self.least_bytes.max(span / MOST_FILES).max(1);
+        match self.locate(tail) {
+            Some((file, offset)) if offset < enough => return Ok((file, offset)),
+            // Otherwise each file would stay as long as it has ever been.
+            Some((file, offset)) if file.size()? > offset => file.truncate(offset)?,
+            _ => {}
+        }
+        let spare = self.spares.lock().pop();
+        let file = match spare {
+            Some((old, file)) => self.disk.rename(&name(old), &name(tail)).map(|()| file)?,
+            None => self.disk.open(&name(tail))?,
+        };
+        self.live.write().insert(tail, file.clone());
+        Ok((file, 0))
+    }
+
+    /// The files that hold the log from `stamp` on.
+    pub fn from(&self, stamp: Stamp) -> Vec<Arc<dyn File>> {
+        let live = self.live.read();
+        let first = live.range(..=stamp).next_back().map_or(stamp, |(start, _)| *start);
+        live.range(first..).map(|(_, file)| file.clone()).collect()
+    }
+
+    pub fn any_before(&self, floor: Stamp) -> bool {
+        self.live.read().keys().nth(1).is_some_and(|second| *second <= floor)
+    }
+
+    /// Retires the segments that end before `floor`.
+    pub fn remove_before(&self, floor: Stamp) -> io::Result<()> {
+        while self.any_before(floor) {
+            let Some((start, file)) = self.live.write().pop_first() else { break };
+            let mut spares = self.spares.lock();
+            if spares.len() < SPARES {
+                spares.push((start, file));
+            } else {
+                // Freeing a file's blocks is slow, and the writer takes this lock.
+                drop(spares);
+                self.disk.remove(&name(start))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the segments that start after `tail`.
+    pub fn remove_after(&mut self, tail: Stamp) -> io::Result<()> {
+        let torn_off = self.live.get_mut().split_off(&Stamp(tail.0 + 1));
+        torn_off.keys().try_for_each(|start| self.disk.remove(&name(*start)))
+    }
+}
+
+fn name(start: Stamp) -> String {
+    format!("{:016x}.log", start.0)
+}
