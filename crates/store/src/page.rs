@@ -169,7 +169,7 @@ impl Page {
     /// Cached pages are seldom in the processor's cache.
     pub fn prefetch(&self) {
         std::hint::black_box(self.links.iter().flatten().count());
-        self.fragment.prefetch();
+        self.fragment.root().prefetch();
     }
 
     pub fn heap_bytes(&self) -> usize {
@@ -184,6 +184,13 @@ pub(crate) fn fits_bucket(node: Node<'_>) -> bool {
 
 pub(crate) fn starts_page(position: Position) -> bool {
     position.depth().is_multiple_of(LEVELS)
+}
+
+/// How many positions at `depth`, which is at most 32, lie to the left of `position`.
+#[inline]
+pub(crate) fn index(position: Position, depth: usize) -> usize {
+    let [a, b, c, d, ..] = position.first_key().0;
+    (u64::from(u32::from_be_bytes([a, b, c, d])) >> (32 - depth)) as usize
 }
 
 /// Which of its parent's links is for the page at `position`.

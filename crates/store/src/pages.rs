@@ -7,20 +7,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use kestrel_trie::{Hash, NodeId};
+use kestrel_trie::NodeId;
 use parking_lot::Mutex;
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
 
+use crate::cache::Cache;
 use crate::error::Result;
-use crate::log::{Batch, Log, PageKey, Stamp};
+use crate::log::{Batch, Log, PageKey};
 use crate::page::{Link, Page};
 
 /// Damaged pages remembered at once. Any more are found again when they are next read.
 const DAMAGED: usize = 4096;
-const TYPICAL_PAGE_BYTES: u64 = 2048;
-
-type CacheKey = (Stamp, Hash);
 
 /// Whether a read is likely to be followed by another of the same bucket.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,27 +29,17 @@ pub(crate) enum Access {
 
 pub(crate) struct Pages {
     pub log: Log,
-    cache: Cache<CacheKey, Arc<Page>, HeapBytes>,
+    cache: Cache,
     damaged: Mutex<BTreeSet<PageKey>>,
     pub reads: AtomicU64,
     pub damaged_reads: AtomicU64,
 }
 
-#[derive(Clone)]
-struct HeapBytes;
-
-impl Weighter<CacheKey, Arc<Page>> for HeapBytes {
-    fn weight(&self, _: &CacheKey, page: &Arc<Page>) -> u64 {
-        (2 * size_of::<CacheKey>() + page.heap_bytes()) as u64
-    }
-}
-
 impl Pages {
     pub fn new(log: Log, cache_bytes: u64) -> Self {
-        let pages = (cache_bytes / TYPICAL_PAGE_BYTES) as usize;
         Self {
             log,
-            cache: Cache::with_weighter(pages, cache_bytes, HeapBytes),
+            cache: Cache::new(cache_bytes),
             damaged: Mutex::default(),
             reads: AtomicU64::new(0),
             damaged_reads: AtomicU64::new(0),
@@ -68,13 +54,13 @@ impl Pages {
         let Some(bytes) = self.read(key)? else { return Ok(None) };
         let page = self.verify(key, &bytes).map(Arc::new);
         if let Some(page) = page.as_ref().filter(|p| access == Access::Again || !p.is_bucket()) {
-            self.cache.insert(cache_key(key), page.clone());
+            self.cache.insert(key.stamp, page.clone());
         }
         Ok(page)
     }
 
     pub fn cached(&self, key: &PageKey) -> Option<Arc<Page>> {
-        self.cache.get(&cache_key(key)).inspect(|page| page.prefetch())
+        self.cache.get(key)
     }
 
     /// The page's bytes on disk, with their checksum passed but not yet hashed.
@@ -107,7 +93,7 @@ impl Pages {
     }
 
     pub fn cache_bytes(&self) -> u64 {
-        self.cache.weight()
+        self.cache.bytes()
     }
 
     /// Starts the next batch. There is one writer, with one draft at a time.
@@ -121,7 +107,7 @@ pub(crate) struct Draft<'a> {
     pub pages: &'a Pages,
     batch: Batch,
     fresh: Vec<Arc<Page>>,
-    replaced: Vec<CacheKey>,
+    replaced: Vec<PageKey>,
 }
 
 impl Draft<'_> {
@@ -144,7 +130,7 @@ impl Draft<'_> {
 
     /// Says that a page has a successor, and so is unlikely to be read again.
     pub fn replace(&mut self, key: &PageKey) {
-        self.replaced.push(cache_key(key));
+        self.replaced.push(*key);
     }
 
     pub fn size(&self) -> usize {
@@ -154,13 +140,8 @@ impl Draft<'_> {
     pub fn append(self, note: &[u8]) -> Result<()> {
         let (cache, stamp) = (&self.pages.cache, self.batch.stamp());
         self.pages.log.append(self.batch, note)?;
-        self.replaced.iter().for_each(|key| drop(cache.remove(key)));
-        self.fresh.into_iter().for_each(|page| cache.insert((stamp, page.fragment.hash()), page));
+        self.replaced.iter().for_each(|key| cache.retire(key));
+        self.fresh.into_iter().for_each(|page| cache.insert(stamp, page));
         Ok(())
     }
-}
-
-/// A branch's hash fixes its position.
-fn cache_key(key: &PageKey) -> CacheKey {
-    (key.stamp, key.id.hash)
 }

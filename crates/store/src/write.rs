@@ -13,6 +13,9 @@ use crate::log::PageKey;
 use crate::page::{FANOUT, LEVELS, Link, Page, fits_bucket, slot};
 use crate::pages::{Access, Draft};
 
+/// So much of a fragment stays in the processor's cache while its pages are made.
+const PREFETCH_NODES: usize = 1024;
+
 /// Adds to `draft` what it takes to store the trie with this root, and returns the link to it.
 ///
 /// `pieces` may hang anywhere, overlap, and come from any version.
@@ -69,6 +72,9 @@ fn page(
     let (existing, best) = (links.next(), cursors.best(run, &id.hash));
     if best.is_none() && (existing.is_none() || !has_news(here, pieces)) {
         return Ok(existing);
+    }
+    if let Some(best) = best.filter(|best| best.node.node_count() <= PREFETCH_NODES) {
+        best.node.prefetch();
     }
     let old = here.iter().find(|cursor| cursor.origin == Origin::Own).and_then(|own| {
         let link = own.link(id.position)?;

@@ -127,14 +127,6 @@ impl Fragment {
         self.slots.capacity() * size_of::<Slot>() + self.leaves.capacity() * size_of::<Leaf>()
     }
 
-    /// Asks the processor for all of a small fragment at once. A walk would wait for each cache
-    /// line in turn.
-    #[inline]
-    pub fn prefetch(&self) {
-        let nodes = self.slots.iter().fold(0, |sum, slot| sum ^ slot.nodes);
-        std::hint::black_box((nodes, self.leaves.iter().fold(0, |sum, leaf| sum ^ leaf.key.0[0])));
-    }
-
     /// Gives back spare capacity, before being kept for long.
     pub fn shrink_to_fit(&mut self) {
         self.slots.shrink_to_fit();
@@ -237,6 +229,14 @@ impl<'a> Node<'a> {
     #[inline]
     pub fn is_whole(&self) -> bool {
         self.slot().stubs == 0
+    }
+
+    /// Asks the processor for all of a small subtree at once. A walk would wait for each cache
+    /// line in turn.
+    #[inline]
+    pub fn prefetch(&self) {
+        let nodes = self.slots.iter().fold(0, |sum, slot| sum ^ slot.nodes);
+        std::hint::black_box((nodes, self.leaves.iter().fold(0, |sum, leaf| sum ^ leaf.key.0[0])));
     }
 
     /// Whether only its hash is known.

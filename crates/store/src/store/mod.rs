@@ -13,7 +13,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use kestrel_trie::{Fragment, Hash, Leaf, NodeId, Position, Side};
+use kestrel_trie::{Fragment, Hash, Leaf, NodeId, Position};
 use parking_lot::{Mutex, RwLock};
 
 use crate::catalog::{Catalog, Note};
@@ -23,6 +23,7 @@ use crate::disk::{Disk, Folder};
 use crate::error::{Error, Result};
 use crate::log::Log;
 use crate::mark::mark;
+use crate::page::index;
 use crate::pages::Pages;
 use crate::read::{Limit, Want, cut};
 use crate::root::{Pins, Root};
@@ -170,8 +171,7 @@ impl Store {
         let Some(note) = self.note() else { return Ok(vec![0.0; 1 << depth]) };
         let mut map = vec![1.0; 1 << depth];
         mark(&self.0.pages, &note.head, Position::ROOT, depth, &mut |id, missing| {
-            let right = |step| usize::from(id.position.first_key().side(step) == Side::Right);
-            let first = (0..depth).fold(0, |index, step| index << 1 | right(step));
+            let first = index(id.position, depth);
             map[first..][..1 << (depth - id.position.depth())].fill(missing.held());
             true
         })?;

@@ -1,0 +1,96 @@
+//! Verified pages in memory.
+//!
+//! Every path goes through the top levels, and blocks walk them from left to right. So the newest
+//! inner page at each of their positions sits in an array, in that order, which costs far fewer
+//! trips to memory than a hash table. All other pages share a general cache.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use kestrel_trie::Hash;
+use parking_lot::Mutex;
+use quick_cache::{Weighter, sync};
+
+use crate::log::{PageKey, Stamp};
+use crate::page::{FANOUT, LEVELS, Page, index};
+
+/// The heap that a full inner page takes.
+const INNER_PAGE_BYTES: u64 = 2200;
+
+type Entry = Option<(Stamp, Arc<Page>)>;
+/// A branch's hash fixes its position.
+type Key = (Stamp, Hash);
+
+pub(crate) struct Cache {
+    /// For each level of pages, an entry for each position.
+    top: Vec<Box<[Mutex<Entry>]>>,
+    top_bytes: AtomicU64,
+    rest: sync::Cache<Key, Arc<Page>, HeapBytes>,
+}
+
+#[derive(Clone)]
+struct HeapBytes;
+
+impl Weighter<Key, Arc<Page>> for HeapBytes {
+    fn weight(&self, _: &Key, page: &Arc<Page>) -> u64 {
+        (2 * size_of::<Key>() + page.heap_bytes()) as u64
+    }
+}
+
+impl Cache {
+    /// The array gets as many levels as fit in three quarters of `bytes`.
+    pub fn new(bytes: u64) -> Self {
+        let (mut top, mut width, mut rest) = (Vec::new(), 1, bytes);
+        while let Some(left) = rest.checked_sub(width as u64 * INNER_PAGE_BYTES)
+            && left >= bytes / 4
+        {
+            top.push((0..width).map(|_| Mutex::default()).collect());
+            (width, rest) = (width * FANOUT, left);
+        }
+        let pages = (rest / INNER_PAGE_BYTES) as usize;
+        Self { top, top_bytes: 0.into(), rest: sync::Cache::with_weighter(pages, rest, HeapBytes) }
+    }
+
+    pub fn get(&self, key: &PageKey) -> Option<Arc<Page>> {
+        let in_top = self.entry(key).and_then(|entry| {
+            let entry = entry.lock();
+            let (_, page) = entry.as_ref().filter(|(stamp, _)| *stamp == key.stamp)?;
+            Some(page.clone())
+        });
+        let page = in_top.or_else(|| self.rest.get(&(key.stamp, key.id.hash)))?;
+        page.prefetch();
+        Some(page).filter(|page| page.fragment.hash() == key.id.hash)
+    }
+
+    pub fn insert(&self, stamp: Stamp, page: Arc<Page>) {
+        let key = PageKey { id: page.fragment.id(), stamp };
+        if let Some(mut entry) = self.entry(&key).filter(|_| !page.is_bucket()).map(Mutex::lock)
+            && entry.as_ref().is_none_or(|(old, _)| *old <= stamp)
+        {
+            self.top_bytes.fetch_add(page.heap_bytes() as u64, Relaxed);
+            if let Some((_, old)) = entry.replace((stamp, page)) {
+                self.top_bytes.fetch_sub(old.heap_bytes() as u64, Relaxed);
+            }
+        } else {
+            self.rest.insert((stamp, key.id.hash), page);
+        }
+    }
+
+    /// Makes room, unless the page is in the array, where its successor takes its place.
+    pub fn retire(&self, key: &PageKey) {
+        let in_top =
+            |entry: &Mutex<Entry>| matches!(*entry.lock(), Some((at, _)) if at == key.stamp);
+        if !self.entry(key).is_some_and(in_top) {
+            self.rest.remove(&(key.stamp, key.id.hash));
+        }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.top_bytes.load(Relaxed) + self.rest.weight()
+    }
+
+    fn entry(&self, key: &PageKey) -> Option<&Mutex<Entry>> {
+        let position = key.id.position;
+        self.top.get(position.depth() / LEVELS)?.get(index(position, position.depth()))
+    }
+}
