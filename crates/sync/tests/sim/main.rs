@@ -5,6 +5,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod chain;
+mod figures;
 mod fill;
 mod loads;
 mod net;

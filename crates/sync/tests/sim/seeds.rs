@@ -148,7 +148,7 @@ fn run(seed: u64) -> u64 {
     })
 }
 
-fn setting(name: &str) -> Option<u64> {
+pub fn setting(name: &str) -> Option<u64> {
     std::env::var(name).ok().map(|text| text.parse().unwrap())
 }
 
