@@ -94,6 +94,8 @@ pub(crate) struct Choice {
     pub peer: PeerId,
     pub rank: u32,
     pub delivers: bool,
+    /// It has said that it lacks some of the state.
+    pub partial: bool,
     pub round_trip: Duration,
     /// Between 1 and 1.25, and new each time, to share the load between peers that are alike.
     pub jitter: f64,
@@ -194,6 +196,7 @@ impl Peers {
                 peer: id,
                 rank: rank(peer)?,
                 delivers: peer.delivers,
+                partial: peer.partial.is_some(),
                 round_trip: peer.round_trip.or(peer.probe_took).unwrap_or(UNKNOWN_ROUND_TRIP),
                 jitter: self.rng.random_range(1.0..1.25),
             })
@@ -216,10 +219,6 @@ impl Peers {
     /// A reply said whether its sender is complete.
     pub fn claims(&mut self, id: PeerId, complete: bool) {
         self.edit(id, |peer| peer.partial = (!complete).then(|| peer.partial.unwrap_or_default()));
-    }
-
-    pub fn is_partial(&self, id: PeerId) -> bool {
-        self.all.get(&id).is_some_and(|peer| peer.partial.is_some())
     }
 
     /// It sent all that was asked.

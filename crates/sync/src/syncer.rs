@@ -129,7 +129,7 @@ impl Syncer {
         deadline: impl Into<Instant>,
     ) -> Result<Fragment, Unavailable> {
         let (deadline, purpose) = (deadline.into(), priority.purpose());
-        let target = Target::of(version);
+        let (target, started) = (Target::of(version), Instant::now());
         let place = (priority == Priority::Query).then(|| self.shared.local_queries.try_acquire());
         let place = place.transpose().map_err(|_| self.overloaded())?;
         let (version, mut keys) = (version.clone(), keys.to_vec());
@@ -144,6 +144,7 @@ impl Syncer {
             return Ok(local);
         }
 
+        let read = started.elapsed();
         let (waiter, delivery) = oneshot::channel();
         let load = Load { waiter, target, priority, holes, deadline: deadline.into_std() };
         let _ = self.commands.send(Command::Load(load));
@@ -152,10 +153,15 @@ impl Syncer {
             Ok(Ok(Delivery::Refused)) => return Err(self.overloaded()),
             _ => Arc::default(),
         };
-        let is_small = keys.len() <= FEW_KEYS;
+        let (fetch, count) = (started.elapsed() - read, keys.len());
+        let is_small = count <= FEW_KEYS;
         let assemble = move || assemble(&local, &pieces, &keys);
         let proof =
             if is_small { assemble() } else { self.shared.workers.run(purpose, assemble).await };
+        if priority != Priority::Query {
+            let (height, whole, all) = (target.height, proof.is_ok(), started.elapsed());
+            tracing::debug!(height, keys = count, whole, ?read, ?fetch, ?all, "loaded a witness");
+        }
         proof.inspect_err(|_| self.shared.stats.lock().late_loads += 1)
     }
 

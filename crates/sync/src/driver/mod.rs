@@ -48,7 +48,8 @@ pub(crate) enum Delivery {
 
 enum Event {
     Probed(PeerId, Probe),
-    Claims(PeerId, bool),
+    /// With whether the peer says that it is complete.
+    Replied(CallId, PeerId, bool),
     Looked(CallId, Result<Found, Failure>),
     Sized(Option<f64>),
     Surveyed(Option<Survey>),
@@ -156,7 +157,10 @@ impl<T: Transport> Driver<T> {
         let peers = &mut self.peers;
         match (event, &mut self.fill) {
             (Event::Probed(peer, answer), _) => peers.probed(now, peer, answer),
-            (Event::Claims(peer, complete), _) => peers.claims(peer, complete),
+            (Event::Replied(call, peer, complete), _) => {
+                peers.claims(peer, complete);
+                self.lookups.on_arrival(call);
+            }
             (Event::Looked(call, outcome), _) => {
                 self.calls.remove(&call);
                 self.lookups.on_reply(now, call, outcome, peers);

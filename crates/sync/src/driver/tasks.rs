@@ -53,7 +53,7 @@ impl<T: Transport> Line<T> {
             if let Request::Paths { prefix, .. } = request { Some(8 * prefix) } else { None };
         let outcome = async {
             let Reply { complete, body, .. } = self.ask(&request).await?;
-            let _ = self.events.send(Event::Claims(self.id, complete));
+            let _ = self.events.send(Event::Replied(id, self.id, complete));
             self.shared.workers.run(purpose, move || check::paths(body, &holes, bits)).await
         };
         Event::Looked(id, self.counted(outcome.await))

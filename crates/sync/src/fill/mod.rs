@@ -273,6 +273,9 @@ impl Fill {
 
     /// Call it a few times a second.
     pub fn tidy(&mut self, now: Instant, peers: &mut Peers) {
+        let (queued, flights) = (self.queue.len(), self.flights.len());
+        let backlog = self.flights.values().filter(|flight| flight.arrived).count();
+        tracing::trace!(pace = ?self.pace, queued, flights, backlog, "filling");
         self.sources.tidy(&peers.for_fill(now, Position::ROOT));
     }
 

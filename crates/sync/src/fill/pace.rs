@@ -5,6 +5,7 @@
 //! from their peers, and shrinks once they queue for longer than [`TARGET_QUEUE`].
 
 use std::collections::VecDeque;
+use std::fmt;
 use std::time::{Duration, Instant};
 
 const TARGET_QUEUE: Duration = Duration::from_millis(25);
@@ -28,6 +29,16 @@ pub(super) struct Pace {
     sent: VecDeque<Instant>,
     /// When the window last held a chunk back. It grows only while it is what limits the rate.
     last_full: Option<Instant>,
+}
+
+impl fmt::Debug for Pace {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "window {:.1}, latency {:.0?}, queued {:.0?}",
+            self.window, self.latency, self.queued
+        )
+    }
 }
 
 impl Pace {

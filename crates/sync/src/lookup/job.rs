@@ -59,7 +59,8 @@ struct Pending {
     holes: Arc<[Hole]>,
     by_hash: bool,
     sent: Instant,
-    due: Instant,
+    /// When it is late. `None` once its reply is here, since verifying that is our own time.
+    due: Option<Instant>,
     late: bool,
 }
 
@@ -157,7 +158,7 @@ impl<W> Job<W> {
         for index in 0..self.stripes.len() {
             let stripe = &mut self.stripes[index];
             stripe.watch(now, peers, actions);
-            let wanted = stripe.calls.iter().all(|call| call.late)
+            let wanted = stripe.calls.iter().all(|call| call.late && call.due.is_some())
                 && stripe.calls.len() < MAX_CALLS_A_STRIPE;
             if wanted
                 && now < self.deadline
@@ -166,6 +167,11 @@ impl<W> Job<W> {
                 self.call(now, index, choice, actions);
             }
         }
+    }
+
+    pub fn on_arrival(&mut self, id: CallId) {
+        let calls = self.stripes.iter_mut().flat_map(|stripe| &mut stripe.calls);
+        calls.filter(|call| call.id == id).for_each(|call| call.due = None);
     }
 
     pub fn on_reply(
@@ -195,8 +201,8 @@ impl<W> Job<W> {
         self.pieces.extend(found.pieces);
         if found.short {
             stripe.fail(now, peer);
-            // A peer that admits to being incomplete is ranked low for that, and not blamed.
-            if !call.by_hash && !peers.is_partial(peer) {
+            // A peer that had admitted to being incomplete was ranked low for that already.
+            if !call.by_hash && !call.choice.partial {
                 peers.blame(now, peer, Fault::Miss);
             }
         } else if self.is_trial && call.late {
@@ -213,7 +219,11 @@ impl<W> Job<W> {
 
     fn on_failure(&mut self, now: Instant, peer: PeerId, failure: Failure, peers: &mut Peers) {
         match failure {
-            Failure::Unreachable => peers.unreachable(now, peer),
+            Failure::Unreachable => {
+                // Or a peer could answer every probe and hang up on every request, for nothing.
+                peers.blame(now, peer, Fault::Miss);
+                peers.unreachable(now, peer);
+            }
             Failure::Lie | Failure::Mismatch => peers.blame(now, peer, Fault::Lie),
             Failure::Refused(Refusal::Pruned { .. } | Refusal::NotHeld) => {
                 self.refusers.insert(peer);
@@ -247,7 +257,7 @@ impl<W> Job<W> {
         if self.delivered >= self.stripes.len() {
             let usual = (now - self.started).mul_f64(1.5) + PATIENCE / 2;
             for call in self.stripes.iter_mut().flat_map(|stripe| &mut stripe.calls) {
-                call.due = call.due.min(call.sent + usual.max(2 * call.choice.round_trip));
+                call.due = call.due.min(Some(call.sent + usual.max(2 * call.choice.round_trip)));
             }
         }
     }
@@ -276,8 +286,14 @@ impl<W> Job<W> {
         actions.push(Action::Call(Call { id, peer, purpose, target, holes, by_hash, hedge }));
 
         let due = now + 2 * choice.round_trip + PATIENCE + PATIENCE_A_KEY * self.keys as u32;
-        let holes = stripe.holes.clone();
+        let (holes, due) = (stripe.holes.clone(), Some(due));
         stripe.calls.push(Pending { id, choice, holes, by_hash, sent: now, due, late: false });
+    }
+}
+
+impl Pending {
+    fn is_past(&self, now: Instant, grace: Duration) -> bool {
+        self.due.is_some_and(|due| now >= due + grace)
     }
 }
 
@@ -295,13 +311,15 @@ impl Stripe {
     /// Notes the calls that have become late, and gives up those that have long been. The oldest
     /// try gets longer with each that is given up, so that a slow link gets there in the end.
     fn watch<W>(&mut self, now: Instant, peers: &mut Peers, actions: &mut Vec<Action<W>>) {
-        for call in self.calls.iter_mut().filter(|call| !call.late && now >= call.due) {
+        for call in
+            self.calls.iter_mut().filter(|call| !call.late && call.is_past(now, Duration::ZERO))
+        {
             call.late = true;
             peers.doubt(now, call.choice.peer);
         }
         let grace =
             GIVE_UP * (1 + self.failed.values().map(|(times, _)| times).sum::<u32>().min(4));
-        while let Some(index) = self.calls.iter().position(|call| now >= call.due + grace) {
+        while let Some(index) = self.calls.iter().position(|call| call.is_past(now, grace)) {
             let call = self.calls.remove(index);
             actions.push(Action::Cancel(call.id));
             peers.blame(now, call.choice.peer, Fault::Miss);

@@ -25,6 +25,9 @@ const BATCH_EVERY: Duration = Duration::from_millis(10);
 const MAX_JOBS: usize = 64;
 /// How many seconds' worth of cold queries may come at once.
 const QUERY_BURST: Duration = Duration::from_millis(500);
+/// Queries of more keys, such as a mempool's, are limited and batched apart, so that they cannot
+/// use up the clients' allowance or hold back their answers.
+const SMALL_QUERY: usize = 8;
 /// A witness that takes longer is not waiting for the link, and must not starve the fill.
 const HOLD_FILL: Duration = Duration::from_millis(400);
 const KEYS_TO_HOLD_FILL: usize = 128;
@@ -74,9 +77,10 @@ pub(crate) enum Action<W> {
 pub(crate) struct Lookups<W> {
     jobs: BTreeMap<u64, Job<W>>,
     next_job: u64,
-    batches: BTreeMap<Target, Vec<Load<W>>>,
+    batches: BTreeMap<(Target, bool), Vec<Load<W>>>,
     next_batch: Option<Instant>,
-    queries: Debt,
+    /// For small queries and for large ones.
+    queries: [Debt; 2],
     query_cost: Duration,
     by_hash: bool,
     actions: Vec<Action<W>>,
@@ -89,7 +93,7 @@ impl<W> Lookups<W> {
             next_job: 0,
             batches: BTreeMap::new(),
             next_batch: None,
-            queries: Debt::default(),
+            queries: Default::default(),
             query_cost: Duration::from_secs(1) / cold_queries_a_second.max(1),
             by_hash,
             actions: Vec::new(),
@@ -111,13 +115,21 @@ impl<W> Lookups<W> {
 
     pub fn on_load(&mut self, now: Instant, load: Load<W>, peers: &mut Peers) {
         if load.priority != Priority::Query {
-            self.start(now, vec![load], peers);
-        } else if self.queries.owed(now) > QUERY_BURST {
-            self.actions.push(Action::Refuse(load.waiter));
-        } else {
-            self.queries.add(now, self.query_cost * stripe::count_keys(&load.holes) as u32);
-            self.batches.entry(load.target).or_default().push(load);
+            return self.start(now, vec![load], peers);
         }
+        let keys = stripe::count_keys(&load.holes);
+        let is_large = keys > SMALL_QUERY;
+        let debt = &mut self.queries[usize::from(is_large)];
+        if debt.owed(now) > QUERY_BURST {
+            return self.actions.push(Action::Refuse(load.waiter));
+        }
+        debt.add(now, self.query_cost * keys as u32);
+        self.batches.entry((load.target, is_large)).or_default().push(load);
+    }
+
+    /// A reply is here, and is being checked.
+    pub fn on_arrival(&mut self, call: CallId) {
+        self.jobs.entry(call.0).and_modify(|job| job.on_arrival(call));
     }
 
     pub fn on_reply(
