@@ -33,16 +33,12 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-#![cfg_attr(feature = "lsm", allow(dead_code, unused_imports))]
-
 mod cache;
 mod catalog;
 mod check;
 mod cursor;
-#[cfg(not(feature = "lsm"))]
 mod disk;
 mod error;
-#[cfg_attr(feature = "lsm", path = "lsm.rs")]
 mod log;
 mod mark;
 mod page;

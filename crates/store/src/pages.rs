@@ -130,8 +130,6 @@ impl Draft<'_> {
 
     /// Says that a page has a successor, and so is unlikely to be read again.
     pub fn replace(&mut self, key: &PageKey) {
-        #[cfg(feature = "lsm")]
-        self.batch.retire(key);
         self.replaced.push(*key);
     }
 

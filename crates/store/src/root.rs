@@ -77,7 +77,6 @@ impl Pins {
     /// The oldest stamp that any of them needs. Nothing else decides what may be deleted.
     pub fn floor(&mut self) -> Option<Stamp> {
         self.0.retain(|pin| pin.strong_count() > 0);
-        let links = self.0.iter().filter_map(|pin| Root(pin.upgrade()?).link());
-        links.map(|link| if cfg!(feature = "lsm") { link.stamp } else { link.oldest }).min()
+        self.0.iter().filter_map(|pin| Some(Root(pin.upgrade()?).link()?.oldest)).min()
     }
 }

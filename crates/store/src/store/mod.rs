@@ -19,7 +19,6 @@ use parking_lot::{Mutex, RwLock};
 use crate::catalog::{Catalog, Note};
 use crate::check::{Report, check};
 use crate::cursor::{Cursors, Origin};
-#[cfg(not(feature = "lsm"))]
 use crate::disk::{Disk, Folder};
 use crate::error::{Error, Result};
 use crate::log::Log;
@@ -103,9 +102,6 @@ struct Writer {
 impl Store {
     /// Opens the folder, which is created if need be, at the newest version that was written whole.
     pub fn open(path: impl AsRef<Path>, config: Config) -> Result<Self> {
-        #[cfg(feature = "lsm")]
-        return Self::start(Log::open(path.as_ref())?, config, config.cache_bytes / 6);
-        #[cfg(not(feature = "lsm"))]
         Self::recover(Box::new(Folder::open(path.as_ref())?), config)
     }
 
@@ -115,13 +111,9 @@ impl Store {
         Self::recover(Box::new(disk), config)
     }
 
-    #[cfg(not(feature = "lsm"))]
     fn recover(disk: Box<dyn Disk>, config: Config) -> Result<Self> {
         let table_bytes = config.cache_bytes / 6;
-        Self::start(Log::open(disk, config.segment_bytes, table_bytes)?, config, table_bytes)
-    }
-
-    fn start((log, notes): (Log, Vec<u8>), config: Config, table_bytes: u64) -> Result<Self> {
+        let (log, notes) = Log::open(disk, config.segment_bytes, table_bytes)?;
         let store = Self(Arc::new(Shared {
             config,
             pages: Arc::new(Pages::new(log, config.cache_bytes - table_bytes)),

@@ -101,12 +101,6 @@ impl Store {
         writer.pins.floor().unwrap_or(self.0.pages.log.tail().stamp)
     }
 
-    #[cfg(feature = "lsm")]
-    fn move_oldest(&self, _: &mut Writer) -> Result<bool> {
-        Ok(false)
-    }
-
-    #[cfg(not(feature = "lsm"))]
     fn move_oldest(&self, writer: &mut Writer) -> Result<bool> {
         let Some(mut note) = self.note() else { return Ok(false) };
         let (tail, live) =
