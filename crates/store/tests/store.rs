@@ -1,0 +1,309 @@
+//! Promises that the model test does not reach: costs, real files, threads, and the bytes on disk.
+
+#![allow(clippy::unwrap_used)]
+
+use std::fs;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use kestrel_store::{Config, Error, Limit, MemoryDisk, Store, Version};
+use kestrel_trie::{Fragment, Hash, Key, Leaf, Lookup, NodeId, Position, Value};
+use sha2::{Digest, Sha256};
+
+const ALL: Limit = Limit::Leaves(usize::MAX);
+const SMALL: Config = Config { retain: 3, cache_bytes: 0, segment_bytes: 64 << 10 };
+
+fn leaf(account: u64, value: u64) -> Leaf {
+    Leaf { key: Key::of(&account.to_le_bytes()), value: Value::new(&value.to_le_bytes()).unwrap() }
+}
+
+fn genesis(accounts: u64) -> Vec<Leaf> {
+    let mut leaves: Vec<_> = (0..accounts).map(|account| leaf(account, 0)).collect();
+    leaves.sort_by_key(|leaf| leaf.key);
+    leaves
+}
+
+fn blank() -> Store {
+    Store::open_on(MemoryDisk::new(), SMALL).unwrap()
+}
+
+fn loaded(accounts: u64) -> Store {
+    let store = blank();
+    store.load(genesis(accounts)).unwrap();
+    store
+}
+
+/// Sets account 0, and `count` others that differ from block to block, to the new height.
+fn changes(parent: &Version, count: u64) -> Vec<Leaf> {
+    let height = parent.height() + 1;
+    (height * count..(height + 1) * count).chain([0]).map(|n| leaf(n, height)).collect()
+}
+
+fn commit(store: &Store, count: u64) -> Version {
+    execute(store, &store.head().unwrap(), count)
+}
+
+fn execute(store: &Store, prover: &Version, count: u64) -> Version {
+    let changes = changes(prover, count);
+    let keys: Vec<_> = changes.iter().map(|leaf| leaf.key).collect();
+    let update = prover.prove(&keys).unwrap().update(&changes).unwrap();
+    let version = store.stage(&store.head().unwrap(), update).unwrap();
+    store.finalize(&version).unwrap();
+    version
+}
+
+fn maintain(store: &Store) {
+    while store.maintain().unwrap() {}
+}
+
+/// Fills a level at a time, so that it fetches only what is really missing. Returns the leaves.
+fn fill(store: &Store, from: &Version) -> usize {
+    let mut fetched = 0;
+    loop {
+        let holes = store.missing(Position::ROOT, 256, usize::MAX).unwrap().unwrap().subtrees;
+        if holes.is_empty() {
+            return fetched;
+        }
+        let fetch = |id: &NodeId| from.subtree(id.position, Limit::Levels(1)).unwrap().unwrap();
+        let pieces: Vec<_> = holes.iter().map(fetch).collect();
+        fetched += pieces.iter().map(|piece| piece.leaves().len()).sum::<usize>();
+        store.import(&pieces).unwrap();
+    }
+}
+
+/// Overwrites the middle of the newest stored copy of `bytes`.
+fn spoil(folder: &Path, bytes: &[u8]) {
+    let mut files: Vec<_> = fs::read_dir(folder).unwrap().map(|e| e.unwrap().path()).collect();
+    files.retain(|file| file.extension().is_some_and(|extension| extension == "log"));
+    files.sort();
+    for file in files.iter().rev() {
+        let mut content = fs::read(file).unwrap();
+        if let Some(at) = content.windows(bytes.len()).rposition(|window| window == bytes) {
+            content[at + bytes.len() / 2] ^= 1;
+            return fs::write(file, content).unwrap();
+        }
+    }
+    panic!("those bytes are not stored");
+}
+
+#[test]
+fn misuse_is_refused() {
+    let store = blank();
+    assert!(matches!(store.load([leaf(1, 0), leaf(1, 0)]), Err(Error::Unsorted(_))));
+    assert!(store.head().is_none() && !store.is_complete());
+    let head = store.load(genesis(10)).unwrap();
+    assert!(matches!(store.load([]), Err(Error::NotEmpty)));
+
+    let foreign = Fragment::stub(NodeId::root(Hash([1; 32]))).update(&[]).unwrap();
+    assert!(matches!(store.stage(&head, foreign), Err(Error::WrongParent(_))));
+    let nothing = || head.prove(&[]).unwrap().update(&[]).unwrap();
+    let grandchild = store.stage(&store.stage(&head, nothing()).unwrap(), nothing()).unwrap();
+    assert!(matches!(store.finalize(&grandchild), Err(Error::NotChildOfHead(2))));
+}
+
+#[test]
+fn a_folder_has_one_store_and_keeps_its_window() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path(), SMALL).unwrap();
+    assert!(matches!(Store::open(folder.path(), SMALL), Err(Error::InUse(_))));
+    store.load(genesis(1000)).unwrap();
+    let roots: Vec<_> = (0..6).map(|_| commit(&store, 20).root()).collect();
+    drop(store);
+
+    let store = Store::open(folder.path(), SMALL).unwrap();
+    assert_eq!(store.heights(), Some(3..=6));
+    assert!(store.version(roots[1]).is_none());
+    let old = store.version(roots[2]).unwrap().prove(&[leaf(0, 0).key]).unwrap();
+    assert_eq!(old.get(&leaf(0, 0).key), Lookup::Present(leaf(0, 3).value));
+}
+
+#[test]
+fn lost_checkpoints_are_an_error_and_not_an_empty_store() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path(), SMALL).unwrap();
+    store.load(genesis(10)).unwrap();
+    let root = commit(&store, 1).root();
+    store.flush().unwrap();
+    drop(store);
+    fs::write(folder.path().join("checkpoint.0"), [7; 100]).unwrap();
+    assert_eq!(Store::open(folder.path(), SMALL).unwrap().head().unwrap().root(), root);
+    fs::write(folder.path().join("checkpoint.1"), [7; 100]).unwrap();
+    assert!(matches!(Store::open(folder.path(), SMALL), Err(Error::NoCheckpoint)));
+}
+
+#[test]
+fn a_load_that_is_cut_short_leaves_no_head() {
+    for changes in 0..10 {
+        let disk = MemoryDisk::new();
+        disk.fail_after(Some(changes));
+        let loaded = Store::open_on(disk.clone(), SMALL).unwrap().load(genesis(500)).is_ok();
+        let store = Store::open_on(disk.after_power_loss(changes), SMALL).unwrap();
+        if !loaded && store.head().is_none() {
+            store.load(genesis(500)).unwrap();
+        }
+        assert_eq!(store.check().unwrap().leaves, 500);
+    }
+}
+
+#[test]
+fn any_node_of_a_kept_version_is_found_by_position_and_hash() {
+    let store = loaded(3000);
+    let old = store.head().unwrap().subtree(Position::ROOT, ALL).unwrap().unwrap();
+    commit(&store, 100);
+    for depth in 0..10 {
+        let subtree = old.subtree(Position::of(&leaf(0, 0).key, depth)).unwrap();
+        assert_eq!(store.node(subtree.id(), ALL).unwrap().as_ref(), Some(&subtree));
+        assert_eq!(store.node(NodeId { hash: Hash([9; 32]), ..subtree.id() }, ALL).unwrap(), None);
+    }
+}
+
+#[test]
+fn upkeep_follows_the_change_and_the_disk_levels_off() {
+    let store = loaded(300_000);
+    let (size, mut peak) = (store.stats().head_bytes, 0);
+    while store.stats().written_bytes < 8 * size {
+        let before = store.stats();
+        commit(&store, 500);
+        maintain(&store);
+        let after = store.stats();
+        assert!(after.moved_bytes - before.moved_bytes < size / 4, "a block moves only a slice");
+        peak = peak.max(after.disk_bytes);
+    }
+    let stats = store.stats();
+    assert!(stats.moved_bytes < stats.written_bytes / 2 && peak < 4 * size, "{peak} {stats:?}");
+    assert!(store.check().unwrap().is_sound());
+}
+
+#[test]
+fn the_mark_pass_does_not_walk_what_is_complete() {
+    let (full, store) = (loaded(50_000).head().unwrap(), blank());
+    store.jump(0, full.root()).unwrap();
+    let gap = Position::of(&leaf(0, 0).key, 10);
+    let path = full.prove(&[leaf(0, 0).key]).unwrap().top(10);
+    let beside = path.stubs().into_iter().filter(|id| id.position != gap);
+    let mut pieces: Vec<_> =
+        beside.map(|id| full.subtree(id.position, ALL).unwrap().unwrap()).collect();
+    pieces.push(path);
+    store.import(&pieces).unwrap();
+
+    let before = store.stats();
+    let missing = store.missing(Position::ROOT, 256, 100).unwrap().unwrap().subtrees;
+    assert!(missing.iter().map(|id| id.position).eq([gap]));
+    assert!(store.stats().page_reads - before.page_reads <= 3);
+    store.import(&pieces).unwrap();
+    assert_eq!(
+        store.stats().written_bytes,
+        before.written_bytes,
+        "what is held is not written again"
+    );
+}
+
+#[test]
+fn jumps_reuse_what_did_not_change() {
+    let (source, store) = (loaded(20_000), loaded(20_000));
+    for _ in 0..5 {
+        // One block is skipped and one executed, so each jump leaves a mostly missing head behind.
+        let head = commit(&source, 10);
+        store.jump(head.height(), head.root()).unwrap();
+        execute(&store, &head, 10);
+        commit(&source, 10);
+        maintain(&store);
+    }
+    let stale = store.salvage(Position::ROOT, usize::MAX).unwrap();
+    assert_eq!(stale.len(), 20_000);
+    assert!(stale.contains(&leaf(0, 10)), "the newest value is the guess");
+    assert!(fill(&store, &source.head().unwrap()) < 200);
+    assert!(store.is_complete() && !store.has_salvage());
+}
+
+#[test]
+fn damage_costs_little_more_than_the_page_that_it_hit() {
+    let source = loaded(20_000);
+    let head = commit(&source, 10);
+    let in_top_page =
+        head.subtree(Position::ROOT, Limit::Levels(4)).unwrap().unwrap().stubs()[5].hash.0;
+    let in_bucket = leaf(7777, 0).key.0;
+    for bytes in [&in_top_page[4..], &in_bucket[4..]] {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Store::open(folder.path(), SMALL).unwrap();
+        let store = open();
+        store.load(genesis(20_000)).unwrap();
+        commit(&store, 10);
+        store.flush().unwrap();
+        spoil(folder.path(), bytes);
+
+        let key = leaf(7777, 0).key;
+        assert_eq!(store.head().unwrap().prove(&[key]).unwrap().get(&key), Lookup::Missing);
+        assert!(!store.is_complete());
+        maintain(&store);
+        drop(store);
+
+        let store = open();
+        assert!(!store.is_complete(), "the loss is durable");
+        assert!(fill(&store, &head) < 100);
+        assert_eq!(store.check().unwrap().leaves, 20_000);
+    }
+}
+
+#[test]
+fn readers_see_whole_versions_while_others_write_and_prune() {
+    let source = loaded(5000);
+    let folder = tempfile::tempdir().unwrap();
+    let config = Config { retain: 0, cache_bytes: 200_000, ..SMALL };
+    let store = Store::open(folder.path(), config).unwrap();
+    store.jump(0, source.head().unwrap().root()).unwrap();
+    let (done, key) = (AtomicBool::new(false), leaf(0, 0).key);
+    let repeat = |work: &dyn Fn()| {
+        while !done.load(Relaxed) {
+            work();
+            std::thread::yield_now();
+        }
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| repeat(&|| maintain(&store)));
+        scope.spawn(|| {
+            repeat(&|| {
+                let missing = store.missing(Position::ROOT, 6, 1).unwrap().unwrap().subtrees;
+                let fetch = |id: NodeId| source.head().unwrap().subtree(id.position, ALL).unwrap();
+                store.import(&missing.into_iter().filter_map(fetch).collect::<Vec<_>>()).unwrap();
+            });
+        });
+        scope.spawn(|| {
+            repeat(&|| {
+                let (complete, head) = (store.is_complete(), store.head().unwrap());
+                let all = head.subtree(Position::ROOT, ALL).unwrap().unwrap();
+                assert!(all.root().is_whole() || !complete);
+                let expected = Lookup::Present(leaf(0, head.height()).value);
+                assert!(head.height() == 0 || all.get(&key) == expected);
+            });
+        });
+        let blocks = scope.spawn(|| {
+            for _ in 0..150 {
+                execute(&store, &source.head().unwrap(), 30);
+                commit(&source, 30);
+            }
+        });
+        let result = blocks.join();
+        done.store(true, Relaxed);
+        result.unwrap();
+    });
+    fill(&store, &source.head().unwrap());
+    assert!(store.check().unwrap().is_sound() && store.stats().damaged_reads == 0);
+}
+
+/// If this fails, the format has changed: raise its number, so that old folders get a clear error.
+#[test]
+fn the_bytes_on_disk_are_pinned() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path(), SMALL).unwrap();
+    store.load(genesis(300)).unwrap();
+    commit(&store, 5);
+    store.jump(9, Hash([3; 32])).unwrap();
+    store.flush().unwrap();
+    let names = ["0000000000000000.log", "checkpoint.0", "checkpoint.1"];
+    let bytes = names.map(|name| fs::read(folder.path().join(name)).unwrap()).concat();
+    assert_eq!(
+        Hash(Sha256::digest(bytes).into()).to_string(),
+        "763c65440fd3119b87a765d93c1c92f7391e99b6c1ff25597debafb07ae055bf"
+    );
+}
