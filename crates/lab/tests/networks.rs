@@ -24,6 +24,8 @@ static NODE_BUILT: LazyLock<()> = LazyLock::new(|| {
     let release = (!cfg!(debug_assertions)).then_some("--release");
     let mut cargo = Command::new(env!("CARGO"));
     cargo.args(["build", "--workspace", "--all-features", "--bin", "kestrel"]).args(release);
+    // Naming a test selects the features that `cargo test` did, so that no library is built again.
+    cargo.args(["--test", "networks"]);
     assert!(cargo.status().unwrap().success());
 });
 
