@@ -76,27 +76,39 @@ impl Outside {
         lab.scenario.timeline[index..].iter().find_map(|step| self.time(lab, step))
     }
 
-    /// Yields the step as it happens: at once for all nodes if it was planned, else node by node.
+    /// Yields the step as it happens. A start or a detected kill comes node by node.
     pub fn expect<'a>(
         &self,
         lab: &'a Lab,
         step: &Step,
         nodes: Vec<Node>,
     ) -> FuturesUnordered<LocalBoxFuture<'a, Result<Happened>>> {
-        let each = |up| nodes.iter().map(|node| detect(lab, *node, up).boxed_local()).collect();
-        let time = match (self.time(lab, step), &step.action) {
-            (Some(time), _) => time,
-            (None, Action::Start(_)) => return each(true),
-            (None, Action::Kill {}) => return each(false),
+        let each = |happens: &dyn Fn(Node) -> _| nodes.iter().map(|node| happens(*node)).collect();
+        match (self.time(lab, step), &step.action) {
+            (Some(time), Action::Start(_)) => each(&|node| start(lab, node, time).boxed_local()),
+            (None, Action::Start(_)) => each(&|node| detect(lab, node, true).boxed_local()),
+            (None, Action::Kill {}) => each(&|node| detect(lab, node, false).boxed_local()),
             // What is done to a stopped node's disk needs no exact time.
-            (None, _) => lab.now(),
-        };
-        let arrives = async move {
-            sleep_until(lab.recorder.clock.instant(time).into()).await;
-            Ok((time, Timing::Planned, nodes))
-        };
-        FuturesUnordered::from_iter([arrives.boxed_local()])
+            (time, _) => {
+                let time = time.unwrap_or(lab.now());
+                let arrives = sleep_until(lab.recorder.clock.instant(time).into());
+                let happens = arrives.map(move |()| Ok((time, Timing::Planned, nodes)));
+                FuturesUnordered::from_iter([happens.boxed_local()])
+            }
+        }
     }
+}
+
+/// A node that is up before its time must not be credited with a later start.
+async fn start(lab: &Lab, node: Node, planned: Time) -> Result<Happened> {
+    sleep_until(lab.recorder.clock.instant(planned).into()).await;
+    let watched = &lab.nodes[node];
+    let last_down = *watched.last_down.lock();
+    Ok(if watched.up.load(Relaxed) && last_down < planned {
+        (last_down, Timing::Detected, vec![node])
+    } else {
+        (planned, Timing::Planned, vec![node])
+    })
 }
 
 /// A start is dated to the last attempt that found no API. That leaves out the milliseconds from

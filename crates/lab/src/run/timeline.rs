@@ -118,7 +118,8 @@ impl<'a> Director<'a> {
             Action::Measure {} | Action::Probe {} => {}
             _ => return self.act(step, nodes).await,
         }
-        self.record(began, Timing::Own, step, nodes, Vec::new()).await
+        self.record(began, Timing::Own, step, nodes, Vec::new());
+        self.follow_stints().await
     }
 
     /// Has something done to the nodes.
@@ -136,33 +137,42 @@ impl<'a> Director<'a> {
             Stage::Local(local) => {
                 let began = lab.now();
                 local.perform(&lab, &step.action, &nodes, &others, &mut self.rng)?;
-                self.record(began, Timing::Own, step, nodes, others).await
+                self.record(began, Timing::Own, step, nodes, others);
+                self.follow_stints().await
             }
             Stage::Outside(outside) => {
-                let mut happenings = outside.expect(&lab, step, nodes);
-                while let Some(happened) = happenings.next().await {
-                    let (time, timing, nodes) = happened?;
-                    self.record(time, timing, step, nodes, others.clone()).await?;
+                let mut happenings =
+                    outside.expect(&lab, step, nodes).ready_chunks(lab.nodes.len());
+                while let Some(together) = happenings.next().await {
+                    for happened in together {
+                        let (time, timing, nodes) = happened?;
+                        self.record(time, timing, step, nodes, others.clone());
+                    }
+                    self.follow_stints().await?;
                 }
                 Ok(())
             }
         }
     }
 
-    /// Records a step, and from then on watches closely just the nodes that are in a stint.
-    async fn record(
+    fn record(
         &mut self,
         time: Time,
         timing: Timing,
         step: &Step,
         nodes: Vec<Node>,
         others: Vec<Node>,
-    ) -> Result<()> {
+    ) {
         let lab = &self.lab;
         let done =
             Done { index: self.index, step: step.clone(), nodes, others, ended: lab.now(), timing };
         lab.recorder.note_at(time, Entry::Step(Box::new(done)));
         self.steps_recorded += 1;
+    }
+
+    /// From now on, watches closely just the nodes that the steps so far have left in a stint.
+    async fn follow_stints(&self) -> Result<()> {
+        let lab = &self.lab;
         let written = || lab.facts.read().steps.len() == self.steps_recorded;
         ensure!(eventually(CLOSING_PATIENCE, written).await, "the record is not being written");
 

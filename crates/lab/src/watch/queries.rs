@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use kestrel_client::{AccountQuery, Client};
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
-use tokio::time::{Interval, interval, sleep};
+use tokio::time::{Instant, Interval, interval_at, sleep};
 
 use crate::{
     lab::Lab,
@@ -85,7 +85,9 @@ pub async fn probe(lab: Arc<Lab>, node: Node) {
 }
 
 fn schedule(per_second: f64) -> Option<Interval> {
-    (per_second > 0.0).then(|| interval(Duration::from_secs_f64(1.0 / per_second)))
+    let period = Duration::try_from_secs_f64(1.0 / per_second).ok()?;
+    // Out of step, so that the lab's queries to a herd do not queue behind each other.
+    Some(interval_at(Instant::now() + period.mul_f64(rand::random()), period))
 }
 
 async fn tick(schedule: &mut Option<Interval>) {
