@@ -39,6 +39,7 @@ mod check;
 mod cursor;
 mod disk;
 mod error;
+mod holes;
 mod log;
 mod mark;
 mod page;

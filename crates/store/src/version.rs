@@ -3,11 +3,12 @@
 use std::fmt;
 use std::sync::Arc;
 
-use kestrel_trie::{Fragment, Hash, Key, Lookup, NodeId, Position, Update};
+use kestrel_trie::{Fragment, Hash, Hole, Key, Lookup, NodeId, Position, Update};
 use parking_lot::Mutex;
 
 use crate::cursor::{Cursor, Cursors, Origin};
 use crate::error::Result;
+use crate::holes;
 use crate::pages::Pages;
 use crate::read::{Limit, Want, cut};
 use crate::root::Root;
@@ -84,12 +85,30 @@ impl Version {
         }
     }
 
+    /// The holes that [`Version::prove`] would leave for `keys`, but for any in pages not yet known
+    /// to be damaged. It enters no complete subtree, so peers can be asked before those are read.
+    pub fn holes(&self, keys: &[Key]) -> Result<Vec<Hole>> {
+        let (mut keys, mut found) = (keys.to_vec(), Vec::new());
+        keys.sort_unstable();
+        keys.dedup();
+        let root = NodeId::root(self.root());
+        self.walk(|mut cursors| {
+            holes::find(&self.0.pages, (&mut cursors, 0), root, &keys, &mut found)
+        })?;
+        Ok(found)
+    }
+
     /// What is held from `position` down, within `limit`. `None` if no node is known to be there.
     pub fn subtree(&self, position: Position, limit: Limit) -> Result<Option<Fragment>> {
         self.cut(position, Want::Limit(limit))
     }
 
     fn cut(&self, position: Position, want: Want<'_>) -> Result<Option<Fragment>> {
+        self.walk(|cursors| cut(&self.0.pages, cursors, self.root(), position, want))
+    }
+
+    /// Calls `visit` with a cursor at the root of everything that may know a part of this version.
+    fn walk<T>(&self, visit: impl FnOnce(Cursors<'_>) -> T) -> T {
         let (mut fragments, mut base) = (Vec::new(), self.base());
         let stored = loop {
             match base {
@@ -105,7 +124,7 @@ impl Version {
         }
         let mut cursors = vec![stored.cursor(Origin::Own)];
         cursors.extend(fragments.iter().map(|fragment| Cursor::of_fragment(fragment)));
-        cut(&self.0.pages, Cursors(cursors), self.root(), position, want)
+        visit(Cursors(cursors))
     }
 
     pub(crate) fn stored(pages: Arc<Pages>, height: u64, root: Root) -> Self {

@@ -2,7 +2,7 @@
 //!
 //! Nothing else in this crate makes a [`Fragment`] from a reply.
 
-use kestrel_trie::{Fragment, Hole, Leaf, NodeId};
+use kestrel_trie::{Fragment, Hole, Key, Leaf, Node, NodeId, Position, View};
 
 use crate::wire::{self, Body, MAX_LEAVES, MAX_LEVELS, NOT_HELD, Refusal};
 
@@ -27,6 +27,7 @@ pub(crate) enum Failure {
 /// What a reply to a lookup brought.
 #[derive(Debug)]
 pub(crate) struct Found {
+    /// Each reveals no more than the paths that were asked for.
     pub pieces: Vec<Fragment>,
     /// What is still missing for the keys that were asked.
     pub rest: Vec<Hole>,
@@ -56,9 +57,27 @@ pub(crate) fn paths(body: Body, holes: &[Hole], bits: Option<usize>) -> Result<F
         let promised = bits.unwrap_or(hole.id.position.depth());
         found.short |= rest.iter().any(|hole| hole.id.position.depth() <= promised);
         found.rest.extend(rest);
-        found.pieces.extend((!piece.root().is_stub()).then_some(piece));
+        if !piece.root().is_stub() {
+            let position = hole.id.position;
+            let least = (!is_least(piece.root(), position, &hole.keys))
+                .then(|| piece.prove(position, &hole.keys));
+            found.pieces.push(least.flatten().unwrap_or(piece));
+        }
     }
     if bytes.is_empty() { Ok(found) } else { Err(Failure::Lie) }
+}
+
+/// Whether `node` reveals nothing beside the paths of `keys`, as an honest reply mostly does not.
+fn is_least(node: Node<'_>, position: Position, keys: &[Key]) -> bool {
+    match node.view() {
+        View::Stub | View::Empty => true,
+        _ if keys.is_empty() => false,
+        View::Leaf(_) => true,
+        View::Branch(left, right) => {
+            let (positions, keys) = (position.children(), position.split(keys));
+            is_least(left, positions.0, keys.0) && is_least(right, positions.1, keys.1)
+        }
+    }
 }
 
 /// Checks the reply to a request for the subtree `id`. If that carried a digest, `old` are its

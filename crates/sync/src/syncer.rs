@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use kestrel_store::{Store, Version};
-use kestrel_trie::{Fragment, Key, Position};
+use kestrel_trie::{Fragment, Hole, Key};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
@@ -128,41 +128,56 @@ impl Syncer {
         priority: Priority,
         deadline: impl Into<Instant>,
     ) -> Result<Fragment, Unavailable> {
-        let (deadline, purpose) = (deadline.into(), priority.purpose());
-        let (target, started) = (Target::of(version), Instant::now());
+        let (started, deadline, purpose) = (Instant::now(), deadline.into(), priority.purpose());
+        let (workers, target) = (&self.shared.workers, Target::of(version));
+        let ask = |holes| {
+            let (waiter, delivery) = oneshot::channel();
+            let load = Load { waiter, target, priority, holes, deadline: deadline.into_std() };
+            let _ = self.commands.send(Command::Load(load));
+            delivery
+        };
         let place = (priority == Priority::Query).then(|| self.shared.local_queries.try_acquire());
         let place = place.transpose().map_err(|_| self.overloaded())?;
-        let (version, mut keys) = (version.clone(), keys.to_vec());
-        let read = self.shared.workers.run(purpose, move || {
-            keys.sort_unstable();
-            keys.dedup();
-            version.prove(&keys).map(|local| (local.holes(&keys), local, keys))
-        });
-        let (holes, local, keys) = read.await?;
+        let (version, count, keys) = (version.clone(), keys.len(), Arc::<[Key]>::from(keys));
+
+        // Reading what is held of a block takes about as long as the round trip, so they overlap.
+        let mut early = None;
+        if count > FEW_KEYS && !self.shared.store.is_complete() {
+            let (version, keys) = (version.clone(), keys.clone());
+            let holes = workers.run(purpose, move || version.holes(&keys)).await?;
+            early = (!holes.is_empty()).then(|| ask(holes));
+        }
+        let asked = started.elapsed();
+        let mut proof = workers.run(purpose, move || Proof::read(&version, &keys)).await?;
+        let (read, mut arrived) = (started.elapsed(), None);
         drop(place);
-        if holes.is_empty() {
-            return Ok(local);
+
+        // The read may have met damage that the early request knew nothing of.
+        let mut is_last = false;
+        while !proof.holes.is_empty() && !is_last {
+            is_last = early.is_none();
+            let delivery = early.take().unwrap_or_else(|| ask(proof.holes.clone()));
+            let pieces = match timeout_at(deadline + driver::LAST_CALL, delivery).await {
+                Ok(Ok(Delivery::Pieces(pieces))) => pieces,
+                Ok(Ok(Delivery::Refused)) => return Err(self.overloaded()),
+                _ => break,
+            };
+            arrived = Some(started.elapsed());
+            let merge = move || proof.merge(&pieces, priority == Priority::Query);
+            proof = if count <= FEW_KEYS { merge() } else { workers.run(purpose, merge).await };
+            is_last |= Instant::now() >= deadline;
         }
 
-        let read = started.elapsed();
-        let (waiter, delivery) = oneshot::channel();
-        let load = Load { waiter, target, priority, holes, deadline: deadline.into_std() };
-        let _ = self.commands.send(Command::Load(load));
-        let pieces = match timeout_at(deadline + driver::LAST_CALL, delivery).await {
-            Ok(Ok(Delivery::Pieces(pieces))) => pieces,
-            Ok(Ok(Delivery::Refused)) => return Err(self.overloaded()),
-            _ => Arc::default(),
-        };
-        let (fetch, count) = (started.elapsed() - read, keys.len());
-        let is_small = count <= FEW_KEYS;
-        let assemble = move || assemble(&local, &pieces, &keys);
-        let proof =
-            if is_small { assemble() } else { self.shared.workers.run(purpose, assemble).await };
-        if priority != Priority::Query {
-            let (height, whole, all) = (target.height, proof.is_ok(), started.elapsed());
-            tracing::debug!(height, keys = count, whole, ?read, ?fetch, ?all, "loaded a witness");
+        let missing = proof.holes.iter().map(|hole| hole.keys.len()).sum();
+        if priority != Priority::Query && arrived.is_some() {
+            let (height, done) = (target.height, started.elapsed());
+            tracing::debug!(height, count, missing, ?asked, ?read, ?arrived, ?done, "a witness");
         }
-        proof.inspect_err(|_| self.shared.stats.lock().late_loads += 1)
+        if missing > 0 {
+            self.shared.stats.lock().late_loads += 1;
+            return Err(Unavailable::Late { missing, partial: proof.fragment });
+        }
+        Ok(proof.fragment)
     }
 
     /// Lets the fill go past its first 40 MB. Call it once the node votes and answers.
@@ -190,18 +205,32 @@ impl Syncer {
     }
 }
 
-/// The proof of `keys` from the store's part and from pieces, which may serve other keys too.
-fn assemble(local: &Fragment, pieces: &[Fragment], keys: &[Key]) -> Result<Fragment, Unavailable> {
-    let own = pieces.iter().filter(|piece| !piece.position().select(keys).is_empty());
-    let merged = if keys.len() <= FEW_KEYS {
-        local
-            .merge(&own.filter_map(|piece| piece.prove(piece.position(), keys)).collect::<Vec<_>>())
-    } else {
-        local.merge(&own.collect::<Vec<_>>())
-    };
-    let proof = merged.prove(Position::ROOT, keys).unwrap_or(merged);
-    match proof.holes(keys).iter().map(|hole| hole.keys.len()).sum() {
-        0 => Ok(proof),
-        missing => Err(Unavailable::Late { missing, partial: proof }),
+/// A proof in the making.
+struct Proof {
+    keys: Vec<Key>,
+    fragment: Fragment,
+    holes: Vec<Hole>,
+}
+
+impl Proof {
+    fn read(version: &Version, keys: &[Key]) -> Result<Self, kestrel_store::Error> {
+        let mut keys = keys.to_vec();
+        keys.sort_unstable();
+        keys.dedup();
+        let fragment = version.prove(&keys)?;
+        Ok(Self { holes: fragment.holes(&keys), fragment, keys })
+    }
+
+    /// Pieces that were `batched` hold the paths of other keys too.
+    fn merge(self, pieces: &[Fragment], batched: bool) -> Self {
+        let Self { keys, fragment, .. } = self;
+        let fragment = if batched {
+            let own = pieces.iter().filter(|piece| !piece.position().select(&keys).is_empty());
+            let own = own.filter_map(|piece| piece.prove(piece.position(), &keys));
+            fragment.merge(&own.collect::<Vec<_>>())
+        } else {
+            fragment.merge(pieces)
+        };
+        Self { holes: fragment.holes(&keys), fragment, keys }
     }
 }

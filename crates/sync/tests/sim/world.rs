@@ -104,6 +104,7 @@ impl Joiner {
             self.store.jump(tip.height, tip.root).unwrap();
         } else if let Some(block) = self.chain.block(head.height() + 1) {
             let keys = block.keys();
+            assert_eq!(head.holes(&keys).unwrap(), head.prove(&keys).unwrap().holes(&keys));
             let witness =
                 self.syncer.load(&head, &keys, Priority::Witness, started + SECOND).await?;
             let next = self.store.stage(&head, witness.update(&block.changes).unwrap()).unwrap();
