@@ -333,6 +333,7 @@ impl World {
         }
         if !self.rotten {
             assert_eq!(Some(&proof), held.prove(Position::ROOT, &keys).as_ref());
+            assert_eq!(version.holes(&keys).unwrap(), proof.holes(&keys));
             let position = Position::of(&keys[0], self.rng.random_range(0..14));
             let (below, count) = (held.subtree(position), self.rng.random_range(0..10));
             let top = version.subtree(position, Limit::Levels(count)).unwrap();
