@@ -29,11 +29,13 @@ const LEAD: Duration = Duration::from_millis(900);
 /// It is also when silent validators are passed over for others.
 const GRACE: Duration = Duration::from_millis(800);
 const DEADLINE: Duration = Duration::from_millis(2500);
-/// A set this small is asked whole, and often. In a larger one a poll means many new connections,
+/// A set this small is asked whole. In a larger one a poll means many new connections,
 /// so at the start a recent block is given the chance to make it needless.
 const SMALL_SET: usize = 32;
-const SMALL_PAUSE: Duration = Duration::from_millis(150);
-const LARGE_PAUSE: Duration = Duration::from_secs(1);
+/// The pause after a poll grows while the node is not current, so that a crowd of such nodes does
+/// not bury the few validators that are up.
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LAST_PAUSE: Duration = Duration::from_secs(1);
 
 fn statement(chain: &ChainId, nonce: &Nonce, height: u64) -> Vec<u8> {
     [&chain.0[..], nonce, &height.to_be_bytes()].concat()
@@ -46,9 +48,9 @@ pub(crate) fn sign(key: &NodeKey, chain: &ChainId, nonce: &Nonce, height: u64) -
 pub(crate) async fn run(shared: Arc<Shared>) {
     // Those that answered last time are asked first, so that their connections are used again.
     let mut responsive = HashSet::new();
-    let is_small = || shared.lineage().latest().len() <= SMALL_SET;
-    if !is_small() {
-        sleep(LARGE_PAUSE).await;
+    let mut pause = FIRST_PAUSE;
+    if shared.lineage().latest().len() > SMALL_SET {
+        sleep(LAST_PAUSE).await;
     }
     loop {
         let until = shared.freshness.borrow().until();
@@ -61,7 +63,8 @@ pub(crate) async fn run(shared: Arc<Shared>) {
         if let Some(height) = height.filter(|_| *shared.lineage().latest() == set) {
             shared.freshness.send_modify(|freshness| freshness.attested(height, asked));
         }
-        sleep(if is_small() { SMALL_PAUSE } else { LARGE_PAUSE }).await;
+        pause = if shared.is_current() { FIRST_PAUSE } else { LAST_PAUSE.min(pause * 3 / 2) };
+        sleep(pause).await;
     }
 }
 

@@ -22,8 +22,10 @@ const CONSENSUS_PATIENCE: Duration = Duration::from_secs(2);
 const TRANSFER: Duration = Duration::from_secs(10);
 const FAST_TICK: Duration = Duration::from_millis(25);
 const SLOW_TICK: Duration = Duration::from_millis(250);
-/// A peer that was of no help for this long to a node that is not current is replaced.
-const FRUITLESS: Duration = Duration::from_secs(2);
+/// A node that is not current replaces all its peers when none has helped for this long. It does so
+/// less and less often, in case the trouble is overload, which new connections make worse.
+const FIRST_ROTATION: Duration = Duration::from_secs(2);
+const LAST_ROTATION: Duration = Duration::from_secs(10);
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     let mut feed = None;
@@ -46,17 +48,15 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
     let mut round = Round::new(feed, Instant::now());
     let mut calls = FuturesUnordered::new();
     let mut peer_changes = shared.network.peer_changes();
-    let mut rotate_at = Instant::now() + FRUITLESS;
+    let (started, mut rotate_at) = (Instant::now(), Instant::now() + FIRST_ROTATION);
     let mut tip = shared.tip.subscribe();
-    // Replies that bring blocks are awaited here one at a time, so a tip that moves while none is
-    // being taken was moved by someone else.
     while shared.height() == after {
         let (now, current) = (Instant::now(), shared.is_current());
         let mut peers = shared.network.peers();
         peers.retain(|info| !shared.avoided.lock().contains(&info.peer, now));
         peers.shuffle(&mut rand::rng());
         if now >= rotate_at && !current && !round.has_offers() {
-            rotate_at = now + FRUITLESS;
+            rotate_at = now + ((now - started) / 3).clamp(FIRST_ROTATION, LAST_ROTATION);
             peers.iter().filter(|info| info.connected).for_each(|i| shared.network.shun(&i.peer));
         }
         for (peer, want) in round.plan(&peers, current, now) {

@@ -13,12 +13,18 @@ pub(crate) const LONG_POLL: Duration = Duration::from_secs(4);
 /// The few callers that are sent every new block. A slot lapses unless its holder keeps asking.
 #[derive(Default)]
 pub(crate) struct Relay {
-    leases: HashMap<Caller, Instant>,
+    leases: HashMap<Caller, Lease>,
+}
+
+struct Lease {
+    until: Instant,
+    /// The highest block that it was sent.
+    sent: u64,
 }
 
 impl Relay {
     pub(crate) fn peek(&mut self, caller: Caller, slots: usize, now: Instant) -> Slot {
-        self.leases.retain(|_, until| *until > now);
+        self.leases.retain(|_, lease| lease.until > now);
         let free = self.leases.contains_key(&caller) || self.leases.len() < slots;
         if free { Slot::Free } else { Slot::Full }
     }
@@ -27,8 +33,15 @@ impl Relay {
         if self.peek(caller, slots, now) == Slot::Full {
             return Slot::Full;
         }
-        self.leases.insert(caller, now + LONG_POLL + Duration::from_secs(1));
+        let lease = self.leases.entry(caller).or_insert(Lease { until: now, sent: 0 });
+        lease.until = now + LONG_POLL + Duration::from_secs(1);
         Slot::Granted
+    }
+
+    /// Whether the caller's slot pays for the block at `height`, as it does once.
+    pub(crate) fn covers(&mut self, caller: Caller, height: u64) -> bool {
+        let due = self.leases.get_mut(&caller).filter(|lease| lease.sent < height);
+        due.map(|lease| lease.sent = height).is_some()
     }
 }
 
@@ -86,5 +99,7 @@ mod tests {
         assert_eq!(relay.claim(caller(1), 2, now + LONG_POLL), Slot::Granted);
         assert_eq!(relay.claim(caller(3), 2, now + 2 * LONG_POLL), Slot::Granted);
         assert_eq!(relay.claim(caller(2), 2, now + 2 * LONG_POLL), Slot::Full);
+        let covered = [(1, 7), (1, 7), (1, 8), (2, 8)].map(|(c, h)| relay.covers(caller(c), h));
+        assert_eq!(covered, [true, false, true, false]);
     }
 }

@@ -23,7 +23,9 @@ const VALIDATOR_SLOTS: usize = 3;
 const FOLLOWER_SLOTS: usize = 4;
 /// A caller this close behind gets the blocks in between with the head.
 const SHORT_GAP: u64 = 4;
-/// Bytes of old blocks served a second, to all callers together.
+/// A head reply with more handovers, or with a block that no slot pays for, waits its turn.
+const FEW_HANDOVERS: usize = 4;
+/// Bytes served a second, to all callers together.
 const URGENT_RATE: usize = 32 << 20;
 const BULK_RATE: usize = 4 << 20;
 /// A caller that would wait longer for its turn is sent elsewhere.
@@ -33,6 +35,7 @@ struct Server {
     shared: Arc<Shared>,
     relay: Mutex<Relay>,
     /// Callers take turns in order of arrival.
+    heads: tokio::sync::Mutex<Pacer>,
     urgent: tokio::sync::Mutex<Pacer>,
     bulk: tokio::sync::Mutex<Pacer>,
 }
@@ -41,6 +44,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     let server = Arc::new(Server {
         shared: shared.clone(),
         relay: Mutex::default(),
+        heads: Pacer::new(URGENT_RATE, Instant::now()).into(),
         urgent: Pacer::new(URGENT_RATE, Instant::now()).into(),
         bulk: Pacer::new(BULK_RATE, Instant::now()).into(),
     });
@@ -49,7 +53,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
         let server = heads.clone();
         async move {
             let Ok(request) = HeadRequest::decode(request) else { return Bytes::new() };
-            server.head(caller, request).await.encode()
+            server.head(caller, request).await
         }
     });
     shared.network.register(BLOCKS, move |_, lane, request| {
@@ -62,7 +66,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
 }
 
 impl Server {
-    async fn head(&self, caller: Caller, request: HeadRequest) -> HeadReply {
+    async fn head(&self, caller: Caller, request: HeadRequest) -> Bytes {
         let (shared, HeadRequest { epoch, after, want }) = (&self.shared, request);
         let claimed =
             matches!(want, Want::Feed | Want::Blocks).then(|| self.slot(caller, Relay::claim));
@@ -73,15 +77,29 @@ impl Server {
             let _ = timeout(LONG_POLL, newer).await;
         }
 
+        let (with_blocks, height) = (fed || want == Want::Blocks, shared.height());
+        let extra_copy = with_blocks && height > after && !self.relay.lock().covers(caller, height);
+        let slot = claimed.unwrap_or_else(|| self.slot(caller, Relay::peek));
+        if !extra_copy && shared.lineage().since(epoch).len() <= FEW_HANDOVERS {
+            return self.head_now(request, slot, with_blocks).encode();
+        }
+        let mut pacer = self.heads.lock().await;
+        paid(&pacer).await;
+        let reply = self.head_now(request, slot, with_blocks).encode();
+        pacer.spend(reply.len(), Instant::now());
+        reply
+    }
+
+    fn head_now(&self, request: HeadRequest, slot: Slot, with_blocks: bool) -> HeadReply {
+        let (shared, HeadRequest { epoch, after, want }) = (&self.shared, request);
         let tip = shared.tip.borrow().clone();
         let mut reply = HeadReply {
-            slot: claimed.unwrap_or_else(|| self.slot(caller, Relay::peek)),
+            slot,
             handovers: first_handovers(shared.lineage().since(epoch)),
             head: tip.as_ref().map(Tip::certified),
             signature: None,
             records: Vec::new(),
         };
-        let with_blocks = fed || want == Want::Blocks;
         if with_blocks && reply.height() > after {
             let top = reply.height();
             let bottom = if top - after <= SHORT_GAP { after + 1 } else { top };
@@ -110,13 +128,20 @@ impl Server {
     async fn blocks(&self, lane: Lane, request: BlocksRequest) -> Vec<Bytes> {
         let queue = if lane == Lane::Urgent { &self.urgent } else { &self.bulk };
         let Ok(mut pacer) = timeout(QUEUE_TIME, queue.lock()).await else { return Vec::new() };
-        sleep_until(pacer.free_at()).await;
+        paid(&pacer).await;
         // Paid ahead, or a caller could have the disk read for nothing by hanging up.
         pacer.spend(BLOCK_BYTES / MAX_BLOCKS, Instant::now());
         let read = move |shared: &Shared| collect_records(request, |h| shared.read(h).ok());
         let records = self.shared.blocking(read).await;
         pacer.spend(records.iter().map(Bytes::len).sum(), Instant::now());
         records
+    }
+}
+
+async fn paid(pacer: &Pacer) {
+    // Even a timer that is due waits for the next millisecond.
+    if pacer.free_at() > Instant::now() {
+        sleep_until(pacer.free_at()).await;
     }
 }
 

@@ -29,6 +29,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LAST_RETRY: Duration = Duration::from_millis(500);
 /// A learned address is forgotten after this many failures in a row.
 const STRIKES: u32 = 3;
+/// A dropped member is not taken back sooner, which bounds the churn when everyone is shunned.
+const DROPPED: Duration = Duration::from_secs(5);
 const SHUNNED: Duration = Duration::from_secs(30);
 
 /// Who told us of an address.
@@ -180,7 +182,7 @@ impl Book {
             }
             let mut ready =
                 self.shuffled(|entry| entry.validator == validator && entry.is_ready(now));
-            ready.sort_by_key(|peer| {
+            ready.sort_by_cached_key(|peer| {
                 (self.entries[peer].is_shunned(now), self.entries[peer].failures > 0)
             });
             ready.truncate(wanted);
@@ -231,7 +233,7 @@ impl Book {
             };
             let worst = (0..members.len()).max_by_key(badness).unwrap_or_default();
             self.entry(members.swap_remove(worst), now).state =
-                State::Resting { until: now + ROTATION };
+                State::Resting { until: now + DROPPED };
         }
     }
 
@@ -286,7 +288,7 @@ impl Book {
             State::Myself => false,
             _ => entry.failures == 0 && matches!(entry.source, Some(Source::Itself(_))),
         });
-        known.sort_by_key(|peer| self.entries[peer].validator);
+        known.sort_by_cached_key(|peer| self.entries[peer].validator);
         known.truncate(limit);
         known
     }
