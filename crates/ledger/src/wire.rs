@@ -87,7 +87,7 @@ macro_rules! serde_as_hex {
     ($($name:ty),+) => {$(
         impl serde::Serialize for $name {
             fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                hex::serialize($crate::Wire::to_bytes(self), serializer)
+                serializer.serialize_str(&const_hex::encode($crate::Wire::to_bytes(self)))
             }
         }
 
