@@ -1,7 +1,7 @@
 //! The handle that the rest of a node holds.
 //!
-//! Signatures are checked on blocking threads and outside the lock, which is held for a
-//! millisecond or two at a time.
+//! Signatures are checked on blocking threads and outside the lock, which is held for
+//! about a microsecond a transfer.
 
 use std::{collections::HashSet, sync::Arc};
 

@@ -1,0 +1,75 @@
+//! Prints what a block costs the mempool: `cargo test --release -p kestrel-mempool --test cost --
+//! --ignored --nocapture`. It asserts nothing about time.
+
+#![allow(clippy::unwrap_used, reason = "a test")]
+
+use std::{collections::BTreeMap, time::Instant};
+
+use kestrel_ledger::{
+    Account, Block, MAX_TRANSFERS, keys,
+    testing::{Committee, account_key},
+};
+use kestrel_mempool::{Config, Mempool, select};
+use kestrel_trie::{Fragment, Leaf, Position};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const SENDERS: usize = 100_000;
+
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn cost_of_a_block() {
+    let senders: Vec<_> = (0..SENDERS).map(account_key).collect();
+    let value = Account { balance: 1 << 40, nonce: 0 }.to_value();
+    let mut leaves: Vec<_> =
+        senders.iter().map(|key| Leaf { key: key.address().key(), value }).collect();
+    leaves.sort_by_key(|leaf| leaf.key);
+
+    for (size, blocks) in [(3000, 150), (MAX_TRANSFERS, 25)] {
+        let mut state = Fragment::from_leaves(Position::ROOT, &leaves).unwrap();
+        let mut chain = Committee::new(4, 60, state.id().hash);
+        let (mempool, id) =
+            (Mempool::new(chain.genesis(), Config::default()), chain.genesis().clone());
+        let (mut random, mut nonces) = (ChaCha8Rng::seed_from_u64(1), vec![0; SENDERS]);
+        let mut times = BTreeMap::<_, Vec<f64>>::new();
+        let mut note = |what, began: Instant| {
+            times.entry(what).or_default().push(1000.0 * began.elapsed().as_secs_f64());
+        };
+        for _ in 0..blocks {
+            let mut pay = |_| {
+                let [from, to] = [(); 2].map(|()| random.random_range(0..SENDERS));
+                nonces[from] += 1;
+                senders[from].transfer(id.chain_id(), senders[to].address(), 1, nonces[from] - 1)
+            };
+            let transfers: Vec<_> = (0..size).map(&mut pay).collect();
+            let began = Instant::now();
+            for batch in transfers.chunks(300) {
+                mempool.submit(batch.to_vec()).await.unwrap();
+            }
+            note("submit, in batches of 300", began);
+            let began = Instant::now();
+            let candidates = mempool.candidates(2 * MAX_TRANSFERS);
+            note("candidates", began);
+            let parent = state.prove(Position::ROOT, &keys(&candidates)).unwrap();
+            let began = Instant::now();
+            let chosen = select(&candidates, &parent);
+            note("select", began);
+            let began = Instant::now();
+            assert!(chosen.len() == size && mempool.all_signed(&chosen));
+            note("all_signed, all held", began);
+            state = kestrel_ledger::execute(state, &chosen).unwrap().into_parts().1;
+            let block = Block::seal(chain.step().block.header().clone(), chosen);
+            let began = Instant::now();
+            mempool.on_final(&block);
+            note("on_final", began);
+            let began = Instant::now();
+            assert!(mempool.all_signed(block.transfers()));
+            note("all_signed, none held", began);
+        }
+        for (what, mut times) in times {
+            times.sort_by(f64::total_cmp);
+            let (median, worst) = (times[times.len() / 2], times[times.len() - 1]);
+            println!("{size} transfers, {what}: median {median:.2} ms, worst {worst:.2} ms");
+        }
+    }
+}
