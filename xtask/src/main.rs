@@ -1,4 +1,6 @@
-//! The project's own commands: `cargo xtask test` and `cargo xtask demo`.
+//! The project's own commands: `cargo xtask test`, its last part `api`, and `cargo xtask demo`.
+
+mod api;
 
 use std::process::Command;
 
@@ -8,8 +10,9 @@ fn main() -> Result<()> {
     std::env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/.."))?;
     match std::env::args().nth(1).as_deref() {
         Some("test") => test(),
+        Some("api") => api::check(),
         Some("demo") => demo(),
-        _ => bail!("usage: cargo xtask test | demo"),
+        _ => bail!("usage: cargo xtask test | api | demo"),
     }
 }
 
@@ -21,7 +24,8 @@ fn test() -> Result<()> {
     cargo("deny --locked check licenses bans sources")?;
     cargo("clippy --locked --workspace --all-targets -- -D warnings")?;
     cargo("clippy --locked --workspace --all-targets --all-features -- -D warnings")?;
-    cargo("test --locked --workspace --all-features")
+    cargo("test --locked --workspace --all-features")?;
+    api::check()
 }
 
 /// A small network under load, and a blank validator that joins it.

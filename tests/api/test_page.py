@@ -1,0 +1,53 @@
+"""The status page, in a real browser."""
+
+import re
+import shutil
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+expect.set_options(timeout=60_000)
+
+
+@pytest.fixture
+def page(network):
+    """The joiner's page, which must throw nothing and load nothing from elsewhere."""
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
+        errors, requests = [], []
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("request", lambda request: requests.append(request.url))
+        page.goto(network.joiner)
+        yield page
+        assert errors == []
+        assert [url for url in requests if not url.startswith(network.joiner)] == []
+
+
+def test_it_shows_a_finished_join_and_keeps_up(page):
+    expect(page.locator("#phases [aria-current=true]")).to_have_text("Complete")
+    expect(page.locator("#duty")).to_have_text("Voting")
+    expect(page.locator("#fill")).to_have_text("100.0%")
+    expect(page.locator("#peers tr")).to_have_count(3)
+    expect(page.locator("#votes .on_time").first).to_be_visible()
+    expect(page.locator("#height")).not_to_have_text(page.inner_text("#height"))
+    assert page.evaluate("document.querySelector('#map').getContext('2d').getImageData(1, 1, 1, 1).data[3]")
+
+
+@pytest.mark.parametrize("byte, answer", [("ab", "Balance 1,234,567, nonce 0"), ("cd", "No such account")])
+def test_it_looks_up_a_balance(page, byte, answer):
+    page.fill("#address", byte * 32)
+    for _ in range(30):
+        page.click("button")
+        expect(page.locator("#answer")).not_to_have_text("Asking…")
+        if answer in page.inner_text("#answer"):
+            break
+        page.wait_for_timeout(1000)
+    expect(page.locator("#answer")).to_have_text(re.compile(f"{answer},? at final height"))
+
+
+def test_it_says_when_the_node_does_not_answer(page):
+    expect(page.locator("#duty")).to_have_text("Voting")
+    page.route("**/v1/overview", lambda route: route.abort())
+    expect(page.locator("#offline")).to_be_visible()
+    page.unroute("**/v1/overview")
+    expect(page.locator("#offline")).to_be_hidden()
