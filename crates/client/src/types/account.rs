@@ -5,7 +5,7 @@ use kestrel_trie::{Fragment, Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::schema::{Decimal, Hex, Hex32};
+use super::schema::{Decimal, Hex, Hex32, Number};
 
 /// The query string of `GET /v1/accounts/ADDRESS`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
@@ -13,6 +13,7 @@ use super::schema::{Decimal, Hex, Hex32};
 #[into_params(parameter_in = Query)]
 pub struct AccountQuery {
     /// Answer at this height or a later one, or refuse.
+    #[param(value_type = Option<Number>)]
     pub min_height: Option<u64>,
     /// Answer from the newest final state held, even if no peer confirms that it is current.
     pub stale: bool,

@@ -32,6 +32,18 @@ strings! {
     Decimal: "^[0-9]+$", "An unsigned 64-bit number as a decimal string.";
 }
 
+/// A height or an epoch in a request, where its upper bound matters.
+pub struct Number;
+
+impl ToSchema for Number {}
+
+impl PartialSchema for Number {
+    fn schema() -> RefOr<Schema> {
+        let integer = ObjectBuilder::new().schema_type(Type::Integer);
+        integer.minimum(Some(0)).maximum(Some(u64::MAX)).into()
+    }
+}
+
 /// A signed payment.
 #[derive(ToSchema)]
 pub struct Transfer {

@@ -12,7 +12,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use kestrel_chain::Absent;
-use kestrel_client::{ApiError, BlockAnswer, ErrorCode};
+use kestrel_client::{ApiError, BlockAnswer, ErrorCode, schema::Number};
 use kestrel_ledger::{Block, FinalProof, Transfer, Wire};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -39,7 +39,7 @@ impl Budget {
 }
 
 /// A final block with its certificate.
-#[utoipa::path(get, path = "/v1/blocks/{height}", params(("height" = u64, Path)), responses(
+#[utoipa::path(get, path = "/v1/blocks/{height}", params(("height" = Number, Path)), responses(
     (status = 200, description = "The block", body = BlockAnswer),
     (status = 400, description = "Not a height", body = ApiError),
     (status = 404, description = "Height 0 is the genesis file", body = ApiError),
@@ -56,7 +56,7 @@ pub(super) async fn block(State(api): State<Api>, Path(height): Path<u64>) -> Re
 }
 
 /// A final block in its canonical encoding: the header, then the transfers.
-#[utoipa::path(get, path = "/v1/blocks/{height}/raw", params(("height" = u64, Path)), responses(
+#[utoipa::path(get, path = "/v1/blocks/{height}/raw", params(("height" = Number, Path)), responses(
     (status = 200, description = "The block", content_type = "application/octet-stream"),
     (status = 400, description = "Not a height", body = ApiError),
     (status = 404, description = "Height 0 is the genesis file", body = ApiError),

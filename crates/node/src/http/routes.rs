@@ -1,7 +1,7 @@
 //! Every route, and the OpenAPI description that is generated from the same list.
 
 use axum::{Router, body::Bytes, http::header, middleware, routing::get};
-use kestrel_client::ErrorCode;
+use kestrel_client::{ErrorCode, schema::Number};
 use tower_http::cors::CorsLayer;
 use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -13,10 +13,13 @@ use super::{
 };
 
 #[derive(OpenApi)]
-#[openapi(info(
-    title = "Kestrel",
-    description = "Bytes are hex. Balances, amounts and nonces are decimal strings."
-))]
+#[openapi(
+    components(schemas(Number)),
+    info(
+        title = "Kestrel",
+        description = "Bytes are hex. Balances, amounts and nonces are decimal strings."
+    )
+)]
 struct Description;
 
 pub(super) fn router(api: Api) -> Router {

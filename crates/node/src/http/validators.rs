@@ -69,6 +69,7 @@ pub(super) async fn change(
 pub(super) struct Since {
     /// The first epoch of the newest set that the asker knows. By default 0.
     #[serde(default)]
+    #[param(value_type = Option<schema::Number>)]
     from_epoch: u64,
 }
 
