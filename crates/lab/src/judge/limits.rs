@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
+use super::report::Addition;
 use super::{Report, join::Join, window::Window};
 use crate::scenario::Limits;
 
@@ -41,7 +42,8 @@ pub fn check(limits: &Limits, report: &Report) -> Vec<Check> {
         .map(|join| join.complete_s);
     let slowdown = report.slowdown.as_ref().map(|by| by.block_rate.max(by.finality_p99));
     let busiest = report.during_join.as_ref().and_then(|window| window.busiest_server);
-    let first_votes = report.additions.iter().map(|added| added.first_vote_s).collect();
+    let added =
+        |figure: fn(&Addition) -> Option<f64>| report.additions.iter().map(figure).collect();
 
     macro_rules! checks {
         ($($name:ident $bound:ident $figures:expr;)+) => {
@@ -56,7 +58,8 @@ pub fn check(limits: &Limits, report: &Report) -> Vec<Check> {
         fetched_twice AtMost any(|join| join.fetched_twice);
         refill AtMost any(|join| join.refill);
         next_block_s AtMost each(|join| join.next_block_s);
-        first_vote_s AtMost first_votes;
+        first_vote_s AtMost added(|added| added.first_vote_s);
+        blocks_before_vote AtMost added(|added| added.blocks_before_vote);
         blocks_per_s AtLeast windows(|window| Some(window.blocks_per_s));
         largest_gap_s AtMost windows(|window| Some(window.largest_gap_s));
         finality_p99_ms AtMost windows(|window| Some(window.finality_ms?.p99));

@@ -218,6 +218,8 @@ pub struct Limits {
     pub next_block_s: Option<f64>,
     /// From `add_validator` to the node's first vote.
     pub first_vote_s: Option<f64>,
+    /// Blocks of an added validator's first epoch that came before its first vote.
+    pub blocks_before_vote: Option<f64>,
 }
 
 impl Scenario {
