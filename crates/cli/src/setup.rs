@@ -84,7 +84,12 @@ impl Init {
             Trust::pinned(&genesis, checkpoint)?;
         }
         let secret = self.key.as_deref().map_or_else(|| Ok(Secret::generate()), Secret::read)?;
-        let config = self.config()?;
+        let mut config = self.config()?;
+        // Under two names, a validator would count as two peers.
+        let (founders, name) = (genesis.validators(), secret.node_key().mesh_key());
+        if let Some(founder) = founders.iter().find(|founder| founder.mesh_key == name) {
+            config.network.advertise.get_or_insert(founder.state_address.clone());
+        }
 
         // Built aside, so that wrong accounts leave no half-made home.
         fs::create_dir_all(&self.home)

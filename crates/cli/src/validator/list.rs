@@ -1,6 +1,6 @@
 //! `kestrel validator list`. It shows the node's word; `checkpoint` gives a verified set.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use kestrel_client::Validators;
 use kestrel_ledger::Validator;
 use kestrel_node::census::{self, Holding};
@@ -23,13 +23,25 @@ pub struct Args {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let genesis = self.ask.then(|| self.remote.genesis()).transpose()?;
-        let answer = validators(&self.remote.connect(genesis.as_ref()).await?).await?;
+        let client = self.remote.connect(genesis.as_ref()).await?;
         if self.json {
-            say!("{}", serde_json::to_string(&answer)?);
+            say!("{}", serde_json::to_string(&validators(&client).await?)?);
             return Ok(());
         }
 
-        let Validators { height, epoch, current, next, pending, .. } = answer;
+        let (when, current, next, pending) = match client.validators().await {
+            Ok(Validators { height, epoch, current, next, pending, .. }) => {
+                (format!("epoch {epoch}, height {height}"), current, next, pending)
+            }
+            // The list matters most when the chain has halted, and handovers are served even then.
+            Err(refusal) if refusal.is_retryable() => {
+                let mut verifier = self.remote.verifying_client().context(refusal)?;
+                verifier.follow_sets().await?;
+                let set = verifier.trust().latest().clone();
+                ("the node is out of touch; last known".into(), set.clone(), set, Vec::new())
+            }
+            Err(error) => return Err(error.into()),
+        };
         let newcomers = next.iter().filter(|new| current.index_of(&new.mesh_key).is_none());
         let all: Vec<&Validator> = current.iter().chain(newcomers).collect();
         let holdings = match &genesis {
@@ -38,7 +50,7 @@ impl Args {
         };
 
         let (count, quorum) = (current.len(), current.quorum());
-        say!("epoch {epoch}, height {height}: {count} validators, of which {quorum} must sign");
+        say!("{when}: {count} validators, of which {quorum} must sign");
         for (row, validator) in all.into_iter().enumerate() {
             let Validator { mesh_key, mesh_address, state_address, .. } = validator;
             let index = current.index_of(mesh_key);

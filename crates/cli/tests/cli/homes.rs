@@ -58,6 +58,15 @@ fn a_running_node_keeps_its_folder_to_itself_and_stops_cleanly() {
 }
 
 #[test]
+fn a_halted_chain_shows_who_is_missing() {
+    let shell = Shell::with_testnet("");
+    let _alone = shell.start_node("net/node0", "");
+    shell.await_status("net/node0", |status| status["complete"] == true);
+    let list = shell.ok("validator list --ask --home net/node0");
+    assert_eq!((list.matches("no answer").count(), list.matches("complete").count()), (3, 1));
+}
+
+#[test]
 fn a_damaged_store_fails_its_check() {
     let shell = Shell::with_testnet("--blank 1");
     assert!(shell.ok("db verify --home net/node3").contains("empty"));
