@@ -50,13 +50,15 @@ transfers touches no map. Among 2 million accounts, all keys distinct:
 
 | ms | 3,000 transfers | 20,000 |
 |---|---|---|
-| Decode the block and hash its body | 0.5 | 3.0 |
-| Hash and sort its keys | 0.7 | 4.8 |
-| Look the accounts up in one walk | 5.9 | 25 |
-| (or from the root for each, hashing included) | 6.2 | 47 |
-| The trie's update | 16 | 97 |
-| All of `execute` | 21 | 182 |
+| Decode the block and hash its body | 0.4 | 2.9 |
+| Hash and sort its keys | 0.5 | 4.3 |
+| Look the accounts up in one walk | 1.9 | 27 |
+| (or from the root for each, hashing included) | 1.7 | 53 |
+| The trie's update | 7.8 | 55 |
+| All of `execute` | 11 | 73 |
 
-The single walk was expected to matter, and at 3,000 transfers it does not: the witness fits the cache either way. The
-update dominates, which is the trie's hashing. The parts of the last column do not add up to the whole, which we put down to
-the busy machine and did not pursue.
+The single walk was expected to matter. It does at 20,000 transfers, and at 3,000 not at all. The update dominates, which is
+the trie's hashing.
+
+Two earlier runs gave 21 and 180 ms for the last row. Three things changed together after them: the example took the node's
+allocator, the trie's update lost a pass, and the machine was less busy. Their shares were not told apart.

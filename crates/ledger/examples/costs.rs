@@ -12,6 +12,10 @@ use kestrel_trie::{Fragment, Hash, Position};
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
+/// As in a node.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> Result {
     let wanted = |part| env::args().nth(1).is_none_or(|asked| asked == part);
     if wanted("trust") {
