@@ -13,7 +13,7 @@ const LISTED_PAGES: usize = 20;
 pub enum Command {
     /// Show what the store holds, and its size
     Stats(Args),
-    /// Read and hash all of the store. Fails if anything is damaged
+    /// Read and hash all of the store. Fails if its newest version is damaged
     Verify(Args),
 }
 
@@ -76,7 +76,7 @@ fn verify(store: &Store, folder: &Path) -> Result<()> {
             say!("{kind:<9} {} at {:?}", page.hash, page.position);
         }
     }
-    let (damaged, misstated) = (report.damaged.len(), report.misstated.len());
+    let (damaged, misstated) = (report.damaged_in_head, report.misstated.len());
     ensure!(
         misstated == 0,
         "{misstated} pages misstate what is below them, which is a bug: report it, remove {} and \
@@ -87,6 +87,10 @@ fn verify(store: &Store, folder: &Path) -> Result<()> {
         damaged == 0,
         "{damaged} pages are damaged: check the disk, and start the node to fetch them from peers"
     );
-    say!("sound");
+    if report.is_sound() {
+        say!("sound");
+    } else {
+        say!("the newest version is sound; the damage is in old ones, and leaves with them");
+    }
     Ok(())
 }

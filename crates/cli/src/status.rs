@@ -30,10 +30,11 @@ impl Args {
         let client = self.remote.client()?;
         let redraw = self.watch && !self.json && io::stdout().is_terminal();
         let clear = if redraw { CLEAR_SCREEN } else { "" };
+        let gap = if self.watch { "\n" } else { "" };
         loop {
             match client.overview().await.map_err(|error| explain(&client, error)) {
                 Ok(overview) if self.json => say!("{}", serde_json::to_string(&overview.status)?),
-                Ok(overview) => say!("{clear}{}", render(&overview)),
+                Ok(overview) => say!("{clear}{}{gap}", render(&overview)),
                 // A watch outlives a restart of the node.
                 Err(error) if self.watch => eprintln!("{clear}{error:#}"),
                 Err(error) => return Err(error),

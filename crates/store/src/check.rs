@@ -21,6 +21,8 @@ pub struct Report {
     pub holes: u64,
     /// Pages that are lost, or fail their checksum or hash. Peers can replace them.
     pub damaged: Vec<NodeId>,
+    /// How many of those the head needs. Old versions are never mended; they leave the window.
+    pub damaged_in_head: u64,
     /// Pages whose link misstates what is below them, which only a bug can cause.
     pub misstated: Vec<NodeId>,
 }
@@ -60,6 +62,7 @@ impl Check<'_> {
         }
         let Some((page, length)) = self.read(id, link)? else {
             self.report.holes += u64::from(self.in_head);
+            self.report.damaged_in_head += u64::from(self.in_head);
             list(&mut self.report.damaged, id);
             return Ok(());
         };

@@ -1,4 +1,4 @@
-//! What can be done, and go wrong, without a running chain.
+//! What can be done, and go wrong, with at most one node running.
 
 use std::{
     fs::{self, Permissions},
@@ -64,20 +64,6 @@ fn a_halted_chain_shows_who_is_missing() {
     shell.await_status("net/node0", |status| status["complete"] == true);
     let list = shell.ok("validator list --ask --home net/node0");
     assert_eq!((list.matches("no answer").count(), list.matches("complete").count()), (3, 1));
-}
-
-#[test]
-fn a_damaged_store_fails_its_check() {
-    let shell = Shell::with_testnet("--blank 1");
-    assert!(shell.ok("db verify --home net/node3").contains("empty"));
-    let files = fs::read_dir(shell.path("net/node0/data/state")).unwrap().map(Result::unwrap);
-    let largest = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap().path();
-    let mut bytes = fs::read(&largest).unwrap();
-    let middle = bytes.len() / 2;
-    bytes[middle] ^= 1;
-    fs::write(largest, bytes).unwrap();
-    shell.fails("db verify --home net/node0", "damaged");
-    assert!(shell.ok("db stats --home net/node0").contains("partial"));
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! The runbook's paths, on running chains.
 
-use std::net::{Ipv4Addr, TcpStream};
+use std::{
+    fs,
+    net::{Ipv4Addr, TcpStream},
+};
 
 use kestrel_ledger::Address;
 use rustix::process::Signal;
@@ -108,4 +111,32 @@ fn a_chain_is_founded_grows_and_loses_a_founder() {
     let _follower = shell.start_node("n5", "");
     shell.await_status("n5", |status| status["ready"] == true);
     assert_eq!(balance(&shell, &format!("{owner} --home n5"))["balance"], "77");
+}
+
+#[test]
+fn damage_is_found_offline_and_repaired_from_peers() {
+    let shell = Shell::with_testnet("--followers 1");
+    assert!(shell.ok("db verify --home net/node4").contains("empty"));
+    let files = fs::read_dir(shell.path("net/node0/data/state")).unwrap().map(Result::unwrap);
+    let largest = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap().path();
+    let _peers = [1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    let run_until_complete = |height| {
+        let node = shell.start_node("net/node0", "");
+        shell.await_status("net/node0", |status| {
+            status["complete"] == true && status["height"].as_u64() >= Some(height)
+        });
+        assert!(node.stop(Signal::TERM).success());
+    };
+
+    // Old versions then share the page that is damaged.
+    run_until_complete(2);
+    let mut bytes = fs::read(&largest).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(largest, bytes).unwrap();
+    shell.fails("db verify --home net/node0", "damaged");
+    assert!(shell.ok("db stats --home net/node0").contains("partial"));
+
+    run_until_complete(4);
+    assert!(shell.ok("db verify --home net/node0").contains("accounts  300"));
 }
