@@ -25,7 +25,7 @@ use crate::{
 /// How often the router is asked while anything waits.
 const TICK: Duration = Duration::from_millis(20);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// The most accounts asked for at once, and how often: about a block's worth of reads a second.
+/// The most accounts asked for at once, and how often unless the pool is wary.
 const REVIEW_BATCH: usize = 2048;
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 
@@ -146,8 +146,9 @@ impl Mempool {
 
     async fn review(&self, host: &impl Host) {
         loop {
-            sleep(REVIEW_EVERY).await;
-            let senders = self.0.pool.lock().lingering(REVIEW_BATCH);
+            let wary = self.0.pool.lock().is_wary();
+            sleep(if wary { TICK } else { REVIEW_EVERY }).await;
+            let senders = self.0.pool.lock().due_for_review(REVIEW_BATCH);
             if senders.is_empty() {
                 continue;
             }

@@ -41,7 +41,7 @@ pub(crate) struct Pool {
     height: u64,
     /// Final blocks seen. Unlike the height, it does not leap when the node jumps to the head.
     clock: u64,
-    review: review::Cursor,
+    review: review::Progress,
 }
 
 impl Pool {
@@ -53,7 +53,7 @@ impl Pool {
             nonces: Recent::new(config.remembered / 2),
             height: 0,
             clock: 0,
-            review: review::Cursor::default(),
+            review: review::Progress::default(),
             config,
         }
     }
@@ -104,6 +104,7 @@ impl Pool {
         }
         growth.keys().for_each(|address| self.trim_sender(address));
         self.trim();
+        self.watch_for_flood();
         Ok(())
     }
 
@@ -165,7 +166,8 @@ impl Pool {
 
     /// The outbox after a place in it, oldest first, with each entry's place.
     pub fn outbox_after(&self, place: u64) -> impl Iterator<Item = (u64, &Transfer)> {
-        let rest = self.shelves.outbox.range(place + 1..);
+        let end = self.cleared_up_to();
+        let rest = self.shelves.outbox.range(place + 1..).take_while(move |(at, _)| **at <= end);
         rest.map(|(place, id)| (*place, &self.shelves.indexed(id).transfer))
     }
 
@@ -175,7 +177,8 @@ impl Pool {
     pub fn candidates(&self, limit: usize) -> Vec<Transfer> {
         let mut lines = Vec::<VecDeque<Address>>::new();
         let mut line_of = HashMap::new();
-        for id in self.shelves.outbox.values().chain(self.shelves.relayed.values()) {
+        let own = self.shelves.outbox.range(..=self.cleared_up_to()).map(|(_, id)| id);
+        for id in own.chain(self.shelves.relayed.values()) {
             let entry = self.shelves.indexed(id);
             let line = *line_of.entry(entry.shelf).or_insert_with(|| {
                 lines.push(VecDeque::new());

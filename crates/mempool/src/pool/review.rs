@@ -5,10 +5,15 @@
 //! keeps forwarding it (it would apply), or parks it (a nonce is missing, or funds are). A parked
 //! transfer costs only memory, which it gives up to any newcomer. It wakes when a final block
 //! changes its sender's account, or when a client sends an earlier nonce.
+//!
+//! Unfunded keys cost nothing, so a flood of them could fill every leader's share before any of it
+//! lingers. At the signs of one the pool turns *wary*: it reviews each transfer as it arrives, and
+//! passes on only what has been through that. A node that cannot get the accounts passes it on
+//! all the same.
 
 use std::collections::HashSet;
 
-use kestrel_ledger::{Account, Address, TransferId};
+use kestrel_ledger::{Account, Address, MAX_TRANSFERS, TransferId};
 
 use super::{Pool, Shelf};
 use crate::Dropped;
@@ -16,34 +21,83 @@ use crate::Dropped;
 /// Blocks after which a transfer lingers.
 pub(super) const LINGER_BLOCKS: u64 = 4;
 
-/// How far the current pass over the outbox has come.
+/// Blocks for which the pool stays wary after the last sign of a flood.
+const WARY_BLOCKS: u64 = 16;
+
+/// How far reviews have come, by places in the outbox.
 #[derive(Default)]
-pub(super) struct Cursor {
+pub(super) struct Progress {
+    /// In the current pass over lingering transfers.
     place: u64,
-    /// The pool's clock when the pass began.
+    /// The pool's clock when that pass began.
     began: u64,
+    /// The furthest whose account has been asked for.
+    asked: u64,
+    /// The furthest whose review has ended, with or without its account.
+    vetted: u64,
+    /// Transfers parked since the last block.
+    parked: usize,
+    wary_until: u64,
 }
 
 impl Pool {
-    /// Up to `limit` senders whose accounts the pool wants to see, through [`Pool::review`].
-    ///
-    /// A pool that is filling up does not wait for transfers to linger.
-    pub fn lingering(&mut self, limit: usize) -> Vec<Address> {
-        let crowded = self.shelves.outbox.len() > self.config.capacity / 2;
-        let patience = if crowded { 0 } else { LINGER_BLOCKS };
+    /// Up to `limit` senders whose accounts the pool wants to see. Pass those that can be had to
+    /// [`Pool::review`] before asking again.
+    pub fn due_for_review(&mut self, limit: usize) -> Vec<Address> {
+        self.review.vetted = self.review.asked;
         let mut senders = HashSet::new();
-        for (place, id) in self.shelves.outbox.range(self.review.place + 1..) {
+        if self.review.began + LINGER_BLOCKS <= self.clock && !self.lingers_after(self.review.place)
+        {
+            (self.review.place, self.review.began) = (0, self.clock);
+        }
+        if self.is_wary() {
+            self.review.asked = self.gather(self.review.asked, 0, limit, &mut senders);
+        }
+        self.review.place = self.gather(self.review.place, LINGER_BLOCKS, limit, &mut senders);
+        self.review.asked = self.review.asked.max(self.review.place);
+        senders.into_iter().collect()
+    }
+
+    /// Whether each transfer is reviewed before it is forwarded or proposed.
+    pub fn is_wary(&self) -> bool {
+        self.clock < self.review.wary_until
+    }
+
+    /// The place in the outbox up to which transfers may be passed on.
+    pub(super) fn cleared_up_to(&self) -> u64 {
+        if self.is_wary() { self.review.vetted } else { u64::MAX }
+    }
+
+    /// A flood shows as more than a block's worth waiting, or as many transfers parked at once.
+    pub(super) fn watch_for_flood(&mut self) {
+        let crowd = MAX_TRANSFERS.min(self.config.capacity / 2);
+        if self.shelves.outbox.len() > crowd || self.review.parked > crowd / 10 {
+            self.review.wary_until = self.clock + WARY_BLOCKS;
+        }
+    }
+
+    /// Adds the senders of the entries after `place` that are `age` blocks old, and returns the
+    /// last one's place.
+    fn gather(
+        &self,
+        mut place: u64,
+        age: u64,
+        limit: usize,
+        senders: &mut HashSet<Address>,
+    ) -> u64 {
+        for (next, id) in self.shelves.outbox.range(place + 1..) {
             let entry = self.shelves.indexed(id);
-            if entry.since + patience > self.clock || senders.len() == limit {
+            if entry.since + age > self.clock || senders.len() == limit {
                 break;
             }
             senders.insert(entry.transfer.from);
-            self.review.place = *place;
+            place = *next;
         }
-        if senders.len() < limit && self.review.began + LINGER_BLOCKS <= self.clock {
-            self.review = Cursor { place: 0, began: self.clock };
-        }
-        senders.into_iter().collect()
+        place
+    }
+
+    fn lingers_after(&self, place: u64) -> bool {
+        self.gather(place, LINGER_BLOCKS, 1, &mut HashSet::new()) > place
     }
 
     /// Judges a sender's transfers by its account at a final height.
@@ -67,6 +121,7 @@ impl Pool {
                 blocked.push(id);
             }
         }
+        self.review.parked += blocked.len();
         for id in blocked {
             let born = self.shelves.indexed(&id).born;
             if born + self.config.parked_blocks <= self.clock {
@@ -79,8 +134,7 @@ impl Pool {
 
     /// A young transfer behind a gap may only be waiting for one that went to another node.
     fn is_overdue(&self, id: &TransferId, stuck: bool) -> bool {
-        let crowded = self.shelves.outbox.len() > self.config.capacity / 4;
-        (crowded && stuck) || self.shelves.indexed(id).since + LINGER_BLOCKS <= self.clock
+        (self.is_wary() && stuck) || self.shelves.indexed(id).since + LINGER_BLOCKS <= self.clock
     }
 
     pub(super) fn account_changed(&mut self, address: &Address) {
@@ -101,7 +155,10 @@ impl Pool {
         woken.into_iter().for_each(|(_, id)| self.move_to(id, Shelf::Outbox));
     }
 
+    /// Called once a block.
     pub(super) fn expire_parked(&mut self) {
+        self.watch_for_flood();
+        self.review.parked = 0;
         while let Some((_, &id)) = self.shelves.parked.first_key_value()
             && self.shelves.indexed(&id).since + self.config.parked_blocks <= self.clock
         {

@@ -20,7 +20,7 @@ impl Pool {
 
     /// Shows every lingering sender the same account.
     fn review_all(&mut self, balance: u64, nonce: u64) {
-        for address in self.lingering(usize::MAX) {
+        for address in self.due_for_review(usize::MAX) {
             self.review(&address, Account { balance, nonce }, self.height);
         }
     }
@@ -72,12 +72,12 @@ fn only_lingering_transfers_cost_a_look_at_the_state() {
     let mut pool = Pool::new(CONFIG);
     pool.add_own(&[pay(1, 9, 1, 0)]).unwrap();
     pool.pass(LINGER_BLOCKS - 1);
-    assert_eq!(pool.lingering(10), []);
+    assert_eq!(pool.due_for_review(10), []);
     pool.pass(1);
-    assert_eq!(pool.lingering(10), [address(1)]);
+    assert_eq!(pool.due_for_review(10), [address(1)]);
     // The account could not be had, so it is asked for again.
     pool.pass(LINGER_BLOCKS);
-    assert_eq!(pool.lingering(10), [address(1)]);
+    assert_eq!(pool.due_for_review(10), [address(1)]);
 }
 
 #[test]
@@ -198,4 +198,29 @@ fn another_signature_on_a_held_transfer_is_not_vouched_for() {
     assert!(pool.holds(&sent));
     sent.1.signature.0[0] = 1;
     assert!(!pool.holds(&sent));
+}
+
+#[test]
+fn under_a_flood_only_what_has_been_reviewed_is_passed_on() {
+    let mut pool = Pool::new(CONFIG);
+    let review = |pool: &mut Pool| {
+        for sender in pool.due_for_review(usize::MAX) {
+            let balance = u64::from(sender == address(1));
+            // The account of sender 2 cannot be had.
+            if sender != address(2) {
+                pool.review(&sender, Account { balance, nonce: 0 }, pool.height);
+            }
+        }
+    };
+    let passed_on = |pool: &Pool| pool.outbox_after(0).map(|(_, it)| *it).collect::<Vec<_>>();
+    let sent: Vec<_> = (1..=30).map(|from| pay(from, 0, 1, 0)).collect();
+    pool.add_own(&sent).unwrap();
+    assert!(passed_on(&pool).is_empty() && pool.candidates(100).is_empty());
+    (0..2).for_each(|_| review(&mut pool));
+    assert_eq!(passed_on(&pool), [sent[0].1, sent[1].1]);
+    assert_eq!(pool.candidates(100), passed_on(&pool));
+
+    pool.pass(100);
+    pool.add_own(&[pay(50, 0, 1, 0)]).unwrap();
+    assert_eq!(passed_on(&pool).len(), 3);
 }

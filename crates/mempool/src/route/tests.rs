@@ -96,6 +96,7 @@ fn what_a_full_leader_did_not_take_comes_again() {
 fn a_backlog_goes_in_bounded_batches_and_a_bounded_number_a_turn() {
     let mut bench = Bench::new(TURN_LIMIT as u64 + 1000);
     bench.turns.truncate(1);
+    (0..2).for_each(|_| drop(bench.pool.due_for_review(usize::MAX)));
     let sent = bench.run(1000, COMING);
     assert!(sent.iter().all(|(_, count)| *count <= BATCH));
     assert_eq!(sent.iter().map(|(_, count)| count).sum::<usize>(), TURN_LIMIT);
