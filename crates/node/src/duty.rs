@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_consensus::{Event, Step};
 use kestrel_ledger::MeshKey;
-use kestrel_sync::Server;
+use kestrel_sync::{Server, Syncer};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::timeout;
@@ -20,14 +20,15 @@ const LONGEST_WAIT: Duration = Duration::from_secs(20);
 /// Watches this node's votes.
 pub struct Duty {
     server: Server,
+    syncer: Syncer,
     /// The newest proposal's epoch and view, and when it was first seen.
     proposal: Mutex<Option<((u64, u64), Instant)>>,
     voted: SetOnce<()>,
 }
 
 impl Duty {
-    pub fn new(server: Server) -> Self {
-        Self { server, proposal: Mutex::default(), voted: SetOnce::new() }
+    pub fn new(server: Server, syncer: Syncer) -> Self {
+        Self { server, syncer, proposal: Mutex::default(), voted: SetOnce::new() }
     }
 
     pub fn observe(&self, event: &Event) {
@@ -35,6 +36,7 @@ impl Duty {
         match *event {
             Event::Proposal { epoch, view, .. } if proposal.map(|p| p.0) < Some((epoch, view)) => {
                 *proposal = Some(((epoch, view), Instant::now()));
+                self.syncer.expect_block();
             }
             Event::Vote { step: Step::Notarize, epoch, view, .. } => match *proposal {
                 Some((round, seen)) if round == (epoch, view) && seen.elapsed() < LATE => {

@@ -110,7 +110,7 @@ impl Node {
             state.syncer.release_fill();
             state.syncer.completed().await;
         }
-        let duty = Arc::new(Duty::new(server.clone()));
+        let duty = Arc::new(Duty::new(server.clone(), state.syncer.clone()));
         let validator = Validator {
             genesis: home.genesis.clone(),
             state: state.clone(),

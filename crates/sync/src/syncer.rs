@@ -185,6 +185,12 @@ impl Syncer {
         let _ = self.commands.send(Command::Release);
     }
 
+    /// Says that a block has been proposed. The fill then keeps off the link until its witness is
+    /// asked for, and around the time when the next is due. Calling it is optional.
+    pub fn expect_block(&self) {
+        let _ = self.commands.send(Command::Proposal);
+    }
+
     /// Waits until the store holds the whole state.
     pub async fn completed(&self) {
         if !self.shared.store.is_complete() {

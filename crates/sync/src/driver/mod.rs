@@ -36,6 +36,7 @@ const SIZE_DEADLINE: Duration = Duration::from_secs(1);
 pub(crate) enum Command {
     Load(Load<Waiter>),
     Release,
+    Proposal,
 }
 
 pub(crate) type Waiter = oneshot::Sender<Delivery>;
@@ -146,6 +147,7 @@ impl<T: Transport> Driver<T> {
                 self.refresh(now);
                 self.lookups.on_load(now, load, &mut self.peers);
             }
+            Command::Proposal => self.fill.iter_mut().for_each(|fill| fill.on_proposal(now)),
             Command::Release => self.fill.iter_mut().for_each(Fill::release),
         }
     }

@@ -6,6 +6,7 @@
 
 mod pace;
 mod plan;
+mod rhythm;
 mod sources;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -16,6 +17,7 @@ use kestrel_trie::{Key, NodeId, Position};
 use self::pace::Pace;
 use self::plan::Plan;
 pub(crate) use self::plan::{Pass, estimate_size};
+use self::rhythm::Rhythm;
 use self::sources::Sources;
 use crate::check::Failure;
 use crate::peers::{Fault, PeerId, Peers};
@@ -119,6 +121,7 @@ pub(crate) struct Fill {
     flights: BTreeMap<Position, Flight>,
     sources: Sources,
     pace: Pace,
+    rhythm: Rhythm,
     last_arrival: Option<Instant>,
     /// The bytes left until it must be released.
     allowance: Option<u64>,
@@ -136,6 +139,7 @@ impl Fill {
             flights: BTreeMap::new(),
             sources: Sources::default(),
             pace: Pace::new(),
+            rhythm: Rhythm::default(),
             last_arrival: None,
             allowance: Some(ALLOWANCE),
         }
@@ -143,6 +147,10 @@ impl Fill {
 
     pub fn release(&mut self) {
         self.allowance = None;
+    }
+
+    pub fn on_proposal(&mut self, now: Instant) {
+        self.rhythm.on_proposal(now);
     }
 
     pub fn window(&self) -> usize {
@@ -282,7 +290,7 @@ impl Fill {
     /// What to do now, while the store is incomplete. With `hold`, the link is wanted for a witness.
     pub fn poll(&mut self, now: Instant, hold: bool, peers: &mut Peers) -> Vec<Action> {
         self.queue.retain(|chunk| now < chunk.surveyed + STALE);
-        let mut actions = Vec::new();
+        let (hold, mut actions) = (hold || self.rhythm.holds(now), Vec::new());
         while !hold && let Some(fetch) = self.next_fetch(now, peers) {
             actions.push(Action::Fetch(fetch));
         }

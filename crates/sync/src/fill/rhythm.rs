@@ -1,0 +1,39 @@
+//! When the fill keeps off the link for the sake of a block that is coming.
+//!
+//! To stop when a witness is asked for is too late: a whole window of chunks is then on its way.
+//! Worse, servers put the fill aside while they execute the same block, and then send all of it
+//! together with the witness. Blocks come at a steady rate, so the fill can stop beforehand.
+
+use std::time::{Duration, Instant};
+
+/// From the first sight of a proposal until its witness is asked for.
+const AFTER: Duration = Duration::from_millis(150);
+/// On either side of when the next proposal is expected.
+const AROUND: Duration = Duration::from_millis(100);
+/// Proposals that come faster are not made way for, or the fill would never run.
+const LEAST_PERIOD: Duration = Duration::from_millis(600);
+const MOST_PERIOD: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Rhythm {
+    last: Option<Instant>,
+    period: Option<Duration>,
+}
+
+impl Rhythm {
+    pub fn on_proposal(&mut self, now: Instant) {
+        let gap = self.last.map(|last| now - last);
+        if gap.is_some_and(|gap| gap < LEAST_PERIOD) {
+            return;
+        }
+        self.last = Some(now);
+        if let Some(gap) = gap.filter(|gap| *gap <= MOST_PERIOD) {
+            self.period = Some(self.period.map_or(gap, |old| (3 * old + gap.min(old * 3 / 2)) / 4));
+        }
+    }
+
+    pub fn holds(&self, now: Instant) -> bool {
+        let Some(since) = self.last.map(|last| now - last) else { return false };
+        since < AFTER || self.period.is_some_and(|period| since.abs_diff(period) < AROUND)
+    }
+}
