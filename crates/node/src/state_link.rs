@@ -10,11 +10,14 @@ use kestrel_sync::{Lane, Server, Transport, Unreachable};
 const STATE: ServiceId =
     ServiceId::new("state").max_request(MAX_REQUEST_BYTES).max_reply(MAX_REPLY_BYTES);
 
+/// A caller can make up any number of instances, so one address gets at most so many fair shares.
+const SHARES: u64 = 8;
+
 /// Answers other nodes' requests for state from now on.
 pub fn serve(network: &Network, server: Server) {
     network.register(STATE, move |caller: Caller, _, request| {
         let server = server.clone();
-        async move { server.handle(caller, request).await }
+        async move { server.handle((caller.ip, caller.instance % SHARES), request).await }
     });
 }
 

@@ -37,3 +37,35 @@ impl Rhythm {
         since < AFTER || self.period.is_some_and(|period| since.abs_diff(period) < AROUND)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The milliseconds of the last 2 s in which the fill is held, with a proposal every `gap`
+    /// until `until`.
+    fn held(gap: u64, until: u64) -> Vec<u64> {
+        let (start, mut rhythm) = (Instant::now(), Rhythm::default());
+        let holds = |&tick: &u64| {
+            let now = start + Duration::from_millis(tick);
+            if tick % gap == 0 && tick < until {
+                rhythm.on_proposal(now);
+            }
+            tick >= 8000 && rhythm.holds(now)
+        };
+        (0..10_000).filter(holds).collect()
+    }
+
+    #[test]
+    fn the_fill_stops_shortly_before_and_after_each_proposal() {
+        let held = held(1000, 10_000);
+        assert!([8000, 8149, 8901, 9000].iter().all(|tick| held.contains(tick)));
+        assert!(![8150, 8500, 8900].iter().any(|tick| held.contains(tick)));
+    }
+
+    #[test]
+    fn neither_a_rush_of_proposals_nor_a_halt_stops_the_fill() {
+        assert!(held(50, 10_000).len() < 1000);
+        assert!(held(1000, 6000).is_empty());
+    }
+}

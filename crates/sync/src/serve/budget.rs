@@ -18,6 +18,8 @@ const BURST: [Duration; 3] =
 /// The least share of each budget that is left while this node's own votes are late. Witnesses keep
 /// most of theirs, since other validators' votes wait for them.
 const LEAST_SHARE: [f64; 3] = [0.5, 0.125, 0.0625];
+/// A long rush of witnesses must not leave queries and the fill in debt for long after.
+const MOST_PASSED_ON: Duration = Duration::from_secs(2);
 const REGAINED_A_SECOND: f64 = 0.1;
 /// Requests being served or parked, for each purpose.
 const MAX_OPEN: usize = 512;
@@ -98,9 +100,9 @@ impl Budget {
         if crowded || owed > burst || (owed > burst / 2 && !within_share()) {
             return Err(owed.saturating_sub(burst / 2).max(Duration::from_millis(20)));
         }
-        let ticket = Ticket { caller, purpose, deposit: self.seconds(estimate) };
-        self.charge(now, &ticket, ticket.deposit, Debt::add);
+        let ticket = Ticket { caller, purpose, deposit: self.seconds(estimate, purpose as usize) };
         let account = &mut self.accounts[purpose as usize];
+        account.debt.add(now, ticket.deposit);
         let own = account.callers.entry(caller).or_default();
         own.had += ticket.deposit.as_secs_f64();
         own.open += 1;
@@ -110,10 +112,14 @@ impl Budget {
 
     /// The request is over, and this is what it really took.
     pub fn settle(&mut self, now: Instant, ticket: Ticket, cost: Cost) {
-        let spent = self.seconds(cost);
-        self.charge(now, &ticket, spent, Debt::add);
-        self.charge(now, &ticket, ticket.deposit, Debt::refund);
+        for lesser in ticket.purpose as usize + 1..self.accounts.len() {
+            let (spent, debt) = (self.seconds(cost, lesser), &mut self.accounts[lesser].debt);
+            debt.add(now, spent.min(MOST_PASSED_ON.saturating_sub(debt.owed(now))));
+        }
+        let spent = self.seconds(cost, ticket.purpose as usize);
         let account = &mut self.accounts[ticket.purpose as usize];
+        account.debt.add(now, spent);
+        account.debt.refund(now, ticket.deposit);
         let own = account.callers.entry(ticket.caller).or_default();
         own.had = (own.had + spent.as_secs_f64() - ticket.deposit.as_secs_f64()).max(0.0);
         own.open -= 1;
@@ -125,26 +131,10 @@ impl Budget {
         self.share = (self.share / 2.0).max(LEAST_SHARE[Purpose::Fill as usize]);
     }
 
-    /// How much of one second's budget `cost` is.
-    fn seconds(&self, cost: Cost) -> Duration {
+    /// How many seconds of an account's budget `cost` is.
+    fn seconds(&self, cost: Cost, account: usize) -> Duration {
         let for_bytes = Duration::from_secs_f64(cost.bytes as f64 / self.bytes_a_second);
-        for_bytes.max(cost.cpu.div_f64(self.cores))
-    }
-
-    fn charge(
-        &mut self,
-        now: Instant,
-        ticket: &Ticket,
-        seconds: Duration,
-        apply: fn(&mut Debt, Instant, Duration),
-    ) {
-        let accounts = self.accounts.iter_mut().zip(LEAST_SHARE);
-        for (account, least) in accounts.skip(ticket.purpose as usize) {
-            apply(&mut account.debt, now, seconds.div_f64(self.share.max(least)));
-            // A long rush of witnesses must not leave the fill with a debt for long after.
-            let excess = account.debt.owed(now).saturating_sub(2 * BURST[0]);
-            account.debt.refund(now, excess);
-        }
+        for_bytes.max(cost.cpu.div_f64(self.cores)).div_f64(self.share.max(LEAST_SHARE[account]))
     }
 
     fn age(&mut self, now: Instant) {

@@ -10,4 +10,5 @@ mod fill;
 mod loads;
 mod net;
 mod seeds;
+mod serve;
 mod world;
