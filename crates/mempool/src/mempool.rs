@@ -166,6 +166,9 @@ impl Mempool {
     fn admit(&self, transfers: &[Transfer]) -> Result<Vec<(usize, Rejection)>, Full> {
         let batch = identify(transfers);
         let pool = self.0.pool.lock();
+        if pool.is_swamped() {
+            return Err(Full::Pool);
+        }
         let mut verdicts: Vec<_> = batch.iter().map(|it| pool.rejection(it)).collect();
         let (places, unchecked): (Vec<usize>, Vec<Transfer>) = (0..batch.len())
             .filter(|&index| !pool.holds(&batch[index]))

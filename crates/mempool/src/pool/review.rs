@@ -24,6 +24,9 @@ pub(super) const LINGER_BLOCKS: u64 = 4;
 /// Blocks for which the pool stays wary after the last sign of a flood.
 const WARY_BLOCKS: u64 = 16;
 
+/// The most transfers that wait for a wary pool's review: a fraction of a second's work.
+pub(super) const UNREVIEWED: usize = 4096;
+
 /// How far reviews have come, by places in the outbox.
 #[derive(Default)]
 pub(super) struct Progress {
@@ -61,6 +64,13 @@ impl Pool {
     /// Whether each transfer is reviewed before it is forwarded or proposed.
     pub fn is_wary(&self) -> bool {
         self.clock < self.review.wary_until
+    }
+
+    /// Whether transfers arrive faster than a wary pool can review them. Taking more would only
+    /// make all of them late.
+    pub fn is_swamped(&self) -> bool {
+        let mut unreviewed = self.shelves.outbox.range(self.review.asked + 1..);
+        self.is_wary() && unreviewed.nth(UNREVIEWED).is_some()
     }
 
     /// The place in the outbox up to which transfers may be passed on.

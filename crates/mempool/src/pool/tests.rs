@@ -1,6 +1,9 @@
-use kestrel_ledger::Account;
+use kestrel_ledger::{Account, MAX_TRANSFERS};
 
-use super::{review::LINGER_BLOCKS, *};
+use super::{
+    review::{LINGER_BLOCKS, UNREVIEWED},
+    *,
+};
 use crate::testing::{address, pay};
 
 const CONFIG: Config = Config { capacity: 40, per_sender: 10, parked_blocks: 20, remembered: 100 };
@@ -223,4 +226,16 @@ fn under_a_flood_only_what_has_been_reviewed_is_passed_on() {
     pool.pass(100);
     pool.add_own(&[pay(50, 0, 1, 0)]).unwrap();
     assert_eq!(passed_on(&pool).len(), 3);
+}
+
+#[test]
+fn a_pool_is_swamped_only_until_its_reviews_catch_up() {
+    let mut pool = Pool::new(Config::default());
+    let sent: Vec<_> = (0..=MAX_TRANSFERS as u64).map(|from| pay(from, 0, 1, 0)).collect();
+    pool.add_own(&sent[1..]).unwrap();
+    assert!(!pool.is_swamped());
+    pool.add_own(&sent[..1]).unwrap();
+    assert!(pool.is_swamped());
+    pool.due_for_review(sent.len() - UNREVIEWED);
+    assert!(!pool.is_swamped());
 }

@@ -39,8 +39,8 @@ function drawStatus(status) {
   for (const phase of $("phases").children) phase.ariaCurrent = phase.dataset.phase === status.phase;
   show("identity", `${status.role} on chain ${status.chain_id.slice(0, 8)}`);
   show("height", status.height === null ? "–" : count(status.height));
-  const lag = status.lag ? `${count(status.lag)} behind the newest block` : "At the newest block";
-  show("lag", status.ready || status.lag ? lag : "Not in touch with the chain");
+  const lag = status.lag > 1 ? `${count(status.lag)} behind the newest block` : "In step with the chain";
+  show("lag", status.ready || status.lag > 1 ? lag : "Not in touch with the chain");
   show("duty", duty(status));
   const uptime = span(Math.max(0, Date.now() - status.started_ms) / 1000);
   show("uptime", `${status.ready ? "Answering" : "Refusing"} queries, up ${uptime}`);
@@ -50,7 +50,8 @@ function drawStatus(status) {
   show("received", size(status.bytes_received));
   show("sent", `${size(status.bytes_sent)} sent`);
   const purposes = Object.entries(status.bytes_by_purpose);
-  fillTable("traffic", purposes.map(([name, { received, sent }]) => [name, size(received), size(sent)]));
+  const used = purposes.filter(([, { received, sent }]) => received + sent > 0);
+  fillTable("traffic", used.map(([name, { received, sent }]) => [name.replace("_", " "), size(received), size(sent)]));
 }
 
 function drawMap(held) {
