@@ -40,6 +40,8 @@ pub struct Facts {
 pub struct NodeFacts {
     /// Whether it was last started without `--misbehave`.
     honest: bool,
+    /// Whether its disk has been full since it was last started, so that it may stop.
+    may_stop: bool,
     /// Its first-step votes: when it first voted for each block, and with which root.
     pub votes: HashMap<Digest, (Time, Hash)>,
     /// What it signed in each epoch and view, in the first step or not. A `finalize` and a
@@ -87,9 +89,15 @@ impl Facts {
         self.latest = self.latest.max(t);
         match entry {
             Entry::Step(done) => {
-                if let Action::Start(launch) = &done.step.action {
-                    let honest = launch.misbehave.is_empty();
-                    done.nodes.iter().for_each(|node| self.nodes[*node].honest = honest);
+                for &node in &done.nodes {
+                    let node = &mut self.nodes[node];
+                    match &done.step.action {
+                        Action::Start(launch) => {
+                            (node.honest, node.may_stop) = (launch.misbehave.is_empty(), false);
+                        }
+                        Action::Disk(disk) => node.may_stop |= disk.full,
+                        _ => {}
+                    }
                 }
                 self.steps.push((t, *done));
             }
@@ -126,7 +134,9 @@ impl Facts {
                 self.nodes[query.node].queries.push((t, query));
             }
             Entry::Audit(audit) => self.nodes[audit.node].audits.push(audit),
-            Entry::Exit { node, how } => self.failures.push(format!("node {node} ended: {how}")),
+            Entry::Exit { node, how } if !self.nodes[node].may_stop => {
+                self.failures.push(format!("node {node} ended: {how}"))
+            }
             Entry::Failure { why } => self.failures.push(why),
             Entry::Finish => self.finish = Some(t),
             _ => {}

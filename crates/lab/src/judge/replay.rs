@@ -78,7 +78,9 @@ impl Replay {
     pub fn agrees(&self, number: Number, answer: &AccountAnswer) -> bool {
         let height = answer.height;
         let right = |root| AccountAnswer::new(height, root, self.account(number, height));
-        self.root(height).is_some_and(|root| *answer == right(root))
+        // Proofs are left to the checker.
+        let said = AccountAnswer { proof: None, ..answer.clone() };
+        self.root(height).is_some_and(|root| said == right(root))
     }
 
     /// When each valid transfer was due, and the height that took it.

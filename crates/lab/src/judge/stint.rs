@@ -91,7 +91,7 @@ pub fn stints(facts: &Facts) -> Vec<Stint> {
                     state.paused = true;
                     None
                 }
-                Action::Partition { .. } => {
+                Action::Partition { .. } | Action::Disk(_) | Action::Skew { .. } => {
                     cut_off.insert(node);
                     None
                 }

@@ -104,7 +104,14 @@ impl Story {
             true => answer(asked as u64 - 1),
             false => Reply::Error(ApiError::not_yet("starting")),
         };
-        let query = Query { node: JOINER, asked, purpose: Purpose::Cold, account: 1, reply };
+        let query = Query {
+            node: JOINER,
+            asked,
+            purpose: Purpose::Cold,
+            account: 1,
+            min_height: None,
+            reply,
+        };
         self.add(asked + 0.125, Entry::Query(query));
     }
 

@@ -7,6 +7,7 @@ mod claim;
 mod disk;
 mod operator;
 mod processes;
+mod shim;
 
 use std::{
     fs::{self, File},
@@ -20,7 +21,7 @@ use nix::sys::signal::Signal;
 use rand::Rng;
 
 pub use self::child::Confine;
-use self::{child::Scratch, claim::Claims, processes::Processes};
+use self::{child::Scratch, claim::Claims, processes::Processes, shim::Shim};
 use crate::{
     lab::Lab,
     links::{self, Switch},
@@ -45,6 +46,7 @@ pub struct Options {
 pub struct Local {
     processes: Arc<Processes>,
     switch: Option<Arc<Switch>>,
+    shim: Option<Shim>,
     pub cores: Vec<Vec<usize>>,
     kestrel: PathBuf,
     logs: PathBuf,
@@ -81,10 +83,13 @@ impl Local {
         };
         let switch =
             scenario.links_needed().map(|links| Switch::start(&links, network)).transpose()?;
+        let shimmed = scenario.timeline.iter().any(|step| step.action.needs_shim());
+        let shim = shimmed.then(|| Shim::build(&scratch.path, network.nodes())).transpose()?;
         let processes = Arc::new(Processes::new(network.nodes()));
         let local = Self {
             processes,
             switch,
+            shim,
             cores,
             kestrel,
             logs: logs.to_owned(),
@@ -148,6 +153,7 @@ impl Local {
             nodes.iter().try_for_each(|&node| act(node).with_context(|| format!("node {node}")))
         };
         let paths = || self.switch.as_ref().map(|switch| switch.paths());
+        let shim = || self.shim.as_ref().context("the nodes run without the shim");
         match action {
             Action::Start(launch) => each(&mut |node| self.start(node, launch))?,
             Action::Kill {} => self.processes.kill(nodes),
@@ -174,13 +180,23 @@ impl Local {
                 let mut paths = paths().context("loss needs links")?;
                 nodes.iter().for_each(|&node| paths.lose(node, *share));
             }
-            Action::Heal {} => paths().into_iter().for_each(|mut paths| paths.heal()),
+            Action::Disk(disk) => each(&mut |node| shim()?.spoil(node, &self.data(node), disk))?,
+            Action::Skew { seconds } => each(&mut |node| shim()?.skew(node, *seconds))?,
+            Action::Heal {} => {
+                paths().into_iter().for_each(|mut paths| paths.heal());
+                self.shim.iter().try_for_each(Shim::heal)?;
+            }
             Action::Init { peers } => each(&mut |node| self.init(node, peers))?,
             Action::AddValidator {} => each(&mut |node| self.add_validator(lab, node))?,
             Action::RemoveValidator { force } => {
                 each(&mut |node| self.remove_validator(lab, node, *force))?;
             }
-            Action::Wait(_) | Action::Measure {} | Action::Probe {} | Action::Audit {} => {
+            Action::Wait(_)
+            | Action::Measure {}
+            | Action::Probe {}
+            | Action::Audit {}
+            | Action::Reread {}
+            | Action::Recover {} => {
                 bail!("this step does nothing to nodes")
             }
         }
@@ -192,6 +208,7 @@ impl Local {
         let network = self.switch.as_ref().map(|switch| switch.namespace(node));
         let mut command = Confine::command(&self.kestrel, &self.cores[node], network);
         command.args(["run", "--home"]).arg(self.home(node)).args(launch.arguments());
+        self.shim.iter().for_each(|shim| shim.preload(node, &mut command));
         self.processes.spawn(node, command.stdout(log.try_clone()?).stderr(log))
     }
 

@@ -69,6 +69,12 @@ pub enum Entry {
         block: Block,
         transfers: Vec<Included>,
     },
+    /// A block that was read again, whole, from a node's history.
+    History {
+        node: Node,
+        height: u64,
+        hash: Digest,
+    },
     Query(Query),
     Audit(Audit),
     /// The timeline could not go on.
@@ -213,6 +219,9 @@ pub struct Query {
     pub asked: Time,
     pub purpose: Purpose,
     pub account: Number,
+    /// Present if it was asked with this `min_height`, and with `proof=true`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub min_height: Option<u64>,
     pub reply: Reply<Box<AccountAnswer>>,
 }
 

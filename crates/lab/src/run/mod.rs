@@ -78,6 +78,9 @@ struct Changes {
     /// Multiplies the seconds of every wait
     #[arg(long, value_name = "X", default_value_t = 1.0)]
     time_scale: f64,
+    /// Drops the limits, and waits only until nodes are working where it would wait for duty
+    #[arg(long)]
+    untimed: bool,
     /// Any other key, such as watch.cold_queries=2000 or timeline.join.fill=false
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Override>,
@@ -93,7 +96,12 @@ impl Changes {
             ("load.rate", self.rate),
         ];
         let sizes = sizes.into_iter().filter_map(|(key, size)| Some(Override::new(key, size?)));
-        scenario::read(path, &sizes.chain(self.set.clone()).collect::<Vec<_>>(), self.time_scale)
+        let overrides: Vec<_> = sizes.chain(self.set.clone()).collect();
+        let mut scenario = scenario::read(path, &overrides, self.time_scale)?;
+        if self.untimed {
+            scenario.drop_times();
+        }
+        Ok(scenario)
     }
 }
 

@@ -19,6 +19,7 @@ pub struct Roster {
     network: Network,
     lives: Vec<Life>,
     validators: BTreeSet<Node>,
+    liars: BTreeSet<Node>,
     same: Vec<Node>,
     /// Only the network knows this, so the caller looks it up before a step that needs it.
     pub leader: Option<Node>,
@@ -30,6 +31,7 @@ impl Roster {
             lives: vec![Life::Unborn; network.nodes()],
             validators: (0..network.validators).collect(),
             network: network.clone(),
+            liars: BTreeSet::new(),
             same: Vec::new(),
             leader: None,
         }
@@ -85,6 +87,9 @@ impl Roster {
             }
             Group::Any => self.running().into_iter().sample(rng, 1),
             Group::Running => self.running(),
+            Group::Honest => {
+                self.running().into_iter().filter(|node| !self.liars.contains(node)).collect()
+            }
             Group::Killed => self.living(Life::Killed),
             Group::Paused => self.living(Life::Paused),
             Group::Same => self.same.clone(),
@@ -106,7 +111,12 @@ impl Roster {
     pub fn apply(&mut self, action: &Action, nodes: &[Node]) {
         for &node in nodes {
             match action {
-                Action::Start(_) | Action::Resume {} => self.lives[node] = Life::Running,
+                Action::Start(launch) => {
+                    self.lives[node] = Life::Running;
+                    self.liars.remove(&node);
+                    self.liars.extend((!launch.misbehave.is_empty()).then_some(node));
+                }
+                Action::Resume {} => self.lives[node] = Life::Running,
                 Action::Pause {} => self.lives[node] = Life::Paused,
                 Action::Kill {} => self.lives[node] = Life::Killed,
                 Action::AddValidator {} => drop(self.validators.insert(node)),

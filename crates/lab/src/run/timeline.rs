@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::try_join_all, stream};
 use rand_chacha::ChaCha8Rng;
 use tokio::{
     signal::unix::{SignalKind, signal},
@@ -115,6 +115,9 @@ impl<'a> Director<'a> {
                 wait::wait(&self.lab, until, &nodes, planned).await?;
             }
             Action::Audit {} => self.audit(&nodes).await?,
+            Action::Reread {} => {
+                try_join_all(nodes.iter().map(|node| watch::reread(&self.lab, *node))).await?;
+            }
             Action::Measure {} | Action::Probe {} => {}
             _ => return self.act(step, nodes).await,
         }

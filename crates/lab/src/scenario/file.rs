@@ -7,7 +7,7 @@ use std::{fs, path::Path, str::FromStr};
 use anyhow::{Context, Result, bail, ensure};
 use toml::{Table, Value};
 
-use super::{Action, Scenario};
+use super::{Action, Scenario, Step};
 
 const MAX_ANCESTORS: usize = 8;
 
@@ -58,6 +58,7 @@ pub fn read(path: &Path, overrides: &[Override], time_scale: f64) -> Result<Scen
     let mut scenario: Scenario =
         value.try_into().with_context(|| format!("in {}", path.display()))?;
     scenario.check()?;
+    scenario.timeline = scenario.timeline.into_iter().flat_map(Step::spelt_out).collect();
     for (index, step) in scenario.timeline.iter_mut().enumerate() {
         ensure!(step.who.is_some() || !step.action.needs_nodes(), "step {index} needs `who`");
         if let Action::Wait(wait) = &mut step.action {

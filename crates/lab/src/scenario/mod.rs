@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     file::{Override, read},
-    step::{Action, Launch, Milestone, Step, Wait},
+    step::{Action, Disk, Launch, Milestone, Step, Wait},
     target::{Group, Target},
 };
 
@@ -175,6 +175,8 @@ pub struct Watch {
     pub streak: usize,
     /// Whether the record keeps the signatures of votes: with hundreds of nodes, most of its bytes.
     pub signatures: bool,
+    /// The share of probes that ask for a proof, and for a height that a good answer would have.
+    pub proofs: f64,
 }
 
 impl Default for Watch {
@@ -187,6 +189,7 @@ impl Default for Watch {
             audit: 3000,
             streak: 30,
             signatures: true,
+            proofs: 0.0,
         }
     }
 }
@@ -227,6 +230,18 @@ impl Scenario {
     pub fn links_needed(&self) -> Option<Links> {
         let needed = self.timeline.iter().any(|step| step.action.needs_links());
         self.links.clone().or_else(|| needed.then(Links::default))
+    }
+
+    /// Leaves only what holds however slow the machine is.
+    pub fn drop_times(&mut self) {
+        self.limits = Limits::default();
+        for step in &mut self.timeline {
+            if let Action::Wait(Wait { until: Some(until @ Milestone::Duty), .. }) =
+                &mut step.action
+            {
+                *until = Milestone::Working;
+            }
+        }
     }
 
     pub fn check(&self) -> Result<()> {

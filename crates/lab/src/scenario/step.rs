@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Node, Target};
+use super::{Group, Node, Target};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Step {
@@ -28,8 +28,12 @@ pub enum Action {
     Measure {},
     /// Measures nodes that are already running as if they had just started.
     Probe {},
+    /// Waits until every honest node is on duty and complete. See [`Step::spelt_out`].
+    Recover {},
     /// Cuts each node off, asks it for random accounts, and connects it again.
     Audit {},
+    /// Reads the whole history of blocks from each node.
+    Reread {},
     Start(Launch),
     /// SIGKILL.
     Kill {},
@@ -59,7 +63,12 @@ pub enum Action {
     Loss {
         share: f64,
     },
-    /// Ends all partitions and loss.
+    Disk(Disk),
+    /// Sets the nodes' wall clocks this far ahead, or behind if negative.
+    Skew {
+        seconds: f64,
+    },
+    /// Ends all partitions and loss, and all faults of disks and clocks.
     Heal {},
     /// Gives a stopped node a new home with new keys, that knows only genesis and these peers.
     Init {
@@ -70,6 +79,20 @@ pub enum Action {
         #[serde(default)]
         force: bool,
     },
+}
+
+/// What is wrong with a node's disk.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Disk {
+    /// Every write fails for lack of space. The node may stop.
+    pub full: bool,
+    /// Added to every sync.
+    pub sync_ms: u32,
+    /// No sync returns.
+    pub stuck: bool,
+    /// Only the files whose path in the node's data begins with this.
+    pub under: String,
 }
 
 /// How a node is started.
@@ -140,9 +163,26 @@ pub enum Milestone {
     Complete,
 }
 
+impl Step {
+    /// The steps that are played for this one.
+    pub fn spelt_out(self) -> Vec<Self> {
+        if self.action != (Action::Recover {}) {
+            return vec![self];
+        }
+        let wait = |until| Action::Wait(Wait { until: Some(until), ..Wait::default() });
+        let actions = [Action::Probe {}, wait(Milestone::Duty), wait(Milestone::Complete)];
+        let who = self.who.unwrap_or(Target::Group(Group::Honest));
+        actions.map(|action| Self { name: None, who: Some(who.clone()), action }).into()
+    }
+}
+
 impl Action {
     pub fn needs_links(&self) -> bool {
         matches!(self, Self::Partition { .. } | Self::Loss { .. })
+    }
+
+    pub fn needs_shim(&self) -> bool {
+        matches!(self, Self::Disk(_) | Self::Skew { .. })
     }
 
     /// Whether the step makes no sense without `who`.

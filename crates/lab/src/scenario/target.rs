@@ -45,6 +45,8 @@ pub enum Group {
     /// One running node, drawn at random.
     Any,
     Running,
+    /// Running, and not told to misbehave.
+    Honest,
     /// Nodes that ran, and are not running or paused now.
     Killed,
     Paused,

@@ -1,10 +1,11 @@
-//! Fetches every final block once, in order, from the nodes in turn.
+//! Fetches every final block once, in order, from the nodes in turn, and on demand again from one.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
+use anyhow::{Result, ensure};
 use kestrel_client::BlockAnswer;
 use serde_json::Value;
 use tokio::time::sleep;
@@ -18,6 +19,8 @@ use crate::{
 const PAUSE: Duration = Duration::from_millis(40);
 /// A node that is being measured is spared the work, unless the others fail this often.
 const TRIES_WITHOUT_MEASURED: usize = 5;
+/// For a node to fetch a block of its history from its peers.
+const REREAD_PATIENCE_S: f64 = 120.0;
 
 pub async fn fetch(lab: Arc<Lab>) {
     for height in 1.. {
@@ -35,6 +38,24 @@ pub async fn fetch(lab: Arc<Lab>) {
         }
         lab.fetched.store(height, Relaxed);
     }
+}
+
+/// Reads every block that is final so far from one node.
+pub async fn reread(lab: &Lab, node: Node) -> Result<()> {
+    for height in 1..=lab.head.load(Relaxed) {
+        let deadline = lab.now() + REREAD_PATIENCE_S;
+        let hash = loop {
+            match lab.nodes[node].client.raw_block(height).await {
+                Ok(block) => break block.digest(),
+                Err(error) => {
+                    ensure!(lab.now() < deadline, "node {node} lacks block {height}: {error}");
+                }
+            }
+            sleep(PAUSE).await;
+        };
+        lab.recorder.note(Entry::History { node, height, hash });
+    }
+    Ok(())
 }
 
 fn source(lab: &Lab, height: u64, tries: usize) -> Option<Node> {

@@ -15,7 +15,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-pub use self::queries::audit;
+pub use self::{blocks::reread, queries::audit};
 use crate::{lab::Lab, record::Entry, scenario::Node};
 
 /// No node can vote this soon after its API opens, so a start loses no vote.

@@ -21,6 +21,8 @@ use crate::{
 
 const PROBES: [Purpose; 5] =
     [Purpose::Cold, Purpose::Cold, Purpose::Cold, Purpose::Absent, Purpose::Changed];
+/// How many blocks a good answer may be behind.
+const MAX_LAG: u64 = 3;
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(10);
 const AUDIT_TRIES: usize = 3;
 const AUDIT_AT_ONCE: usize = 8;
@@ -76,8 +78,10 @@ pub async fn probe(lab: Arc<Lab>, node: Node) {
             };
             if measured || watched.up.load(Relaxed) {
                 let (lab, account) = (lab.clone(), picker.pick(purpose));
+                let proved = picker.rng.random::<f64>() < watch.proofs;
+                let min_height = proved.then(|| lab.head.load(Relaxed).saturating_sub(MAX_LAG));
                 tokio::spawn(async move {
-                    ask(&lab, &lab.nodes[node].client, node, purpose, account).await
+                    ask(&lab, &lab.nodes[node].client, node, purpose, account, min_height).await
                 });
             }
         }
@@ -98,14 +102,22 @@ async fn tick(schedule: &mut Option<Interval>) {
 }
 
 /// Records one query, and says whether it was answered.
-async fn ask(lab: &Lab, client: &Client, node: Node, purpose: Purpose, account: Number) -> bool {
+async fn ask(
+    lab: &Lab,
+    client: &Client,
+    node: Node,
+    purpose: Purpose,
+    account: Number,
+    min_height: Option<u64>,
+) -> bool {
     let address = lab.accounts.population.address(account);
-    let options = AccountQuery { stale: purpose == Purpose::Audit, ..AccountQuery::default() };
+    let options =
+        AccountQuery { stale: purpose == Purpose::Audit, min_height, proof: min_height.is_some() };
     let asked = lab.now();
     let answer = client.account(&address, options).await;
     let answered = answer.as_ref().map(|answer| lab.reached(node, answer.height)).is_ok();
     let reply = Reply::from(answer.map(Box::new));
-    lab.recorder.note(Entry::Query(Query { node, asked, purpose, account, reply }));
+    lab.recorder.note(Entry::Query(Query { node, asked, purpose, account, min_height, reply }));
     answered
 }
 
@@ -116,7 +128,7 @@ pub async fn audit(lab: &Lab, node: Node, isolated: bool) {
     let (began, before) = (lab.now(), client.status().await.ok());
     let insist = |account| async move {
         for _ in 0..AUDIT_TRIES {
-            if ask(lab, client, node, Purpose::Audit, account).await {
+            if ask(lab, client, node, Purpose::Audit, account, None).await {
                 return true;
             }
             sleep(Duration::from_millis(500)).await;

@@ -1,0 +1,71 @@
+//! Bad disks and wrong clocks for unmodified nodes, through a library that they preload.
+//!
+//! Each node maps a small file with its present faults, laid out as `struct faults` in `shim.c`.
+//! A fault therefore takes effect at once, and outlasts a restart.
+
+use std::{
+    fs::{self, File},
+    os::unix::{ffi::OsStrExt, fs::FileExt},
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use anyhow::{Context, Result};
+
+use super::operator;
+use crate::scenario::{Disk, Node};
+
+const SKEW_AT: u64 = 0;
+const DISK_AT: u64 = 8;
+const PREFIX_AT: u64 = 24;
+const SIZE: u64 = PREFIX_AT + 4096;
+const FOREVER: i64 = -1;
+
+pub struct Shim {
+    library: PathBuf,
+    faults: Vec<(PathBuf, File)>,
+}
+
+impl Shim {
+    /// Compiles the library into `folder`, with the C compiler that Rust links with.
+    pub fn build(folder: &Path, nodes: usize) -> Result<Self> {
+        let (source, library) = (folder.join("shim.c"), folder.join("shim.so"));
+        fs::write(&source, include_str!("shim.c"))?;
+        let mut cc = Command::new("cc");
+        cc.args(["-O2", "-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-ldl");
+        operator::output(&mut cc).context("faults of disks and clocks need a C compiler")?;
+        let create = |node| -> Result<_> {
+            let path = folder.join(format!("faults{node}"));
+            let file = File::create(&path)?;
+            file.set_len(SIZE)?;
+            Ok((path, file))
+        };
+        Ok(Self { library, faults: (0..nodes).map(create).collect::<Result<_>>()? })
+    }
+
+    pub fn preload(&self, node: Node, command: &mut Command) {
+        command.env("LD_PRELOAD", &self.library).env("KESTREL_LAB_FAULTS", &self.faults[node].0);
+    }
+
+    pub fn skew(&self, node: Node, seconds: f64) -> Result<()> {
+        self.set(node, SKEW_AT, &((seconds * 1e9) as i64).to_ne_bytes())
+    }
+
+    /// `data` is the node's data folder.
+    pub fn spoil(&self, node: Node, data: &Path, disk: &Disk) -> Result<()> {
+        // The kernel reports paths without links, and the folder itself may not exist yet.
+        let home = data.parent().context("the data has no home")?.canonicalize()?;
+        let prefix = home.join(data.file_name().unwrap_or_default()).join(&disk.under);
+        self.set(node, PREFIX_AT, &[prefix.as_os_str().as_bytes(), &[0]].concat())?;
+        let sync_ms = if disk.stuck { FOREVER } else { disk.sync_ms.into() };
+        self.set(node, DISK_AT, &[sync_ms, disk.full.into()].map(i64::to_ne_bytes).concat())
+    }
+
+    pub fn heal(&self) -> Result<()> {
+        (0..self.faults.len()).try_for_each(|node| self.set(node, 0, &[0; PREFIX_AT as usize]))
+    }
+
+    fn set(&self, node: Node, offset: u64, bytes: &[u8]) -> Result<()> {
+        Ok(self.faults[node].1.write_all_at(bytes, offset)?)
+    }
+}
