@@ -1,6 +1,7 @@
-//! The project's own commands: `cargo xtask test`, its last part `api`, and `cargo xtask demo`.
+//! The project's own commands: `cargo xtask test`, its part `api`, `demo`, `faults` and `check`.
 
 mod api;
+mod checker;
 
 use std::process::Command;
 
@@ -8,11 +9,15 @@ use anyhow::{Context, Result, bail, ensure};
 
 fn main() -> Result<()> {
     std::env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/.."))?;
+    let words: Vec<String> = std::env::args().skip(2).collect();
+    let rest: Vec<&str> = words.iter().map(String::as_str).collect();
     match std::env::args().nth(1).as_deref() {
         Some("test") => test(),
         Some("api") => api::check(),
         Some("demo") => demo(),
-        _ => bail!("usage: cargo xtask test | api | demo"),
+        Some("faults") => checker::faults(&rest),
+        Some("check") => checker::check(&rest),
+        _ => bail!("usage: cargo xtask test | api | demo | faults [--help] | check DIR"),
     }
 }
 
@@ -25,7 +30,8 @@ fn test() -> Result<()> {
     cargo("clippy --locked --workspace --all-targets -- -D warnings")?;
     cargo("clippy --locked --workspace --all-targets --all-features -- -D warnings")?;
     cargo("test --locked --workspace --all-features")?;
-    api::check()
+    api::check()?;
+    checker::test()
 }
 
 /// A small network under load, and a blank validator that joins it.

@@ -1,0 +1,1 @@
+"""Runs the scenarios in scenarios/faults side by side, and the checker on each record."""

@@ -1,0 +1,86 @@
+"""All that a judge of a promise may look at."""
+
+from bisect import bisect_right
+from collections.abc import Iterator
+from itertools import accumulate
+from math import inf
+
+from . import bls
+from .chain import Chain
+from .ledger import Proposal
+from .record import Record
+from .replay import Replay
+from .timeline import Timeline
+from .wire import Reader, varint
+
+#: How much later than another the lab may stamp a line that a node sent at the same moment.
+SLACK_S = 2.0
+#: For how long one piece of evidence keeps a node current (docs/network.md).
+CURRENT_S = 3.5
+
+
+class Evidence:
+    def __init__(self, record: Record, timeline: Timeline, chain: Chain, replay: Replay) -> None:
+        self.record, self.timeline, self.chain, self.replay = record, timeline, chain, replay
+        #: The first sight anywhere of each block, by its hash in hex.
+        self.first_sight: dict[str, dict] = {}
+        for event in sorted(record["proposal"] + record["vote"], key=lambda event: event["t"]):
+            if event.get("block"):
+                self.first_sight.setdefault(event["block"], event)
+        finals = list(self.honest("final"))
+        self._final_times = [event["t"] for event in finals]
+        self._heads = list(accumulate((event["height"] for event in finals), max))
+        self._proposals = chain.proposals()
+        self._new_keys: dict[tuple[int, float], bytes] = {}
+        self._find_new_keys()
+
+    def honest(self, kind: str) -> Iterator[dict]:
+        """The lines of one kind, less those from nodes that were told to misbehave."""
+        return (line for line in self.record[kind] if self.timeline.of(line).honest)
+
+    def head_at(self, time: float) -> int:
+        """The newest height that any honest node had called final."""
+        known = bisect_right(self._final_times, time)
+        return self._heads[known - 1] if known else 0
+
+    def final_at(self, height: int) -> float:
+        place = bisect_right(self._heads, height - 1)
+        return self._final_times[place] if place < len(self._heads) else inf
+
+    def vote_key(self, node: int, time: float) -> bytes | None:
+        founders, rekeyed = (
+            self.chain.genesis.validators,
+            self.timeline.at(time).nodes[node].rekeyed,
+        )
+        if node < len(founders) and rekeyed == -inf:
+            return founders[node].vote_key
+        return self._new_keys.get((node, rekeyed))
+
+    def proposal(self, vote: dict) -> Proposal | None:
+        if vote.get("proposal"):
+            return Proposal.read(Reader(bytes.fromhex(vote["proposal"])))
+        return self._proposals.get((vote["epoch"], vote["view"], bytes.fromhex(vote["block"])))
+
+    def signed(self, vote: dict) -> tuple[bytes, bytes] | None:
+        """A vote's message and signature, if the record has enough to tell them."""
+        if vote["step"] == "nullify":
+            subject = varint(vote["epoch"]) + varint(vote["view"])
+        else:
+            subject = (proposal := self.proposal(vote)) and proposal.encode()
+        if not (subject and vote["signature"]):
+            return None
+        message = self.chain.genesis.vote_message(vote["step"], subject)
+        return message, bytes.fromhex(vote["signature"])
+
+    def _find_new_keys(self) -> None:
+        """A node that joined the set later is known by the key under which its votes hold."""
+        for vote in self.record["vote"]:
+            if self.vote_key(vote["node"], vote["t"]) is None and (signed := self.signed(vote)):
+                for member in self.chain.set_of(vote["epoch"]).members:
+                    if bls.holds([member.vote_key], *signed):
+                        rekeyed = self.timeline.of(vote).rekeyed
+                        self._new_keys[vote["node"], rekeyed] = member.vote_key
+
+
+def who(line: dict) -> str:
+    return f"node {line['node']} at {line['t']:.2f} s"

@@ -1,0 +1,20 @@
+"""The judges. Each takes the evidence, and adds to the verdict under names in docs/promises.md."""
+
+from . import answers, recovery, saved, state, votes
+
+JUDGES = [
+    votes.signatures_hold,
+    votes.roots_are_computed,
+    votes.blocks_are_synced_first,
+    votes.no_vote_contradicts_another,
+    votes.old_disks_catch_up,
+    answers.answers_are_right,
+    answers.heights_are_final,
+    answers.returning_nodes_catch_up,
+    saved.everyone_names_one_chain,
+    saved.transfers_are_kept,
+    state.verified_state_is_kept,
+    state.complete_is_true,
+    recovery.nothing_stops,
+]
+TIMED_JUDGES = [answers.answers_are_fresh, recovery.nodes_return_to_duty]

@@ -1,0 +1,126 @@
+"""What an honest node may say about an account."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import accumulate
+from math import inf
+
+from .. import trie
+from ..evidence import CURRENT_S, SLACK_S, Evidence, who
+from ..replay import encode
+from ..verdict import Verdict
+from ..wire import Invalid, require
+
+
+def answers_are_right(evidence: Evidence, verdict: Verdict) -> None:
+    for query in evidence.honest("query"):
+        match query["reply"]:
+            case {"error": error}:
+                verdict.count("refusals")
+                if (error["code"], error["retryable"]) != ("not_yet_available", True):
+                    verdict.breaks("refusal", f"{who(query)} failed with {error['code']}")
+            case {"ok": answer}:
+                verdict.count("answers")
+                verdict.count("proofs", "min_height" in query)
+                try:
+                    _check(evidence, query, answer)
+                except Invalid as why:
+                    about = f"account {query['account']} at height {answer['height']}"
+                    verdict.breaks("right-answer", f"{who(query)}, {about}: {why}")
+
+
+def heights_are_final(evidence: Evidence, verdict: Verdict) -> None:
+    """An answer can be right, and still given before anyone could know."""
+    earliest = _earliest_finality(evidence)
+    for query, answer in _answered(evidence):
+        height = answer["height"]
+        if 0 < height < len(earliest) and query["t"] + SLACK_S < earliest[height]:
+            verdict.breaks("final-height", f"{who(query)} answered before {height} was final")
+
+
+def returning_nodes_catch_up(evidence: Evidence, verdict: Verdict) -> None:
+    for query, answer in _answered_as_current(evidence):
+        woken = min(evidence.timeline.of(query).woken, query["asked"])
+        if answer["height"] < evidence.head_at(woken - CURRENT_S - SLACK_S):
+            verdict.breaks("catch-up", f"{who(query)} answered from before its return")
+
+
+def answers_are_fresh(evidence: Evidence, verdict: Verdict) -> None:
+    for query, answer in _answered_as_current(evidence):
+        if answer["height"] < evidence.head_at(query["asked"] - CURRENT_S - SLACK_S):
+            behind = evidence.head_at(query["asked"]) - answer["height"]
+            verdict.breaks("fresh", f"{who(query)} answered from {behind} blocks ago")
+
+
+def _check(evidence: Evidence, query: dict, answer: dict) -> None:
+    height, number = answer["height"], query["account"]
+    require(height <= evidence.replay.height, "no block is final there")
+    header = evidence.chain.headers[height]
+    require(answer["state_root"] == header.state_root.hex(), "that is not the final root")
+    account = evidence.replay.account(number, height)
+    require(answer["exists"] == (account is not None), f"`exists` is {answer['exists']}")
+    said = int(answer["balance"]), int(answer["nonce"])
+    require(said == (account or (0, 0)), f"it said {said}, not {account}")
+    if "min_height" in query:
+        require(height >= query["min_height"], "that is below `min_height`")
+        require(proof := answer.get("proof"), "the proof is missing")
+        if height > 0:
+            require(proof["certificate"], "the proof has no certificate")
+            proved = evidence.chain.check_final(proof["headers"], proof["certificate"])
+            require(proved.digest == header.digest, "the proof is of another block")
+        key = evidence.replay.population.key(number)
+        value = trie.look_up(bytes.fromhex(proof["path"]), header.state_root, key)
+        require(value == (account and encode(account)), "the proof shows something else")
+
+
+def _answered(evidence: Evidence) -> Iterator[tuple[dict, dict]]:
+    return ((q, q["reply"]["ok"]) for q in evidence.honest("query") if "ok" in q["reply"])
+
+
+def _answered_as_current(evidence: Evidence) -> Iterator[tuple[dict, dict]]:
+    """Less those that docs/network.md excuses: `stale`, a wrong clock, and f + 1 liars."""
+    faulty = evidence.chain.genesis.set.faulty
+    for query, answer in _answered(evidence):
+        nodes = evidence.timeline.at(query["asked"]).nodes
+        outvoted = sum(other.active and "stale_head" in other.modes for other in nodes) > faulty
+        if query["purpose"] != "audit" and not nodes[query["node"]].skewed and not outvoted:
+            yield query, answer
+
+
+def _earliest_finality(evidence: Evidence) -> list[float]:
+    """For each height, a time before which no quorum had voted to finalize it or a descendant."""
+    seen = defaultdict(dict)
+    for vote in evidence.record["vote"]:
+        if vote["step"] == "finalize":
+            seen[vote["block"]].setdefault(vote["node"], vote["t"])
+    unwatched = _unwatched(evidence)
+
+    def voted(node: int, block: str) -> float:
+        proposed = evidence.first_sight.get(block, {"t": -inf})["t"] - SLACK_S
+        unseen = next((start for start, end in unwatched[node] if end >= proposed), inf)
+        return min(seen[block].get(node, inf), unseen)
+
+    own = []
+    for header in evidence.chain.headers:
+        times = sorted(voted(node, header.digest.hex()) for node in evidence.record.nodes)
+        own.append(times[evidence.chain.set_of(header.epoch).quorum - 1])
+    # The last block's certificate may be that of a descendant which the record lacks.
+    if own[-1] == inf:
+        own[-1] = evidence.final_at(evidence.chain.height)
+    return list(accumulate(reversed(own), min))[::-1]
+
+
+def _unwatched(evidence: Evidence) -> dict[int, list[tuple[float, float]]]:
+    """For each node, the spans in which it may have voted without the lab hearing of it in time."""
+    spans = defaultdict(list)
+    for node, streams in evidence.record.by_node("stream").items():
+        changes = [(-inf, False), *((line["t"], line["open"]) for line in streams), (inf, True)]
+        closed = [(a, b) for (a, is_open), (b, _) in zip(changes, changes[1:]) if not is_open]
+        for period in evidence.timeline.periods:
+            if period.nodes[node].active:
+                both = ((max(a, period.start), min(b, period.end)) for a, b in closed)
+                spans[node] += [(a, b) for a, b in both if a < b]
+                # A kill or a pause can fall between a vote and its event.
+                if not evidence.timeline.at(period.end).nodes[node].active:
+                    spans[node].append((period.end, period.end))
+    return spans

@@ -1,0 +1,136 @@
+"""Faults may cost time, but only so much. The definitions are in docs/lab.md."""
+
+from collections.abc import Iterator
+from itertools import accumulate
+
+from ..evidence import Evidence, who
+from ..timeline import Period
+from ..verdict import Verdict
+
+DUTY_S = 10.0
+#: After a halt, or among liars.
+HARD_DUTY_S = 15.0
+#: With no final block for this long, the chain has halted.
+HALT_S = 3.0
+ON_TIME_S = 1.0
+MAX_LAG = 3
+GOOD_SHARE = 0.99
+
+
+def nothing_stops(evidence: Evidence, verdict: Verdict) -> None:
+    record, timeline = evidence.record, evidence.timeline
+    for line in record["exit"]:
+        life = timeline.between(timeline.of(line).started, line["t"])
+        if not any((period.nodes[line["node"]].disk or {}).get("full") for period in life):
+            verdict.breaks("no-crash", f"{who(line)} ended: {line['how']}")
+    for line in record["failure"]:
+        verdict.breaks("recovers", f"the run stopped at {line['t']:.0f} s: {line['why']}")
+    if not record["end"] or evidence.chain.height == 0:
+        verdict.breaks("recovers", "the record is cut short, or has no block")
+
+    last = timeline.at(record.finish)
+    for node, statuses in record.by_node("status").items():
+        condition = last.nodes[node]
+        if condition.active and condition.honest and condition.fill and not record["failure"]:
+            since = [line["status"] for line in statuses if line["t"] >= last.start]
+            if not any(status["complete"] for status in since):
+                verdict.breaks("completes", f"node {node} was not complete in the end")
+
+
+def nodes_return_to_duty(evidence: Evidence, verdict: Verdict) -> None:
+    """Holds every honest node to the limit each time that the faults end, not just the victims."""
+    votes, queries = evidence.record.by_node("vote"), evidence.record.by_node("query")
+    for period, end, limit in _calm_periods(evidence):
+        for node, condition in enumerate(period.nodes):
+            if not (condition.active and condition.honest and period.useful_peers(node)):
+                continue
+            voting = _voting_from(evidence, node, votes[node], period.start, end)
+            answering = _answering_from(evidence, queries[node], period.start, end)
+            # A streak that the next fault cut short may yet have failed, so it gives no figure.
+            (since, why), shown = max(voting[:2], answering[:2]), voting[2] and answering[2]
+            took = since - period.start
+            if took > limit:
+                after = f"the {period.cause} at {period.start:.1f} s"
+                verdict.breaks("duty", f"node {node} took {took:.1f} s after {after}: {why}")
+            verdict.count("returns to duty", shown)
+            duty_s = round(took, 2) if shown or took > limit else None
+            facts = {"node": node, "t": period.start, "after": period.cause, "limit_s": limit}
+            verdict.recoveries.append({**facts, "duty_s": duty_s})
+
+
+def _calm_periods(evidence: Evidence) -> Iterator[tuple[Period, float, float]]:
+    """Those in which no fault goes on but for liars and dead nodes, and a quorum runs."""
+    for period in evidence.timeline.periods:
+        end = min(period.end, evidence.record.finish)
+        if period.cause not in ("start", "resume", "heal") or end - period.start < DUTY_S:
+            continue
+        head = evidence.head_at(period.start)
+        signers = evidence.chain.set_of((head + 1) // evidence.chain.genesis.epoch_blocks)
+        running = [node for node, condition in enumerate(period.nodes) if condition.running]
+        keys = {evidence.vote_key(node, period.start) for node in running}
+        present = sum(member.vote_key in keys for member in signers.members)
+        if present >= signers.quorum and not any(node.troubled for node in period.nodes):
+            halted = head == evidence.head_at(period.start - HALT_S)
+            liars = not all(period.nodes[node].honest for node in running)
+            yield period, end, HARD_DUTY_S if halted or liars else DUTY_S
+
+
+#: When a streak began, what came before it, and whether it ran its whole length.
+Streak = tuple[float, str, bool]
+
+
+def _voting_from(evidence: Evidence, node: int, votes: list, start: float, end: float) -> Streak:
+    length = evidence.record.run["scenario"]["watch"]["streak"]
+    cast = {vote["block"]: vote["t"] for vote in reversed(votes) if vote["step"] == "notarize"}
+    key, streak, why = evidence.vote_key(node, start), [], "no block was final before"
+    is_founder = node < len(evidence.chain.genesis.validators)
+    headers = evidence.chain.headers[evidence.head_at(start) + 1 :]
+    signs = [
+        any(m.vote_key == key for m in evidence.chain.set_of(h.epoch).members) for h in headers
+    ]
+    if not (all(signs[:length]) if headers else is_founder):
+        return start, "", True
+
+    for header in headers:
+        block = header.digest.hex()
+        proposed = evidence.first_sight.get(block, {"t": start})["t"]
+        if proposed + ON_TIME_S > end or len(streak) == length:
+            break
+        if block in cast and start <= cast[block] <= proposed + ON_TIME_S:
+            streak.append(cast[block])
+        else:
+            how = f"{cast[block] - proposed:.2f} s late" if block in cast else "missing"
+            streak, why = [], f"its vote at height {header.height} was {how}"
+    return streak[0] if streak else end, why, len(streak) == length
+
+
+def _answering_from(evidence: Evidence, queries: list, start: float, end: float) -> Streak:
+    length = evidence.record.run["scenario"]["watch"]["streak"]
+    probes = [q for q in queries if q["purpose"] in ("cold", "absent", "changed")]
+    probes = [q for q in probes if start <= q["asked"] <= end - ON_TIME_S]
+    probes.sort(key=lambda probe: probe["asked"])
+    good = [_is_good(evidence, probe) for probe in probes]
+    good_before = [0, *accumulate(good)]
+    if not probes:
+        return start, "", False
+
+    last, why = 0, "it gave no good answer before"
+    for first, probe in enumerate(probes):
+        while last < len(probes) and probes[last]["asked"] <= probe["asked"] + length:
+            last += 1
+        whole = last < len(probes)
+        # A window that is cut short has failed only if its full length could not have saved it.
+        size = last - first if whole else max(last - first, len(probes) * length / (end - start))
+        bad = (last - first) - (good_before[last] - good_before[first])
+        if good[first] and bad <= (1 - GOOD_SHARE) * size:
+            return probe["t"], why, whole
+        if not good[first]:
+            why = f"its reply to a probe at {probe['asked']:.1f} s was not good"
+    return end, why, False
+
+
+def _is_good(evidence: Evidence, probe: dict) -> bool:
+    """That it is also right is judged elsewhere."""
+    answer = probe["reply"].get("ok")
+    recent = answer and answer["height"] + MAX_LAG >= evidence.head_at(probe["asked"])
+    return bool(recent) and probe["t"] - probe["asked"] <= ON_TIME_S

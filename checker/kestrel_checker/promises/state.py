@@ -1,0 +1,58 @@
+"""What a node keeps of the state, and what it may claim to hold."""
+
+from collections import defaultdict
+
+from ..evidence import Evidence, who
+from ..verdict import Verdict
+
+#: `fill` is an estimate.
+FILL_NOISE = 0.02
+
+
+def verified_state_is_kept(evidence: Evidence, verdict: Verdict) -> None:
+    """Only skipped blocks or a harmed disk may cost state: not a restart, and not pruning."""
+    executed = defaultdict(set)
+    for event in evidence.record["final"]:
+        executed[event["node"]].add(event["height"])
+
+    last: dict[int, dict] = {}
+    for line in evidence.honest("status"):
+        now = line["status"]
+        if now["height"] is None:
+            continue
+        earlier, last[line["node"]] = last.get(line["node"]), line
+        if earlier is None:
+            continue
+        before, condition = earlier["status"], evidence.timeline.of(line)
+        restarted = earlier["t"] < condition.started
+        # Damage may come to light at any time, and a jump shows as a height with no event.
+        harmed = condition.harmed > earlier["t"] or line["node"] in _ever_flipped(evidence, line)
+        heights = range(before["height"] + 1, now["height"] + 1)
+        if harmed or not executed[line["node"]].issuperset(heights):
+            continue
+        verdict.count("restarts compared", restarted)
+        if now["fill"] < before["fill"] - FILL_NOISE or before["complete"] > now["complete"]:
+            lost = f"went from holding {before['fill']:.4f} to {now['fill']:.4f}"
+            verdict.breaks("keeps-state", f"{who(line)} {lost}" + " by a restart" * restarted)
+
+
+def complete_is_true(evidence: Evidence, verdict: Verdict) -> None:
+    queries = evidence.record.by_node("query")
+    for audit in evidence.honest("audit"):
+        if not audit["claimed_complete"]:
+            continue
+        verdict.count("audits", audit["cut_off"])
+        asked = [
+            query
+            for query in queries[audit["node"]]
+            if query["purpose"] == "audit" and audit["began"] <= query["asked"] <= audit["t"]
+        ]
+        answered = {query["account"] for query in asked if "ok" in query["reply"]}
+        refused = {query["account"] for query in asked if "error" in query["reply"]} - answered
+        if refused or not answered or not audit["answered_all"]:
+            verdict.breaks("true-complete", f"{who(audit)} said `complete`, and lacks accounts")
+
+
+def _ever_flipped(evidence: Evidence, line: dict) -> set[int]:
+    flips = (step for step in evidence.record["step"] if step["step"]["do"] == "flip")
+    return {node for step in flips if step["t"] < line["t"] for node in step["nodes"]}

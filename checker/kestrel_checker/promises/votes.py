@@ -1,0 +1,131 @@
+"""What an honest validator may sign."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from .. import bls
+from ..evidence import CURRENT_S, SLACK_S, Evidence, who
+from ..verdict import Verdict
+
+#: Where in its data a validator keeps the blocks that it votes for (docs/record.md).
+BLOCK_STORE = "consensus/recent"
+#: Blocks that can be under way beyond the newest that the lab knows to be final.
+IN_FLIGHT = 3
+
+
+def signatures_hold(evidence: Evidence, verdict: Verdict) -> None:
+    by_key = defaultdict(list)
+    for vote in evidence.honest("vote"):
+        verdict.count("votes")
+        if not (signed := evidence.signed(vote)):
+            continue
+        key = evidence.vote_key(vote["node"], vote["t"])
+        if all(key != each.vote_key for each in evidence.chain.set_of(vote["epoch"]).members):
+            verdict.breaks("real-votes", f"{who(vote)} voted without being in the set")
+        elif vote["step"] != "nullify" and not _is_as_announced(evidence, vote):
+            verdict.breaks("real-votes", f"{who(vote)} signed another proposal than it announced")
+        else:
+            by_key[key].append((vote, signed))
+    for key, votes in by_key.items():
+        verdict.count("vote signatures", len(votes))
+        if not bls.all_hold(key, [signed for _, signed in votes]):
+            bad = next(vote for vote, signed in votes if not bls.holds([key], *signed))
+            verdict.breaks("real-votes", f"{who(bad)} sent a vote whose signature fails")
+
+
+def roots_are_computed(evidence: Evidence, verdict: Verdict) -> None:
+    """The replay vouches for the final roots. This looks for votes that can only be guesses."""
+    for vote in _for_blocks(evidence):
+        header = evidence.chain.by_digest.get(bytes.fromhex(vote["block"]))
+        if header is None:
+            if _was_proposed_by_a_liar(evidence, vote["block"]):
+                verdict.breaks("own-root", f"{who(vote)} voted for a liar's wrong root")
+        elif (vote["height"], vote["state_root"]) != (header.height, header.state_root.hex()):
+            verdict.breaks("own-root", f"{who(vote)} voted for a final block with another root")
+        elif _has_no_state(evidence, vote) and any(evidence.replay.blocks[header.height :][:1]):
+            verdict.breaks("own-root", f"{who(vote)} voted though nobody can have sent it state")
+    lies = (block for block in evidence.first_sight if _was_proposed_by_a_liar(evidence, block))
+    verdict.count("wrong roots proposed", sum(1 for _ in lies))
+
+
+def blocks_are_synced_first(evidence: Evidence, verdict: Verdict) -> None:
+    """While no sync of its blocks returns, a validator can vote for no new one."""
+    for vote in _for_blocks(evidence):
+        disk = evidence.timeline.of(vote).disk
+        if not disk or not (disk["stuck"] or disk["full"]):
+            continue
+        is_new = vote["height"] > evidence.head_at(disk["since"] + SLACK_S) + IN_FLIGHT
+        if is_new and BLOCK_STORE.startswith(disk["under"]):
+            verdict.breaks("synced-first", f"{who(vote)} voted for a block that is not on its disk")
+
+
+def no_vote_contradicts_another(evidence: Evidence, verdict: Verdict) -> None:
+    """A key is held to all that it ever signed, whatever became of its disk."""
+    signed = defaultdict(lambda: defaultdict(dict))
+    liars = set()
+    for vote in evidence.record["vote"]:
+        key = evidence.vote_key(vote["node"], vote["t"]) or vote["node"]
+        round_ = vote["epoch"], vote["view"]
+        signed[key, round_][vote["step"]].setdefault(vote.get("block"), vote)
+        if not evidence.timeline.of(vote).honest:
+            liars.add((key, round_))
+    # A certificate shows votes whose events died with their node.
+    for certificate in evidence.chain.certificates.values():
+        proposal = certificate.proposal
+        for signer in certificate.signers:
+            key = evidence.chain.set_of(proposal.epoch).members[signer].vote_key
+            votes = signed[key, (proposal.epoch, proposal.view)]
+            votes["finalize"].setdefault(proposal.block.hex(), None)
+
+    finalizers = Counter(round_ for (_, round_), steps in signed.items() if steps["finalize"])
+
+    def is_excused(round_: tuple[int, int], finalize: dict | None, nullify: dict) -> bool:
+        """The exception in docs/consensus.md: it lost its disk, and the view is past saving."""
+        forgot = finalize and finalize["t"] < evidence.timeline.of(nullify).harmed
+        return forgot and finalizers[round_] < evidence.chain.set_of(round_[0]).quorum
+
+    for (key, round_), steps in signed.items():
+        finalizes, nullify = list(steps["finalize"].values()), steps["nullify"].get(None)
+        twice = len(steps["notarize"]) > 1 or len(finalizes) > 1
+        both = nullify and finalizes and not is_excused(round_, finalizes[0], nullify)
+        if (twice or both) and (key, round_) not in liars:
+            votes = [vote for some in steps.values() for vote in some.values() if vote]
+            last = max(votes, key=lambda vote: vote["t"])
+            verdict.breaks("no-double-vote", f"{who(last)} contradicted itself in view {round_}")
+
+
+def old_disks_catch_up(evidence: Evidence, verdict: Verdict) -> None:
+    for vote in _for_blocks(evidence):
+        condition = evidence.timeline.of(vote)
+        past = evidence.head_at(condition.started - CURRENT_S - SLACK_S)
+        if condition.data in ("blank", "old") and vote["height"] < past:
+            verdict.breaks("catch-up", f"{who(vote)} voted for the old height {vote['height']}")
+
+
+def _for_blocks(evidence: Evidence) -> Iterator[dict]:
+    return (vote for vote in evidence.honest("vote") if vote["step"] != "nullify")
+
+
+def _is_as_announced(evidence: Evidence, vote: dict) -> bool:
+    signed = evidence.proposal(vote)
+    announced = vote["epoch"], vote["view"], vote["block"]
+    return (signed.epoch, signed.view, signed.block.hex()) == announced
+
+
+def _was_proposed_by_a_liar(evidence: Evidence, block: str) -> bool:
+    if bytes.fromhex(block) in evidence.chain.by_digest:
+        return False
+    sight = evidence.first_sight[block]
+    leader = evidence.chain.set_of(sight["epoch"]).leader(sight["epoch"], sight["view"])
+    return any(
+        "bad_root" in condition.modes
+        and condition.always
+        and evidence.vote_key(node, sight["t"]) == leader.vote_key
+        for node, condition in enumerate(evidence.timeline.at(sight["t"]).nodes)
+    )
+
+
+def _has_no_state(evidence: Evidence, vote: dict) -> bool:
+    condition = evidence.timeline.of(vote)
+    periods = evidence.timeline.between(condition.started, vote["t"])
+    return condition.data == "blank" and not any(p.useful_peers(vote["node"]) for p in periods)

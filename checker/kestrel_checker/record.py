@@ -1,0 +1,54 @@
+"""Reads a record (docs/record.md). Lines stay the JSON objects that they are."""
+
+import gzip
+import json
+from collections import defaultdict
+from collections.abc import Iterable
+from pathlib import Path
+
+FORMAT = 1
+
+
+class Record:
+    def __init__(self, lines: Iterable[dict]) -> None:
+        self._kinds: dict[str, list[dict]] = defaultdict(list)
+        for line in lines:
+            if line["kind"] == "event":
+                event = line["event"]
+                self._kinds[event["type"]].append({"t": line["t"], "node": line["node"], **event})
+            else:
+                self._kinds[line["kind"]].append(line)
+        for kind, some in self._kinds.items():
+            if kind not in ("block", "batch"):
+                some.sort(key=lambda line: line["t"])
+
+        [self.run] = self["run"]
+        if self.run["format"] != FORMAT:
+            raise ValueError(f"cannot read a record of format {self.run['format']}")
+        self.nodes = range(len(self.run["nodes"]))
+        #: When the load and the probes stopped.
+        self.finish = min((line["t"] for line in self["finish"]), default=self._last_time())
+
+    @classmethod
+    def read(cls, path: Path) -> "Record":
+        def lines():
+            with gzip.open(path) as file:
+                try:
+                    yield from (json.loads(line) for line in file if line.endswith(b"\n"))
+                except EOFError:  # The lab was killed. The missing `end` is judged.
+                    return
+
+        return cls(lines())
+
+    def __getitem__(self, kind: str) -> list[dict]:
+        """The lines of one kind, or the events of one type, in order of time."""
+        return self._kinds.get(kind, [])
+
+    def by_node(self, kind: str) -> dict[int, list[dict]]:
+        groups = {node: [] for node in self.nodes}
+        for line in self[kind]:
+            groups[line["node"]].append(line)
+        return groups
+
+    def _last_time(self) -> float:
+        return max(some[-1]["t"] for some in self._kinds.values())

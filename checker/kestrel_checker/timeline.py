@@ -1,0 +1,143 @@
+"""What had been done to each node at any moment. It follows from the steps alone."""
+
+from bisect import bisect_right
+from dataclasses import dataclass, replace
+from math import inf
+
+from .record import Record
+
+PASSIVE = {"wait", "measure", "probe", "audit", "reread", "snapshot"}
+FAULTS = {"kill", "pause", "wipe", "restore", "flip", "partition", "loss", "disk", "skew"}
+#: With these, no reply for state is of any use.
+WITHHOLDING = {"corrupt", "missing", "junk"}
+
+
+@dataclass(frozen=True)
+class Condition:
+    """One node's."""
+
+    running: bool = False
+    paused: bool = False
+    #: When its process was launched, and when it was launched or last resumed.
+    started: float = -inf
+    woken: float = -inf
+    #: "blank", "old" or "flipped" for the process that begins or runs with such data.
+    data: str = "own"
+    #: When it last lost or harmed its data, or got new keys.
+    harmed: float = -inf
+    rekeyed: float = -inf
+    fill: bool = True
+    modes: frozenset[str] = frozenset()
+    #: Whether it misbehaves every time.
+    always: bool = False
+    #: The nodes that none of its packets reach.
+    unheard_by: frozenset[int] = frozenset()
+    lossy: bool = False
+    skewed: bool = False
+    disk: dict | None = None
+
+    @property
+    def active(self) -> bool:
+        return self.running and not self.paused
+
+    @property
+    def honest(self) -> bool:
+        return not self.modes
+
+    @property
+    def troubled(self) -> bool:
+        return bool(self.paused or self.unheard_by or self.lossy or self.skewed or self.disk)
+
+
+@dataclass(frozen=True)
+class Period:
+    """From the start of one step that did something, which `settled` ends, to the next."""
+
+    start: float
+    settled: float
+    end: float
+    cause: str
+    nodes: tuple[Condition, ...]
+
+    def useful_peers(self, node: int) -> list[int]:
+        """Those from which the node might get state."""
+
+        def useful(peer: int, other: Condition) -> bool:
+            cut = node in other.unheard_by or peer in self.nodes[node].unheard_by
+            return other.active and not cut and not (other.always and other.modes <= WITHHOLDING)
+
+        return [n for n, other in enumerate(self.nodes) if n != node and useful(n, other)]
+
+
+class Timeline:
+    def __init__(self, record: Record) -> None:
+        network = record.run["scenario"]["network"]
+        first_blank = network["validators"] - network["blank"]
+        nodes = [Condition(data="blank" if n >= first_blank else "own") for n in record.nodes]
+        self.periods = [Period(-inf, -inf, inf, "nothing", tuple(nodes))]
+        self.faults = 0
+        for line in record["step"]:
+            step = line["step"]
+            if step["do"] in PASSIVE:
+                continue
+            _apply(line, nodes)
+            if line["t"] < record.finish and (step["do"] in FAULTS or step.get("misbehave")):
+                self.faults += 1
+            self.periods[-1] = replace(self.periods[-1], end=line["t"])
+            self.periods.append(Period(line["t"], line["ended"], inf, step["do"], tuple(nodes)))
+        self._starts = [period.start for period in self.periods]
+
+    def at(self, time: float) -> Period:
+        return self.periods[bisect_right(self._starts, time) - 1]
+
+    def of(self, line: dict) -> Condition:
+        """The condition of the node that a line is about, at the line's time."""
+        return self.at(line["t"]).nodes[line["node"]]
+
+    def between(self, start: float, end: float) -> list[Period]:
+        return self.periods[bisect_right(self._starts, start) - 1 : bisect_right(self._starts, end)]
+
+
+def _apply(line: dict, nodes: list[Condition]) -> None:
+    def change(who, **fields) -> None:
+        for node in who:
+            nodes[node] = replace(nodes[node], **fields)
+
+    def cut(senders, receivers) -> None:
+        for node in senders:
+            change([node], unheard_by=nodes[node].unheard_by | set(receivers) - {node})
+
+    step, who, now = line["step"], line["nodes"], line["t"]
+    match step["do"]:
+        case "start":
+            change([n for n in who if nodes[n].harmed < nodes[n].started], data="own")
+            modes = frozenset(step["misbehave"])
+            always = bool(modes) and step.get("misbehave_share") in (None, 1)
+            change(who, running=True, paused=False, started=now, woken=now)
+            change(who, fill=step["fill"], modes=modes, always=always)
+        case "kill":
+            change(who, running=False, paused=False)
+        case "pause":
+            change(who, paused=True)
+        case "resume":
+            change(who, paused=False, woken=now)
+        case "wipe":
+            change(who, data="blank", harmed=now)
+        case "init":
+            change(who, data="blank", harmed=now, rekeyed=now)
+        case "restore":
+            change(who, data="old", harmed=now)
+        case "flip":
+            change(who, data="flipped", harmed=now)
+        case "partition":
+            cut(who, line.get("others", []))
+            cut([] if step["one_way"] else line.get("others", []), who)
+        case "loss":
+            change(who, lossy=True)
+        case "skew":
+            change(who, skewed=step["seconds"] != 0)
+        case "disk":
+            change(who, disk={**step, "since": line["ended"]})
+        case "heal":
+            everyone = range(len(nodes))
+            change(everyone, unheard_by=frozenset(), lossy=False, skewed=False, disk=None)

@@ -1,0 +1,231 @@
+"""Each test plants one fault in a good record. The checker must name just the promise it breaks."""
+
+import pytest
+from story import ABSENT, JOINER, STREAK, Story
+
+from kestrel_checker.ledger import Header, body_digest
+
+REFUSAL = {"error": {"code": "not_yet_available", "retryable": True}}
+WRONG_ROOT = b"\x66" * 32
+
+
+@pytest.fixture
+def story() -> Story:
+    story = Story()
+    story.blocks(10)
+    story.start([JOINER])
+    story.blocks(2)
+    return story
+
+
+def restart(story: Story, node: int, harm: str | None = None, misbehave=()) -> None:
+    story.kill(node)
+    if harm:
+        story.step(harm, [node])
+    story.start([node], misbehave)
+
+
+def wrong_proposal(story: Story, liar: int) -> Header:
+    restart(story, liar, misbehave=["bad_root"])
+    while story.leader(story.view + 1) != liar:
+        story.block()
+    header = Header(story.propose(WRONG_ROOT, body_digest([])))
+    story.vote(liar, "notarize", header)
+    return header
+
+
+def test_a_good_run_with_faults_passes(story):
+    wrong_proposal(story, liar=1)
+    story.ask(JOINER, 7, reply=REFUSAL)
+    restart(story, JOINER, "wipe")
+    story.blocks(12)
+    story.audit(JOINER)
+    verdict = story.verdict()
+    assert not verdict.broken
+    assert verdict.counts["wrong roots proposed"] == verdict.counts["audits"] == 1
+    assert verdict.counts["vote signatures"] == verdict.counts["votes"] > 100
+    assert verdict.counts["returns to duty"] > 3
+
+
+def test_a_copied_root_in_one_vote(story):
+    story.vote(JOINER, "notarize", wrong_proposal(story, liar=1))
+    story.block()
+    assert story.broken() == {"own-root"}
+
+
+def test_a_copied_root_that_becomes_final(story):
+    story.block(root=WRONG_ROOT)
+    assert story.broken() == {"own-root"}
+
+
+def test_a_right_root_from_a_node_that_cannot_have_the_state(story):
+    for node in (0, 1, 2):
+        restart(story, node, misbehave=["missing"])
+    restart(story, JOINER, "wipe")
+    story.block()
+    assert story.broken() == {"own-root"}
+
+
+@pytest.mark.parametrize(("voters", "broken"), [([0, 1, 2], set()), (None, {"synced-first"})])
+def test_a_vote_before_the_sync_to_disk(story, voters, broken):
+    story.step("disk", [JOINER], stuck=True, full=False, under="consensus/recent")
+    story.blocks(8, voters)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize("exists", [False, True])
+def test_a_missing_account_read_as_zero(story, exists):
+    story.ask(JOINER, 7).update(exists=exists, balance="0")
+    assert story.broken() == {"right-answer"}
+
+
+def test_an_absent_account_read_as_an_empty_one(story):
+    story.ask(JOINER, ABSENT).update(exists=True)
+    assert story.broken() == {"right-answer"}
+
+
+def test_an_answer_from_a_block_that_is_never_final(story):
+    story.ask(JOINER, 7, header=Header(story.propose(story.root(), body_digest([]))))
+    story.block()
+    assert story.broken() == {"right-answer"}
+
+
+def test_an_answer_from_a_block_that_is_not_final_yet(story):
+    def answer_and_stall(header):
+        story.ask(JOINER, 0, header=header)
+        story.now += 3
+
+    story.block(before_final=answer_and_stall)
+    assert story.broken() == {"final-height"}
+
+
+def test_an_error_in_place_of_the_refusal(story):
+    story.ask(JOINER, 7, reply={"error": {"code": "internal", "retryable": False}})
+    assert story.broken() == {"refusal"}
+
+
+def test_a_nullify_after_a_wipe_against_a_finalize_before_it(story):
+    voted_for = story.head
+    restart(story, JOINER, "wipe")
+    story.vote(JOINER, "nullify", voted_for)
+    story.block()
+    assert story.broken() == {"no-double-vote"}
+
+
+def test_a_double_vote_that_only_a_certificate_shows(story):
+    story.lines = [line for line in story.lines if line.get("event", {}).get("step") != "finalize"]
+    story.vote(JOINER, "nullify", story.head)
+    assert "no-double-vote" in story.broken()
+
+
+def test_two_first_votes_in_one_view_across_a_wipe(story):
+    rival = Header(story.propose(story.root(), body_digest([])))
+    story.vote(JOINER, "notarize", rival)
+    restart(story, JOINER, "wipe")
+    story.view -= 1
+    story.block()
+    assert story.broken() == {"no-double-vote"}
+
+
+@pytest.mark.parametrize(
+    ("harm", "others", "broken"),
+    [("wipe", 1, set()), ("wipe", 2, {"no-double-vote"}), (None, 1, {"no-double-vote"})],
+)
+def test_the_one_exception_needs_a_lost_disk_and_a_dead_view(story, harm, others, broken):
+    header = Header(story.propose(story.root(), body_digest([])))
+    for node in [*range(others), JOINER]:
+        story.vote(node, "finalize", header)
+    restart(story, JOINER, harm)
+    story.vote(JOINER, "nullify", header)
+    story.block()
+    assert story.broken() == broken
+
+
+def test_pruning_that_takes_a_live_node_and_is_noticed(story):
+    story.status(0, fill=0.9999)
+    story.block()
+    assert story.broken() == {"keeps-state"}
+
+
+def test_pruning_that_takes_a_live_node_unnoticed(story):
+    story.audit(0, last_reply=REFUSAL)
+    assert story.broken() == {"true-complete"}
+
+
+def test_a_false_complete(story):
+    story.audit(JOINER, last_reply=REFUSAL)
+    assert story.broken() == {"true-complete"}
+
+
+@pytest.mark.parametrize(("harm", "broken"), [("wipe", set()), (None, {"keeps-state"})])
+def test_a_restart_that_loses_state(story, harm, broken):
+    restart(story, JOINER, harm)
+    story.status(JOINER, fill=0.1)
+    story.block()
+    assert story.broken() == broken
+
+
+def test_an_old_disk_that_answers_before_it_has_caught_up(story):
+    old = story.head
+    story.kill(JOINER)
+    story.blocks(10)
+    story.start([JOINER])
+    story.ask(JOINER, 7, header=old)
+    story.block()
+    assert story.broken() == {"catch-up", "fresh"}
+
+
+def test_a_final_block_that_is_lost(story):
+    lost = Header(story.propose(story.root(), body_digest([])))
+    said = {"height": lost.height, "block": lost.digest.hex(), "state_root": lost.state_root.hex()}
+    story.note("event", node=0, event={"type": "final", **said})
+    story.block()
+    assert story.broken() == {"saved"}
+
+
+def test_a_certificate_without_a_quorum(story):
+    story.block(voters=[0, 1])
+    assert "one-chain" in story.broken()
+
+
+def test_a_certificate_that_claims_a_signer_it_lacks(story):
+    story.block(voters=[0, 1, 2])
+    certificate = story.last("block")["block"]["certificate"]
+    encoded = certificate["encoded"]
+    certificate.update(encoded=encoded[:-98] + "0f" + encoded[-96:], signers=[0, 1, 2, 3])
+    assert story.broken() == {"one-chain"}
+
+
+def test_a_vote_with_another_node_s_signature(story):
+    story.vote(0, "notarize", story.head).update(story.vote(1, "notarize", story.head))
+    assert story.broken() == {"real-votes"}
+
+
+def test_a_block_with_other_transfers_than_its_header_says(story):
+    story.last("batch")["transfers"] = [(1, 2, 3, 0)]
+    assert "valid-blocks" in story.broken()
+
+
+def test_a_transfer_that_is_applied_twice(story):
+    story.last("block")["transfers"] *= 2
+    assert "valid-blocks" in story.broken()
+
+
+def test_a_valid_transfer_that_is_rejected_or_lost(story):
+    story.note("batch", first=500, transfers=[(1, 2, 3, 0)], flaws=[])
+    reply = {"ok": {"rejected": [{"index": 0, "code": "stale_nonce"}]}}
+    story.note("submission", node=0, serials={"first": 500, "count": 1}, reply=reply)
+    assert len(story.verdict().broken["transfers"]) == 2
+
+
+def test_a_crash(story):
+    story.note("exit", node=0, how="signal: 6")
+    assert story.broken() == {"no-crash"}
+
+
+@pytest.mark.parametrize(("missed", "broken"), [(8, set()), (11, {"duty"})])
+def test_a_slow_return_to_duty(story, missed, broken):
+    restart(story, JOINER)
+    story.blocks(missed, voters=[0, 1, 2])
+    story.blocks(STREAK + 3)
+    assert story.broken() == broken

@@ -1,0 +1,83 @@
+"""The checker's reading of docs/protocol.md, held against the vectors that the node makes."""
+
+import json
+import random
+from pathlib import Path
+
+import pytest
+from story import plain_root
+
+from kestrel_checker import trie
+from kestrel_checker.ledger import Certificate, Genesis, Header
+from kestrel_checker.population import Population
+from kestrel_checker.replay import encode
+from kestrel_checker.wire import Invalid
+
+VECTORS = json.loads((Path(__file__).parents[2] / "docs/ledger-vectors.json").read_text())
+GENESIS = Genesis(VECTORS["genesis"])
+unhex = bytes.fromhex
+
+
+def certified(fields: dict) -> tuple[Certificate, Header]:
+    return Certificate(unhex(fields["certificate"])), Header(unhex(fields["header"]))
+
+
+def test_genesis():
+    assert GENESIS.chain_id.hex() == VECTORS["genesis"]["chain_id"]
+    assert GENESIS.header().digest.hex() == VECTORS["blocks"][0]["digest"]
+    leaders = [GENESIS.set.members.index(GENESIS.set.leader(0, view)) for view in range(1, 9)]
+    assert leaders == VECTORS["sets"][0]["first_leaders"]
+
+
+def test_accounts_and_transfers():
+    for case in VECTORS["account_values"]:
+        assert encode((int(case["balance"]), int(case["nonce"]))).hex() == case["value"]
+    transfer = Population.from_json(VECTORS["population"]).sign(GENESIS.chain_id, (0, 5, 300, 0))
+    assert transfer.hex() == VECTORS["transfer"]["bytes"]
+
+
+def test_trust_passes_through_a_change_of_the_set():
+    certificate, header = certified(VECTORS["handover"])
+    GENESIS.check_certifies(certificate, header, GENESIS.set)
+    for change in header.changes:
+        GENESIS.check_approved(change)
+    second = GENESIS.set.after(header.changes, header.epoch)
+    assert second.digest.hex() == VECTORS["sets"][1]["digest"]
+    GENESIS.check_certifies(*certified(VECTORS["after_handover"]), second)
+    for forgery in VECTORS["must_fail"].values():
+        certificate, header = certified(forgery)
+        with pytest.raises(Invalid):
+            GENESIS.check_certifies(certificate, header, second if header.epoch else GENESIS.set)
+
+
+def test_proofs():
+    root, accounts = unhex(VECTORS["blocks"][1]["state_root"]), VECTORS["accounts"]
+    paths = [(unhex(each["path_at_height_1"]), unhex(each["key"])) for each in accounts]
+    found = [trie.look_up(path, root, key) is not None for path, key in paths]
+    assert found == [True] * 6 + [False]
+    with pytest.raises(Invalid, match="ends in a stub"):
+        trie.look_up(paths[-1][0], root, paths[0][1])
+    with pytest.raises(Invalid, match="another root"):
+        trie.look_up(paths[0][0][:-1] + b"\0", root, paths[0][1])
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_histories_give_the_root_that_the_definition_gives(seed):
+    rng = random.Random(seed)
+    stems = [rng.randbytes(32) for _ in range(3)]
+    keys = list(
+        {(rng.choice(stems)[: rng.randrange(32)] + rng.randbytes(32))[:32] for _ in range(60)}
+    )
+    founders = keys[: rng.choice([0, 1, 2, 30])]
+    state, changes = dict.fromkeys(founders, b"first"), {}
+    expected = [plain_root(state)]
+    for height in range(1, 12):
+        for key in rng.sample(keys, rng.randrange(5)):
+            state[key] = changes.setdefault(key, {})[height] = rng.randbytes(3)
+        expected.append(plain_root(state))
+
+    def shard(byte: int) -> trie.History:
+        own = {key: values for key, values in changes.items() if key[0] == byte}
+        return trie.shard_history([key for key in founders if key[0] == byte], b"first", own)
+
+    assert trie.roots([shard(byte) for byte in range(256)], 11) == expected
