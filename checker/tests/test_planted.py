@@ -165,6 +165,17 @@ def test_a_restart_that_loses_state(story, harm, broken):
     assert story.broken() == broken
 
 
+def test_an_old_disk_may_jump_over_blocks_that_it_once_executed(story):
+    old = story.head
+    story.blocks(3)
+    restart(story, JOINER, "restore")
+    story.status(JOINER)
+    story.last("status")["status"].update(height=old.height, state_root=old.state_root.hex())
+    story.status(JOINER, fill=0.0)
+    story.block()
+    assert not story.broken()
+
+
 def test_an_old_disk_that_answers_before_it_has_caught_up(story):
     old = story.head
     story.kill(JOINER)
