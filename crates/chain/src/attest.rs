@@ -61,7 +61,9 @@ pub(crate) async fn run(shared: Arc<Shared>) {
         let (set, asked) = (shared.lineage().latest().clone(), Instant::now());
         let height = poll(&shared, &set, until.is_some(), &mut responsive).await;
         if let Some(height) = height.filter(|_| *shared.lineage().latest() == set) {
-            shared.freshness.send_modify(|freshness| freshness.attested(height, asked));
+            shared
+                .freshness
+                .send_modify(|freshness| freshness.attested(height, asked, Instant::now()));
         }
         pause = if shared.is_current() { FIRST_PAUSE } else { LAST_PAUSE.min(pause * 3 / 2) };
         sleep(pause).await;

@@ -184,6 +184,12 @@ impl Chain {
         self.shared.is_current()
     }
 
+    /// The tip when this node last became current. The blocks up to there may be of any age, so a
+    /// state that is short of it is not current, by however few blocks.
+    pub fn current_from(&self) -> u64 {
+        self.shared.freshness.borrow().floor()
+    }
+
     /// Waits until [`Self::is_current`].
     pub async fn caught_up(&self) {
         let mut freshness = self.shared.freshness.subscribe();

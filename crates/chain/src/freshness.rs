@@ -25,6 +25,7 @@ pub(crate) struct Freshness {
     pending: Option<(u64, Instant)>,
     /// The highest verified header.
     known: u64,
+    floor: u64,
 }
 
 impl Freshness {
@@ -41,6 +42,11 @@ impl Freshness {
         self.until
     }
 
+    /// The tip at the moment when evidence last came after there had been none.
+    pub(crate) fn floor(&self) -> u64 {
+        self.floor
+    }
+
     pub(crate) fn saw_header(&mut self, height: u64) {
         self.known = self.known.max(height);
     }
@@ -50,20 +56,23 @@ impl Freshness {
         self.tip = height;
         self.saw_header(height);
         if let Some((height, until)) = self.pending.take() {
-            self.grant(height, until);
+            self.grant(height, until, now);
         }
         if let Some(age) = age {
-            self.grant(self.known, now + LEASE - age);
+            self.grant(self.known, now + LEASE - age, now);
         }
     }
 
     /// Enough validators, asked at `asked`, knew of nothing above `height`.
-    pub(crate) fn attested(&mut self, height: u64, asked: Instant) {
-        self.grant(height, asked + LEASE);
+    pub(crate) fn attested(&mut self, height: u64, asked: Instant, now: Instant) {
+        self.grant(height, asked + LEASE, now);
     }
 
-    fn grant(&mut self, height: u64, until: Instant) {
+    fn grant(&mut self, height: u64, until: Instant, now: Instant) {
         if height <= self.tip {
+            if !self.is_current(now) {
+                self.floor = self.tip;
+            }
             self.until = self.until.max(Some(until));
         } else {
             self.pending = Some((height, until));
@@ -103,11 +112,23 @@ mod tests {
     #[test]
     fn evidence_waits_for_the_tip_to_reach_its_height() {
         let (mut freshness, now) = (Freshness::new(5), Instant::now());
-        freshness.attested(6, now);
+        freshness.attested(6, now, now);
         assert!(!freshness.is_current(now));
         freshness.advanced(6, None, now);
         assert!(freshness.is_current(now));
         assert!(!freshness.is_current(now + LEASE));
+    }
+
+    #[test]
+    fn the_floor_is_where_the_node_came_back_in_touch() {
+        let (mut freshness, now) = (Freshness::new(8), Instant::now());
+        freshness.attested(14, now, now);
+        freshness.advanced(14, None, now);
+        assert_eq!(freshness.floor(), 14);
+        freshness.advanced(15, Some(Duration::ZERO), now + SECOND);
+        assert_eq!(freshness.floor(), 14);
+        freshness.advanced(30, Some(Duration::ZERO), now + 20 * SECOND);
+        assert_eq!(freshness.floor(), 30);
     }
 
     #[test]
@@ -121,7 +142,7 @@ mod tests {
     #[test]
     fn proof_of_a_far_newer_head_overrules_liars() {
         let (mut freshness, now) = (Freshness::new(5), Instant::now());
-        freshness.attested(5, now);
+        freshness.attested(5, now, now);
         freshness.saw_header(100);
         assert!(!freshness.is_current(now));
     }

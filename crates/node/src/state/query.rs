@@ -31,8 +31,8 @@ pub enum Refusal {
 impl State {
     /// Whether a query would be looked up at once.
     pub fn is_ready(&self) -> bool {
-        let oldest = self.oldest_current_height();
-        self.chain.is_current() && self.head().is_some_and(|head| head.height() >= oldest)
+        let is_recent = |head: Version| head.height() >= self.oldest_current_height();
+        self.chain.is_current() && self.head().is_some_and(is_recent)
     }
 
     /// Waits until [`Self::is_ready`], and returns the head.
@@ -78,6 +78,6 @@ impl State {
     }
 
     fn oldest_current_height(&self) -> u64 {
-        self.tip_height().saturating_sub(MAX_LAG)
+        self.tip_height().saturating_sub(MAX_LAG).max(self.chain.current_from())
     }
 }
