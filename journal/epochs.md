@@ -39,6 +39,27 @@ since the engine would otherwise download it again.
 
 ## Disk
 
-The engine keeps the votes of two epochs' last few views, and 16 to 48 final blocks for peers that
-missed them. History is the node's. A block is written twice here (as a candidate, and as final) and once
-more by the node. We have not tried to save those writes.
+The engine keeps the votes of two epochs' last few views, and the candidate blocks of the last few
+dozen. History is the node's.
+
+At first the library's store of *final* blocks was on disk too, as it expects. Then two joins missed
+their limits (6.0 s against 5, and 10.4 s against 10) on a machine at a load of about 150. We did not find the
+exact cause: the whole chain stalled for seconds there. But it made us count consensus's syncs with `strace`, and
+slow each of a joiner's syncs by 20 ms (real nodes, 1 blank of 4, loopback, empty blocks, a busy machine):
+
+| Final blocks | Syncs in the first 3 s | Syncs a block | On duty with slow syncs: 5 joins |
+|---|---|---|---|
+| on disk | 151 | 19 | 2.6 to 4.1 s, median 2.95 |
+| in memory | 121 | 14 | 1.9 to 2.2 s, median 2.09 |
+
+Final blocks are now held in memory, the last 8. A candidate is already synced, and stays until the node
+has archived it. At every start we delete the library's note of how far it got and move it to the node's
+tip, so a restart is one more case of the leap above.
+
+The library also makes ten files when it first stores a block of an epoch, which was between that
+epoch's first proposal and our vote. We now provoke that as soon as the epoch begins.
+
+Two costs remain that we cannot remove from outside. The library's runtime calls `syncfs` when it starts, which
+waits for every other writer on the file system; that is one reason why consensus has threads of its own. And a node
+that is killed within a block or two of a leap looks, at its next start, for the files of every epoch
+that it leapt over. On a chain that is a year old that would take minutes, once (reasoned).

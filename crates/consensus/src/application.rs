@@ -120,8 +120,16 @@ pub struct Voted {
 pub enum Event {
     /// This node sent a proposal, or first heard of one.
     Proposal { epoch: u64, view: u64, block: Digest, height: Option<u64> },
-    /// This node sent a vote. `voted` is `None` for a `nullify`, whose repeats are not reported.
-    Vote { step: Step, epoch: u64, view: u64, signature: Vec<u8>, voted: Option<Voted> },
+    /// This node sent a vote. `proposal` is the bytes that it signed. For a `nullify`, whose
+    /// repeats are not reported, that is empty and `voted` is `None`.
+    Vote {
+        step: Step,
+        epoch: u64,
+        view: u64,
+        proposal: Vec<u8>,
+        signature: Vec<u8>,
+        voted: Option<Voted>,
+    },
     /// This node gave up on a proposal.
     Abstain { epoch: u64, view: u64, reason: String },
 }

@@ -15,7 +15,7 @@ pub(crate) const BUFFER: NonZeroUsize = NZUsize!(64 * 1024);
 /// How to run consensus.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// A folder of its own, for the engine's votes and the last few dozen blocks.
+    /// A folder of its own, for the engine's votes and the last few blocks.
     pub directory: PathBuf,
     /// Where other validators connect.
     pub listen: SocketAddr,

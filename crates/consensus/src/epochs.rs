@@ -50,7 +50,6 @@ pub(crate) struct Epochs<'a> {
     pub context: Context,
     pub key: NodeKey,
     pub genesis: Genesis,
-    pub origin: Commitment,
     /// The highest block that consensus has brought itself.
     pub reached: Arc<AtomicU64>,
     pub reviews: Arc<Reviews>,
@@ -137,12 +136,15 @@ impl Epochs<'_> {
             return Ok(None);
         }
         let floor = match tip.map(|tip| &tip.certificate) {
-            None => Floor::Genesis(self.origin),
+            None => Floor::Genesis(self.reviews.blocks.origin()),
             Some(last) if last.epoch() < epoch.get() => Floor::Genesis(last.proposal.payload),
             Some(certificate) => Floor::Finalized(certificate.to_finalization()),
         };
         self.marks.mark(Round::new(epoch, View::zero())).await?;
         let engine = self.start_engine(roster, floor);
+        if tip.is_some() {
+            self.reviews.blocks.prepare(epoch);
+        }
         // The tip may not be on disk yet, so a crash can still take us back one epoch.
         self.marks.forget_before(epoch.previous().unwrap_or(epoch)).await?;
         Ok(Some(engine))

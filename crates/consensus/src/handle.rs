@@ -26,8 +26,6 @@ pub enum Error {
     Start(io::Error),
     #[error("consensus cannot use its disk: {0}")]
     Disk(#[from] commonware_runtime::Error),
-    #[error("consensus cannot open its recent blocks: {0}")]
-    Archive(#[from] commonware_storage::archive::Error),
     #[error("a part of consensus has stopped: {0}")]
     Stopped(&'static str),
 }

@@ -55,9 +55,9 @@ impl Outbox {
 
     pub fn vote(&self, vote: &Vote<Guarded, Commitment>) {
         let round = vote.round();
-        let (step, payload, attestation) = match vote {
-            Vote::Notarize(v) => (Step::Notarize, Some(v.proposal.payload), &v.attestation),
-            Vote::Finalize(v) => (Step::Finalize, Some(v.proposal.payload), &v.attestation),
+        let (step, proposal, attestation) = match vote {
+            Vote::Notarize(v) => (Step::Notarize, Some(&v.proposal), &v.attestation),
+            Vote::Finalize(v) => (Step::Finalize, Some(&v.proposal), &v.attestation),
             Vote::Nullify(v) => (Step::Nullify, None, &v.attestation),
         };
         let is_new = self.remember(round, step);
@@ -71,8 +71,9 @@ impl Outbox {
                 step,
                 epoch: round.epoch().get(),
                 view: round.view().get(),
+                proposal: proposal.map(|proposal| proposal.encode().to_vec()).unwrap_or_default(),
                 signature: attestation.signature.encode().to_vec(),
-                voted: payload.and_then(|payload| self.guard.voted(round, &payload)),
+                voted: proposal.and_then(|proposal| self.guard.voted(round, &proposal.payload)),
             });
         }
     }

@@ -100,7 +100,6 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             context: context.child("epochs"),
             key,
             genesis,
-            origin: started.origin,
             reached: started.delivery.reached.clone(),
             reviews: reviews.clone(),
             me,

@@ -180,7 +180,7 @@ fn for_clients(event: Event) -> kestrel_client::Event {
             Public::Proposal { epoch, view, block, height }
         }
         Event::Abstain { epoch, view, reason } => Public::Abstain { epoch, view, reason },
-        Event::Vote { step, epoch, view, signature, voted } => Public::Vote {
+        Event::Vote { step, epoch, view, proposal, signature, voted } => Public::Vote {
             step: match step {
                 Step::Notarize => PublicStep::Notarize,
                 Step::Finalize => PublicStep::Finalize,
@@ -189,6 +189,7 @@ fn for_clients(event: Event) -> kestrel_client::Event {
             epoch,
             view,
             signature,
+            proposal,
             height: voted.map(|voted| voted.height),
             block: voted.map(|voted| voted.block),
             state_root: voted.map(|voted| voted.state_root),

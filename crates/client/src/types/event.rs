@@ -29,6 +29,10 @@ pub enum Event {
         #[serde(with = "hex")]
         #[schema(value_type = Hex)]
         signature: Vec<u8>,
+        /// The bytes that were signed, as in a certificate.
+        #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+        #[schema(value_type = Option<Hex>)]
+        proposal: Vec<u8>,
         #[serde(skip_serializing_if = "Option::is_none")]
         height: Option<u64>,
         #[serde(skip_serializing_if = "Option::is_none")]

@@ -18,7 +18,7 @@ use super::Marshal;
 use crate::{Error, host::Host, review::Reviews};
 
 /// Final blocks kept for validators that missed them.
-const KEPT: u64 = 16;
+const KEPT: u64 = 8;
 
 pub(crate) struct Delivery {
     marshal: Marshal,
@@ -35,9 +35,9 @@ pub(super) struct Queue {
 }
 
 impl Delivery {
-    pub(super) fn new(marshal: Marshal, reached: u64) -> (Self, Queue) {
+    pub(super) fn new(marshal: Marshal) -> (Self, Queue) {
         let (blocks, queue) = mpsc::unbounded_channel();
-        let reached = Arc::new(AtomicU64::new(reached));
+        let reached = Arc::new(AtomicU64::new(0));
         (Self { marshal, queue, reached: reached.clone() }, Queue { blocks, reached })
     }
 
@@ -50,7 +50,7 @@ impl Delivery {
                 host.finalized(block, certificate.map(Into::into)).await;
             }
             acknowledgement.acknowledge();
-            if height.is_multiple_of(KEPT) && height > KEPT {
+            if height > KEPT {
                 self.marshal.prune(Height::new(height - KEPT));
             }
         }

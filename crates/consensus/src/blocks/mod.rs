@@ -1,8 +1,9 @@
 //! Recent blocks: spreading them as shards, storing them, and fetching those that did not arrive.
 //!
-//! This wraps the engine's `marshal`, which keeps only the last few dozen. History is the node's.
+//! This wraps the engine's `marshal`, which keeps only the last few. History is the node's.
 
 mod delivery;
+mod finals;
 mod start;
 
 use std::{sync::Arc, time::Duration};
@@ -17,9 +18,9 @@ use commonware_consensus::{
         core::{CommitmentFallback, Mailbox},
     },
     simplex::types::Activity,
-    types::{Height, Round},
+    types::{Epoch, Height, Round, View},
 };
-use commonware_cryptography::{Digested, Sha256, ed25519::PublicKey};
+use commonware_cryptography::{Committable, Digested, Sha256, ed25519::PublicKey};
 use commonware_parallel::Rayon;
 use kestrel_ledger::{
     Block, Header, Tip, ValidatorSet,
@@ -61,9 +62,25 @@ pub(crate) struct Blocks {
     marshal: Marshal,
     shards: shards::Mailbox<Block, engine::Coding, Sha256, PublicKey>,
     strategy: Rayon,
+    origin: Coded,
 }
 
 impl Blocks {
+    /// The commitment by which the first block names genesis.
+    pub fn origin(&self) -> Commitment {
+        self.origin.commitment()
+    }
+
+    /// Has the files of an epoch made now, by storing any block in it. That takes some fifty
+    /// syncs, which would otherwise come between the epoch's first proposal and our vote.
+    pub fn prepare(&self, epoch: Epoch) {
+        self.store_unwatched(Round::new(epoch, View::zero()), self.origin.clone());
+    }
+
+    fn store_unwatched(&self, round: Round, block: Coded) {
+        self.marshal.verified_deferred(round, block, tokio::sync::oneshot::channel().0);
+    }
+
     /// Cuts a block into one shard for each validator.
     pub async fn encode(&self, block: Block, set: &ValidatorSet) -> Coded {
         encode(Arc::new(block), set, &self.strategy).await
@@ -114,8 +131,7 @@ impl Blocks {
         let proposal = &tip.certificate.proposal;
         let block = CodedBlock::precomputed(digested(tip.block.clone()), proposal.payload);
         // Handing over the block first spares fetching it again.
-        let (unwatched, _) = tokio::sync::oneshot::channel();
-        self.marshal.verified_deferred(proposal.round, block, unwatched);
+        self.store_unwatched(proposal.round, Arc::new(block));
         self.marshal.set_floor(tip.certificate.to_finalization());
     }
 

@@ -1,4 +1,4 @@
-//! Opens the stores of recent blocks and starts the engine's actors that fill them.
+//! Opens the store of recent blocks and starts the engine's actors that fill it.
 
 use std::{convert::Infallible, num::NonZeroU64, time::Duration};
 
@@ -6,19 +6,15 @@ use commonware_consensus::{
     marshal::{self, Start, coding::shards, core::Actor, resolver},
     types::{FixedEpocher, ViewDelta},
 };
-use commonware_cryptography::{Committable, ed25519::PublicKey};
+use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::authenticated::lookup::Oracle;
 use commonware_parallel::Rayon;
-use commonware_runtime::{Supervisor, buffer::paged::CacheRef, tokio::Context};
-use commonware_storage::{
-    archive::prunable::{self, Archive},
-    translator::EightCap,
-};
+use commonware_runtime::{Storage, Supervisor, buffer::paged::CacheRef, tokio::Context};
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
 use futures::{FutureExt, future::BoxFuture};
-use kestrel_ledger::{Genesis, MAX_VALIDATORS, engine::Commitment};
+use kestrel_ledger::Genesis;
 
-use super::{Blocks, Delivery, encode};
+use super::{Blocks, Delivery, encode, finals::Finals};
 use crate::{
     Error,
     config::BUFFER,
@@ -26,7 +22,8 @@ use crate::{
     roster::Schemes,
 };
 
-/// Blocks in a file. Files are deleted whole.
+const PREFIX: &str = "recent";
+/// Views in a file. Files are deleted whole.
 const SECTION: NonZeroU64 = NZU64!(16);
 
 pub(crate) struct Parts {
@@ -44,8 +41,6 @@ pub(crate) struct Parts {
 pub(crate) struct Started {
     pub blocks: Blocks,
     pub delivery: Delivery,
-    /// The commitment by which the first block names genesis.
-    pub origin: Commitment,
     /// Returns if one of the actors stops.
     pub task: BoxFuture<'static, Result<Infallible, Error>>,
 }
@@ -67,20 +62,18 @@ pub(crate) async fn start(context: Context, parts: Parts) -> Result<Started, Err
     );
     let spreading = engine.start(parts.shards);
 
-    let (certificates, finals) = futures::try_join!(
-        Archive::init(
-            context.child("certificates"),
-            archive("certificates", &cache, MAX_VALIDATORS)
-        ),
-        Archive::init(context.child("finals"), archive("finals", &cache, ())),
-    )?;
+    // Marshal's note of how far it got would be ahead of the blocks that it has, which are none.
+    match context.remove(&format!("{PREFIX}-application-metadata"), None).await {
+        Ok(()) | Err(commonware_runtime::Error::PartitionMissing(_)) => {}
+        Err(error) => return Err(error.into()),
+    }
     let origin = encode(genesis.block().clone(), genesis.validators(), &strategy).await;
     let config = marshal::Config {
         provider: schemes,
         epocher: FixedEpocher::new(NZU64!(genesis.epochs().blocks())),
         // Also with a newer tip: `Blocks::leap_to` then moves on from here, as at any other time.
         start: Start::Genesis(origin.clone()),
-        partition_prefix: "recent".into(),
+        partition_prefix: PREFIX.into(),
         mailbox_size: NZUsize!(256),
         view_retention: ViewDelta::new(8),
         prunable_items_per_section: SECTION,
@@ -93,8 +86,8 @@ pub(crate) async fn start(context: Context, parts: Parts) -> Result<Started, Err
         max_pending_acks: NZUsize!(4),
         strategy: strategy.clone(),
     };
-    let (actor, marshal, floor) =
-        Actor::init(context.child("marshal"), certificates, finals, config).await;
+    let (actor, marshal, _) =
+        Actor::init(context.child("marshal"), Finals::new(), Finals::new(), config).await;
 
     let fetching = resolver::p2p::Config {
         public_key: parts.me,
@@ -107,8 +100,7 @@ pub(crate) async fn start(context: Context, parts: Parts) -> Result<Started, Err
         priority_responses: false,
     };
     let fetching = resolver::p2p::init(context.child("fetching"), fetching, parts.requests);
-    let delivered = floor.processed().map_or(0, |processed| processed.height().get());
-    let (delivery, queue) = Delivery::new(marshal.clone(), delivered);
+    let (delivery, queue) = Delivery::new(marshal.clone());
     let ordering = actor.start(queue, shards.clone(), fetching);
 
     let task = async move {
@@ -117,22 +109,6 @@ pub(crate) async fn start(context: Context, parts: Parts) -> Result<Started, Err
             _ = ordering => Err(Error::Stopped("ordering blocks")),
         }
     };
-    let blocks = Blocks { marshal, shards, strategy };
-    Ok(Started { blocks, delivery, origin: origin.commitment(), task: task.boxed() })
-}
-
-fn archive<C>(name: &str, cache: &CacheRef, codec_config: C) -> prunable::Config<EightCap, C> {
-    prunable::Config {
-        translator: EightCap,
-        metadata_partition: format!("{name}-metadata"),
-        key_partition: format!("{name}-keys"),
-        value_partition: format!("{name}-values"),
-        key_page_cache: cache.clone(),
-        compression: None,
-        codec_config,
-        items_per_section: SECTION,
-        key_write_buffer: BUFFER,
-        value_write_buffer: BUFFER,
-        replay_buffer: BUFFER,
-    }
+    let blocks = Blocks { marshal, shards, strategy, origin };
+    Ok(Started { blocks, delivery, task: task.boxed() })
 }

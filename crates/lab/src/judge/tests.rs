@@ -24,6 +24,7 @@ fn vote(step: Vote, height: u64) -> Event {
     let named = (step != Vote::Nullify).then_some(height);
     let (block, state_root) = (named.map(hash), named.map(root));
     Event::Vote {
+        proposal: Vec::new(),
         step,
         epoch: 0,
         view: height,

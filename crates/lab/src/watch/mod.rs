@@ -64,7 +64,10 @@ async fn read_events(lab: &Lab, node: Node, mut events: Events) {
     while let Ok(Some(mut event)) = events.next().await {
         match &mut event {
             Event::Final { height, .. } => lab.reached(node, *height),
-            Event::Vote { signature, .. } if !lab.scenario.watch.signatures => signature.clear(),
+            Event::Vote { signature, proposal, .. } if !lab.scenario.watch.signatures => {
+                signature.clear();
+                proposal.clear();
+            }
             _ => {}
         }
         lab.recorder.note(Entry::Event { node, event });

@@ -105,7 +105,16 @@ mod tests {
     fn vote(view: u64) -> Event {
         let (signature, height) = (Vec::new(), Some(view));
         let step = Step::Notarize;
-        Event::Vote { step, epoch: 0, view, signature, height, block: None, state_root: None }
+        Event::Vote {
+            step,
+            epoch: 0,
+            view,
+            signature,
+            proposal: Vec::new(),
+            height,
+            block: None,
+            state_root: None,
+        }
     }
 
     #[test]
