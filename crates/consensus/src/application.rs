@@ -63,6 +63,8 @@ pub struct Slot {
     pub set: ValidatorSet,
     /// When the block is to be sent, in milliseconds since 1970.
     pub timestamp: u64,
+    /// The most transfers to put in it. Below the ledger's limit only while the chain struggles.
+    pub room: usize,
     /// After this the others may give up on the turn. A smaller block is better than a late one.
     pub deadline: Instant,
 }

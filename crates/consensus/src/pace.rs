@@ -1,10 +1,15 @@
-//! When the next block is due. No I/O.
+//! When the next block is due, and how large it may be. No I/O.
 //!
 //! Each validator keeps its own schedule, one block time a height, from when it first saw each
 //! block. No clock is compared with another's. A late block leaves the schedule where it was, so
 //! the leaders after it propose early until the time is made up.
+//!
+//! The timeouts are fixed, and transfers pile up while views fail. So blocks shrink when the chain
+//! stalls, or validators that were once too slow for a full block would be so for ever.
 
 use std::time::{Duration, Instant};
+
+use kestrel_ledger::MAX_TRANSFERS;
 
 /// At most this many block times are made up. Anything longer was an outage.
 const MAX_DEBT: u32 = 8;
@@ -13,12 +18,20 @@ const MAX_DEBT: u32 = 8;
 const MIN_GAP: f64 = 0.7;
 /// The share of a block time set aside for building, until this validator has built a block.
 const FIRST_BUILD: f64 = 0.45;
+/// A gap of this many block times is a stall. An absent leader makes a shorter one.
+const STALL: f64 = 2.5;
+/// Stalls never shrink blocks below this many transfers.
+const LEAST_ROOM: usize = 250;
 
 #[derive(Debug)]
 pub(crate) struct Pace {
     block_time: Duration,
     newest: Option<Sighting>,
     build_time: Duration,
+    /// Transfers in a block: halved by a stall, and up by a quarter with each timely block.
+    room: usize,
+    /// When the newest height was first proposed.
+    rose: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -31,7 +44,13 @@ struct Sighting {
 
 impl Pace {
     pub fn new(block_time: Duration) -> Self {
-        Self { block_time, newest: None, build_time: block_time.mul_f64(FIRST_BUILD) }
+        Self {
+            block_time,
+            newest: None,
+            build_time: block_time.mul_f64(FIRST_BUILD),
+            room: MAX_TRANSFERS,
+            rose: None,
+        }
     }
 
     /// Records when a proposal at `height` was first seen.
@@ -45,6 +64,13 @@ impl Pace {
             }
             None => Duration::ZERO,
         };
+        if self.newest.is_none_or(|last| height > last.height) {
+            self.room = match self.stalls(at) {
+                0 => (self.room + self.room / 4).min(MAX_TRANSFERS),
+                _ => (self.room / 2).max(LEAST_ROOM),
+            };
+            self.rose = Some(at);
+        }
         self.newest = Some(Sighting { height, at, late: late.min(self.block_time * MAX_DEBT) });
     }
 
@@ -60,6 +86,16 @@ impl Pace {
             // The parent became final before it could be executed here, so it is a little old.
             _ => now + self.block_time.mul_f64(FIRST_BUILD),
         }
+    }
+
+    /// The most transfers for a block proposed `at` that time. It shrinks while a stall lasts.
+    pub fn room(&self, at: Instant) -> usize {
+        self.room.checked_shr(self.stalls(at)).unwrap_or(0).max(LEAST_ROOM)
+    }
+
+    fn stalls(&self, at: Instant) -> u32 {
+        let gap = self.rose.map_or(Duration::ZERO, |rose| at.saturating_duration_since(rose));
+        (gap.div_duration_f64(self.block_time) / STALL) as u32
     }
 
     /// How long before its time a block should be started. Later is fresher.
@@ -104,6 +140,23 @@ mod tests {
         let times = run(30, |height| if height == 5 { 3 * SECOND } else { Duration::ZERO });
         assert_eq!(times[29], 30 * SECOND);
         assert!(times.windows(2).all(|pair| pair[1] - pair[0] >= SECOND.mul_f64(MIN_GAP)));
+    }
+
+    #[test]
+    fn blocks_shrink_while_the_chain_stalls_and_grow_back_after() {
+        let (start, mut pace) = (Instant::now(), Pace::new(SECOND));
+        pace.saw(1, start);
+        assert_eq!(pace.room(start + 2 * SECOND), MAX_TRANSFERS);
+        // Proposals that fail are no progress.
+        pace.saw(1, start + 2 * SECOND);
+        assert_eq!(pace.room(start + 3 * SECOND), MAX_TRANSFERS / 2);
+        assert_eq!(pace.room(start + 600 * SECOND), LEAST_ROOM);
+
+        let at = |height: u32| start + (600 + height) * SECOND;
+        pace.saw(2, at(2));
+        assert_eq!(pace.room(at(3)), MAX_TRANSFERS / 2);
+        (3..7).for_each(|height| pace.saw(height.into(), at(height)));
+        assert_eq!(pace.room(at(7)), MAX_TRANSFERS);
     }
 
     #[test]

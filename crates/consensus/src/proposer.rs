@@ -100,6 +100,7 @@ impl Proposer {
             context,
             set: self.roster.set.clone(),
             timestamp: (SystemTime::now() + wait).epoch_millis(),
+            room: pace.lock().room(due),
             deadline: due.max(entered + timing.build()),
         };
         let block = self.build(&parent, slot).await?;

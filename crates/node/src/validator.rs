@@ -71,10 +71,9 @@ impl Validator {
         slot: Slot,
     ) -> Result<Block, Failure> {
         let state = self.state.after(parent.clone(), ancestors).await?;
-        let (mempool, context) = (self.mempool.clone(), &slot.context);
-        let most = most_candidates(context.round.view().get(), context.parent.0.get());
+        let (mempool, room) = (self.mempool.clone(), slot.room);
         let (candidates, keys) = blocking(move || {
-            let candidates = mempool.candidates(most);
+            let candidates = mempool.candidates(CANDIDATES * room / MAX_TRANSFERS);
             let keys = kestrel_ledger::keys(&candidates);
             (candidates, keys)
         })
@@ -88,7 +87,8 @@ impl Validator {
 
         let store = self.state.store.clone();
         let (transfers, after) = blocking(move || {
-            let transfers = kestrel_mempool::select(&candidates, &accounts);
+            let mut transfers = kestrel_mempool::select(&candidates, &accounts);
+            transfers.truncate(room);
             let before = least_proof(accounts, &transfers, candidates.len());
             let update = kestrel_ledger::execute(before, &transfers).map_err(Failure::missing)?;
             Ok((transfers, store.stage(&state, update).map_err(Failure::missing)?))
@@ -106,14 +106,6 @@ impl Validator {
         self.state.built(&block, after);
         Ok(block)
     }
-}
-
-/// Half as many for each view that has failed since the parent's.
-///
-/// Behind a backlog every leader tries a full block. If that is more than these machines can build
-/// or judge in a view, the backlog only grows, and without this no view would ever succeed again.
-fn most_candidates(view: u64, parent_view: u64) -> usize {
-    CANDIDATES >> view.saturating_sub(parent_view + 1).min(6)
 }
 
 /// Cuts the proof of all the candidates down to that of the `chosen`.
@@ -194,16 +186,5 @@ fn for_clients(event: Event) -> kestrel_client::Event {
             block: voted.map(|voted| voted.block),
             state_root: voted.map(|voted| voted.state_root),
         },
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn blocks_shrink_while_views_fail_but_never_to_nothing() {
-        let most = [8, 9, 10, 11, 500].map(|view| most_candidates(view, 7));
-        assert_eq!(most, [40_000, 20_000, 10_000, 5000, 625]);
     }
 }
