@@ -147,4 +147,5 @@ wiping nodes at random moments does not find this.
 - Beyond assumption 1 there is no protection. Three wiped validators of four believe each other.
 - The exception can make an honest validator look faulty to a peer that got its forgotten `finalize`.
   That peer disconnects it, for 10 s.
-- Losing single files, rather than the whole folder or rolling it back, counts as being forgetful.
+- Losing single files, rather than the whole folder or rolling it back, counts as being forgetful. So does
+  setting damaged files aside (`damage.rs`), although `signed` stays true then.

@@ -59,6 +59,12 @@ tip, so a restart is one more case of the leap above.
 The library also makes ten files when it first stores a block of an epoch, which was between that
 epoch's first proposal and our vote. We now provoke that as soon as the epoch begins.
 
+The engine panics on a corrupt file, and release builds abort on a panic, so a few flipped bytes kept a
+validator down for good. Now the panic leaves a report, the process replaces itself, and the files are set aside
+(`damage.rs`). Checking every file at each start instead would slow every start, and miss later damage. It
+rests on the wording of the engine's panics, which is fragile: our first list missed one, and 4 of 10
+trials aborted. With that added, 13 of 13 trials with 1 to 200 flipped bytes were on duty within 2 s of their last start.
+
 Two costs remain that we cannot remove from outside. The library's runtime calls `syncfs` when it starts, which
 waits for every other writer on the file system; that is one reason why consensus has threads of its own. And a node
 that is killed within a block or two of a leap looks, at its next start, for the files of every epoch

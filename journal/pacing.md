@@ -40,7 +40,29 @@ the first time). Starting any earlier would only make the block's transfers olde
 | No notarization | 3 s | leaves 2 s to execute when joiners are needed |
 | Leader skipped at once if silent for | 4.5 s | see below |
 
-They are fixed. A quorum that needs more than about 2 s for a block would make no progress.
+## Overload
+
+The engine's timeouts are fixed, and we first took that for a minor limit. On a starved machine it halted
+the chain: one slow view leaves a backlog, every later leader fills its block from that, no full block
+fits in a view, and the backlog grows. One run made fewer than 26 blocks in two minutes.
+
+So blocks shrink. The first fix (commit `feb77df`) halved a block for each view that had failed since
+its parent. That restored liveness. But skipped absent leaders count as failures too, and after each
+success the next leader tries a full block again. Now each validator keeps a *room*, from time alone. It is halved
+when no new height comes for 2.5 s, and again for each further 2.5 s while that lasts. It grows by a quarter with
+each timely block.
+
+We tried to compare them, with 7 real nodes on one core and 6,000 transfers a second offered. The core was shared
+with other work, at a load between 90 and 220, and there was one run each, so **these do not rank them**:
+
+| | Blocks a second | Transfers a second |
+|---|---|---|
+| No shrinking (it did not halt this time) | 0.65 | 4,380 |
+| By failed views | 0.28 | 3,190 |
+| By room | 0.55 | 2,560 |
+
+What is shown is liveness: in `a_chain_too_slow_for_full_blocks_goes_on_with_smaller_ones` a full block
+takes twice the timeout. The room aims at views that succeed, not at a block a second.
 
 ## Skipping must be unanimous
 

@@ -1,8 +1,12 @@
 //! `kestrel run`: the node itself, until SIGTERM or Ctrl-C.
 
 use std::{
+    env,
     io::{self, IsTerminal},
+    os::unix::process::CommandExt,
+    panic,
     path::PathBuf,
+    process::Command,
 };
 
 use anyhow::Result;
@@ -63,6 +67,7 @@ impl Args {
             home.config.state.fill = fill == Switch::On;
         }
         start_logging(self.log_json);
+        restart_on_damage(home.consensus_dir());
         let options = kestrel_node::Options {
             #[cfg(feature = "adversary")]
             misbehave: self.misbehave,
@@ -79,6 +84,23 @@ impl Args {
 fn allow_many_sockets() {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// The consensus engine panics on a corrupt file, which ends the process. Replace the process
+/// instead, with one that sets those files aside. Only once, so that a bad disk cannot make a loop.
+fn restart_on_damage(consensus: PathBuf) {
+    const RESTARTED: &str = "KESTREL_RESTARTED";
+    let print = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        print(panic);
+        if kestrel_consensus::is_damage(panic)
+            && kestrel_consensus::report_damage(&consensus).is_ok()
+            && env::var_os(RESTARTED).is_none()
+            && let Ok(program) = env::current_exe()
+        {
+            let _ = Command::new(program).args(env::args_os().skip(1)).env(RESTARTED, "1").exec();
+        }
+    }));
 }
 
 fn start_logging(json: bool) {

@@ -25,11 +25,13 @@
 //! | `blocks` | spreads, stores and fetches blocks, and hands over the final ones |
 //! | `mesh`, `outbox` | connections between validators, and what goes out on them |
 //! | `pace` | the block schedule |
+//! | `damage` | starting afresh when files are corrupt |
 
 mod application;
 mod automaton;
 mod blocks;
 mod config;
+mod damage;
 mod epochs;
 mod fence;
 mod guard;
@@ -47,4 +49,5 @@ mod wiring;
 pub use application::{Application, Event, Slot, Step, Turn, Verdict, Voted};
 pub use blocks::Ancestors;
 pub use config::Config;
+pub use damage::{is_damage, report_damage};
 pub use handle::{Error, Handle, spawn};

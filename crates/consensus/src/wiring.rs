@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use crate::{
     Config, Error, blocks,
     config::Timing,
+    damage,
     epochs::{Epochs, Sorters},
     fence::{Marks, Prober},
     guard::Guard,
@@ -42,6 +43,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
     let Setup { config, key, genesis, tip, host, status } = setup;
     let me = key.mesh().public_key();
     let marks = Arc::new(Marks::new(context.child("marks")));
+    damage::set_aside(&config.directory, &marks).await?;
     let guard = Arc::new(Guard::new(me.clone(), marks.highest().await?));
     let progress = Arc::new(Progress::new(status.clone(), host.clone()));
     let (members, schemes) = (Members::default(), Schemes::default());

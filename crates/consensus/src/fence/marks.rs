@@ -9,7 +9,7 @@ use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_runtime::{Error, Storage, tokio::Context};
 
-const PARTITION: &str = "marks";
+pub(crate) const PARTITION: &str = "marks";
 
 pub(crate) fn journal_partition(epoch: Epoch) -> String {
     format!("votes-{epoch}")
@@ -39,6 +39,10 @@ impl Marks {
     /// Durable on return.
     pub async fn mark(&self, round: Round) -> Result<(), Error> {
         let _alone = self.writing.lock().await;
+        // Only the name matters, so damage inside an old mark must not.
+        if self.list().await?.contains(&round) {
+            return Ok(());
+        }
         self.context.open(PARTITION, &round.encode()).await.map(drop)
     }
 

@@ -10,6 +10,6 @@ mod probe;
 mod rule;
 
 pub(crate) use history::{History, Moment};
-pub(crate) use marks::{Marks, journal_partition};
+pub(crate) use marks::{Marks, PARTITION as MARKS_PARTITION, journal_partition};
 pub(crate) use probe::Prober;
 pub(crate) use rule::{Allowance, Claim, Fence, Voters};

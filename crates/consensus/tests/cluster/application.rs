@@ -9,7 +9,10 @@ use std::{
 };
 
 use kestrel_consensus::{Ancestors, Application, Event, Slot, Step, Verdict};
-use kestrel_ledger::{Block, Certificate, Draft, Genesis, Tip, ValidatorSet};
+use kestrel_ledger::{
+    Address, Block, Certificate, Draft, Genesis, MAX_TRANSFERS, Tip, ValidatorSet,
+    testing::account_key,
+};
 use kestrel_trie::{Hash, Key};
 use tokio::{sync::watch, time::sleep};
 
@@ -19,6 +22,8 @@ use crate::{network::BLOCK_TIME, record::Record};
 #[derive(Default)]
 pub struct Behaviour {
     pub execution_ms: AtomicU64,
+    /// It fills every block, and a full one takes it far longer than a view.
+    pub is_swamped: AtomicBool,
     pub lacks_data: AtomicBool,
     pub proposes_wrong_root: AtomicBool,
     /// After its `notarize` at this height, the engine freezes until the node is killed.
@@ -54,11 +59,13 @@ impl Application for TestNode {
             return None;
         }
         let lies = self.behaviour.proposes_wrong_root.load(SeqCst);
+        let count = if self.behaviour.is_swamped.load(SeqCst) { slot.room } else { 0 };
+        let transfer = account_key(0).transfer(self.genesis.chain_id(), Address([0; 32]), 1, 0);
         let draft = Draft {
             context: slot.context,
             timestamp: slot.timestamp,
             state_root: if lies { Hash([0xbd; 32]) } else { root_after(&parent) },
-            transfers: Vec::new(),
+            transfers: vec![transfer; count],
             changes: self.record.lock().changes.clone(),
         };
         let block = Block::child(parent.header(), &slot.set, &self.genesis, draft);
@@ -77,6 +84,7 @@ impl Application for TestNode {
             return Verdict::Invalid(error.to_string());
         }
         sleep(Duration::from_millis(self.behaviour.execution_ms.load(SeqCst))).await;
+        sleep(BLOCK_TIME * 6 * block.transfers().len() as u32 / MAX_TRANSFERS as u32).await;
         self.record.lock().executed.insert((self.index, block.digest()));
         Verdict::Valid { root: root_after(&parent) }
     }

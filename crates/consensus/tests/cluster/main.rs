@@ -8,7 +8,7 @@ mod figures;
 mod network;
 mod record;
 
-use std::{sync::atomic::Ordering::SeqCst, time::Duration};
+use std::{fs, path::Path, sync::atomic::Ordering::SeqCst, time::Duration};
 
 use network::{BLOCK_TIME, Network};
 use record::Log;
@@ -70,6 +70,13 @@ async fn a_quorum_that_lacks_data_halts_rather_than_guesses() {
     sleep(BLOCK_TIME * 10).await;
     network.behaviour(2).lacks_data.store(false, SeqCst);
     network.blocks(3).await;
+}
+
+#[tokio::test]
+async fn a_chain_too_slow_for_full_blocks_goes_on_with_smaller_ones() {
+    let network = running(4, 1000).await;
+    (0..4).for_each(|node| network.behaviour(node).is_swamped.store(true, SeqCst));
+    network.blocks(10).await;
 }
 
 #[tokio::test]
@@ -164,6 +171,22 @@ async fn an_epochs_last_block_is_proposed_again_until_it_is_final() {
 }
 
 #[tokio::test]
+async fn a_validator_whose_files_are_damaged_starts_afresh() {
+    fn ruin(path: &Path) {
+        match fs::read_dir(path) {
+            Ok(entries) => entries.flatten().for_each(|entry| ruin(&entry.path())),
+            Err(_) => fs::write(path, [0x5a; 8192]).expect("a file"),
+        }
+    }
+    let mut network = running(4, 1000).await;
+    network.kill([0, 3]).await;
+    ruin(&network.directory(3));
+    kestrel_consensus::report_damage(&network.directory(3)).expect("a report");
+    network.start([3]);
+    network.all_vote([3]).await;
+}
+
+#[tokio::test]
 async fn a_halted_chain_goes_on_when_its_wiped_third_returns() {
     let mut network = running(9, 1000).await;
     network.kill(6..9).await;
@@ -211,8 +234,8 @@ async fn the_whole_set_is_replaced_while_the_chain_runs() {
 
 #[tokio::test]
 async fn old_blocks_and_epochs_leave_the_disk() {
-    fn files(folder: &std::path::Path) -> usize {
-        let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
+    fn files(folder: &Path) -> usize {
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
         entries.map(|entry| 1 + files(&entry.path())).sum()
     }
     let mut network = Network::new(4, 0, 16);
