@@ -1,7 +1,7 @@
 # Followers relay blocks for each other
 
 **Problem.** Each follower needs every block, 430 KB a second, within a second. If they all ask validators, then 100
-followers of 4 validators cost each 25 copies, where consensus needs about four.
+followers of 4 validators cost each 25 copies, where consensus needs two to four.
 
 ## Options
 
@@ -31,3 +31,19 @@ validators.
 
 The first block is not limited, on purpose: a node that is not current takes it from anyone, because its time to duty
 waits on it. It is one copy a joiner, once.
+
+## Real processes
+
+`scenarios/followers.toml`: 4 validators, 50,000 accounts, all on one shared machine of which the run had only a few cores.
+
+With 30 followers, 1,000 transfers a second and round trips of 50 to 150 ms, the slowest was on duty in 1.9 s. Afterwards a
+block was final on a follower 157 ms after its first sight anywhere (p99 270 ms). Each follower received 145 KB a second,
+which is one copy, and a validator's upload went from 310 to 750 KB a second, which is its three slots.
+
+With 100 followers **the scenario has not passed**. Over loopback, with two runtime threads a process, all were on duty in
+3.1 s and complete in 6.4 s, and then lagged by 101 ms (p99 367 ms). But the chain stood still for 4.3 s while the
+processes started, against a limit of 0.98 blocks a second. With emulated links, and another network running beside it, it
+stood still for 27 s and for 115 s in two runs. Hundreds of threads were waiting for a core while the validators used
+less CPU than before, so we put that down to the machine; only separate machines can show it. No answer was wrong. Those
+runs made us notice that a node that is not current asked harder the worse things got, and its polls and its replacing of
+peers now back off.

@@ -9,7 +9,11 @@
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, net::IpAddr, time::Duration};
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use rand::{rngs::SmallRng, seq::SliceRandom};
 use tokio::time::Instant;
@@ -32,6 +36,8 @@ const STRIKES: u32 = 3;
 /// A dropped member is not taken back sooner, which bounds the churn when everyone is shunned.
 const DROPPED: Duration = Duration::from_secs(5);
 const SHUNNED: Duration = Duration::from_secs(30);
+/// How long a second name for a member is left alone.
+const ALIAS: Duration = Duration::from_secs(300);
 
 /// Who told us of an address.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,6 +66,8 @@ struct Entry {
     validator: bool,
     seed: bool,
     source: Option<Source>,
+    /// Where the name last led.
+    socket: Option<SocketAddr>,
     rtt: Option<Duration>,
     failures: u32,
     shunned_until: Option<Instant>,
@@ -105,6 +113,7 @@ impl Book {
             validator: false,
             seed: false,
             source: None,
+            socket: None,
             rtt: None,
             failures: 0,
             shunned_until: None,
@@ -202,6 +211,7 @@ impl Book {
                 entry.state = State::Member;
                 entry.failures = 0;
                 let validator = entry.validator;
+                self.drop_alias(peer, now);
                 self.trim(validator, now);
             }
             Err(error) => {
@@ -219,6 +229,21 @@ impl Book {
                 }
             }
         }
+    }
+
+    /// One node counts once, under the name that the chain or the operator gave it.
+    fn drop_alias(&mut self, peer: &Peer, now: Instant) {
+        let socket = self.entries[peer].socket;
+        let mut names: Vec<_> = (self.entries.values_mut())
+            .filter(|entry| {
+                entry.state == State::Member && socket.is_some() && entry.socket == socket
+            })
+            .collect();
+        names.sort_by_key(|entry| (!entry.validator, !entry.seed));
+        names
+            .iter_mut()
+            .skip(1)
+            .for_each(|alias| alias.state = State::Resting { until: now + ALIAS });
     }
 
     /// Brings a group down to its quota: the shunned go first, then the farthest of three.
@@ -247,6 +272,12 @@ impl Book {
     pub(crate) fn shun(&mut self, peer: &Peer, now: Instant) {
         if let Some(entry) = self.entries.get_mut(peer) {
             entry.shunned_until = Some(now + SHUNNED);
+        }
+    }
+
+    pub(crate) fn resolved(&mut self, peer: &Peer, socket: SocketAddr) {
+        if let Some(entry) = self.entries.get_mut(peer) {
+            entry.socket = Some(socket);
         }
     }
 

@@ -139,7 +139,10 @@ impl Client {
     }
 
     async fn drive(&self, peer: &Peer, lane: Lane, link: &Link) -> Result<(), Ended> {
-        let (stream, activity) = Metered::new(socket::dial(peer).await?, self.counters.clone());
+        let stream = socket::dial(peer).await?;
+        let socket = stream.peer_addr()?;
+        self.directory.note(|book| book.resolved(peer, socket));
+        let (stream, activity) = Metered::new(stream, self.counters.clone());
         // Windows as large as any reply, so that none waits for the reader's permission.
         let (sender, mut connection) = h2::client::Builder::new()
             .initial_window_size(ServiceId::MAX_REPLY as u32)

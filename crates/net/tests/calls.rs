@@ -154,3 +154,14 @@ async fn nodes_with_one_seed_find_each_other() {
         assert!(node.peers().iter().all(|info| info.peer != *node.address()));
     }
 }
+
+#[tokio::test]
+async fn a_node_with_two_names_counts_once() {
+    let (node, other) = (start(config()), start(config()));
+    node.add_peers([other.address().clone()]);
+    until_connected(&node, other.address(), true).await;
+    let name: Peer = other.address().as_str().replace("127.0.0.1", "localhost").parse().unwrap();
+    node.set_validators([name.clone()]);
+    until_connected(&node, &name, true).await;
+    assert_eq!(node.peers().len(), 1);
+}
