@@ -1,0 +1,69 @@
+# The fill
+
+**Problem.** 20 million accounts are 738 MB on the wire, 30 s of a 200 Mbit/s link, under a root that changes every second and is pruned after two minutes. The same link and the
+same core must deliver a witness every second. *Simulated* and *lab* are as in [witnesses.md](witnesses.md).
+
+## The store is the only record
+
+The fill keeps no list of what is done. It asks the store for the next few incomplete subtrees of the head, fetches each under that head's root, and imports it. By then a block has
+touched most chunks, but the touched paths came with the block's witness, and the rest of the chunk still matches. Whatever fails is still missing on the next lap.
+So a restart, a jump and a damaged page need no code of their own. Killed halfway in the lab (4 million accounts), a joiner fetched 0.6% twice.
+
+The size of the state comes from the depth of 64 random keys' verified paths, so no peer can bend it. It sets the depth at which a chunk has about 4,000 leaves.
+
+A first version surveyed a fixed number of chunks ahead. With a slow server they went stale and were skipped, and a herd's holdings became too scattered to serve each other. It now looks
+as far ahead as its last 600 ms of requests.
+
+## How much of the top first
+
+Simulated, 8 million accounts, 6,000 uniform keys a block, one run each:
+
+| The top, in levels below the chunks | Fill | Witnesses during it | Witness p50 | Complete |
+|---|---|---|---|---|
+| 0 | 296.9 MB | 12.6 MB | 116 ms | 14 s |
+| **4** | 297.9 MB | 12.2 MB | 121 ms | 14 s |
+| 8 | 313.9 MB | 9.8 MB | 113 ms | 15 s |
+
+We expected more. Witnesses reveal the top by themselves, and a fill this short soon makes them small anyway: 8 levels cost 16 MB to save 2.4. Four levels are nearly free. At 1.5 billion accounts the
+fill lasts long enough for a deeper top to pay (reasoned), so the depth should grow with the size. It does not yet.
+
+## Yielding the link
+
+Chunks in flight are limited by a window that follows delay. A chunk's time on the network is compared with the best that its peer has done, and the window moves to keep the median excess at 25 ms. Servers
+report the time that they kept a request, so that a busy server is not taken for a full link. Simulated as above, with 15 peers and 50 cold queries a second:
+
+| | Complete | Witness p50, p99 | Query p99 | Hedges |
+|---|---|---|---|---|
+| 64 chunks always in flight | 13 s | 436, 472 ms | 471 ms | 110 |
+| A fixed window of 8, which suits this link | 16 s | 85, 120 ms | 95 ms | 0 |
+| **By delay** | 14 s | 121, 150 ms | 129 ms | 0 |
+| The same, each window sent at once | 14 s | 132, 144 ms | 131 ms | 0 |
+| The same, not pausing for a witness | 13 s | 120, 139 ms | 139 ms | 0 |
+
+A fixed window that happens to fit is better for latency, but 8 chunks would use a twelfth of a gigabit link at 150 ms, and even 4 made a witness miss its second on a 6 Mbit/s one.
+At 20 million accounts the simulated fill takes 33 s, with a query p99 of 128 ms.
+
+**Pausing when a witness is asked for bought nothing**, which surprised us: what is in the witness's way was requested a round trip earlier. On real nodes it is worse, because servers put the fill aside while they
+execute the block and then send it all together with the witness. So the fill now stops from 100 ms before a proposal is due until its witness is in. Lab, 10 million accounts, three peers at 50 ms and one at 100, the two
+variants side by side, three times:
+
+| | A stripe's time on the network, p50 | From request to whole witness, p50 | Joiner's vote p50 (full nodes') | Complete |
+|---|---|---|---|---|
+| Pause for the witness only | 77, 96, 99 ms | 131, 103, 137 ms | 399 (278), 293 (180), 381 (186) ms | 25.7, 24.1, 21.6 s |
+| **Pause before the proposal** | 69, 73, 72 ms | 124, 103, 103 ms | 292 (247), 246 (184) ms, lost | 26.7, 23.5 s, lost |
+
+The first column is the one to trust on so busy a machine. One report was lost to a crash of the lab.
+
+## Yielding the core
+
+Chunks are verified and stored on threads at nice 10. At 19 such a thread could be starved while it holds the store's write lock (reasoned). Up to 64 chunks may wait for it, so the link keeps
+running while a block is executed.
+
+## Liars
+
+At first an untried peer counted like any other, and fourteen near stallers kept a joiner at 0.1% for 30 s (simulated): they filled the window, and each retry went to the next of them. Now a peer gets one chunk
+at a time, outside the window, until it has delivered, and the top, retries and the last 5% go to peers that have. In the lab, five liars and one honest peer at 150 ms: 3 million accounts in 17.5 s.
+
+## Not done
+
+Hot ranges do not go first: keys are hashed, so hot accounts are spread evenly and no range is hot. A chunk that is mostly held is fetched whole, so one damaged page costs about 180 KB, and as much again for the top above it.
