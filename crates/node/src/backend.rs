@@ -72,7 +72,8 @@ fn total(parts: &[(&str, Traffic)]) -> Traffic {
 impl http::Backend for Backend {
     fn status(&self) -> Status {
         let (state, turn) = (&self.state, self.turn());
-        let (head, complete) = (state.head(), state.store.is_complete());
+        let (head, complete) =
+            (state.head(), state.store.is_complete() && !state.store.is_suspect());
         let ready = self.consensus.get().is_some() && state.is_ready();
         let (mesh, sockets) = (self.mesh_traffic(), self.network.traffic());
         let is_member = state.chain.validators().index_of(&self.own).is_some();

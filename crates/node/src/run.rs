@@ -84,7 +84,7 @@ impl Node {
         let server = Server::new(store.clone(), serving).map_err(Error::Thread)?;
         state_link::serve(&network, server.clone());
         let (own, counted) = (home.key.mesh_key(), store.clone());
-        census::serve(&network, own, move || counted.is_complete());
+        census::serve(&network, own, move || counted.is_complete() && !counted.is_suspect());
 
         let syncing = kestrel_sync::Config {
             fill: config.state.fill,

@@ -246,6 +246,28 @@ fn damage_costs_little_more_than_the_page_that_it_hit() {
 }
 
 #[test]
+fn one_damaged_page_sets_off_a_search_for_the_others() {
+    let source = loaded(50_000);
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path(), SMALL).unwrap();
+    store.load(genesis(50_000)).unwrap();
+    store.flush().unwrap();
+    drop(store);
+    let hit = [7777, 123, 19_000, 42_000].map(|index| leaf(index, 0).key);
+    hit.iter().for_each(|key| spoil(folder.path(), &key.0[4..]));
+
+    let store = Store::open(folder.path(), SMALL).unwrap();
+    assert!(!store.is_suspect());
+    store.head().unwrap().prove(&hit[..1]).unwrap();
+    assert!(store.is_suspect());
+    maintain(&store);
+    assert!(!store.is_suspect());
+    fill(&store, &source.head().unwrap());
+    let report = store.check().unwrap();
+    assert_eq!((report.damaged_in_head, report.leaves), (0, 50_000));
+}
+
+#[test]
 fn readers_see_whole_versions_while_others_write_and_prune() {
     let source = loaded(5000);
     let folder = tempfile::tempdir().unwrap();

@@ -5,6 +5,7 @@
 
 mod commit;
 mod load;
+mod scrub;
 mod upkeep;
 
 use std::collections::BTreeMap;
@@ -87,6 +88,7 @@ struct Shared {
     checkpoint: Mutex<Option<(u64, bool)>>,
     writer: Mutex<Writer>,
     catalog: RwLock<Catalog>,
+    scrub: scrub::Scrub,
     written_bytes: AtomicU64,
     moved_bytes: AtomicU64,
 }
@@ -120,6 +122,7 @@ impl Store {
             checkpoint: Mutex::default(),
             writer: Mutex::default(),
             catalog: RwLock::default(),
+            scrub: scrub::Scrub::default(),
             written_bytes: AtomicU64::new(0),
             moved_bytes: AtomicU64::new(0),
         }));

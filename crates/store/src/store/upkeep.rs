@@ -47,7 +47,7 @@ impl Store {
         let more = self.mend(&mut writer).and_then(|()| self.move_oldest(&mut writer));
         // A caller in a loop must not overtake a finalization that is waiting.
         MutexGuard::unlock_fair(writer);
-        more
+        Ok(more? | self.scrub()?)
     }
 
     /// Makes everything so far survive a power cut.
