@@ -152,6 +152,12 @@ def test_pruning_that_takes_a_live_node_unnoticed(story):
     assert story.broken() == {"true-complete"}
 
 
+def test_a_complete_that_is_taken_back_before_the_closing_audit(story):
+    facts = {"claimed_complete": False, "cut_off": True, "answered_all": False}
+    story.lines.append({"t": story.now + 0.15, "kind": "audit", "node": 0, **facts})
+    assert story.broken() == {"true-complete"}
+
+
 def test_a_false_complete(story):
     story.audit(JOINER, last_reply=REFUSAL)
     assert story.broken() == {"true-complete"}

@@ -33,8 +33,12 @@ def nothing_stops(evidence: Evidence, verdict: Verdict) -> None:
         condition = last.nodes[node]
         if condition.active and condition.honest and condition.fill and not record["failure"]:
             since = [line["status"] for line in statuses if line["t"] >= last.start]
+            # Whoever has said so must still say so in the closing audit.
+            audits = [line for line in record.by_node("audit")[node] if line["t"] > record.finish]
             if not any(status["complete"] for status in since):
                 verdict.breaks("completes", f"node {node} was not complete in the end")
+            elif not all(audit["claimed_complete"] for audit in audits):
+                verdict.breaks("true-complete", f"node {node} took back its `complete`")
 
 
 def nodes_return_to_duty(evidence: Evidence, verdict: Verdict) -> None:
@@ -51,11 +55,21 @@ def nodes_return_to_duty(evidence: Evidence, verdict: Verdict) -> None:
             took = since - period.start
             if took > limit:
                 after = f"the {period.cause} at {period.start:.1f} s"
+                why += _starvation(evidence, since)
                 verdict.breaks("duty", f"node {node} took {took:.1f} s after {after}: {why}")
             verdict.count("returns to duty", shown)
             duty_s = round(took, 2) if shown or took > limit else None
             facts = {"node": node, "t": period.start, "after": period.cause, "limit_s": limit}
             verdict.recoveries.append({**facts, "duty_s": duty_s})
+
+
+def _starvation(evidence: Evidence, until: float) -> str:
+    """It excuses nothing, but tells the reader whether to suspect the machine."""
+    worst = 0
+    for lines in evidence.record.by_node("usage").values():
+        waited = [x["usage"].get("waited_ms", 0) for x in lines if until - 4 <= x["t"] <= until + 1]
+        worst = max([worst, *(later - earlier for earlier, later in zip(waited, waited[1:]))])
+    return f" (a node then waited {worst} ms for cores in one second)" if worst else ""
 
 
 def _calm_periods(evidence: Evidence) -> Iterator[tuple[Period, float, float]]:

@@ -106,8 +106,12 @@ fn usage(process: &Process, data: &Path) -> Option<Usage> {
     let (state_bytes, data_bytes) = (disk::size(&data.join("state")), disk::size(data));
     let stat = process.stat().ok()?;
     let cpu_ms = (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second();
+    let threads = process.tasks().ok()?.flatten();
+    let waited_ns: u64 =
+        threads.filter_map(|thread| Some(thread.schedstat().ok()?.run_delay)).sum();
     Some(Usage {
         cpu_ms,
+        waited_ms: waited_ns / 1_000_000,
         heap_bytes: process.status().ok()?.rssanon? * 1024,
         state_bytes,
         data_bytes,

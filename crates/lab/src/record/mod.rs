@@ -140,6 +140,9 @@ pub enum Timing {
 pub struct Usage {
     /// Since the process started.
     pub cpu_ms: u64,
+    /// How long its present threads have been ready to run but without a core, added up.
+    #[serde(default)]
+    pub waited_ms: u64,
     pub heap_bytes: u64,
     pub state_bytes: u64,
     pub data_bytes: u64,
