@@ -158,6 +158,12 @@ def test_a_complete_that_is_taken_back_before_the_closing_audit(story):
     assert story.broken() == {"true-complete"}
 
 
+def test_a_complete_that_the_status_itself_belies(story):
+    story.status(JOINER)
+    story.last("status")["status"].update(fill=0.5)
+    assert "true-complete" in story.broken()
+
+
 def test_a_false_complete(story):
     story.audit(JOINER, last_reply=REFUSAL)
     assert story.broken() == {"true-complete"}

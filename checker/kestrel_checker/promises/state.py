@@ -41,6 +41,9 @@ def verified_state_is_kept(evidence: Evidence, verdict: Verdict) -> None:
 
 
 def complete_is_true(evidence: Evidence, verdict: Verdict) -> None:
+    for line in evidence.honest("status"):
+        if line["status"]["complete"] and line["status"]["fill"] < 1 - FILL_NOISE:
+            verdict.breaks("true-complete", f"{who(line)} said `complete` while it was filling")
     queries = evidence.record.by_node("query")
     for audit in evidence.honest("audit"):
         if not audit["claimed_complete"]:
