@@ -5,11 +5,27 @@ use std::{
     io,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use walkdir::WalkDir;
+
+use crate::{lab::Lab, record::Entry};
+
+const MIN_FREE_BYTES: u64 = 1 << 30;
+
+/// Ends the run before its nodes fill the machine's disk, which would spoil more than the run.
+pub async fn guard(lab: Arc<Lab>, folder: PathBuf) {
+    let free = || rustix::fs::statvfs(&folder).map(|disk| disk.f_bavail * disk.f_frsize);
+    while !free().is_ok_and(|bytes| bytes < MIN_FREE_BYTES) {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    let why = "the disk is nearly full: use fewer nodes or accounts, or another --scratch";
+    lab.recorder.note(Entry::Failure { why: why.to_owned() });
+}
 
 /// Bytes allocated to the files under `folder`, which may be changing.
 pub fn size(folder: &Path) -> u64 {

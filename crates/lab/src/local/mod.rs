@@ -134,10 +134,11 @@ impl Local {
         self.switch.is_some()
     }
 
-    /// Records each process's usage, and any that ends by itself, until the runtime ends.
+    /// Records each process's usage, any that ends by itself, and a full disk.
     pub fn observe(&self, lab: &Arc<Lab>) {
         let data = (0..lab.nodes.len()).map(|node| self.data(node)).collect();
         tokio::spawn(self.processes.clone().observe(lab.clone(), data));
+        tokio::spawn(disk::guard(lab.clone(), self.scratch.path.clone()));
     }
 
     /// Carries out an action on `nodes`. `others` are the far side of a partition.
