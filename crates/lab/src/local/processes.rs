@@ -14,7 +14,7 @@ use nix::{
 };
 use parking_lot::Mutex;
 use procfs::process::{ProcState, Process};
-use tokio::{task::block_in_place, time::interval};
+use tokio::{task::spawn_blocking, time::interval};
 
 use super::disk;
 use crate::{
@@ -76,7 +76,9 @@ impl Processes {
                 if let Some(how) = self.reap(node) {
                     lab.recorder.note(Entry::Exit { node, how });
                 }
-                if let Some(usage) = block_in_place(|| usage(&self.process(node)?, data)) {
+                // Not `block_in_place`: the task would then outlive the runtime's timers, and panic.
+                let (process, data) = (self.process(node), data.clone());
+                if let Ok(Some(usage)) = spawn_blocking(move || usage(&process?, &data)).await {
                     lab.recorder.note(Entry::Usage { node, usage });
                 }
             }
