@@ -1,14 +1,17 @@
 //! Checks of a real node from outside: its OpenAPI description under a fuzzer, its status page in
 //! a browser, and the alert rules.
 
-use std::{env, path::Path, process::Command};
+use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 
-use crate::cargo;
+use crate::{
+    cargo,
+    tools::{install_package, run, succeeds, target_folder},
+};
 
 pub fn check() -> Result<()> {
-    let target = env::current_dir()?.join(env::var("CARGO_TARGET_DIR").unwrap_or("target".into()));
+    let target = target_folder()?;
     let venv = target.join("api-venv");
     let python = |arguments: &str| {
         let mut command = Command::new(venv.join("bin/python"));
@@ -35,23 +38,4 @@ pub fn check() -> Result<()> {
         eprintln!("promtool is not installed, so the alert rules' own tests were not run");
         Ok(())
     }
-}
-
-fn install_package(name: &str) -> Result<()> {
-    let advice = || format!("install {name}, and try again");
-    ensure!(Path::new("/etc/debian_version").exists(), advice());
-    run(Command::new("apt-get").args(["update", "-qq"])).with_context(advice)?;
-    let install = ["install", "-qq", "--yes", "--no-install-recommends", name];
-    run(Command::new("apt-get").args(install).env("DEBIAN_FRONTEND", "noninteractive"))
-        .with_context(advice)
-}
-
-fn succeeds(program: &str, arguments: &[&str]) -> bool {
-    Command::new(program).args(arguments).output().is_ok_and(|output| output.status.success())
-}
-
-fn run(command: &mut Command) -> Result<()> {
-    eprintln!("$ {command:?}");
-    ensure!(command.status().context("cannot start it")?.success(), "{command:?} failed");
-    Ok(())
 }

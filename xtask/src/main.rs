@@ -1,7 +1,9 @@
-//! The project's own commands: `cargo xtask test`, its part `api`, `demo`, `faults` and `check`.
+//! The project's own commands: `cargo xtask test`, its parts, `demo`, `faults` and `check`.
 
 mod api;
 mod checker;
+mod tools;
+mod typescript;
 
 use std::process::Command;
 
@@ -14,10 +16,13 @@ fn main() -> Result<()> {
     match std::env::args().nth(1).as_deref() {
         Some("test") => test(),
         Some("api") => api::check(),
+        Some("typescript") => typescript::check(),
         Some("demo") => demo(),
         Some("faults") => checker::faults(&rest),
         Some("check") => checker::check(&rest),
-        _ => bail!("usage: cargo xtask test | api | demo | faults [--help] | check DIR"),
+        _ => {
+            bail!("usage: cargo xtask test | api | typescript | demo | faults [--help] | check DIR")
+        }
     }
 }
 
@@ -31,6 +36,7 @@ fn test() -> Result<()> {
     cargo("clippy --locked --workspace --all-targets --all-features -- -D warnings")?;
     cargo("test --locked --workspace --all-features")?;
     api::check()?;
+    typescript::check()?;
     checker::test()
 }
 

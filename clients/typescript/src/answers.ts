@@ -1,0 +1,89 @@
+// Turns the API's answers into proven facts, or throws. No I/O.
+
+import { sha256 } from "@noble/hashes/sha2.js";
+import { decode, fromHex, hash, type Hex, text, toHex } from "./bytes.js";
+import { check } from "./errors.js";
+import type { Header } from "./header.js";
+import { encodeTransfer, type Transfer } from "./transfer.js";
+import { lookUp } from "./trie.js";
+import type { Trust } from "./trust.js";
+
+/** The JSON of `GET /v1/accounts/ADDRESS?proof=true`. */
+export interface AccountAnswer {
+  height: number;
+  state_root: Hex;
+  exists: boolean;
+  balance: string;
+  nonce: string;
+  proof: { path: Hex; headers: Hex[]; certificate: Hex | null };
+}
+
+/** An account, or its absence, proven for a final height. */
+export interface Account {
+  height: number;
+  /** That block's time in milliseconds since 1970, which tells how recent this is. 0 at genesis. */
+  timestamp: number;
+  exists: boolean;
+  balance: bigint;
+  nonce: bigint;
+}
+
+export function verifyAccount(trust: Trust, address: Hex, answer: AccountAnswer): Account {
+  check(answer?.proof, "the answer has no proof");
+  const { path, headers, certificate } = answer.proof;
+  const { height, timestamp, stateRoot } = certificate
+    ? trust.verifyFinal(headers, certificate)
+    : { height: 0, timestamp: 0, stateRoot: trust.genesis.state_root };
+  check(
+    answer.height === height && answer.state_root === stateRoot,
+    "the proof is of another block",
+  );
+
+  const value = lookUp(stateRoot, fromHex(path), hash(fromHex(address, 32)));
+  const { balance, nonce } = value
+    ? decode(value, (reader) => ({ balance: reader.varint(), nonce: reader.varint() }))
+    : { balance: 0n, nonce: 0n };
+  const exists = value !== null;
+  check(
+    answer.exists === exists && answer.balance === `${balance}` && answer.nonce === `${nonce}`,
+    "the answer differs from its proof",
+  );
+  return { height, timestamp, exists, balance, nonce };
+}
+
+/** The part of the JSON of `GET /v1/blocks/HEIGHT` from which the rest follows. */
+export interface BlockAnswer {
+  header: Hex;
+  certificate: { encoded: Hex; headers: Hex[] };
+  transfers: Record<keyof Transfer, string>[];
+}
+
+/** A block that is proven final. */
+export interface Block {
+  header: Header;
+  transfers: Transfer[];
+}
+
+export function verifyBlock(trust: Trust, height: number, answer: BlockAnswer): Block {
+  check(Array.isArray(answer?.certificate?.headers) && Array.isArray(answer.transfers), "no block");
+  const { encoded, headers } = answer.certificate;
+  const header = trust.verifyFinal([answer.header, ...headers], encoded);
+  check(header.height === height, "the block is of another height");
+
+  const transfers = answer.transfers.map((it) => ({
+    from: toHex(fromHex(it?.from)),
+    to: toHex(fromHex(it.to)),
+    amount: decimal(it.amount),
+    nonce: decimal(it.nonce),
+    signature: toHex(fromHex(it.signature)),
+  }));
+  const body = sha256.create().update(text("kestrel/body/v1"));
+  for (const transfer of transfers) body.update(encodeTransfer(transfer));
+  check(toHex(body.digest()) === header.body, "the transfers are not the block's");
+  return { header, transfers };
+}
+
+function decimal(digits: string): bigint {
+  check(/^\d{1,20}$/.test(digits) && BigInt(digits) < 1n << 64n, "not a u64");
+  return BigInt(digits);
+}

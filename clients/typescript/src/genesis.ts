@@ -1,0 +1,30 @@
+// The genesis file, from which all trust follows.
+
+import { fromHex, hash, type Hex, join, list, text, uint } from "./bytes.js";
+import { check } from "./errors.js";
+import { encodeValidator, sorted, type Validator, type ValidatorSet } from "./validators.js";
+
+/** `genesis.json`, parsed. It must come from someone you trust, and not from the node you ask. */
+export interface Genesis {
+  chain_id: Hex;
+  state_root: Hex;
+  epoch_blocks: number;
+  governance: { threshold: number; keys: Hex[] };
+  validators: (Validator & { possession: Hex })[];
+}
+
+/** The first validator set. Throws unless the file's contents give its chain id. */
+export function firstSet(genesis: Genesis): ValidatorSet {
+  const { governance, validators } = genesis;
+  const chainId = hash(
+    text("kestrel/genesis/v1"),
+    fromHex(genesis.state_root, 32),
+    uint(8, genesis.epoch_blocks),
+    uint(1, governance.threshold),
+    list(governance.keys.map((key) => fromHex(key, 32))),
+    list(validators.map((it) => join(encodeValidator(it), fromHex(it.possession, 48)))),
+  );
+  check(chainId === genesis.chain_id, "the genesis file does not match its chain id");
+  const members = validators.map(({ possession: _, ...validator }) => validator);
+  return { first_epoch: 0, serial: 0, validators: sorted(members) };
+}

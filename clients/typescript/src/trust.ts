@@ -1,0 +1,112 @@
+// What is final, judged from genesis or a checkpoint. No I/O: the caller brings the handovers.
+
+import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
+import { frame, fromHex, type Hex, text } from "./bytes.js";
+import { check, UnknownSetError } from "./errors.js";
+import { firstSet, type Genesis } from "./genesis.js";
+import { decodeCertificate, decodeHeader, type Header } from "./header.js";
+import { nextSet, quorum, setDigest, type ValidatorSet } from "./validators.js";
+
+const VOTE_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+
+/** A validator set to start from, as `kestrel validator checkpoint` prints it. */
+export interface Checkpoint {
+  chain_id: Hex;
+  set: ValidatorSet;
+}
+
+export interface Handover {
+  header: Hex;
+  certificate: Hex;
+}
+
+export class Trust {
+  /** Newest first. */
+  readonly #sets: [ValidatorSet, ...ValidatorSet[]];
+  /** Unpacking a key takes milliseconds, and a set has hundreds. */
+  readonly #keys = new Map<Hex, typeof bls.G2.Point.BASE>();
+
+  constructor(
+    readonly genesis: Genesis,
+    checkpoint?: Checkpoint,
+  ) {
+    const first = firstSet(genesis);
+    check(!checkpoint || checkpoint.chain_id === genesis.chain_id, "another chain's checkpoint");
+    this.#sets = [checkpoint?.set ?? first];
+  }
+
+  /** The newest set. Keep it between runs, so that retired keys cannot make up a history. */
+  get checkpoint(): Checkpoint {
+    return { chain_id: this.genesis.chain_id, set: this.#sets[0] };
+  }
+
+  /** The first height that the newest set signs. */
+  get firstHeight(): number {
+    return this.#sets[0].first_epoch * this.genesis.epoch_blocks;
+  }
+
+  /** Moves on to the next set, if the newest one signed this handover. */
+  advance(handover: Handover): void {
+    const header = decodeHeader(handover.header);
+    check(header.height >= this.firstHeight, "a handover is older than the newest set");
+    check((header.height + 1) % this.genesis.epoch_blocks === 0, "a handover is mid-epoch");
+    check(header.changes.length > 0, "a handover has no changes");
+    this.#certify(header, handover.certificate);
+    this.#sets.unshift(nextSet(this.#sets[0], header.changes, header.epoch + 1));
+  }
+
+  /** Checks a finality proof, and returns its first header. */
+  verifyFinal(encoded: Hex[], certificate: Hex): Header {
+    check(Array.isArray(encoded) && encoded.length <= 1024, "not a list of headers");
+    const [first, ...descendants] = encoded.map(decodeHeader);
+    check(first, "a proof has no header");
+    let last = first;
+    for (const header of descendants) {
+      check(header.parent === last.digest, "the headers are not a chain");
+      last = header;
+    }
+    this.#certify(last, certificate);
+    return first;
+  }
+
+  #certify(header: Header, encoded: Hex): void {
+    const { epoch, block, proposal, signed, signature } = decodeCertificate(encoded);
+    check(block === header.digest, "the certificate is for another block");
+    const heightsEpoch = Math.floor(header.height / this.genesis.epoch_blocks);
+    check(header.epoch === heightsEpoch && epoch === BigInt(heightsEpoch), "the epochs differ");
+
+    const set = this.#sets.find((set) => set.first_epoch <= header.epoch);
+    check(set, "the block is older than the checkpoint");
+    if (header.set !== setDigest(set)) {
+      check(!this.#sets.some((set) => header.set === setDigest(set)), "a retired set signed it");
+      throw new UnknownSetError("an unknown validator set signed it");
+    }
+    check(signed.length === set.validators.length, "the certificate is of another set's size");
+    const signers = set.validators.filter((_, index) => signed[index]);
+    check(signers.length >= quorum(set), "the certificate is short of a quorum");
+
+    const chainId = fromHex(this.genesis.chain_id);
+    const message = frame([text("kestrel/consensus/v1"), chainId, text("_FINALIZE")], proposal);
+    const keys = signers.map((signer) => signer.vote_key);
+    check(this.#holds(signature, message, keys), "the certificate's signature does not hold");
+  }
+
+  #holds(signature: Uint8Array, message: Uint8Array, keys: Hex[]): boolean {
+    const scheme = bls.shortSignatures;
+    try {
+      const point = scheme.Signature.fromBytes(signature);
+      const key = keys.map((key) => this.#unpack(key)).reduce((sum, key) => sum.add(key));
+      return (
+        !point.is0() && !key.is0() && scheme.verify(point, scheme.hash(message, VOTE_DST), key)
+      );
+    } catch {
+      return false; // not a point of the subgroup
+    }
+  }
+
+  #unpack(key: Hex) {
+    const point = this.#keys.get(key) ?? bls.G2.Point.fromHex(key);
+    this.#keys.set(key, point);
+    return point;
+  }
+}

@@ -1,0 +1,183 @@
+// The client against real nodes, and against a liar who stands between. The tests run in order.
+
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+import { hash, toHex, uint, fromHex } from "../src/bytes.js";
+import { AccountKey, type AccountAnswer, ConflictError } from "../src/index.js";
+import { forge } from "./forge.js";
+import { derive, Network } from "./network.js";
+
+const network = new Network();
+const spender = (index: number) => new AccountKey(derive("account", index));
+const stranger = (index: number) => derive("address", 1_000_000 + index);
+const { address } = spender(0);
+
+/** A way to the nodes that rewrites the good answers of one route. */
+function lying(route: string, lie: (answer: any) => unknown): typeof fetch {
+  return async (url, init) => {
+    const response = await fetch(url, init);
+    if (!response.ok || !`${url}`.includes(route)) return response;
+    return Response.json(await lie(await response.json()));
+  };
+}
+
+function askLiar(lie: (answer: AccountAnswer) => unknown, about = address) {
+  return network.client({ fetch: lying("/accounts/", lie) }).account(about, { minHeight: 1 });
+}
+
+describe("a real network", () => {
+  before(() => network.start());
+  after(() => network.stop());
+
+  test("it waits out the start, a dead node and retryable refusals", async () => {
+    const { height } = await network.client().account(address, { minHeight: 1 });
+    let refusals = 0;
+    const counting: typeof fetch = async (url, init) => {
+      const response = await fetch(url, init);
+      if (response.status === 503) refusals++;
+      return response;
+    };
+    const client = network.client({ url: ["http://127.0.0.1:2", network.url(4)], fetch: counting });
+    const never = { minHeight: 1_000_000, signal: AbortSignal.timeout(300) };
+    await assert.rejects(client.account(address, never), { code: "timeout" });
+    for (let ahead = height + 2; refusals === 0; ahead *= 2) {
+      assert.ok((await client.account(address, { minHeight: ahead })).height >= ahead);
+    }
+  });
+
+  test("a payment becomes final, and turns an absence into a balance", async () => {
+    const client = network.client({ url: network.url(4) });
+    assert.equal((await client.account(stranger(0))).exists, false);
+    const transfer = await client.prepare(spender(1), stranger(0), 300n);
+    const receipt = await client.send(transfer);
+    assert.equal((await client.account(stranger(0))).balance, 300n);
+    const { balance, nonce } = await client.account(transfer.from);
+    assert.deepEqual({ balance, nonce }, { balance: 999_999_700n, nonce: 1n });
+    assert.deepEqual(await client.send(transfer), receipt);
+    await assert.rejects(client.send({ ...transfer, nonce: 1n }), { code: "bad_signature" });
+  });
+
+  test("of two transfers with one nonce, one is final and the other provably lost", async () => {
+    // Neither is posted until both have seen the nonce unused.
+    let release = () => {};
+    const both = new Promise<void>((resolve) => (release = resolve));
+    let posts = 0;
+    const client = network.client({
+      fetch: async (url, init) => {
+        if (init?.body) await (++posts === 2 ? release() : both);
+        return fetch(url, init);
+      },
+    });
+    const rivals = await Promise.all([1n, 2n].map((it) => client.prepare(spender(2), address, it)));
+    const outcomes = await Promise.all(rivals.map((it) => client.send(it).catch((error) => error)));
+    assert.equal(outcomes.filter((it) => it instanceof ConflictError).length, 1);
+    assert.equal(outcomes.filter((it) => it.id).length, 1);
+    assert.equal(outcomes[0].height, outcomes[1].height);
+  });
+
+  test("it believes neither a false loss nor a false finality", async () => {
+    const lost = lying("/transfers/", () => ({ status: "dropped", reason: "conflict" }));
+    const transfer = await network.client().prepare(spender(3), address, 1n);
+    const { height } = await network.client({ fetch: lost }).send(transfer);
+
+    const final = lying("/transfers/", () => ({ status: "final", height }));
+    const unfunded = spender(3).sign(network.genesis.chain_id, { ...transfer, nonce: 9n });
+    await assert.rejects(network.client({ fetch: final }).send(unfunded), /not in the block/);
+    const emptied = lying("/blocks/", (block) => ({ ...block, transfers: [] }));
+    await assert.rejects(network.client({ fetch: emptied }).block(height), /not the block's/);
+  });
+
+  test("it rejects a changed balance", async () => {
+    await assert.rejects(
+      askLiar((it) => ({ ...it, balance: "1" })),
+      /differs from its proof/,
+    );
+    // The value of 1,000,000,000 with nonce 0, and of one more.
+    const raise = (it: AccountAnswer) => {
+      const path = it.proof.path.replace("068094ebdc0300", "068194ebdc0300");
+      return { ...it, balance: "1000000001", proof: { ...it.proof, path } };
+    };
+    await assert.rejects(askLiar(raise, spender(9).address), /does not lead to the state root/);
+  });
+
+  test("it rejects a stub read as absence", async () => {
+    const absent = (it: AccountAnswer, path: string) => {
+      return { ...it, exists: false, balance: "0", nonce: "0", proof: { ...it.proof, path } };
+    };
+    await assert.rejects(
+      askLiar((it) => absent(it, `80${it.state_root}`)),
+      /ends in a stub/,
+    );
+
+    // A true proof of an absence in the other half of the trie.
+    const half = (address: string) => hash(fromHex(address)) < "8";
+    let index = 1;
+    while (half(toHex(uint(32, index))) === half(address)) index++;
+    const elsewhere: typeof fetch = (url, init) => {
+      return fetch(`${url}`.replace(address, toHex(uint(32, index))), init);
+    };
+    await assert.rejects(network.client({ fetch: elsewhere }).account(address), /ends in a stub/);
+  });
+
+  test("it rejects a certificate short of a quorum", async () => {
+    const { set } = network.client().checkpoint;
+    const signedBy = (signers: number) =>
+      forge(network.genesis, address, { height: 2, set, signers });
+    assert.equal((await askLiar(() => signedBy(3))).balance, 127n, "the forger must be sound");
+    await assert.rejects(
+      askLiar(() => signedBy(2)),
+      /short of a quorum/,
+    );
+
+    const padded = signedBy(2);
+    padded.proof.certificate = padded.proof.certificate!.replace(/03(.{96})$/, "07$1");
+    await assert.rejects(
+      askLiar(() => padded),
+      /signature does not hold/,
+    );
+  });
+
+  test("it follows changes of the set, from genesis and from a checkpoint", async () => {
+    const client = network.client();
+    const reach = async (serial: number) => {
+      for (let height = 0; client.checkpoint.set.serial < serial;) {
+        ({ height } = await client.account(address, { minHeight: height + 1 }));
+      }
+    };
+    await network.promoteFollower();
+    await reach(1);
+    const midway = client.checkpoint;
+    assert.equal(midway.set.validators.length, 5);
+    await network.govern(`remove ${network.genesis.validators[0].mesh_key} --force`);
+    await reach(2);
+
+    const checkpoint = JSON.parse(await network.cli("validator checkpoint --home net/node1"));
+    for (const start of [undefined, midway, checkpoint]) {
+      const fresh = network.client({ checkpoint: start });
+      await Promise.all([fresh.account(address), fresh.account(stranger(1))]);
+      assert.deepEqual(fresh.checkpoint, checkpoint);
+    }
+    await client.send(await client.prepare(spender(4), stranger(1), 1n));
+
+    const skipping = lying("/handovers", (it) => ({ handovers: it.handovers.slice(1) }));
+    await assert.rejects(network.client({ fetch: skipping }).account(address), /unknown/);
+  });
+
+  test("it rejects a certificate from a retired set", async () => {
+    const { set } = network.client().checkpoint;
+    let height = 1000;
+    const retired = lying("/accounts/", () => {
+      return forge(network.genesis, address, { height, set, signers: 4 });
+    });
+    const client = network.client({ fetch: retired });
+    await client.sync();
+    await assert.rejects(client.account(address), /retired set/);
+    const pinned = network.client({ fetch: retired, checkpoint: client.checkpoint });
+    await assert.rejects(pinned.account(address), /unknown validator set/);
+
+    // Nor does it help to forge a height that this set once did sign.
+    height = 2;
+    await assert.rejects(client.account(address), /older than was asked for/);
+    await assert.rejects(pinned.account(address), /older than the checkpoint/);
+  });
+});

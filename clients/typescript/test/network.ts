@@ -1,0 +1,87 @@
+// A real network of four validators and a follower, run by the program that `KESTREL` names.
+
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { createServer } from "node:net";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { promisify } from "node:util";
+import { hash, text, uint } from "../src/bytes.js";
+import { Client, type ClientOptions } from "../src/index.js";
+
+const KESTREL = resolve(process.env.KESTREL ?? "../../target/debug/kestrel");
+const NODES = 5;
+const SEED = "typescript";
+
+export function derive(kind: string, index: number): string {
+  return hash(text(`kestrel/testnet/${kind}/`), uint(8, index), text(SEED));
+}
+
+export class Network {
+  readonly #folder = mkdtempSync(join(tmpdir(), "kestrel-"));
+  readonly #nodes: ChildProcess[] = [];
+  #basePort = 0;
+
+  async start(): Promise<void> {
+    this.#basePort = await freePorts(3 * NODES);
+    const shape = "--validators 4 --followers 1 --accounts 200 --epoch-blocks 4";
+    await this.cli(`testnet net ${shape} --seed ${SEED} --base-port ${this.#basePort}`);
+    for (let node = 0; node < NODES; node++) {
+      const log = openSync(join(this.#folder, `${node}.log`), "w");
+      const home = join(this.#folder, `net/node${node}`);
+      this.#nodes.push(spawn(KESTREL, ["run", "--home", home], { stdio: ["ignore", log, log] }));
+    }
+  }
+
+  async stop(): Promise<void> {
+    const running = this.#nodes.filter((node) => node.kill("SIGKILL"));
+    await Promise.all(running.map((node) => once(node, "exit")));
+    rmSync(this.#folder, { recursive: true });
+  }
+
+  url(node: number): string {
+    return `http://127.0.0.1:${this.#basePort + 3 * node}`;
+  }
+
+  get genesis() {
+    return JSON.parse(readFileSync(join(this.#folder, "net/node0/genesis.json"), "utf8"));
+  }
+
+  client(options: Partial<ClientOptions> = {}): Client {
+    return new Client({ url: this.url(1), genesis: this.genesis, timeoutMs: 120_000, ...options });
+  }
+
+  async cli(command: string): Promise<string> {
+    return (await promisify(execFile)(KESTREL, command.split(" "), { cwd: this.#folder })).stdout;
+  }
+
+  /** Makes the follower a validator, and returns once the change is final. */
+  async promoteFollower(): Promise<void> {
+    const candidate = await this.cli("validator candidate --home net/node4");
+    writeFileSync(join(this.#folder, "candidate"), candidate);
+    await this.govern("add candidate");
+  }
+
+  async govern(change: string): Promise<void> {
+    const keys = this.genesis.governance.keys.map((_: string, index: number) => {
+      writeFileSync(join(this.#folder, `g${index}`), derive("governor", index), { mode: 0o600 });
+      return `--key g${index}`;
+    });
+    await this.cli(`validator ${change} --home net/node1 ${keys.join(" ")}`);
+  }
+}
+
+/** The first of a run of free ports, below those that the system hands out by itself. */
+async function freePorts(count: number): Promise<number> {
+  const isFree = (port: number) =>
+    new Promise((resolve) => {
+      const server = createServer().on("error", () => resolve(false));
+      server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+    });
+  for (;;) {
+    const base = 21_000 + count * Math.floor(Math.random() * 60);
+    const free = await Promise.all(Array.from({ length: count }, (_, i) => isFree(base + i)));
+    if (free.every(Boolean)) return base;
+  }
+}

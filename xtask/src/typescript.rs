@@ -1,0 +1,39 @@
+//! The TypeScript client's tests, against a real network, in Node.js and in a browser.
+
+use std::{env, path::Path, process::Command};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::{
+    cargo,
+    tools::{install_package, run, succeeds, target_folder},
+};
+
+const IS_NEW_ENOUGH: &str = "const [major, minor] = process.versions.node.split('.').map(Number);
+    process.exit(major > 20 || (major == 20 && minor >= 19) ? 0 : 1)";
+
+pub fn check() -> Result<()> {
+    let advice = "the TypeScript client's tests need Node.js 20.19 or later, with npm";
+    for (program, package) in [("node", "nodejs"), ("npm", "npm")] {
+        if !succeeds(program, &["--version"]) {
+            install_package(package).context(advice)?;
+        }
+    }
+    ensure!(succeeds("node", &["-e", IS_NEW_ENOUGH]), advice);
+
+    cargo("build --locked --workspace --all-features")?;
+    let kestrel = target_folder()?.join("debug/kestrel");
+    let npm = |arguments: &str| {
+        let mut command = Command::new("npm");
+        command.args(arguments.split(' ')).current_dir("clients/typescript");
+        run(command.env("KESTREL", &kestrel))
+    };
+    npm("ci --ignore-scripts --no-audit --no-fund")?;
+    npm("test")?;
+    if env::var_os("CHROMIUM").is_some() || Path::new("/usr/bin/chromium").exists() {
+        npm("run test:browser")
+    } else {
+        eprintln!("Chromium is not installed, so the client was not tried in a browser");
+        Ok(())
+    }
+}
