@@ -17,6 +17,9 @@ random peer in the first request would save that round trip, but a cold 430 KB t
 A forged head costs one pairing and gets its sender dropped. An old head is valid, and cannot be told from a halted
 chain's, so it waits 300 ms for a better offer, and is never evidence of being current.
 
+On real processes, with three stale validators, two forging ones and one honest one, on emulated links, three
+blank nodes gave their first answers after 0.55 s, and no answer was stale (one run, 50,000 accounts).
+
 ## Knowing that it is current
 
 | Evidence | Fails when |
