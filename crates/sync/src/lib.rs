@@ -19,6 +19,7 @@ mod driver;
 mod fill;
 mod lookup;
 mod peers;
+mod proof;
 mod serve;
 mod stats;
 mod syncer;

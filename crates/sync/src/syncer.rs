@@ -11,6 +11,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::driver::{self, Command, Delivery};
 use crate::lookup::Load;
+use crate::proof::{self, Part};
 use crate::wire::{Purpose, Target};
 use crate::workers::{Threads, Workers};
 use crate::{Stats, Transport};
@@ -138,46 +139,58 @@ impl Syncer {
         };
         let place = (priority == Priority::Query).then(|| self.shared.local_queries.try_acquire());
         let place = place.transpose().map_err(|_| self.overloaded())?;
-        let (version, count, keys) = (version.clone(), keys.len(), Arc::<[Key]>::from(keys));
+        let (count, keys, most) = (keys.len(), keys.to_vec(), workers.width(purpose));
+        let is_small = count <= FEW_KEYS;
+        let cut = move || proof::runs(keys, most);
+        let runs = if is_small { cut() } else { workers.run(purpose, cut).await };
 
         // Reading what is held of a block takes about as long as the round trip, so they overlap.
         let mut early = None;
-        if count > FEW_KEYS && !self.shared.store.is_complete() {
-            let (version, keys) = (version.clone(), keys.clone());
-            let holes = workers.run(purpose, move || version.holes(&keys)).await?;
+        if !is_small && !self.shared.store.is_complete() {
+            let version = version.clone();
+            let holes = workers.map(purpose, runs.clone(), move |keys| version.holes(&keys)).await;
+            let holes = holes.into_iter().collect::<Result<Vec<_>, _>>()?;
+            let holes: Vec<_> = holes.into_iter().flatten().collect();
             early = (!holes.is_empty()).then(|| ask(holes));
         }
-        let asked = started.elapsed();
-        let mut proof = workers.run(purpose, move || Proof::read(&version, &keys)).await?;
+        let (asked, version) = (started.elapsed(), version.clone());
+        let parts = workers.map(purpose, runs, move |keys| Part::read(&version, keys)).await;
+        let mut parts = parts.into_iter().collect::<Result<Vec<_>, _>>()?;
         let (read, mut arrived) = (started.elapsed(), None);
         drop(place);
 
         // The read may have met damage that the early request knew nothing of.
         let mut is_last = false;
-        while !proof.holes.is_empty() && !is_last {
+        while holes(&parts).next().is_some() && !is_last {
             is_last = early.is_none();
-            let delivery = early.take().unwrap_or_else(|| ask(proof.holes.clone()));
+            let delivery = early.take().unwrap_or_else(|| ask(holes(&parts).cloned().collect()));
             let pieces = match timeout_at(deadline + driver::LAST_CALL, delivery).await {
                 Ok(Ok(Delivery::Pieces(pieces))) => pieces,
                 Ok(Ok(Delivery::Refused)) => return Err(self.overloaded()),
                 _ => break,
             };
             arrived = Some(started.elapsed());
-            let merge = move || proof.merge(&pieces, priority == Priority::Query);
-            proof = if count <= FEW_KEYS { merge() } else { workers.run(purpose, merge).await };
+            let merge = move |part: Part| part.merge(&pieces, priority == Priority::Query);
+            parts = if is_small {
+                parts.into_iter().map(merge).collect()
+            } else {
+                workers.map(purpose, parts, merge).await
+            };
             is_last |= Instant::now() >= deadline;
         }
 
-        let missing = proof.holes.iter().map(|hole| hole.keys.len()).sum();
+        let (missing, is_one) = (holes(&parts).map(|hole| hole.keys.len()).sum(), parts.len() == 1);
+        let join = move || proof::join(parts);
+        let proof = if is_one { join() } else { workers.run(purpose, join).await };
         if priority != Priority::Query && arrived.is_some() {
             let (height, done) = (target.height, started.elapsed());
             tracing::debug!(height, count, missing, ?asked, ?read, ?arrived, ?done, "a witness");
         }
         if missing > 0 {
             self.shared.stats.lock().late_loads += 1;
-            return Err(Unavailable::Late { missing, partial: proof.fragment });
+            return Err(Unavailable::Late { missing, partial: proof });
         }
-        Ok(proof.fragment)
+        Ok(proof)
     }
 
     /// Lets the fill go past its first 40 MB. Call it once the node votes and answers.
@@ -211,32 +224,6 @@ impl Syncer {
     }
 }
 
-/// A proof in the making.
-struct Proof {
-    keys: Vec<Key>,
-    fragment: Fragment,
-    holes: Vec<Hole>,
-}
-
-impl Proof {
-    fn read(version: &Version, keys: &[Key]) -> Result<Self, kestrel_store::Error> {
-        let mut keys = keys.to_vec();
-        keys.sort_unstable();
-        keys.dedup();
-        let fragment = version.prove(&keys)?;
-        Ok(Self { holes: fragment.holes(&keys), fragment, keys })
-    }
-
-    /// Pieces that were `batched` hold the paths of other keys too.
-    fn merge(self, pieces: &[Fragment], batched: bool) -> Self {
-        let Self { keys, fragment, .. } = self;
-        let fragment = if batched {
-            let own = pieces.iter().filter(|piece| !piece.position().select(&keys).is_empty());
-            let own = own.filter_map(|piece| piece.prove(piece.position(), &keys));
-            fragment.merge(&own.collect::<Vec<_>>())
-        } else {
-            fragment.merge(pieces)
-        };
-        Self { holes: fragment.holes(&keys), fragment, keys }
-    }
+fn holes(parts: &[Part]) -> impl Iterator<Item = &Hole> {
+    parts.iter().flat_map(|part| &part.holes)
 }

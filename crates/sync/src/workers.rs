@@ -29,19 +29,44 @@ type Task = Box<dyn FnOnce() + Send>;
 
 /// Callers bound how much they submit. The threads end with the last clone.
 #[derive(Clone)]
-pub(crate) struct Workers(Option<[flume::Sender<Task>; 3]>);
+pub(crate) struct Workers {
+    /// `None` for inline work.
+    pools: Option<[flume::Sender<Task>; 3]>,
+    cores: usize,
+}
 
 impl Workers {
     pub fn start(name: &str, threads: Threads) -> io::Result<Self> {
         if threads == Threads::Inline {
-            return Ok(Self(None));
+            // Always the same, so that a seed replays on any machine.
+            return Ok(Self { pools: None, cores: 3 });
         }
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        Ok(Self(Some([
+        let pools = Some([
             pool(format!("{name}-witness"), cores.clamp(2, 8), false)?,
             pool(format!("{name}-query"), cores.div_ceil(2).min(4), false)?,
             pool(format!("{name}-fill"), cores.div_ceil(2).min(4), true)?,
-        ])))
+        ]);
+        Ok(Self { pools, cores })
+    }
+
+    /// Into how many parts one piece of work is worth dividing.
+    pub fn width(&self, purpose: Purpose) -> usize {
+        if purpose == Purpose::Witness { self.cores.min(8) } else { 1 }
+    }
+
+    /// Does `work` on each item, side by side.
+    pub async fn map<I: Send + 'static, T: Send + 'static>(
+        &self,
+        purpose: Purpose,
+        items: Vec<I>,
+        work: impl Fn(I) -> T + Clone + Send + 'static,
+    ) -> Vec<T> {
+        let each = items.into_iter().map(move |item| {
+            let work = work.clone();
+            self.run(purpose, move || work(item))
+        });
+        futures::future::join_all(each).await
     }
 
     /// Work whose future is dropped before its turn is not done.
@@ -50,7 +75,7 @@ impl Workers {
         purpose: Purpose,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let Some(pools) = &self.0 else { return work() };
+        let Some(pools) = &self.pools else { return work() };
         let (done, result) = oneshot::channel();
         let _ = pools[purpose as usize].send(Box::new(move || {
             if !done.is_closed() {
@@ -66,7 +91,7 @@ impl Workers {
         purpose: Purpose,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> (T, Duration) {
-        if self.0.is_none() {
+        if self.pools.is_none() {
             return (work(), Duration::ZERO);
         }
         let clock =

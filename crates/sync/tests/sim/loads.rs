@@ -43,7 +43,7 @@ fn a_witness_takes_one_round_trip_over_several_near_peers() {
         let world = world(4);
         let far = world.honest(4 * ROUND_TRIP);
         let joiner = join(&world).await;
-        let (head, keys) = (joiner.store.head().unwrap(), world.chain.grow(2000).keys());
+        let (head, keys) = (joiner.store.head().unwrap(), world.chain.grow(4000).keys());
         let started = Instant::now();
         let proof = joiner.syncer.load(&head, &keys, Priority::Witness, started + SECOND).await;
 
@@ -52,7 +52,7 @@ fn a_witness_takes_one_round_trip_over_several_near_peers() {
         assert_eq!(proof.unwrap(), full);
         let traffic = joiner.syncer.stats().witness;
         assert_eq!(traffic.calls, 4);
-        assert!(traffic.sent < 10 * 2000 && traffic.received < full.encode().len() as u64 + 2000);
+        assert!(traffic.sent < 10 * 4000 && traffic.received < full.encode().len() as u64 + 2000);
         assert!(world.net.host(far, |host| host.served) < 1000);
     });
 }
