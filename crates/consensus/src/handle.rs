@@ -8,13 +8,15 @@ use std::{
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     thread,
+    time::{Duration, Instant, SystemTime},
 };
 
 use commonware_runtime::{Runner as _, tokio as runtime};
 use kestrel_ledger::{Genesis, NodeKey, Tip};
 use tokio::sync::watch;
+use tracing::warn;
 
-use crate::{Application, Config, Turn, host, mesh, wiring};
+use crate::{Application, Config, Turn, clock, host, mesh, wiring};
 
 /// Why consensus could not start or go on.
 #[derive(Debug, thiserror::Error)]
@@ -65,27 +67,47 @@ pub fn spawn(
     std::fs::create_dir_all(&config.directory).map_err(Error::Start)?;
 
     let status = Arc::new(Status::default());
-    let (stop, mut stopping) = watch::channel(false);
+    let (stop, stopping) = watch::channel(false);
     let (report, failure) = watch::channel(None);
-    let settings = runtime::Config::new()
-        .with_storage_directory(&config.directory)
-        .with_connect_timeout(mesh::CONNECT_TIMEOUT)
-        .with_read_write_timeout(mesh::SILENCE_TIMEOUT);
     let host = host::on_current_runtime(application);
-    let setup = wiring::Setup { config, key, genesis, tip, host, status: status.clone() };
+    let mut setup = wiring::Setup { config, key, genesis, tip, host, status: status.clone() };
     let run = move || {
-        let status = setup.status.clone();
-        let error = runtime::Runner::new(settings).start(|context| async move {
-            tokio::select! {
-                Err(error) = wiring::run(context, setup) => Some(Arc::new(error)),
-                _ = stopping.wait_for(|stop| *stop) => None,
+        let error = loop {
+            let end = run_engine(setup.clone(), stopping.clone());
+            setup.status.voting.store(false, Relaxed);
+            match end {
+                End::Asked => break None,
+                End::Failed(error) => break Some(Arc::new(error)),
+                End::ClockSetBack(by) => warn!(?by, "the clock was set back; restarting consensus"),
             }
-        });
-        status.voting.store(false, Relaxed);
+            // To the fence, the engine that just ended is an earlier process like any other.
+            setup.config.started = Instant::now();
+        };
         report.send_replace(error);
     };
     thread::Builder::new().name("consensus".into()).spawn(run).map_err(Error::Start)?;
     Ok(Handle { status, stop, failure })
+}
+
+enum End {
+    Asked,
+    Failed(Error),
+    ClockSetBack(Duration),
+}
+
+/// Returns once every task of the engine has ended.
+fn run_engine(setup: wiring::Setup, mut stopping: watch::Receiver<bool>) -> End {
+    let settings = runtime::Config::new()
+        .with_storage_directory(&setup.config.directory)
+        .with_connect_timeout(mesh::CONNECT_TIMEOUT)
+        .with_read_write_timeout(mesh::SILENCE_TIMEOUT);
+    runtime::Runner::new(settings).start(|context| async move {
+        tokio::select! {
+            Err(error) = wiring::run(context, setup) => End::Failed(error),
+            by = clock::set_back(SystemTime::now) => End::ClockSetBack(by),
+            _ = stopping.wait_for(|stop| *stop) => End::Asked,
+        }
+    })
 }
 
 impl Handle {

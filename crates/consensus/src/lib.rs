@@ -24,12 +24,13 @@
 //! | `guard`, `fence` | decide what may be signed |
 //! | `blocks` | spreads, stores and fetches blocks, and hands over the final ones |
 //! | `mesh`, `outbox` | connections between validators, and what goes out on them |
-//! | `pace` | the block schedule |
+//! | `pace`, `clock` | the block schedule; noticing that the wall clock was set back |
 //! | `damage` | starting afresh when files are corrupt |
 
 mod application;
 mod automaton;
 mod blocks;
+mod clock;
 mod config;
 mod damage;
 mod epochs;

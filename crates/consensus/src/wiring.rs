@@ -30,6 +30,7 @@ use crate::{
     roster::Schemes,
 };
 
+#[derive(Clone)]
 pub(crate) struct Setup {
     pub config: Config,
     pub key: NodeKey,
