@@ -60,6 +60,7 @@ class Story:
         self.note(
             "run",
             format=1,
+            unix_s=0,
             scenario={"network": {"validators": 4, "blank": 1}, "watch": {"streak": STREAK}},
             genesis={**fields, "chain_id": self.genesis.chain_id.hex()},
             accounts=vars(POPULATION),
@@ -96,7 +97,7 @@ class Story:
     def propose(self, root: bytes, body: bytes) -> bytes:
         self.view += 1
         parent, signers = self.head, self.genesis.set
-        ledger = u64(parent.height + 1) + parent.digest + u64(self.view) + root + body
+        ledger = u64(parent.height + 1) + parent.digest + u64(int(self.now * 1000)) + root + body
         context = u64(0) + u64(self.view) + signers.leader(0, self.view).mesh_key + u64(parent.view)
         return ledger + signers.digest + context + parent.digest + bytes(68) + listed([])
 

@@ -67,9 +67,10 @@ def test_a_right_root_from_a_node_that_cannot_have_the_state(story):
 
 
 @pytest.mark.parametrize(("voters", "broken"), [([0, 1, 2], set()), (None, {"synced-first"})])
-def test_a_vote_before_the_sync_to_disk(story, voters, broken):
+@pytest.mark.parametrize("blocks", [2, 8])
+def test_a_vote_before_the_sync_to_disk(story, blocks, voters, broken):
     story.step("disk", [JOINER], stuck=True, full=False, under="consensus/recent")
-    story.blocks(8, voters)
+    story.blocks(blocks, voters)
     assert story.broken() == broken
 
 

@@ -55,6 +55,7 @@ def blocks_are_synced_first(evidence: Evidence, verdict: Verdict) -> None:
         if not disk or not (disk["stuck"] or disk["full"]):
             continue
         is_new = vote["height"] > evidence.head_at(disk["since"] + SLACK_S) + IN_FLIGHT
+        is_new = is_new or _came_after(evidence, vote, disk["since"])
         if is_new and BLOCK_STORE.startswith(disk["under"]):
             verdict.breaks("synced-first", f"{who(vote)} voted for a block that is not on its disk")
 
@@ -104,6 +105,18 @@ def old_disks_catch_up(evidence: Evidence, verdict: Verdict) -> None:
 
 def _for_blocks(evidence: Evidence) -> Iterator[dict]:
     return (vote for vote in evidence.honest("vote") if vote["step"] != "nullify")
+
+
+def _came_after(evidence: Evidence, vote: dict, time: float) -> bool:
+    """Whether a block cannot have reached the voter before `time`, by the block's own timestamp."""
+    header = evidence.chain.by_digest.get(bytes.fromhex(vote["block"]))
+    if header is None or any(p.cause == "skew" for p in evidence.timeline.between(0, vote["t"])):
+        return False
+    leader = evidence.chain.set_of(header.epoch).leader(header.epoch, header.view)
+    is_own = leader.vote_key == evidence.vote_key(vote["node"], vote["t"])
+    return header.timestamp / 1000 - evidence.record.run["unix_s"] > time + (
+        SLACK_S if is_own else 0.1
+    )
 
 
 def _is_as_announced(evidence: Evidence, vote: dict) -> bool:
