@@ -64,6 +64,14 @@ with other work, at a load between 90 and 220, and there was one run each, so **
 What is shown is liveness: in `a_chain_too_slow_for_full_blocks_goes_on_with_smaller_ones` a full block
 takes twice the timeout. The room aims at views that succeed, not at a block a second.
 
+## A clock that is set back
+
+Our schedule compares no clocks, so we thought that skew was dealt with. But the engine's timeouts run on
+the wall clock. In `scenarios/faults/skew.toml` two of seven nodes had theirs corrected by two hours, never
+timed out again, and the chain halted. A monotonic clock under the engine would leave the mesh, whose rate
+limits and dialing have the same flaw and whose handshake needs the real time. So consensus watches for a step
+back and starts over, through the fence like any restart (`clock.rs`).
+
 ## Skipping must be unanimous
 
 Validators skip a leader that they have not heard from. We assumed that they would agree on who that
