@@ -49,8 +49,12 @@ fits in a view, and the backlog grows. One run made fewer than 26 blocks in two 
 So blocks shrink. The first fix (commit `feb77df`) halved a block for each view that had failed since
 its parent. That restored liveness. But skipped absent leaders count as failures too, and after each
 success the next leader tries a full block again. Now each validator keeps a *room*, from time alone. It is halved
-when no new height comes for 2.5 s, and again for each further 2.5 s while that lasts. It grows by a quarter with
-each timely block.
+when no new height comes for 2.5 s, and again for each further 2.5 s while that lasts. It grows by half with
+each timely block, and once a stall is over it is at least 5,000.
+
+Our first room grew by only a quarter and could stay as low as 250. At a load of 390, where views failed
+whatever their size, it sank to that floor, and three runs finalized only 270 to 440 transfers a second. Leaders
+that stall on purpose could have done the same. The table below is of that first version.
 
 We tried to compare them, with 7 real nodes on one core and 6,000 transfers a second offered. The core was shared
 with other work, at a load between 90 and 220, and there was one run each, so **these do not rank them**:

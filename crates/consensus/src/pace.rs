@@ -20,15 +20,18 @@ const MIN_GAP: f64 = 0.7;
 const FIRST_BUILD: f64 = 0.45;
 /// A gap of this many block times is a stall. An absent leader makes a shorter one.
 const STALL: f64 = 2.5;
-/// Stalls never shrink blocks below this many transfers.
+/// The least room while a stall lasts.
 const LEAST_ROOM: usize = 250;
+/// The least room after one. Many stalls have nothing to do with the size of blocks.
+const LEAST_LASTING_ROOM: usize = MAX_TRANSFERS / 4;
 
 #[derive(Debug)]
 pub(crate) struct Pace {
     block_time: Duration,
     newest: Option<Sighting>,
     build_time: Duration,
-    /// Transfers in a block: halved by a stall, and up by a quarter with each timely block.
+    /// Transfers in a block: halved by a stall, and up by half with each timely block. So a
+    /// third of the leaders cannot wear it down by stalling.
     room: usize,
     /// When the newest height was first proposed.
     rose: Option<Instant>,
@@ -66,8 +69,8 @@ impl Pace {
         };
         if self.newest.is_none_or(|last| height > last.height) {
             self.room = match self.stalls(at) {
-                0 => (self.room + self.room / 4).min(MAX_TRANSFERS),
-                _ => (self.room / 2).max(LEAST_ROOM),
+                0 => (self.room + self.room / 2).min(MAX_TRANSFERS),
+                _ => (self.room / 2).max(LEAST_LASTING_ROOM),
             };
             self.rose = Some(at);
         }
@@ -157,6 +160,16 @@ mod tests {
         assert_eq!(pace.room(at(3)), MAX_TRANSFERS / 2);
         (3..7).for_each(|height| pace.saw(height.into(), at(height)));
         assert_eq!(pace.room(at(7)), MAX_TRANSFERS);
+    }
+
+    #[test]
+    fn a_third_of_the_leaders_cannot_keep_blocks_small() {
+        let (mut now, mut pace) = (Instant::now(), Pace::new(SECOND));
+        for height in 0..300 {
+            now += if height % 3 == 0 { 4 * SECOND } else { SECOND };
+            pace.saw(height, now);
+        }
+        assert_eq!(pace.room(now), MAX_TRANSFERS);
     }
 
     #[test]
