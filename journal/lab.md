@@ -93,6 +93,14 @@ Nodes are started through a shim that asks the kernel for SIGKILL when the lab d
 waits on a pipe removes their folder. Ports and cores are claimed with abstract sockets, and the
 namespaces have no names, so the kernel frees them all. A test kills the lab with SIGKILL and looks.
 
+## Pinning on a busy machine
+
+At first the lab took the idlest cores, however busy. With no core idle (load average about 200),
+`steady` and `join-storm`, cut to 4 validators and 2 million accounts, were pinned to saturated cores
+and failed at 0.22 and 0.13 blocks a second, in reports that said "pinned". Each node got about a
+third of a core. Now a core must be half idle, or nothing is pinned and the report says so. The runs
+also show that a starved chain loses several views for each block that it makes.
+
 ## Not done
 
 The lab has run only as root: here no other user may open `/dev/net/tun`, so the path through a user

@@ -26,6 +26,9 @@ const PORTS: Range<u16> = 16_000..20_000;
 const PORTS_A_BLOCK: u16 = 50;
 /// Left to the lab itself.
 const SPARE_CORES: usize = 2;
+const SAMPLE: Duration = Duration::from_millis(300);
+/// Half of the sample, in the kernel's hundredths of a second.
+const MIN_IDLE_TICKS: i64 = 15;
 
 #[derive(Default)]
 pub struct Claims(Vec<UnixDatagram>);
@@ -48,7 +51,7 @@ impl Claims {
     }
 
     /// The idlest `count` unclaimed cores, which this thread and those it starts then keep off.
-    /// `None` if there are too few.
+    /// `None` if too few are at least half idle.
     pub fn cores(&mut self, count: usize) -> Result<Option<Vec<usize>>> {
         let mut ours = sched_getaffinity(Pid::from_raw(0))?;
         let mut cores: Vec<usize> =
@@ -57,9 +60,12 @@ impl Claims {
             return Ok(None);
         }
         let before = fs::read_to_string("/proc/stat")?;
-        thread::sleep(Duration::from_millis(300));
+        thread::sleep(SAMPLE);
         let after = fs::read_to_string("/proc/stat")?;
-        cores.sort_by_cached_key(|core| idle_ticks(&before, *core) - idle_ticks(&after, *core));
+        let idle = |core: &usize| idle_ticks(&after, *core) - idle_ticks(&before, *core);
+        // Tied to a core that something else is using, a node does worse than if left free.
+        cores.retain(|core| idle(core) >= MIN_IDLE_TICKS);
+        cores.sort_by_cached_key(|core| -idle(core));
 
         let unclaimed = cores.into_iter().filter_map(|core| Some((core, claim("core", core)?)));
         let (cores, claims): (Vec<_>, Vec<_>) = unclaimed.take(count).unzip();
