@@ -41,6 +41,6 @@ impl Contender for Kestrel {
             Ok(witness.update(changes)?.after().hash())
         })?;
         ensure!(root == head.root(), "the stateless root differs from the store's");
-        Ok(Block { commit, witness_bytes: bytes.len(), stateless })
+        Ok(Block { commit, witness_bytes: bytes.len(), packed_bytes: bytes.len(), stateless })
     }
 }

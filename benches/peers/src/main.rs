@@ -59,6 +59,8 @@ struct Block {
     commit: Cost,
     /// The proof for a receiver that holds nothing, with the old values.
     witness_bytes: usize,
+    /// The same with nothing in it that a good encoding would leave out.
+    packed_bytes: usize,
     /// Verify that proof and compute the new root.
     stateless: Cost,
 }
@@ -99,6 +101,7 @@ fn main() -> anyhow::Result<()> {
         let figures = json!({
             "store": path.file_name().map(|name| name.to_string_lossy()),
             "witness_mb": round(series(|block| block.witness_bytes as f64 / 1e6).mean()),
+            "packed_witness_mb": round(series(|block| block.packed_bytes as f64 / 1e6).mean()),
             "stateless_ms": round(series(|block| block.stateless.cpu).mean()),
             "commit_cpu_ms": round(series(|block| block.commit.cpu).mean()),
             "synced_commit_p50_ms": round(series(|block| block.commit.wall).percentile(50)),

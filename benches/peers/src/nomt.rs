@@ -4,7 +4,9 @@ use std::path::Path;
 
 use anyhow::{Context, anyhow, ensure};
 use kestrel_trie::Leaf;
-use nomt::proof::{MultiProof, PathProofTerminal, verify_multi_proof, verify_multi_proof_update};
+use nomt::proof::{
+    MultiPathProof, MultiProof, PathProofTerminal, verify_multi_proof, verify_multi_proof_update,
+};
 use nomt::{HashAlgorithm, KeyReadWrite, SessionParams, WitnessMode};
 
 use crate::meter::timed;
@@ -68,7 +70,12 @@ impl<H: HashAlgorithm> Contender for Nomt<H> {
                 .map_err(|e| anyhow!("{e:?}"))
         })?;
         ensure!(root == self.0.root().into_inner(), "the stateless root differs from the store's");
-        Ok(Block { commit, witness_bytes: least_bytes(&proof) + value_bytes, stateless })
+        Ok(Block {
+            commit,
+            witness_bytes: held_bytes(&proof) + value_bytes,
+            packed_bytes: packed_bytes(&proof) + value_bytes,
+            stateless,
+        })
     }
 }
 
@@ -76,10 +83,16 @@ fn value(leaf: &Leaf) -> Option<Vec<u8>> {
     Some(leaf.value.as_bytes().to_vec())
 }
 
-/// nomt has no compact encoding, so it is credited with a good one: a bit for each sibling and the
+/// What its multiproof holds: every sibling, and for a leaf its key and its value's hash.
+fn held_bytes(proof: &MultiProof) -> usize {
+    let is_leaf = |path: &&MultiPathProof| matches!(path.terminal, PathProofTerminal::Leaf(_));
+    32 * proof.siblings.len() + 64 * proof.paths.iter().filter(is_leaf).count()
+}
+
+/// nomt has no compact encoding, so this credits it with one: a bit for each sibling and the
 /// hash of each that is not empty; for each path a depth; and for a leaf its key and a length, the
 /// value standing in for its hash. The values of leaves that only prove an absence come free.
-fn least_bytes(proof: &MultiProof) -> usize {
+fn packed_bytes(proof: &MultiProof) -> usize {
     let hashes = proof.siblings.iter().filter(|hash| **hash != nomt::trie::TERMINATOR).count();
     let ends = proof.paths.iter().map(|path| match path.terminal {
         PathProofTerminal::Leaf(_) => 1 + 32 + 1,

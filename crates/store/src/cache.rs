@@ -85,6 +85,16 @@ impl Cache {
         }
     }
 
+    /// Forgets every page of one batch.
+    pub fn discard(&self, stamp: Stamp) {
+        for entry in self.top.iter().flatten() {
+            if let Some((_, page)) = entry.lock().take_if(|(at, _)| *at == stamp) {
+                self.top_bytes.fetch_sub(page.heap_bytes() as u64, Relaxed);
+            }
+        }
+        self.rest.retain(|(at, _), _| *at != stamp);
+    }
+
     pub fn bytes(&self) -> u64 {
         self.top_bytes.load(Relaxed) + self.rest.weight()
     }

@@ -3,7 +3,7 @@
 use kestrel_trie::NodeId;
 
 use crate::error::Result;
-use crate::page::{Link, Page, link_at};
+use crate::page::{Link, link_at};
 use crate::pages::Pages;
 use crate::root::Root;
 
@@ -60,7 +60,7 @@ impl Check<'_> {
         if done == Some((id, link)) {
             return Ok(());
         }
-        let Some((page, length)) = self.read(id, link)? else {
+        let Some((page, length)) = self.pages.audit(&link.key(id))? else {
             self.report.holes += u64::from(self.in_head);
             self.report.damaged_in_head += u64::from(self.in_head);
             list(&mut self.report.damaged, id);
@@ -76,7 +76,7 @@ impl Check<'_> {
             self.report.holes += (page.fragment.root().stub_count() - children.len()) as u64;
         }
         let done = done.filter(|_| !page.is_bucket());
-        let done = done.map(|(id, link)| self.read(id, link)).transpose()?.flatten();
+        let done = done.map(|(id, link)| self.pages.audit(&link.key(id))).transpose()?.flatten();
         for (child, link) in children {
             let done = done.as_ref().and_then(|(page, _)| {
                 let hash = page.fragment.node(child.position)?.hash();
@@ -85,12 +85,6 @@ impl Check<'_> {
             self.subtree(child, link, done)?;
         }
         Ok(())
-    }
-
-    fn read(&self, id: NodeId, link: Link) -> Result<Option<(Page, usize)>> {
-        let key = link.key(id);
-        let Some(bytes) = self.pages.read(&key)? else { return Ok(None) };
-        Ok(self.pages.verify(&key, &bytes).map(|page| (page, bytes.len())))
     }
 }
 

@@ -12,13 +12,13 @@ use crate::error::Result;
 use crate::page::{Link, Links, Page, Share, link_at};
 use crate::pages::{Access, Pages};
 
-/// Where a cursor's nodes are kept.
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Where a cursor's nodes are kept. Those on disk sort newest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Origin {
     /// On disk, under the version that is being read or replaced.
     Own,
-    /// On disk, under a head that was left behind.
-    Salvage,
+    /// On disk, under a head that was left behind, so many before the last.
+    Salvage(u8),
     /// In memory alone.
     Memory,
 }

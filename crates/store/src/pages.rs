@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use crate::cache::Cache;
 use crate::error::Result;
-use crate::log::{Batch, Log, PageKey};
+use crate::log::{Batch, Log, PageKey, Stamp};
 use crate::page::{Link, Page};
 
 /// Damaged pages remembered at once. Any more are found again when they are next read.
@@ -69,6 +69,13 @@ impl Pages {
         Ok(self.log.get(key)?.or_else(|| self.report(key)))
     }
 
+    /// The page and its length, from nothing but the disk.
+    pub fn audit(&self, key: &PageKey) -> Result<Option<(Page, usize)>> {
+        self.reads.fetch_add(1, Relaxed);
+        let bytes = self.log.get_afresh(key)?.or_else(|| self.report(key));
+        Ok(bytes.and_then(|bytes| Some((self.verify(key, &bytes)?, bytes.len()))))
+    }
+
     pub fn verify(&self, key: &PageKey, bytes: &[u8]) -> Option<Page> {
         Page::decode(bytes, key).or_else(|| self.report(key))
     }
@@ -98,16 +105,30 @@ impl Pages {
 
     /// Starts the next batch. There is one writer, with one draft at a time.
     pub fn draft(&self) -> Draft<'_> {
-        Draft { pages: self, batch: self.log.batch(), fresh: Vec::new(), replaced: Vec::new() }
+        let batch = self.log.batch();
+        Draft { pages: self, unwritten: Unwritten(&self.cache, None), batch }
     }
 }
 
-/// A batch being put together. The cache learns of it only once it is in the log.
+/// A batch being put together.
+///
+/// Its pages enter the cache at once, while the memory of those that they push out is still warm
+/// for the next to use. Nobody has a link to them before the batch is in the log.
 pub(crate) struct Draft<'a> {
     pub pages: &'a Pages,
     batch: Batch,
-    fresh: Vec<Arc<Page>>,
-    replaced: Vec<PageKey>,
+    unwritten: Unwritten<'a>,
+}
+
+/// Takes a batch that never reached the log out of the cache, because the next gets its stamp.
+struct Unwritten<'a>(&'a Cache, Option<Stamp>);
+
+impl Drop for Unwritten<'_> {
+    fn drop(&mut self) {
+        if let Some(stamp) = self.1 {
+            self.0.discard(stamp);
+        }
+    }
 }
 
 impl Draft<'_> {
@@ -117,7 +138,8 @@ impl Draft<'_> {
         let length = self.batch.put(&page.fragment.id(), |out| page.encode(stamp, out));
         let link = page.link(stamp, length);
         if access == Access::Again || !page.is_bucket() {
-            self.fresh.push(Arc::new(page));
+            self.unwritten.1 = Some(stamp);
+            self.pages.cache.insert(stamp, Arc::new(page));
         }
         link
     }
@@ -128,20 +150,18 @@ impl Draft<'_> {
         link.moved_to(self.batch.stamp())
     }
 
-    /// Says that a page has a successor, and so is unlikely to be read again.
-    pub fn replace(&mut self, key: &PageKey) {
-        self.replaced.push(*key);
+    /// Says that a page is getting a successor, and so is unlikely to be read again.
+    pub fn replace(&self, key: &PageKey) {
+        self.pages.cache.retire(key);
     }
 
     pub fn size(&self) -> usize {
         self.batch.size()
     }
 
-    pub fn append(self, note: &[u8]) -> Result<()> {
-        let (cache, stamp) = (&self.pages.cache, self.batch.stamp());
+    pub fn append(mut self, note: &[u8]) -> Result<()> {
         self.pages.log.append(self.batch, note)?;
-        self.replaced.iter().for_each(|key| cache.retire(key));
-        self.fresh.into_iter().for_each(|page| cache.insert(stamp, page));
+        self.unwritten.1 = None;
         Ok(())
     }
 }

@@ -49,10 +49,16 @@ fn join<'a>(cursors: &mut Cursors<'a>, position: Position, mut pieces: Pieces<'a
     pieces
 }
 
-/// Whether memory may know something here that the disk does not.
+/// Whether anything here may know more than `best`, which has the right hash.
+///
+/// A stored trie took in all that the earlier ones knew when it was written, but not the reverse.
 #[inline]
-fn has_news(cursors: &[Cursor<'_>], pieces: Pieces<'_>) -> bool {
-    !pieces.is_empty() || cursors.iter().any(|c| c.origin == Origin::Memory && c.is_branch())
+fn has_news(best: &Cursor<'_>, here: &[Cursor<'_>], at: Position, pieces: Pieces<'_>) -> bool {
+    let knows_more = |other: &Cursor<'_>| match other.origin {
+        Origin::Memory => other.is_branch(),
+        origin => origin < best.origin && (other.is_branch() || other.link(at).is_some()),
+    };
+    !pieces.is_empty() || here.iter().any(knows_more)
 }
 
 /// The link to a page for `id`, found or written. `None` if it is a hole.
@@ -65,13 +71,14 @@ fn page(
 ) -> Result<Option<Link>> {
     let here = &cursors.0[run..];
     let stored = here.iter().filter(|cursor| cursor.node.hash() == id.hash);
-    let mut links = stored.filter_map(|cursor| cursor.link(id.position));
-    if let Some(complete) = links.clone().find(Link::is_complete) {
+    let links = stored.filter_map(|cursor| Some((cursor, cursor.link(id.position)?)));
+    if let Some((_, complete)) = links.clone().find(|(_, link)| link.is_complete()) {
         return Ok(Some(complete));
     }
-    let (existing, best) = (links.next(), cursors.best(run, &id.hash));
-    if best.is_none() && (existing.is_none() || !has_news(here, pieces)) {
-        return Ok(existing);
+    let (existing, best) =
+        (links.min_by_key(|(cursor, _)| cursor.origin), cursors.best(run, &id.hash));
+    if best.is_none() && existing.is_none_or(|(at, _)| !has_news(at, here, id.position, pieces)) {
+        return Ok(existing.map(|(_, link)| link));
     }
     if let Some(best) = best.filter(|best| best.node.node_count() <= PREFETCH_NODES) {
         best.node.prefetch();
@@ -176,7 +183,8 @@ impl<'d, 'p> Maker<'d, 'p> {
             self.builder.push_hash(id.hash);
             return Ok(());
         };
-        let settled = best.node.is_whole() || !has_news(&cursors.0[run..], pieces);
+        let settled =
+            best.node.is_whole() || !has_news(&best, &cursors.0[run..], id.position, pieces);
         if !best.is_branch() || (settled && self.bottom.is_none()) {
             self.builder.push(best.node);
         } else if let Some(bottom) = self.bottom.filter(|_| settled && !best.links.is_empty()) {

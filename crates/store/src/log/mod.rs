@@ -106,10 +106,8 @@ impl Log {
             notes.extend(batch.note);
             tail = Tail { stamp: tail.stamp.after(batch.length), chain: batch.checksum };
         }
-        // They must be gone for good before the last segment grows over their stamps.
-        segments.remove_after(tail.stamp)?;
         if !names.is_empty() {
-            segments.disk.sync()?;
+            segments.cut_at(tail.stamp)?;
         }
         let log = Self {
             opened_from: segments.first().unwrap_or(tail.stamp),
@@ -138,6 +136,12 @@ impl Log {
             }
         };
         table.find(&*file, start, key)
+    }
+
+    /// The same as a restarted store would find it, without any table that is in memory.
+    pub fn get_afresh(&self, key: &PageKey) -> io::Result<Option<Vec<u8>>> {
+        let Some((file, start)) = self.segments.locate(key.stamp) else { return Ok(None) };
+        Table::open(&*file, start)?.map_or(Ok(None), |table| table.find(&*file, start, key))
     }
 
     /// Starts the next batch. There is one writer, with one batch at a time.

@@ -11,8 +11,6 @@ use crate::disk::{Disk, File};
 
 /// A long log gets longer segments, to keep to about so many open files.
 const MOST_FILES: u64 = 256;
-/// Dead files kept to be written over, which spares the kernel finding memory and blocks for them.
-const SPARES: usize = 3;
 
 /// A file, and an offset in it.
 pub(super) type Place = (Arc<dyn File>, u64);
@@ -21,8 +19,9 @@ pub(super) struct Segments {
     pub disk: Box<dyn Disk>,
     least_bytes: u64,
     live: RwLock<BTreeMap<Stamp, Arc<dyn File>>>,
-    /// Still under their old names, so after a restart they are just dead segments again.
-    spares: Mutex<Vec<(Stamp, Arc<dyn File>)>>,
+    /// A dead file to write over, which spares the kernel finding memory and blocks for a new one.
+    /// It still has its old name, so after a restart it is just a dead segment again.
+    spare: Mutex<Option<(Stamp, Arc<dyn File>)>>,
 }
 
 impl Segments {
@@ -33,7 +32,7 @@ impl Segments {
                 live.insert(Stamp(start), disk.open(name)?);
             }
         }
-        Ok(Self { disk, least_bytes, live: RwLock::new(live), spares: Mutex::default() })
+        Ok(Self { disk, least_bytes, live: RwLock::new(live), spare: Mutex::default() })
     }
 
     pub fn first(&self) -> Option<Stamp> {
@@ -54,10 +53,10 @@ impl Segments {
         match self.locate(tail) {
             Some((file, offset)) if offset < enough => return Ok((file, offset)),
             // Otherwise each file would stay as long as it has ever been.
-            Some((file, offset)) if file.size()? > offset => file.truncate(offset)?,
-            _ => {}
+            Some((file, offset)) => trim(&*file, offset)?,
+            None => {}
         }
-        let spare = self.spares.lock().pop();
+        let spare = self.spare.lock().take();
         let file = match spare {
             Some((old, file)) => self.disk.rename(&name(old), &name(tail)).map(|()| file)?,
             None => self.disk.open(&name(tail))?,
@@ -81,23 +80,31 @@ impl Segments {
     pub fn remove_before(&self, floor: Stamp) -> io::Result<()> {
         while self.any_before(floor) {
             let Some((start, file)) = self.live.write().pop_first() else { break };
-            let mut spares = self.spares.lock();
-            if spares.len() < SPARES {
-                spares.push((start, file));
+            if self.spare.lock().is_none() {
+                trim(&*file, self.least_bytes)?;
+                *self.spare.lock() = Some((start, file));
             } else {
-                // Freeing a file's blocks is slow, and the writer takes this lock.
-                drop(spares);
                 self.disk.remove(&name(start))?;
             }
         }
         Ok(())
     }
 
-    /// Removes the segments that start after `tail`.
-    pub fn remove_after(&mut self, tail: Stamp) -> io::Result<()> {
+    /// Removes all that lies after `tail`, for good. Otherwise a segment could shadow the stamps
+    /// that the last one grows over, or a second power cut bring back what the first one took.
+    pub fn cut_at(&mut self, tail: Stamp) -> io::Result<()> {
+        if let Some((file, offset)) = self.locate(tail) {
+            trim(&*file, offset)?;
+            file.sync()?;
+        }
         let torn_off = self.live.get_mut().split_off(&Stamp(tail.0 + 1));
-        torn_off.keys().try_for_each(|start| self.disk.remove(&name(*start)))
+        torn_off.keys().try_for_each(|start| self.disk.remove(&name(*start)))?;
+        self.disk.sync()
     }
+}
+
+fn trim(file: &dyn File, size: u64) -> io::Result<()> {
+    if file.size()? > size { file.truncate(size) } else { Ok(()) }
 }
 
 fn name(start: Stamp) -> String {

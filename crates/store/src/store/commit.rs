@@ -101,7 +101,9 @@ impl Store {
         handle: Option<&Version>,
     ) -> Result<Version> {
         let mut cursors = vec![note.head.cursor(Origin::Own)];
-        cursors.extend(note.salvage.iter().map(|old| old.cursor(Origin::Salvage)));
+        cursors.extend(
+            note.salvage.iter().zip(0..).map(|(old, age)| old.cursor(Origin::Salvage(age))),
+        );
         let mut draft = self.0.pages.draft();
         let link = graft(&mut draft, root, cursors, pieces)?;
         if let Some((head, old)) = self.0.catalog.read().kept.back()

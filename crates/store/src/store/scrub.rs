@@ -61,8 +61,8 @@ impl Store {
     ) -> Result<Option<Key>> {
         let (pages, key) = (&self.0.pages, link.key(id));
         *budget = budget.saturating_sub(1);
-        let page = pages.read(&key)?.and_then(|bytes| pages.verify(&key, &bytes));
-        for (child, link) in page.iter().flat_map(|page| page.children()) {
+        let page = pages.audit(&key)?;
+        for (child, link) in page.iter().flat_map(|(page, _)| page.children()) {
             let first = child.position.first_key();
             if first > from && *budget == 0 {
                 return Ok(Some(first));

@@ -16,12 +16,12 @@ use crate::log::{PageKey, Stamp};
 use crate::rewrite::{mend, relocate};
 use crate::root::Root;
 
-/// Bytes moved for every hundred written. The head then spreads over 1 + 100/70 times its size.
-const PACE_PERCENT: i64 = 70;
+/// Bytes moved for every hundred written. The head then spreads over three times its size.
+const PACE_PERCENT: i64 = 50;
 /// Nothing is moved while the head spreads over less than this percentage of its size.
 const EASY_PERCENT: u64 = 125;
 /// Past this, pages are moved whatever the pace.
-const URGENT_PERCENT: u64 = 350;
+const URGENT_PERCENT: u64 = 400;
 /// Blocks between checkpoints. They are durable elsewhere, and replayed after a power cut.
 const CHECKPOINT_BLOCKS: u64 = 2;
 /// Recovery never has to read much more than so many segments' worth.

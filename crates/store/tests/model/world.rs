@@ -118,6 +118,7 @@ impl World {
 
     fn act(&mut self) -> Result<(), Error> {
         let draw = self.rng.random_range(0..100);
+        // Shown only if the test fails.
         println!("step {draw} at {:?}", self.head());
         match draw {
             0..20 => self.stage(),
