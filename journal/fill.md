@@ -59,6 +59,8 @@ The first column is the one to trust on so busy a machine. One report was lost t
 Chunks are verified and stored on threads at nice 10. At 19 such a thread could be starved while it holds the store's write lock (reasoned). Up to 64 chunks may wait for it, so the link keeps
 running while a block is executed.
 
+On loopback with one core a node, where the core is the limit, 20 million accounts took 21.6 s, with no vote missed.
+
 ## Liars
 
 At first an untried peer counted like any other, and fourteen near stallers kept a joiner at 0.1% for 30 s (simulated): they filled the window, and each retry went to the next of them. Now a peer gets one chunk

@@ -30,6 +30,13 @@ Now `Version::holes` finds the holes without entering complete subtrees, the req
 left after 2 to 6 ms while the read went on until 119 to 152 ms. Early in a fill it saves little, since there is little to read.
 Pruning moved to where each stripe is verified, and is skipped for a reply that is least already.
 
+## Fetch storms
+
+With blocks of 20,000 keys the local steps, each on one thread, took longer than the network while three of a joiner's four cores had little to do. Now a large load is cut into runs of keys that are
+walked, read and merged side by side; a full node's reads gain the same way. In the lab, with 4 validators of 4 cores, 5 million accounts, 10,000 transfers a second and the fill off, all 42 votes were on time
+(p50 420 ms and p99 641 ms, against the full nodes' 294 and 510). There is no fair figure from before: in that run, at 10 million accounts and a higher load on the machine, the chain fell behind before the joiner started, and it failed.
+Finding the holes still grew from 30 to over 100 ms in 30 blocks, as the store's partial pages multiplied. That is the next thing to profile.
+
 ## Stripes and hedges
 
 More stripes mean less work for each server, which is executing the same block, and fewer rounds of slow start; but the witness is as slow as its
