@@ -49,6 +49,7 @@ mod rewrite;
 mod root;
 mod store;
 mod version;
+mod warm;
 mod write;
 
 pub use check::Report;

@@ -122,6 +122,9 @@ impl Page {
 
     /// The pages that hang from it, in order.
     pub fn children(&self) -> Vec<(NodeId, Link)> {
+        if self.is_bucket() {
+            return Vec::new();
+        }
         let linked = |id: NodeId| Some((id, link_at(&self.links, id.position)?));
         self.fragment.stubs().into_iter().filter_map(linked).collect()
     }

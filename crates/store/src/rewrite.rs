@@ -39,6 +39,12 @@ pub(crate) fn relocate(
         children.retain(|(_, link)| link.oldest < horizon);
         children.sort_by_key(|(_, link)| link.oldest);
     }
+    // Two children tell whether the disk will have to be read, and then all are asked for at once.
+    let keys: Vec<PageKey> = children.iter().map(|(child, link)| link.key(*child)).collect();
+    let (sample, rest) = keys.split_at(keys.len().min(2));
+    if whole && draft.pages.log.prefetch(sample)? {
+        draft.pages.log.prefetch(rest)?;
+    }
     for (child, link) in children {
         if whole || draft.size() < SLICE_BYTES {
             links[slot(child.position)] = relocate(draft, child, link, horizon)?;

@@ -12,6 +12,7 @@ use crate::holes;
 use crate::pages::Pages;
 use crate::read::{Limit, Want, cut};
 use crate::root::Root;
+use crate::warm::warm;
 
 /// How many children's witnesses a version remembers.
 const WITNESSES: usize = 4;
@@ -81,7 +82,10 @@ impl Version {
         };
         match witnesses.iter().find(settles) {
             Some(witness) => Ok(witness.prove(position, keys)),
-            None => self.cut(position, Want::Keys(keys)),
+            None => {
+                warm(&self.0.pages, &self.layers().0, keys)?;
+                self.cut(position, Want::Keys(keys))
+            }
         }
     }
 
@@ -109,22 +113,27 @@ impl Version {
 
     /// Calls `visit` with a cursor at the root of everything that may know a part of this version.
     fn walk<T>(&self, visit: impl FnOnce(Cursors<'_>) -> T) -> T {
-        let (mut fragments, mut base) = (Vec::new(), self.base());
-        let stored = loop {
-            match base {
-                Base::Stored(root) => break root,
-                Base::Staged(Staged { parent, after, .. }) => {
-                    fragments.push(after);
-                    base = parent.base();
-                }
-            }
-        };
+        let (stored, mut fragments) = self.layers();
         if !stored.is_complete() {
             fragments.extend(self.0.witnesses.lock().iter().cloned());
         }
         let mut cursors = vec![stored.cursor(Origin::Own)];
         cursors.extend(fragments.iter().map(|fragment| Cursor::of_fragment(fragment)));
         visit(Cursors(cursors))
+    }
+
+    /// The nearest stored root, and what the staged versions from there to here changed.
+    fn layers(&self) -> (Root, Vec<Arc<Fragment>>) {
+        let (mut fragments, mut base) = (Vec::new(), self.base());
+        loop {
+            match base {
+                Base::Stored(root) => return (root, fragments),
+                Base::Staged(Staged { parent, after, .. }) => {
+                    fragments.push(after);
+                    base = parent.base();
+                }
+            }
+        }
     }
 
     pub(crate) fn stored(pages: Arc<Pages>, height: u64, root: Root) -> Self {

@@ -77,6 +77,17 @@ impl File for fs::File {
         }
     }
 
+    #[cfg(target_os = "linux")]
+    fn prefetch(&self, offset: u64, length: usize) -> bool {
+        use rustix::fs::{Advice, fadvise};
+        use rustix::io::{ReadWriteFlags, preadv2};
+
+        let mut byte = [0];
+        let probe = &mut [io::IoSliceMut::new(&mut byte)];
+        let cold = preadv2(self, probe, offset, ReadWriteFlags::NOWAIT) == Err(Errno::AGAIN);
+        cold && fadvise(self, offset, (length as u64).try_into().ok(), Advice::WillNeed).is_ok()
+    }
+
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.write_all_at(bytes, offset)
     }

@@ -148,6 +148,39 @@ impl Table {
 
     /// Looks a page up in the batch at `start`. `None` if it is not there or not intact.
     pub fn find(&self, file: &dyn File, start: u64, key: &PageKey) -> io::Result<Option<Vec<u8>>> {
+        self.search(file, start, key, |offset, length| {
+            let mut page = vec![0; length];
+            let intact = file.read(offset, &mut page)?
+                && page[..CHECKSUM] == page_checksum(&key.id, &page[CHECKSUM..]);
+            page.drain(..CHECKSUM);
+            Ok(intact.then_some(page))
+        })
+    }
+
+    /// Starts reading the header of the batch at `start`. These three return whether they had to.
+    pub fn prefetch_header(file: &dyn File, start: u64) -> bool {
+        file.prefetch(start, HEADER)
+    }
+
+    pub fn prefetch_entry(&self, file: &dyn File, start: u64, key: &PageKey) -> bool {
+        let at = ENTRY * home(fingerprint(&key.id, key.stamp), self.header.homes);
+        self.entries.is_none()
+            && file.prefetch(start + u64::from(self.header.table) + at as u64, WINDOW)
+    }
+
+    pub fn prefetch_page(&self, file: &dyn File, start: u64, key: &PageKey) -> io::Result<bool> {
+        let prefetch = |offset, length| Ok(Some(file.prefetch(offset, length)));
+        Ok(self.search(file, start, key, prefetch)? == Some(true))
+    }
+
+    /// Gives `visit` the offset and length of each page that may be the one, until it is content.
+    fn search<T>(
+        &self,
+        file: &dyn File,
+        start: u64,
+        key: &PageKey,
+        mut visit: impl FnMut(u64, usize) -> io::Result<Option<T>>,
+    ) -> io::Result<Option<T>> {
         let Header { table, homes, note, .. } = self.header;
         let (wanted, size) = (fingerprint(&key.id, key.stamp), (note - table) as usize);
         for at in (ENTRY * home(wanted, homes)..size).step_by(WINDOW) {
@@ -164,12 +197,9 @@ impl Table {
                     return Ok(None);
                 }
                 if fingerprint == wanted {
-                    let mut page = vec![0; CHECKSUM + usize::from(entry.get_u16_le())];
-                    if file.read(start + u64::from(offset), &mut page)?
-                        && page[..CHECKSUM] == page_checksum(&key.id, &page[CHECKSUM..])
-                    {
-                        page.drain(..CHECKSUM);
-                        return Ok(Some(page));
+                    let length = CHECKSUM + usize::from(entry.get_u16_le());
+                    if let Some(found) = visit(start + u64::from(offset), length)? {
+                        return Ok(Some(found));
                     }
                 }
             }

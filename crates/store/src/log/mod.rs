@@ -25,7 +25,7 @@ pub(crate) use self::batch::{Batch, PAGE_OVERHEAD};
 use self::checkpoint::{Checkpoint, FORMAT};
 use self::segments::Segments;
 use self::tables::Tables;
-use crate::disk::Disk;
+use crate::disk::{Disk, File};
 use crate::error::{Error, Result};
 
 /// Batches start on a sector, so that writing one cannot tear the one before.
@@ -124,18 +124,31 @@ impl Log {
     /// `None` if the page is lost or fails its checksum.
     pub fn get(&self, key: &PageKey) -> io::Result<Option<Vec<u8>>> {
         let Some((file, start)) = self.segments.locate(key.stamp) else { return Ok(None) };
-        let known = self.tables.read().get(key.stamp);
-        let table = match known {
-            Some(table) => table,
-            None => {
-                let Some(table) = Table::open(&*file, start)?.map(Arc::new) else {
-                    return Ok(None);
-                };
-                self.tables.write().insert(key.stamp, table.clone());
-                table
+        self.table(&*file, start, key.stamp)?
+            .map_or(Ok(None), |table| table.find(&*file, start, key))
+    }
+
+    /// Starts reading these pages side by side, and returns whether any was not in memory.
+    pub fn prefetch(&self, keys: &[PageKey]) -> io::Result<bool> {
+        let locate = |key: &PageKey| Some((*key, self.segments.locate(key.stamp)?));
+        let places: Vec<_> = keys.iter().filter_map(locate).collect();
+        let mut cold = false;
+        // Each round needs what the one before asked for.
+        for (key, (file, start)) in &places {
+            let known = self.tables.read().get(key.stamp).is_some();
+            cold |= !known && Table::prefetch_header(&**file, *start);
+        }
+        let mut tables = Vec::new();
+        for (key, (file, start)) in &places {
+            if let Some(table) = self.table(&**file, *start, key.stamp)? {
+                cold |= table.prefetch_entry(&**file, *start, key);
+                tables.push((table, &**file, *start, key));
             }
-        };
-        table.find(&*file, start, key)
+        }
+        for (table, file, start, key) in tables {
+            cold |= table.prefetch_page(file, start, key)?;
+        }
+        Ok(cold)
     }
 
     /// The same as a restarted store would find it, without any table that is in memory.
@@ -204,6 +217,14 @@ impl Log {
     /// Whether checkpoints with this floor would free a segment.
     pub fn has_segment_before(&self, floor: Stamp) -> bool {
         self.segments.any_before(floor)
+    }
+
+    fn table(&self, file: &dyn File, start: u64, stamp: Stamp) -> io::Result<Option<Arc<Table>>> {
+        if let Some(table) = self.tables.read().get(stamp) {
+            return Ok(Some(table));
+        }
+        let table = Table::open(file, start)?.map(Arc::new);
+        Ok(table.inspect(|table| self.tables.write().insert(stamp, table.clone())))
     }
 
     fn check_poison(&self) -> Result<()> {

@@ -13,6 +13,7 @@ use crate::error::{Error, Result};
 use crate::pages::Draft;
 use crate::root::Root;
 use crate::version::{Staged, Version};
+use crate::warm::warm;
 use crate::write::graft;
 
 /// Staged versions that can be found by their root. Any more live only as long as their handles.
@@ -46,6 +47,8 @@ impl Store {
         let (Some(Staged { before, after, .. }), Some(note)) = (child, self.note()) else {
             return Err(Error::NotChildOfHead(version.height()));
         };
+        // Executing it read the head's pages, but not those from before a jump.
+        note.salvage.iter().try_for_each(|old| warm(&self.0.pages, old, after.leaves()))?;
         let mut rivals = Vec::new();
         if !note.head.is_complete() {
             let staged = self.0.catalog.read().staged.clone();

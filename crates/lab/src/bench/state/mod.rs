@@ -37,6 +37,9 @@ pub struct Options {
     /// Memory for the store's page cache.
     #[arg(long, default_value_t = Config::default().cache_bytes >> 20)]
     cache_mb: u64,
+    /// Empty the operating system's cache of the store before each measured block.
+    #[arg(long)]
+    cold: bool,
     /// Picks the blocks.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -90,6 +93,9 @@ fn full_node(
     let [mut witness, mut stateless, mut cpu, mut upkeep_cpu, mut latency, mut with_upkeep] =
         std::array::from_fn(|_| Series::default());
     for _ in 0..options.blocks {
+        if options.cold {
+            fill::evict(path)?;
+        }
         let (parent, changes) = (head(&store)?, workload.block());
         let (work, upkeep) = commit(&store, &changes, None)?;
         cpu.0.push(work.cpu + upkeep.cpu);
