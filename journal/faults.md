@@ -1,0 +1,62 @@
+# Faults on real processes
+
+[docs/promises.md](../docs/promises.md) has the promises, the scenarios and the figures. This is what the first runs
+found, and why the checker is built as it is.
+
+## Bugs found
+
+| Scenario | What happened | Fix | Test |
+|---|---|---|---|
+| `skew` | Two clocks of seven were wrong by two hours, and then put right. Those two never timed out again, a third had just been set back by 30 s, and the chain stood for the four minutes that we waited. The engine's timers run on the wall clock | Consensus restarts in place when that clock goes back by over 2 s | `clock.rs`, and the scenario |
+| `third` | A validator came back to a halted chain and answered from height 12, although 14 had been final for 6 s. A state may trail its tip by two blocks, which is harmless only if those blocks are new | No answer until the state has reached the tip that made the node current | `the_floor_is_where_the_node_came_back_in_touch` |
+| `flipped-state` | With 40 bytes flipped, a node found one damaged page at a time, and said `complete` in between. Cut off, it could not have answered | The first damage sets off a read of the whole head, and the node is not `complete` until a lap is clean | `one_damaged_page_sets_off_a_search_for_the_others` |
+| `flipped-blocks` | With bytes flipped in its consensus files, a validator exited at every start | It sets them aside, and counts as wiped | `a_validator_whose_files_are_damaged_starts_afresh` |
+
+For the clock we could have given the engine a steady clock instead. That needs a wrapper around a dozen runtime
+traits, and the mesh's handshake wants the real time. A restart is a path that is tested anyway. Reasoned, not built.
+
+A disk on which *no* damage has been met is not searched: there is no periodic scrub.
+
+## Roots without a trie
+
+A mutable trie of 20 million accounts does not fit in Python, and would be the node's design once more. But a checker
+knows the whole run beforehand. So it computes each node's *history* from the leaves up: a subtree that no block
+touches is hashed once, and any other merges its children's lists of (height, hash). The 256 subtrees under the first
+byte are independent jobs. No other way was built.
+
+## Faults planted in a real node
+
+A checker that has only seen made-up records may be checking for things that never look like that. So each of seven
+faults was also put into a copy of the node, and run in the short form.
+
+| Planted | Scenario | Caught as | At first |
+|---|---|---|---|
+| A joiner copies the proposal's root | `wrong-roots` | `own-root` | caught; the lab's own judge passed it |
+| A missing account is absent | `no-honest-peer` | `right-answer` | caught |
+| Answers come from the newest executed block | `third` | `final-height`, `right-answer` | caught |
+| Pruning ignores what is still in use | `partition` | `keeps-state` | caught |
+| `complete` at 80% of the fill | `window-5` | `true-complete` | **missed** at 98.5%: no status fell into the short time in which that was false |
+| A vote does not wait for the sync | `slow-disk` | `synced-first` | **missed** |
+| No fence after a start | `wiped-leader` | `no-double-vote` | **missed** by `wiped-disk` |
+
+The node that did not wait for its sync cast only two blocks' votes before something else blocked on the stuck disk,
+and those were inside the margin that we allowed for the lab's own delay. A block's timestamp says when it can first
+have been sent, which needs no such margin.
+
+Wiping validators at random moments never made the unfenced node sign twice. Nor did killing three others to halt the
+chain in its turn, since a leader that sees no quorum passes. It takes peers that stay connected and cannot vote.
+
+## Where the checks themselves were wrong
+
+- `keeps-state` took a restored old disk's jump for a loss of state, because an *earlier* process had executed the
+  skipped blocks. It now looks at each process's own.
+- The lab's judge called every answer with a proof wrong, since it compared the proof too.
+- `flipped-state` passed although the bug above was in its record: the audit excuses a node that does not claim to be
+  complete at that moment. Taking `complete` back before the closing audit is now a broken promise.
+
+## A busy machine
+
+Duty needs 30 votes in a row within a second each, so one stall of the machine moves it by up to 30 s. With a load of
+100 to 400 on 32 cores, most timed runs missed `duty` that way, several nodes at once at the same height. The record now
+has the time that each node's threads waited for a core, and the checker prints it beside a miss: 4 to 8 s in a single
+second, where we measured it. It excuses nothing. The short form judges no time at all instead.
