@@ -59,7 +59,8 @@ def run(name: str, arguments: list, options: argparse.Namespace) -> tuple[bool, 
     lab += SHORT * options.short + ["--scratch", options.scratch] * bool(options.scratch)
     with open(out / "lab.log", "w") as log:
         ran = subprocess.run(lab, stdout=log, stderr=log).returncode == 0
-    checker = [sys.executable, "-m", "kestrel_checker", out, "--workers=2"]
+    # Judging must not take cores from the runs that are still going on.
+    checker = ["nice", sys.executable, "-m", "kestrel_checker", out, "--workers=2"]
     checker += ["--untimed"] * options.short
     judged = subprocess.run(checker, cwd=ROOT / "checker", capture_output=True, text=True)
 

@@ -59,7 +59,9 @@ impl Local {
 
     /// Signs a change with two of the test network's governors, and waits until it is final.
     fn govern(&self, lab: &Lab, command: &mut Command) -> Result<()> {
-        let up = lab.nodes.iter().rev().filter(|watched| watched.up.load(Relaxed));
+        // A node that was killed a moment ago can still count as up.
+        let running = (0..lab.nodes.len()).rev().filter(|node| self.processes.is_running(*node));
+        let up = running.map(|node| &lab.nodes[node]).filter(|watched| watched.up.load(Relaxed));
         let newest =
             up.max_by_key(|watched| watched.height.load(Relaxed)).context("no node is up")?;
         command
