@@ -21,19 +21,22 @@ T is the moment when this process started.
 Each validator, this one included, makes a *claim* of two facts:
 
 - `signed`: at T it had signed in no later round.
-- `timed_out`: the latest round in which its engine timed out. It signs no `finalize` there, ever.
+- `timed_out`: the latest round in which its engine timed out, unless it has signed in a later one
+  since. It signs no `finalize` there, ever.
 
 The **high water** M is the q-th lowest `signed` among the epoch's validators. If M lies in an
 earlier epoch, it counts as view 0 of this one.
 
 | View | May be signed |
 |---|---|
+| any, before the node has [caught up](finding-the-head.md), or in an epoch that was over by then | nothing |
 | any, before q claims are in | nothing |
 | M + 2 and above | anything |
 | M + 1 | `nullify` |
 | M and below | nothing, but for **the exception**: `nullify` in a view that q claims name as `timed_out` |
 
-Once a block first proposed above M is final, all later epochs are open from their first view.
+Once a block first proposed above M is final, all later epochs are open from their first view. A block
+from before the node caught up counts only if it is of the current epoch or the one before.
 
 ## What it assumes
 
@@ -41,6 +44,7 @@ Once a block first proposed above M is final, all later epochs are open from the
    n = 3f + 1 (1 of 4, 10 of 31), 4 of 9, and 101 of 300. A validator is *forgetful* from the loss or
    rollback of its disk until it has signed in a round as high as any that it forgot. One that
    restarts with a good disk is not forgetful, though it cannot know that, so any number may restart.
+   The count is of everyone who is forgetful *at some time between T and its answer*, not at one instant.
 2. **No earlier process with this key runs after T.** The data folder's lock ensures that on one
    machine. One key on two machines at once is not covered.
 3. **Clocks run at nearly the same rate**: a peer's measures a span as at least 95% of what ours does.
@@ -52,8 +56,10 @@ Once a block first proposed above M is final, all later epochs are open from the
    We read this in its source, at the pinned release. Its early "handoff" votes would break it, so our
    leader election declares itself `Dynamic`, which turns them off.
 6. Claims come over the authenticated mesh, and carry a nonce drawn by the asking process.
+7. **When the node takes itself to have caught up, it knows the current set**, or else assumption 1
+   holds for the older set that it knows. Catching up waits 800 ms for a better answer from any peer.
 
-No assumption is made about message delay.
+Only assumption 7 depends on message delay.
 
 ## Why it is safe
 
@@ -88,6 +94,7 @@ already has a certificate, so by the lemma every later process is fenced out of 
 
 This assumes that q honest validators are up and can reach each other in good time.
 
+- Catching up needs no new block, only the word of f + 1 other validators, on their state ports.
 - Claims need only the mesh and the disk: no tip, no state, and no fence of the answerer's own.
 - Liars cannot hold M up. It is a q-th *lowest*, so it only falls as answers come in, and q honest ones
   bound it. That is also why claims need no proof.
@@ -142,9 +149,54 @@ wiping nodes at random moments does not find this.
   first version of that read the previous view's length a moment before it was recorded, and so passed one
   view too late.
 
+## Attacked
+
+Someone who wrote none of this read it against the code and the engine's source, looking for schedules.
+That was on paper, with a test for what broke. No model was checked.
+
+**What did not hold:**
+
+1. **Wiped founders began the chain again.** Four founders grow to eight, and three of them are wiped,
+   which assumption 1 allows. Each now knows only genesis, where those three are a quorum. If they meet
+   before a newer tip arrives, they agree on M = 0, sign in epoch 0 again, and make a second block 1 final.
+   The argument said "the epoch's validators" and never asked which epoch. The same claims, with one old
+   block, could also open *every* later epoch without a fence. Now nothing opens until the node has caught
+   up, and older sets have no say (`wiped_founders_do_not_begin_the_chain_again`). On a moving chain
+   the first recent block is enough. On a halted one the node waits for a poll, which above 32 validators
+   begins a second after the start. The table above is from before this change.
+2. **A timeout outlived its validator's forgetfulness.** P signs `finalize(V)`, is put back to a disk from
+   just before V, times out there, catches up and votes. It is now sound, and still claimed V. After two of
+   four have done that, one after the other, the third finds V dead and nullifies a view that is final.
+   A timeout is now withdrawn by any signature in a later round.
+3. **A fence for ever.** P alone holds the nullification of V, tells the restarted A that it has timed out in
+   V + 1, and is wiped. It comes back in V. A kept P's *highest* timeout, so with no validator to spare it
+   never counted q for V, and the chain stayed halted. The newest answer now counts.
+4. **"Fewer than n - 2f at a time" was too generous.** A is wiped and cut off. Others are wiped one by one, and
+   each recovers. Asked later about A's T, they all say that they had signed nothing. Only the assumption
+   was changed: it counts over that whole span.
+5. The guard told two `notarize`s apart by their block alone, but an epoch's last block can be proposed
+   again on either of two parent views. We found no path that asks for both. It now compares the parent too.
+
+**What held:**
+
+- Assumption 5. With a `Dynamic` election a view has no leader, and so no proposal, before a certificate
+  for the view before. The engine decides for `nullify` or `finalize` before it asks for the signature, so a
+  refusal cannot change its mind.
+- Late votes, everyone restarting, the restart after a clock step (a new T, nonce and guard), clock steps at
+  the answerer (they only raise its claim), replayed answers, and lies in either direction.
+- A block's first round cannot be forged to open later epochs: the commitment binds it.
+- A second block in one round is really written, not taken for a duplicate. The engine does report a
+  write as done without making it for a round that it has pruned, but that round is already decided.
+- The node's `Valid`. The header and the signatures are checked on every call, outside the memo. The
+  memo's key is the digest, which covers the body and the parent, and the pool vouches only for a transfer
+  that is equal down to its signature.
+- The product's cases: 100 wiped of 300 leave room for one liar, and 3 of 9 for one.
+
 ## Limits
 
 - Beyond assumption 1 there is no protection. Three wiped validators of four believe each other.
+- So do three wiped founders of four, however large the set has grown, if they reach each other and no
+  peer that knows better. Give a founder that starts blank some peers that are up to date.
 - The exception can make an honest validator look faulty to a peer that got its forgotten `finalize`.
   That peer disconnects it, for 10 s.
 - Losing single files, rather than the whole folder or rolling it back, counts as being forgetful. So does

@@ -13,6 +13,10 @@ use crate::Ancestors;
 /// `propose` and `execute` may be dropped at any await. The others run on consensus's own threads
 /// and must return at once.
 pub trait Application: Send + Sync + 'static {
+    /// Returns once the tip is about the newest there is. Nothing is signed before. This must not
+    /// depend on new blocks, for the chain may be waiting for this node.
+    fn caught_up(&self) -> impl Future<Output = ()> + Send;
+
     /// Builds a child of `parent`, or passes the turn. `ancestors` begins with the grandparent.
     ///
     /// Returning a block vouches for it as [`Verdict::Valid`] does. The call comes ahead of the

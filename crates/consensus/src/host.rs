@@ -15,6 +15,7 @@ type Call<T> = BoxFuture<'static, T>;
 
 /// [`Application`] without its type, which would otherwise be a parameter of everything here.
 pub(crate) trait Host: Send + Sync {
+    fn caught_up(&self) -> Call<()>;
     fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Call<Option<Block>>;
     fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Call<Verdict>;
     fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) -> Call<()>;
@@ -52,6 +53,10 @@ impl<A> Hosted<A> {
 }
 
 impl<A: Application> Host for Hosted<A> {
+    fn caught_up(&self) -> Call<()> {
+        self.call(|node| async move { node.caught_up().await })
+    }
+
     fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Call<Option<Block>> {
         self.call(|node| async move { node.propose(parent, ancestors, slot).await })
     }

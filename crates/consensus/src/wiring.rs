@@ -2,6 +2,7 @@
 
 use std::{convert::Infallible, num::NonZeroUsize, sync::Arc};
 
+use commonware_consensus::types::Epoch;
 use commonware_cryptography::Signer;
 use commonware_runtime::{
     Strategizer, Supervisor,
@@ -74,6 +75,17 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
     let sorters = Sorters::default();
     members.follow(&me, &genesis, tip.borrow().as_ref());
 
+    let catch_up = {
+        let (host, guard, tip) = (host.clone(), guard.clone(), tip.clone());
+        let epochs = genesis.epochs();
+        async move {
+            host.caught_up().await;
+            let height = tip.borrow().as_ref().map_or(0, |tip| tip.block.height());
+            guard.catch_up(Epoch::new(epochs.of(height + 1)));
+            std::future::pending().await
+        }
+    };
+
     // The mesh is connecting while this opens the disk.
     let chain = async {
         let parts = blocks::Parts {
@@ -128,5 +140,6 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         failed = sorters.requests.run(mesh.certificate_requests.1) => failed,
         failed = prober.run(mesh.probes) => failed,
         failed = chain => failed,
+        never = catch_up => never,
     }
 }

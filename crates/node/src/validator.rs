@@ -121,6 +121,10 @@ fn least_proof(
 }
 
 impl Application for Validator {
+    async fn caught_up(&self) {
+        self.state.chain.caught_up().await;
+    }
+
     async fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Option<Block> {
         let built = self.build(parent, ancestors, slot).await;
         built.inspect_err(|reason| debug!(%reason, "passing the turn")).ok()

@@ -10,7 +10,10 @@
 //!
 //! Hence `nullify` is safe above the high water, and every vote is safe from two views above it.
 //! The one exception is a `nullify` in a view where a quorum has timed out without a `finalize`,
-//! for such a view never becomes final. `journal/double-signing.md` has the argument in full.
+//! for such a view never becomes final.
+//!
+//! Claims are believed only from a set that is still in office, so nothing opens until the node
+//! has caught up. `journal/double-signing.md` has the argument in full.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -26,14 +29,15 @@ pub(crate) type Voters = Set<PublicKey>;
 pub(crate) struct Claim {
     /// It had signed in no later round when the asking process started.
     pub signed: Round,
-    /// The latest round in which it timed out. It never signs a `finalize` there.
+    /// The round in which it has timed out, unless it has signed in a later one since. It never
+    /// signs a `finalize` there.
     pub timed_out: Round,
 }
 
 /// What may be signed in a round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Allowance {
-    /// Nothing yet: fewer than a quorum have answered.
+    /// Nothing yet: the node has not caught up, or fewer than a quorum have answered.
     Unknown,
     /// Nothing, unless more answers lower the high water or show that the view is dead.
     Nothing,
@@ -53,6 +57,9 @@ impl Allowance {
 #[derive(Debug, Default)]
 pub(crate) struct Fence {
     claims: HashMap<PublicKey, Claim>,
+    /// The epoch that was current when the node caught up. Earlier sets have no say: a few lost
+    /// disks can be a whole quorum of a small set that has long been replaced.
+    first_epoch: Option<Epoch>,
     /// The round that first proposed the newest final block, and that epoch's validators.
     newest_final: Option<(Round, Arc<Voters>)>,
     /// This epoch and all later ones began after this process did.
@@ -60,11 +67,18 @@ pub(crate) struct Fence {
 }
 
 impl Fence {
-    /// Records an answer. Both of its facts stay true, so the best of each is kept.
+    /// Records that the node has caught up, and found the chain in `epoch`.
+    pub fn catch_up(&mut self, epoch: Epoch) {
+        self.first_epoch = Some(epoch);
+        self.look_for_clear_epoch();
+    }
+
+    /// Records an answer. `signed` speaks of one moment, so the lowest is kept. `timed_out` is
+    /// replaced, since a validator that loses its disk may come back in an earlier view.
     pub fn hear(&mut self, validator: PublicKey, claim: Claim) {
         let known = self.claims.entry(validator).or_insert(claim);
         known.signed = known.signed.min(claim.signed);
-        known.timed_out = known.timed_out.max(claim.timed_out);
+        known.timed_out = claim.timed_out;
         self.look_for_clear_epoch();
     }
 
@@ -86,6 +100,9 @@ impl Fence {
 
     /// What may be signed in `round`, whose epoch has these `voters`.
     pub fn allowance(&self, round: Round, voters: &Voters) -> Allowance {
+        if !self.believes(round.epoch()) {
+            return Allowance::Unknown;
+        }
         if self.is_clear(round.epoch()) {
             return Allowance::Everything;
         }
@@ -108,6 +125,10 @@ impl Fence {
         }
     }
 
+    fn believes(&self, epoch: Epoch) -> bool {
+        self.first_epoch.is_some_and(|first| first <= epoch)
+    }
+
     fn claims_of<'a>(&'a self, voters: &'a Voters) -> impl Iterator<Item = &'a Claim> {
         voters.iter().filter_map(|voter| self.claims.get(voter))
     }
@@ -127,6 +148,7 @@ impl Fence {
     fn look_for_clear_epoch(&mut self) {
         if self.clear_from.is_none()
             && let Some((round, voters)) = &self.newest_final
+            && self.believes(round.epoch().next())
             && self.high_water(voters).is_some_and(|high_water| high_water < *round)
         {
             self.clear_from = Some(round.epoch().next());

@@ -11,9 +11,15 @@ fn voters(count: usize) -> Arc<Voters> {
     Arc::new(Set::from_iter_dedup((0..count as u64).map(|i| PrivateKey::from_seed(i).public_key())))
 }
 
+fn caught_up() -> Fence {
+    let mut fence = Fence::default();
+    fence.catch_up(Epoch::zero());
+    fence
+}
+
 /// A fence that has heard the first validators claim these views of epoch 3.
 fn heard(voters: &Voters, views: &[u64]) -> Fence {
-    let mut fence = Fence::default();
+    let mut fence = caught_up();
     for (voter, &view) in voters.iter().zip(views) {
         fence.hear(voter.clone(), Claim { signed: round(3, view), timed_out: Round::zero() });
     }
@@ -72,6 +78,30 @@ fn the_next_epoch_opens_only_if_this_one_outlived_our_start() {
     assert_eq!(fence.allowance(round(3, 8), &voters), Nullify);
 }
 
+#[test]
+fn a_set_that_has_been_replaced_opens_neither_its_own_epoch_nor_later_ones() {
+    let (founders, mut fence) = (voters(4), Fence::default());
+    for founder in founders.iter().take(3) {
+        fence.hear(founder.clone(), Claim { signed: Round::zero(), timed_out: Round::zero() });
+    }
+    fence.observe_final(round(0, 5), founders.clone());
+    assert_eq!(fence.allowance(round(0, 6), &founders), Unknown);
+    fence.catch_up(Epoch::new(3));
+    assert_eq!(fence.allowance(round(0, 6), &founders), Unknown);
+    assert_eq!(fence.allowance(round(3, 6), &voters(10)), Unknown);
+}
+
+#[test]
+fn a_timeout_counts_from_a_validator_that_had_been_further_before_it_lost_its_disk() {
+    let voters = voters(4);
+    let mut fence = heard(&voters, &[7; 3]);
+    fence.hear(voters[0].clone(), Claim { signed: round(3, 7), timed_out: round(3, 8) });
+    for voter in voters.iter().take(3) {
+        fence.hear(voter.clone(), Claim { signed: round(3, 7), timed_out: round(3, 7) });
+    }
+    assert_eq!(fence.allowance(round(3, 7), &voters), Nullify);
+}
+
 proptest! {
     /// A quorum certified view 20, so the earlier process may have signed `finalize(20)` and any
     /// first vote in 21. Whoever answers, and whatever the most faults that we allow for claim,
@@ -85,7 +115,7 @@ proptest! {
     ) {
         let voters = voters(roles.len());
         let faulty = 2 * quorum(&voters) - voters.len() - 1;
-        let mut fence = Fence::default();
+        let mut fence = caught_up();
         for index in order {
             let remembers = (faulty..quorum(&voters)).contains(&roles[index]);
             let claim = match remembers {

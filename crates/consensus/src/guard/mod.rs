@@ -10,7 +10,10 @@ mod tests;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use commonware_consensus::{simplex::types::Subject, types::Round};
+use commonware_consensus::{
+    simplex::types::Subject,
+    types::{Epoch, Round, View},
+};
 use commonware_cryptography::{Committable, Digest, ed25519::PublicKey};
 use kestrel_ledger::engine::Commitment;
 use kestrel_trie::Hash;
@@ -62,7 +65,8 @@ struct State {
     rounds: BTreeMap<Round, Signable>,
     /// Everything up to here has been dropped from `rounds`.
     forgotten: Round,
-    /// The latest round in which the engine asked for a `nullify`.
+    /// The latest round in which the engine asked for a `nullify`, until we sign in a later one.
+    /// We may have forgotten a `finalize` there, and must not vouch for it once we count as sound.
     timed_out: Round,
     /// The engine journals only its first attempt at a `nullify`. If that was refused, the round
     /// must be marked on disk before a later attempt is signed.
@@ -73,7 +77,8 @@ struct State {
 struct Signable {
     /// The leader's proposal, and the notarized one if the leader equivocated.
     executed: Vec<Executed>,
-    notarized: Option<Commitment>,
+    /// With its parent's view: a block that is proposed again can name more than one.
+    notarized: Option<(View, Commitment)>,
 }
 
 impl Guard {
@@ -145,6 +150,12 @@ impl Guard {
         Claim { signed: state.history.signed_by(age, Moment::now()), timed_out: state.timed_out }
     }
 
+    /// Records that the node has caught up, and found the chain in `epoch`.
+    pub fn catch_up(&self, epoch: Epoch) {
+        self.state.lock().fence.catch_up(epoch);
+        self.changed.send_replace(());
+    }
+
     /// Records a validator's answer to this process.
     pub fn hear(&self, validator: PublicKey, claim: Claim) {
         self.state.lock().fence.hear(validator, claim);
@@ -186,7 +197,8 @@ impl Guard {
             Subject::Notarize { proposal } => {
                 let vote = state.signable(proposal.round, &proposal.payload, voters);
                 let first = vote.is_some_and(|(round, commitment)| {
-                    *round.notarized.get_or_insert(commitment) == commitment
+                    let vote = (proposal.parent, commitment);
+                    *round.notarized.get_or_insert(vote) == vote
                 });
                 (proposal.round, first)
             }
@@ -197,6 +209,9 @@ impl Guard {
         };
         if permitted {
             state.history.record(round, Moment::now());
+            if round > state.timed_out {
+                state.timed_out = Round::zero();
+            }
         }
         permitted
     }

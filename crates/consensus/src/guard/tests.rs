@@ -25,6 +25,7 @@ impl Bench {
     fn new() -> Self {
         let mut committee = Committee::new(4, 100, Hash([0; 32]));
         let guard = Arc::new(Guard::new(node_key(0).mesh().public_key(), Round::zero()));
+        guard.catch_up(Epoch::zero());
         let scheme =
             Guarded::new(committee.genesis(), committee.set(), &node_key(0), guard.clone());
         let blocks = [(); 2].map(|()| committee.step().certificate.proposal.payload);
@@ -94,4 +95,25 @@ fn a_nullify_that_the_engine_would_not_journal_waits_for_a_mark() {
     bench.guard.marked(round(8));
     assert!(bench.nullifies(8));
     assert_eq!(bench.guard.claim(Duration::ZERO), Claim { signed: round(8), timed_out: round(8) });
+}
+
+#[test]
+fn one_block_is_not_notarized_on_two_parents() {
+    let bench = Bench::new().fenced_at(0);
+    bench.execute(5, 0);
+    let signed = [3, 4].map(|parent| {
+        let proposal = Proposal::new(round(5), View::new(parent), bench.blocks[0]);
+        Notarize::sign(&bench.scheme, proposal).is_some()
+    });
+    assert_eq!(signed, [true, false]);
+}
+
+#[test]
+fn a_timeout_behind_the_fence_is_not_vouched_for_after_recovering() {
+    let bench = Bench::new().fenced_at(7);
+    assert!(!bench.nullifies(5));
+    assert_eq!(bench.guard.claim(Duration::ZERO).timed_out, round(5));
+    bench.execute(9, 0);
+    assert_eq!(bench.signs(9, 0), [true; 2]);
+    assert_eq!(bench.guard.claim(Duration::ZERO).timed_out, Round::zero());
 }

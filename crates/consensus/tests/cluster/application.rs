@@ -25,6 +25,8 @@ pub struct Behaviour {
     /// It fills every block, and a full one takes it far longer than a view.
     pub is_swamped: AtomicBool,
     pub lacks_data: AtomicBool,
+    /// It reaches validators, but nobody tells it of blocks that it has missed.
+    pub is_uninformed: AtomicBool,
     pub proposes_wrong_root: AtomicBool,
     /// After its `notarize` at this height, the engine freezes until the node is killed.
     pub freezes_at: AtomicU64,
@@ -54,6 +56,12 @@ pub fn advance(tip: &watch::Sender<Option<Tip>>, newer: Tip) {
 }
 
 impl Application for TestNode {
+    async fn caught_up(&self) {
+        let height = self.record.lock().height();
+        let is_there = |tip: &Option<Tip>| tip.as_ref().map_or(0, |t| t.block.height()) >= height;
+        let _ = self.tip.subscribe().wait_for(is_there).await;
+    }
+
     async fn propose(&self, parent: Arc<Block>, _: Ancestors, slot: Slot) -> Option<Block> {
         if self.behaviour.lacks_data.load(SeqCst) {
             return None;

@@ -233,6 +233,24 @@ async fn the_whole_set_is_replaced_while_the_chain_runs() {
 }
 
 #[tokio::test]
+async fn wiped_founders_do_not_begin_the_chain_again() {
+    let mut network = Network::new(4, 4, 8);
+    network.start(0..8);
+    network.all_vote(0..4).await;
+    (4..8).for_each(|node| network.add_validator(node));
+    network.all_vote(0..8).await;
+
+    // Three of eight may be lost, but they are a quorum of the only set that they now know.
+    network.kill(0..3).await;
+    network.wipe(0..3);
+    (0..3).for_each(|node| network.behaviour(node).is_uninformed.store(true, SeqCst));
+    network.start(0..3);
+    sleep(BLOCK_TIME * 15).await;
+    (0..3).for_each(|node| network.behaviour(node).is_uninformed.store(false, SeqCst));
+    network.all_vote(0..8).await;
+}
+
+#[tokio::test]
 async fn old_blocks_and_epochs_leave_the_disk() {
     fn files(folder: &Path) -> usize {
         let entries = fs::read_dir(folder).into_iter().flatten().flatten();

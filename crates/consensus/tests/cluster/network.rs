@@ -97,8 +97,9 @@ impl Network {
                 node.tip.subscribe(),
                 application,
             );
+            let (record, behaviour) = (self.record.clone(), node.behaviour.clone());
             let follower =
-                tokio::spawn(follow(self.record.clone(), node.tip.clone(), self.block_time));
+                tokio::spawn(follow(record, behaviour, node.tip.clone(), self.block_time));
             node.running = Some((handle.expect("consensus starts"), follower));
         }
     }
@@ -212,11 +213,18 @@ fn peer_host() -> Option<String> {
 }
 
 /// Stands in for asking peers: at the start, and whenever consensus brings nothing for a while.
-async fn follow(record: Arc<Record>, tip: watch::Sender<Option<Tip>>, block_time: Duration) {
+async fn follow(
+    record: Arc<Record>,
+    behaviour: Arc<Behaviour>,
+    tip: watch::Sender<Option<Tip>>,
+    block_time: Duration,
+) {
     let mut changes = tip.subscribe();
     sleep(block_time / 4).await;
     loop {
-        if let Some(newest) = record.lock().tip.clone() {
+        if let Some(newest) = record.lock().tip.clone()
+            && !behaviour.is_uninformed.load(SeqCst)
+        {
             advance(&tip, newest);
         }
         changes.mark_unchanged();
