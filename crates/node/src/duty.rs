@@ -14,6 +14,10 @@ use crate::state::State;
 
 /// A vote this long after the first sight of its proposal is close to missing its second.
 const LATE: Duration = Duration::from_millis(700);
+/// A vote this slow sheds a flood of queries, before one is missed.
+const SLOW: Duration = Duration::from_millis(600);
+/// A node that has just started abstains for reasons that have nothing to do with load.
+const SETTLING: Duration = Duration::from_secs(5);
 /// A node that cannot vote, as on a halted chain, must still become complete.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 
@@ -24,11 +28,18 @@ pub struct Duty {
     /// The newest proposal's epoch and view, and when it was first seen.
     proposal: Mutex<Option<((u64, u64), Instant)>>,
     voted: SetOnce<()>,
+    started: Instant,
 }
 
 impl Duty {
     pub fn new(server: Server, syncer: Syncer) -> Self {
-        Self { server, syncer, proposal: Mutex::default(), voted: SetOnce::new() }
+        Self {
+            server,
+            syncer,
+            proposal: Mutex::default(),
+            voted: SetOnce::new(),
+            started: Instant::now(),
+        }
     }
 
     pub fn observe(&self, event: &Event) {
@@ -38,12 +49,19 @@ impl Duty {
                 *proposal = Some(((epoch, view), Instant::now()));
                 self.syncer.expect_block();
             }
-            Event::Vote { step: Step::Notarize, epoch, view, .. } => match *proposal {
-                Some((round, seen)) if round == (epoch, view) && seen.elapsed() < LATE => {
+            Event::Vote { step: Step::Notarize, epoch, view, .. } => {
+                let seen = proposal.filter(|(round, _)| *round == (epoch, view));
+                let took = seen.map_or(Duration::MAX, |(_, seen)| seen.elapsed());
+                if took >= SLOW {
+                    self.syncer.back_off();
+                }
+                if took >= LATE {
+                    self.server.back_off();
+                } else {
                     let _ = self.voted.set(());
                 }
-                _ => self.server.back_off(),
-            },
+            }
+            Event::Abstain { .. } if self.started.elapsed() > SETTLING => self.syncer.back_off(),
             _ => {}
         }
     }

@@ -23,6 +23,7 @@ mod proof;
 mod serve;
 mod stats;
 mod syncer;
+mod throttle;
 mod transport;
 pub mod wire;
 mod workers;

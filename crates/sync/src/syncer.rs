@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::driver::{self, Command, Delivery};
 use crate::lookup::Load;
 use crate::proof::{self, Part};
+use crate::throttle::Throttle;
 use crate::wire::{Purpose, Target};
 use crate::workers::{Threads, Workers};
 use crate::{Stats, Transport};
@@ -100,6 +101,7 @@ pub(crate) struct Shared {
     pub workers: Workers,
     pub stats: Mutex<Stats>,
     local_queries: Semaphore,
+    throttle: Mutex<Throttle>,
 }
 
 impl Syncer {
@@ -110,6 +112,7 @@ impl Syncer {
             store,
             workers: Workers::start("sync", config.threads)?,
             stats: Mutex::default(),
+            throttle: Mutex::default(),
             local_queries: Semaphore::new(MAX_LOCAL_QUERIES),
         });
         let (commands, inbox) = mpsc::unbounded_channel();
@@ -137,6 +140,10 @@ impl Syncer {
             let _ = self.commands.send(Command::Load(load));
             delivery
         };
+        let is_client = priority == Priority::Query && keys.len() <= FEW_KEYS;
+        if is_client && !self.shared.throttle.lock().admit(started.into_std()) {
+            return Err(self.overloaded());
+        }
         let place = (priority == Priority::Query).then(|| self.shared.local_queries.try_acquire());
         let place = place.transpose().map_err(|_| self.overloaded())?;
         let (count, keys, most) = (keys.len(), keys.to_vec(), workers.width(purpose));
@@ -202,6 +209,12 @@ impl Syncer {
     /// asked for, and around the time when the next is due. Calling it is optional.
     pub fn expect_block(&self) {
         let _ = self.commands.send(Command::Proposal);
+    }
+
+    /// Says that this node's own vote was slow, or did not happen. If many queries are being
+    /// served, most are then refused, for some tens of seconds.
+    pub fn back_off(&self) {
+        self.shared.throttle.lock().back_off(Instant::now().into_std());
     }
 
     /// Waits until the store holds the whole state.

@@ -25,6 +25,9 @@ pub enum Threads {
 /// locks could keep a vote waiting for as long as anything else wants the core.
 const BACKGROUND_NICE: i32 = 10;
 
+/// A quarter of a contested core, so that a flood of queries slows a vote by little.
+const QUERY_NICE: i32 = 5;
+
 type Task = Box<dyn FnOnce() + Send>;
 
 /// Callers bound how much they submit. The threads end with the last clone.
@@ -43,9 +46,9 @@ impl Workers {
         }
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let pools = Some([
-            pool(format!("{name}-witness"), cores.clamp(2, 8), false)?,
-            pool(format!("{name}-query"), cores.div_ceil(2).min(4), false)?,
-            pool(format!("{name}-fill"), cores.div_ceil(2).min(4), true)?,
+            pool(format!("{name}-witness"), cores.clamp(2, 8), 0)?,
+            pool(format!("{name}-query"), cores.div_ceil(2).min(4), QUERY_NICE)?,
+            pool(format!("{name}-fill"), cores.div_ceil(2).min(4), BACKGROUND_NICE)?,
         ]);
         Ok(Self { pools, cores })
     }
@@ -106,20 +109,22 @@ impl Workers {
 
 /// Gives the calling thread the priority of background work.
 pub fn yield_to_votes() {
+    lower_priority(BACKGROUND_NICE);
+}
+
+fn lower_priority(nice: i32) {
     // Only Linux has a priority for each thread. Without one the budgets still hold.
     if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(BACKGROUND_NICE);
+        let _ = rustix::process::nice(nice);
     }
 }
 
-fn pool(name: String, threads: usize, background: bool) -> io::Result<flume::Sender<Task>> {
+fn pool(name: String, threads: usize, nice: i32) -> io::Result<flume::Sender<Task>> {
     let (sender, tasks) = flume::unbounded::<Task>();
     for _ in 0..threads {
         let tasks = tasks.clone();
         thread::Builder::new().name(name.clone()).spawn(move || {
-            if background {
-                yield_to_votes();
-            }
+            lower_priority(nice);
             tasks.into_iter().for_each(|task| task());
         })?;
     }
