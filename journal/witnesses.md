@@ -74,7 +74,14 @@ out for half a second.
 
 In the lab, at 2,000 cold queries a second with the fill off, 10 million accounts and the nearest peer at 50 ms: p50 66 ms and **p99 203 ms, which misses the goal of a round trip plus 100 ms**.
 The joiner used 660 to 710 ms of its core a block there, against about 350 for a full node in the same run. Its profile is flat, and the largest entries are context switches.
-Queries share the core equally with the block's execution, and we suspect, but have not shown, that the tail is the time for which a block holds it.
+Queries then shared the core equally with the block's execution, and we suspect, but have not shown, that the tail is the time for which a block holds it.
+
+**The fixed limit was not enough.** On real one-core machines, where the machine's own networking left the node 37% of the core, 2,000 cold queries a second put only 60% of votes on time. No one rate suits every machine. So the
+threads for queries now run at nice 5, and a vote that takes 600 ms, or an abstention, cuts the rate of all client queries to a third of what was being served (never under 150 a second). It grows back by 4% a second.
+The price is that well-behaved clients are refused along with the flood, and that a refusal still costs its HTTP request.
+
+Whether that is enough **has not been shown**. In the lab, with a busy loop on the joiner's core, 59% of 17 votes were on time before and 79% of 14 after, with two thirds of probes refused. But in both runs the overloaded machine also made full
+nodes' votes late (p99 1.4 s), so they prove only that the shedding starts.
 
 ## Not done
 
