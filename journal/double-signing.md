@@ -152,7 +152,8 @@ wiping nodes at random moments does not find this.
 ## Attacked
 
 Someone who wrote none of this read it against the code and the engine's source, looking for schedules.
-That was on paper, with a test for what broke. No model was checked.
+That was on paper, and no model was checked. Findings 1, 2, 3 and 5 have tests that fail without their fix:
+the first on a whole network, where it did fork the chain, and the others on the rule and the guard alone.
 
 **What did not hold:**
 
@@ -197,6 +198,8 @@ That was on paper, with a test for what broke. No model was checked.
 - Beyond assumption 1 there is no protection. Three wiped validators of four believe each other.
 - So do three wiped founders of four, however large the set has grown, if they reach each other and no
   peer that knows better. Give a founder that starts blank some peers that are up to date.
+- After a halt of under 3.5 s the leader of M + 1 does not pass, and that view runs to its timeout. In one
+  run of `scenarios/faults/founders.toml` on a busy machine, that was 3 of the 4.1 s to the first vote.
 - The exception can make an honest validator look faulty to a peer that got its forgotten `finalize`.
   That peer disconnects it, for 10 s.
 - Losing single files, rather than the whole folder or rolling it back, counts as being forgetful. So does
