@@ -33,8 +33,8 @@ pub(crate) struct Pace {
     /// Transfers in a block: halved by a stall, and up by half with each timely block. So a
     /// third of the leaders cannot wear it down by stalling.
     room: usize,
-    /// When the newest height was first proposed.
-    rose: Option<Instant>,
+    /// When the newest height was first proposed, or else when this validator started.
+    rose: Instant,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -46,13 +46,13 @@ struct Sighting {
 }
 
 impl Pace {
-    pub fn new(block_time: Duration) -> Self {
+    pub fn new(block_time: Duration, started: Instant) -> Self {
         Self {
             block_time,
             newest: None,
             build_time: block_time.mul_f64(FIRST_BUILD),
             room: MAX_TRANSFERS,
-            rose: None,
+            rose: started,
         }
     }
 
@@ -72,7 +72,7 @@ impl Pace {
                 0 => (self.room + self.room / 2).min(MAX_TRANSFERS),
                 _ => (self.room / 2).max(LEAST_LASTING_ROOM),
             };
-            self.rose = Some(at);
+            self.rose = at;
         }
         self.newest = Some(Sighting { height, at, late: late.min(self.block_time * MAX_DEBT) });
     }
@@ -97,7 +97,7 @@ impl Pace {
     }
 
     fn stalls(&self, at: Instant) -> u32 {
-        let gap = self.rose.map_or(Duration::ZERO, |rose| at.saturating_duration_since(rose));
+        let gap = at.saturating_duration_since(self.rose);
         (gap.div_duration_f64(self.block_time) / STALL) as u32
     }
 
@@ -121,7 +121,7 @@ mod tests {
 
     /// The time of each block, when the leader of `height` is `delay(height)` late.
     fn run(blocks: u64, delay: impl Fn(u64) -> Duration) -> Vec<Duration> {
-        let (start, mut pace) = (Instant::now(), Pace::new(SECOND));
+        let (start, mut pace) = (Instant::now(), Pace::new(SECOND, Instant::now()));
         let mut now = start;
         pace.saw(0, now);
         let propose = |height| {
@@ -147,7 +147,7 @@ mod tests {
 
     #[test]
     fn blocks_shrink_while_the_chain_stalls_and_grow_back_after() {
-        let (start, mut pace) = (Instant::now(), Pace::new(SECOND));
+        let (start, mut pace) = (Instant::now(), Pace::new(SECOND, Instant::now()));
         pace.saw(1, start);
         assert_eq!(pace.room(start + 2 * SECOND), MAX_TRANSFERS);
         // Proposals that fail are no progress.
@@ -164,12 +164,18 @@ mod tests {
 
     #[test]
     fn a_third_of_the_leaders_cannot_keep_blocks_small() {
-        let (mut now, mut pace) = (Instant::now(), Pace::new(SECOND));
+        let (mut now, mut pace) = (Instant::now(), Pace::new(SECOND, Instant::now()));
         for height in 0..300 {
             now += if height % 3 == 0 { 4 * SECOND } else { SECOND };
             pace.saw(height, now);
         }
         assert_eq!(pace.room(now), MAX_TRANSFERS);
+    }
+
+    #[test]
+    fn blocks_shrink_also_if_none_was_seen_since_the_start() {
+        let start = Instant::now();
+        assert_eq!(Pace::new(SECOND, start).room(start + 600 * SECOND), LEAST_ROOM);
     }
 
     #[test]

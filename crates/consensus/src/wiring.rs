@@ -106,7 +106,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             guard,
             outbox,
             progress,
-            pace: Mutex::new(Pace::new(config.block_time)),
+            pace: Mutex::new(Pace::new(config.block_time, config.started)),
             epochs: genesis.epochs(),
             timing: Timing { block: config.block_time },
             open: Mutex::default(),

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_chain::AddError;
 use kestrel_consensus::{Ancestors, Application, Event, Slot, Step, Turn, Verdict};
-use kestrel_ledger::{Block, Certificate, Draft, Genesis, MAX_TRANSFERS, ValidatorSet};
+use kestrel_ledger::{Block, Certificate, Draft, Genesis, ValidatorSet};
 use kestrel_mempool::Mempool;
 use kestrel_store::Version;
 use kestrel_sync::{Priority, Unavailable};
@@ -17,8 +17,6 @@ use crate::duty::Duty;
 use crate::http::Api;
 use crate::state::{Failure, State, blocking};
 
-/// Twice a block, since some will turn out not to apply.
-const CANDIDATES: usize = 2 * MAX_TRANSFERS;
 /// What is kept back from a turn's deadline for executing the block.
 const BUILD_TIME: Duration = Duration::from_millis(150);
 /// A proposer waits so long for accounts. The transfers that lack theirs go in a later block.
@@ -64,6 +62,10 @@ impl Validator {
         Ok(tokio::try_join!(biased; execute, check_signatures)?.0)
     }
 
+    fn affordable(&self) -> usize {
+        self.state.block_size.lock().affordable(self.state.store.is_complete())
+    }
+
     async fn build(
         &self,
         parent: Arc<Block>,
@@ -72,8 +74,10 @@ impl Validator {
     ) -> Result<Block, Failure> {
         let state = self.state.after(parent.clone(), ancestors).await?;
         let (mempool, room) = (self.mempool.clone(), slot.room);
+        // Twice the room, since some will turn out not to apply.
+        let (most, began) = (self.affordable().min(2 * room), Instant::now());
         let (candidates, keys) = blocking(move || {
-            let candidates = mempool.candidates(CANDIDATES * room / MAX_TRANSFERS);
+            let candidates = mempool.candidates(most);
             let keys = kestrel_ledger::keys(&candidates);
             (candidates, keys)
         })
@@ -85,15 +89,16 @@ impl Validator {
                 Err(error) => return Err(Failure::missing(error)),
             };
 
-        let store = self.state.store.clone();
+        let (store, tried) = (self.state.store.clone(), candidates.len());
         let (transfers, after) = blocking(move || {
             let mut transfers = kestrel_mempool::select(&candidates, &accounts);
             transfers.truncate(room);
-            let before = least_proof(accounts, &transfers, candidates.len());
+            let before = least_proof(accounts, &transfers, tried);
             let update = kestrel_ledger::execute(before, &transfers).map_err(Failure::missing)?;
             Ok((transfers, store.stage(&state, update).map_err(Failure::missing)?))
         })
         .await?;
+        self.state.block_size.lock().executed(tried, began.elapsed());
 
         let (context, timestamp, changes) = (slot.context, slot.timestamp, self.mempool.changes());
         let draft = Draft { context, timestamp, state_root: after.root(), transfers, changes };
@@ -155,9 +160,9 @@ impl Application for Validator {
             return;
         };
         let (syncer, mempool) = (self.state.syncer.clone(), self.mempool.clone());
+        let most = self.affordable();
         self.runtime.spawn(async move {
-            let keys =
-                blocking(move || kestrel_ledger::keys(&mempool.candidates(CANDIDATES))).await;
+            let keys = blocking(move || kestrel_ledger::keys(&mempool.candidates(most))).await;
             let deadline = Instant::now() + ACCOUNTS_TIME;
             drop(syncer.load(&head, &keys, Priority::Prefetch, deadline).await);
         });

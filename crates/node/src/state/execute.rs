@@ -150,6 +150,7 @@ impl State {
         parent: Version,
         ahead: Option<Arc<Fragment>>,
     ) -> Result<Version, Failure> {
+        let began = Instant::now();
         let before = self.witness(&block, &parent, ahead).await?;
         blocking(move || {
             let update = match kestrel_ledger::execute(before, block.transfers()) {
@@ -157,6 +158,7 @@ impl State {
                 Err(error @ ExecuteError::Missing(_)) => return Err(Failure::missing(error)),
                 Err(error) => return Err(Failure::Invalid(error.to_string())),
             };
+            self.block_size.lock().executed(block.transfers().len(), began.elapsed());
             let (computed, named) = (update.after().hash(), block.header().state_root);
             if computed != named {
                 return Err(Failure::Invalid(format!("its state root is {computed}, not {named}")));

@@ -8,10 +8,12 @@
 //! | `execute` | computes the state after a block, once, for whoever asks |
 //! | `apply` | moves the store's head along the final blocks |
 //! | `catch_up` | decides between replaying a gap and jumping over it |
+//! | `block_size` | says how much a proposer can afford |
 //! | `query` | reads accounts at a final height, or refuses |
 //! | `upkeep` | syncs and prunes the store in the background |
 
 mod apply;
+mod block_size;
 mod catch_up;
 mod execute;
 mod query;
@@ -26,6 +28,7 @@ use kestrel_sync::Syncer;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use self::block_size::BlockSize;
 pub use self::execute::Failure;
 use self::execute::Runs;
 pub use self::upkeep::upkeep;
@@ -38,12 +41,20 @@ pub struct State {
     /// The store's head, once everyone who follows final blocks has been told of it.
     head: watch::Sender<Option<Version>>,
     runs: Mutex<Runs>,
+    pub block_size: Mutex<BlockSize>,
 }
 
 impl State {
     pub fn new(store: Store, syncer: Syncer, chain: Chain) -> Arc<Self> {
         let head = watch::Sender::new(store.head());
-        Arc::new(Self { store, syncer, chain, head, runs: Mutex::default() })
+        Arc::new(Self {
+            store,
+            syncer,
+            chain,
+            head,
+            runs: Mutex::default(),
+            block_size: Mutex::default(),
+        })
     }
 
     /// The newest final state. Only a block with a verified certificate, or its ancestor, gets here.
