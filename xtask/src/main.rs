@@ -2,6 +2,7 @@
 
 mod api;
 mod checker;
+mod fuzz;
 mod tools;
 mod typescript;
 
@@ -17,11 +18,14 @@ fn main() -> Result<()> {
         Some("test") => test(),
         Some("api") => api::check(),
         Some("typescript") => typescript::check(),
+        Some("fuzz") => fuzz::fuzz(&rest),
         Some("demo") => demo(),
         Some("faults") => checker::faults(&rest),
         Some("check") => checker::check(&rest),
         _ => {
-            bail!("usage: cargo xtask test | api | typescript | demo | faults [--help] | check DIR")
+            bail!(
+                "usage: cargo xtask test | api | typescript | fuzz | demo | faults [--help] | check DIR"
+            )
         }
     }
 }
@@ -37,6 +41,7 @@ fn test() -> Result<()> {
     cargo("test --locked --workspace --all-features")?;
     api::check()?;
     typescript::check()?;
+    fuzz::test()?;
     checker::test()
 }
 

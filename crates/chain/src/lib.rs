@@ -17,6 +17,8 @@ mod chain;
 mod error;
 mod follow;
 mod freshness;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod history;
 mod intake;
 mod limits;

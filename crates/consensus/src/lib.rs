@@ -35,6 +35,8 @@ mod config;
 mod damage;
 mod epochs;
 mod fence;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod guard;
 mod handle;
 mod host;

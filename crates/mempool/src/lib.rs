@@ -12,6 +12,8 @@
 
 mod changes;
 mod driver;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod mempool;
 mod pool;
 mod recent;

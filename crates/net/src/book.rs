@@ -288,6 +288,11 @@ impl Book {
         }
     }
 
+    /// Whether we have the address only on another node's word.
+    pub(crate) fn is_learned(&self, peer: &Peer) -> bool {
+        self.entries.get(peer).is_some_and(Entry::is_learned)
+    }
+
     pub(crate) fn is_member(&self, peer: &Peer) -> bool {
         self.entries.get(peer).is_some_and(|entry| entry.state == State::Member)
     }

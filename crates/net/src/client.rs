@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     CallError, Lane, Peer, ServiceId,
     discovery::Directory,
+    lookups::Lookups,
     socket::{self, Activity, Counters, Metered},
     wire::{self, Identity},
 };
@@ -45,6 +46,7 @@ pub(crate) struct Client {
     counters: Arc<Counters>,
     directory: Arc<Directory>,
     links: Mutex<HashMap<(Peer, Lane), Arc<Link>>>,
+    lookups: Lookups,
     pub(crate) runtime: Handle,
     closed: CancellationToken,
 }
@@ -74,7 +76,15 @@ impl Client {
         closed: CancellationToken,
     ) -> Self {
         let runtime = Handle::current();
-        Self { identity, counters, directory, links: Mutex::default(), runtime, closed }
+        Self {
+            identity,
+            counters,
+            directory,
+            links: Mutex::default(),
+            lookups: Lookups::new(),
+            runtime,
+            closed,
+        }
     }
 
     pub(crate) async fn call(
@@ -139,7 +149,8 @@ impl Client {
     }
 
     async fn drive(&self, peer: &Peer, lane: Lane, link: &Link) -> Result<(), Ended> {
-        let stream = socket::dial(peer).await?;
+        let hearsay = self.directory.note(|book| book.is_learned(peer));
+        let stream = socket::dial(peer, hearsay.then_some(&self.lookups)).await?;
         let socket = stream.peer_addr()?;
         self.directory.note(|book| book.resolved(peer, socket));
         let (stream, activity) = Metered::new(stream, self.counters.clone());

@@ -69,7 +69,7 @@ impl Directory {
     }
 }
 
-fn parse(lines: &[u8]) -> Vec<Peer> {
+pub(crate) fn parse(lines: &[u8]) -> Vec<Peer> {
     let lines = str::from_utf8(lines).unwrap_or_default().lines();
     lines.take(MAX_SHARED).filter_map(|line| line.parse().ok()).collect()
 }

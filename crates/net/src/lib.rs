@@ -15,6 +15,9 @@ mod admission;
 mod book;
 mod client;
 mod discovery;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
+mod lookups;
 mod network;
 mod peer;
 mod server;

@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, IoSlice},
-    net::SocketAddr,
+    net::{SocketAddr, ToSocketAddrs},
     pin::Pin,
     sync::{
         Arc, OnceLock,
@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::Peer;
+use crate::{Peer, lookups::Lookups};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The kernel resends a lost SYN only after a second or more. Racing a fresh attempt this often
@@ -59,9 +59,14 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-pub(crate) async fn dial(peer: &Peer) -> io::Result<TcpStream> {
+/// A name is looked up within `lookups`, if that is given.
+pub(crate) async fn dial(peer: &Peer, lookups: Option<&Lookups>) -> io::Result<TcpStream> {
     let race = async {
-        let addresses: Vec<_> = lookup_host(peer.as_str()).await?.collect();
+        let name = peer.clone();
+        let addresses: Vec<_> = match lookups.filter(|_| peer.socket_addr().is_none()) {
+            Some(lookups) => lookups.run(move || name.as_str().to_socket_addrs()).await??.collect(),
+            None => lookup_host(peer.as_str()).await?.collect(),
+        };
         let mut untried = addresses.len();
         let mut attempts = FuturesUnordered::new();
         for &address in addresses.iter().cycle() {

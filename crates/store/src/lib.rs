@@ -39,6 +39,8 @@ mod check;
 mod cursor;
 mod disk;
 mod error;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod holes;
 mod log;
 mod mark;

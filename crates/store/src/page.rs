@@ -8,7 +8,7 @@
 use bytes::{Buf, BufMut};
 use kestrel_trie::{Fragment, Hash, MAX_NODES, Node, NodeId, Position, Side, View};
 
-use crate::log::{PAGE_OVERHEAD, PageKey, Stamp};
+use crate::log::{MOST_BYTES, PAGE_OVERHEAD, PageKey, Stamp};
 
 pub(crate) const LEVELS: usize = 4;
 pub(crate) const FANOUT: usize = 1 << LEVELS;
@@ -96,7 +96,8 @@ impl Link {
         };
         let stamp = Stamp(base.0.checked_sub(field()?)?);
         let oldest = Stamp(stamp.0.checked_sub(field()?)?);
-        Some(Self { stamp, oldest, bytes: field()?, missing: Share(field()?.try_into().ok()?) })
+        let bytes = field().filter(|bytes| *bytes < MOST_BYTES)?;
+        Some(Self { stamp, oldest, bytes, missing: Share(field()?.try_into().ok()?) })
     }
 }
 
@@ -208,4 +209,19 @@ pub(crate) fn slot(position: Position) -> usize {
 #[inline]
 pub(crate) fn link_at(links: &Links, position: Position) -> Option<Link> {
     if links.is_empty() || !starts_page(position) { None } else { links[slot(position)] }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_to_more_than_any_log_holds_is_refused() {
+        for (bytes, is_taken) in [(1 << 50, true), (u64::MAX, false)] {
+            let link = Link { stamp: Stamp(5), oldest: Stamp(2), bytes, missing: Share::NONE };
+            let mut out = Vec::new();
+            link.encode(Stamp(9), &mut out);
+            assert_eq!(Link::decode(&mut &out[..], Stamp(9)), is_taken.then_some(link));
+        }
+    }
 }

@@ -57,7 +57,7 @@ impl Root {
         if bytes.try_get_u8().ok()? == 0 {
             return Some(Self::new(hash, None));
         }
-        let stamp = Stamp(bytes.try_get_u64_le().ok()?);
+        let stamp = Stamp::stored(bytes.try_get_u64_le().ok()?)?;
         Some(Self::new(hash, Some(Link::decode(bytes, stamp)?)))
     }
 }

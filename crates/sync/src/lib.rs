@@ -17,6 +17,8 @@ mod check;
 mod debt;
 mod driver;
 mod fill;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod lookup;
 mod peers;
 mod proof;

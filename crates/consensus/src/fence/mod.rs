@@ -11,5 +11,7 @@ mod rule;
 
 pub(crate) use history::{History, Moment};
 pub(crate) use marks::{Marks, PARTITION as MARKS_PARTITION, journal_partition};
+#[cfg(feature = "fuzzing")]
+pub(crate) use probe::Message;
 pub(crate) use probe::Prober;
 pub(crate) use rule::{Allowance, Claim, Fence, Voters};

@@ -36,13 +36,13 @@ const CLOCK_RATE_MARGIN: f64 = 0.05;
 
 /// The nonce names the asking process, so that no answer to an earlier one is taken for fresh.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Message {
+pub(crate) enum Message {
     Ask { nonce: u128, age_ms: u64 },
     Answer { nonce: u128, claim: Claim },
 }
 
 impl Message {
-    fn encode(self) -> IoBuf {
+    pub fn encode(self) -> IoBuf {
         match self {
             Self::Ask { nonce, age_ms } => (0u8, nonce, age_ms).encode(),
             Self::Answer { nonce, claim } => (1u8, nonce, claim.signed, claim.timed_out).encode(),
@@ -50,7 +50,7 @@ impl Message {
         .into()
     }
 
-    fn decode(bytes: IoBuf) -> Option<Self> {
+    pub fn decode(bytes: IoBuf) -> Option<Self> {
         match bytes.as_ref().first()? {
             0 => {
                 let (_, nonce, age_ms) = <(u8, u128, u64)>::decode(bytes).ok()?;

@@ -73,7 +73,8 @@ impl Checkpoint {
             return Err(Error::Format { found, expected: FORMAT });
         }
         let mut field = || body.try_get_u64_le().map_err(|_| Error::NoCheckpoint);
-        let (sequence, stamp, chain) = (field()?, Stamp(field()?), field()?);
+        let (sequence, stamp, chain) = (field()?, field()?, field()?);
+        let stamp = Stamp::stored(stamp).ok_or(Error::NoCheckpoint)?;
         Ok(Self { sequence, tail: Tail { stamp, chain }, notes: body.to_vec() })
     }
 }
@@ -81,4 +82,20 @@ impl Checkpoint {
 fn intact_body(mut bytes: &[u8]) -> Option<&[u8]> {
     let (checksum, length) = (bytes.try_get_u64_le().ok()?, bytes.try_get_u32_le().ok()?);
     bytes.get(..length as usize).filter(|body| xxh3_64(body) == checksum)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tail_beyond_any_log_is_refused() {
+        let decode = |sector| {
+            let tail = Tail { stamp: Stamp(sector), chain: 0 };
+            let bytes = Checkpoint { sequence: 0, tail, notes: Vec::new() }.encode();
+            Checkpoint::decode(intact_body(&bytes).unwrap())
+        };
+        assert!(decode(1 << 40).is_ok());
+        assert!(matches!(decode(u64::MAX), Err(Error::NoCheckpoint)));
+    }
 }

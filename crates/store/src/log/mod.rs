@@ -10,6 +10,8 @@
 
 mod batch;
 mod checkpoint;
+#[cfg(feature = "fuzzing")]
+pub(crate) mod fuzzing;
 mod segments;
 mod tables;
 
@@ -30,6 +32,8 @@ use crate::error::{Error, Result};
 
 /// Batches start on a sector, so that writing one cannot tear the one before.
 const SECTOR: u64 = 512;
+/// Far more than a log will ever be written, and little enough for sums of sizes not to overflow.
+pub(crate) const MOST_BYTES: u64 = 1 << 59;
 /// A buffer for batches is used again unless it has grown past this.
 const BUFFER_BYTES: usize = 32 << 20;
 
@@ -38,6 +42,11 @@ const BUFFER_BYTES: usize = 32 << 20;
 pub(crate) struct Stamp(pub u64);
 
 impl Stamp {
+    /// One that was read from the disk, unless no log can be that long.
+    pub fn stored(sector: u64) -> Option<Self> {
+        (sector < MOST_BYTES / SECTOR).then_some(Self(sector))
+    }
+
     /// How much was written from `earlier` to here.
     pub fn bytes_since(self, earlier: Self) -> u64 {
         self.0.saturating_sub(earlier.0) * SECTOR

@@ -14,7 +14,7 @@ const CHUNK: Limit = Limit::Leaves(MAX_LEAVES - 512);
 const HEADER_BYTES: usize = 64;
 
 /// `version` is the one that the request names, or else why this node does not have that.
-pub(super) fn answer(
+pub(crate) fn answer(
     store: &Store,
     request: &Request,
     version: Result<Version, Refusal>,

@@ -6,7 +6,7 @@
 
 #[cfg(feature = "adversary")]
 mod adversary;
-mod answer;
+pub(crate) mod answer;
 mod budget;
 mod cache;
 

@@ -1,0 +1,77 @@
+//! The private decoders, for `fuzz/`. Each gives the encoding of what it took, or `None`.
+
+use std::path::Path;
+
+use bytes::Bytes;
+use kestrel_ledger::{Tip, Wire};
+
+use crate::{
+    archive::{Archive, Lookup},
+    record::Record,
+    wire::{self, BlocksRequest, HeadReply, HeadRequest, MAX_BLOCKS, Slot, Want},
+};
+
+/// A request to either service.
+pub fn request(bytes: &[u8]) -> Option<Vec<u8>> {
+    let bytes = Bytes::copy_from_slice(bytes);
+    let head = HeadRequest::decode(bytes.clone()).map(|request| request.encode());
+    head.or(BlocksRequest::decode(bytes).map(|request| request.encode())).ok().map(Vec::from)
+}
+
+/// One of each kind.
+pub fn requests() -> Vec<Vec<u8>> {
+    let heads = [Want::Feed, Want::Attestation([7; 32])]
+        .map(|want| HeadRequest { epoch: 1, after: 70, want }.encode().into());
+    [&heads[..], &[BlocksRequest { top: 9, bottom: 1 }.encode().into()]].concat()
+}
+
+/// A reply of either service. Its records stay bytes.
+pub fn reply(bytes: &[u8]) -> Option<Vec<u8>> {
+    let bytes = Bytes::copy_from_slice(bytes);
+    let head = HeadReply::decode(bytes.clone()).map(|reply| reply.encode());
+    let blocks = wire::decode_list(bytes, MAX_BLOCKS).map(|list| wire::encode_list(list.iter()));
+    head.or(blocks).ok().map(Vec::from)
+}
+
+/// The replies of a node at this tip.
+pub fn replies(tip: &Tip) -> Vec<Vec<u8>> {
+    let records = vec![record_of(tip).bytes().clone()];
+    let blocks = wire::encode_list(records.iter());
+    let (handovers, head) = (tip.handover().into_iter().collect(), Some(tip.certified()));
+    let reply = HeadReply { slot: Slot::Granted, handovers, head, signature: None, records };
+    vec![reply.encode().into(), blocks.into()]
+}
+
+/// A record, as it is sent and kept.
+pub fn record(bytes: &[u8]) -> Option<Vec<u8>> {
+    let record = Record::decode(Bytes::copy_from_slice(bytes)).ok()?;
+    Some(Record::new(record.block, record.certificate).bytes().to_vec())
+}
+
+/// The tip's record, with and without its certificate.
+pub fn records(tip: &Tip) -> Vec<Vec<u8>> {
+    [record_of(tip), Record::new(tip.block.clone(), None)].map(|it| it.bytes().to_vec()).into()
+}
+
+/// Makes an archive of these tips.
+pub fn write_archive(folder: &Path, tips: &[Tip]) -> std::io::Result<()> {
+    let archive = Archive::open(folder)?;
+    archive.save_handovers(&tips.iter().filter_map(Tip::handover).collect::<Vec<_>>())?;
+    archive.put(&tips.iter().map(record_of).collect::<Vec<_>>())?.sync()
+}
+
+/// The encodings of all that an archive yields: its handovers, and its records at `heights`.
+pub fn read_archive(folder: &Path, heights: &[u64]) -> std::io::Result<Vec<Vec<u8>>> {
+    let archive = Archive::open(folder)?;
+    let mut found: Vec<_> = archive.handovers()?.iter().map(Wire::to_bytes).collect();
+    for &height in heights {
+        if let Lookup::Found(record) = archive.get(height)? {
+            found.push(record.into());
+        }
+    }
+    Ok(found)
+}
+
+fn record_of(tip: &Tip) -> Record {
+    Record::new(tip.block.clone(), Some(tip.certificate.clone()))
+}

@@ -1,0 +1,25 @@
+//! The private decoders, for `fuzz/`.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kestrel_ledger::{Change, Transfer};
+
+use crate::{
+    route::{Receipt, Round, Standing},
+    wire::Forwarded,
+};
+
+/// A call or its receipt. Gives the encoding of what it took.
+pub fn message(bytes: &[u8]) -> Option<Vec<u8>> {
+    let bytes = Bytes::copy_from_slice(bytes);
+    let call = Forwarded::decode(bytes.clone()).map(Forwarded::encode);
+    call.or(Receipt::decode(bytes).map(Receipt::encode)).map(Vec::from)
+}
+
+/// A call that carries these, and its receipt.
+pub fn messages(changes: Vec<Change>, transfers: Vec<Transfer>) -> Vec<Vec<u8>> {
+    let (taken, pause) = (transfers.len(), Duration::from_millis(20));
+    let call = Forwarded { round: Round { epoch: 1, view: 2 }, changes, transfers };
+    vec![call.encode().into(), Receipt { standing: Standing::Coming, taken, pause }.encode().into()]
+}

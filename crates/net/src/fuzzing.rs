@@ -1,0 +1,44 @@
+//! The private decoders, for `fuzz/`. HTTP/2 itself is left to `h2`.
+
+use http::{HeaderMap, HeaderName, HeaderValue};
+use tokio::time::Instant;
+
+use crate::{
+    Caller, Lane, Peer,
+    book::Source,
+    discovery::{self, Directory, GREETING},
+    wire::Identity,
+};
+
+const NETWORK: [u8; 32] = [7; 32];
+
+/// Takes `bytes` as a greeting and as a reply to one. Gives the addresses in them, one a line.
+pub fn greeting(bytes: &[u8]) -> Option<Vec<u8>> {
+    let (directory, peers) = (Directory::new(), discovery::parse(bytes));
+    let source = Source::Gossip(peers.first()?.clone());
+    directory.note(|book| book.learn(peers.clone(), &source, Instant::now()));
+    directory.answer_greeting(Caller { ip: [10, 0, 0, 1].into(), instance: 1 }, bytes);
+    directory.note(|book| book.plan(Instant::now()));
+    Some(peers.iter().map(Peer::as_str).collect::<Vec<_>>().join("\n").into())
+}
+
+/// Takes the headers of a call, as lines of `name:value`. Gives those that we would have sent.
+pub fn hello(bytes: &[u8]) -> Option<Vec<u8>> {
+    let headers = bytes.split(|byte| *byte == b'\n').filter_map(|line| {
+        let (name, value) = line.split_at(line.iter().position(|byte| *byte == b':')?);
+        Some((HeaderName::from_bytes(name).ok()?, HeaderValue::from_bytes(&value[1..]).ok()?))
+    });
+    let (instance, lane) = Identity::new(NETWORK, 0).admit(&HeaderMap::from_iter(headers)).ok()?;
+    Some(hello_from(instance, lane))
+}
+
+/// The headers of a call, in the form that [`hello`] takes.
+pub fn hello_from(instance: u64, lane: Lane) -> Vec<u8> {
+    let request = Identity::new(NETWORK, instance).request(GREETING, lane);
+    let lines = request.headers().iter();
+    lines
+        .flat_map(|(name, value)| {
+            [name.as_str().as_bytes(), b":", value.as_bytes(), b"\n"].concat()
+        })
+        .collect()
+}

@@ -1,0 +1,22 @@
+//! What lies behind the decoders, for `fuzz/`.
+
+use kestrel_store::Store;
+use kestrel_trie::{Fragment, Hole, Leaf};
+
+use crate::check;
+use crate::serve::answer;
+use crate::wire::{Body, Refusal, Request};
+
+/// What a server answers from the head of its store.
+pub fn answer(store: &Store, request: &Request) -> Body {
+    let head = store.head().ok_or(Refusal::NotHeld);
+    answer::answer(store, request, head).expect("a sound store answers")
+}
+
+/// All that an asker would believe of `body`, whichever way it had asked for `hole`.
+pub fn believed(body: &Body, hole: &Hole, old: &[Leaf]) -> Vec<Fragment> {
+    let holes = std::slice::from_ref(hole);
+    let found = [Some(64), None].map(|bits| check::paths(body.clone(), holes, bits));
+    let pieces = found.into_iter().flatten().flat_map(|found| found.pieces);
+    pieces.chain(check::subtree(body.clone(), hole.id, old.to_vec())).collect()
+}

@@ -1,0 +1,87 @@
+//! What comes off the disk: each decoder alone, and whole folders after damage.
+
+use std::{env, fs, path::PathBuf};
+
+use kestrel_chain::fuzzing as chain;
+use kestrel_store::{MemoryDisk, Store, fuzzing as store};
+use kestrel_trie::{Lookup, Position};
+
+use crate::{
+    fixture::{self, CHAIN, STATE},
+    state::claimed_id,
+    target::{Seeds, Target},
+};
+
+type Files = Vec<(String, Vec<u8>)>;
+
+pub fn targets() -> Vec<Target> {
+    let pages = [STATE.top(4), fixture::proof()].each_ref().map(store::pages).concat();
+    vec![
+        Target::stable("store_page", pages, |bytes| {
+            store::page(bytes, claimed_id(bytes, Position::ROOT))
+        }),
+        Target::stable("store_note", vec![store::note_of(&STATE)], store::note),
+        Target::new("store_log", store::logs().unwrap(), |bytes| store::log(bytes).is_some()),
+        damaged_store(),
+        damaged_archive(),
+    ]
+}
+
+/// Every four bytes are one harm: which file, where in it, and the bits to flip or 0 to cut there.
+fn damage(mut files: Files, harms: &[u8]) -> Files {
+    for &[file, high, low, bits] in harms.as_chunks().0 {
+        let file = usize::from(file) % files.len();
+        let (bytes, place) = (&mut files[file].1, usize::from(u16::from_be_bytes([high, low])));
+        match (place.checked_rem(bytes.len()), bits) {
+            (Some(place), 0) => bytes.truncate(place),
+            (Some(place), _) => bytes[place] ^= bits,
+            (None, _) => {}
+        }
+    }
+    files
+}
+
+fn harms() -> Seeds {
+    vec![Vec::new(), vec![0, 0, 26, 1], vec![2, 0, 9, 0x80]]
+}
+
+/// It refuses to open, or each answer is right or missing.
+fn damaged_store() -> Target {
+    let disk = MemoryDisk::new();
+    fixture::store(disk.clone()).flush().unwrap();
+    let (intact, keys) = (store::files(&disk).unwrap(), fixture::keys());
+    Target::new("store_damage", vec![Vec::new(), vec![2, 0, 9, 0x80]], move |harms| {
+        let disk = store::disk(&damage(intact.clone(), harms)).unwrap();
+        let Ok(store) = Store::open_on(disk, fixture::STORE) else { return false };
+        let Some(head) = store.head() else { return false };
+        assert_eq!(head.root(), STATE.hash());
+        let proof = head.prove(&keys).unwrap();
+        for key in &keys {
+            assert!([STATE.get(key), Lookup::Missing].contains(&proof.get(key)));
+        }
+        true
+    })
+    .with_slack(1 << 20)
+}
+
+/// All that it still yields is what was written.
+fn damaged_archive() -> Target {
+    let folder = PathBuf::from(env::var_os("SCRATCH").expect("SCRATCH names a folder"));
+    chain::write_archive(&folder, &CHAIN.tips).unwrap();
+    let written = chain::read_archive(&folder, &[1, 2, 3]).unwrap();
+    let read = |entry: fs::DirEntry| (entry.file_name().into_string().unwrap(), entry.path());
+    let files = fs::read_dir(&folder).unwrap().flatten().map(read);
+    let mut intact: Files = files.map(|(name, path)| (name, fs::read(path).unwrap())).collect();
+    intact.sort();
+
+    Target::new("chain_damage", harms(), move |harms| {
+        for (name, bytes) in damage(intact.clone(), harms) {
+            fs::write(folder.join(name), bytes).unwrap();
+        }
+        let found = chain::read_archive(&folder, &[1, 2, 3]).unwrap();
+        assert!(found.iter().all(|item| written.contains(item)));
+        true
+    })
+    // A slot's length is believed up to that of the longest record.
+    .with_slack(4 << 20)
+}

@@ -1,0 +1,42 @@
+//! One libFuzzer program for every decoder that faces a peer, a client or the disk.
+//!
+//! `TARGET` names what to fuzz, and its seeds are written to the folder `CORPUS`. With neither, the
+//! names are listed. Run it through `cargo xtask fuzz`; `docs/fuzzing.md` says what is checked.
+
+#![no_main]
+
+mod disk;
+mod fixture;
+mod ledger;
+mod peers;
+mod state;
+mod target;
+mod text;
+
+use std::{env, fs, path::PathBuf, process, sync::OnceLock};
+
+use target::Target;
+
+static TARGET: OnceLock<Target> = OnceLock::new();
+
+libfuzzer_sys::fuzz_target!(init: choose(), |bytes: &[u8]| {
+    TARGET.get().expect("chosen at the start").run(bytes);
+});
+
+fn choose() {
+    let groups = [state::targets, peers::targets, ledger::targets, text::targets, disk::targets];
+    let mut targets = groups.into_iter().flat_map(|group| group());
+    let Ok(name) = env::var("TARGET") else {
+        targets.for_each(|target| println!("{}", target.name));
+        process::exit(0);
+    };
+    let target = targets.find(|target| target.name == name).expect("no such target");
+    for (index, seed) in target.seeds.iter().enumerate() {
+        // This also sets up whatever is made on first use, which is no part of a run's memory.
+        assert!(target.accepts(seed), "seed {index} is refused");
+        if let Some(corpus) = env::var_os("CORPUS").map(PathBuf::from) {
+            fs::write(corpus.join(format!("seed-{index}")), seed).unwrap();
+        }
+    }
+    TARGET.get_or_init(|| target);
+}

@@ -1,0 +1,57 @@
+//! JSON and TOML: an operator's files, a client's requests and a node's answers.
+
+use kestrel_client::{AccountAnswer, AccountProof, BlockAnswer, Handovers};
+use kestrel_ledger::{Change, Checkpoint, FinalProof, Genesis, Transfer, Trust};
+use kestrel_node::config::Config;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    fixture::{self, CHAIN, STATE},
+    target::Target,
+};
+
+pub fn targets() -> Vec<Target> {
+    let tip = &CHAIN.tips[0];
+    let finality = FinalProof::from(tip.certified());
+    let proof = Some(AccountProof::new(&fixture::proof(), Some(finality.clone())));
+    let answers = vec![
+        json(&AccountAnswer { proof, ..AccountAnswer::new(1, STATE.hash(), None) }),
+        json(&BlockAnswer::new(&tip.block, finality)),
+        json(&Handovers { handovers: CHAIN.tips[1].handover().into_iter().collect() }),
+    ];
+    let bodies = CHAIN.changes.iter().map(json).chain([json(&CHAIN.transfers[0])]).collect();
+    let checkpoint = Trust::new(&CHAIN.genesis).checkpoint();
+    let configs = [
+        "[listen]\napi = \"[::1]:80\"\n[network]\npeers = [\"a.org:1\"]\nadvertise = \"10.0.0.1:2\"",
+        "[state]\nretain_blocks = 5\nfill = false\ncache_mb = 9\n[mempool]\nmax_transfers = 7",
+        "[chain]\nhistory_blocks = 100\ncheckpoint = \"pin.json\"",
+    ];
+    vec![
+        Target::stable("json_genesis", vec![json(&CHAIN.genesis)], recode::<Genesis>),
+        Target::stable("json_checkpoint", vec![json(&checkpoint)], recode::<Checkpoint>),
+        Target::stable("json_request", bodies, |bytes| {
+            recode::<Transfer>(bytes).or(recode::<Change>(bytes))
+        }),
+        Target::stable("json_answer", answers, |bytes| {
+            let account = recode::<AccountAnswer>(bytes);
+            account.or(recode::<BlockAnswer>(bytes)).or(recode::<Handovers>(bytes))
+        }),
+        Target::new("toml_config", configs.map(Vec::from).into(), config).with_slack(1 << 20),
+    ]
+}
+
+fn json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).unwrap()
+}
+
+fn recode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Option<Vec<u8>> {
+    serde_json::from_slice::<T>(bytes).ok().as_ref().map(json)
+}
+
+fn config(bytes: &[u8]) -> bool {
+    let Ok(Ok(config)) = str::from_utf8(bytes).map(str::parse::<Config>) else { return false };
+    if config != Config::default() {
+        assert_eq!(config.to_toml().parse(), Ok(config));
+    }
+    true
+}

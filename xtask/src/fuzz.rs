@@ -1,0 +1,116 @@
+//! Builds `fuzz/` with coverage on the stable toolchain, runs its targets, and prints a table.
+
+use std::{
+    env,
+    fs::{self, File},
+    path::Path,
+    process::Command,
+    sync::Mutex,
+    thread,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::{
+    cargo,
+    tools::{install_package, run, succeeds, target_folder},
+};
+
+const USAGE: &str =
+    "usage: cargo xtask fuzz [--jobs=N] [TARGET...] [-runs=N and libFuzzer's other flags]";
+
+/// A short run of every target from its seeds alone, the same each time as far as libFuzzer can.
+pub fn test() -> Result<()> {
+    cargo("fmt --check --manifest-path fuzz/Cargo.toml")?;
+    let _ = fs::remove_dir_all(target_folder()?.join("fuzz-test"));
+    campaign("fuzz-test", &["-seed=1", "-runs=50000", "-max_total_time=3"])
+}
+
+/// Goes on from the corpus of earlier runs.
+pub fn fuzz(arguments: &[&str]) -> Result<()> {
+    campaign("fuzz", arguments)
+}
+
+fn campaign(name: &str, arguments: &[&str]) -> Result<()> {
+    let mut jobs = thread::available_parallelism()?.get().min(6);
+    let (mut flags, mut targets) = (Vec::new(), Vec::new());
+    for &argument in arguments {
+        match argument.strip_prefix("--jobs=") {
+            Some(count) => jobs = count.parse().context(USAGE)?,
+            None if argument.starts_with("--") => bail!(USAGE),
+            None if argument.starts_with('-') => flags.push(argument),
+            None => targets.push(argument),
+        }
+    }
+
+    build()?;
+    let (program, folder) =
+        (target_folder()?.join("debug/kestrel-fuzz"), target_folder()?.join(name));
+    let listing = Command::new(&program)
+        .env("SCRATCH", folder.join("scratch"))
+        .env_remove("TARGET")
+        .output()?;
+    ensure!(listing.status.success(), "{}", String::from_utf8_lossy(&listing.stderr));
+    let all = String::from_utf8(listing.stdout)?;
+    if targets.is_empty() {
+        targets.extend(all.lines());
+    }
+
+    println!("| Target | Runs | Edges | Corpus | Seconds |\n|---|--:|--:|--:|--:|");
+    let (waiting, failed) = (Mutex::new(targets.into_iter()), Mutex::new(Vec::new()));
+    let next = || waiting.lock().ok()?.next();
+    thread::scope(|scope| {
+        for _ in 0..jobs {
+            scope.spawn(|| {
+                while let Some(target) = next() {
+                    match run_target(&program, &folder.join(target), target, &flags) {
+                        Ok(figures) => println!("| `{target}` | {figures} |"),
+                        Err(error) => {
+                            eprintln!("{target}: {error:#}");
+                            failed.lock().expect("no job panics").push(target);
+                        }
+                    }
+                }
+            });
+        }
+    });
+    let failed = failed.into_inner().expect("no job panics");
+    ensure!(failed.is_empty(), "{failed:?} failed; see {}", folder.display());
+    Ok(())
+}
+
+fn build() -> Result<()> {
+    // libFuzzer is C++.
+    if !succeeds("c++", &["--version"]) {
+        install_package("g++")?;
+    }
+    fs::copy("Cargo.lock", "fuzz/Cargo.lock")?;
+    run(Command::new("cargo")
+        .args(["build", "--manifest-path", "fuzz/Cargo.toml"])
+        .env("CARGO_TARGET_DIR", target_folder()?)
+        .env("RUSTC_WRAPPER", env::current_dir()?.join("fuzz/instrument")))
+}
+
+/// The log and any failing input are left in `folder`.
+fn run_target(program: &Path, folder: &Path, target: &str, flags: &[&str]) -> Result<String> {
+    fs::create_dir_all(folder.join("corpus"))?;
+    let scratch = env::temp_dir().join(format!("kestrel-fuzz-{}-{target}", std::process::id()));
+    let status = Command::new(program)
+        .args(["corpus", "-runs=10000000", "-timeout=60", "-reload=0"])
+        .args(flags)
+        .envs([("TARGET", target), ("CORPUS", "corpus")])
+        .env("SCRATCH", &scratch)
+        .current_dir(folder)
+        .stderr(File::create(folder.join("log"))?)
+        .status()?;
+    let _ = fs::remove_dir_all(scratch);
+
+    let log = String::from_utf8_lossy(&fs::read(folder.join("log"))?).into_owned();
+    let end = log.find("panicked").map_or(log.lines().last().unwrap_or_default(), |at| &log[at..]);
+    ensure!(status.success(), "{end}");
+    let after = |word: &str| {
+        let rest = log.rsplit_once(word).map_or("", |(_, rest)| rest);
+        rest.split([' ', '/']).next().unwrap_or_default()
+    };
+    Ok(["Done ", "cov: ", "corp: ", " runs in "].map(after).join(" | "))
+}
