@@ -59,7 +59,9 @@ impl VerifyingClient {
         address: &Address,
         query: AccountQuery,
     ) -> Result<Verified, Error> {
-        let least = self.height.max(query.min_height.unwrap_or(0));
+        // A retired set could still sign a false block for one of its own heights.
+        let newest_set = self.trust.genesis().epochs().first(self.trust.latest().first_epoch());
+        let least = self.height.max(newest_set).max(query.min_height.unwrap_or(0));
         let query = AccountQuery { min_height: Some(least), proof: true, ..query };
         let answer = retry(self.patience, || self.client.account(address, query)).await?;
         let verified = match verify_account(&self.trust, address, &answer) {

@@ -93,6 +93,24 @@ async fn a_verifying_client_follows_the_set_from_genesis_or_a_checkpoint() {
 }
 
 #[tokio::test]
+async fn a_verifying_client_takes_no_answer_from_a_set_that_it_knows_is_retired() {
+    let mut rig = Rig::running();
+    for height in 1..EPOCH_BLOCKS {
+        let add = rig.committee.change(Action::Add(candidate(4)));
+        rig.finalize(Vec::new(), Vec::from_iter((height == 1).then_some(add)), true).await;
+    }
+    let client = VerifyingClient::new(rig.client.clone(), rig.committee.genesis());
+    let mut client = client.with_patience(Duration::ZERO);
+    client.follow_sets().await.unwrap();
+    assert_eq!(client.trust().latest().len(), 5);
+    assert!(client.account(&address(0)).await.is_err());
+
+    rig.finalize(Vec::new(), Vec::new(), true).await;
+    let mut client = client.with_patience(PATIENCE);
+    assert_eq!(client.account(&address(0)).await.unwrap().height, EPOCH_BLOCKS);
+}
+
+#[tokio::test]
 async fn no_altered_answer_verifies() {
     let mut rig = Rig::running();
     rig.finalize(vec![rig.pay(0, 1, 0)], Vec::new(), true).await;
