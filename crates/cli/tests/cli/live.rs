@@ -5,7 +5,7 @@ use std::{
     net::{Ipv4Addr, TcpStream},
 };
 
-use kestrel_ledger::Address;
+use kestrel_ledger::{Address, NodeKey, Wire};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -139,4 +139,23 @@ fn damage_is_found_offline_and_repaired_from_peers() {
 
     run_until_complete(4);
     assert!(shell.ok("db verify --home net/node0").contains("accounts  300"));
+}
+
+#[test]
+fn no_log_shows_a_secret() {
+    let mut shell = Shell::with_testnet("");
+    let _peers = [1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.log_filter = Some("trace");
+    let node = shell.start_node("net/node0", "");
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(1));
+    assert!(node.stop(Signal::TERM).success());
+
+    let seed: [u8; 32] = hex::FromHex::from_hex(shell.read("net/node0/node.key").trim()).unwrap();
+    let key = NodeKey::from_seed(&seed);
+    let log = shell.read("net/node0.log").to_lowercase();
+    assert!(log.contains("trace") && log.contains(&key.mesh_key().to_string()));
+    for secret in [seed.to_vec(), key.mesh().to_bytes(), key.vote().to_bytes()] {
+        let as_list = format!("{:?}", &secret[..8]).replace(']', "");
+        assert!(!log.contains(&hex::encode(&secret[..8])) && !log.contains(&as_list));
+    }
 }

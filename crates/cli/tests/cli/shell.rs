@@ -21,6 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(120);
 pub struct Shell {
     dir: TempDir,
     pub base_port: u16,
+    /// `RUST_LOG` for the commands.
+    pub log_filter: Option<&'static str>,
     _claim: File,
 }
 
@@ -35,7 +37,7 @@ impl Shell {
             (base..base + PORTS).all(is_free).then_some((base, lock))
         };
         let (base_port, _claim) = (12_200..30_000).step_by(PORTS.into()).find_map(claim).unwrap();
-        Self { dir: TempDir::new().unwrap(), base_port, _claim }
+        Self { dir: TempDir::new().unwrap(), base_port, log_filter: None, _claim }
     }
 
     /// With a network of four validators in `net`.
@@ -65,6 +67,7 @@ impl Shell {
     fn command(&self, line: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
         command.args(line.split_whitespace()).current_dir(self.dir.path()).env_clear();
+        command.envs(self.log_filter.map(|filter| ("RUST_LOG", filter)));
         command
     }
 

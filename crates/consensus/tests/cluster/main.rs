@@ -251,6 +251,27 @@ async fn wiped_founders_do_not_begin_the_chain_again() {
 }
 
 #[tokio::test]
+async fn the_mesh_is_shut_to_a_key_before_it_is_added_and_after_it_is_removed() {
+    let mut network = Network::new(4, 1, 8);
+    network.start(0..4);
+    network.start_intruder(4);
+    network.blocks(12).await;
+    assert_eq!(network.handle(4).bytes_received(), 0);
+
+    network.add_validator(4);
+    network.until("it to be let in", |_| network.handle(4).bytes_received() > 0).await;
+
+    network.remove_validator(4);
+    let removed = |log: &Log| log.tip.as_ref().is_some_and(|tip| tip.set.serial() == 2);
+    network.until("its removal", removed).await;
+    network.all_vote(0..4).await;
+    network.blocks(4).await;
+    let received = network.handle(4).bytes_received();
+    network.blocks(8).await;
+    assert_eq!(network.handle(4).bytes_received(), received);
+}
+
+#[tokio::test]
 async fn old_blocks_and_epochs_leave_the_disk() {
     fn files(folder: &Path) -> usize {
         let entries = fs::read_dir(folder).into_iter().flatten().flatten();

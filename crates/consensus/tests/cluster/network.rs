@@ -104,6 +104,16 @@ impl Network {
         }
     }
 
+    /// Starts a node that is sure, whatever the chain says, that it is about to be a validator.
+    pub fn start_intruder(&mut self, node: usize) {
+        let mut made_up = self.committee.clone();
+        let change = made_up.change(Action::Add(self.nodes[node].candidate(node)));
+        let tip = made_up.extend(Hash([0; 32]), Vec::new(), vec![change]);
+        self.nodes[node].tip.send_replace(Some(tip));
+        self.start([node]);
+        self.nodes[node].running.iter().for_each(|(_, follower)| follower.abort());
+    }
+
     /// Drops every task where it stands, as the end of a process would.
     pub async fn kill(&mut self, nodes: impl IntoIterator<Item = usize>) {
         let running: Vec<_> = nodes.into_iter().filter_map(|i| self.nodes[i].end()).collect();
