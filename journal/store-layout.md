@@ -99,7 +99,7 @@ three times that on disk (not measured).
 
 ## Against nomt
 
-`benches/peers`, one core, one run of 60 blocks, both synced after every block, SHA-256 in both:
+`benches/peers` at `b1b7421`, one core, one run of 60 blocks, both synced after every block, SHA-256 in both:
 
 | | Kestrel | nomt 1.0.5 |
 |---|---|---|
@@ -126,4 +126,5 @@ against a naive trie. None of these was a wrong answer. Only the first showed wi
 4. A subtree taken over from the older of two earlier heads missed a leaf that the newer one knew.
 5. Three spare files of any size kept the disk above its bound.
 
-The causes of 2 to 5 were reasoned from the failures, and their seeds pass with the fixes.
+The causes of 2 to 5 were reasoned from the failures. With the fixes (`97a1136`) their seeds pass, and so do seeds 0 to
+999 under each of the five mixes of faults (`STORE_SEEDS=0..1000 cargo test --release -p kestrel-store --test model`).
