@@ -9,7 +9,8 @@ use crate::wire::{self, Body, MAX_LEAVES, MAX_LEVELS, NOT_HELD, Refusal};
 /// Two nodes for each level that a path can have.
 const MAX_NODES_A_KEY: usize = 513;
 /// Random keys make 3 nodes a leaf, and keys ground to share 64 bits about 50.
-const MAX_NODES_A_CHUNK: usize = 64 * MAX_LEAVES;
+const MAX_NODES_A_LEAF: usize = 64;
+const MAX_NODES_A_CHUNK: usize = MAX_NODES_A_LEAF * MAX_LEAVES;
 const MAX_NODES_A_PAGE: usize = 2 << MAX_LEVELS;
 
 /// Why a call brought nothing.
@@ -92,6 +93,11 @@ pub(crate) fn subtree(body: Body, id: NodeId, mut old: Vec<Leaf>) -> Result<Frag
         Body::Leaves(bytes) if !old.is_empty() => {
             // Nothing is ever deleted, so the subtree is the old leaves with the new laid over.
             old.extend(wire::decode_leaves(&bytes).map_err(|_| Failure::Lie)?);
+            old.sort_by_key(|leaf| leaf.key);
+            // Two made-up keys can ask for 500 nodes. Real ones like them come as a fragment.
+            if 2 * branches(&old, id.position) > MAX_NODES_A_LEAF * old.len() {
+                return Err(Failure::Mismatch);
+            }
             let rebuilt = Fragment::from_leaves(id.position, &old).map_err(|_| Failure::Lie)?;
             if rebuilt.hash() == id.hash { Ok(rebuilt) } else { Err(Failure::Mismatch) }
         }
@@ -99,9 +105,43 @@ pub(crate) fn subtree(body: Body, id: NodeId, mut old: Vec<Leaf>) -> Result<Frag
     }
 }
 
+/// How many branches the subtree of these leaves has, without building it.
+fn branches(sorted: &[Leaf], position: Position) -> usize {
+    let forks = sorted.windows(2).filter_map(|pair| {
+        let differences = pair[0].key.0.iter().zip(&pair[1].key.0).map(|(a, b)| a ^ b);
+        let (byte, bits) = differences.enumerate().find(|(_, bits)| *bits != 0)?;
+        Some(8 * byte + bits.leading_zeros() as usize + 1)
+    });
+    // Each pair of neighbours adds the branches below where the pair before it parted.
+    let mut reached = position.depth();
+    forks.map(|depth| depth.saturating_sub(std::mem::replace(&mut reached, depth))).sum()
+}
+
 fn unexpected(body: Body) -> Failure {
     match body {
         Body::Refused(refusal) => Failure::Refused(refusal),
         _ => Failure::Lie,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_trie::Value;
+
+    use super::*;
+
+    #[test]
+    fn leaves_that_would_make_a_huge_subtree_are_not_built() {
+        let leaf = |key| Leaf { key, value: Value::new(&[1]).unwrap() };
+        let old: Vec<_> = (0..100u8).map(|index| leaf(Key::of(&[index]))).collect();
+        let with_twins = |count: usize| {
+            let mut twins = old[..count].to_vec();
+            twins.iter_mut().for_each(|twin| twin.key.0[31] ^= 1);
+            let all = Fragment::from_leaves(Position::ROOT, &[&old[..], &twins].concat()).unwrap();
+            assert_eq!(2 * branches(all.leaves(), Position::ROOT) + 1, all.root().node_count());
+            subtree(Body::Leaves(wire::encode_leaves(twins.iter())), all.id(), old.clone()).err()
+        };
+        assert_eq!(with_twins(3), None);
+        assert_eq!(with_twins(100), Some(Failure::Mismatch));
     }
 }
