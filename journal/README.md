@@ -1,0 +1,56 @@
+# The journal
+
+One entry for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+Each says under what conditions it measured, and marks what was only reasoned. An entry tells how things came to be;
+[ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](../docs) say how they are.
+
+## The state
+
+| Entry | What was decided |
+|---|---|
+| [The trie's shape](trie-shape.md) | Binary, with no path compression and no deletes, and one type for all partial state |
+| [The store's layout](store-layout.md) | Pages under position, hash and stamp in a log of our own, which beat an LSM tree |
+| [Making the first accounts](first-accounts.md) | Keys only for those that spend, and sorting by dealing into 256 files |
+
+## Joining
+
+| Entry | What was decided |
+|---|---|
+| [Executing and catching up](executing-and-catching-up.md) | No modes: every node executes on a proof. The more it holds, the longer the gap that it replays |
+| [Witnesses and cold queries](witnesses.md) | Ask by key and depth in one round trip, striped and hedged. Peers are ranked, not banned |
+| [The fill](fill.md) | The store is the only record of progress. The window follows delay, and pauses before a proposal |
+| [The refill after a jump](refill.md) | Send a digest of the old leaves, and get only those that are not in it |
+| [Serving state](serving.md) | One budget for bytes and CPU. Refuse, do not queue |
+| [Finding the head](finding-the-head.md) | A node is current by a recent final block, or else on the word of f + 1 validators |
+| [Sockets for state traffic](state-sockets.md) | Plain HTTP/2 apart from the mesh, with a connection for each lane, and BBR |
+
+## Consensus
+
+| Entry | What was decided |
+|---|---|
+| [One guard for every signature](signing-guard.md) | The rule sits where the key is: no vote for a block that was not executed and synced |
+| [Never signing twice](double-signing.md) | Every start asks a quorum what had been signed, and stays above that. With the argument and its one exception |
+| [A slower validator still votes](slow-votes.md) | The engine runs on, and the review sends the late `notarize` itself |
+| [One block a second](pacing.md) | Each validator keeps a schedule of its own, and blocks shrink when the chain stalls |
+| [Epochs](epochs.md) | The verified tip is the one input for a boundary, a blank start and a return |
+| [Connecting the mesh](dialing.md) | Two validators take turns to dial, since they refuse each other when both do |
+
+## Blocks and transfers
+
+| Entry | What was decided |
+|---|---|
+| [Headers and set changes](headers-and-set-changes.md) | Every header repeats its epoch's changes, so that a handover stands alone |
+| [Replacing every first validator](growth.md) | Every node keeps all handovers and dials its seeds, so genesis outlives its validators |
+| [The block archive](archive.md) | A file for each 1,024 heights, and no recovery: damage is a gap to fetch again |
+| [Followers relay blocks](follower-relay.md) | One peer feeds a follower and two announce, which forms a tree by itself |
+| [Checking transfers](signatures.md) | Batches under ZIP 215. A failed one is searched in groups of 24 |
+| [Getting transfers to the leaders](mempool-forwarding.md) | The node that accepted a transfer sends it to the next two live leaders, until it is final |
+| [Transfers that never apply](mempool-junk.md) | Review what lingers, and under a flood review before passing on |
+| [The HTTP server](http-api.md) | An accept loop of our own, with budgets in bytes |
+
+## Testing
+
+| Entry | What was decided |
+|---|---|
+| [Measuring from outside](lab.md) | Links carry packets and not streams, and one judge serves the report and the timeline |
+| [Faults on real processes](faults.md) | A checker that shares no code with the node judges each record. With the bugs that it found |
