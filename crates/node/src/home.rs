@@ -120,11 +120,6 @@ impl Home {
         Ok(Self { config, genesis, key, trust, data, _lock })
     }
 
-    /// `data/`.
-    pub fn data_dir(&self) -> &Path {
-        &self.data
-    }
-
     /// The store's folder.
     pub fn state_dir(&self) -> PathBuf {
         self.data.join("state")
