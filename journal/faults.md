@@ -1,6 +1,6 @@
 # Faults on real processes
 
-[docs/promises.md](../docs/promises.md) has the promises, the scenarios and the figures. This is what the first runs
+[docs/promises.md](../docs/promises.md) has the promises and the scenarios. This is what the first runs
 found, and why the checker is built as it is.
 
 ## Bugs found

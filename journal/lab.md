@@ -8,7 +8,7 @@ about the node's speed.
 ## Links: carry packets, not streams
 
 A join is a few round trips and one large transfer on a capped link, so the result depends on how
-the delay is made. The kernel here has no `netem`.
+the delay is made. That machine's kernel has no `netem`.
 
 - **A TCP proxy that sleeps** (reasoned, not built) acknowledges at once on each side. Slow start,
   windows and the queue behind a rate cap all vanish, and these are just what delays a witness that
@@ -81,7 +81,7 @@ goes to another node. Counting seconds would flood a halted chain with copies, j
 At 15,000 a second the whole lab, signing and replay included, took half a core. That run also showed
 what an open loop is for. The nodes fell behind, every leader then tried a full block and missed its
 view, and ten views in a row were lost. A client that waited for its transfers would have eased off
-and seen nothing. Proposers now offer fewer transfers after failed views.
+and seen nothing. Blocks now shrink when the chain stalls ([pacing.md](pacing.md#overload)).
 
 Keys with long common prefixes come from a birthday search. Grinding each key to a given prefix costs
 2^bits hashes a key, so 12 bits is all that a live load can pay, and the trie is 24 deep anyway. The
@@ -103,5 +103,5 @@ also show that a starved chain loses several views for each block that it makes.
 
 ## Not done
 
-The lab has run only as root: here no other user may open `/dev/net/tun`, so the path through a user
+The lab has run only as root: on our machine no other user may open `/dev/net/tun`, so the path through a user
 namespace is untried. Links have no jitter or reordering. Memory is not capped.
