@@ -62,7 +62,7 @@ blocks. The witness is 2.388 MB, and verifying it and computing the new root tak
 
 ## Where the time goes, and wrong guesses
 
-I estimated about 100 ms and first measured 341 (busy, under a profiler). The estimate counted hashes and bytes. The
+We estimated about 100 ms and first measured 341 (busy, under a profiler). The estimate counted hashes and bytes. The
 profile is flat and ruled by cache misses, since a block touches 15,000 pages that are nowhere near the processor. Of
 about 140 ms, reading the paths takes 60, hashing the new root 12, writing 50 and upkeep 15.
 
@@ -73,7 +73,7 @@ about 140 ms, reading the paths takes 60, hashing the new root 12, writing 50 an
 | The top pages in an array in place of a hash table | 143 to 136 | 172 to 176 |
 | Caching pages as they are made, and moving 50 bytes a hundred in place of 70 | 132 to 125 | 142 to 141 |
 
-I expected 12% of the array and about as much of the last row. Neither shows above the noise, and the last (the two
+We expected 12% of the array and about as much of the last row. Neither shows above the noise, and the last (the two
 log columns above) costs 0.2 GB. The misses moved from the hash table to the pages themselves.
 
 The largest piece left is hashing a whole bucket, 46 hashes, to read one leaf: about 30 ms a block. Storing a bucket
@@ -94,7 +94,7 @@ No run had its memory capped.
 At 100 million accounts (`b1b7421`, 30 versions, 60 blocks, one run) a block takes 311 ms of CPU and 320 ms at p99,
 and reopening takes 8 ms. That size is awkward: buckets hold 6 leaves, the level above them does not fit the cache, and
 moving so many small pages takes 78 ms. The store's memory is the configured cache at any size, because a table that is
-not in memory is searched on the disk, for two more small reads. For 1.5 billion accounts I reckon 70 GB of head and
+not in memory is searched on the disk, for two more small reads. For 1.5 billion accounts we reckon 70 GB of head and
 three times that on disk (not measured).
 
 ## Against nomt

@@ -54,7 +54,7 @@ that arrives a few blocks late is still good, and why one witness serves a whole
 
 Timed on one core of a shared, busy machine with SHA extensions and AVX-512, so differences under 20% mean little.
 
-*Sixteen hashes at a time.* Alone, a vector kernel hashes a branch in 42 ns against 107. I expected to halve the
+*Sixteen hashes at a time.* Alone, a vector kernel hashes a branch in 42 ns against 107. We expected to halve the
 cost of a witness, and built it: new nodes were put off, sorted into waves of independent equal-length inputs, and
 hashed side by side (`c0fb6af`). Medians of 60, in three alternating runs each, 2 million accounts:
 
