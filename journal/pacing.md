@@ -69,8 +69,8 @@ What is shown is liveness: in `a_chain_too_slow_for_full_blocks_goes_on_with_sma
 takes twice the timeout. The room aims at views that succeed, not at a block a second.
 
 The room was not enough after a power cut of everyone, with cold disks and a backlog: it shrank only once a proposal had
-been seen, and no leader ever finished one. So a proposer also keeps to what it has lately been able to execute, and
-starts low (`crates/node/src/state/block_size.rs`, `88b0cb5`).
+been seen, and no leader ever finished one. Now it shrinks from the start. A proposer also keeps to what it has lately
+been able to execute, and starts low (`crates/node/src/state/block_size.rs`, `88b0cb5`).
 
 ## A clock that is set back
 
