@@ -3,7 +3,7 @@
 //!
 //! `docs/protocol.md` gives every byte. Each decoder here is bounded, accepts one encoding of a
 //! value only, and never panics. Decoding proves nothing: [`Trust`] says what is final,
-//! [`Header::check_follows`], [`all_signed`] and [`execute`] what deserves a vote.
+//! [`Header::check_follows`], [`all_signed`] and [`execute()`] what deserves a vote.
 
 mod account;
 mod block;

@@ -88,7 +88,7 @@ impl Mempool {
         self.0.work.notify_one();
     }
 
-    /// Up to `limit` transfers for [`crate::select`], once their accounts are loaded. Some may be
+    /// Up to `limit` transfers for [`crate::select()`], once their accounts are loaded. Some may be
     /// in blocks that are not final yet, so ask for more than a block holds.
     pub fn candidates(&self, limit: usize) -> Vec<Transfer> {
         self.0.pool.lock().candidates(limit)

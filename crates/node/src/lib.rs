@@ -1,6 +1,6 @@
 //! A Kestrel node: the state layer, the chain, consensus, the mempool and the API, put together.
 //!
-//! [`run`] is the whole of it. `state` executes blocks and reads accounts, `validator` answers
+//! [`run()`] is the whole of it. `state` executes blocks and reads accounts, `validator` answers
 //! consensus with that, `backend` answers the API and the mempool, and `duty` holds background work
 //! back until the node votes and answers.
 

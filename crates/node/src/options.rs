@@ -1,6 +1,6 @@
 //! Ways of running that exist only for tests and comparisons. A default build has none.
 
-/// See [`run`](crate::run).
+/// See [`run`](crate::run()).
 #[derive(Clone, Debug, Default)]
 pub struct Options {
     /// The ways in which to attack other nodes.
@@ -27,7 +27,7 @@ pub enum Misbehave {
     Missing,
     /// Never reply
     Stall,
-    /// Reply slowly, a little at a time
+    /// Reply truly, but very slowly
     Drip,
     /// Reply with well-formed nodes under no root
     Junk,

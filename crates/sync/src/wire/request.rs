@@ -66,7 +66,7 @@ pub struct Asked {
 pub enum Shape {
     /// So many levels of its top.
     Levels(usize),
-    /// All of it, or its first [`MAX_LEAVES`](super::MAX_LEAVES).
+    /// All of it, or its first [`MAX_LEAVES`].
     Leaves,
     /// The leaves that are not in this digest of an older copy.
     Changes(Digest),
