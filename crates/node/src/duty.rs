@@ -14,7 +14,7 @@ use crate::state::State;
 
 /// A vote this long after the first sight of its proposal is close to missing its second.
 const LATE: Duration = Duration::from_millis(700);
-/// A vote this slow sheds a flood of queries, before one is missed.
+/// A vote this slow sheds a flood of queries and slows the fill, before one is missed.
 const SLOW: Duration = Duration::from_millis(600);
 /// A node that has just started abstains for reasons that have nothing to do with load.
 const SETTLING: Duration = Duration::from_secs(5);

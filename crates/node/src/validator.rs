@@ -63,7 +63,7 @@ impl Validator {
     }
 
     fn affordable(&self) -> usize {
-        self.state.block_size.lock().affordable(self.state.store.is_complete())
+        self.state.block_size.lock().affordable()
     }
 
     async fn build(

@@ -212,8 +212,9 @@ impl Syncer {
     }
 
     /// Says that this node's own vote was slow, or did not happen. If many queries are being
-    /// served, most are then refused, for some tens of seconds.
+    /// served, most are then refused, for some tens of seconds. The fill gives way for longer too.
     pub fn back_off(&self) {
+        let _ = self.commands.send(Command::SlowVote);
         self.shared.throttle.lock().back_off(Instant::now().into_std());
     }
 

@@ -1,7 +1,8 @@
 //! How many waiting transfers a proposer can afford to look at.
 //!
-//! Consensus shrinks blocks once the chain has stalled. This keeps it from stalling: behind a
-//! backlog, a proposer takes no more than it has lately been able to read and execute in good time.
+//! Consensus shrinks blocks once the chain has stalled. This keeps it from stalling, and keeps
+//! joiners on time: a proposer takes no more than it has lately been able to read and execute in
+//! good time, and spreads a burst over a few blocks unless it is fast enough not to notice.
 
 use std::time::Duration;
 
@@ -12,32 +13,37 @@ const MOST: usize = 2 * MAX_TRANSFERS;
 /// Before anything is measured. After a start the disk is cold.
 const FIRST: usize = 6000;
 const LEAST: usize = 2000;
-/// About half of the time that a leader has.
-const BUDGET: Duration = Duration::from_millis(500);
+/// A joiner takes over twice as long as a full node, and has a second with the round trips.
+const BURST_BUDGET: Duration = Duration::from_millis(250);
+/// For a load that lasts, the chain must keep up even if joiners then do not.
+const LASTING_BUDGET: Duration = Duration::from_millis(600);
+/// How far above the recent mean a block counts as a lasting load.
+const HEADROOM: f64 = 1.3;
 /// Smaller blocks measure fixed costs.
 const LEAST_SAMPLE: usize = 1000;
 
-/// The recent cost of a transfer on this machine.
+/// Recent blocks' sizes, and their cost on this machine.
 #[derive(Debug, Default)]
 pub struct BlockSize {
     per_transfer: Option<Duration>,
+    mean: Option<f64>,
 }
 
 impl BlockSize {
     /// Notes how long so many transfers took to read and execute.
     pub fn executed(&mut self, transfers: usize, took: Duration) {
+        let size = transfers as f64;
+        self.mean = Some(self.mean.map_or(size, |mean| mean + (size - mean) / 8.0));
         if transfers >= LEAST_SAMPLE {
             let sample = took / transfers as u32;
             self.per_transfer = Some(self.per_transfer.map_or(sample, |old| (old + sample) / 2));
         }
     }
 
-    /// A node with a partial state spends much of that time waiting for peers, which its voters do
-    /// not, and so allows itself half as long again.
-    pub fn affordable(&self, complete: bool) -> usize {
-        let budget = if complete { BUDGET } else { BUDGET * 3 / 2 };
-        let within = |cost| budget.div_duration_f64(cost) as usize;
-        self.per_transfer.map_or(FIRST, within).clamp(LEAST, MOST)
+    pub fn affordable(&self) -> usize {
+        let (Some(cost), Some(mean)) = (self.per_transfer, self.mean) else { return FIRST };
+        let lasting = LASTING_BUDGET.div_duration_f64(cost).min(HEADROOM * mean);
+        (BURST_BUDGET.div_duration_f64(cost).max(lasting) as usize).clamp(LEAST, MOST)
     }
 }
 
@@ -52,15 +58,24 @@ mod tests {
     }
 
     #[test]
-    fn a_fast_machine_fills_its_blocks_and_a_slow_one_does_not() {
-        assert!(after(3000, 50).affordable(true) >= MAX_TRANSFERS);
-        assert_eq!(after(4000, 250).affordable(true), 8000);
-        assert_eq!(after(4000, 250).affordable(false), 12_000);
-        assert_eq!(after(3000, 3000).affordable(true), LEAST);
+    fn a_fast_machine_takes_a_burst_whole_and_a_slow_one_spreads_it() {
+        assert!(after(3000, 30).affordable() >= MAX_TRANSFERS);
+        assert_eq!(after(4000, 250).affordable(), 5200);
+        assert_eq!(after(3000, 3000).affordable(), LEAST);
     }
 
     #[test]
-    fn small_blocks_say_nothing() {
-        assert_eq!(after(3, 500).affordable(true), FIRST);
+    fn behind_a_lasting_backlog_blocks_grow_to_what_the_machine_can_do() {
+        let (mut size, cost) = (after(1000, 50), Duration::from_micros(50));
+        for _ in 0..60 {
+            let transfers = size.affordable();
+            size.executed(transfers, cost * transfers as u32);
+        }
+        assert_eq!(size.affordable(), 12_000);
+    }
+
+    #[test]
+    fn small_blocks_say_nothing_of_the_cost() {
+        assert_eq!(after(3, 500).affordable(), FIRST);
     }
 }

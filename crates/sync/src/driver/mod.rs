@@ -37,6 +37,7 @@ pub(crate) enum Command {
     Load(Load<Waiter>),
     Release,
     Proposal,
+    SlowVote,
 }
 
 pub(crate) type Waiter = oneshot::Sender<Delivery>;
@@ -148,6 +149,7 @@ impl<T: Transport> Driver<T> {
                 self.lookups.on_load(now, load, &mut self.peers);
             }
             Command::Proposal => self.fill.iter_mut().for_each(|fill| fill.on_proposal(now)),
+            Command::SlowVote => self.fill.iter_mut().for_each(|fill| fill.on_slow_vote(now)),
             Command::Release => self.fill.iter_mut().for_each(Fill::release),
         }
     }

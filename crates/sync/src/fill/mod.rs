@@ -153,6 +153,10 @@ impl Fill {
         self.rhythm.on_proposal(now);
     }
 
+    pub fn on_slow_vote(&mut self, now: Instant) {
+        self.rhythm.on_slow_vote(now);
+    }
+
     pub fn window(&self) -> usize {
         self.pace.window()
     }

@@ -13,11 +13,16 @@ const AROUND: Duration = Duration::from_millis(100);
 /// Proposals that come faster are not made way for, or the fill would never run.
 const LEAST_PERIOD: Duration = Duration::from_millis(600);
 const MOST_PERIOD: Duration = Duration::from_secs(5);
+/// After a slow vote the core is short too, and even a chunk that is only being received takes
+/// from it. For so long the fill then also sits out this share of each period, in which votes fall.
+const WARY: Duration = Duration::from_secs(8);
+const WARY_SHARE: f64 = 0.6;
 
 #[derive(Default)]
 pub(super) struct Rhythm {
     last: Option<Instant>,
     period: Option<Duration>,
+    wary_until: Option<Instant>,
 }
 
 impl Rhythm {
@@ -32,9 +37,15 @@ impl Rhythm {
         }
     }
 
+    pub fn on_slow_vote(&mut self, now: Instant) {
+        self.wary_until = Some(now + WARY);
+    }
+
     pub fn holds(&self, now: Instant) -> bool {
         let Some(since) = self.last.map(|last| now - last) else { return false };
-        since < AFTER || self.period.is_some_and(|period| since.abs_diff(period) < AROUND)
+        let wary = self.period.filter(|_| Some(now) < self.wary_until);
+        let after = wary.map_or(AFTER, |period| period.mul_f64(WARY_SHARE));
+        since < after || self.period.is_some_and(|period| since.abs_diff(period) < AROUND)
     }
 }
 
@@ -67,5 +78,18 @@ mod tests {
     fn neither_a_rush_of_proposals_nor_a_halt_stops_the_fill() {
         assert!(held(50, 10_000).len() < 1000);
         assert!(held(1000, 6000).is_empty());
+    }
+
+    #[test]
+    fn a_slow_vote_widens_the_pause_for_a_while_but_never_to_a_whole_period() {
+        let (start, mut rhythm) = (Instant::now(), Rhythm::default());
+        let at = |millis| start + Duration::from_millis(millis);
+        rhythm.on_proposal(start);
+        rhythm.on_slow_vote(start);
+        for second in 1..12 {
+            rhythm.on_proposal(at(1000 * second));
+            assert_eq!(rhythm.holds(at(1000 * second + 500)), second < 8);
+            assert!(!rhythm.holds(at(1000 * second + 700)));
+        }
     }
 }
