@@ -61,3 +61,7 @@ Duty needs 30 votes in a row within a second each, so one stall of the machine m
 100 to 400 on 32 cores, most timed runs missed `duty` that way, several nodes at once at the same height. The record now
 has the time that each node's threads waited for a core, and the checker prints it beside a miss: 4 to 8 s in a single
 second, where we measured it. It excuses nothing. The short form judges no time at all instead.
+
+Those runs shared one scheduler group with each other, against compilers that had one each. Spread over four groups, with
+the checker at a low priority and the other load falling, the same scenarios and seed all passed, the slowest in 4.7 s.
+The code had changed in between, so that does not prove that every earlier miss was the machine's.
