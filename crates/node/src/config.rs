@@ -143,7 +143,8 @@ impl Config {
 
     /// The commented file that parses to this config.
     pub fn to_toml(&self) -> String {
-        let table = |config| toml::Table::try_from(config).expect("a config is a table");
+        // A `toml::Table` has no room for numbers from 2^63 on, though a file has.
+        let table = |config| serde_json::to_value(config).expect("a config is a table");
         let (chosen, defaults) = (table(self), table(&Self::default()));
         let (mut text, mut section) = (String::new(), "");
         for line in Self::TEMPLATE.lines() {
@@ -153,7 +154,9 @@ impl Config {
             let name = line.strip_prefix('#').and_then(|rest| rest.split_once(" = "));
             let changed = name.and_then(|(name, _)| {
                 let value = chosen[section].get(name)?;
-                (defaults[section].get(name) != Some(value)).then_some((name, value))
+                let mut written = String::new();
+                value.serialize(toml::ser::ValueSerializer::new(&mut written)).ok()?;
+                (defaults[section].get(name) != Some(value)).then_some((name, written))
             });
             match changed {
                 Some((name, value)) => writeln!(text, "{name} = {value}"),
@@ -191,7 +194,7 @@ mod tests {
         let mut config = all_set();
         let port = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         config.listen = Listen { api: port(1), mesh: port(2), state: port(3) };
-        config.state = State { retain_blocks: NonZeroU64::MIN, fill: false, cache_mb: 1 };
+        config.state = State { retain_blocks: NonZeroU64::MAX, fill: false, cache_mb: 1 };
         config.mempool =
             Mempool { max_transfers: NonZeroUsize::MIN, max_per_sender: NonZeroUsize::MIN };
         assert_eq!(config.to_toml().parse(), Ok(config));
