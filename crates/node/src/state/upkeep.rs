@@ -1,4 +1,4 @@
-//! Gives the store the time to sync and prune, on a thread that yields to votes.
+//! Gives the store the time to warm up, sync and prune, on threads that yield to votes.
 
 use std::convert::Infallible;
 use std::thread;
@@ -15,6 +15,15 @@ const REST_FULL_DISK: Duration = Duration::from_secs(5);
 
 /// Runs until it is dropped, or the store fails for good.
 pub async fn upkeep(store: Store) -> Result<Infallible, Error> {
+    let cold = store.clone();
+    let warm_up = move || {
+        kestrel_sync::yield_to_votes();
+        if let Err(error) = cold.warm_up(spare_memory()) {
+            warn!(%error, "cannot read the state ahead");
+        }
+    };
+    thread::Builder::new().name("warm-up".into()).spawn(warm_up).map_err(Error::Thread)?;
+
     let (failure, failed) = oneshot::channel();
     let work = move || {
         kestrel_sync::yield_to_votes();
@@ -32,4 +41,12 @@ pub async fn upkeep(store: Store) -> Result<Infallible, Error> {
     };
     thread::Builder::new().name("upkeep".into()).spawn(work).map_err(Error::Thread)?;
     Err(failed.await.expect("the store's upkeep panicked").into())
+}
+
+/// Two thirds of what Linux says is available. Elsewhere, nothing.
+fn spare_memory() -> u64 {
+    let info = std::fs::read_to_string("/proc/meminfo").unwrap_or_default();
+    let available = info.lines().find_map(|line| line.strip_prefix("MemAvailable:"));
+    let kibibytes = available.and_then(|rest| rest.split_whitespace().next()?.parse::<u64>().ok());
+    kibibytes.unwrap_or(0) * 1024 / 3 * 2
 }

@@ -223,6 +223,10 @@ impl Log {
         self.tables.read().bytes() as u64
     }
 
+    pub fn warm_up(&self, most: u64) -> Result<()> {
+        Ok(self.segments.warm_up(most)?)
+    }
+
     /// Whether checkpoints with this floor would free a segment.
     pub fn has_segment_before(&self, floor: Stamp) -> bool {
         self.segments.any_before(floor)

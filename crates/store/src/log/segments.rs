@@ -11,6 +11,7 @@ use crate::disk::{Disk, File};
 
 /// A long log gets longer segments, to keep to about so many open files.
 const MOST_FILES: u64 = 256;
+const WARM_UP_STRIDE: usize = 1 << 20;
 
 /// A file, and an offset in it.
 pub(super) type Place = (Arc<dyn File>, u64);
@@ -70,6 +71,23 @@ impl Segments {
         let live = self.live.read();
         let first = live.range(..=stamp).next_back().map_or(stamp, |(start, _)| *start);
         live.range(first..).map(|(_, file)| file.clone()).collect()
+    }
+
+    /// Reads through the newest `most` bytes, but for those that the kernel has in memory.
+    pub fn warm_up(&self, most: u64) -> io::Result<()> {
+        let (mut buffer, mut left) = (vec![0; WARM_UP_STRIDE], most);
+        // By name, so that a segment that is pruned meanwhile is not kept open.
+        let starts: Vec<Stamp> = self.live.read().keys().rev().copied().collect();
+        for (file, _) in starts.into_iter().map_while(|start| self.locate(start)) {
+            let length = file.size()?.min(left);
+            for offset in (0..length).step_by(WARM_UP_STRIDE) {
+                if file.prefetch(offset, WARM_UP_STRIDE) {
+                    file.read(offset, &mut buffer)?;
+                }
+            }
+            left -= length;
+        }
+        Ok(())
     }
 
     pub fn any_before(&self, floor: Stamp) -> bool {

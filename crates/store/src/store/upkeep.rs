@@ -50,6 +50,14 @@ impl Store {
         Ok(more? | self.scrub()?)
     }
 
+    /// Has the kernel cache the newest `most` bytes of the store, and returns when it has.
+    ///
+    /// After a power cut every page of every block is a read of its own, for hundreds of blocks.
+    /// Read in order, the same pages take seconds. It holds no lock, and is cheap if they are cached.
+    pub fn warm_up(&self, most: u64) -> Result<()> {
+        self.0.pages.log.warm_up(most)
+    }
+
     /// Makes everything so far survive a power cut.
     pub fn flush(&self) -> Result<()> {
         self.checkpoint(&mut self.0.checkpoint.lock())
