@@ -89,9 +89,20 @@ impl Mempool {
     }
 
     /// Up to `limit` transfers for [`crate::select()`], once their accounts are loaded. Some may be
-    /// in blocks that are not final yet, so ask for more than a block holds.
+    /// in blocks that are not final yet: see [`Self::candidates_after`].
     pub fn candidates(&self, limit: usize) -> Vec<Transfer> {
         self.0.pool.lock().candidates(limit)
+    }
+
+    /// The same for a child of `pending` blocks. Their transfers are still held, since those blocks
+    /// may yet lose, but they are the oldest and would otherwise take all the places.
+    pub fn candidates_after(&self, pending: &[Arc<Block>], limit: usize) -> Vec<Transfer> {
+        let transfers = pending.iter().flat_map(|block| block.transfers());
+        let used: HashSet<_> = transfers.map(|transfer| (transfer.from, transfer.nonce)).collect();
+        let mut candidates = self.candidates(limit + used.len());
+        candidates.retain(|transfer| !used.contains(&(transfer.from, transfer.nonce)));
+        candidates.truncate(limit);
+        candidates
     }
 
     /// The changes to offer a block, ascending by serial number.

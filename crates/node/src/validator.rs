@@ -66,18 +66,30 @@ impl Validator {
         self.state.block_size.lock().affordable()
     }
 
+    /// `block` and those of its `ancestors` of which the mempool has not been told.
+    async fn not_yet_final(&self, block: Arc<Block>, mut ancestors: Ancestors) -> Vec<Arc<Block>> {
+        let head = self.state.head().map_or(0, |head| head.height());
+        let (mut blocks, mut next) = (Vec::new(), Some(block));
+        while let Some(block) = next.filter(|block| block.height() > head) {
+            next = if block.height() > head + 1 { ancestors.next().await } else { None };
+            blocks.push(block);
+        }
+        blocks
+    }
+
     async fn build(
         &self,
         parent: Arc<Block>,
         ancestors: Ancestors,
         slot: Slot,
     ) -> Result<Block, Failure> {
-        let state = self.state.after(parent.clone(), ancestors).await?;
+        let state = self.state.after(parent.clone(), ancestors.clone()).await?;
+        let pending = self.not_yet_final(parent.clone(), ancestors).await;
         let (mempool, room) = (self.mempool.clone(), slot.room);
         // Twice the room, since some will turn out not to apply.
         let (most, began) = (self.affordable().min(2 * room), Instant::now());
         let (candidates, keys) = blocking(move || {
-            let candidates = mempool.candidates(most);
+            let candidates = mempool.candidates_after(&pending, most);
             let keys = kestrel_ledger::keys(&candidates);
             (candidates, keys)
         })
