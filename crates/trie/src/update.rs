@@ -1,7 +1,12 @@
 //! Changing many leaves at once, from the touched paths alone.
 
+use std::thread;
+
 use crate::leaf::{in_key_order, split};
 use crate::{Builder, Fragment, Holes, Leaf, Node, NodeId, Position, Side, View};
+
+/// Fewer changes are not worth a thread, whose result must be copied once more.
+const CHANGES_A_THREAD: usize = 4000;
 
 /// A fragment, and what some changes made of it.
 ///
@@ -16,7 +21,8 @@ pub struct Update {
 impl Fragment {
     /// Sets each of `changes`, adding the keys that are absent. Of equal keys the last wins.
     ///
-    /// If stubs hide any of the keys, nothing is changed and all those stubs are returned.
+    /// If stubs hide any of the keys, nothing is changed and all those stubs are returned. Many thousands
+    /// of changes are hashed on several cores.
     ///
     /// # Panics
     /// If a key is outside the fragment's position.
@@ -25,13 +31,51 @@ impl Fragment {
         let inside = self.position.select(&changes).len();
         assert_eq!(inside, changes.len(), "a change is outside the fragment");
         let (nodes, leaves) = (self.slots.len(), self.leaves.len());
-        let mut builder =
-            Builder::with_capacity(self.position, nodes + changes.len(), leaves.max(changes.len()));
-        match apply(&mut builder, self.root(), self.position.depth(), &changes) {
+        // With room for the new leaves, since to grow would be to copy everything.
+        let mut builder = Builder::with_capacity(
+            self.position,
+            nodes + 3 * changes.len(),
+            leaves + changes.len(),
+        );
+        let threads = match changes.len() / CHANGES_A_THREAD {
+            0 | 1 => 1,
+            most => most.min(thread::available_parallelism().map_or(1, usize::from)),
+        };
+        match divide(&mut builder, self.root(), self.position, &changes, threads) {
             Some(()) => Ok(Update { after: builder.finish(), before: self }),
             None => Err(Holes(self.holes_of(&changes))),
         }
     }
+}
+
+/// [`apply`], with the right side on another thread for as long as there are `threads` to spare.
+fn divide(
+    builder: &mut Builder,
+    node: Node<'_>,
+    position: Position,
+    changes: &[Leaf],
+    threads: usize,
+) -> Option<()> {
+    let (View::Branch(left, right), 2..) = (node.view(), threads) else {
+        return apply(builder, node, position.depth(), changes);
+    };
+    let ((left_at, right_at), (left_changes, right_changes)) =
+        (position.children(), position.split(changes));
+    let right_side = || {
+        let nodes = right.node_count() + 3 * right_changes.len();
+        let mut builder =
+            Builder::with_capacity(right_at, nodes, right.leaves().len() + right_changes.len());
+        divide(&mut builder, right, right_at, right_changes, threads / 2).map(|()| builder.finish())
+    };
+    let right = thread::scope(|scope| {
+        let helper = thread::Builder::new().spawn_scoped(scope, right_side);
+        divide(builder, left, left_at, left_changes, threads / 2)?;
+        helper
+            .map_or_else(|_| right_side(), |helper| helper.join().expect("hashing does not panic"))
+    })?;
+    builder.push(right.root());
+    builder.join();
+    Some(())
 }
 
 /// Gives up at the first stub in the way.

@@ -211,3 +211,23 @@ fn a_large_trie_with_mixed_values_has_the_reference_root() {
     extend(&mut map, &changes);
     assert_eq!(witness.update(&changes).unwrap().after().hash().0, reference::root(&map));
 }
+
+#[test]
+fn an_update_large_enough_for_several_threads_is_the_same_update() {
+    let leaf = |number: u32, value: u8| Leaf {
+        key: Key::of(&number.to_be_bytes()),
+        value: Value::new(&[value]).unwrap(),
+    };
+    let old: Vec<Leaf> = (0..30_000).map(|number| leaf(number, 1)).collect();
+    let changes: Vec<Leaf> = (20_000..40_000).map(|number| leaf(number, 2)).collect();
+    let before = Fragment::from_leaves(Position::ROOT, &old).unwrap();
+    let after = Fragment::from_leaves(Position::ROOT, &[old, changes.clone()].concat()).unwrap();
+
+    let mut keys: Vec<Key> = changes.iter().map(|leaf| leaf.key).collect();
+    keys.sort_unstable();
+    for short in [&keys[100..], &keys[..keys.len() - 100]] {
+        let proof = before.prove(Position::ROOT, short).unwrap();
+        assert_eq!(proof.holes(&keys), proof.update(&changes).unwrap_err().0);
+    }
+    assert_eq!(*before.update(&changes).unwrap().after(), after);
+}
