@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_chain::AddError;
 use kestrel_consensus::{Ancestors, Application, Event, Slot, Step, Turn, Verdict};
-use kestrel_ledger::{Block, Certificate, Draft, Genesis, ValidatorSet};
+use kestrel_ledger::{Block, Certificate, Draft, Genesis, Transfer, ValidatorSet};
 use kestrel_mempool::Mempool;
 use kestrel_store::Version;
 use kestrel_sync::{Priority, Unavailable};
@@ -21,6 +21,9 @@ use crate::state::{Failure, State, blocking};
 const BUILD_TIME: Duration = Duration::from_millis(150);
 /// A proposer waits so long for accounts. The transfers that lack theirs go in a later block.
 const ACCOUNTS_TIME: Duration = Duration::from_millis(500);
+/// With so many transfers waiting, to fetch and store their accounts ahead of a turn would delay the
+/// votes on the blocks before it, which take most of them anyway.
+const MOST_PREFETCHED: usize = 8000;
 const RETRY_ARCHIVE: Duration = Duration::from_secs(1);
 
 pub struct Validator {
@@ -96,7 +99,7 @@ impl Validator {
         .await;
         let deadline = (slot.deadline - BUILD_TIME).min(Instant::now() + ACCOUNTS_TIME);
         let accounts =
-            match self.state.syncer.load(&state, &keys, Priority::Prefetch, deadline).await {
+            match self.state.syncer.load(&state, &keys, Priority::Witness, deadline).await {
                 Ok(partial) | Err(Unavailable::Late { partial, .. }) => partial,
                 Err(error) => return Err(Failure::missing(error)),
             };
@@ -111,6 +114,7 @@ impl Validator {
         })
         .await?;
         self.state.block_size.lock().executed(tried, began.elapsed());
+        debug!(most, tried, chosen = transfers.len(), took = ?began.elapsed(), "built a block");
 
         let (context, timestamp, changes) = (slot.context, slot.timestamp, self.mempool.changes());
         let draft = Draft { context, timestamp, state_root: after.root(), transfers, changes };
@@ -126,11 +130,7 @@ impl Validator {
 }
 
 /// Cuts the proof of all the candidates down to that of the `chosen`.
-fn least_proof(
-    proof: Fragment,
-    chosen: &[kestrel_ledger::Transfer],
-    candidates: usize,
-) -> Fragment {
+fn least_proof(proof: Fragment, chosen: &[Transfer], candidates: usize) -> Fragment {
     if chosen.len() == candidates {
         return proof;
     }
@@ -174,7 +174,11 @@ impl Application for Validator {
         let (syncer, mempool) = (self.state.syncer.clone(), self.mempool.clone());
         let most = self.affordable();
         self.runtime.spawn(async move {
-            let keys = blocking(move || kestrel_ledger::keys(&mempool.candidates(most))).await;
+            let keys = blocking(move || {
+                let waiting = mempool.candidates(most.min(MOST_PREFETCHED));
+                kestrel_ledger::keys(if waiting.len() < MOST_PREFETCHED { &waiting } else { &[] })
+            })
+            .await;
             let deadline = Instant::now() + ACCOUNTS_TIME;
             drop(syncer.load(&head, &keys, Priority::Prefetch, deadline).await);
         });

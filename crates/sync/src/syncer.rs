@@ -56,7 +56,7 @@ impl Default for Config {
 pub enum Priority {
     /// A block. The caller will stage the result, so it is not stored here unless it comes too late.
     Witness,
-    /// A proposal that is being put together. As urgent as a witness, and stored.
+    /// A proposal that is soon to be built. As urgent as a witness, and stored.
     Prefetch,
     /// A client. Batched with others, refused in a flood, and stored.
     Query,

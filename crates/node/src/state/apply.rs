@@ -135,8 +135,9 @@ impl State {
                 }
             })?;
             on_final(&block);
-            let store = self.store.clone();
+            let (store, began) = (self.store.clone(), Instant::now());
             head = blocking(move || store.finalize(&next).map(|()| next)).await?;
+            debug!(height = head.height(), took = ?began.elapsed(), "stored a block's state");
             self.publish(head.clone());
         }
         Ok(())

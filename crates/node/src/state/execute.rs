@@ -152,6 +152,7 @@ impl State {
     ) -> Result<Version, Failure> {
         let began = Instant::now();
         let before = self.witness(&block, &parent, ahead).await?;
+        let loaded = began.elapsed();
         blocking(move || {
             let update = match kestrel_ledger::execute(before, block.transfers()) {
                 Ok(update) => update,
@@ -159,6 +160,8 @@ impl State {
                 Err(error) => return Err(Failure::Invalid(error.to_string())),
             };
             self.block_size.lock().executed(block.transfers().len(), began.elapsed());
+            let (height, transfers) = (block.height(), block.transfers().len());
+            tracing::debug!(height, transfers, ?loaded, took = ?began.elapsed(), "executed a block");
             let (computed, named) = (update.after().hash(), block.header().state_root);
             if computed != named {
                 return Err(Failure::Invalid(format!("its state root is {computed}, not {named}")));
