@@ -2,6 +2,8 @@
 //!
 //! Whoever knows the seed knows every key, so such a network is for tests only.
 
+#[cfg(feature = "filler")]
+mod filler;
 mod layout;
 
 use std::{
@@ -64,6 +66,9 @@ pub struct Shape {
     /// How many old versions of the state each node keeps
     #[arg(long, value_name = "B", default_value_t = State::default().retain_blocks)]
     retain_blocks: NonZeroU64,
+    /// Memory for each node's cached state, in MiB
+    #[arg(long, value_name = "MB", default_value_t = State::default().cache_mb)]
+    cache_mb: u32,
     /// Any text. The same seed gives the same network [default: random]
     #[arg(long, value_name = "S")]
     seed: Option<String>,
@@ -76,6 +81,9 @@ pub struct Shape {
     /// How many of the made-up accounts have a key [default: a twentieth, at least 1000]
     #[arg(long, value_name = "N")]
     spenders: Option<u64>,
+    #[cfg(feature = "filler")]
+    #[command(flatten)]
+    filler: filler::Args,
 }
 
 impl Args {
@@ -100,11 +108,8 @@ impl Args {
         let full: Vec<usize> = chosen.iter().copied().filter(|&i| layout.has_state(i)).collect();
         let scratch = tempfile::tempdir_in(&self.dir)?;
         let state = scratch.path().join("state");
-        let accounts = match &self.accounts_file {
-            Some(file) => Accounts::read(file, scratch.path())?,
-            None => Accounts::derive(&population, scratch.path())?,
-        };
-        let root = if full.is_empty() { accounts.root()? } else { accounts.store(&state)? };
+        let root =
+            self.first_state(&population, scratch.path(), (!full.is_empty()).then_some(&state))?;
         let genesis = self.genesis(root, &layout, &population)?;
 
         for &index in &chosen {
@@ -121,6 +126,29 @@ impl Args {
         }
         self.write_shared_files(&layout, &population, &genesis)?;
         Ok(genesis)
+    }
+
+    /// Returns its root, and writes it to `state` if that is given.
+    fn first_state(
+        &self,
+        population: &Population,
+        scratch: &Path,
+        state: Option<&Path>,
+    ) -> Result<Hash> {
+        #[cfg(feature = "filler")]
+        if let Some(root) =
+            self.shape.filler.store(population, &self.dir, state.unwrap_or(scratch))?
+        {
+            return Ok(root);
+        }
+        let accounts = match &self.accounts_file {
+            Some(file) => Accounts::read(file, scratch)?,
+            None => Accounts::derive(population, scratch)?,
+        };
+        match state {
+            Some(state) => accounts.store(state),
+            None => accounts.root(),
+        }
     }
 
     fn population(&self) -> Population {
@@ -189,6 +217,8 @@ fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
         let entry = entry?;
         if entry.file_type()?.is_dir() {
             copy_folder(&entry.path(), &to.join(entry.file_name()))?;
+        } else if entry.file_type()?.is_symlink() {
+            std::os::unix::fs::symlink(fs::read_link(entry.path())?, to.join(entry.file_name()))?;
         } else {
             fs::copy(entry.path(), to.join(entry.file_name()))?;
         }

@@ -39,6 +39,8 @@ mod check;
 mod cursor;
 mod disk;
 mod error;
+#[cfg(feature = "filler")]
+mod filler;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod holes;
@@ -58,6 +60,8 @@ pub use check::Report;
 #[cfg(feature = "sim")]
 pub use disk::MemoryDisk;
 pub use error::Error;
+#[cfg(feature = "filler")]
+pub use filler::{Filler, Recipe};
 pub use read::Limit;
 pub use store::{Config, Missing, Stats, Store};
 pub use version::Version;

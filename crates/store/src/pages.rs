@@ -33,6 +33,8 @@ pub(crate) struct Pages {
     damaged: Mutex<BTreeSet<PageKey>>,
     pub reads: AtomicU64,
     pub damaged_reads: AtomicU64,
+    #[cfg(feature = "filler")]
+    pub filler: std::sync::OnceLock<crate::Filler>,
 }
 
 impl Pages {
@@ -43,6 +45,8 @@ impl Pages {
             damaged: Mutex::default(),
             reads: AtomicU64::new(0),
             damaged_reads: AtomicU64::new(0),
+            #[cfg(feature = "filler")]
+            filler: std::sync::OnceLock::new(),
         }
     }
 

@@ -27,7 +27,7 @@ pub(crate) enum Want<'k> {
 }
 
 impl Want<'_> {
-    fn below(self, position: Position) -> [Self; 2] {
+    pub fn below(self, position: Position) -> [Self; 2] {
         match self {
             Self::Keys(keys) => <[_; 2]>::from(position.split(keys)).map(Self::Keys),
             Self::Limit(Limit::Levels(levels)) => [Self::Limit(Limit::Levels(levels - 1)); 2],

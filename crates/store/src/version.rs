@@ -92,6 +92,10 @@ impl Version {
     /// The holes that [`Version::prove`] would leave for `keys`, but for any in pages not yet known
     /// to be damaged. It enters no complete subtree, so peers can be asked before those are read.
     pub fn holes(&self, keys: &[Key]) -> Result<Vec<Hole>> {
+        #[cfg(feature = "filler")]
+        if self.0.pages.filler.get().is_some() {
+            return Ok(Vec::new());
+        }
         let (mut keys, mut found) = (keys.to_vec(), Vec::new());
         keys.sort_unstable();
         keys.dedup();
@@ -108,7 +112,12 @@ impl Version {
     }
 
     fn cut(&self, position: Position, want: Want<'_>) -> Result<Option<Fragment>> {
-        self.walk(|cursors| cut(&self.0.pages, cursors, self.root(), position, want))
+        let held = self.walk(|cursors| cut(&self.0.pages, cursors, self.root(), position, want));
+        #[cfg(feature = "filler")]
+        if let Some(filler) = self.0.pages.filler.get() {
+            return Ok(filler.complete(held?, position, want)?);
+        }
+        held
     }
 
     /// Calls `visit` with a cursor at the root of everything that may know a part of this version.

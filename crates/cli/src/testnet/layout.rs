@@ -95,7 +95,11 @@ impl<'a> Layout<'a> {
         Config {
             listen: Listen { api, mesh, state },
             network: Network { peers, advertise: Some(self.state(index)) },
-            state: State { retain_blocks: self.args.shape.retain_blocks, ..State::default() },
+            state: State {
+                retain_blocks: self.args.shape.retain_blocks,
+                cache_mb: self.args.shape.cache_mb,
+                ..State::default()
+            },
             ..Config::default()
         }
     }

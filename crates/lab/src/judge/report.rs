@@ -59,7 +59,7 @@ pub struct Conditions {
     pub retain_blocks: u64,
     pub streak: usize,
     pub attached: bool,
-    /// 0 if the lab pinned nothing.
+    /// Of the last node, which is a joiner if there are any. 0 if the lab pinned nothing.
     pub cores_per_node: usize,
     pub emulated_links: bool,
     /// Whether the time of a measured start was given to the lab beforehand, or seen in the API.
@@ -137,7 +137,7 @@ impl Conditions {
             retain_blocks: scenario.network.retain_blocks,
             streak: scenario.watch.streak,
             attached: run.attached,
-            cores_per_node: run.nodes.first().map_or(0, |node| node.cores.len()),
+            cores_per_node: run.nodes.last().map_or(0, |node| node.cores.len()),
             emulated_links: !run.attached && scenario.links_needed().is_some(),
             planned_starts: any(Timing::Planned),
             detected_starts: any(Timing::Detected),

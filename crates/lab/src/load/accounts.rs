@@ -16,6 +16,8 @@ pub struct Accounts {
     pub senders: Range<Number>,
     /// Pairs of accounts outside genesis whose keys share long prefixes.
     pub ground: Vec<Number>,
+    /// Those who are paid often, and those who are paid seldom.
+    pub receivers: [Range<Number>; 2],
 }
 
 impl Accounts {
@@ -23,10 +25,18 @@ impl Accounts {
     pub const NEW: Range<Number> = 1 << 40..1 << 41;
     pub const ABSENT: Range<Number> = 1 << 41..1 << 42;
     const FIRST_GROUND: Number = 1 << 42;
+    const FIRST_RECEIVER: Number = 1 << 43;
 
     pub fn new(population: Population, load: &Load) -> Self {
         let ground = if load.ground > 0.0 { grind(&population, load.ground_bits) } else { vec![] };
-        Self { senders: 0..(population.spenders / LANES - 1) * LANES, population, ground }
+        let senders = 0..(population.spenders / LANES - 1) * LANES;
+        let mut accounts = Self { senders, population, ground, receivers: Default::default() };
+        let first = Self::FIRST_RECEIVER;
+        accounts.receivers = match load.receivers {
+            Some(all) => [first..first + all / 20, first + all / 20..first + all],
+            None => [accounts.hot(), accounts.cold()],
+        };
+        accounts
     }
 
     /// Sends a lane's overdrafts and nothing else, since a node may hold one against its nonce.

@@ -56,13 +56,14 @@ impl<'a> Mix<'a> {
             Senders::Cold => turn % self.accounts.senders.end,
         };
         let Load { cold, new, ground, .. } = *self.load;
+        let [often, seldom] = self.accounts.receivers.clone();
         let to = match self.rng.random::<f64>() {
-            luck if luck < cold => self.rng.random_range(self.accounts.cold()),
+            luck if luck < cold => self.rng.random_range(seldom),
             luck if luck < cold + new => Accounts::NEW.start + turn,
             luck if luck < cold + new + ground => {
                 *self.accounts.ground.choose(&mut self.rng).expect("ground keys were searched for")
             }
-            _ => self.popular(self.accounts.hot().end),
+            _ => often.start + self.popular(often.end - often.start),
         };
         let next = self.nonces.entry(from).or_default();
         *next += 1;

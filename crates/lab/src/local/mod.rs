@@ -35,6 +35,9 @@ pub struct Options {
     /// The node's binary [default: `kestrel` beside this program]
     #[arg(long, value_name = "FILE")]
     kestrel: Option<PathBuf>,
+    /// Another binary for the nodes that start with state, and for making it [default: the same]
+    #[arg(long, value_name = "FILE")]
+    kestrel_full: Option<PathBuf>,
     /// Where the nodes' data lives during the run
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
     scratch: PathBuf,
@@ -49,6 +52,9 @@ pub struct Local {
     shim: Option<Shim>,
     pub cores: Vec<Vec<usize>>,
     kestrel: PathBuf,
+    /// The binary of the nodes that start with state.
+    kestrel_full: PathBuf,
+    first_blank: Node,
     logs: PathBuf,
     scratch: Scratch,
     _claims: Claims,
@@ -71,16 +77,21 @@ impl Local {
         fs::copy(&built, &kestrel).with_context(|| {
             format!("cannot read {}: build it, or pass --kestrel", built.display())
         })?;
+        let mut kestrel_full = kestrel.clone();
+        if let Some(built) = &options.kestrel_full {
+            kestrel_full.set_file_name("kestrel-full");
+            fs::copy(built, &kestrel_full)
+                .with_context(|| format!("cannot read {}", built.display()))?;
+        }
 
         let mut claims = Claims::default();
         let base_port =
             options.base_port.map_or_else(|| claims.ports(3 * network.nodes() as u16), Ok)?;
-        let claimed =
-            if network.cores > 0 { claims.cores(network.cores * network.nodes())? } else { None };
-        let cores = match claimed {
-            Some(cores) => cores.chunks(network.cores).map(<[usize]>::to_vec).collect(),
-            None => vec![Vec::new(); network.nodes()],
-        };
+        let shares = (0..network.nodes()).map(|node| network.cores_of(node));
+        let wanted = shares.clone().sum();
+        let claimed = if wanted > 0 { claims.cores(wanted)? } else { None };
+        let mut claimed = claimed.into_iter().flatten();
+        let cores = shares.map(|share| claimed.by_ref().take(share).collect()).collect();
         let switch =
             scenario.links_needed().map(|links| Switch::start(&links, network)).transpose()?;
         let shimmed = scenario.timeline.iter().any(|step| step.action.needs_shim());
@@ -92,6 +103,8 @@ impl Local {
             shim,
             cores,
             kestrel,
+            kestrel_full,
+            first_blank: network.validators - network.blank,
             logs: logs.to_owned(),
             scratch,
             _claims: claims,
@@ -105,7 +118,7 @@ impl Local {
 
     fn make_homes(&self, scenario: &Scenario, seed: &str, base_port: u16) -> Result<()> {
         let network = &scenario.network;
-        let mut testnet = self.command();
+        let mut testnet = Confine::command(&self.kestrel_full, &[], None);
         testnet.arg("testnet").arg(self.folder()).args([
             format!("--validators={}", network.validators),
             format!("--blank={}", network.blank),
@@ -207,7 +220,8 @@ impl Local {
     fn start(&self, node: Node, launch: &Launch) -> Result<()> {
         let log = File::options().append(true).open(self.log(node))?;
         let network = self.switch.as_ref().map(|switch| switch.namespace(node));
-        let mut command = Confine::command(&self.kestrel, &self.cores[node], network);
+        let kestrel = if node < self.first_blank { &self.kestrel_full } else { &self.kestrel };
+        let mut command = Confine::command(kestrel, &self.cores[node], network);
         command.args(["run", "--home"]).arg(self.home(node)).args(launch.arguments());
         self.shim.iter().for_each(|shim| shim.preload(node, &mut command));
         self.processes.spawn(node, command.stdout(log.try_clone()?).stderr(log))

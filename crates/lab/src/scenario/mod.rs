@@ -47,6 +47,8 @@ pub struct Network {
     pub retain_blocks: u64,
     /// Cores reserved for each node, if the machine has enough. 0 pins nothing.
     pub cores: usize,
+    /// Cores reserved for each joiner, in place of `cores`.
+    pub joiner_cores: Option<usize>,
     /// Further arguments for `kestrel testnet`.
     pub testnet_args: Vec<String>,
 }
@@ -61,6 +63,7 @@ impl Default for Network {
             accounts: 100_000,
             retain_blocks: 120,
             cores: 0,
+            joiner_cores: None,
             testnet_args: Vec::new(),
         }
     }
@@ -74,6 +77,10 @@ impl Network {
     /// The joining validators and all followers.
     pub fn joiners(&self) -> Range<Node> {
         self.validators - self.joining.unwrap_or(self.blank)..self.nodes()
+    }
+
+    pub fn cores_of(&self, node: Node) -> usize {
+        self.joiner_cores.filter(|_| self.joiners().contains(&node)).unwrap_or(self.cores)
     }
 
     pub fn starts_blank(&self, node: Node) -> bool {
@@ -127,6 +134,8 @@ pub struct Load {
     pub ground_bits: u32,
     /// The exponent of a Zipf law over the hot accounts. Without it they are equally likely.
     pub zipf: Option<f64>,
+    /// Draws hot and cold receivers from so many addresses outside genesis, a twentieth of them hot.
+    pub receivers: Option<u64>,
     /// Invalid transfers, sent on top, as a share of the valid ones.
     pub invalid: f64,
 }
@@ -143,6 +152,7 @@ impl Default for Load {
             ground: 0.0,
             ground_bits: 22,
             zipf: None,
+            receivers: None,
             invalid: 0.001,
         }
     }

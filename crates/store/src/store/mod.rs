@@ -104,7 +104,14 @@ struct Writer {
 impl Store {
     /// Opens the folder, which is created if need be, at the newest version that was written whole.
     pub fn open(path: impl AsRef<Path>, config: Config) -> Result<Self> {
-        Self::recover(Box::new(Folder::open(path.as_ref())?), config)
+        let store = Self::recover(Box::new(Folder::open(path.as_ref())?), config)?;
+        #[cfg(feature = "filler")]
+        if let path = path.as_ref().join(crate::Filler::NAME)
+            && path.exists()
+        {
+            let _ = store.0.pages.filler.set(crate::Filler::open(&path)?);
+        }
+        Ok(store)
     }
 
     /// The same on a simulated disk.
@@ -159,6 +166,10 @@ impl Store {
 
     /// Whether all of the head is held, and no damage is waiting to be looked at.
     pub fn is_complete(&self) -> bool {
+        #[cfg(feature = "filler")]
+        if self.0.pages.filler.get().is_some() {
+            return true;
+        }
         self.0.pages.damaged().is_empty() && self.note().is_some_and(|note| note.head.is_complete())
     }
 
