@@ -10,21 +10,38 @@ use kestrel_trie::{Fragment, Lookup};
 /// The parent need not be final: what it already holds has a used nonce there, and is passed over.
 /// So is a transfer with an account that `parent` does not reveal. The result always executes.
 pub fn select(candidates: &[Transfer], parent: &Fragment) -> Vec<Transfer> {
-    let mut changed = HashMap::<Address, Account>::new();
+    let mut accounts = revealed(candidates, parent);
     let mut apply = |transfer: &Transfer| {
-        let read = |address| changed.get(address).copied().or_else(|| account(parent, address));
+        let read = |address| accounts.get(address).copied();
         let from = read(&transfer.from)?.debit(transfer).ok()?;
         let to = if transfer.to == transfer.from { from } else { read(&transfer.to)? };
         let to = to.credit(transfer.amount).ok()?;
-        changed.extend([(transfer.from, from), (transfer.to, to)]);
+        accounts.extend([(transfer.from, from), (transfer.to, to)]);
         Some(*transfer)
     };
     candidates.iter().filter_map(&mut apply).take(MAX_TRANSFERS).collect()
 }
 
+/// One walk in the order of the keys. A large witness is too big for the processor's cache, and a
+/// walk for each key would miss it at every level.
+fn revealed(transfers: &[Transfer], state: &Fragment) -> HashMap<Address, Account> {
+    let addresses = transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
+    let mut named: Vec<_> = addresses.map(|address| (address.key(), address)).collect();
+    named.sort_unstable_by_key(|(key, _)| *key);
+    let (keys, addresses): (Vec<_>, Vec<_>) = named.into_iter().unzip();
+    let mut accounts = HashMap::with_capacity(keys.len());
+    let found = addresses.into_iter().zip(state.get_many(&keys));
+    accounts.extend(found.filter_map(|(address, found)| Some((address, read(found)?))));
+    accounts
+}
+
 /// An account as transfers see it, if `state` reveals it.
 pub(crate) fn account(state: &Fragment, address: &Address) -> Option<Account> {
-    match state.get(&address.key()) {
+    read(state.get(&address.key()))
+}
+
+fn read(found: Lookup) -> Option<Account> {
+    match found {
         Lookup::Present(value) => Account::from_value(&value).ok(),
         Lookup::Absent => Some(Account::default()),
         Lookup::Missing => None,
