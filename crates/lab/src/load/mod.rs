@@ -76,7 +76,14 @@ fn make(
     let load = &lab.scenario.load;
     let mut mix = Mix::new(&lab.accounts, load, lane, lab.rng("load", lane as usize))?;
     let slots_a_second = LANES * TICKS_A_SECOND;
-    let due_before = |slot: u64| slot * u64::from(load.rate) / slots_a_second;
+    let (rate, ramp) = (u64::from(load.rate), u64::from(load.ramp_s) * slots_a_second);
+    let due_before = |slot: u64| {
+        if slot < ramp {
+            slot * slot * rate / (2 * ramp * slots_a_second)
+        } else {
+            (slot - ramp / 2) * rate / slots_a_second
+        }
+    };
 
     // The lanes take the slots in turn, so that the load is even within a tick.
     for slot in (lane..).step_by(LANES as usize) {

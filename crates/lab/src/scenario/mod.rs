@@ -122,6 +122,8 @@ impl Default for Links {
 pub struct Load {
     /// Valid transfers a second.
     pub rate: u32,
+    /// The rate rises evenly from nothing over the run's first so many seconds.
+    pub ramp_s: u32,
     /// The nodes that take them.
     pub to: Target,
     pub senders: Senders,
@@ -145,6 +147,7 @@ impl Default for Load {
         // Every sender is hot, so 80% of hot receivers put 90% of all picks on the hot accounts.
         Self {
             rate: 3000,
+            ramp_s: 0,
             to: Target::Group(Group::Full),
             senders: Senders::Hot,
             cold: 0.18,
