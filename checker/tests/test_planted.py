@@ -85,6 +85,11 @@ def test_an_absent_account_read_as_an_empty_one(story):
     assert story.broken() == {"right-answer"}
 
 
+def test_a_proof_that_was_not_asked_for(story):
+    story.ask(JOINER, 7).update(proof={"path": "00", "headers": [], "certificate": None})
+    assert story.broken() == {"right-answer"}
+
+
 def test_an_answer_from_a_block_that_is_never_final(story):
     story.ask(JOINER, 7, header=Header(story.propose(story.root(), body_digest([]))))
     story.block()
@@ -176,6 +181,17 @@ def test_a_restart_that_loses_state(story, harm, broken):
     story.status(JOINER, fill=0.1)
     story.block()
     assert story.broken() == broken
+
+
+def test_a_good_disk_may_not_lose_state_to_blocks_that_it_once_executed(story):
+    old = story.head
+    story.blocks(3)
+    restart(story, JOINER)
+    story.status(JOINER)
+    story.last("status")["status"].update(height=old.height, state_root=old.state_root.hex())
+    story.status(JOINER, fill=0.0)
+    story.block()
+    assert story.broken() == {"keeps-state"}
 
 
 def test_an_old_disk_may_jump_over_blocks_that_it_once_executed(story):

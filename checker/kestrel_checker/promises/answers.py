@@ -71,6 +71,8 @@ def _check(evidence: Evidence, query: dict, answer: dict) -> None:
         key = evidence.replay.population.key(number)
         value = trie.look_up(bytes.fromhex(proof["path"]), header.state_root, key)
         require(value == (account and encode(account)), "the proof shows something else")
+    else:
+        require(answer.get("proof") is None, "it has a proof that was not asked for")
 
 
 def _answered(evidence: Evidence) -> Iterator[tuple[dict, dict]]:

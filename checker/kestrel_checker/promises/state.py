@@ -11,10 +11,10 @@ FILL_NOISE = 0.02
 
 def verified_state_is_kept(evidence: Evidence, verdict: Verdict) -> None:
     """Only skipped blocks or a harmed disk may cost state: not a restart, and not pruning."""
-    # By process, because an old disk must execute again what an earlier process had.
+    # By disk, because an old one must execute again what the one that it replaced had.
     executed = defaultdict(set)
     for event in evidence.record["final"]:
-        executed[event["node"], evidence.timeline.of(event).started].add(event["height"])
+        executed[event["node"], evidence.timeline.of(event).harmed].add(event["height"])
 
     last: dict[int, dict] = {}
     for line in evidence.honest("status"):
@@ -29,10 +29,7 @@ def verified_state_is_kept(evidence: Evidence, verdict: Verdict) -> None:
         # Damage may come to light at any time, and a jump shows as a height with no event.
         harmed = condition.harmed > earlier["t"] or line["node"] in _ever_flipped(evidence, line)
         heights = range(before["height"] + 1, now["height"] + 1)
-        processes = [
-            executed[line["node"], evidence.timeline.of(x).started] for x in (earlier, line)
-        ]
-        if harmed or not all(any(at in done for done in processes) for at in heights):
+        if harmed or not executed[line["node"], condition.harmed].issuperset(heights):
             continue
         verdict.count("restarts compared", restarted)
         if now["fill"] < before["fill"] - FILL_NOISE or before["complete"] > now["complete"]:

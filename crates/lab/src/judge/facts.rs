@@ -223,13 +223,17 @@ impl Facts {
         self.broken.iter().cloned().chain(by_node).chain(answers.take(MAX_COMPLAINTS)).collect()
     }
 
-    fn fault_in(&self, Query { node, asked, account, reply, .. }: &Query) -> Option<String> {
+    fn fault_in(&self, query: &Query) -> Option<String> {
+        let Query { node, asked, account, reply, min_height, .. } = query;
         let fault = match reply {
             Reply::Ok(answer) if answer.height > self.replay.height() => {
                 format!("named height {}, at which no node served a final block", answer.height)
             }
             Reply::Ok(answer) if !self.replay.agrees(*account, answer) => {
                 format!("answered wrongly at height {}", answer.height)
+            }
+            Reply::Ok(answer) if answer.proof.is_some() && min_height.is_none() => {
+                "gave a proof that was not asked for".to_owned()
             }
             Reply::Error(error)
                 if error.code != kestrel_client::ErrorCode::NotYetAvailable || !error.retryable =>
