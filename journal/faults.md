@@ -49,8 +49,10 @@ chain in its turn, since a leader that sees no quorum passes. It takes peers tha
 ## Where the checks themselves were wrong
 
 - `keeps-state` took a restored old disk's jump for a loss of state, because an *earlier* process had executed the
-  skipped blocks. It now looks at each process's own.
-- The lab's judge called every answer with a proof wrong, since it compared the proof too.
+  skipped blocks. The first correction looked at each process's own blocks, which also excused a good disk that went
+  back and then jumped. A review caught that, and it now looks at each disk's own.
+- The lab's judge called every answer with a proof wrong, since it compared the proof too. Leaving proofs to the checker
+  let through one that nobody had asked for. Both now refuse that.
 - The lab sent a change of the set to a node that it had just killed.
 - `flipped-state` passed although the bug above was in its record: the audit excuses a node that does not claim to be
   complete at that moment. Taking `complete` back before the closing audit is now a broken promise.
