@@ -329,3 +329,22 @@ fn the_bytes_on_disk_are_pinned() {
         "763c65440fd3119b87a765d93c1c92f7391e99b6c1ff25597debafb07ae055bf"
     );
 }
+
+#[test]
+fn a_power_cut_undoes_only_the_last_of_a_fill() {
+    let full = loaded(200_000).head().unwrap();
+    // With segments this large, nothing but the fill's progress calls for a sync.
+    let (disk, config) = (MemoryDisk::new(), Config::default());
+    let joiner = Store::open_on(disk.clone(), config).unwrap();
+    joiner.jump(0, full.root()).unwrap();
+    joiner.import(&[full.subtree(Position::ROOT, Limit::Levels(7)).unwrap().unwrap()]).unwrap();
+    for first in (0..=200).step_by(2) {
+        let chunk = full.subtree(Position::of(&Key([first; 32]), 7), ALL).unwrap().unwrap();
+        joiner.import(&[chunk]).unwrap();
+    }
+    for seed in 0..8 {
+        let restarted = Store::open_on(disk.after_power_loss(seed), config).unwrap();
+        // A megabyte is a seventh of so small a state.
+        assert!(restarted.progress() > joiner.progress() - 0.15, "seed {seed}");
+    }
+}

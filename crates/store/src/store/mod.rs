@@ -86,6 +86,8 @@ struct Shared {
     pages: Arc<Pages>,
     /// The head's height and completeness at the last checkpoint.
     checkpoint: Mutex<Option<(u64, bool)>>,
+    /// The share of the head that was held then. Apart, so that reading it never waits for a sync.
+    synced_share: Mutex<f64>,
     writer: Mutex<Writer>,
     catalog: RwLock<Catalog>,
     scrub: scrub::Scrub,
@@ -127,6 +129,7 @@ impl Store {
             config,
             pages: Arc::new(Pages::new(log, config.cache_bytes - table_bytes)),
             checkpoint: Mutex::default(),
+            synced_share: Mutex::default(),
             writer: Mutex::default(),
             catalog: RwLock::default(),
             scrub: scrub::Scrub::default(),

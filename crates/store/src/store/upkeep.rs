@@ -26,6 +26,9 @@ const URGENT_PERCENT: u64 = 400;
 const CHECKPOINT_BLOCKS: u64 = 2;
 /// Recovery never has to read much more than so many segments' worth.
 const UNSYNCED_SEGMENTS: u64 = 8;
+/// A power cut undoes at most about this share of a fill, or this many bytes if that is more.
+const UNSYNCED_SHARE: f64 = 0.01;
+const LEAST_SYNC_BYTES: u64 = 1 << 20;
 
 impl Writer {
     pub(super) fn earn(&mut self, written: usize) {
@@ -73,6 +76,15 @@ impl Store {
         Ok(writer)
     }
 
+    /// Unlike blocks, what a fill brought is not durable anywhere else on this machine.
+    pub(super) fn sync_fill(&self) -> Result<()> {
+        let gained = self.progress() - *self.0.synced_share.lock();
+        if gained >= UNSYNCED_SHARE && self.0.pages.log.unsynced_bytes() >= LEAST_SYNC_BYTES {
+            self.flush()?;
+        }
+        Ok(())
+    }
+
     pub(super) fn is_far_from_checkpoint(&self) -> bool {
         self.0.pages.log.unsynced_bytes() > UNSYNCED_SEGMENTS * self.0.config.segment_bytes
     }
@@ -98,8 +110,10 @@ impl Store {
         let (tail, floor) = (log.tail(), self.floor(&mut writer));
         let notes = self.0.catalog.read().encode();
         let head = self.note().map(|note| (note.height, note.head.is_complete()));
+        let share = self.progress();
         drop(writer);
         log.checkpoint(tail, notes, floor)?;
+        *self.0.synced_share.lock() = share;
         *last = head;
         Ok(())
     }
