@@ -29,6 +29,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 
 | Entry | What was decided |
 |---|---|
+| [How large a block to propose](block-size.md) | What the proposer can execute in good time, without its parent's transfers. Two fixes made it worse |
 | [One guard for every signature](signing-guard.md) | The rule sits where the key is: no vote for a block that was not executed and synced |
 | [Never signing twice](double-signing.md) | Every start asks a quorum what had been signed, and stays above that. With the argument and its one exception |
 | [A slower validator still votes](slow-votes.md) | The engine runs on, and the review sends the late `notarize` itself |

@@ -11,6 +11,8 @@ found, and why the checker is built as it is.
 | `third` | A validator came back to a halted chain and answered from height 12, although 14 had been final for 6 s. A state may trail its tip by two blocks, which is harmless only if those blocks are new | No answer until the state has reached the tip that made the node current | `the_floor_is_where_the_node_came_back_in_touch` |
 | `flipped-state` | With 40 bytes flipped, a node found one damaged page at a time, and said `complete` in between. Cut off, it could not have answered | The first damage sets off a read of the whole head, and the node is not `complete` until a lap is clean | `one_damaged_page_sets_off_a_search_for_the_others` |
 | `flipped-blocks` | With bytes flipped in its consensus files, a validator exited at every start | It sets them aside, and counts as wiped | `a_validator_whose_files_are_damaged_starts_afresh` |
+| `power-loss`, on separate machines | After everyone lost power behind a backlog, no leader finished a block for 70 s | Blocks shrink from the start: [block-size.md](block-size.md) | `blocks_shrink_also_if_none_was_seen_since_the_start` |
+| `power-loss`, on separate machines | A joiner went back from 46% of the state to 39%. The store synced every two blocks, and `kill -9` drops no write | An import syncs once the fill has gained a hundredth | `a_power_cut_undoes_only_the_last_of_a_fill` |
 
 For the clock we could have given the engine a steady clock instead. That needs a wrapper around a dozen runtime
 traits, and the mesh's handshake wants the real time. A restart is a path that is tested anyway. Reasoned, not built.

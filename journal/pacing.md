@@ -70,7 +70,7 @@ takes twice the timeout. The room aims at views that succeed, not at a block a s
 
 The room was not enough after a power cut of everyone, with cold disks and a backlog: it shrank only once a proposal had
 been seen, and no leader ever finished one. Now it shrinks from the start. A proposer also keeps to what it has lately
-been able to execute, and starts low (`crates/node/src/state/block_size.rs`, `88b0cb5`).
+been able to execute, and starts low ([block-size.md](block-size.md)).
 
 ## A clock that is set back
 

@@ -83,6 +83,8 @@ The price is that well-behaved clients are refused along with the flood, and tha
 Whether that is enough **has not been shown**. In the lab, with a busy loop on the joiner's core, 59% of 17 votes were on time before and 79% of 14 after, with two thirds of probes refused. But in both runs the overloaded machine also made full
 nodes' votes late (p99 1.4 s), so they prove only that the shedding starts.
 
+On separate machines it was **not enough** on one core (1% of votes on time, on machines half as fast as before), and with four cores no vote was missed. A refusal costs the tunnel and the HTTP server about what an answer does, and neither yields to votes.
+
 ## Not done
 
 - A witness is pulled once the whole block is here. Asking at the first sight of the proposal, or pushing, is not built.
