@@ -57,7 +57,8 @@ from before the node caught up counts only if it is of the current epoch or the 
    leader election declares itself `Dynamic`, which turns them off.
 6. Claims come over the authenticated mesh, and carry a nonce drawn by the asking process.
 7. **When the node takes itself to have caught up, it knows the current set**, or else assumption 1
-   holds for the older set that it knows. Catching up waits 800 ms for a better answer from any peer.
+   holds for the older set that it knows. Catching up waits 800 ms for a better answer from any peer, and
+   [does not rest on wiped validators' word](blank-disks.md).
 
 Only assumption 7 depends on message delay.
 
@@ -195,9 +196,8 @@ the first on a whole network, where it did fork the chain, and the others on the
 
 ## Limits
 
-- Beyond assumption 1 there is no protection. Three wiped validators of four believe each other.
-- So do three wiped founders of four, however large the set has grown, if they reach each other and no
-  peer that knows better. Give a founder that starts blank some peers that are up to date.
+- Beyond assumption 1 there is little protection. Three validators of four with old disks believe each other, also
+  if they are founders and the set has grown since. Three wiped ones [do not](blank-disks.md).
 - After a halt of under 3.5 s the leader of M + 1 does not pass, and that view runs to its timeout. In one
   run of `scenarios/faults/founders.toml` on a busy machine, that was 3 of the 4.1 s to the first vote.
 - The exception can make an honest validator look faulty to a peer that got its forgotten `finalize`.

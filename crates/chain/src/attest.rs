@@ -1,8 +1,8 @@
 //! Asks validators for their signed word that nothing newer is final, when no recent block says
 //! so: at genesis, on a halted chain, or with a wrong clock.
 //!
-//! It takes f + 1 of them. Then at least one is honest, and no minority that is cut off from a
-//! working quorum can assure itself. A node counts itself only once it has been current.
+//! It takes f + 1 of them, as [`Tally`] counts. Then at least one is honest, and no minority that
+//! is cut off from a working quorum can assure itself.
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
@@ -19,10 +19,12 @@ use crate::{
     follow::{ask, take},
     intake::News,
     shared::Shared,
+    tally::{Tally, Word},
     wire::{Nonce, Want},
 };
 
-const NAMESPACE: &[u8] = b"kestrel/head/v1";
+/// How many are asked beyond those whose answers are needed.
+const SPARE: usize = 8;
 /// A poll starts this long before the evidence runs out, when a block is already overdue.
 const LEAD: Duration = Duration::from_millis(900);
 /// How long a node that is not current waits for the last answers, which may be the honest ones.
@@ -36,19 +38,24 @@ const SMALL_SET: usize = 32;
 /// not bury the few validators that are up.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LAST_PAUSE: Duration = Duration::from_secs(1);
+const WARN_EVERY: Duration = Duration::from_secs(30);
 
 fn statement(chain: &ChainId, nonce: &Nonce, height: u64) -> Vec<u8> {
     [&chain.0[..], nonce, &height.to_be_bytes()].concat()
 }
 
-pub(crate) fn sign(key: &NodeKey, chain: &ChainId, nonce: &Nonce, height: u64) -> Signature {
-    key.mesh().sign(NAMESPACE, &statement(chain, nonce, height))
+fn namespace(blank: bool) -> &'static [u8] {
+    if blank { b"kestrel/blank-head/v1" } else { b"kestrel/head/v1" }
+}
+
+pub(crate) fn sign(key: &NodeKey, chain: &ChainId, nonce: &Nonce, word: Word) -> Signature {
+    key.mesh().sign(namespace(word.blank), &statement(chain, nonce, word.height))
 }
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     // Those that answered last time are asked first, so that their connections are used again.
     let mut responsive = HashSet::new();
-    let mut pause = FIRST_PAUSE;
+    let (mut pause, mut next_warning) = (FIRST_PAUSE, Instant::now() + DEADLINE);
     if shared.lineage().latest().len() > SMALL_SET {
         sleep(LAST_PAUSE).await;
     }
@@ -59,8 +66,15 @@ pub(crate) async fn run(shared: Arc<Shared>) {
             continue;
         }
         let (set, asked) = (shared.lineage().latest().clone(), Instant::now());
-        let height = poll(&shared, &set, until.is_some(), &mut responsive).await;
-        if let Some(height) = height.filter(|_| *shared.lineage().latest() == set) {
+        let tally = poll(&shared, &set, until.is_some(), &mut responsive).await;
+        if tally.is_too_blank() && asked >= next_warning {
+            next_warning = asked + WARN_EVERY;
+            tracing::warn!(
+                "too many validators have empty disks to tell where the chain ends; waiting for \
+                 the others (see \"Restart a halted chain\" in the runbook)"
+            );
+        }
+        if let Some(height) = tally.height().filter(|_| *shared.lineage().latest() == set) {
             shared
                 .freshness
                 .send_modify(|freshness| freshness.attested(height, asked, Instant::now()));
@@ -70,15 +84,19 @@ pub(crate) async fn run(shared: Arc<Shared>) {
     }
 }
 
-/// The highest head that anyone showed, if enough of `set` signed that they know none newer.
+/// Asks members of `set` for their heads, until enough have answered or the time is up.
 async fn poll(
     shared: &Arc<Shared>,
     set: &ValidatorSet,
-    trust_self: bool,
+    has_been_current: bool,
     responsive: &mut HashSet<MeshKey>,
-) -> Option<u64> {
+) -> Tally {
     let (me, started, nonce) = (shared.key.mesh_key(), Instant::now(), rand::random());
-    let needed = set.faults() + 1 - usize::from(trust_self && set.index_of(&me).is_some());
+    let blank = shared.blank.is_set();
+    let mut tally = Tally::new(set, shared.genesis.epochs(), shared.height());
+    if set.index_of(&me).is_some() {
+        tally.hear_self(blank, has_been_current);
+    }
     let mut order: Vec<_> = set.iter().filter(|member| member.mesh_key != me).collect();
     order.shuffle(&mut rand::rng());
     order.sort_by_key(|member| !responsive.contains(&member.mesh_key));
@@ -87,27 +105,32 @@ async fn poll(
     let mut waiting = order
         .into_iter()
         .map(|member| async move { (member.mesh_key, attestation(shared, member, nonce).await) });
-    let mut calls: FuturesUnordered<_> = waiting.by_ref().take(SMALL_SET.max(needed + 8)).collect();
-    let (mut highest, mut deadline) = (0, started + GRACE);
-    while responsive.len() < needed || !(shared.is_current() || deadline > started + GRACE) {
+    // Where one disk was lost a third may have been, and to ask for more later takes round trips.
+    let first = if blank { tally.lacking() * 3 / 2 } else { tally.lacking() } + SPARE;
+    let mut calls: FuturesUnordered<_> = waiting.by_ref().take(SMALL_SET.max(first)).collect();
+    let mut deadline = started + GRACE;
+    while tally.lacking() > 0 || !(shared.is_current() || deadline > started + GRACE) {
         match timeout_at(deadline, calls.next()).await {
-            Ok(Some((key, Some(height)))) => {
-                responsive.insert(key);
-                highest = highest.max(height);
+            Ok(Some((key, word))) => {
+                word.into_iter().for_each(|word| tally.hear(word));
+                if word.is_some_and(|word| !word.blank) {
+                    responsive.insert(key);
+                } else if tally.lacking() > 0 && calls.len() < tally.lacking() + SPARE {
+                    calls.extend(waiting.next());
+                }
             }
-            Ok(Some((_, None))) => calls.extend(waiting.next()),
             Err(_) if deadline == started + GRACE => {
                 deadline = started + DEADLINE;
-                calls.extend(waiting.by_ref().take(3 * needed.saturating_sub(responsive.len())));
+                calls.extend(waiting.by_ref().take(3 * tally.lacking()));
             }
             Ok(None) | Err(_) => break,
         }
     }
-    (responsive.len() >= needed).then_some(highest)
+    tally
 }
 
 /// One validator's signed height. If that is above the tip it has been proved.
-async fn attestation(shared: &Arc<Shared>, member: &Validator, nonce: Nonce) -> Option<u64> {
+async fn attestation(shared: &Arc<Shared>, member: &Validator, nonce: Nonce) -> Option<Word> {
     let peer = member.state_address.to_string().parse().ok()?;
     if shared.avoided.lock().contains(&peer, Instant::now()) {
         return None;
@@ -122,5 +145,8 @@ async fn attestation(shared: &Arc<Shared>, member: &Validator, nonce: Nonce) -> 
     }
     let key = PublicKey::from_bytes(&member.mesh_key.0).ok()?;
     let signed = statement(shared.genesis.chain_id(), &nonce, height);
-    key.verify(NAMESPACE, &signed, reply.signature.as_ref()?).then_some(height)
+    let signature = reply.signature.as_ref()?;
+    let blank =
+        [false, true].into_iter().find(|&it| key.verify(namespace(it), &signed, signature))?;
+    Some(Word { height, blank })
 }

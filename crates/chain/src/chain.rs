@@ -22,7 +22,9 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Absent, AddError, Conflict, OpenError,
     archive::Archive,
-    attest, follow,
+    attest,
+    blank::Blank,
+    follow,
     freshness::Freshness,
     history,
     lineage::Lineage,
@@ -82,6 +84,7 @@ impl Chain {
             keep_blocks,
             network,
             archive,
+            blank: Blank::open(&dir, tip.is_some()).map_err(disk)?,
             writes: Arc::new(Semaphore::new(WRITES)),
             saved_handovers: Mutex::new(lineage.since(0).len()),
             verified: Mutex::new(tip.as_ref().map(Tip::certified)),
@@ -104,7 +107,18 @@ impl Chain {
         let chain = Self { shared, backfill, runtime: Handle::current(), closed };
         chain.spawn(follow::run(chain.shared.clone()));
         chain.spawn(attest::run(chain.shared.clone()));
+        let this = chain.clone();
+        chain.spawn(async move {
+            this.caught_up().await;
+            this.shared.blocking(|shared| shared.blank.clear()).await;
+        });
         Ok(chain)
+    }
+
+    /// Says that this node holds the state of genesis. So if it has no blocks, that is not because
+    /// its disk was wiped, and its word that the chain has not begun counts.
+    pub async fn holds_genesis(&self) {
+        self.shared.blocking(|shared| shared.blank.clear()).await;
     }
 
     /// Takes a block that consensus has made final, with its own certificate if it has one. It is

@@ -6,13 +6,14 @@
 //! else. `docs/network.md` describes the protocol.
 //!
 //! The decisions are plain structs that are told the time: `round` (whom to ask for the next
-//! block), `freshness` (whether the tip is current), `lineage` (who signs) and `limits` (whom to
-//! serve). `follow`, `attest`, `history` and `serve` drive them, and `archive` is the disk.
+//! block), `freshness` and `tally` (whether the tip is current), `lineage` (who signs) and `limits`
+//! (whom to serve). `follow`, `attest`, `history` and `serve` drive them, and `archive` is the disk.
 
 #[cfg(feature = "adversary")]
 mod adversary;
 mod archive;
 mod attest;
+mod blank;
 mod chain;
 mod error;
 mod follow;
@@ -27,6 +28,7 @@ mod record;
 mod round;
 mod serve;
 mod shared;
+mod tally;
 mod wire;
 
 #[cfg(feature = "adversary")]

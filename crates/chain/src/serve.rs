@@ -12,6 +12,7 @@ use crate::{
     attest,
     limits::{LONG_POLL, Pacer, Relay},
     shared::Shared,
+    tally::Word,
     wire::{
         self, BLOCK_BYTES, BLOCKS, BlocksRequest, HANDOVER_BYTES, HEAD, HeadReply, HeadRequest,
         MAX_BLOCKS, MAX_HANDOVERS, Slot, Want,
@@ -92,6 +93,8 @@ impl Server {
 
     fn head_now(&self, request: HeadRequest, slot: Slot, with_blocks: bool) -> HeadReply {
         let (shared, HeadRequest { epoch, after, want }) = (&self.shared, request);
+        // Read before the tip, so that it never vouches for an earlier one.
+        let blank = shared.blank.is_set();
         let tip = shared.tip.borrow().clone();
         let mut reply = HeadReply {
             slot,
@@ -109,8 +112,8 @@ impl Server {
         #[cfg(feature = "adversary")]
         shared.adversary.lock().spoil(&mut reply, tip, with_blocks);
         if let Want::Attestation(nonce) = want {
-            let chain = shared.genesis.chain_id();
-            reply.signature = Some(attest::sign(&shared.key, chain, &nonce, reply.height()));
+            let (chain, word) = (shared.genesis.chain_id(), Word { height: reply.height(), blank });
+            reply.signature = Some(attest::sign(&shared.key, chain, &nonce, word));
         }
         reply
     }

@@ -21,6 +21,7 @@ use tokio::{
 use crate::{
     Absent, Conflict,
     archive::{Archive, Lookup},
+    blank::Blank,
     freshness::Freshness,
     limits::Avoided,
     lineage::Lineage,
@@ -40,6 +41,7 @@ pub(crate) struct Shared {
     pub(crate) keep_blocks: Option<u64>,
     pub(crate) network: Network,
     pub(crate) archive: Archive,
+    pub(crate) blank: Blank,
     pub(crate) writes: Arc<Semaphore>,
     /// How many handovers are on disk. Held while they are written.
     pub(crate) saved_handovers: Mutex<usize>,

@@ -75,6 +75,9 @@ impl Node {
         #[cfg(feature = "adversary")]
         chain.misbehave(options.false_heads());
         let store = open_store(&home).await?;
+        if store.head().is_some_and(|head| head.height() == 0) {
+            chain.holds_genesis().await;
+        }
 
         let serving = ServerConfig {
             #[cfg(feature = "adversary")]

@@ -14,7 +14,7 @@ const FORGE: Misbehave = Misbehave { stale_head: false, forge_head: true, share:
 #[tokio::test]
 async fn validators_at_genesis_are_current_only_together() {
     let mut world = World::new();
-    let pair = [0, 1].map(|index| world.start(index, Options::default()));
+    let pair = [world.start_founder(0).await, world.start_founder(1).await];
     sleep(Duration::from_secs(3)).await;
     assert!(pair.iter().all(|node| !node.chain.is_current()), "one other may be the liar");
 
@@ -24,6 +24,38 @@ async fn validators_at_genesis_are_current_only_together() {
     let [alone, other] = pair;
     drop((other, third));
     eventually(async || !alone.chain.is_current()).await;
+}
+
+#[tokio::test]
+async fn wiped_founders_do_not_assure_each_other_that_the_chain_has_not_begun() {
+    let mut world = World::new();
+    let wiped = [0, 1, 2].map(|index| world.start(index, Options::default()));
+    sleep(Duration::from_secs(3)).await;
+    assert!(wiped.iter().all(|node| !node.chain.is_current()));
+
+    // With this one they are a new network, and all that it has.
+    let _founder = world.start_founder(3).await;
+    eventually(async || wiped.iter().all(|node| node.chain.is_current())).await;
+}
+
+#[tokio::test]
+async fn wiped_founders_do_not_take_a_sleepers_head_for_the_newest_even_after_a_restart() {
+    let mut world = World::new();
+    world.grow(3);
+    let sleeper = world.start_full(3).await;
+    world.change(Action::Add(testing::candidate(4)));
+
+    let mut wiped = Vec::new();
+    for index in 0..3 {
+        let elsewhere = world.start(FOLLOWER + index, via(&[&sleeper]));
+        elsewhere.add(&world.tips[..3]).await;
+        let options = Options { dir: Some(elsewhere.stop()), ..Options::default() };
+        wiped.push(world.start(index, options));
+    }
+    sleep(Duration::from_secs(3)).await;
+    for node in wiped.iter().chain([&sleeper]) {
+        assert_eq!((node.height(), node.chain.is_current()), (3, false));
+    }
 }
 
 #[tokio::test]

@@ -112,9 +112,16 @@ impl World {
         Node { chain: Chain::open(config, network.clone()).unwrap(), network, dir }
     }
 
+    /// Starts a node that began with the state of genesis, and has no block yet.
+    pub async fn start_founder(&mut self, index: usize) -> Node {
+        let node = self.start(index, Options::default());
+        node.chain.holds_genesis().await;
+        node
+    }
+
     /// Starts a node that has every block so far.
     pub async fn start_full(&mut self, index: usize) -> Node {
-        let node = self.start(index, Options::default());
+        let node = self.start_founder(index).await;
         node.add(&self.tips).await;
         node
     }
