@@ -21,6 +21,7 @@ pub trait Application: Send + Sync + 'static {
     ///
     /// Returning a block vouches for it as [`Verdict::Valid`] does. The call comes ahead of the
     /// block's time, by about twice what the last one took, so return as soon as the block is ready.
+    /// `parent` may not be notarized yet, and then the block may never be used.
     fn propose(
         &self,
         parent: Arc<Block>,
@@ -50,9 +51,6 @@ pub trait Application: Send + Sync + 'static {
         block: Arc<Block>,
         certificate: Option<Certificate>,
     ) -> impl Future<Output = ()> + Send;
-
-    /// This node leads the view after the one that has just begun.
-    fn turn_coming(&self, _turn: Turn) {}
 
     /// Something happened that clients may watch.
     fn observe(&self, event: Event);

@@ -88,12 +88,14 @@ impl Automaton for Adapter {
         }
         let review = self.reviews.of(&self.roster, context.round, commitment);
         let (guard, roster) = (self.reviews.guard.clone(), self.roster.clone());
+        let proposer = self.proposer.clone();
         answer(async move {
             let Some(review) = review else { return pending().await };
             let Some(valid) = review.verdict().await else { return pending().await };
             // The engine would not ask for a refused signature again.
             let may_vote = |allowance| !valid || allowance == Allowance::Everything;
             guard.wait_for(context.round, roster.voters(), may_vote).await;
+            proposer.executed(context.round, commitment);
             Some(valid)
         })
     }
@@ -102,10 +104,12 @@ impl Automaton for Adapter {
 impl CertifiableAutomaton for Adapter {
     async fn certify(&mut self, round: Round, commitment: Commitment) -> oneshot::Receiver<bool> {
         let (reviews, roster) = (self.reviews.clone(), self.roster.clone());
+        let proposer = self.proposer.clone();
         answer(async move {
             // A review may have been given up just before the notarization arrived.
             while let Some(review) = reviews.of(&roster, round, commitment) {
                 if let Some(valid) = review.verdict().await {
+                    proposer.executed(round, commitment);
                     return Some(valid);
                 }
             }

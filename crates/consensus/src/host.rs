@@ -9,7 +9,7 @@ use futures::{FutureExt, future::BoxFuture};
 use kestrel_ledger::{Block, Certificate, ValidatorSet};
 use tokio::{runtime, task::JoinSet};
 
-use crate::{Ancestors, Application, Event, Slot, Turn, Verdict};
+use crate::{Ancestors, Application, Event, Slot, Verdict};
 
 type Call<T> = BoxFuture<'static, T>;
 
@@ -19,7 +19,6 @@ pub(crate) trait Host: Send + Sync {
     fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Call<Option<Block>>;
     fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Call<Verdict>;
     fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) -> Call<()>;
-    fn turn_coming(&self, turn: Turn);
     fn observe(&self, event: Event);
 }
 
@@ -67,11 +66,6 @@ impl<A: Application> Host for Hosted<A> {
 
     fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) -> Call<()> {
         self.call(|node| async move { node.finalized(block, certificate).await })
-    }
-
-    fn turn_coming(&self, turn: Turn) {
-        let _node = self.runtime.enter();
-        self.application.turn_coming(turn);
     }
 
     fn observe(&self, event: Event) {

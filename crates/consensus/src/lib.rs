@@ -33,6 +33,7 @@ mod blocks;
 mod clock;
 mod config;
 mod damage;
+mod drafter;
 mod epochs;
 mod fence;
 #[cfg(feature = "fuzzing")]

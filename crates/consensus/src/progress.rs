@@ -13,14 +13,13 @@ use commonware_consensus::{
 use kestrel_ledger::engine::Commitment;
 use tokio::sync::watch;
 
-use crate::{guard::Guarded, handle::Status, host::Host, roster::Roster};
+use crate::{guard::Guarded, handle::Status, roster::Roster};
 
 pub(crate) type Entry = Certificate<Guarded, Commitment>;
 
 pub(crate) struct Progress {
     state: watch::Sender<State>,
     status: Arc<Status>,
-    host: Arc<dyn Host>,
 }
 
 pub(crate) struct State {
@@ -34,7 +33,7 @@ pub(crate) struct State {
 }
 
 impl Progress {
-    pub fn new(status: Arc<Status>, host: Arc<dyn Host>) -> Self {
+    pub fn new(status: Arc<Status>) -> Self {
         let state = State {
             round: Round::zero(),
             finalized: Round::zero(),
@@ -43,7 +42,7 @@ impl Progress {
             entered: Instant::now(),
             previous_view_took: Duration::ZERO,
         };
-        Self { state: watch::Sender::new(state), status, host }
+        Self { state: watch::Sender::new(state), status }
     }
 
     pub fn current(&self) -> Option<(Roster, Round)> {
@@ -106,9 +105,5 @@ impl Progress {
 
     fn announce(&self, roster: &Roster, view: u64) {
         self.status.turn.send_replace(roster.me().map(|_| roster.turn(view)));
-        let next = roster.turn(view + 1);
-        if roster.me() == Some(next.leader) {
-            self.host.turn_coming(next);
-        }
     }
 }

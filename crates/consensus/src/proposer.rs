@@ -3,26 +3,27 @@
 //! The block is built, cut into shards and synced *before* it is due, so that at its time only the
 //! sending is left. A leader that cannot propose passes at once, which the others follow.
 
-use std::{
-    cmp::Ordering,
-    sync::Arc,
-    time::{Instant, SystemTime},
-};
+use std::{cmp::Ordering, sync::Arc, time::Instant};
 
 use commonware_consensus::types::Round;
 use commonware_cryptography::Committable;
-use commonware_utils::SystemTimeExt;
 use kestrel_ledger::engine::{Commitment, Context};
 use parking_lot::Mutex;
 use tokio::{sync::watch, time::sleep_until};
 
 use crate::{
-    Slot, blocks::Coded, fence::Allowance, guard::Executed, review::Reviews, roster::Roster,
+    blocks::Coded,
+    drafter::{Draft, Drafter},
+    fence::Allowance,
+    guard::Executed,
+    review::Reviews,
+    roster::Roster,
 };
 
 pub(crate) struct Proposer {
     reviews: Arc<Reviews>,
     roster: Roster,
+    drafter: Drafter,
     /// Built, and waiting for the engine to accept it.
     ready: Mutex<Option<Coded>>,
     /// The latest of our turns that validators have timed out in, and how many have.
@@ -32,6 +33,7 @@ pub(crate) struct Proposer {
 impl Proposer {
     pub fn new(reviews: Arc<Reviews>, roster: Roster) -> Self {
         Self {
+            drafter: Drafter::new(reviews.clone(), roster.clone()),
             reviews,
             roster,
             ready: Mutex::new(None),
@@ -85,41 +87,32 @@ impl Proposer {
         let parent_round = Round::new(round.epoch(), parent_view);
         let parent = blocks.notarized(parent_round, parent_commitment).await?;
         let height = parent.inner().height();
-        let due = pace.lock().due(height, Instant::now());
         if height == epochs.last(round.epoch().get()) {
             // The epoch ends when this block is final, which normally happens during the wait.
+            let due = pace.lock().due(height, Instant::now());
             sleep_until(due.max(entered + timing.retry()).into()).await;
             let review = self.reviews.of(&self.roster, round, parent_commitment)?;
             return review.verdict().await?.then_some(parent_commitment);
         }
 
-        let head_start = pace.lock().build_time();
-        sleep_until(due.checked_sub(head_start).unwrap_or(entered).into()).await;
-        let wait = due.saturating_duration_since(Instant::now());
-        let slot = Slot {
-            context,
-            set: self.roster.set.clone(),
-            timestamp: (SystemTime::now() + wait).epoch_millis(),
-            room: pace.lock().room(due),
-            deadline: due.max(entered + timing.build()),
-        };
-        let block = self.build(&parent, slot).await?;
+        let Draft { block, due, took } = self.drafter.finish(context, parent).await?;
+        // The application computed this root in building the block.
+        let (root, drafted) = (block.inner().header().state_root, Instant::now());
+        guard.admit(Executed::new(&blocks.store(round, block.clone()).await?, root)?);
+        pace.lock().built_in(took + drafted.elapsed());
         let commitment = block.commitment();
         *self.ready.lock() = Some(block);
         sleep_until(due.into()).await;
         Some(commitment)
     }
 
-    async fn build(&self, parent: &Coded, slot: Slot) -> Option<Coded> {
-        let Reviews { host, blocks, guard, pace, .. } = &*self.reviews;
-        let (began, round, parent) = (Instant::now(), slot.context.round, parent.inner_shared());
-        let block = host.propose(parent.clone(), blocks.ancestors_of(parent), slot).await?;
-        // The application computed this root in building the block.
-        let root = block.header().state_root;
-        let block = blocks.encode(block, &self.roster.set).await;
-        guard.admit(Executed::new(&blocks.store(round, block.clone()).await?, root)?);
-        pace.lock().built_in(began.elapsed());
-        Some(block)
+    /// Tells of a proposal that this node has found valid, and may be the next to build on.
+    pub fn executed(&self, round: Round, commitment: Commitment) {
+        if self.reviews.guard.allowance(round, self.roster.voters()) == Allowance::Everything
+            && let Some(block) = self.reviews.valid_block(round, commitment)
+        {
+            self.drafter.executed(round, block);
+        }
     }
 
     /// Sends the block that `propose` named. A block proposed again is with everyone already.

@@ -7,7 +7,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -28,7 +28,7 @@ use tokio::{
 
 use crate::{
     Event, Verdict,
-    blocks::Blocks,
+    blocks::{Blocks, Coded},
     config::Timing,
     fence::Allowance,
     guard::{Executed, Guard},
@@ -63,6 +63,8 @@ pub(crate) struct Review {
     stage: watch::Sender<Stage>,
     /// The proposal as a quorum signed it.
     notarized: watch::Sender<Option<Proposal>>,
+    /// Set once its shards have made one.
+    block: OnceLock<Coded>,
     /// Why there is no vote yet.
     obstacle: Mutex<String>,
 }
@@ -83,6 +85,7 @@ impl Review {
             seen: Instant::now(),
             stage: watch::Sender::new(stage),
             notarized: watch::Sender::new(None),
+            block: OnceLock::new(),
             obstacle: Mutex::new("the block did not arrive".into()),
         })
     }
@@ -145,6 +148,12 @@ impl Reviews {
         self.pace.lock().saw(height, review.seen);
         self.open.lock().insert((round, commitment), review);
         self.announce(round, commitment, Some(height));
+    }
+
+    /// The block of another's proposal, if its review has found it valid.
+    pub fn valid_block(&self, round: Round, commitment: Commitment) -> Option<Coded> {
+        let review = self.open.lock().get(&(round, commitment))?.clone();
+        review.block.get().filter(|_| *review.stage.borrow() == Stage::Valid).cloned()
     }
 
     /// Waits a little for a running execution of `block`, so that the node need not begin another.
@@ -237,7 +246,7 @@ impl Reviews {
             never = fall_back => never,
         };
         let coded = coded.ok_or(Refusal::Unknown("its shards do not make a block"))?;
-        let block = coded.inner_shared();
+        let block = review.block.get_or_init(|| coded.clone()).inner_shared();
         self.check_round(&block, round)?;
 
         let execute = async {

@@ -47,7 +47,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
     let marks = Arc::new(Marks::new(context.child("marks")));
     damage::set_aside(&config.directory, &marks).await?;
     let guard = Arc::new(Guard::new(me.clone(), marks.highest().await?));
-    let progress = Arc::new(Progress::new(status.clone(), host.clone()));
+    let progress = Arc::new(Progress::new(status.clone()));
     let (members, schemes) = (Members::default(), Schemes::default());
     let cache = CacheRef::new(page_size(4096), NZUsize!(256));
     let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);

@@ -120,7 +120,6 @@ impl Node {
             mempool: mempool.clone(),
             api: self.api.clone(),
             duty: duty.clone(),
-            runtime: tokio::runtime::Handle::current(),
             #[cfg(feature = "adversary")]
             bad_roots: self.options.bad_roots(),
         };

@@ -4,13 +4,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kestrel_chain::AddError;
-use kestrel_consensus::{Ancestors, Application, Event, Slot, Step, Turn, Verdict};
+use kestrel_consensus::{Ancestors, Application, Event, Slot, Step, Verdict};
 use kestrel_ledger::{Block, Certificate, Draft, Genesis, Transfer, ValidatorSet};
 use kestrel_mempool::Mempool;
 use kestrel_store::Version;
 use kestrel_sync::{Priority, Unavailable};
 use kestrel_trie::{Fragment, Position};
-use tokio::runtime;
 use tracing::{debug, warn};
 
 use crate::duty::Duty;
@@ -21,9 +20,6 @@ use crate::state::{Failure, State, blocking};
 const BUILD_TIME: Duration = Duration::from_millis(150);
 /// A proposer waits so long for accounts. The transfers that lack theirs go in a later block.
 const ACCOUNTS_TIME: Duration = Duration::from_millis(500);
-/// With so many transfers waiting, to fetch and store their accounts ahead of a turn would delay the
-/// votes on the blocks before it, which take most of them anyway.
-const MOST_PREFETCHED: usize = 8000;
 const RETRY_ARCHIVE: Duration = Duration::from_secs(1);
 
 pub struct Validator {
@@ -32,7 +28,6 @@ pub struct Validator {
     pub mempool: Mempool,
     pub api: Api,
     pub duty: Arc<Duty>,
-    pub runtime: runtime::Handle,
     /// The share of proposals that get a wrong root.
     #[cfg(feature = "adversary")]
     pub bad_roots: f64,
@@ -164,24 +159,6 @@ impl Application for Validator {
             }
             tokio::time::sleep(RETRY_ARCHIVE).await;
         }
-    }
-
-    /// Fetches the accounts of the transfers that wait, so that the turn finds them in the store.
-    fn turn_coming(&self, _: Turn) {
-        let Some(head) = self.state.head().filter(|_| !self.state.store.is_complete()) else {
-            return;
-        };
-        let (syncer, mempool) = (self.state.syncer.clone(), self.mempool.clone());
-        let most = self.affordable();
-        self.runtime.spawn(async move {
-            let keys = blocking(move || {
-                let waiting = mempool.candidates(most.min(MOST_PREFETCHED));
-                kestrel_ledger::keys(if waiting.len() < MOST_PREFETCHED { &waiting } else { &[] })
-            })
-            .await;
-            let deadline = Instant::now() + ACCOUNTS_TIME;
-            drop(syncer.load(&head, &keys, Priority::Prefetch, deadline).await);
-        });
     }
 
     fn observe(&self, event: Event) {

@@ -79,6 +79,7 @@ impl Application for TestNode {
         let block = Block::child(parent.header(), &slot.set, &self.genesis, draft);
         let mut log = self.record.lock();
         log.executed.insert((self.index, block.digest()));
+        log.built_on.push(parent.digest());
         log.wrong.extend(lies.then(|| block.digest()));
         Some(block)
     }

@@ -73,6 +73,23 @@ async fn a_quorum_that_lacks_data_halts_rather_than_guesses() {
 }
 
 #[tokio::test]
+async fn a_leader_builds_before_its_parent_is_notarized_and_starts_over_if_it_never_is() {
+    let network = running(7, 1000).await;
+    // Too many for a quorum, and too few to keep all the other leaders apart.
+    (4..7).for_each(|node| network.behaviour(node).lacks_data.store(true, SeqCst));
+    let built = network.record.lock().built_on.len();
+    network
+        .until("a child of a block without a quorum", |log| {
+            let votes = |parent| log.notarized.keys().filter(|(_, block)| block == parent).count();
+            log.built_on[built..].iter().any(|parent| votes(parent) == 4)
+        })
+        .await;
+    sleep(BLOCK_TIME * 5).await;
+    (4..7).for_each(|node| network.behaviour(node).lacks_data.store(false, SeqCst));
+    network.blocks(3).await;
+}
+
+#[tokio::test]
 async fn a_chain_too_slow_for_full_blocks_goes_on_with_smaller_ones() {
     let network = running(4, 1000).await;
     (0..4).for_each(|node| network.behaviour(node).is_swamped.store(true, SeqCst));

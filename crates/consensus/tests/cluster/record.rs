@@ -19,6 +19,8 @@ pub struct Log {
     /// The highest block that consensus gave each node.
     pub delivered: HashMap<usize, u64>,
     pub executed: HashSet<(usize, Digest)>,
+    /// The parents of the blocks that leaders have built.
+    pub built_on: Vec<Digest>,
     pub notarized: HashMap<(usize, Digest), Instant>,
     /// By node, epoch, view, and whether it is the first vote. `None` is a `nullify`.
     pub votes: HashMap<(usize, u64, u64, bool), Option<Digest>>,
@@ -42,6 +44,7 @@ impl Record {
             finals: BTreeMap::new(),
             delivered: HashMap::new(),
             executed: HashSet::new(),
+            built_on: Vec::new(),
             notarized: HashMap::new(),
             votes: HashMap::new(),
             finalize_sent: HashSet::new(),

@@ -100,7 +100,7 @@ impl State {
         self.runs.lock().insert(block, std::future::ready(Ok(state)).boxed().shared());
     }
 
-    /// The state after a block that a quorum has notarized, executing whichever of it and its
+    /// The state after a block that this node or a quorum has found valid, executing whichever of it and its
     /// `ancestors` are not final yet.
     pub async fn after(
         self: &Arc<Self>,
