@@ -11,8 +11,8 @@ use crate::{Fragment, Hash, Key, Leaf, Node, Position, View};
 /// panics.
 pub struct Builder {
     position: Position,
-    slots: Vec<Slot>,
-    leaves: Vec<Leaf>,
+    pub(crate) slots: Vec<Slot>,
+    pub(crate) leaves: Vec<Leaf>,
 }
 
 impl Builder {
@@ -29,8 +29,14 @@ impl Builder {
     /// Pushes a copy of all that `node` reveals.
     #[inline]
     pub fn push(&mut self, node: Node<'_>) {
-        self.slots.extend_from_slice(node.slots);
-        self.leaves.extend_from_slice(node.leaves);
+        // Most are stubs, which are not worth a call to copy.
+        match (node.slots, node.leaves) {
+            ([slot], []) => self.slots.push(*slot),
+            (slots, leaves) => {
+                self.slots.extend_from_slice(slots);
+                self.leaves.extend_from_slice(leaves);
+            }
+        }
     }
 
     /// Pushes a stub, or the empty subtree for [`Hash::EMPTY`].
@@ -93,26 +99,6 @@ impl Builder {
         let top = self.slots.last().map(|slot| slot.nodes as usize);
         assert_eq!(top, Some(self.slots.len()), "a fragment has one top node");
         Fragment { position: self.position, slots: self.slots, leaves: self.leaves }
-    }
-
-    #[inline]
-    pub(crate) fn push_leaf(&mut self, leaf: Leaf) {
-        self.slots.push(Slot { hash: Hash::of_leaf(&leaf), nodes: 1, leaves: 1, stubs: 0 });
-        self.leaves.push(leaf);
-    }
-
-    /// Pushes the subtree at `depth` that holds these sorted, distinct leaves.
-    pub(crate) fn push_leaves(&mut self, leaves: &[Leaf], depth: usize) {
-        match leaves {
-            [] => self.push_hash(Hash::EMPTY),
-            [leaf] => self.push_leaf(*leaf),
-            _ => {
-                let (left, right) = split(leaves, depth);
-                self.push_leaves(left, depth + 1);
-                self.push_leaves(right, depth + 1);
-                self.join();
-            }
-        }
     }
 
     #[inline]

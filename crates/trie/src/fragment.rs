@@ -7,6 +7,7 @@
 use std::fmt;
 
 use crate::leaf::in_key_order;
+use crate::waves::Waves;
 use crate::{Builder, Hash, Leaf, NodeId, Position, Side};
 
 /// A node's hash, and what its subtree reveals.
@@ -50,9 +51,9 @@ impl Fragment {
             return Err(OutsidePosition(position));
         }
         // Random keys make 2.9 nodes a leaf, empty ones included.
-        let mut builder = Builder::with_capacity(position, 3 * leaves.len() + 1, leaves.len());
-        builder.push_leaves(&leaves, position.depth());
-        Ok(builder.finish())
+        let mut waves = Waves::new(position, 3 * leaves.len() + 1, leaves.len());
+        waves.push_leaves(&leaves, position.depth());
+        Ok(waves.finish().finish())
     }
 
     /// Its top node's position and hash.

@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use commonware_cryptography::{Hasher, Sha256};
+use commonware_parallel::Sequential;
 use sha2::block_api::compress256;
 
 use crate::Leaf;
@@ -26,6 +28,45 @@ impl Hash {
     /// SHA-256 of `0x01` and the two children's hashes.
     pub fn of_branch(left: &Self, right: &Self) -> Self {
         sha256(BRANCH_DOMAIN, &left.0, &right.0)
+    }
+}
+
+/// What a node's hash is taken of.
+#[derive(Clone, Copy)]
+pub(crate) struct Preimage {
+    bytes: [u8; 65],
+    length: u8,
+}
+
+impl Preimage {
+    #[inline]
+    pub fn of_leaf(leaf: &Leaf) -> Self {
+        Self::new(LEAF_DOMAIN, &leaf.key.0, leaf.value.padded(), leaf.value.as_bytes().len())
+    }
+
+    #[inline]
+    pub fn of_branch(left: &Hash, right: &Hash) -> Self {
+        Self::new(BRANCH_DOMAIN, &left.0, &right.0, 32)
+    }
+
+    #[inline]
+    fn new(domain: u8, first: &[u8; 32], second: &[u8; 32], used: usize) -> Self {
+        let mut bytes = [domain; 65];
+        bytes[1..33].copy_from_slice(first);
+        bytes[33..].copy_from_slice(second);
+        Self { bytes, length: 33 + used as u8 }
+    }
+
+    /// Neighbours of one length are hashed sixteen at a time, where the processor can.
+    pub fn hash_all(preimages: &[Self]) -> impl Iterator<Item = Hash> + use<> {
+        Sha256::hash_many(preimages, &Sequential).into_iter().map(|digest| Hash(digest.0))
+    }
+}
+
+impl AsRef<[u8]> for Preimage {
+    #[inline]
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes[..usize::from(self.length)]
     }
 }
 

@@ -1,6 +1,7 @@
 //! What the trie holds.
 
 use std::borrow::Cow;
+use std::cmp::Ordering;
 use std::fmt;
 
 use sha2::{Digest, Sha256};
@@ -8,7 +9,7 @@ use sha2::{Digest, Sha256};
 use crate::Side;
 
 /// A leaf's path: its bits, most significant first, choose left (0) or right (1).
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Key(pub [u8; 32]);
 
 impl Key {
@@ -21,6 +22,22 @@ impl Key {
     #[inline]
     pub fn side(&self, depth: usize) -> Side {
         if self.0[depth / 8] & (0x80 >> (depth % 8)) == 0 { Side::Left } else { Side::Right }
+    }
+}
+
+/// The order of the bytes. The first eight nearly always settle it, without a call to `memcmp`.
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let start = |key: &Self| u64::from_be_bytes(key.0.as_chunks().0[0]);
+        start(self).cmp(&start(other)).then_with(|| self.0.cmp(&other.0))
+    }
+}
+
+impl PartialOrd for Key {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 
@@ -47,6 +64,11 @@ impl Value {
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.bytes[..usize::from(self.len)]
+    }
+
+    #[inline]
+    pub(crate) fn padded(&self) -> &[u8; Self::MAX_LEN] {
+        &self.bytes
     }
 }
 
@@ -85,7 +107,11 @@ pub(crate) fn in_key_order<T: AsRef<Key> + Copy>(items: &[T]) -> Cow<'_, [T]> {
 /// Divides sorted items that all pass through one branch at `depth` between its children.
 #[inline]
 pub(crate) fn split<T: AsRef<Key>>(sorted: &[T], depth: usize) -> (&[T], &[T]) {
-    sorted.split_at(sorted.partition_point(|item| item.as_ref().side(depth) == Side::Left))
+    let goes_left = |item: &T| item.as_ref().side(depth) == Side::Left;
+    match sorted {
+        [only] => sorted.split_at(usize::from(goes_left(only))),
+        _ => sorted.split_at(sorted.partition_point(goes_left)),
+    }
 }
 
 impl fmt::Debug for Key {

@@ -28,6 +28,7 @@
 
 mod builder;
 mod codec;
+mod decode;
 mod fragment;
 mod hash;
 mod leaf;
@@ -36,6 +37,8 @@ mod position;
 mod read;
 pub mod stream;
 mod update;
+mod verify;
+mod waves;
 
 pub use builder::Builder;
 pub use codec::{MAX_NODES, VerifyError};
@@ -45,3 +48,4 @@ pub use leaf::{Key, Leaf, Value};
 pub use position::{NodeId, Position, Side};
 pub use read::{Hole, Holes, Lookup};
 pub use update::Update;
+pub use verify::{Forest, Verifier};

@@ -20,13 +20,13 @@ pub enum Side {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Position {
     /// Zero from `depth` on.
-    bits: [u8; 32],
+    bits: Key,
     depth: u16,
 }
 
 impl Position {
     /// The top of the trie.
-    pub const ROOT: Self = Self { bits: [0; 32], depth: 0 };
+    pub const ROOT: Self = Self { bits: Key([0; 32]), depth: 0 };
     /// Only a leaf can be this deep.
     pub const MAX_DEPTH: usize = 256;
 
@@ -42,7 +42,7 @@ impl Position {
             *partial &= !(0xff >> (depth % 8));
             rest.fill(0);
         }
-        Self { bits, depth: depth as u16 }
+        Self { bits: Key(bits), depth: depth as u16 }
     }
 
     /// Reads what [`Self::prefix`] and [`Self::depth`] gave. `None` for any other bytes.
@@ -52,12 +52,12 @@ impl Position {
         }
         let mut key = Key([0; 32]);
         key.0[..prefix.len()].copy_from_slice(prefix);
-        Some(Self::of(&key, depth)).filter(|position| position.bits == key.0)
+        Some(Self::of(&key, depth)).filter(|position| position.bits == key)
     }
 
     /// The path's bits, padded with zeros to a whole byte.
     pub fn prefix(&self) -> &[u8] {
-        &self.bits[..self.depth().div_ceil(8)]
+        &self.bits.0[..self.depth().div_ceil(8)]
     }
 
     /// How many steps it is from the root.
@@ -69,7 +69,7 @@ impl Position {
     /// The least key below it.
     #[inline]
     pub fn first_key(&self) -> Key {
-        Key(self.bits)
+        self.bits
     }
 
     /// One step down.
@@ -80,7 +80,7 @@ impl Position {
     #[must_use]
     pub fn child(mut self, side: Side) -> Self {
         let depth = self.depth();
-        self.bits[depth / 8] |= u8::from(side == Side::Right) << (7 - depth % 8);
+        self.bits.0[depth / 8] |= u8::from(side == Side::Right) << (7 - depth % 8);
         self.depth += 1;
         self
     }
@@ -107,8 +107,8 @@ impl Position {
     #[inline]
     pub fn covers(&self, key: &Key) -> bool {
         let (whole, rest) = (self.depth() / 8, self.depth() % 8);
-        self.bits[..whole] == key.0[..whole]
-            && (rest == 0 || (self.bits[whole] ^ key.0[whole]) >> (8 - rest) == 0)
+        self.bits.0[..whole] == key.0[..whole]
+            && (rest == 0 || (self.bits.0[whole] ^ key.0[whole]) >> (8 - rest) == 0)
     }
 
     /// Whether `other` is this position or below it.
@@ -118,7 +118,7 @@ impl Position {
 
     /// The part of `sorted` that this position covers.
     pub fn select<'a, T: AsRef<Key>>(&self, sorted: &'a [T]) -> &'a [T] {
-        let rest = &sorted[sorted.partition_point(|item| item.as_ref().0 < self.bits)..];
+        let rest = &sorted[sorted.partition_point(|item| *item.as_ref() < self.bits)..];
         &rest[..rest.partition_point(|item| self.covers(item.as_ref()))]
     }
 

@@ -2,7 +2,8 @@
 
 use std::num::NonZeroUsize;
 
-use crate::{Builder, Fragment, Hash, Key, Leaf, Position, Side};
+use crate::waves::{Wave, Waves};
+use crate::{Fragment, Hash, Key, Leaf, Position, Side};
 
 /// How the trie is cut into the pieces that [`build`] hands out. The root does not depend on it.
 #[derive(Clone, Copy, Debug)]
@@ -48,47 +49,44 @@ struct Stream<I, F> {
 
 impl<I: Iterator<Item = Leaf>, E, F: FnMut(Fragment) -> Result<(), E>> Stream<I, F> {
     fn piece(&mut self, position: Position) -> Result<Hash, BuildError<E>> {
-        let mut builder = Builder::new(position);
-        if !self.take_whole(&mut builder, position, self.packing.bucket.get())? {
-            self.branch(&mut builder, position)?;
+        let mut waves = Waves::new(position, 0, 0);
+        if self.take_whole(&mut waves, position, self.packing.bucket.get())?.is_none() {
+            self.branch(&mut waves, position)?;
         }
-        let piece = builder.finish();
+        let piece = waves.finish().finish();
         let hash = piece.hash();
         (self.emit)(piece).map_err(BuildError::Emit)?;
         Ok(hash)
     }
 
-    fn branch(&mut self, builder: &mut Builder, position: Position) -> Result<(), BuildError<E>> {
-        for child in [position.child(Side::Left), position.child(Side::Right)] {
-            if self.take_whole(builder, child, 1)? {
-                continue;
+    fn branch(&mut self, waves: &mut Waves, position: Position) -> Result<Wave, BuildError<E>> {
+        let mut push = |child: Position| match self.take_whole(waves, child, 1)? {
+            Some(wave) => Ok(wave),
+            None if child.depth() % self.packing.levels == 0 => {
+                Ok(waves.push_hash(self.piece(child)?))
             }
-            if child.depth() % self.packing.levels == 0 {
-                builder.push_hash(self.piece(child)?);
-            } else {
-                self.branch(builder, child)?;
-            }
-        }
-        builder.join();
-        Ok(())
+            None => self.branch(waves, child),
+        };
+        let (left, right) = (push(position.child(Side::Left))?, push(position.child(Side::Right))?);
+        Ok(waves.join(left, right))
     }
 
     /// Pushes the subtree at `position`, unless it has more than `most` leaves.
     fn take_whole(
         &mut self,
-        builder: &mut Builder,
+        waves: &mut Waves,
         position: Position,
         most: usize,
-    ) -> Result<bool, BuildError<E>> {
+    ) -> Result<Option<Wave>, BuildError<E>> {
         self.read_ahead(most + 1)?;
         let ahead = &self.ahead[self.taken..];
         if ahead.get(most).is_some_and(|leaf| position.covers(&leaf.key)) {
-            return Ok(false);
+            return Ok(None);
         }
         let count = ahead.iter().take_while(|leaf| position.covers(&leaf.key)).count();
-        builder.push_leaves(&ahead[..count], position.depth());
+        let wave = waves.push_leaves(&ahead[..count], position.depth());
         self.taken += count;
-        Ok(true)
+        Ok(Some(wave))
     }
 
     fn read_ahead(&mut self, wanted: usize) -> Result<(), BuildError<E>> {

@@ -3,7 +3,8 @@
 use std::thread;
 
 use crate::leaf::{in_key_order, split};
-use crate::{Builder, Fragment, Holes, Leaf, Node, NodeId, Position, Side, View};
+use crate::waves::{Wave, Waves};
+use crate::{Fragment, Holes, Leaf, Node, NodeId, Position, Side, View};
 
 /// Fewer changes are not worth a thread, whose result must be copied once more.
 const CHANGES_A_THREAD: usize = 4000;
@@ -30,74 +31,73 @@ impl Fragment {
         let changes = in_key_order(changes);
         let inside = self.position.select(&changes).len();
         assert_eq!(inside, changes.len(), "a change is outside the fragment");
-        let (nodes, leaves) = (self.slots.len(), self.leaves.len());
-        // With room for the new leaves, since to grow would be to copy everything.
-        let mut builder = Builder::with_capacity(
-            self.position,
-            nodes + 3 * changes.len(),
-            leaves + changes.len(),
-        );
         let threads = match changes.len() / CHANGES_A_THREAD {
             0 | 1 => 1,
             most => most.min(thread::available_parallelism().map_or(1, usize::from)),
         };
-        match divide(&mut builder, self.root(), self.position, &changes, threads) {
-            Some(()) => Ok(Update { after: builder.finish(), before: self }),
+        match updated(self.root(), self.position, &changes, threads) {
+            Some(after) => Ok(Update { after, before: self }),
             None => Err(Holes(self.holes_of(&changes))),
         }
     }
 }
 
-/// [`apply`], with the right side on another thread for as long as there are `threads` to spare.
-fn divide(
-    builder: &mut Builder,
+fn updated(
     node: Node<'_>,
     position: Position,
     changes: &[Leaf],
     threads: usize,
-) -> Option<()> {
+) -> Option<Fragment> {
+    // With room for the new leaves, since to grow would be to copy everything.
+    let nodes = node.node_count() + 3 * changes.len();
+    let mut waves = Waves::new(position, nodes, node.leaves().len() + changes.len());
+    divide(&mut waves, node, position, changes, threads)?;
+    Some(waves.finish().finish())
+}
+
+/// [`apply`], with the right side on another thread for as long as there are `threads` to spare.
+fn divide(
+    waves: &mut Waves,
+    node: Node<'_>,
+    position: Position,
+    changes: &[Leaf],
+    threads: usize,
+) -> Option<Wave> {
     let (View::Branch(left, right), 2..) = (node.view(), threads) else {
-        return apply(builder, node, position.depth(), changes);
+        return apply(waves, node, position.depth(), changes);
     };
     let ((left_at, right_at), (left_changes, right_changes)) =
         (position.children(), position.split(changes));
-    let right_side = || {
-        let nodes = right.node_count() + 3 * right_changes.len();
-        let mut builder =
-            Builder::with_capacity(right_at, nodes, right.leaves().len() + right_changes.len());
-        divide(&mut builder, right, right_at, right_changes, threads / 2).map(|()| builder.finish())
-    };
-    let right = thread::scope(|scope| {
+    let right_side = || updated(right, right_at, right_changes, threads / 2);
+    let (left, right) = thread::scope(|scope| {
         let helper = thread::Builder::new().spawn_scoped(scope, right_side);
-        divide(builder, left, left_at, left_changes, threads / 2)?;
-        helper
-            .map_or_else(|_| right_side(), |helper| helper.join().expect("hashing does not panic"))
+        let left = divide(waves, left, left_at, left_changes, threads / 2);
+        let join = |helper: thread::ScopedJoinHandle<_>| helper.join().expect("it does not panic");
+        left.zip(helper.map_or_else(|_| right_side(), join))
     })?;
-    builder.push(right.root());
-    builder.join();
-    Some(())
+    let right = waves.push(right.root());
+    Some(waves.join(left, right))
 }
 
 /// Gives up at the first stub in the way.
-fn apply(builder: &mut Builder, node: Node<'_>, depth: usize, changes: &[Leaf]) -> Option<()> {
-    match node.view() {
-        _ if changes.is_empty() => builder.push(node),
+fn apply(waves: &mut Waves, node: Node<'_>, depth: usize, changes: &[Leaf]) -> Option<Wave> {
+    Some(match node.view() {
+        _ if changes.is_empty() => waves.push(node),
         View::Branch(left, right) => {
             let (left_changes, right_changes) = split(changes, depth);
-            apply(builder, left, depth + 1, left_changes)?;
-            apply(builder, right, depth + 1, right_changes)?;
-            builder.join();
+            let left = apply(waves, left, depth + 1, left_changes)?;
+            let right = apply(waves, right, depth + 1, right_changes)?;
+            waves.join(left, right)
         }
         View::Leaf(old) => match changes.binary_search_by_key(&old.key, |leaf| leaf.key) {
-            Ok(_) => builder.push_leaves(changes, depth),
+            Ok(_) => waves.push_leaves(changes, depth),
             Err(at) => {
-                builder.push_leaves(&[&changes[..at], &[*old], &changes[at..]].concat(), depth)
+                waves.push_leaves(&[&changes[..at], &[*old], &changes[at..]].concat(), depth)
             }
         },
-        View::Empty => builder.push_leaves(changes, depth),
+        View::Empty => waves.push_leaves(changes, depth),
         View::Stub => return None,
-    }
-    Some(())
+    })
 }
 
 impl Update {

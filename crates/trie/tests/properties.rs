@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::num::NonZeroUsize;
 
 use kestrel_trie::stream::{self, BuildError, Packing};
-use kestrel_trie::{Fragment, Hash, Key, Leaf, Lookup, NodeId, Position, Value, View};
+use kestrel_trie::{Fragment, Hash, Key, Leaf, Lookup, NodeId, Position, Value, Verifier, View};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use reference::Map;
@@ -64,7 +64,39 @@ fn node_ids(fragment: &Fragment) -> BTreeSet<NodeId> {
     ids
 }
 
+#[test]
+fn a_trie_too_large_to_be_hashed_at_once_has_the_same_root() {
+    let leaf = |n: u32, length: u32| Leaf {
+        key: Key::of(&n.to_le_bytes()),
+        value: Value::new(&vec![n as u8; length as usize % 33]).unwrap(),
+    };
+    let (full, mut map) = both(&Vec::from_iter((0..12_000).map(|n| leaf(n, n))));
+    assert_eq!(over_the_wire(&full).hash().0, reference::root(&map));
+    let changes = Vec::from_iter((6000..15_000).map(|n| leaf(n, n / 7)));
+    extend(&mut map, &changes);
+    assert_eq!(full.update(&changes).unwrap().after().hash().0, reference::root(&map));
+}
+
 proptest! {
+    #[test]
+    fn verifying_together_judges_each_as_if_alone(
+        all in leaves(150), asked in vec((key(), 0..6usize, proptest::option::of(any::<usize>())), 0..40),
+    ) {
+        let (full, mut verifier, mut verdicts) = (both(&all).0, Verifier::with_capacity(0), Vec::new());
+        for (key, depth, flip) in asked {
+            let Some(piece) = full.subtree(Position::of(&key, depth)) else { continue };
+            let mut bytes = piece.encode();
+            let bits = 8 * bytes.len();
+            flip.inspect(|bit| bytes[bit % bits / 8] ^= 1 << (bit % 8));
+            let alone = Fragment::verify_next(&mut &bytes[..], piece.id(), usize::MAX).ok();
+            verdicts.push((verifier.read(&mut &bytes[..], piece.id(), usize::MAX).ok(), alone));
+        }
+        let forest = verifier.finish();
+        for (number, alone) in verdicts {
+            prop_assert_eq!(number.and_then(|number| forest.fragment(number)), alone);
+        }
+    }
+
     #[test]
     fn witnesses_alone_reach_the_same_roots(first in leaves(150), blocks in vec(leaves(20), 1..12)) {
         let (mut full, mut map) = both(&first);

@@ -1,0 +1,172 @@
+//! Building first and hashing afterwards, so that many nodes can be hashed side by side.
+//!
+//! One hash after another, each waits for the last. Here new leaves are the first *wave*, and a
+//! branch is in the wave after its later child's, so no node of a wave needs another of it.
+//! Nodes leave this module only once all are hashed.
+
+use crate::fragment::Slot;
+use crate::hash::Preimage;
+use crate::leaf::split;
+use crate::{Builder, Hash, Leaf, Node, Position};
+
+/// Branches that may wait, which keeps them in the processor's cache until they are hashed.
+const MOST_WAITING: usize = 2048;
+/// Nodes hashed by one call.
+const STRIDE: usize = 64;
+/// A smaller wave is hashed one by one.
+const LEAST_WAVE: usize = 7;
+
+/// A subtree's hash is known once so many waves are done.
+#[derive(Clone, Copy)]
+pub(crate) struct Wave(u32);
+
+pub(crate) struct Waves {
+    builder: Builder,
+    /// The slot and the leaf of each that waits.
+    leaves: Vec<(u32, u32)>,
+    /// The wave and the slot of each that waits.
+    branches: Vec<(u32, u32)>,
+}
+
+impl Waves {
+    pub fn new(position: Position, nodes: usize, leaves: usize) -> Self {
+        let builder = Builder::with_capacity(position, nodes, leaves);
+        Self { builder, leaves: Vec::new(), branches: Vec::new() }
+    }
+
+    pub fn reserve(&mut self, nodes: usize, leaves: usize) {
+        self.builder.slots.reserve(nodes);
+        self.builder.leaves.reserve(leaves);
+    }
+
+    #[inline]
+    pub fn push(&mut self, node: Node<'_>) -> Wave {
+        self.builder.push(node);
+        Wave(0)
+    }
+
+    #[inline]
+    pub fn push_hash(&mut self, hash: Hash) -> Wave {
+        self.builder.push_hash(hash);
+        Wave(0)
+    }
+
+    #[inline]
+    pub fn push_leaf(&mut self, leaf: Leaf) -> Wave {
+        let Builder { slots, leaves, .. } = &mut self.builder;
+        self.leaves.push((slots.len() as u32, leaves.len() as u32));
+        slots.push(Slot { hash: Hash::EMPTY, nodes: 1, leaves: 1, stubs: 0 });
+        leaves.push(leaf);
+        Wave(0)
+    }
+
+    /// Pushes the subtree at `depth` that holds these sorted, distinct leaves.
+    pub fn push_leaves(&mut self, leaves: &[Leaf], depth: usize) -> Wave {
+        match leaves {
+            [] => self.push_hash(Hash::EMPTY),
+            [leaf] => self.push_leaf(*leaf),
+            _ => {
+                let (left, right) = split(leaves, depth);
+                let left = self.push_leaves(left, depth + 1);
+                let right = self.push_leaves(right, depth + 1);
+                self.join(left, right)
+            }
+        }
+    }
+
+    /// Replaces the top two subtrees, whose waves these are, by their branch.
+    #[inline]
+    pub fn join(&mut self, left: Wave, right: Wave) -> Wave {
+        let wave = left.0.max(right.0);
+        self.branches.push((wave, self.builder.slots.len() as u32));
+        self.builder.push_branch(Hash::EMPTY);
+        if self.branches.len() < MOST_WAITING {
+            return Wave(wave + 1);
+        }
+        self.hash();
+        Wave(0)
+    }
+
+    /// How many leaves and stubs the top subtree has.
+    #[inline]
+    pub fn top(&self) -> Option<(u32, u32)> {
+        self.builder.slots.last().map(|slot| (slot.leaves, slot.stubs))
+    }
+
+    /// How many nodes and leaves have been pushed.
+    pub fn size(&self) -> (usize, usize) {
+        (self.builder.slots.len(), self.builder.leaves.len())
+    }
+
+    /// Goes back to an earlier size.
+    pub fn truncate(&mut self, (nodes, leaves): (usize, usize)) {
+        self.leaves.retain(|(slot, _)| (*slot as usize) < nodes);
+        self.branches.retain(|(_, slot)| (*slot as usize) < nodes);
+        self.builder.slots.truncate(nodes);
+        self.builder.leaves.truncate(leaves);
+    }
+
+    pub fn finish(mut self) -> Builder {
+        self.hash();
+        self.builder
+    }
+
+    fn hash(&mut self) {
+        let Builder { slots, leaves, .. } = &mut self.builder;
+        let mut preimages = Vec::with_capacity(STRIDE);
+
+        let leaf = |(_, leaf): &(u32, u32)| &leaves[*leaf as usize];
+        let (waiting, _) = grouped(&self.leaves, |at| leaf(at).value.as_bytes().len());
+        for stride in waiting.chunks(STRIDE) {
+            preimages.clear();
+            preimages.extend(stride.iter().map(|at| Preimage::of_leaf(leaf(at))));
+            for ((slot, _), hash) in stride.iter().zip(Preimage::hash_all(&preimages)) {
+                slots[*slot as usize].hash = hash;
+            }
+        }
+
+        let (waiting, ends) = grouped(&self.branches, |(wave, _)| *wave as usize);
+        let mut start = 0;
+        for end in ends {
+            for stride in waiting[std::mem::replace(&mut start, end)..end].chunks(STRIDE) {
+                if stride.len() < LEAST_WAVE {
+                    for (_, slot) in stride {
+                        slots[*slot as usize].hash = of_children(slots, *slot, Hash::of_branch);
+                    }
+                    continue;
+                }
+                preimages.clear();
+                let preimage = |at: &(u32, u32)| of_children(slots, at.1, Preimage::of_branch);
+                preimages.extend(stride.iter().map(preimage));
+                for ((_, slot), hash) in stride.iter().zip(Preimage::hash_all(&preimages)) {
+                    slots[*slot as usize].hash = hash;
+                }
+            }
+        }
+        self.leaves.clear();
+        self.branches.clear();
+    }
+}
+
+#[inline]
+fn of_children<T>(slots: &[Slot], branch: u32, of: impl FnOnce(&Hash, &Hash) -> T) -> T {
+    let right = branch as usize - 1;
+    of(&slots[right - slots[right].nodes as usize].hash, &slots[right].hash)
+}
+
+/// A counting sort by a small number. Also returns where each number's items end.
+fn grouped<T: Copy>(items: &[T], group: impl Fn(&T) -> usize) -> (Vec<T>, Vec<usize>) {
+    let mut next = vec![0; items.iter().map(&group).max().map_or(0, |most| most + 1)];
+    items.iter().for_each(|item| next[group(item)] += 1);
+    let mut sum = 0;
+    for count in &mut next {
+        (*count, sum) = (sum, sum + *count);
+    }
+    let mut sorted = items.to_vec();
+    for item in items {
+        let at = &mut next[group(item)];
+        sorted[*at] = *item;
+        *at += 1;
+    }
+    (sorted, next)
+}
