@@ -109,13 +109,7 @@ impl Shared {
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
         let this = self.clone();
-        match tokio::task::spawn_blocking(move || work(&this)).await.map_err(|e| e.try_into_panic())
-        {
-            Ok(result) => result,
-            Err(Ok(panic)) => std::panic::resume_unwind(panic),
-            // The runtime is shutting down, and will drop this task.
-            Err(Err(_)) => std::future::pending().await,
-        }
+        kestrel_work::blocking(move || work(&this)).await
     }
 
     /// Keeps a final block in memory, if it is among the newest.

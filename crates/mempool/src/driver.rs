@@ -12,6 +12,7 @@ use kestrel_net::{Caller, Lane, Network};
 use kestrel_trie::Fragment;
 use tokio::{
     sync::watch,
+    task::JoinSet,
     time::{sleep, timeout},
 };
 
@@ -45,7 +46,7 @@ pub trait Host: Send + Sync + 'static {
 
 impl Mempool {
     /// Begins to forward, and to take what peers forward, until the tip's sender is dropped.
-    /// Must be called once, inside a tokio runtime.
+    /// Must be called once, inside a tokio runtime, on which all of that work then runs.
     pub fn start(
         &self,
         network: Network,
@@ -55,8 +56,12 @@ impl Mempool {
     ) {
         let host = Arc::new(host);
         let (mempool, serving) = (self.clone(), host.clone());
+        let runtime = tokio::runtime::Handle::current();
         network.register(SERVICE, move |caller, _, request| {
-            mempool.clone().serve(caller, request, serving.round())
+            // The task is dropped with the call, which is what bounds those that wait.
+            let mut call = JoinSet::new();
+            call.spawn_on(mempool.clone().serve(caller, request, serving.round()), &runtime);
+            async move { call.join_next().await.and_then(Result::ok).unwrap_or_default() }
         });
         let mempool = self.clone();
         tokio::spawn(async move {
@@ -154,16 +159,14 @@ impl Mempool {
             }
             let Some((height, state)) = host.accounts(&senders).await else { continue };
             let mempool = self.clone();
-            let judging = tokio::task::spawn_blocking(move || {
+            kestrel_work::blocking(move || {
                 for address in &senders {
                     if let Some(account) = account(&state, address) {
                         mempool.0.pool.lock().review(address, account, height);
                     }
                 }
-            });
-            if judging.await.is_err() {
-                return;
-            }
+            })
+            .await;
         }
     }
 }

@@ -204,16 +204,11 @@ impl Mempool {
         work: impl FnOnce(Self) -> T + Send + 'static,
     ) -> T {
         let (slot, mempool) = (slots.clone().acquire_owned().await, self.clone());
-        let task = tokio::task::spawn_blocking(move || {
+        kestrel_work::blocking(move || {
             let _slot = slot;
             work(mempool)
-        });
-        match task.await {
-            Ok(result) => result,
-            // The runtime is shutting down, and is about to drop this future too.
-            Err(error) if error.is_cancelled() => std::future::pending().await,
-            Err(error) => std::panic::resume_unwind(error.into_panic()),
-        }
+        })
+        .await
     }
 
     fn chain_id(&self) -> &ChainId {

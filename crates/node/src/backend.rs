@@ -112,13 +112,13 @@ impl http::Backend for Backend {
         &self,
         address: Address,
         query: AccountQuery,
-    ) -> BoxFuture<'_, Result<(u64, Fragment), ApiError>> {
+    ) -> BoxFuture<'_, Result<(u64, Arc<Fragment>), ApiError>> {
         Box::pin(async move {
             if self.consensus.get().is_none() {
                 return Err(ApiError::not_yet("the node is starting"));
             }
-            let (keys, min_height) = ([address.key()], query.min_height.unwrap_or(0));
-            let read = self.state.read(&keys, min_height, query.stale).await;
+            let min_height = query.min_height.unwrap_or(0);
+            let read = self.state.read(address.key(), min_height, query.stale).await;
             read.map_err(|refusal| ApiError::not_yet(refusal.to_string()))
         })
     }

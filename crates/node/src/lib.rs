@@ -12,6 +12,7 @@ mod error;
 pub mod home;
 pub mod http;
 mod options;
+mod pools;
 mod run;
 mod state;
 mod state_link;

@@ -20,6 +20,7 @@ use crate::backend::Backend;
 use crate::duty::Duty;
 use crate::home::Home;
 use crate::http::{self, Api};
+use crate::pools::Pools;
 use crate::state::{State, blocking, upkeep};
 use crate::state_link::{self, StateLink};
 use crate::validator::Validator;
@@ -33,7 +34,8 @@ pub async fn run(
     options: Options,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
-    let node = Node::start(home, options).await?;
+    let pools = Pools::start().map_err(Error::Thread)?;
+    let node = Node::start(home, options, &pools).await?;
     let Backend { state, network, consensus, .. } = &node.backend;
     let window = node.home.config.state.retain_blocks.get();
     let Err(stop) = tokio::select! {
@@ -63,12 +65,18 @@ struct Node {
 }
 
 impl Node {
-    async fn start(home: Home, options: Options) -> Result<Self, Error> {
+    async fn start(home: Home, options: Options, pools: &Pools) -> Result<Self, Error> {
         let (started, config) = (Instant::now(), &home.config);
         let mempool = open_mempool(&home);
-        let address = config.listen.api;
-        let api = http::serve(address, &home.genesis, mempool.clone(), http::Limits::default())
-            .map_err(|reason| Error::Listen { setting: "api", address, reason })?;
+        let (address, answering) = (config.listen.api, pools.answering.handle());
+        let api = http::serve(
+            address,
+            &home.genesis,
+            mempool.clone(),
+            http::Limits::default(),
+            answering,
+        )
+        .map_err(|reason| Error::Listen { setting: "api", address, reason })?;
 
         let network = open_network(&home)?;
         let chain = open_chain(&home, &network)?;
@@ -98,9 +106,11 @@ impl Node {
         let syncer = Syncer::spawn(store.clone(), StateLink::new(network.clone()), syncing)
             .map_err(Error::Thread)?;
 
-        let state = State::new(store, syncer, chain.clone());
+        let state = State::new(store, syncer, chain.clone(), pools);
         let backend = Backend { own, state, network, server, mempool, consensus: Arc::default() };
+        let entered = answering.enter();
         backend.mempool.start(backend.network.clone(), own, chain.tip(), backend.clone());
+        drop(entered);
         api.attach(backend.clone(), chain, backend.network.clone());
         Ok(Self { home, options, started, api, backend })
     }

@@ -21,3 +21,27 @@ impl Debt {
         self.until = Some(now + self.owed(now).saturating_sub(cost));
     }
 }
+
+/// So many keys a second, of which half a second's worth may come at once.
+#[derive(Clone, Copy)]
+pub(crate) struct Allowance {
+    cost: Duration,
+    debt: Debt,
+}
+
+impl Allowance {
+    const BURST: Duration = Duration::from_millis(500);
+
+    pub fn new(a_second: u32) -> Self {
+        Self { cost: Duration::from_secs(1) / a_second.max(1), debt: Debt::default() }
+    }
+
+    /// Takes all of `keys` unless it is used up.
+    pub fn take(&mut self, now: Instant, keys: usize) -> bool {
+        let has_room = self.debt.owed(now) <= Self::BURST;
+        if has_room {
+            self.debt.add(now, self.cost * keys as u32);
+        }
+        has_room
+    }
+}

@@ -2,6 +2,7 @@
 //!
 //! - [`Syncer::load`] gives the proof of some keys under a version: from the store where it is
 //!   held, and the rest from peers in one round trip, striped, hedged and verified.
+//! - [`Queries`] does the same for the single keys of many clients, in batches.
 //! - The same [`Syncer`] fills the store in the background, always under its newest root, and
 //!   yields to loads on the link and on the core.
 //! - A [`Server`] answers other nodes from the store, within a budget.
@@ -22,6 +23,7 @@ pub mod fuzzing;
 mod lookup;
 mod peers;
 mod proof;
+mod queries;
 mod serve;
 mod stats;
 mod syncer;
@@ -30,10 +32,11 @@ mod transport;
 pub mod wire;
 mod workers;
 
+pub use queries::Queries;
 #[cfg(feature = "adversary")]
 pub use serve::{Misbehave, Spoil};
 pub use serve::{Server, ServerConfig};
 pub use stats::{ServerStats, Stats, Traffic};
 pub use syncer::{Config, Priority, Syncer, Unavailable};
 pub use transport::{Lane, Transport, Unreachable};
-pub use workers::{Threads, yield_to_votes};
+pub use workers::Threads;

@@ -31,16 +31,10 @@ impl Part {
         Ok(Self::new(version.prove(&keys)?, keys))
     }
 
-    /// Pieces that were `batched` hold the paths of other callers' keys too.
-    pub fn merge(self, pieces: &[Fragment], batched: bool) -> Self {
+    pub fn merge(self, pieces: &[Fragment]) -> Self {
         let Self { keys, fragment, .. } = self;
         let own = pieces.iter().filter(|piece| !piece.position().select(&keys).is_empty());
-        let fragment = if batched {
-            let own = own.filter_map(|piece| piece.prove(piece.position(), &keys));
-            fragment.merge(&own.collect::<Vec<_>>())
-        } else {
-            fragment.merge(&own.collect::<Vec<_>>())
-        };
+        let fragment = fragment.merge(&own.collect::<Vec<_>>());
         Self::new(fragment, keys)
     }
 

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use kestrel_store::{Store, Version};
 use kestrel_trie::{Fragment, Hole, Key};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 
+use crate::debt::Allowance;
 use crate::driver::{self, Command, Delivery};
 use crate::lookup::Load;
 use crate::proof::{self, Part};
@@ -17,8 +18,6 @@ use crate::wire::{Purpose, Target};
 use crate::workers::{Threads, Workers};
 use crate::{Stats, Transport};
 
-/// Queries waiting for a thread to look at the store. More would only be answered late.
-const MAX_LOCAL_QUERIES: usize = 4096;
 /// Putting together the proof of so few keys takes less than handing it to a thread.
 const FEW_KEYS: usize = 8;
 
@@ -58,7 +57,7 @@ pub enum Priority {
     Witness,
     /// A proposal that is soon to be built. As urgent as a witness, and stored.
     Prefetch,
-    /// A client. Batched with others, refused in a flood, and stored.
+    /// A client. Refused in a flood, and otherwise stored.
     Query,
 }
 
@@ -84,15 +83,21 @@ pub enum Unavailable {
     Overloaded,
     /// The store cannot be read.
     #[error(transparent)]
-    Store(#[from] kestrel_store::Error),
+    Store(Arc<kestrel_store::Error>),
+}
+
+impl From<kestrel_store::Error> for Unavailable {
+    fn from(error: kestrel_store::Error) -> Self {
+        Self::Store(Arc::new(error))
+    }
 }
 
 /// Loads proofs from the store and from peers, and fills the store. It stops with its last clone.
 #[derive(Clone)]
 pub struct Syncer {
-    commands: mpsc::UnboundedSender<Command>,
+    pub(crate) commands: mpsc::UnboundedSender<Command>,
     complete: watch::Receiver<bool>,
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
 }
 
 /// What the handle and the driver's tasks have in common.
@@ -100,8 +105,10 @@ pub(crate) struct Shared {
     pub store: Store,
     pub workers: Workers,
     pub stats: Mutex<Stats>,
-    local_queries: Semaphore,
-    throttle: Mutex<Throttle>,
+    /// For clients' keys, and apart from those for loads, so that neither uses up the other's.
+    pub cold_queries: Mutex<Allowance>,
+    cold_loads: Mutex<Allowance>,
+    pub throttle: Mutex<Throttle>,
 }
 
 impl Syncer {
@@ -113,7 +120,8 @@ impl Syncer {
             workers: Workers::start("sync", config.threads)?,
             stats: Mutex::default(),
             throttle: Mutex::default(),
-            local_queries: Semaphore::new(MAX_LOCAL_QUERIES),
+            cold_queries: Mutex::new(Allowance::new(config.cold_queries_a_second)),
+            cold_loads: Mutex::new(Allowance::new(config.cold_queries_a_second)),
         });
         let (commands, inbox) = mpsc::unbounded_channel();
         tokio::spawn(driver::run(shared.clone(), transport, config, inbox, completion));
@@ -140,12 +148,12 @@ impl Syncer {
             let _ = self.commands.send(Command::Load(load));
             delivery
         };
-        let is_client = priority == Priority::Query && keys.len() <= FEW_KEYS;
-        if is_client && !self.shared.throttle.lock().admit(started.into_std()) {
+        if priority == Priority::Query
+            && !self.shared.store.is_complete()
+            && !self.shared.cold_loads.lock().take(started.into_std(), keys.len())
+        {
             return Err(self.overloaded());
         }
-        let place = (priority == Priority::Query).then(|| self.shared.local_queries.try_acquire());
-        let place = place.transpose().map_err(|_| self.overloaded())?;
         let (count, keys, most) = (keys.len(), keys.to_vec(), workers.width(purpose));
         let is_small = count <= FEW_KEYS;
         let cut = move || proof::runs(keys, most);
@@ -164,20 +172,16 @@ impl Syncer {
         let parts = workers.map(purpose, runs, move |keys| Part::read(&version, keys)).await;
         let mut parts = parts.into_iter().collect::<Result<Vec<_>, _>>()?;
         let (read, mut arrived) = (started.elapsed(), None);
-        drop(place);
 
         // The read may have met damage that the early request knew nothing of.
         let mut is_last = false;
         while holes(&parts).next().is_some() && !is_last {
             is_last = early.is_none();
             let delivery = early.take().unwrap_or_else(|| ask(holes(&parts).cloned().collect()));
-            let pieces = match timeout_at(deadline + driver::LAST_CALL, delivery).await {
-                Ok(Ok(Delivery::Pieces(pieces))) => pieces,
-                Ok(Ok(Delivery::Refused)) => return Err(self.overloaded()),
-                _ => break,
-            };
+            let delivery = timeout_at(deadline + driver::LAST_CALL, delivery).await;
+            let Ok(Ok(Delivery::Pieces(pieces))) = delivery else { break };
             arrived = Some(started.elapsed());
-            let merge = move |part: Part| part.merge(&pieces, priority == Priority::Query);
+            let merge = move |part: Part| part.merge(&pieces);
             parts = if is_small {
                 parts.into_iter().map(merge).collect()
             } else {
@@ -232,7 +236,7 @@ impl Syncer {
         *self.shared.stats.lock()
     }
 
-    fn overloaded(&self) -> Unavailable {
+    pub(crate) fn overloaded(&self) -> Unavailable {
         self.shared.stats.lock().shed_queries += 1;
         Unavailable::Overloaded
     }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 use std::{io, thread};
 
+use kestrel_work::Urgency;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::oneshot;
 
@@ -20,13 +21,6 @@ pub enum Threads {
     /// On the caller's task, so that a simulation on one thread replays exactly.
     Inline,
 }
-
-/// A tenth of a contested core. At the lowest priority a thread that holds one of the store's
-/// locks could keep a vote waiting for as long as anything else wants the core.
-const BACKGROUND_NICE: i32 = 10;
-
-/// A quarter of a contested core, so that a flood of queries slows a vote by little.
-const QUERY_NICE: i32 = 5;
 
 type Task = Box<dyn FnOnce() + Send>;
 
@@ -46,9 +40,9 @@ impl Workers {
         }
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let pools = Some([
-            pool(format!("{name}-witness"), cores.clamp(2, 8), 0)?,
-            pool(format!("{name}-query"), cores.div_ceil(2).min(4), QUERY_NICE)?,
-            pool(format!("{name}-fill"), cores.div_ceil(2).min(4), BACKGROUND_NICE)?,
+            pool(format!("{name}-witness"), cores.clamp(2, 8), Urgency::Vote)?,
+            pool(format!("{name}-query"), cores.div_ceil(2).min(4), Urgency::Answer)?,
+            pool(format!("{name}-fill"), cores.div_ceil(2).min(4), Urgency::Background)?,
         ]);
         Ok(Self { pools, cores })
     }
@@ -107,24 +101,12 @@ impl Workers {
     }
 }
 
-/// Gives the calling thread the priority of background work.
-pub fn yield_to_votes() {
-    lower_priority(BACKGROUND_NICE);
-}
-
-fn lower_priority(nice: i32) {
-    // Only Linux has a priority for each thread. Without one the budgets still hold.
-    if cfg!(target_os = "linux") {
-        let _ = rustix::process::nice(nice);
-    }
-}
-
-fn pool(name: String, threads: usize, nice: i32) -> io::Result<flume::Sender<Task>> {
+fn pool(name: String, threads: usize, urgency: Urgency) -> io::Result<flume::Sender<Task>> {
     let (sender, tasks) = flume::unbounded::<Task>();
     for _ in 0..threads {
         let tasks = tasks.clone();
         thread::Builder::new().name(name.clone()).spawn(move || {
-            lower_priority(nice);
+            urgency.adopt();
             tasks.into_iter().for_each(|task| task());
         })?;
     }

@@ -14,11 +14,12 @@ use axum::{
 use kestrel_chain::Absent;
 use kestrel_client::{ApiError, BlockAnswer, ErrorCode, schema::Number};
 use kestrel_ledger::{Block, FinalProof, Transfer, Wire};
+use kestrel_work::blocking;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
     Api,
-    reply::{BINARY, JSON, Path, Refusal, Reply, blocking},
+    reply::{BINARY, JSON, Path, Refusal, Reply},
 };
 
 /// Blocks that are read and written out at once.
@@ -84,11 +85,11 @@ async fn write(
     let charge = budget.bytes.clone().try_acquire_many_owned(size as u32);
     let _charge =
         charge.map_err(|_| Refusal::new(ErrorCode::Busy, "too many blocks are being sent"))?;
-    blocking(move || {
+    let write = move || {
         let _writer = writer;
         Bytes::from_owner(Charged { bytes: encode(&block, proof, size), _charge })
-    })
-    .await
+    };
+    Ok(blocking(write).await)
 }
 
 struct Charged {

@@ -6,6 +6,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use axum::{
+    Extension,
     body::{Body, Bytes},
     extract::State,
     http::header,
@@ -18,6 +19,7 @@ use tokio::{sync::broadcast, time::timeout};
 use super::{
     Api,
     reply::{Refusal, Reply},
+    server::Prompt,
 };
 
 /// Some minutes of a validator's events.
@@ -64,7 +66,10 @@ pub(super) async fn events(State(api): State<Api>) -> Reply<Response> {
     });
     // The opening comment makes proxies pass the headers on at once.
     let body = Body::from_stream(stream::iter([COMMENT]).chain(live).map(Ok::<_, Infallible>));
-    let headers =
-        [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
-    Ok((headers, body).into_response())
+    let headers = [
+        (header::CONTENT_TYPE, "text/event-stream"),
+        (header::CACHE_CONTROL, "no-cache"),
+        (header::CONNECTION, "close"),
+    ];
+    Ok((headers, Extension(Prompt), body).into_response())
 }

@@ -37,7 +37,7 @@ use kestrel_mempool::Mempool;
 use kestrel_net::Network;
 use kestrel_trie::Fragment;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::{runtime::Handle, sync::Semaphore};
 
 use self::reply::{Refusal, Reply};
 
@@ -57,7 +57,7 @@ pub trait Backend: Send + Sync + 'static {
         &self,
         address: Address,
         query: AccountQuery,
-    ) -> BoxFuture<'_, Result<(u64, Fragment), ApiError>>;
+    ) -> BoxFuture<'_, Result<(u64, Arc<Fragment>), ApiError>>;
 }
 
 /// What clients may hold at once, and for how long.
@@ -115,13 +115,16 @@ struct Node {
     network: Network,
 }
 
-/// Listens, and serves until the runtime ends. Must be called inside a tokio runtime.
+/// Listens, and serves on `answering` until that ends. Streams of events move to the caller's own
+/// runtime, so that they tell of a vote as it happens, however many requests wait.
 pub fn serve(
     address: SocketAddr,
     genesis: &Genesis,
     mempool: Mempool,
     limits: Limits,
+    answering: &Handle,
 ) -> io::Result<Api> {
+    let (prompt, _answering) = (Handle::current(), answering.enter());
     let listener = server::listen(address)?;
     let api = Api(Arc::new(Shared {
         address: listener.local_addr()?,
@@ -137,7 +140,7 @@ pub fn serve(
         fill_rate: Mutex::default(),
         metrics: metrics::Metrics::new(),
     }));
-    tokio::spawn(server::run(listener, routes::router(api.clone()), limits));
+    tokio::spawn(server::run(listener, routes::router(api.clone()), limits, prompt));
     Ok(api)
 }
 

@@ -10,7 +10,7 @@ use axum::{
 use http_body_util::BodyExt;
 use kestrel_client::{ApiError, ErrorCode};
 use serde::de::DeserializeOwned;
-use tokio::{sync::OwnedSemaphorePermit as Charge, task::spawn_blocking, time::timeout};
+use tokio::{sync::OwnedSemaphorePermit as Charge, time::timeout};
 
 use super::Api;
 
@@ -129,11 +129,4 @@ pub(super) async fn read_json<T: DeserializeOwned>(
         return Err(Refusal::malformed("expected a JSON object"));
     }
     Ok((serde_json::from_slice(&bytes).map_err(Refusal::malformed)?, charge))
-}
-
-/// Runs work off the async threads.
-pub(super) async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> Reply<T> {
-    spawn_blocking(work).await.map_err(|error| Refusal::new(ErrorCode::Internal, error))
 }

@@ -6,15 +6,24 @@
 
 use std::{
     collections::HashMap,
+    future::poll_fn,
     io,
     net::{IpAddr, SocketAddr},
     pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll},
     time::Duration,
 };
 
 use axum::Router;
-use hyper::server::conn::http1;
+use futures::TryFutureExt;
+use hyper::{
+    server::conn::http1,
+    service::{Service, service_fn},
+};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -22,7 +31,8 @@ use hyper_util::{
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpSocket, TcpStream},
-    task::AbortHandle,
+    runtime::Handle,
+    task::{AbortHandle, JoinSet},
     time::{Sleep, sleep},
 };
 
@@ -32,6 +42,11 @@ use super::Limits;
 const BUFFER_BYTES: usize = 64 << 10;
 const BACKLOG: u32 = 2048;
 
+/// Marks a response that must not wait behind others. It must also close its connection, or the
+/// client could go on to send any request past the queue.
+#[derive(Clone)]
+pub(super) struct Prompt;
+
 pub(super) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
@@ -39,7 +54,7 @@ pub(super) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-pub(super) async fn run(listener: TcpListener, router: Router, limits: Limits) {
+pub(super) async fn run(listener: TcpListener, router: Router, limits: Limits, prompt: Handle) {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(limits.idle).max_buf_size(BUFFER_BYTES);
     let mut open = Vec::<(IpAddr, AbortHandle)>::new();
@@ -63,9 +78,37 @@ pub(super) async fn run(listener: TcpListener, router: Router, limits: Limits) {
             open.remove(index).1.abort();
         }
         let stream = Impatient { stream, patience: limits.stall, stalled: None };
-        let service = TowerToHyperService::new(router.clone());
-        let task = tokio::spawn(http.serve_connection(TokioIo::new(stream), service));
+        let (is_prompt, router) = (Arc::<AtomicBool>::default(), router.clone());
+        let service = service_fn({
+            let (is_prompt, router) = (is_prompt.clone(), TowerToHyperService::new(router));
+            move |request| {
+                let is_prompt = is_prompt.clone();
+                router.call(request).inspect_ok(move |response| {
+                    is_prompt.store(response.extensions().get::<Prompt>().is_some(), Relaxed);
+                })
+            }
+        });
+        let connection = Box::pin(http.serve_connection(TokioIo::new(stream), service));
+        let task = tokio::spawn(drive(connection, is_prompt, prompt.clone()));
         open.push((client.ip(), task.abort_handle()));
+    }
+}
+
+/// Runs a connection here, and on `prompt` from the moment that a response asks for it.
+async fn drive<F>(mut connection: Pin<Box<F>>, is_prompt: Arc<AtomicBool>, prompt: Handle)
+where
+    F: Future<Output: Send> + Send + 'static,
+{
+    let moves = poll_fn(|cx| match connection.as_mut().poll(cx) {
+        Poll::Ready(_) => Poll::Ready(false),
+        Poll::Pending if is_prompt.load(Relaxed) => Poll::Ready(true),
+        Poll::Pending => Poll::Pending,
+    });
+    if moves.await {
+        // A set, so that aborting this task ends that one.
+        let mut moved = JoinSet::new();
+        moved.spawn_on(connection, &prompt);
+        moved.join_next().await;
     }
 }
 

@@ -4,10 +4,11 @@ use std::time::{Instant, UNIX_EPOCH};
 
 use axum::{Json, extract::State};
 use kestrel_client::{ApiError, Overview, Peer, Status};
+use kestrel_work::blocking;
 
 use super::{
     Api,
-    reply::{Refusal, Reply, blocking},
+    reply::{Refusal, Reply},
 };
 
 impl Api {
@@ -44,7 +45,7 @@ pub(super) async fn status(State(api): State<Api>) -> Json<Status> {
 #[utoipa::path(get, path = "/v1/overview", responses(
     (status = 200, description = "All that the status page draws", body = Overview),
 ))]
-pub(super) async fn overview(State(api): State<Api>) -> Reply<Json<Overview>> {
+pub(super) async fn overview(State(api): State<Api>) -> Json<Overview> {
     blocking(move || {
         let node = api.0.node.get();
         let peers = node.iter().flat_map(|node| node.network.peers()).map(|info| Peer {

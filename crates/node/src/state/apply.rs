@@ -9,6 +9,7 @@ use kestrel_ledger::Block;
 use kestrel_store::Version;
 use kestrel_sync::Priority;
 use kestrel_trie::Fragment;
+use kestrel_work::finished;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
 
@@ -136,7 +137,13 @@ impl State {
             })?;
             on_final(&block);
             let (store, began) = (self.store.clone(), Instant::now());
-            head = blocking(move || store.finalize(&next).map(|()| next)).await?;
+            let finalize = move || store.finalize(&next).map(|()| next);
+            // Storing gives way to the next vote, but not for so long that the head falls behind.
+            head = if self.tip_height() > block.height() {
+                blocking(finalize).await?
+            } else {
+                finished(self.storing.spawn_blocking(finalize)).await?
+            };
             debug!(height = head.height(), took = ?began.elapsed(), "stored a block's state");
             self.publish(head.clone());
         }

@@ -24,20 +24,26 @@ use std::sync::Arc;
 use kestrel_chain::Chain;
 use kestrel_ledger::Tip;
 use kestrel_store::{Store, Version};
-use kestrel_sync::Syncer;
+use kestrel_sync::{Queries, Syncer};
+pub use kestrel_work::blocking;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use self::block_size::BlockSize;
 pub use self::execute::Failure;
 use self::execute::Runs;
 pub use self::upkeep::upkeep;
+use crate::pools::Pools;
 
 /// Shared by consensus, the API and the task that applies final blocks.
 pub struct State {
     pub store: Store,
     pub syncer: Syncer,
     pub chain: Chain,
+    queries: Queries,
+    /// Where final blocks are stored while the node keeps up.
+    storing: Handle,
     /// The store's head, once everyone who follows final blocks has been told of it.
     head: watch::Sender<Option<Version>>,
     runs: Mutex<Runs>,
@@ -45,9 +51,11 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(store: Store, syncer: Syncer, chain: Chain) -> Arc<Self> {
+    pub fn new(store: Store, syncer: Syncer, chain: Chain, pools: &Pools) -> Arc<Self> {
         let head = watch::Sender::new(store.head());
         Arc::new(Self {
+            queries: Queries::spawn(syncer.clone(), pools.answering.handle()),
+            storing: pools.storing.handle().clone(),
             store,
             syncer,
             chain,
@@ -78,15 +86,5 @@ impl State {
             // The sender is in `self`, so this cannot fail.
             let _ = heads.changed().await;
         }
-    }
-}
-
-/// Runs disk or CPU work off the async threads.
-pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
-        Ok(result) => result,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down, and is about to drop this task too.
-        Err(Err(_)) => std::future::pending().await,
     }
 }

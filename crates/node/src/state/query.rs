@@ -3,6 +3,7 @@
 //! Whatever is returned is a proof under the root of a final block. All that can go wrong is that
 //! there is none in time.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_store::Version;
@@ -46,14 +47,14 @@ impl State {
         }
     }
 
-    /// The proof of `keys` at a final height of at least `min_height`. Unless a `stale` one will
+    /// A proof of `key` at a final height of at least `min_height`. Unless a `stale` one will
     /// do, that height is also current.
     pub async fn read(
         &self,
-        keys: &[Key],
+        key: Key,
         min_height: u64,
         stale: bool,
-    ) -> Result<(u64, Fragment), Refusal> {
+    ) -> Result<(u64, Arc<Fragment>), Refusal> {
         // A node that is nearly there waits, which saves the client a retry.
         let deadline = Instant::now() + DEADLINE;
         let head = async {
@@ -65,7 +66,7 @@ impl State {
             false => Refusal::Behind(min_height.max(self.oldest_current_height())),
             true => Refusal::Behind(min_height),
         })?;
-        Ok((head.height(), self.syncer.load(&head, keys, Priority::Query, deadline).await?))
+        Ok((head.height(), self.queries.get(head, key, deadline).await?))
     }
 
     /// As much of the proof of `keys` at the head as can be had in a query's time.

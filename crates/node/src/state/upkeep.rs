@@ -5,6 +5,7 @@ use std::thread;
 use std::time::Duration;
 
 use kestrel_store::Store;
+use kestrel_work::Urgency;
 use tokio::sync::oneshot;
 use tracing::warn;
 
@@ -17,7 +18,7 @@ const REST_FULL_DISK: Duration = Duration::from_secs(5);
 pub async fn upkeep(store: Store) -> Result<Infallible, Error> {
     let cold = store.clone();
     let warm_up = move || {
-        kestrel_sync::yield_to_votes();
+        Urgency::Background.adopt();
         if let Err(error) = cold.warm_up(spare_memory()) {
             warn!(%error, "cannot read the state ahead");
         }
@@ -26,7 +27,7 @@ pub async fn upkeep(store: Store) -> Result<Infallible, Error> {
 
     let (failure, failed) = oneshot::channel();
     let work = move || {
-        kestrel_sync::yield_to_votes();
+        Urgency::Background.adopt();
         while !failure.is_closed() {
             match store.maintain() {
                 Ok(true) => {}

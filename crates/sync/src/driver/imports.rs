@@ -6,12 +6,17 @@ use std::time::{Duration, Instant};
 
 use kestrel_trie::Fragment;
 
+use crate::debt::Debt;
+
 /// Pieces are dropped beyond this. They are then fetched again when needed, or by the fill.
 const MAX_BYTES: usize = 64 << 20;
 /// Each write rewrites the pages above its pieces, so several batches share one.
 const EVERY: Duration = Duration::from_millis(200);
 /// A block waits for the write that is under way, so writes are kept short.
 const BYTES_A_WRITE: usize = 512 << 10;
+/// Storing a path costs more than fetching it again, so only 200 a second are kept for queries.
+const OFFER_COST: Duration = Duration::from_millis(5);
+const OFFER_BURST: Duration = Duration::from_secs(5);
 
 type Batch = Arc<Vec<Fragment>>;
 
@@ -19,6 +24,7 @@ type Batch = Arc<Vec<Fragment>>;
 pub(super) struct Imports {
     waiting: VecDeque<(Batch, usize)>,
     bytes: usize,
+    offers: Debt,
     writing: bool,
     next_write: Option<Instant>,
 }
@@ -29,6 +35,14 @@ impl Imports {
         if !pieces.is_empty() && self.bytes + bytes <= MAX_BYTES {
             self.bytes += bytes;
             self.waiting.push_back((pieces, bytes));
+        }
+    }
+
+    /// Pushes what a query fetched, unless there is a flood of them.
+    pub fn offer(&mut self, now: Instant, pieces: Batch) {
+        if self.offers.owed(now) < OFFER_BURST {
+            self.offers.add(now, OFFER_COST * pieces.len() as u32);
+            self.push(pieces);
         }
     }
 

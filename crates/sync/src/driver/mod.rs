@@ -45,7 +45,6 @@ pub(crate) type Waiter = oneshot::Sender<Delivery>;
 pub(crate) enum Delivery {
     /// Shared by all who waited for one batch. They may not fill every hole.
     Pieces(Arc<Vec<Fragment>>),
-    Refused,
 }
 
 enum Event {
@@ -135,7 +134,7 @@ impl<T: Transport> Driver<T> {
             next_name: 0,
             next_refresh: None,
             peers: Peers::new(rng.random()),
-            lookups: Lookups::new(config.cold_queries_a_second, by_hash),
+            lookups: Lookups::new(by_hash),
             fill: config.fill.then(|| Fill::new(Key(rng.random()))),
             imports: Imports::default(),
             rng,
@@ -186,7 +185,7 @@ impl<T: Transport> Driver<T> {
             self.refresh(now);
         }
         for action in self.lookups.poll(now, &mut self.peers) {
-            self.do_lookup(action);
+            self.do_lookup(now, action);
         }
         let hold = self.lookups.holds_fill(now);
         let actions = match &mut self.fill {
@@ -237,7 +236,7 @@ impl<T: Transport> Driver<T> {
         stats.fill_window = self.fill.as_ref().map_or(0, Fill::window);
     }
 
-    fn do_lookup(&mut self, action: lookup::Action<Waiter>) {
+    fn do_lookup(&mut self, now: Instant, action: lookup::Action<Waiter>) {
         match action {
             lookup::Action::Call(call) => {
                 self.shared.stats.lock().hedges += u64::from(call.hedge);
@@ -248,13 +247,14 @@ impl<T: Transport> Driver<T> {
             lookup::Action::Cancel(id) => {
                 self.calls.remove(&id).iter().for_each(AbortHandle::abort)
             }
-            lookup::Action::Refuse(waiter) => drop(waiter.send(Delivery::Refused)),
             lookup::Action::Deliver { waiters, priority, pieces, whole } => {
                 let (pieces, mut taken) = (Arc::new(pieces), false);
                 for waiter in waiters {
                     taken |= waiter.send(Delivery::Pieces(pieces.clone())).is_ok();
                 }
-                if !(priority == Priority::Witness && whole && taken) {
+                if priority == Priority::Query {
+                    self.imports.offer(now, pieces);
+                } else if !(priority == Priority::Witness && whole && taken) {
                     self.imports.push(pieces);
                 }
             }

@@ -1,7 +1,6 @@
 //! Fetching the paths that a block or a query is waiting for. Told the time; does no I/O.
 //!
-//! A witness starts a [`Job`] at once. Queries for one version are gathered for a few milliseconds
-//! into one job, and admitted at a bounded rate, so a flood costs refusals and not votes.
+//! Each load is a [`Job`], which starts at once.
 
 mod job;
 mod stripe;
@@ -15,19 +14,9 @@ use kestrel_trie::{Fragment, Hole};
 use self::job::Job;
 use crate::Priority;
 use crate::check::{Failure, Found};
-use crate::debt::Debt;
 use crate::peers::{PeerId, Peers};
 use crate::wire::{Purpose, Target};
 
-/// The least time between two batches of queries.
-const BATCH_EVERY: Duration = Duration::from_millis(10);
-/// With this many jobs open, batches grow instead of multiplying.
-const MAX_JOBS: usize = 64;
-/// How many seconds' worth of cold queries may come at once.
-const QUERY_BURST: Duration = Duration::from_millis(500);
-/// Queries of more keys, such as a mempool's, are limited and batched apart, so that they cannot
-/// use up the clients' allowance or hold back their answers.
-const SMALL_QUERY: usize = 8;
 /// A witness that takes longer is not waiting for the link, and must not starve the fill.
 const HOLD_FILL: Duration = Duration::from_millis(400);
 const KEYS_TO_HOLD_FILL: usize = 128;
@@ -70,38 +59,22 @@ pub(crate) enum Action<W> {
         pieces: Vec<Fragment>,
         whole: bool,
     },
-    /// There is no room for this query.
-    Refuse(W),
 }
 
 pub(crate) struct Lookups<W> {
     jobs: BTreeMap<u64, Job<W>>,
     next_job: u64,
-    batches: BTreeMap<(Target, bool), Vec<Load<W>>>,
-    next_batch: Option<Instant>,
-    /// For small queries and for large ones.
-    queries: [Debt; 2],
-    query_cost: Duration,
     by_hash: bool,
     actions: Vec<Action<W>>,
 }
 
 impl<W> Lookups<W> {
-    pub fn new(cold_queries_a_second: u32, by_hash: bool) -> Self {
-        Self {
-            jobs: BTreeMap::new(),
-            next_job: 0,
-            batches: BTreeMap::new(),
-            next_batch: None,
-            queries: Default::default(),
-            query_cost: Duration::from_secs(1) / cold_queries_a_second.max(1),
-            by_hash,
-            actions: Vec::new(),
-        }
+    pub fn new(by_hash: bool) -> Self {
+        Self { jobs: BTreeMap::new(), next_job: 0, by_hash, actions: Vec::new() }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.jobs.is_empty() && self.batches.is_empty()
+        self.jobs.is_empty()
     }
 
     /// Whether a witness is about to need the link.
@@ -114,17 +87,11 @@ impl<W> Lookups<W> {
     }
 
     pub fn on_load(&mut self, now: Instant, load: Load<W>, peers: &mut Peers) {
-        if load.priority != Priority::Query {
-            return self.start(now, vec![load], peers);
-        }
-        let keys = stripe::count_keys(&load.holes);
-        let is_large = keys > SMALL_QUERY;
-        let debt = &mut self.queries[usize::from(is_large)];
-        if debt.owed(now) > QUERY_BURST {
-            return self.actions.push(Action::Refuse(load.waiter));
-        }
-        debt.add(now, self.query_cost * keys as u32);
-        self.batches.entry((load.target, is_large)).or_default().push(load);
+        let Load { waiter, target, priority, holes, deadline } = load;
+        let holes = stripe::combine(holes);
+        let (id, load) =
+            (self.job_id(), Load { waiter: vec![waiter], target, priority, holes, deadline });
+        self.jobs.insert(id, Job::start(id, now, load, self.by_hash, peers, &mut self.actions));
     }
 
     /// A reply is here, and is being checked.
@@ -146,12 +113,6 @@ impl<W> Lookups<W> {
 
     /// What to do now. Call it after every event, and every few milliseconds unless idle.
     pub fn poll(&mut self, now: Instant, peers: &mut Peers) -> Vec<Action<W>> {
-        if !self.batches.is_empty() && self.next_batch <= Some(now) && self.jobs.len() < MAX_JOBS {
-            self.next_batch = Some(now + BATCH_EVERY);
-            for loads in std::mem::take(&mut self.batches).into_values() {
-                self.start(now, loads, peers);
-            }
-        }
         let over: Vec<_> = self.jobs.extract_if(.., |_, job| job.is_over(now)).collect();
         for (_, job) in over {
             // A root that has just been served is a fair one to try a suspect on.
@@ -167,22 +128,6 @@ impl<W> Lookups<W> {
             job.poll(now, peers, &mut self.actions);
         }
         std::mem::take(&mut self.actions)
-    }
-
-    /// Makes one job of loads that have the same target and priority.
-    fn start(&mut self, now: Instant, loads: Vec<Load<W>>, peers: &mut Peers) {
-        let Some(first) = loads.first() else { return };
-        let (target, priority) = (first.target, first.priority);
-        let (mut waiters, mut holes, mut deadline) = (Vec::new(), Vec::new(), now);
-        for load in loads {
-            waiters.push(load.waiter);
-            holes.extend(load.holes);
-            deadline = deadline.max(load.deadline);
-        }
-        let holes = stripe::combine(holes);
-        let id = self.job_id();
-        let load = Load { waiter: waiters, target, priority, holes, deadline };
-        self.jobs.insert(id, Job::start(id, now, load, self.by_hash, peers, &mut self.actions));
     }
 
     fn job_id(&mut self) -> u64 {

@@ -19,7 +19,7 @@ pub(super) fn count_keys(holes: &[Hole]) -> usize {
     holes.iter().map(|hole| hole.keys.len()).sum()
 }
 
-/// Sorts the holes of several askers, and makes one of those that are the same.
+/// Sorts the holes of several runs of keys, and makes one of those that are the same.
 pub(super) fn combine(mut holes: Vec<Hole>) -> Vec<Hole> {
     holes.sort_by_key(|hole| hole.id);
     holes.dedup_by(|later, first| {

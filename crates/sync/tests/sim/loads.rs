@@ -214,6 +214,35 @@ fn queries_are_batched_and_wait_little_more_than_a_round_trip() {
 }
 
 #[test]
+fn a_held_key_is_answered_at_once_though_its_batch_waits_for_a_peer() {
+    simulate(async {
+        let world = world(2);
+        let (joiner, held) = (join(&world).await, world.chain.random_key());
+        joiner.query(held).await.unwrap();
+        sleep(SECOND).await;
+        let (cold, held) = tokio::join!(joiner.query(world.chain.random_key()), joiner.query(held));
+        assert!(cold.unwrap() >= ROUND_TRIP);
+        assert_eq!(held.unwrap(), Duration::ZERO);
+    });
+}
+
+#[test]
+fn each_query_of_a_batch_has_its_own_deadline() {
+    simulate(async {
+        let world = world(2);
+        let joiner = join(&world).await;
+        let (head, began) = (joiner.store.head().unwrap(), Instant::now());
+        let hasty = async {
+            let answer = joiner.queries.get(head, world.chain.random_key(), began).await;
+            (answer, began.elapsed())
+        };
+        let ((hasty, took), patient) = tokio::join!(hasty, joiner.query(world.chain.random_key()));
+        assert!(matches!(hasty, Err(Unavailable::Late { .. })) && took < ROUND_TRIP);
+        assert!(patient.unwrap() >= ROUND_TRIP);
+    });
+}
+
+#[test]
 fn a_flood_of_queries_is_refused_and_costs_no_vote() {
     simulate(async {
         let world = world(3);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kestrel_store::{MemoryDisk, Store};
 use kestrel_sync::{
-    Config, Misbehave, Priority, Server, ServerConfig, Spoil, Syncer, Threads, Unavailable,
+    Config, Misbehave, Priority, Queries, Server, ServerConfig, Spoil, Syncer, Threads, Unavailable,
 };
 use kestrel_trie::Key;
 use tokio::time::{Instant, sleep};
@@ -79,7 +79,8 @@ impl World {
         let server = Server::new(store.clone(), server_config()).unwrap();
         self.net.host(host, |host| host.server = Some(server));
         let syncer = Syncer::spawn(store.clone(), self.net.link(host), config).unwrap();
-        Joiner { host, disk, store, syncer, chain: self.chain.clone() }
+        let queries = Queries::spawn(syncer.clone(), &tokio::runtime::Handle::current());
+        Joiner { host, disk, store, syncer, queries, chain: self.chain.clone() }
     }
 }
 
@@ -89,6 +90,7 @@ pub struct Joiner {
     pub disk: MemoryDisk,
     pub store: Store,
     pub syncer: Syncer,
+    pub queries: Queries,
     chain: Arc<Chain>,
 }
 
@@ -118,7 +120,7 @@ impl Joiner {
     /// Answers a query, which must be right if it is answered. Returns how long that took.
     pub async fn query(&self, key: Key) -> Result<Duration, Unavailable> {
         let (head, started) = (self.store.head().unwrap(), Instant::now());
-        let proof = self.syncer.load(&head, &[key], Priority::Query, started + SECOND).await?;
+        let proof = self.queries.get(head.clone(), key, started + SECOND).await?;
         assert_eq!(proof.get(&key), self.chain.get(&key, head.height()), "a wrong answer");
         assert_eq!(proof.hash(), head.root());
         Ok(started.elapsed())

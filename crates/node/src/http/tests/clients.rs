@@ -1,10 +1,14 @@
 //! Clients that are wrong, greedy or slow.
 
+use std::{num::NonZero, sync::mpsc};
+
 use kestrel_client::MAX_BATCH;
+use kestrel_work::{Pool, Urgency};
 use serde_json::json;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    sync::oneshot,
     time::timeout,
 };
 
@@ -95,4 +99,23 @@ async fn connections_are_bounded_and_their_places_come_back() {
     assert!(rig.client.status().await.is_err());
     drop(held);
     kestrel_client::retry(PATIENCE, || rig.client.status()).await.unwrap();
+}
+
+#[tokio::test]
+async fn events_flow_while_the_threads_for_requests_are_taken() {
+    let pool = Pool::start("answering", Urgency::Answer, NonZero::<usize>::MIN).unwrap();
+    let rig = Rig::starting_on(Limits::default(), pool.handle());
+    let mut events = rig.client.events().await.unwrap();
+
+    let ((taken, is_taken), (release, released)) = (oneshot::channel(), mpsc::channel::<()>());
+    pool.handle().spawn(async move {
+        taken.send(()).unwrap();
+        let _ = released.recv();
+    });
+    is_taken.await.unwrap();
+    let event = Event::Abstain { epoch: 1, view: 2, reason: "none".into() };
+    rig.api.publish(event.clone());
+    let heard = timeout(PATIENCE, events.next()).await;
+    assert_eq!(heard.unwrap().unwrap(), Some(event));
+    drop(release);
 }

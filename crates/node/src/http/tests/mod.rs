@@ -42,8 +42,9 @@ impl Backend for State {
         &self,
         _: Address,
         _: AccountQuery,
-    ) -> BoxFuture<'_, Result<(u64, Fragment), ApiError>> {
-        std::future::ready(Ok(self.0.lock().clone())).boxed()
+    ) -> BoxFuture<'_, Result<(u64, Arc<Fragment>), ApiError>> {
+        let (height, state) = self.0.lock().clone();
+        std::future::ready(Ok((height, Arc::new(state)))).boxed()
     }
 }
 
@@ -60,6 +61,10 @@ struct Rig {
 impl Rig {
     /// A node that has only just started. Test accounts 0 to 9 hold 100 each.
     fn starting(limits: Limits) -> Self {
+        Self::starting_on(limits, &Handle::current())
+    }
+
+    fn starting_on(limits: Limits, answering: &Handle) -> Self {
         let value = Account { balance: 100, nonce: 0 }.to_value();
         let mut leaves: Vec<_> = (0..10).map(|i| Leaf { key: address(i).key(), value }).collect();
         leaves.sort_by_key(|leaf| leaf.key);
@@ -90,7 +95,7 @@ impl Rig {
 
         let bounds = kestrel_mempool::Config { capacity: 50, per_sender: 20, ..Default::default() };
         let mempool = Mempool::new(committee.genesis(), bounds);
-        let api = serve(listen, committee.genesis(), mempool, limits).unwrap();
+        let api = serve(listen, committee.genesis(), mempool, limits, answering).unwrap();
         let client = Client::new(&format!("http://{}", api.address())).unwrap();
         let (client, state) = (client.with_timeout(PATIENCE), State(Arc::new((0, state).into())));
         Self { api, client, committee, state, chains, _folder: folder }

@@ -1,0 +1,23 @@
+//! The node's threads for work that gives way to votes. All else runs on the caller's runtime.
+
+use std::{io, num::NonZero, thread};
+
+use kestrel_work::{Pool, Urgency};
+
+pub struct Pools {
+    /// The API, its queries, and the mempool.
+    pub answering: Pool,
+    /// Writing the state after final blocks.
+    pub storing: Pool,
+}
+
+impl Pools {
+    pub fn start() -> io::Result<Self> {
+        let one = NonZero::<usize>::MIN;
+        let cores = thread::available_parallelism().unwrap_or(one);
+        Ok(Self {
+            answering: Pool::start("answering", Urgency::Answer, cores)?,
+            storing: Pool::start("storing", Urgency::Soon, one)?,
+        })
+    }
+}

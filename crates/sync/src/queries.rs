@@ -1,0 +1,176 @@
+//! Clients' queries for single keys, answered in batches.
+//!
+//! A query costs little, but handing it to a thread, asking a peer and waking for the reply cost a
+//! lot. So all that wait share one walk of the store, one request and one proof. A held key never
+//! waits for a peer because its neighbour does, and a lone query waits for nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_store::Version;
+use kestrel_trie::{Fragment, Key, Lookup};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, timeout_at};
+
+use crate::driver::{self, Command, Delivery};
+use crate::lookup::Load;
+use crate::wire::{Purpose, Target};
+use crate::{Priority, Syncer, Unavailable};
+
+/// More would only be answered late.
+const MAX_WAITING: usize = 4096;
+const MAX_BATCH: usize = 1024;
+/// Gathering more would save nothing, and their callers would all wake at once.
+const ENOUGH: usize = 128;
+/// Batches that wait for peers.
+const MAX_FETCHES: usize = 256;
+/// The next batch is gathered for so long for each key that this one asked of peers.
+const GATHER_A_KEY: Duration = Duration::from_millis(5);
+const LONGEST_GATHER: Duration = Duration::from_millis(20);
+
+/// Answers clients. It stops with its last clone.
+#[derive(Clone)]
+pub struct Queries {
+    syncer: Syncer,
+    waiting: mpsc::Sender<Query>,
+}
+
+struct Query {
+    version: Version,
+    key: Key,
+    deadline: Instant,
+    reply: oneshot::Sender<Result<Arc<Fragment>, Unavailable>>,
+}
+
+impl Queries {
+    /// Starts on `runtime`. If that is the callers' own, a query wakes no other thread by itself.
+    pub fn spawn(syncer: Syncer, runtime: &Handle) -> Self {
+        let (waiting, inbox) = mpsc::channel(MAX_WAITING);
+        let fetches = Arc::new(Semaphore::new(MAX_FETCHES));
+        runtime.spawn(Batches { syncer: syncer.clone(), fetches }.run(inbox));
+        Self { syncer, waiting }
+    }
+
+    /// A proof under `version` that settles `key`, and may hold other callers' keys too.
+    ///
+    /// What the store holds is read whatever the deadline. In a flood it is refused.
+    pub async fn get(
+        &self,
+        version: Version,
+        key: Key,
+        deadline: Instant,
+    ) -> Result<Arc<Fragment>, Unavailable> {
+        let (reply, answer) = oneshot::channel();
+        let admitted = self.syncer.shared.throttle.lock().admit(Instant::now().into_std());
+        if !admitted || self.waiting.try_send(Query { version, key, deadline, reply }).is_err() {
+            return Err(self.syncer.overloaded());
+        }
+        answer.await.unwrap_or(Err(Unavailable::Overloaded))
+    }
+}
+
+struct Batches {
+    syncer: Syncer,
+    fetches: Arc<Semaphore>,
+}
+
+impl Batches {
+    async fn run(self, mut inbox: mpsc::Receiver<Query>) {
+        let (mut waiting, mut due) = (Vec::new(), Instant::now());
+        while inbox.recv_many(&mut waiting, MAX_BATCH).await > 0 {
+            if due > Instant::now() {
+                let fill_up = async {
+                    while waiting.len() < ENOUGH && inbox.recv_many(&mut waiting, ENOUGH).await > 0
+                    {
+                    }
+                };
+                let _ = timeout_at(due, fill_up).await;
+            }
+            let (began, mut asked) = (Instant::now(), 0);
+            while let Some(version) = waiting.first().map(|query| query.version.clone()) {
+                let batch = waiting.extract_if(.., |query| query.version == version).collect();
+                asked += self.answer(version, batch).await;
+            }
+            due = began + LONGEST_GATHER.min(GATHER_A_KEY * asked as u32);
+        }
+    }
+
+    /// Answers what is held, and returns how many keys it has begun to fetch.
+    async fn answer(&self, version: Version, batch: Vec<Query>) -> usize {
+        let (keys, target) = (sorted_keys(&batch), Target::of(&version));
+        let read = self.syncer.shared.workers.run(Purpose::Query, move || version.prove(&keys));
+        let held = match read.await.map_err(Arc::new) {
+            Ok(held) => Arc::new(held),
+            Err(error) => {
+                batch.into_iter().for_each(|query| query.refuse(Unavailable::Store(error.clone())));
+                return 0;
+            }
+        };
+        let mut cold = settle(batch, &held);
+        let (now, place) = (Instant::now().into_std(), self.fetches.clone().try_acquire_owned());
+        let admit = || place.is_ok() && self.syncer.shared.cold_queries.lock().take(now, 1);
+        let refused = cold.extract_if(.., |_| !admit());
+        refused.for_each(|query| query.refuse(self.syncer.overloaded()));
+
+        let (asked, syncer) = (cold.len(), self.syncer.clone());
+        if asked > 0 {
+            tokio::spawn(async move {
+                fetch(&syncer, target, held, cold).await;
+                drop(place);
+            });
+        }
+        asked
+    }
+}
+
+/// Fills the holes that `held` has for `cold`, and refuses each query as its own time runs out.
+async fn fetch(syncer: &Syncer, target: Target, mut held: Arc<Fragment>, mut cold: Vec<Query>) {
+    cold.sort_by_key(|query| std::cmp::Reverse(query.deadline));
+    let Some(deadline) = cold.first().map(|query| query.deadline.into_std()) else { return };
+    let ((waiter, mut delivery), holes) = (oneshot::channel(), held.holes(&sorted_keys(&cold)));
+    let load = Load { waiter, target, priority: Priority::Query, holes, deadline };
+    let _ = syncer.commands.send(Command::Load(load));
+
+    let late =
+        |query: Query, partial: &Arc<Fragment>| {
+            syncer.shared.stats.lock().late_loads += 1;
+            let partial = partial.prove(partial.position(), &[query.key]);
+            query.refuse(partial.map_or(Unavailable::Overloaded, |partial| Unavailable::Late {
+                missing: 1,
+                partial,
+            }));
+        };
+    while let Some(soonest) = cold.last().map(|query| query.deadline) {
+        match timeout_at(soonest + driver::LAST_CALL, &mut delivery).await {
+            Ok(Ok(Delivery::Pieces(pieces))) => {
+                held = Arc::new(held.merge(&pieces));
+                break;
+            }
+            Ok(Err(_)) => break,
+            Err(_) => cold.pop().into_iter().for_each(|query| late(query, &held)),
+        }
+    }
+    settle(cold, &held).into_iter().for_each(|query| late(query, &held));
+}
+
+/// Answers those that `proof` settles, and returns the rest.
+fn settle(mut queries: Vec<Query>, proof: &Arc<Fragment>) -> Vec<Query> {
+    for query in queries.extract_if(.., |query| proof.get(&query.key) != Lookup::Missing) {
+        let _ = query.reply.send(Ok(proof.clone()));
+    }
+    queries
+}
+
+fn sorted_keys(queries: &[Query]) -> Vec<Key> {
+    let mut keys: Vec<_> = queries.iter().map(|query| query.key).collect();
+    keys.sort_unstable();
+    keys.dedup();
+    keys
+}
+
+impl Query {
+    fn refuse(self, why: Unavailable) {
+        let _ = self.reply.send(Err(why));
+    }
+}
