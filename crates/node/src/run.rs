@@ -106,7 +106,7 @@ impl Node {
         let syncer = Syncer::spawn(store.clone(), StateLink::new(network.clone()), syncing)
             .map_err(Error::Thread)?;
 
-        let state = State::new(store, syncer, chain.clone(), pools);
+        let state = State::new(store, syncer, server.clone(), chain.clone(), pools);
         let backend = Backend { own, state, network, server, mempool, consensus: Arc::default() };
         let entered = answering.enter();
         backend.mempool.start(backend.network.clone(), own, chain.tip(), backend.clone());

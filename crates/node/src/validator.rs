@@ -100,6 +100,7 @@ impl Validator {
             };
 
         let (store, tried) = (self.state.store.clone(), candidates.len());
+        let before = state.clone();
         let (transfers, after) = blocking(move || {
             let mut transfers = kestrel_mempool::select(&candidates, &accounts);
             transfers.truncate(room);
@@ -119,7 +120,7 @@ impl Validator {
             return Ok(Block::child(parent.header(), &slot.set, &self.genesis, draft));
         }
         let block = Block::child(parent.header(), &slot.set, &self.genesis, draft);
-        self.state.built(&block, after);
+        self.state.built(&block, before, after);
         Ok(block)
     }
 }

@@ -15,6 +15,7 @@ use crate::lookup::Load;
 use crate::proof::{self, Part};
 use crate::throttle::Throttle;
 use crate::wire::{Purpose, Target};
+use crate::witness::Foresight;
 use crate::workers::{Threads, Workers};
 use crate::{Stats, Transport};
 
@@ -105,6 +106,7 @@ pub(crate) struct Shared {
     pub store: Store,
     pub workers: Workers,
     pub stats: Mutex<Stats>,
+    pub foresight: Mutex<Foresight>,
     /// For clients' keys, and apart from those for loads, so that neither uses up the other's.
     pub cold_queries: Mutex<Allowance>,
     cold_loads: Mutex<Allowance>,
@@ -119,6 +121,7 @@ impl Syncer {
             store,
             workers: Workers::start("sync", config.threads)?,
             stats: Mutex::default(),
+            foresight: Mutex::default(),
             throttle: Mutex::default(),
             cold_queries: Mutex::new(Allowance::new(config.cold_queries_a_second)),
             cold_loads: Mutex::new(Allowance::new(config.cold_queries_a_second)),
@@ -207,12 +210,6 @@ impl Syncer {
     /// Lets the fill go past its first 40 MB. Call it once the node votes and answers.
     pub fn release_fill(&self) {
         let _ = self.commands.send(Command::Release);
-    }
-
-    /// Says that a block has been proposed. The fill then keeps off the link until its witness is
-    /// asked for, and around the time when the next is due. Calling it is optional.
-    pub fn expect_block(&self) {
-        let _ = self.commands.send(Command::Proposal);
     }
 
     /// Says that this node's own vote was slow, or did not happen. If many queries are being

@@ -12,8 +12,9 @@ use futures::future::{BoxFuture, Shared};
 use kestrel_consensus::Ancestors;
 use kestrel_ledger::{Block, Digest, ExecuteError, Header};
 use kestrel_store::Version;
-use kestrel_sync::Priority;
-use kestrel_trie::Fragment;
+use kestrel_sync::wire::Tag;
+use kestrel_trie::{Fragment, Key};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
 use super::{State, blocking};
@@ -95,8 +96,12 @@ impl State {
         outcome.await
     }
 
-    /// Remembers the state after a block that this node built.
-    pub fn built(&self, block: &Block, state: Version) {
+    /// Remembers the state after a block that this node built, and offers its witness.
+    pub fn built(&self, block: &Block, parent: Version, state: Version) {
+        let (server, offered) = (self.server.clone(), block.clone());
+        spawn_blocking(move || {
+            server.offer(Tag(offered.digest().0), &parent, offered.keys().into())
+        });
         self.runs.lock().insert(block, std::future::ready(Ok(state)).boxed().shared());
     }
 
@@ -177,9 +182,11 @@ impl State {
         parent: &Version,
         ahead: Option<Arc<Fragment>>,
     ) -> Result<Fragment, Failure> {
-        let (block, version) = (block.clone(), parent.clone());
+        let (tag, block, version) = (Tag(block.digest().0), block.clone(), parent.clone());
+        let server = self.server.clone();
         let (keys, held) = blocking(move || {
-            let keys = block.keys();
+            let keys: Arc<[Key]> = block.keys().into();
+            server.offer(tag, &version, keys.clone());
             // A hole was not touched since the earlier root, so what filled it then fills it now.
             let held = ahead.and_then(|ahead| {
                 let merged = version.prove(&keys).ok()?.merge(&[ahead]);
@@ -192,6 +199,6 @@ impl State {
             return Ok(held);
         }
         let deadline = Instant::now() + PATIENCE;
-        self.syncer.load(parent, &keys, Priority::Witness, deadline).await.map_err(Failure::missing)
+        self.syncer.witness(tag, parent, &keys, deadline).await.map_err(Failure::missing)
     }
 }

@@ -24,7 +24,7 @@ use std::sync::Arc;
 use kestrel_chain::Chain;
 use kestrel_ledger::Tip;
 use kestrel_store::{Store, Version};
-use kestrel_sync::{Queries, Syncer};
+use kestrel_sync::{Queries, Server, Syncer};
 pub use kestrel_work::blocking;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -40,6 +40,7 @@ use crate::pools::Pools;
 pub struct State {
     pub store: Store,
     pub syncer: Syncer,
+    server: Server,
     pub chain: Chain,
     queries: Queries,
     /// Where final blocks are stored while the node keeps up.
@@ -51,13 +52,20 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(store: Store, syncer: Syncer, chain: Chain, pools: &Pools) -> Arc<Self> {
+    pub fn new(
+        store: Store,
+        syncer: Syncer,
+        server: Server,
+        chain: Chain,
+        pools: &Pools,
+    ) -> Arc<Self> {
         let head = watch::Sender::new(store.head());
         Arc::new(Self {
             queries: Queries::spawn(syncer.clone(), pools.answering.handle()),
             storing: pools.storing.handle().clone(),
             store,
             syncer,
+            server,
             chain,
             head,
             runs: Mutex::default(),

@@ -18,10 +18,10 @@ use self::imports::Imports;
 use self::tasks::{Line, Probe};
 use crate::check::{Failure, Found};
 use crate::fill::{self, Arrival, Fill, Stored, Survey};
-use crate::lookup::{self, CallId, Load, Lookups};
+use crate::lookup::{self, CallId, Expected, Load, Lookups};
 use crate::peers::{PeerId, Peers};
 use crate::syncer::Shared;
-use crate::wire::{Purpose, Target};
+use crate::wire::{Purpose, Tag, Target};
 use crate::{Config, Priority, Transport};
 
 const BUSY_TICK: Duration = Duration::from_millis(5);
@@ -36,7 +36,8 @@ const SIZE_DEADLINE: Duration = Duration::from_secs(1);
 pub(crate) enum Command {
     Load(Load<Waiter>),
     Release,
-    Proposal,
+    Proposal(Option<Expected>),
+    Claim(Tag, Load<Waiter>),
     SlowVote,
 }
 
@@ -68,6 +69,8 @@ struct Driver<T: Transport> {
     /// Dropped with the driver, which ends them all.
     tasks: JoinSet<()>,
     calls: BTreeMap<CallId, AbortHandle>,
+    /// Calls that went ahead, and wait to hear what they were for.
+    unclaimed: BTreeMap<CallId, oneshot::Sender<Arc<[Hole]>>>,
     names: BTreeMap<PeerId, T::Peer>,
     next_name: u64,
     next_refresh: Option<Instant>,
@@ -130,6 +133,7 @@ impl<T: Transport> Driver<T> {
             events,
             tasks: JoinSet::new(),
             calls: BTreeMap::new(),
+            unclaimed: BTreeMap::new(),
             names: BTreeMap::new(),
             next_name: 0,
             next_refresh: None,
@@ -147,7 +151,13 @@ impl<T: Transport> Driver<T> {
                 self.refresh(now);
                 self.lookups.on_load(now, load, &mut self.peers);
             }
-            Command::Proposal => self.fill.iter_mut().for_each(|fill| fill.on_proposal(now)),
+            Command::Claim(tag, load) => self.lookups.on_claim(now, tag, load, &mut self.peers),
+            Command::Proposal(expected) => {
+                self.fill.iter_mut().for_each(|fill| fill.on_proposal(now));
+                if let Some(expected) = expected {
+                    self.lookups.on_proposal(now, expected, &mut self.peers);
+                }
+            }
             Command::SlowVote => self.fill.iter_mut().for_each(|fill| fill.on_slow_vote(now)),
             Command::Release => self.fill.iter_mut().for_each(Fill::release),
         }
@@ -244,7 +254,20 @@ impl<T: Transport> Driver<T> {
                 let task = self.spawn(task);
                 self.calls.insert(id, task);
             }
+            lookup::Action::CallAhead { id, peer, tag, range } => {
+                let (claim, holes) = oneshot::channel();
+                let task = self.spawn(self.line(peer).look_ahead(id, tag, range, holes));
+                self.calls.insert(id, task);
+                self.unclaimed.insert(id, claim);
+            }
+            lookup::Action::Claim(id, holes) => {
+                self.unclaimed
+                    .remove(&id)
+                    .into_iter()
+                    .for_each(|claim| drop(claim.send(holes.clone())));
+            }
             lookup::Action::Cancel(id) => {
+                self.unclaimed.remove(&id);
                 self.calls.remove(&id).iter().for_each(AbortHandle::abort)
             }
             lookup::Action::Deliver { waiters, priority, pieces, whole } => {

@@ -4,17 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_store::{Error, Limit, Missing, Store};
-use kestrel_trie::{Fragment, Leaf, Position};
-use tokio::sync::mpsc;
+use kestrel_trie::{Fragment, Hole, Leaf, Position};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::Event;
 use crate::check::{self, Failure};
 use crate::fill::{Arrival, Fetch, Pass, Stored, Survey, Want};
-use crate::lookup::Call;
+use crate::lookup::{Call, CallId};
 use crate::peers::{PROBE_TIMEOUT, PeerId};
 use crate::syncer::Shared;
-use crate::wire::{Body, Digest, MAX_LEAVES, Purpose, Reply, Request, Shape, Target};
+use crate::wire::{Body, Digest, MAX_LEAVES, Purpose, Range, Reply, Request, Shape, Tag, Target};
 use crate::{Lane, Transport};
 
 /// A digest of fewer leaves saves less than a mismatch would cost.
@@ -51,8 +51,32 @@ impl<T: Transport> Line<T> {
         };
         let bits =
             if let Request::Paths { prefix, .. } = request { Some(8 * prefix) } else { None };
+        self.check(id, purpose, self.ask(&request).await, holes, bits).await
+    }
+
+    /// `holes` come once the block is here.
+    pub async fn look_ahead(
+        self,
+        id: CallId,
+        tag: Tag,
+        range: Range,
+        holes: oneshot::Receiver<Arc<[Hole]>>,
+    ) -> Event {
+        let reply = self.ask(&Request::Named { tag, range }).await;
+        let Ok(holes) = holes.await else { return Event::Looked(id, Err(Failure::TimedOut)) };
+        self.check(id, Purpose::Witness, reply, holes, Some(Position::MAX_DEPTH)).await
+    }
+
+    async fn check(
+        &self,
+        id: CallId,
+        purpose: Purpose,
+        reply: Result<Reply, Failure>,
+        holes: Arc<[Hole]>,
+        bits: Option<usize>,
+    ) -> Event {
         let outcome = async {
-            let Reply { complete, body, .. } = self.ask(&request).await?;
+            let Reply { complete, body, .. } = reply?;
             let _ = self.events.send(Event::Replied(id, self.id, complete));
             self.shared.workers.run(purpose, move || check::paths(body, &holes, bits)).await
         };

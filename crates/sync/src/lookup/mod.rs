@@ -2,20 +2,24 @@
 //!
 //! Each load is a [`Job`], which starts at once.
 
+mod ahead;
 mod job;
 mod stripe;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kestrel_trie::{Fragment, Hole};
 
+use self::ahead::Ahead;
+pub(crate) use self::ahead::Expected;
 use self::job::Job;
 use crate::Priority;
 use crate::check::{Failure, Found};
 use crate::peers::{PeerId, Peers};
-use crate::wire::{Purpose, Target};
+use crate::wire::{Purpose, Range, Tag, Target};
+use crate::witness::MOST_AHEAD;
 
 /// A witness that takes longer is not waiting for the link, and must not starve the fill.
 const HOLD_FILL: Duration = Duration::from_millis(400);
@@ -50,6 +54,15 @@ pub(crate) struct Call {
 
 pub(crate) enum Action<W> {
     Call(Call),
+    /// A request by name. Nothing is heard of it until it is claimed.
+    CallAhead {
+        id: CallId,
+        peer: PeerId,
+        tag: Tag,
+        range: Range,
+    },
+    /// What the reply to such a request is to be checked against.
+    Claim(CallId, Arc<[Hole]>),
     Cancel(CallId),
     /// Verified pieces, which fill all of a job's holes if `whole`. A job that misses its deadline
     /// delivers what it has by then, and what comes later to no waiters.
@@ -63,6 +76,7 @@ pub(crate) enum Action<W> {
 
 pub(crate) struct Lookups<W> {
     jobs: BTreeMap<u64, Job<W>>,
+    ahead: VecDeque<Ahead>,
     next_job: u64,
     by_hash: bool,
     actions: Vec<Action<W>>,
@@ -70,7 +84,13 @@ pub(crate) struct Lookups<W> {
 
 impl<W> Lookups<W> {
     pub fn new(by_hash: bool) -> Self {
-        Self { jobs: BTreeMap::new(), next_job: 0, by_hash, actions: Vec::new() }
+        Self {
+            jobs: BTreeMap::new(),
+            ahead: VecDeque::new(),
+            next_job: 0,
+            by_hash,
+            actions: Vec::new(),
+        }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -94,6 +114,23 @@ impl<W> Lookups<W> {
         self.jobs.insert(id, Job::start(id, now, load, self.by_hash, peers, &mut self.actions));
     }
 
+    /// A block has been proposed.
+    pub fn on_proposal(&mut self, now: Instant, expected: Expected, peers: &mut Peers) {
+        if !self.by_hash {
+            let id = self.job_id();
+            self.ahead.push_back(Ahead::ask(id, now, expected, peers, &mut self.actions));
+        }
+    }
+
+    /// That block is here. `load` has a hole at the root for each range that was expected.
+    pub fn on_claim(&mut self, now: Instant, tag: Tag, load: Load<W>, peers: &mut Peers) {
+        let index = self.ahead.iter().position(|ahead| ahead.tag == tag);
+        let Some(ahead) = index.and_then(|index| self.ahead.remove(index)) else {
+            return self.on_load(now, load, peers);
+        };
+        self.jobs.insert(ahead.job, Job::claim(now, load, ahead, &mut self.actions));
+    }
+
     /// A reply is here, and is being checked.
     pub fn on_arrival(&mut self, call: CallId) {
         self.jobs.entry(call.0).and_modify(|job| job.on_arrival(call));
@@ -113,6 +150,11 @@ impl<W> Lookups<W> {
 
     /// What to do now. Call it after every event, and every few milliseconds unless idle.
     pub fn poll(&mut self, now: Instant, peers: &mut Peers) -> Vec<Action<W>> {
+        while let Some(ahead) = self.ahead.front()
+            && (ahead.is_stale(now) || self.ahead.len() > MOST_AHEAD)
+        {
+            self.ahead.pop_front().into_iter().for_each(|ahead| ahead.cancel(&mut self.actions));
+        }
         let over: Vec<_> = self.jobs.extract_if(.., |_, job| job.is_over(now)).collect();
         for (_, job) in over {
             // A root that has just been served is a fair one to try a suspect on.

@@ -20,7 +20,7 @@ pub(crate) fn answer(
     version: Result<Version, Refusal>,
 ) -> Result<Body, Error> {
     Ok(match (request, version) {
-        (Request::Status, _) => Body::Refused(Refusal::NotUnderstood),
+        (Request::Status | Request::Named { .. }, _) => Body::Refused(Refusal::NotUnderstood),
         (Request::Paths { holes, .. }, Ok(version)) => paths(&version, holes)?,
         (Request::Paths { .. }, Err(refusal)) => Body::Refused(refusal),
         (Request::Nodes { ids, .. }, _) => {

@@ -9,6 +9,7 @@ mod adversary;
 pub(crate) mod answer;
 mod budget;
 mod cache;
+mod offers;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_store::{Store, Version};
+use kestrel_trie::Key;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -24,8 +26,9 @@ use tokio::time::{Instant, sleep};
 pub use self::adversary::{Misbehave, Spoil};
 use self::budget::{Budget, Cost, Ticket};
 use self::cache::{Cache, Question};
+use self::offers::Offers;
 use crate::stats::ServerStats;
-use crate::wire::{Body, HeldMap, Purpose, Refusal, Reply, Request, Target};
+use crate::wire::{Body, HeldMap, Purpose, Refusal, Reply, Request, Tag, Target};
 use crate::workers::{Threads, Workers};
 
 /// A caller can be this many blocks ahead of this node's final height and still be waited for.
@@ -73,6 +76,7 @@ struct Inner {
     workers: Workers,
     budget: Mutex<Budget>,
     cache: Mutex<Cache>,
+    offers: Offers,
     stats: Mutex<ServerStats>,
     #[cfg(feature = "adversary")]
     adversary: adversary::Adversary,
@@ -86,6 +90,7 @@ impl Server {
             workers: Workers::start("serve", config.threads)?,
             budget: Mutex::new(Budget::new(config.bytes_a_second, config.cores)),
             cache: Mutex::default(),
+            offers: Offers::default(),
             stats: Mutex::default(),
             #[cfg(feature = "adversary")]
             adversary: adversary::Adversary::new(config.misbehave),
@@ -102,6 +107,12 @@ impl Server {
             Err(_) => Body::Refused(Refusal::NotUnderstood),
         };
         Reply { complete: self.0.store.is_complete(), took: started.elapsed(), body }.encode()
+    }
+
+    /// Says that `tag` names these sorted keys under `version`. Call it as soon as a block is here:
+    /// others are waiting for its [witness](crate::Syncer::witness).
+    pub fn offer(&self, tag: Tag, version: &Version, keys: Arc<[Key]>) {
+        self.0.offers.add(tag, Target::of(version), keys);
     }
 
     /// Tells the server that this node's own vote was late. The budget is halved, and grows back
@@ -131,6 +142,14 @@ impl Inner {
                 self.stats.lock().busy += 1;
                 return Body::Refused(Refusal::Busy { retry_after });
             }
+        };
+
+        let request = match request {
+            Request::Named { tag, range } => match self.offers.spell_out(tag, range).await {
+                Ok(request) => request,
+                Err(refusal) => return Body::Refused(refusal),
+            },
+            request => request,
         };
 
         #[cfg(feature = "adversary")]

@@ -4,6 +4,7 @@
 //! depend on the machine.
 #![allow(clippy::unwrap_used)]
 
+mod ahead;
 mod chain;
 mod figures;
 mod fill;

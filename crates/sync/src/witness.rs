@@ -1,0 +1,138 @@
+//! A block's witness, asked for by name from the first sight of its proposal.
+//!
+//! For each range of keys that the store mostly lacks, a peer is asked for the block's paths from
+//! the root. Those come with no look at the store and no wait for the block. Ranges that are held
+//! are loaded as any keys are, so the witness shrinks as the fill goes on.
+
+use std::collections::VecDeque;
+
+use kestrel_store::Version;
+use kestrel_trie::{Fragment, Hole, Key, NodeId};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+use crate::driver::{self, Command, Delivery};
+use crate::lookup::{Expected, Load};
+use crate::wire::{Purpose, Range, Tag, Target};
+use crate::{Priority, Syncer, Unavailable};
+
+/// With more of a range held, its few holes are far smaller than its paths from the root.
+const MOSTLY_HELD: f64 = 0.9;
+/// Smaller blocks are not worth a request for each range.
+const LEAST_KEYS: usize = 512;
+/// What is expected of the first block.
+const USUAL_KEYS: usize = 6000;
+/// Proposals that may wait for their blocks at once.
+pub(crate) const MOST_AHEAD: usize = 4;
+
+/// What the next block is likely to need, going by the last.
+pub(crate) struct Foresight {
+    lacking: Vec<Range>,
+    keys: usize,
+    asked: VecDeque<(Tag, Vec<Range>)>,
+}
+
+impl Default for Foresight {
+    fn default() -> Self {
+        Self { lacking: Range::all().collect(), keys: USUAL_KEYS, asked: VecDeque::new() }
+    }
+}
+
+impl Foresight {
+    fn expect(&mut self, tag: Tag) -> Option<Expected> {
+        let is_new = self.asked.iter().all(|(asked, _)| *asked != tag);
+        if !is_new || self.lacking.is_empty() || self.keys < LEAST_KEYS {
+            return None;
+        }
+        if self.asked.len() == MOST_AHEAD {
+            self.asked.pop_front();
+        }
+        self.asked.push_back((tag, self.lacking.clone()));
+        let keys = (self.keys * self.lacking.len()) >> Range::DEPTH;
+        Some(Expected { tag, ranges: self.lacking.clone(), keys })
+    }
+
+    /// The ranges that were asked for ahead.
+    fn claim(&mut self, tag: Tag, keys: usize) -> Vec<Range> {
+        self.keys = keys;
+        let index = self.asked.iter().position(|(asked, _)| *asked == tag);
+        index.and_then(|index| self.asked.remove(index)).map_or_else(Vec::new, |asked| asked.1)
+    }
+}
+
+impl Syncer {
+    /// Says that a block has been proposed, and with a `tag` asks peers for its witness. They answer
+    /// once they [offer](crate::Server::offer) it. The fill keeps off the link meanwhile, and around
+    /// the time when the next block is due. Calling it is optional.
+    pub fn expect_block(&self, tag: Option<Tag>) {
+        let tag = tag.filter(|_| !self.shared.store.is_complete());
+        let expected = tag.and_then(|tag| self.shared.foresight.lock().expect(tag));
+        let _ = self.commands.send(Command::Proposal(expected));
+    }
+
+    /// [`Self::load`] for the sorted, distinct `keys` of the block that `tag` names, with whatever
+    /// [`Self::expect_block`] has asked for.
+    pub async fn witness(
+        &self,
+        tag: Tag,
+        version: &Version,
+        keys: &[Key],
+        deadline: Instant,
+    ) -> Result<Fragment, Unavailable> {
+        let ranges = self.shared.foresight.lock().claim(tag, keys.len());
+        let load = async {
+            if !ranges.is_empty()
+                && let Some(proof) = self.claim(tag, &ranges, version, keys, deadline).await
+            {
+                return Ok(proof);
+            }
+            self.load(version, keys, Priority::Witness, deadline).await
+        };
+        tokio::join!(biased; load, self.note_what_is_lacking()).0
+    }
+
+    /// `None` if any key is not settled by the deadline.
+    async fn claim(
+        &self,
+        tag: Tag,
+        ranges: &[Range],
+        version: &Version,
+        keys: &[Key],
+        deadline: Instant,
+    ) -> Option<Fragment> {
+        let (started, id) = (Instant::now(), NodeId::root(version.root()));
+        let holes = ranges.iter().map(|range| Hole { id, keys: range.select(keys).to_vec() });
+        let holes = holes.filter(|hole| !hole.keys.is_empty()).collect();
+        let (waiter, delivery) = oneshot::channel();
+        let (target, priority) = (Target::of(version), Priority::Witness);
+        let load = Load { waiter, target, priority, holes, deadline: deadline.into_std() };
+        let _ = self.commands.send(Command::Claim(tag, load));
+
+        let mut rest = keys.to_vec();
+        rest.retain(|key| !ranges.contains(&Range::of(key)));
+        let held = match rest.is_empty() {
+            true => Fragment::stub(id),
+            false => self.load(version, &rest, priority, deadline).await.ok()?,
+        };
+        let read = started.elapsed();
+        let delivery = timeout_at(deadline + driver::LAST_CALL, delivery).await;
+        let Ok(Ok(Delivery::Pieces(pieces))) = delivery else { return None };
+        let (arrived, keys) = (started.elapsed(), keys.to_vec());
+        let join = move || Some(held.merge(&pieces)).filter(|all| all.holes(&keys).is_empty());
+        let proof = self.shared.workers.run(Purpose::Witness, join).await;
+        let (height, ranges, done) = (target.height, ranges.len(), started.elapsed());
+        tracing::debug!(height, ranges, ?read, ?arrived, ?done, "a witness asked for ahead");
+        proof
+    }
+
+    async fn note_what_is_lacking(&self) {
+        let (store, mut lacking) = (self.shared.store.clone(), Vec::from_iter(Range::all()));
+        // A complete store that jumps lacks everything.
+        if !store.is_complete() {
+            let read = move || store.held_map(Range::DEPTH);
+            let Ok(held) = self.shared.workers.run(Purpose::Witness, read).await else { return };
+            lacking.retain(|range| held[usize::from(range.index())] < MOSTLY_HELD);
+        }
+        self.shared.foresight.lock().lacking = lacking;
+    }
+}
