@@ -1,11 +1,9 @@
 //! Carries the state layer's requests over the node's network.
 
-use std::time::Duration;
-
 use bytes::Bytes;
-use kestrel_net::{Caller, Network, Peer, ServiceId};
+use kestrel_net::{Caller, Network, Peer, PeerInfo, ServiceId};
 use kestrel_sync::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES};
-use kestrel_sync::{Lane, Server, Transport, Unreachable};
+use kestrel_sync::{Contact, Lane, Server, Transport, Unreachable};
 
 const STATE: ServiceId =
     ServiceId::new("state").max_request(MAX_REQUEST_BYTES).max_reply(MAX_REPLY_BYTES);
@@ -34,8 +32,9 @@ impl StateLink {
 impl Transport for StateLink {
     type Peer = Peer;
 
-    fn peers(&self) -> Vec<(Peer, Option<Duration>)> {
-        self.0.peers().into_iter().map(|info| (info.peer, info.rtt)).collect()
+    fn peers(&self) -> Vec<Contact<Peer>> {
+        let contact = |info: PeerInfo| Contact { round_trip: info.rtt, ..Contact::new(info.peer) };
+        self.0.peers().into_iter().map(contact).collect()
     }
 
     fn exchange(&self, peer: &Peer) {

@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kestrel_store::Store;
-use kestrel_sync::{Config, Lane, Priority, Server, ServerConfig, Syncer, Transport, Unreachable};
+use kestrel_sync::{
+    Config, Contact, Lane, Priority, Server, ServerConfig, Syncer, Transport, Unreachable,
+};
 use kestrel_trie::{Key, Leaf, Value};
 
 /// A network of one peer, 50 ms away.
@@ -19,8 +21,8 @@ struct OnePeer(Server);
 impl Transport for OnePeer {
     type Peer = ();
 
-    fn peers(&self) -> Vec<((), Option<Duration>)> {
-        vec![((), None)]
+    fn peers(&self) -> Vec<Contact<()>> {
+        vec![Contact::new(())]
     }
 
     async fn call(&self, (): &(), _: Lane, request: Bytes, _: usize) -> Result<Bytes, Unreachable> {

@@ -40,5 +40,5 @@ pub use serve::{Misbehave, Spoil};
 pub use serve::{Server, ServerConfig};
 pub use stats::{ServerStats, Stats, Traffic};
 pub use syncer::{Config, Priority, Syncer, Unavailable};
-pub use transport::{Lane, Transport, Unreachable};
+pub use transport::{Contact, Lane, Transport, Unreachable};
 pub use workers::Threads;

@@ -12,7 +12,8 @@ use kestrel_trie::Position;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::wire::HeldMap;
+use crate::Contact;
+use crate::wire::{Demand, HeldMap};
 
 /// Includes the time to connect.
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -27,10 +28,19 @@ const STRIKE_LASTS: Duration = Duration::from_secs(20);
 const DOUBT_LASTS: Duration = Duration::from_secs(2);
 /// The longest that a busy peer is believed.
 const MAX_REST: Duration = Duration::from_secs(1);
+const MAX_REST_FOR_FILL: Duration = Duration::from_secs(4);
 
 /// The driver's short name for a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct PeerId(pub u64);
+
+/// The answer to a probe.
+pub(crate) struct Probe {
+    pub round_trip: Duration,
+    /// What the peer holds, unless that is everything.
+    pub partial: Option<HeldMap>,
+    pub demand: Demand,
+}
 
 /// How a peer let us down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,6 +67,10 @@ struct Peer {
     probe_took: Option<Duration>,
     /// What it holds, if it says that it lacks some.
     partial: Option<HeldMap>,
+    /// What it held at the probe before the last, and so holds under older roots too.
+    settled: HeldMap,
+    spared: bool,
+    demand: Demand,
     probing: bool,
     next_probe: Option<Instant>,
     /// Whether it delivered the last thing asked of it.
@@ -96,7 +110,10 @@ pub(crate) struct Choice {
     pub delivers: bool,
     /// It has said that it lacks some of the state.
     pub partial: bool,
+    pub spared: bool,
     pub round_trip: Duration,
+    /// The megabytes a second that it says it serves, or 0 while this node has its peers to itself.
+    pub crowding: f64,
     /// Between 1 and 1.25, and new each time, to share the load between peers that are alike.
     pub jitter: f64,
 }
@@ -112,19 +129,21 @@ impl Peers {
     }
 
     /// Replaces the list of peers, and keeps what is known of those that stay.
-    pub fn set(&mut self, peers: impl Iterator<Item = (PeerId, Option<Duration>)>) {
-        let kept = peers.map(|(id, round_trip)| {
-            (id, Peer { round_trip, ..self.all.remove(&id).unwrap_or_default() })
+    pub fn set(&mut self, peers: impl Iterator<Item = Contact<PeerId>>) {
+        let kept = peers.map(|Contact { peer: id, round_trip, spared }| {
+            (id, Peer { round_trip, spared, ..self.all.remove(&id).unwrap_or_default() })
         });
         self.all = kept.collect();
     }
 
     /// Peers that a stranger would probably do better than.
     pub fn useless(&self, now: Instant) -> Vec<PeerId> {
-        let short = self.census(now).0 < ENOUGH_PEERS;
+        let good = self.census(now).0;
+        // A node that spares some peers needs the others, however little they hold so far.
+        let spares = self.all.values().any(|peer| peer.spared && peer.rank(now) == 0);
         let useless = |peer: &Peer| {
             (peer.next_trial > Some(now) && peer.strikes >= weight(Fault::Lie))
-                || (short && peer.partial.is_some())
+                || (good < ENOUGH_PEERS && peer.partial.is_some() && (peer.spared || !spares))
         };
         self.all.iter().filter(|(_, peer)| useless(peer)).map(|(&id, _)| id).collect()
     }
@@ -148,19 +167,13 @@ impl Peers {
         due.into_iter().map(|(_, id)| id).collect()
     }
 
-    /// A probe ended: with its round trip and what the peer holds unless that is everything, or
-    /// with no answer.
-    pub fn probed(
-        &mut self,
-        now: Instant,
-        id: PeerId,
-        answer: Option<(Duration, Option<HeldMap>)>,
-    ) {
+    /// A probe ended, with an answer or without.
+    pub fn probed(&mut self, now: Instant, id: PeerId, answer: Option<Probe>) {
         let routine = PROBE_EVERY.mul_f64(self.rng.random_range(0.75..1.25));
         let short_of_peers = self.census(now).0 < ENOUGH_PEERS;
         self.edit(id, |peer| {
             peer.probing = false;
-            let Some((sample, partial)) = answer else {
+            let Some(Probe { round_trip: sample, partial, demand }) = answer else {
                 peer.link = Link::Down;
                 peer.next_probe = Some(now + if short_of_peers { FIRST_SHUN } else { routine });
                 return;
@@ -171,7 +184,8 @@ impl Peers {
                 Some(old) if old < sample => old + (sample - old) / 8,
                 _ => sample,
             });
-            (peer.link, peer.partial) = (Link::Up, partial);
+            peer.settled = partial.and(peer.partial).unwrap_or_default();
+            (peer.link, peer.partial, peer.demand) = (Link::Up, partial, demand);
         });
     }
 
@@ -190,14 +204,34 @@ impl Peers {
         })
     }
 
+    /// The parts that incomplete peers have to offer.
+    pub fn offered(&self) -> HeldMap {
+        let up = self.all.values().filter(|peer| peer.link == Link::Up);
+        up.map(|peer| peer.settled).fold(HeldMap::default(), HeldMap::union)
+    }
+
+    /// The peers that offer the subtree at `position`, and the complete ones.
+    pub fn offering(&mut self, now: Instant, position: Position) -> Vec<Choice> {
+        let mut choices = self.for_fill(now, position);
+        choices.retain(|choice| {
+            let peer = &self.all[&choice.peer];
+            choice.rank == 0 && (peer.partial.is_none() || peer.settled.holds(position))
+        });
+        choices
+    }
+
     fn choices(&mut self, rank: impl Fn(&Peer) -> Option<u32>) -> Vec<Choice> {
+        let in_herd = self.all.values().filter(|peer| peer.demand.shared).count() > 1;
+        let unit = if in_herd { Demand::UNIT / 1e6 } else { 0.0 };
         let choices = self.all.iter().filter_map(|(&id, peer)| {
             Some(Choice {
                 peer: id,
                 rank: rank(peer)?,
                 delivers: peer.delivers,
                 partial: peer.partial.is_some(),
+                spared: peer.spared,
                 round_trip: peer.round_trip.or(peer.probe_took).unwrap_or(UNKNOWN_ROUND_TRIP),
+                crowding: unit * f64::from(peer.demand.rate),
                 jitter: self.rng.random_range(1.0..1.25),
             })
         });
@@ -219,6 +253,11 @@ impl Peers {
     /// A reply said whether its sender is complete.
     pub fn claims(&mut self, id: PeerId, complete: bool) {
         self.edit(id, |peer| peer.partial = (!complete).then(|| peer.partial.unwrap_or_default()));
+    }
+
+    /// A reply said how much its sender serves.
+    pub fn in_demand(&mut self, id: PeerId, demand: Demand) {
+        self.edit(id, |peer| peer.demand = demand);
     }
 
     /// It sent all that was asked.
@@ -258,14 +297,14 @@ impl Peers {
 
     /// It asked to be left alone for a while.
     pub fn busy(&mut self, now: Instant, id: PeerId, retry_after: Duration) {
-        let until = now + self.rest(retry_after);
+        let until = now + self.rest(retry_after.min(MAX_REST));
         self.edit(id, |peer| peer.busy_until = Some(until));
     }
 
     /// How long to leave a busy peer alone: bounded, and jittered so that a herd does not return
     /// in step.
     pub fn rest(&mut self, retry_after: Duration) -> Duration {
-        let rest = retry_after.clamp(Duration::from_millis(10), MAX_REST);
+        let rest = retry_after.clamp(Duration::from_millis(10), MAX_REST_FOR_FILL);
         rest.mul_f64(self.rng.random_range(1.0..1.5))
     }
 

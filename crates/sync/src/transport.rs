@@ -13,10 +13,9 @@ pub trait Transport: Send + Sync + 'static {
     /// Names a peer.
     type Peer: Clone + Ord + Debug + Send + Sync + 'static;
 
-    /// The peers to work with, connected or not, each with its round trip if that is known. Read
-    /// often. In a large network it should be a random sample of a few dozen: that is what spreads
-    /// a herd of joiners.
-    fn peers(&self) -> Vec<(Self::Peer, Option<Duration>)>;
+    /// The peers to work with, connected or not. Read often. In a large network it should be a
+    /// random sample of a few dozen: that is what spreads a herd of joiners.
+    fn peers(&self) -> Vec<Contact<Self::Peer>>;
 
     /// A hint that this peer lies or holds too little, and that a stranger would do better.
     fn exchange(&self, _peer: &Self::Peer) {}
@@ -30,6 +29,24 @@ pub trait Transport: Send + Sync + 'static {
         request: Bytes,
         max_reply: usize,
     ) -> impl Future<Output = Result<Bytes, Unreachable>> + Send;
+}
+
+/// A peer to work with.
+#[derive(Clone, Debug)]
+pub struct Contact<P> {
+    /// Its name.
+    pub peer: P,
+    /// If that is known.
+    pub round_trip: Option<Duration>,
+    /// It has better things to do than this node's fill, and is asked when others will not do.
+    pub spared: bool,
+}
+
+impl<P> Contact<P> {
+    /// A peer of which nothing more is known.
+    pub fn new(peer: P) -> Self {
+        Self { peer, round_trip: None, spared: false }
+    }
 }
 
 /// A reply on one lane must never wait behind a reply on the other.

@@ -15,14 +15,14 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use self::imports::Imports;
-use self::tasks::{Line, Probe};
+use self::tasks::Line;
 use crate::check::{Failure, Found};
 use crate::fill::{self, Arrival, Fill, Stored, Survey};
 use crate::lookup::{self, CallId, Expected, Load, Lookups};
-use crate::peers::{PeerId, Peers};
+use crate::peers::{PeerId, Peers, Probe};
 use crate::syncer::Shared;
 use crate::wire::{Purpose, Tag, Target};
-use crate::{Config, Priority, Transport};
+use crate::{Config, Contact, Priority, Transport};
 
 const BUSY_TICK: Duration = Duration::from_millis(5);
 const IDLE_TICK: Duration = Duration::from_millis(50);
@@ -49,12 +49,13 @@ pub(crate) enum Delivery {
 }
 
 enum Event {
-    Probed(PeerId, Probe),
+    Probed(PeerId, Option<Probe>),
     /// With whether the peer says that it is complete.
     Replied(CallId, PeerId, bool),
     Looked(CallId, Result<Found, Failure>),
     Sized(Option<f64>),
     Surveyed(Option<Survey>),
+    Foraged(Option<Survey>),
     Arrived(Position, Arrival),
     Fetched(Position, Result<Stored, Failure>),
     Imported,
@@ -181,7 +182,8 @@ impl<T: Transport> Driver<T> {
             (Event::Imported | Event::CannotStore(None, _), _) => self.imports.written(),
             (Event::Sized(size), Some(fill)) => fill.on_size(now, size),
             (Event::Surveyed(survey), Some(fill)) => fill.on_survey(now, survey),
-            (Event::Arrived(at, arrival), Some(fill)) => fill.on_arrival(now, at, &arrival),
+            (Event::Foraged(survey), Some(fill)) => fill.on_forage(now, survey),
+            (Event::Arrived(at, arrival), Some(fill)) => fill.on_arrival(now, at, &arrival, peers),
             (Event::Fetched(at, outcome), Some(fill)) => fill.on_done(now, at, outcome, peers),
             (Event::CannotStore(Some(at), _), Some(fill)) => fill.on_store_error(now, at),
             (_, None) => {}
@@ -231,11 +233,12 @@ impl<T: Transport> Driver<T> {
         }
         let old = std::mem::take(&mut self.names).into_iter();
         let mut known: BTreeMap<_, _> = old.map(|(id, peer)| (peer, id)).collect();
-        self.peers.set(self.transport.peers().into_iter().map(|(peer, round_trip)| {
+        self.peers.set(self.transport.peers().into_iter().map(|contact| {
+            let Contact { peer, round_trip, spared } = contact;
             self.next_name += 1;
             let id = known.remove(&peer).unwrap_or(PeerId(self.next_name));
             self.names.insert(id, peer);
-            (id, round_trip)
+            Contact { peer: id, round_trip, spared }
         }));
         for peer in self.peers.probes(now) {
             self.spawn(self.line(peer).probe());
@@ -292,6 +295,12 @@ impl<T: Transport> Driver<T> {
                 let survey =
                     survey.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
                 Event::Surveyed(survey.ok().flatten())
+            }),
+            fill::Action::Forage { from, offered, depth, limit } => self.on_worker(move |store| {
+                let survey = tasks::forage(store, from, offered, depth, limit);
+                let survey =
+                    survey.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
+                Event::Foraged(survey.ok().flatten())
             }),
             fill::Action::Fetch(fetch) => {
                 let task = self.line(fetch.peer).fetch(fetch, self.rng.random());

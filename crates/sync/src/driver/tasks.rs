@@ -1,10 +1,9 @@
 //! The I/O behind each action: one call or one visit to the store, reported as events.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use kestrel_store::{Error, Limit, Missing, Store};
-use kestrel_trie::{Fragment, Hole, Leaf, Position};
+use kestrel_trie::{Fragment, Hole, Leaf, NodeId, Position};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout};
 
@@ -12,13 +11,17 @@ use super::Event;
 use crate::check::{self, Failure};
 use crate::fill::{Arrival, Fetch, Pass, Stored, Survey, Want};
 use crate::lookup::{Call, CallId};
-use crate::peers::{PROBE_TIMEOUT, PeerId};
+use crate::peers::{PROBE_TIMEOUT, PeerId, Probe};
 use crate::syncer::Shared;
-use crate::wire::{Body, Digest, MAX_LEAVES, Purpose, Range, Reply, Request, Shape, Tag, Target};
+use crate::wire::{
+    Body, Digest, HeldMap, MAX_LEAVES, Purpose, Range, Reply, Request, Shape, Tag, Target,
+};
 use crate::{Lane, Transport};
 
 /// A digest of fewer leaves saves less than a mismatch would cost.
 const LEAST_SALVAGE: usize = 16;
+/// Peers that are filling get their blocks at different times, and may be this far behind.
+const FORAGE_LAG: u64 = 2;
 
 /// All that a task needs to talk to one peer.
 pub(super) struct Line<T: Transport> {
@@ -34,8 +37,9 @@ impl<T: Transport> Line<T> {
     pub async fn probe(self) -> Event {
         let sent = Instant::now();
         let answer = match timeout(PROBE_TIMEOUT, self.ask(&Request::Status)).await {
-            Ok(Ok(Reply { complete, took, body: Body::Status(held) })) => {
-                Some((sent.elapsed().saturating_sub(took), (!complete).then_some(held)))
+            Ok(Ok(Reply { complete, took, demand, body: Body::Status(held) })) => {
+                let round_trip = sent.elapsed().saturating_sub(took);
+                Some(Probe { round_trip, partial: (!complete).then_some(held), demand })
             }
             _ => None,
         };
@@ -99,10 +103,11 @@ impl<T: Transport> Line<T> {
             let id = if let Request::Subtree { id, .. } = request { id } else { id };
             let sent = Instant::now();
             let reply = timeout(fetch.timeout, self.ask(&request)).await;
-            let Reply { took, body, .. } = reply.map_err(|_| Failure::TimedOut)??;
+            let Reply { took, demand, body, .. } = reply.map_err(|_| Failure::TimedOut)??;
             let (bytes, latency) = (body.data().len(), sent.elapsed());
             let took = (!matches!(body, Body::Refused(_))).then_some(took);
-            let _ = self.events.send(Event::Arrived(id.position, Arrival { bytes, latency, took }));
+            let arrival = Arrival { bytes, latency, took, demand };
+            let _ = self.events.send(Event::Arrived(id.position, arrival));
 
             let store = self.shared.store.clone();
             let keep = move || Ok(keep(&store, check::subtree(body, id, old)?, want));
@@ -200,5 +205,31 @@ pub(super) fn survey(
     }))
 }
 
-/// The answer to a probe: its round trip, and what the peer holds unless that is everything.
-pub(super) type Probe = Option<(Duration, Option<crate::wire::HeldMap>)>;
+/// The next `limit` incomplete subtrees that lie in `offered` parts, as they were a few blocks ago.
+/// What has changed in them since came with the blocks. `None` if there are none from `from` on.
+pub(super) fn forage(
+    store: &Store,
+    from: Position,
+    offered: HeldMap,
+    depth: usize,
+    limit: usize,
+) -> Result<Option<Survey>, Error> {
+    let held = store.held_map(HeldMap::DEPTH)?;
+    let mut parts = (from.first_key().0[0]..=u8::MAX).filter(|&part| held[usize::from(part)] < 1.0);
+    let Some(part) = parts.by_ref().map(HeldMap::position).find(|part| offered.holds(*part)) else {
+        return Ok(None);
+    };
+    let from = if part.first_key() > from.first_key() { part } else { from };
+    let pass = Pass { depth, down_to: None };
+    let Some(mut survey) = survey(store, from, pass, limit)? else { return Ok(None) };
+    survey.missing.retain(|id| id.position.depth() == depth && offered.holds(id.position));
+    if let Some(older) = store.version_at(survey.target.height.saturating_sub(FORAGE_LAG)) {
+        let then =
+            |id: &NodeId| Ok(older.subtree(id.position, Limit::Levels(0))?.map(|it| it.id()));
+        let ids: Option<Vec<_>> = survey.missing.iter().map(then).collect::<Result<_, Error>>()?;
+        if let Some(ids) = ids {
+            (survey.target, survey.missing) = (Target::of(&older), ids);
+        }
+    }
+    Ok(Some(survey))
+}

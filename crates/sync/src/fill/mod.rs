@@ -4,6 +4,7 @@
 //! root, a few chunks at a time, and fetches those. Whatever goes wrong with a chunk, it is still
 //! missing on the next lap. So a restart, a jump and a page found corrupt need no handling here.
 
+mod forage;
 mod pace;
 mod plan;
 mod rhythm;
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_trie::{Key, NodeId, Position};
 
+use self::forage::Forage;
 use self::pace::Pace;
 use self::plan::Plan;
 pub(crate) use self::plan::{Pass, estimate_size};
@@ -21,7 +23,7 @@ use self::rhythm::Rhythm;
 use self::sources::Sources;
 use crate::check::Failure;
 use crate::peers::{Fault, PeerId, Peers};
-use crate::wire::{Refusal, Target};
+use crate::wire::{Demand, HeldMap, Refusal, Target};
 
 /// All that the fill takes before it is released, less what may then be on its way.
 const ALLOWANCE: u64 = 40_000_000;
@@ -29,7 +31,7 @@ const ALLOWANCE: u64 = 40_000_000;
 const LARGEST_CHUNK: u64 = 512 << 10;
 /// Chunks received and waiting for the core, as they do while a block is executed.
 const MAX_BACKLOG: usize = 64;
-/// A chunk surveyed longer ago is left for the next lap, before peers prune its root.
+/// A chunk surveyed longer ago is surveyed again, now or on the next lap, before peers prune its root.
 const STALE: Duration = Duration::from_secs(3);
 /// The pause after the store or the network has nothing to offer.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -47,6 +49,8 @@ pub(crate) enum Action {
     Size,
     /// List the next incomplete subtrees, for [`Fill::on_survey`].
     Survey { from: Position, pass: Pass, limit: usize },
+    /// The same within the parts that are `offered`, for [`Fill::on_forage`].
+    Forage { from: Position, offered: HeldMap, depth: usize, limit: usize },
     /// Fetch, check and store a chunk. Tell [`Fill::on_arrival`] if a reply comes, and then in any
     /// case [`Fill::on_done`].
     Fetch(Fetch),
@@ -84,6 +88,7 @@ pub(crate) struct Arrival {
     pub latency: Duration,
     /// The part of the latency that the server owns up to. `None` for a reply without data.
     pub took: Option<Duration>,
+    pub demand: Demand,
 }
 
 /// What a stored chunk still lacks of what was asked.
@@ -101,6 +106,16 @@ struct Chunk {
     /// Other chunks or the end of the fill wait for it, so it is not risked on a trial.
     is_awaited: bool,
     mismatches: u32,
+    origin: Origin,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Origin {
+    /// The lap waits for it, so that what is held is of one piece and can be offered.
+    Lap,
+    /// It was of the lap, but a peer has failed at it. Perhaps nobody in reach has it.
+    Retry,
+    Forage,
 }
 
 struct Flight {
@@ -118,6 +133,7 @@ pub(crate) struct Fill {
     asking: bool,
     ask_after: Option<Instant>,
     queue: VecDeque<Chunk>,
+    forage: Forage,
     flights: BTreeMap<Position, Flight>,
     sources: Sources,
     pace: Pace,
@@ -136,6 +152,7 @@ impl Fill {
             asking: false,
             ask_after: None,
             queue: VecDeque::new(),
+            forage: Forage::new(&start),
             flights: BTreeMap::new(),
             sources: Sources::default(),
             pace: Pace::new(),
@@ -165,12 +182,14 @@ impl Fill {
     pub fn on_complete(&mut self) {
         self.plan = None;
         self.queue.clear();
+        self.forage.queue.clear();
     }
 
     /// A chunk that had arrived could not be stored. While the disk is full, fetching is waste.
     pub fn on_store_error(&mut self, now: Instant, position: Position) {
         self.flights.remove(&position);
         self.queue.clear();
+        self.forage.queue.clear();
         self.ask_after = Some(now + PAUSE_FOR_DISK);
     }
 
@@ -184,29 +203,44 @@ impl Fill {
         self.ask_after = self.ask_after.max(survey.is_none().then_some(now + PAUSE));
         let (Some(plan), Some(survey)) = (&mut self.plan, survey) else { return };
         plan.advance(survey.next);
+        self.take_in(now, &survey, Origin::Lap);
+    }
+
+    pub fn on_forage(&mut self, now: Instant, survey: Option<Survey>) {
+        self.forage.advance(now, survey.as_ref().and_then(|survey| survey.next));
+        survey.iter().for_each(|survey| self.take_in(now, survey, Origin::Forage));
+    }
+
+    fn take_in(&mut self, surveyed: Instant, survey: &Survey, origin: Origin) {
         let leaves = if survey.salvage { Want::Changes } else { Want::Leaves };
-        for id in survey.missing {
+        for &id in &survey.missing {
+            let Some(plan) = &self.plan else { return };
             let want = plan.levels(id.position).map_or(leaves, Want::Levels);
             let overlaps = |other: &Position| id.position.contains(other);
-            let queued = self.queue.iter().map(|chunk| &chunk.id.position);
-            if !self.flights.keys().chain(queued).any(overlaps) {
-                let (target, surveyed) = (survey.target, now);
+            let queued = self.queue.iter().chain(&self.forage.queue);
+            if !self.flights.keys().chain(queued.map(|chunk| &chunk.id.position)).any(overlaps) {
                 let is_awaited = want != leaves || survey.progress > NEARLY_DONE;
-                self.queue.push_back(Chunk {
-                    target,
-                    id,
-                    want,
-                    surveyed,
-                    is_awaited,
-                    mismatches: 0,
-                });
+                let target = survey.target;
+                let chunk = Chunk { target, id, want, surveyed, is_awaited, mismatches: 0, origin };
+                self.queue_of(origin).push_back(chunk);
             }
         }
     }
 
-    pub fn on_arrival(&mut self, now: Instant, position: Position, arrival: &Arrival) {
+    fn queue_of(&mut self, origin: Origin) -> &mut VecDeque<Chunk> {
+        if origin == Origin::Forage { &mut self.forage.queue } else { &mut self.queue }
+    }
+
+    pub fn on_arrival(
+        &mut self,
+        now: Instant,
+        position: Position,
+        arrival: &Arrival,
+        peers: &mut Peers,
+    ) {
         let Some(flight) = self.flights.get_mut(&position) else { return };
         flight.arrived = true;
+        peers.in_demand(flight.peer, arrival.demand);
         self.sources.landed(flight.peer);
         self.last_arrival = Some(now);
         self.allowance = self.allowance.map(|left| left.saturating_sub(arrival.bytes as u64));
@@ -232,6 +266,10 @@ impl Fill {
             self.sources.landed(peer);
         }
         chunk.is_awaited = true;
+        let was_busy = matches!(outcome, Err(Failure::Refused(Refusal::Busy { .. })));
+        if chunk.origin == Origin::Lap && !was_busy {
+            chunk.origin = Origin::Retry;
+        }
         match outcome {
             Ok(Stored { rest, full }) => {
                 if rest.is_empty() || full {
@@ -241,7 +279,8 @@ impl Fill {
                     self.sources.failed(now, peer, LONGEST_REST_AFTER_REFUSING);
                 }
                 if rest.len() <= MAX_FOLLOW_UPS && !matches!(chunk.want, Want::Levels(_)) {
-                    rest.into_iter().for_each(|id| self.queue.push_front(Chunk { id, ..chunk }));
+                    let queue = self.queue_of(chunk.origin);
+                    rest.into_iter().for_each(|id| queue.push_front(Chunk { id, ..chunk }));
                     return;
                 }
                 if rest.is_empty() {
@@ -256,7 +295,7 @@ impl Fill {
                 }
             }
         }
-        self.queue.push_front(chunk);
+        self.queue_of(chunk.origin).push_front(chunk);
     }
 
     fn on_failure(&mut self, now: Instant, peer: PeerId, failure: Failure, peers: &mut Peers) {
@@ -293,12 +332,22 @@ impl Fill {
 
     /// What to do now, while the store is incomplete. With `hold`, the link is wanted for a witness.
     pub fn poll(&mut self, now: Instant, hold: bool, peers: &mut Peers) -> Vec<Action> {
-        self.queue.retain(|chunk| now < chunk.surveyed + STALE);
+        let is_fresh = |chunk: &Chunk| now < chunk.surveyed + STALE;
+        let unserved = self.queue.iter().find(|it| !is_fresh(it) && it.origin == Origin::Lap);
+        if let (Some(plan), Some(chunk)) = (&mut self.plan, unserved) {
+            plan.cursor = Some(chunk.id.position);
+        }
+        self.queue.retain(is_fresh);
+        self.forage.queue.retain(is_fresh);
         let (hold, mut actions) = (hold || self.rhythm.holds(now), Vec::new());
         while !hold && let Some(fetch) = self.next_fetch(now, peers) {
             actions.push(Action::Fetch(fetch));
         }
         actions.extend(self.next_question(now));
+        if let Some(depth) = self.plan.as_ref().and_then(Plan::leaves) {
+            let wanted = self.wanted(now);
+            actions.extend(self.forage.question(now, depth, wanted, || peers.offered()));
+        }
         actions
     }
 
@@ -306,35 +355,55 @@ impl Fill {
         let backlog = self.flights.values().filter(|flight| flight.arrived).count();
         let in_window = self.flights.values().filter(|flight| !flight.arrived && !flight.is_trial);
         let promised = (self.flights.len() - backlog + 1) as u64 * LARGEST_CHUNK;
-        if self.queue.is_empty()
+        if (self.queue.is_empty() && self.forage.queue.is_empty())
             || backlog >= MAX_BACKLOG
             || self.allowance.is_some_and(|left| left < promised)
             || !self.pace.may_send(now, in_window.count())
         {
             return None;
         }
-        // Flights are named by their position.
-        while self
-            .queue
-            .pop_front_if(|chunk| self.flights.contains_key(&chunk.id.position))
-            .is_some()
-        {}
-        let front = self.queue.front()?;
-        // Trials are outside the window, so that peers that stall cannot fill it.
-        let trials = self.flights.values().filter(|flight| !flight.arrived && flight.is_trial);
-        let may_try = !front.is_awaited && trials.count() <= self.pace.window() / 4;
-        let choices = peers.for_fill(now, front.id.position);
-        let (peer, is_trial) = self.sources.choose(now, &choices, may_try)?;
-        let chunk = self.queue.pop_front()?;
+        let (chunk, peer, is_trial) = self.assign(now, Origin::Lap, peers).or_else(|| {
+            if !self.queue.is_empty() {
+                self.forage.on_wait(now);
+            }
+            self.assign(now, Origin::Forage, peers)
+        })?;
         self.pace.sent(now);
         let Chunk { target, id, want, .. } = chunk;
         self.flights.insert(id.position, Flight { chunk, peer, is_trial, arrived: false });
         Some(Fetch { peer, target, id, want, timeout: self.pace.timeout() })
     }
 
+    /// The first chunk of a queue, the peer to ask for it, and whether that is a trial.
+    fn assign(
+        &mut self,
+        now: Instant,
+        origin: Origin,
+        peers: &mut Peers,
+    ) -> Option<(Chunk, PeerId, bool)> {
+        let queue = if origin == Origin::Forage { &mut self.forage.queue } else { &mut self.queue };
+        // Flights are named by their position.
+        while queue.pop_front_if(|chunk| self.flights.contains_key(&chunk.id.position)).is_some() {}
+        let front = queue.front()?;
+        // Trials are outside the window, so that peers that stall cannot fill it.
+        let trials = self.flights.values().filter(|flight| !flight.arrived && flight.is_trial);
+        let may_try = (!front.is_awaited || origin == Origin::Forage)
+            && trials.count() <= self.pace.window() / 4;
+        let choices = match origin {
+            Origin::Forage => peers.offering(now, front.id.position),
+            Origin::Lap | Origin::Retry => peers.for_fill(now, front.id.position),
+        };
+        let (peer, is_trial) = self.sources.choose(now, &choices, may_try)?;
+        Some((queue.pop_front()?, peer, is_trial))
+    }
+
+    /// A survey queues behind the chunks being stored, so it is asked for well ahead.
+    fn wanted(&mut self, now: Instant) -> usize {
+        self.pace.window() + self.pace.lately(now)
+    }
+
     fn next_question(&mut self, now: Instant) -> Option<Action> {
-        // A survey queues behind the chunks being stored, so it is asked for well ahead.
-        let wanted = self.pace.window() + self.pace.lately(now);
+        let wanted = self.wanted(now);
         if self.asking || self.ask_after > Some(now) || self.queue.len() >= wanted {
             return None;
         }

@@ -70,6 +70,11 @@ impl Plan {
         self.cursor.take_if(|cursor| self.wrapped && cursor.first_key() >= start.first_key());
     }
 
+    /// The depth of the chunks, once the top is done.
+    pub fn leaves(&self) -> Option<usize> {
+        self.pass.down_to.is_none().then_some(self.chunk_depth)
+    }
+
     /// Begins the next pass. The last is repeated until nothing is missing.
     pub fn next_pass(&mut self) {
         self.pass = match self.pass.down_to.filter(|&depth| depth < self.top()) {

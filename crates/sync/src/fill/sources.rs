@@ -11,6 +11,10 @@ use crate::peers::{Choice, PeerId};
 /// No more than a server lets one caller have.
 const MAX_IN_FLIGHT: usize = 16;
 const FIRST_REST: Duration = Duration::from_millis(100);
+/// How much farther a peer may be for each megabyte a second less that it serves.
+const A_MEGABYTE: Duration = Duration::from_millis(150);
+/// How much longer another peer may take before one that is spared is asked.
+const SPARING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Source {
@@ -27,7 +31,7 @@ struct Source {
 pub(super) struct Sources(BTreeMap<PeerId, Source>);
 
 impl Sources {
-    /// The peer that should deliver soonest, and whether that is a trial: a peer that has failed, or
+    /// The peer that should deliver soonest, unless it is crowded, and whether that is a trial: a peer that has failed, or
     /// has yet to deliver, gets one chunk at a time. Without `may_try` it gets one only if there is
     /// no sound peer at all.
     pub fn choose(
@@ -55,7 +59,11 @@ impl Sources {
         let chosen = free.min_by_key(|choice| {
             let source = &self.0[&choice.peer];
             let latency = source.latency.unwrap_or(choice.round_trip) + Duration::from_millis(5);
-            (choice.rank, latency.mul_f64(choice.jitter * (1.0 + 0.25 * source.in_flight as f64)))
+            let wait = latency.mul_f64(choice.jitter * (1.0 + 0.25 * source.in_flight as f64));
+            // A peer that is still filling has the less time to spare.
+            let crowding = choice.crowding * if choice.partial { 2.0 } else { 1.0 };
+            let sparing = if choice.spared { SPARING } else { Duration::ZERO };
+            (choice.rank, wait + A_MEGABYTE.mul_f64(crowding) + sparing)
         })?;
         let (peer, is_trial) = (chosen.peer, !sound(chosen));
         self.0.entry(peer).or_default().in_flight += 1;

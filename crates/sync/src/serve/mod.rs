@@ -9,6 +9,7 @@ mod adversary;
 pub(crate) mod answer;
 mod budget;
 mod cache;
+mod meter;
 mod offers;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -26,6 +27,7 @@ use tokio::time::{Instant, sleep};
 pub use self::adversary::{Misbehave, Spoil};
 use self::budget::{Budget, Cost, Ticket};
 use self::cache::{Cache, Question};
+use self::meter::Meter;
 use self::offers::Offers;
 use crate::stats::ServerStats;
 use crate::wire::{Body, HeldMap, Purpose, Refusal, Reply, Request, Tag, Target};
@@ -76,6 +78,7 @@ struct Inner {
     workers: Workers,
     budget: Mutex<Budget>,
     cache: Mutex<Cache>,
+    meter: Mutex<Meter>,
     offers: Offers,
     stats: Mutex<ServerStats>,
     #[cfg(feature = "adversary")]
@@ -90,6 +93,7 @@ impl Server {
             workers: Workers::start("serve", config.threads)?,
             budget: Mutex::new(Budget::new(config.bytes_a_second, config.cores)),
             cache: Mutex::default(),
+            meter: Mutex::default(),
             offers: Offers::default(),
             stats: Mutex::default(),
             #[cfg(feature = "adversary")]
@@ -102,11 +106,14 @@ impl Server {
         let started = Instant::now();
         let mut hasher = DefaultHasher::new();
         caller.hash(&mut hasher);
+        let caller = hasher.finish();
         let body = match Request::decode(&request) {
-            Ok(decoded) => self.0.respond(hasher.finish(), decoded, &request).await,
+            Ok(decoded) => self.0.respond(caller, decoded, &request).await,
             Err(_) => Body::Refused(Refusal::NotUnderstood),
         };
-        Reply { complete: self.0.store.is_complete(), took: started.elapsed(), body }.encode()
+        let demand = self.0.meter.lock().sent(Instant::now().into_std(), caller, body.data().len());
+        Reply { complete: self.0.store.is_complete(), took: started.elapsed(), demand, body }
+            .encode()
     }
 
     /// Says that `tag` names these sorted keys under `version`. Call it as soon as a block is here:
@@ -215,7 +222,8 @@ impl Inner {
         let slot = self.cache.lock().slot(Instant::now().into_std(), Question::Status, 0);
         let read = async || {
             let store = self.store.clone();
-            let shares = self.workers.run(Purpose::Query, move || store.held_map(8)).await;
+            let shares =
+                self.workers.run(Purpose::Query, move || store.held_map(HeldMap::DEPTH)).await;
             Body::Status(HeldMap::new(shares.unwrap_or_default().iter().map(|held| *held >= 1.0)))
         };
         slot.get_or_init(read).await.clone()

@@ -16,7 +16,7 @@ use kestrel_trie::Hash;
 
 pub use digest::Digest;
 pub use named::{Range, Tag};
-pub use reply::{Body, HeldMap, Refusal, Reply, decode_leaves, encode_leaves};
+pub use reply::{Body, Demand, HeldMap, Refusal, Reply, decode_leaves, encode_leaves};
 pub use request::{Asked, Request, Shape};
 
 /// The first byte of every message.

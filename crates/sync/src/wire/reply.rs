@@ -22,8 +22,24 @@ pub struct Reply {
     pub complete: bool,
     /// How long the server kept the request, which tells a slow server from a full link.
     pub took: Duration,
+    /// How much it has been serving.
+    pub demand: Demand,
     /// The answer.
     pub body: Body,
+}
+
+/// What a server has sent in the last several seconds, by which a herd evens out its requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Demand {
+    /// In units of [`Self::UNIT`].
+    pub rate: u16,
+    /// Whether a good part of that went to others than the caller.
+    pub shared: bool,
+}
+
+impl Demand {
+    /// Bytes a second.
+    pub const UNIT: f64 = 10_000.0;
 }
 
 /// The answer to a request.
@@ -79,6 +95,20 @@ impl Body {
 }
 
 impl HeldMap {
+    /// The depth of a part.
+    pub const DEPTH: usize = 8;
+
+    /// Where the keys with this first byte are.
+    pub fn position(part: u8) -> Position {
+        Position::of(&Key([part; 32]), Self::DEPTH)
+    }
+
+    /// The parts that either holds.
+    #[must_use]
+    pub fn union(self, other: Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] | other.0[index]))
+    }
+
     /// From whether each part is held, in order.
     pub fn new(parts: impl Iterator<Item = bool>) -> Self {
         let mut map = Self::default();
@@ -98,8 +128,9 @@ impl HeldMap {
 impl Reply {
     /// Its bytes.
     pub fn encode(&self) -> Bytes {
-        let mut out = vec![VERSION, self.complete.into()];
+        let mut out = vec![VERSION, u8::from(self.complete) | u8::from(self.demand.shared) << 1];
         put_millis(&mut out, self.took);
+        out.put_u16(self.demand.rate);
         let mut tagged = |tag: u8, bytes: &[u8]| {
             out.reserve_exact(1 + bytes.len());
             out.put_u8(tag);
@@ -126,11 +157,12 @@ impl Reply {
     pub fn decode(mut bytes: Bytes) -> Result<Self, WireError> {
         let bytes = &mut bytes;
         check_version(bytes)?;
-        let complete = match bytes.try_get_u8()? {
-            flags @ (0 | 1) => flags == 1,
+        let (complete, shared) = match bytes.try_get_u8()? {
+            flags @ 0..4 => (flags & 1 != 0, flags & 2 != 0),
             _ => return Err(WireError::Malformed("unknown flags")),
         };
         let took = get_millis(bytes)?;
+        let demand = Demand { rate: bytes.try_get_u16()?, shared };
         let body = match bytes.try_get_u8()? {
             STATUS => Body::Status(HeldMap(get_padded(bytes, 32)?)),
             FRAGMENTS => Body::Fragments(std::mem::take(bytes)),
@@ -145,7 +177,7 @@ impl Reply {
             _ => return Err(WireError::Malformed("unknown reply")),
         };
         check_end(bytes)?;
-        Ok(Self { complete, took, body })
+        Ok(Self { complete, took, demand, body })
     }
 }
 

@@ -42,7 +42,8 @@ fn replies() -> Vec<Reply> {
         Body::Refused(Refusal::NotHeld),
         Body::Refused(Refusal::NotUnderstood),
     ];
-    bodies.map(|body| Reply { complete: true, took: Duration::from_millis(9), body }).into()
+    let (took, demand) = (Duration::from_millis(9), Demand { rate: 7, shared: true });
+    bodies.map(|body| Reply { complete: true, took, demand, body }).into()
 }
 
 #[test]
@@ -61,7 +62,7 @@ fn the_bytes_are_those_of_the_document() {
     let head = [1, 1, 0, 0, 0, 0, 0, 0, 0, 1, 2];
     assert_eq!(request, [&head[..], &[0xaa; 32], &[8, 0], &key, &[9], &key].concat());
     assert_eq!(requests()[7].encode(), [&[1, 4, 15][..], &[0xcc; 32]].concat());
-    assert_eq!(replies()[4].encode(), [1, 1, 0, 9, 4, 1, 44][..]);
+    assert_eq!(replies()[4].encode(), [1, 3, 0, 9, 0, 7, 4, 1, 44][..]);
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod ahead;
 mod chain;
 mod figures;
 mod fill;
+mod herd;
 mod loads;
 mod net;
 mod seeds;

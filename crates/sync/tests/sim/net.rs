@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_sync::{Lane, Server, Transport, Unreachable};
+use kestrel_sync::{Contact, Lane, Server, Transport, Unreachable};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -28,6 +28,10 @@ pub struct Host {
     pub loss: f64,
     pub link_free: Option<Instant>,
     pub served: u64,
+    /// Whom it knows, if not everybody.
+    pub peers: Option<Vec<Contact<usize>>>,
+    /// Between two hosts of one site there is no delay.
+    pub site: Option<usize>,
 }
 
 struct State {
@@ -70,7 +74,8 @@ impl Net {
             (started.elapsed(), from, to, message).hash(trace);
             let ends = [&hosts[&from], &hosts[&to]];
             let lost = ends.iter().any(|end| end.cut_off || rng.random::<f64>() < end.loss);
-            (!lost).then(|| (ends[0].delay + ends[1].delay) / 2)
+            let is_near = ends[0].site.is_some() && ends[0].site == ends[1].site;
+            (!lost).then(|| (ends[0].delay + ends[1].delay) / 2 * u32::from(!is_near))
         };
         sleep(arrival.unwrap_or(SILENCE)).await;
         arrival.ok_or(Unreachable)?;
@@ -92,8 +97,9 @@ pub struct Link {
 impl Transport for Link {
     type Peer = usize;
 
-    fn peers(&self) -> Vec<(usize, Option<Duration>)> {
-        (0..self.net.hosts()).filter(|&peer| peer != self.from).map(|peer| (peer, None)).collect()
+    fn peers(&self) -> Vec<Contact<usize>> {
+        let everybody = (0..self.net.hosts()).filter(|&peer| peer != self.from).map(Contact::new);
+        self.net.host(self.from, |host| host.peers.clone()).unwrap_or_else(|| everybody.collect())
     }
 
     async fn call(

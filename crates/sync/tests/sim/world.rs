@@ -99,6 +99,10 @@ impl Joiner {
         self.store.head().unwrap().height()
     }
 
+    pub fn tip_height(&self) -> u64 {
+        self.chain.tip().height
+    }
+
     /// Executes the next block from its witness, or jumps. Returns how long that took.
     pub async fn step(&self) -> Result<Duration, Unavailable> {
         let (head, tip, started) = (self.store.head().unwrap(), self.chain.tip(), Instant::now());
