@@ -176,8 +176,11 @@ impl Shared {
     }
 
     pub(crate) fn set_lineage(&self, lineage: Lineage) {
-        let addresses = lineage.latest().iter().map(|member| member.state_address.to_string());
-        self.network.set_validators(addresses.filter_map(|address| address.parse::<Peer>().ok()));
+        let members = lineage.latest().iter().filter_map(|member| {
+            Some((member.mesh_key.0, member.state_address.to_string().parse::<Peer>().ok()?))
+        });
+        self.network.set_keys(self.key.mesh(), members.clone().collect());
+        self.network.set_validators(members.map(|(_, address)| address));
         self.lineage.send_replace(Arc::new(lineage));
     }
 

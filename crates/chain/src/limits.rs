@@ -91,7 +91,7 @@ mod tests {
 
     #[test]
     fn slots_are_kept_by_use_and_lapse_without_it() {
-        let caller = |instance| Caller { ip: [127, 0, 0, 1].into(), instance };
+        let caller = |instance| Caller { ip: [127, 0, 0, 1].into(), instance, validator: None };
         let (mut relay, now) = (Relay::default(), Instant::now());
         assert_eq!(relay.claim(caller(1), 2, now), Slot::Granted);
         assert_eq!(relay.claim(caller(2), 2, now), Slot::Granted);

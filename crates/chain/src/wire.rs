@@ -19,7 +19,7 @@ const MAX_RECORDS_SIZE: usize = BLOCK_BYTES + Record::MAX_SIZE + 4 * MAX_BLOCKS 
 const MAX_HEAD_SIZE: usize = 4 * HANDOVER_BYTES;
 
 pub(crate) const HEAD: ServiceId =
-    ServiceId::new("head").max_request(64).max_reply(MAX_HEAD_SIZE + MAX_RECORDS_SIZE);
+    ServiceId::new("head").max_request(64).max_reply(MAX_HEAD_SIZE + MAX_RECORDS_SIZE).cost_us(50);
 pub(crate) const BLOCKS: ServiceId =
     ServiceId::new("blocks").max_request(16).max_reply(MAX_RECORDS_SIZE);
 

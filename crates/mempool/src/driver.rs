@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_ledger::{Address, MeshKey, Tip};
-use kestrel_net::{Caller, Lane, Network};
+use kestrel_net::{Caller, Lane, Network, address_block};
 use kestrel_trie::Fragment;
 use tokio::{
     sync::watch,
@@ -78,7 +78,7 @@ impl Mempool {
         let (standing, taken) = match voting_in {
             None => (Standing::Absent, 0),
             Some(round) if round > forwarded.round => (Standing::Over, 0),
-            Some(_) => (Standing::Coming, self.relay(caller.ip, forwarded).await),
+            Some(_) => (Standing::Coming, self.relay(address_block(caller.ip), forwarded).await),
         };
         Receipt { standing, taken, pause: pause_for(self.0.pool.lock().origins()) }.encode()
     }

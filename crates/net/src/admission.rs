@@ -1,15 +1,18 @@
 //! Bounds on inbound connections and on the bytes buffered for them. No I/O.
 //!
 //! A connection over its own limit is refused more. When a limit shared by all is passed, the
-//! address that uses most of it loses a connection. So a hostile address can only crowd itself
+//! origin that uses most of it loses a connection. So a hostile address can only crowd itself
 //! out, and hundreds of honest nodes behind one address need no setting.
 
 use std::{
-    collections::{BTreeMap, HashMap},
-    net::IpAddr,
+    cmp::Reverse,
+    collections::{BTreeSet, HashMap},
 };
 
-use crate::ServiceId;
+use crate::{ServiceId, origin::Origin};
+
+/// A validator may use this many times what a stranger does before it is the heavier.
+const FAVOUR: usize = 16;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Limits {
@@ -28,75 +31,115 @@ impl Default for Limits {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ConnectionId(u64);
 
 struct Connection<G> {
-    ip: IpAddr,
+    origin: Origin,
     bytes: usize,
     _guard: G,
+}
+
+/// What one origin has.
+#[derive(Default)]
+struct Holding {
+    connections: BTreeSet<ConnectionId>,
+    bytes: usize,
 }
 
 /// The table of inbound connections. Evicting one drops its guard `G`, which is to close it.
 pub(crate) struct Admission<G> {
     limits: Limits,
-    connections: BTreeMap<ConnectionId, Connection<G>>,
+    connections: HashMap<ConnectionId, Connection<G>>,
+    holdings: HashMap<Origin, Holding>,
     next_id: u64,
     bytes: usize,
 }
 
 impl<G> Admission<G> {
     pub(crate) fn new(limits: Limits) -> Self {
-        Self { limits, connections: BTreeMap::new(), next_id: 0, bytes: 0 }
+        Self { limits, connections: HashMap::new(), holdings: HashMap::new(), next_id: 0, bytes: 0 }
     }
 
-    pub(crate) fn open(&mut self, ip: IpAddr, guard: G) -> ConnectionId {
+    pub(crate) fn open(&mut self, origin: Origin, guard: G) -> ConnectionId {
         let id = ConnectionId(self.next_id);
         self.next_id += 1;
-        self.connections.insert(id, Connection { ip, bytes: 0, _guard: guard });
+        self.insert(id, Connection { origin, bytes: 0, _guard: guard });
         if self.connections.len() > self.limits.connections {
-            self.evict_heaviest(|_| 1);
+            let heaviest = self.heaviest(|holding| holding.connections.len());
+            if let Some(&newest) = heaviest.and_then(BTreeSet::last) {
+                self.close(newest);
+            }
         }
         id
     }
 
-    pub(crate) fn close(&mut self, id: ConnectionId) {
-        if let Some(connection) = self.connections.remove(&id) {
-            self.bytes -= connection.bytes;
+    /// Counts a connection against another origin from now on.
+    pub(crate) fn assign(&mut self, id: ConnectionId, origin: Origin) {
+        if let Some(connection) = self.remove(id) {
+            self.insert(id, Connection { origin, ..connection });
         }
+    }
+
+    pub(crate) fn close(&mut self, id: ConnectionId) {
+        self.remove(id);
     }
 
     /// Whether the connection may hold `bytes` more.
     pub(crate) fn charge(&mut self, id: ConnectionId, bytes: usize) -> bool {
-        let Some(connection) = self.connections.get_mut(&id) else { return false };
-        if connection.bytes + bytes > self.limits.bytes_each {
+        if self.connections.get(&id).is_none_or(|c| c.bytes + bytes > self.limits.bytes_each) {
             return false;
         }
-        connection.bytes += bytes;
-        self.bytes += bytes;
-        while self.bytes > self.limits.bytes_total {
-            self.evict_heaviest(|connection| connection.bytes);
+        self.count(id, |held| *held += bytes);
+        while self.bytes > self.limits.bytes_total
+            && let Some(ids) = self.heaviest(|holding| holding.bytes)
+            && let Some(&fullest) = ids.iter().max_by_key(|id| self.connections[id].bytes)
+        {
+            self.close(fullest);
         }
         self.connections.contains_key(&id)
     }
 
     pub(crate) fn release(&mut self, id: ConnectionId, bytes: usize) {
+        self.count(id, |held| *held -= bytes);
+    }
+
+    fn count(&mut self, id: ConnectionId, change: impl Fn(&mut usize)) {
         if let Some(connection) = self.connections.get_mut(&id) {
-            connection.bytes -= bytes;
-            self.bytes -= bytes;
+            change(&mut connection.bytes);
+            change(&mut self.holdings.entry(connection.origin).or_default().bytes);
+            change(&mut self.bytes);
         }
     }
 
-    /// Closes the heaviest connection of the heaviest address; of equals, the newest.
-    fn evict_heaviest(&mut self, weight: impl Fn(&Connection<G>) -> usize) {
-        let mut by_ip = HashMap::<IpAddr, usize>::new();
-        for connection in self.connections.values() {
-            *by_ip.entry(connection.ip).or_default() += weight(connection);
+    fn insert(&mut self, id: ConnectionId, connection: Connection<G>) {
+        let holding = self.holdings.entry(connection.origin).or_default();
+        holding.connections.insert(id);
+        holding.bytes += connection.bytes;
+        self.bytes += connection.bytes;
+        self.connections.insert(id, connection);
+    }
+
+    fn remove(&mut self, id: ConnectionId) -> Option<Connection<G>> {
+        let connection = self.connections.remove(&id)?;
+        let holding = self.holdings.get_mut(&connection.origin)?;
+        holding.connections.remove(&id);
+        holding.bytes -= connection.bytes;
+        self.bytes -= connection.bytes;
+        if holding.connections.is_empty() {
+            self.holdings.remove(&connection.origin);
         }
-        let heaviest = self.connections.iter().max_by_key(|(_, c)| (by_ip[&c.ip], weight(c)));
-        if let Some((&id, _)) = heaviest {
-            self.close(id);
-        }
+        Some(connection)
+    }
+
+    /// The connections of the heaviest origin. Of equals that is the one that came first, so that
+    /// a newcomer has the time to show its pass.
+    fn heaviest(&self, weight: impl Fn(&Holding) -> usize) -> Option<&BTreeSet<ConnectionId>> {
+        let heaviest = self.holdings.iter().max_by_key(|(origin, holding)| {
+            let factor = if matches!(origin, Origin::Stranger(_)) { FAVOUR } else { 1 };
+            (weight(holding) * factor, Reverse(holding.connections.last()))
+        });
+        heaviest.map(|(_, holding)| &holding.connections)
     }
 }
 
@@ -106,8 +149,22 @@ mod tests {
 
     const LIMITS: Limits = Limits { connections: 4, bytes_each: 100, bytes_total: 250 };
 
-    fn ip(last: u8) -> IpAddr {
-        IpAddr::from([10, 0, 0, last])
+    fn ip(last: u8) -> Origin {
+        Origin::Stranger([10, 0, 0, last].into())
+    }
+
+    #[test]
+    fn a_flood_from_many_addresses_keeps_no_validator_out() {
+        let mut table = Admission::new(LIMITS);
+        (0..10).for_each(|last| _ = table.open(ip(last), ()));
+        let both_lanes = [100, 100].map(|last| {
+            let id = table.open(ip(last), ());
+            table.open(ip(200), ());
+            table.assign(id, Origin::Validator([1; 32]));
+            id
+        });
+        (10..100).for_each(|last| _ = table.open(ip(last), ()));
+        assert!(both_lanes.iter().all(|&id| table.charge(id, 1)));
     }
 
     #[test]

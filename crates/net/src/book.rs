@@ -18,7 +18,7 @@ use std::{
 use rand::{rngs::SmallRng, seq::SliceRandom};
 use tokio::time::Instant;
 
-use crate::{CallError, Peer, PeerInfo};
+use crate::{CallError, Peer, PeerInfo, origin::Depth};
 
 const VALIDATOR_QUOTA: usize = 16;
 const OTHER_QUOTA: usize = 8;
@@ -42,7 +42,7 @@ const ALIAS: Duration = Duration::from_secs(300);
 /// Who told us of an address.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Source {
-    /// A node that called from this address, speaking of itself.
+    /// A node that called from this block of addresses, speaking of itself.
     Itself(IpAddr),
     /// A peer, speaking of another.
     Gossip(Peer),
@@ -66,6 +66,8 @@ struct Entry {
     validator: bool,
     seed: bool,
     source: Option<Source>,
+    /// How far inside it may lead, on the word of those who told us of it.
+    depth: Depth,
     /// Where the name last led.
     socket: Option<SocketAddr>,
     rtt: Option<Duration>,
@@ -113,6 +115,7 @@ impl Book {
             validator: false,
             seed: false,
             source: None,
+            depth: Depth::Public,
             socket: None,
             rtt: None,
             failures: 0,
@@ -150,8 +153,18 @@ impl Book {
 
     /// Takes in addresses. When the book is full, the source that filled most of it loses one.
     pub(crate) fn learn(&mut self, peers: Vec<Peer>, source: &Source, now: Instant) {
-        for peer in peers {
+        let from = match source {
+            Source::Itself(ip) => Some(*ip),
+            Source::Gossip(peer) => {
+                let resolved = self.entries.get(peer).and_then(|entry| entry.socket);
+                resolved.or(peer.socket_addr()).map(|socket| socket.ip())
+            }
+        };
+        let depth = from.map_or(Depth::Public, Depth::of);
+        let is_deeper = |peer: &Peer| peer.socket_addr().is_some_and(|s| Depth::of(s.ip()) > depth);
+        for peer in peers.into_iter().filter(|peer| !is_deeper(peer)) {
             let entry = self.entry(peer, now);
+            entry.depth = entry.depth.max(depth);
             if entry.source.is_none() || matches!(source, Source::Itself(_)) {
                 entry.source = Some(source.clone());
             }
@@ -288,9 +301,10 @@ impl Book {
         }
     }
 
-    /// Whether we have the address only on another node's word.
-    pub(crate) fn is_learned(&self, peer: &Peer) -> bool {
-        self.entries.get(peer).is_some_and(Entry::is_learned)
+    /// How far inside the address may lead, if we have it only on another node's word.
+    pub(crate) fn hearsay(&self, peer: &Peer) -> Option<Depth> {
+        let told = self.entries.get(peer).filter(|e| e.is_learned() && e.source.is_some());
+        told.map(|entry| entry.depth)
     }
 
     pub(crate) fn is_member(&self, peer: &Peer) -> bool {
@@ -317,12 +331,14 @@ impl Book {
     }
 
     /// Addresses to pass on: only those known at first hand, so that false ones do not spread.
-    /// Validators come last, as whoever has found the head knows them all.
-    pub(crate) fn sample(&mut self, limit: usize) -> Vec<Peer> {
-        let mut known = self.shuffled(|entry| match entry.state {
-            State::Member => true,
-            State::Myself => false,
-            _ => entry.failures == 0 && matches!(entry.source, Some(Source::Itself(_))),
+    /// Validators come last, as whoever has found the head knows them all. An untried one is
+    /// not passed on to a caller further inside than its source, where our word would weigh more.
+    pub(crate) fn sample(&mut self, limit: usize, caller: Depth) -> Vec<Peer> {
+        let mut known = self.shuffled(|entry| match (entry.state, &entry.source) {
+            (State::Member, _) => true,
+            (State::Myself, _) => false,
+            (_, Some(Source::Itself(_))) => entry.failures == 0 && entry.depth >= caller,
+            _ => false,
         });
         known.sort_by_cached_key(|peer| self.entries[peer].validator);
         known.truncate(limit);

@@ -6,7 +6,7 @@
 use std::{
     collections::HashMap,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -14,6 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use h2::{Ping, PingPong, client::SendRequest};
+use http::HeaderValue;
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -54,6 +55,7 @@ pub(crate) struct Client {
 /// One connection, from the decision to dial it until its end.
 struct Link {
     sender: SetOnce<Option<SendRequest<Bytes>>>,
+    pass: OnceLock<HeaderValue>,
     calls: AtomicUsize,
     last_call: Mutex<Instant>,
     first_call: Notify,
@@ -100,7 +102,8 @@ impl Client {
         let call = self.begin(peer, lane);
         let sender = call.0.sender.wait().await.clone().ok_or(CallError::Unreachable)?;
         let exchange = async {
-            let head = self.identity.request(service, lane);
+            let mut head = self.identity.request(service, lane);
+            self.identity.show_pass(&mut head, peer, &call.0.pass);
             let (response, mut body) = sender.ready().await?.send_request(head, false)?;
             // This fails if the peer has refused already, and then the response says why.
             let _ = body.send_data(request, true);
@@ -119,6 +122,7 @@ impl Client {
         let link = links.entry((peer.clone(), lane)).or_insert_with(|| {
             let link = Arc::new(Link {
                 sender: SetOnce::new(),
+                pass: OnceLock::new(),
                 calls: AtomicUsize::new(0),
                 last_call: Mutex::new(Instant::now()),
                 first_call: Notify::new(),
@@ -149,8 +153,8 @@ impl Client {
     }
 
     async fn drive(&self, peer: &Peer, lane: Lane, link: &Link) -> Result<(), Ended> {
-        let hearsay = self.directory.note(|book| book.is_learned(peer));
-        let stream = socket::dial(peer, hearsay.then_some(&self.lookups)).await?;
+        let hearsay = self.directory.note(|book| book.hearsay(peer));
+        let stream = socket::dial(peer, hearsay.map(|depth| (&self.lookups, depth))).await?;
         let socket = stream.peer_addr()?;
         self.directory.note(|book| book.resolved(peer, socket));
         let (stream, activity) = Metered::new(stream, self.counters.clone());

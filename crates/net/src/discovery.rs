@@ -16,12 +16,15 @@ use crate::{
     CallError, Caller, Lane, Peer, ServiceId,
     book::{Book, Source},
     client::Client,
+    origin::{Depth, address_block},
     peer::MAX_NAME_LEN,
 };
 
 const MAX_SHARED: usize = 24;
-pub(crate) const GREETING: ServiceId =
-    ServiceId::new("peers").max_request(MAX_NAME_LEN).max_reply(MAX_SHARED * (MAX_NAME_LEN + 1));
+pub(crate) const GREETING: ServiceId = ServiceId::new("peers")
+    .max_request(MAX_NAME_LEN)
+    .max_reply(MAX_SHARED * (MAX_NAME_LEN + 1))
+    .cost_us(500);
 const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(250);
 /// Members are asked for news often at first, when a herd is still finding each other.
@@ -61,8 +64,8 @@ impl Directory {
             _ => peer,
         });
         let known = self.note(|book| {
-            let known = book.sample(MAX_SHARED);
-            book.learn(own.collect(), &Source::Itself(caller.ip), Instant::now());
+            let known = book.sample(MAX_SHARED, Depth::of(caller.ip));
+            book.learn(own.collect(), &Source::Itself(address_block(caller.ip)), Instant::now());
             known
         });
         known.iter().map(Peer::as_str).collect::<Vec<_>>().join("\n").into()

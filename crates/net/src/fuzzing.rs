@@ -7,17 +7,22 @@ use crate::{
     Caller, Lane, Peer,
     book::Source,
     discovery::{self, Directory, GREETING},
-    wire::Identity,
+    wire::{Identity, PASS_HEADER},
 };
 
 const NETWORK: [u8; 32] = [7; 32];
+
+fn identity(instance: u64) -> Identity {
+    Identity::new(NETWORK, instance, std::net::SocketAddr::from(([10, 0, 0, 2], 1)).into())
+}
 
 /// Takes `bytes` as a greeting and as a reply to one. Gives the addresses in them, one a line.
 pub fn greeting(bytes: &[u8]) -> Option<Vec<u8>> {
     let (directory, peers) = (Directory::new(), discovery::parse(bytes));
     let source = Source::Gossip(peers.first()?.clone());
     directory.note(|book| book.learn(peers.clone(), &source, Instant::now()));
-    directory.answer_greeting(Caller { ip: [10, 0, 0, 1].into(), instance: 1 }, bytes);
+    directory
+        .answer_greeting(Caller { ip: [10, 0, 0, 1].into(), instance: 1, validator: None }, bytes);
     directory.note(|book| book.plan(Instant::now()));
     Some(peers.iter().map(Peer::as_str).collect::<Vec<_>>().join("\n").into())
 }
@@ -28,13 +33,15 @@ pub fn hello(bytes: &[u8]) -> Option<Vec<u8>> {
         let (name, value) = line.split_at(line.iter().position(|byte| *byte == b':')?);
         Some((HeaderName::from_bytes(name).ok()?, HeaderValue::from_bytes(&value[1..]).ok()?))
     });
-    let (instance, lane) = Identity::new(NETWORK, 0).admit(&HeaderMap::from_iter(headers)).ok()?;
+    let (identity, headers) = (identity(0), HeaderMap::from_iter(headers));
+    let (instance, lane) = identity.admit(&headers).ok()?;
+    headers.get(PASS_HEADER).and_then(|pass| identity.passes.read().signer_of(pass));
     Some(hello_from(instance, lane))
 }
 
 /// The headers of a call, in the form that [`hello`] takes.
 pub fn hello_from(instance: u64, lane: Lane) -> Vec<u8> {
-    let request = Identity::new(NETWORK, instance).request(GREETING, lane);
+    let request = identity(instance).request(GREETING, lane);
     let lines = request.headers().iter();
     lines
         .flat_map(|(name, value)| {

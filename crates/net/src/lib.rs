@@ -17,15 +17,20 @@ mod client;
 mod discovery;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod inbound;
 mod lookups;
 mod network;
+mod origin;
+mod pass;
 mod peer;
+mod ration;
 mod server;
 mod service;
 mod socket;
 mod wire;
 
 pub use network::{Config, Network};
+pub use origin::address_block;
 pub use peer::{InvalidPeer, Peer, PeerInfo};
 pub use service::{CallError, Caller, Lane, Service, ServiceId};
 pub use socket::Traffic;

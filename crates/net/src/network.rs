@@ -3,6 +3,7 @@
 use std::{io, net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
+use commonware_cryptography::ed25519::PrivateKey;
 use tokio::{sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
 
@@ -33,6 +34,7 @@ pub struct Config {
 #[derive(Clone)]
 pub struct Network {
     address: Peer,
+    identity: Arc<Identity>,
     discovery: Discovery,
     server: Arc<Server>,
     counters: Arc<Counters>,
@@ -44,7 +46,7 @@ impl Network {
     pub fn bind(config: Config) -> io::Result<Self> {
         let listener = socket::listen(config.listen)?;
         let address = config.advertise.unwrap_or(listener.local_addr()?.into());
-        let identity = Arc::new(Identity::new(config.network_id, rand::random()));
+        let identity = Arc::new(Identity::new(config.network_id, rand::random(), address.clone()));
         let counters = Arc::new(Counters::default());
         let closed = CancellationToken::new();
 
@@ -57,8 +59,9 @@ impl Network {
             client: Arc::new(client),
             own_address: address.to_string().into(),
         };
-        let server = Arc::new(Server::new(identity, counters.clone()));
-        let network = Self { address, discovery, server, counters, closed: closed.clone() };
+        let server = Arc::new(Server::new(identity.clone(), counters.clone()));
+        let network =
+            Self { address, identity, discovery, server, counters, closed: closed.clone() };
 
         network.register(GREETING, move |caller, _, request: Bytes| {
             std::future::ready(directory.answer_greeting(caller, &request))
@@ -118,6 +121,17 @@ impl Network {
             book.set_validators(validators, now);
             book.plan(now)
         }));
+    }
+
+    /// Replaces the list of validators' keys, each with its address. They are told from strangers
+    /// when they call, and if `own` is among them, so is this node when it calls others.
+    pub fn set_keys(&self, own: &PrivateKey, validators: Vec<([u8; 32], Peer)>) {
+        self.identity.passes.write().set_keys(own, validators);
+    }
+
+    /// Whether this node's own key is among those of [`Self::set_keys`].
+    pub fn is_validator(&self) -> bool {
+        self.identity.passes.read().has_own()
     }
 
     /// Asks for a peer that lied, stalled or is of no use to be replaced in the working set. It

@@ -1,10 +1,10 @@
 //! The answering side: accepts connections and runs each call in a task of its own.
 
-use std::{collections::HashMap, future::poll_fn, net::IpAddr, sync::Arc, time::Duration};
+use std::{collections::HashMap, future::poll_fn, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use h2::{RecvStream, server::SendResponse};
-use http::{Request, Response, StatusCode};
+use http::{HeaderMap, Request, Response, StatusCode};
 use parking_lot::{Mutex, RwLock};
 use tokio::{
     net::TcpListener,
@@ -15,6 +15,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::{
     CallError, Caller, Service, ServiceId,
     admission::{Admission, ConnectionId, Limits},
+    inbound::{Rationed, Rations, Visitor},
+    origin::{Origin, address_block},
     socket::{Activity, Counters, Metered},
     wire::{self, Identity},
 };
@@ -23,6 +25,9 @@ use crate::{
 const SILENCE: Duration = Duration::from_secs(20);
 /// What a call costs beside its messages, so that idle calls count against the limits too.
 const CALL_OVERHEAD: usize = 4 << 10;
+/// In the units of a ration.
+const CONNECTION_COST: u32 = 2;
+const PASS_COST: u32 = 2;
 
 type Services = HashMap<&'static str, (ServiceId, Arc<dyn Service>)>;
 
@@ -31,12 +36,14 @@ pub(crate) struct Server {
     counters: Arc<Counters>,
     services: RwLock<Services>,
     admission: Mutex<Admission<DropGuard>>,
+    rations: Arc<Rations>,
 }
 
 impl Server {
     pub(crate) fn new(identity: Arc<Identity>, counters: Arc<Counters>) -> Self {
         let admission = Mutex::new(Admission::new(Limits::default()));
-        Self { identity, counters, services: RwLock::default(), admission }
+        let rations = Arc::new(Rations::new());
+        Self { identity, counters, services: RwLock::default(), admission, rations }
     }
 
     pub(crate) fn register(&self, id: ServiceId, service: Arc<dyn Service>) {
@@ -51,14 +58,19 @@ impl Server {
                 sleep(Duration::from_millis(50)).await;
                 continue;
             };
-            let ip = from.ip().to_canonical();
+            let visitor = Arc::new(Visitor::new(from.ip(), self.rations.clone()));
+            let origin = visitor.origin();
+            if self.rations.of(origin).is_shut_out(origin) {
+                continue;
+            }
+            visitor.spend(CONNECTION_COST);
             let evicted = closed.child_token();
-            let id = self.admission.lock().open(ip, evicted.clone().drop_guard());
+            let id = self.admission.lock().open(origin, evicted.clone().drop_guard());
             let (stream, activity) = Metered::new(stream, self.counters.clone());
-            let server = self.clone();
+            let (server, stream) = (self.clone(), Rationed::new(stream, visitor.clone()));
             tokio::spawn(async move {
                 tokio::select! {
-                    _ = server.serve(stream, id, ip) => {}
+                    _ = server.serve(stream, id, visitor) => {}
                     () = silence(&activity) => {}
                     () = evicted.cancelled() => {}
                 }
@@ -70,14 +82,14 @@ impl Server {
 
     async fn serve(
         self: &Arc<Self>,
-        stream: Metered,
+        stream: Rationed,
         id: ConnectionId,
-        ip: IpAddr,
+        visitor: Arc<Visitor>,
     ) -> Result<(), h2::Error> {
         let mut connection = h2::server::Builder::new()
             .initial_window_size(ServiceId::MAX_REQUEST as u32)
             .initial_connection_window_size(2 * ServiceId::MAX_REQUEST as u32)
-            .max_frame_size(wire::FRAME_SIZE)
+            .max_frame_size(wire::REQUEST_FRAME_SIZE)
             .max_header_list_size(wire::MAX_HEADER_BYTES)
             .max_concurrent_streams(wire::MAX_STREAMS)
             .max_concurrent_reset_streams(wire::MAX_RESETS)
@@ -86,15 +98,34 @@ impl Server {
             .await?;
         while let Some(call) = connection.accept().await {
             let (request, respond) = call?;
+            self.recognize(id, &visitor, request.headers());
+            visitor.spend(1);
             let charge = Charge { server: self.clone(), id, bytes: 0 };
-            tokio::spawn(self.clone().answer(ip, request, respond, charge));
+            tokio::spawn(self.clone().answer(visitor.clone(), request, respond, charge));
         }
         Ok(())
     }
 
+    /// Settles anew for each call whether it is a validator's, since the set changes.
+    fn recognize(&self, id: ConnectionId, visitor: &Visitor, headers: &HeaderMap) {
+        let passes = self.identity.passes.read();
+        if let Some(pass) = headers.get(wire::PASS_HEADER) {
+            visitor.key.get_or_init(|| {
+                visitor.spend(PASS_COST);
+                passes.signer_of(pass)
+            });
+        }
+        let Some(key) = visitor.key.get() else { return };
+        let stranger = Origin::Stranger(address_block(visitor.ip));
+        let origin = key.filter(|key| passes.is_validator(key)).map_or(stranger, Origin::Validator);
+        if std::mem::replace(&mut *visitor.origin.lock(), origin) != origin {
+            self.admission.lock().assign(id, origin);
+        }
+    }
+
     async fn answer(
         self: Arc<Self>,
-        ip: IpAddr,
+        visitor: Arc<Visitor>,
         request: Request<RecvStream>,
         mut respond: SendResponse<Bytes>,
         charge: Charge,
@@ -102,7 +133,7 @@ impl Server {
         let outcome = tokio::select! {
             biased;
             _ = poll_fn(|cx| respond.poll_reset(cx)) => return,
-            outcome = self.dispatch(ip, request, charge) => outcome,
+            outcome = self.dispatch(&visitor, request, charge) => outcome,
         };
         let (status, body) = match outcome {
             Ok(reply) => (StatusCode::OK, reply),
@@ -116,16 +147,22 @@ impl Server {
 
     async fn dispatch(
         &self,
-        ip: IpAddr,
+        visitor: &Visitor,
         request: Request<RecvStream>,
         mut charge: Charge,
     ) -> Result<Bytes, CallError> {
         let (instance, lane) = self.identity.admit(request.headers())?;
         let name = request.uri().path().trim_start_matches('/');
         let (id, service) = self.services.read().get(name).cloned().ok_or(CallError::NoService)?;
+        visitor.spend(id.cost);
         charge.add(CALL_OVERHEAD)?;
         let body = wire::read_body(request.into_body(), id.max_request, |n| charge.add(n)).await?;
-        let reply = service.handle(Caller { ip, instance }, lane, body).await;
+        let validator = match visitor.origin() {
+            Origin::Validator(key) => Some(key),
+            Origin::Stranger(_) => None,
+        };
+        let reply =
+            service.handle(Caller { ip: visitor.ip, instance, validator }, lane, body).await;
         charge.add(reply.len())?;
         Ok(Bytes::from_owner(Unsent { reply, _charge: charge }))
     }

@@ -21,6 +21,7 @@ pub struct ServiceId {
     pub(crate) name: &'static str,
     pub(crate) max_request: usize,
     pub(crate) max_reply: usize,
+    pub(crate) cost: u32,
 }
 
 impl ServiceId {
@@ -31,7 +32,13 @@ impl ServiceId {
 
     /// A service with the largest limits. The name is a lower-case word, unique in the node.
     pub const fn new(name: &'static str) -> Self {
-        Self { name, max_request: Self::MAX_REQUEST, max_reply: Self::MAX_REPLY }
+        Self { name, max_request: Self::MAX_REQUEST, max_reply: Self::MAX_REPLY, cost: 0 }
+    }
+
+    /// Says that a call takes about so many microseconds beyond a trivial one, and that the service
+    /// has no budget of its own for them. They are counted against the caller's ration.
+    pub const fn cost_us(self, microseconds: u32) -> Self {
+        Self { cost: microseconds.div_ceil(50), ..self }
     }
 
     /// Lowers the size of the largest request.
@@ -50,11 +57,15 @@ impl ServiceId {
 /// Who is calling, for sharing a budget fairly. The same on both lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Caller {
-    /// Where the connection comes from. Many honest nodes may share one.
+    /// Where the connection comes from. Many honest nodes may share one, and a hostile one may have
+    /// a whole [`address_block`](crate::address_block).
     pub ip: IpAddr,
     /// A number that the calling process drew at its start. A hostile one can make up any number
     /// of them, so tables keyed by caller must be bounded.
     pub instance: u64,
+    /// The key of a current validator, if the caller has shown that it has one. That is good enough
+    /// for precedence, and not for trust: whoever can read the traffic can show the same.
+    pub validator: Option<[u8; 32]>,
 }
 
 /// Answers calls. Any `Fn(Caller, Lane, Bytes) -> impl Future<Output = Bytes>` is one.

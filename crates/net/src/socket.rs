@@ -20,14 +20,18 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{Peer, lookups::Lookups};
+use crate::{Peer, lookups::Lookups, origin::Depth};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The kernel resends a lost SYN only after a second or more. Racing a fresh attempt this often
 /// notices a healed link sooner, without giving up on a slow one.
 const DIAL_AGAIN: Duration = Duration::from_millis(500);
+/// Whoever owns a name decides how many addresses it has.
+const MAX_ADDRESSES: usize = 8;
 /// Left to itself the kernel takes several round trips to open the window this far.
 const RECEIVE_BUFFER: u32 = 4 << 20;
+/// The kernel holds about twice this of what a stranger has sent and we have not read.
+const NARROW_BUFFER: usize = 128 << 10;
 /// A herd dials all at once.
 const BACKLOG: u32 = 4096;
 
@@ -59,14 +63,31 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// A name is looked up within `lookups`, if that is given.
-pub(crate) async fn dial(peer: &Peer, lookups: Option<&Lookups>) -> io::Result<TcpStream> {
+/// Makes an accepted socket hold little. The listener's buffer has let its window grow large.
+pub(crate) fn narrow(stream: &TcpStream) {
+    if large_buffers_allowed() {
+        let _ = socket2::SockRef::from(stream).set_recv_buffer_size(NARROW_BUFFER);
+    }
+}
+
+pub(crate) fn widen(stream: &TcpStream) {
+    if large_buffers_allowed() {
+        let _ = socket2::SockRef::from(stream).set_recv_buffer_size(RECEIVE_BUFFER as usize);
+    }
+}
+
+/// A peer known from `hearsay` is looked up within that bound, and dialled no deeper than that.
+pub(crate) async fn dial(peer: &Peer, hearsay: Option<(&Lookups, Depth)>) -> io::Result<TcpStream> {
     let race = async {
         let name = peer.clone();
-        let addresses: Vec<_> = match lookups.filter(|_| peer.socket_addr().is_none()) {
-            Some(lookups) => lookups.run(move || name.as_str().to_socket_addrs()).await??.collect(),
+        let mut addresses: Vec<_> = match hearsay.filter(|_| peer.socket_addr().is_none()) {
+            Some((turns, _)) => {
+                turns.run(move || name.as_str().to_socket_addrs()).await??.collect()
+            }
             None => lookup_host(peer.as_str()).await?.collect(),
         };
+        addresses.retain(|to| hearsay.is_none_or(|(_, depth)| Depth::of(to.ip()) <= depth));
+        addresses.truncate(MAX_ADDRESSES);
         let mut untried = addresses.len();
         let mut attempts = FuturesUnordered::new();
         for &address in addresses.iter().cycle() {
@@ -148,6 +169,10 @@ impl Metered {
         let now = Instant::now();
         let activity = Arc::new(Activity { read: Mutex::new(now), written: Mutex::new(now) });
         (Self { stream, counters, activity: activity.clone() }, activity)
+    }
+
+    pub(crate) fn socket(&self) -> &TcpStream {
+        &self.stream
     }
 }
 

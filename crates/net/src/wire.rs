@@ -1,21 +1,27 @@
-//! How a call maps onto HTTP/2: `POST /SERVICE` with four headers, and a status for each refusal.
+//! How a call maps onto HTTP/2: `POST /SERVICE` with a few headers, and a status for each refusal.
 //!
 //! The headers repeat on every request, where header compression shrinks each to one byte.
+
+use std::sync::OnceLock;
 
 use bytes::{Bytes, BytesMut};
 use h2::RecvStream;
 use http::{HeaderMap, HeaderValue, Request, StatusCode};
+use parking_lot::RwLock;
 
-use crate::{CallError, Lane, ServiceId};
+use crate::{CallError, Lane, Peer, ServiceId, pass::Passes};
 
 const VERSION: &str = "1";
 const VERSION_HEADER: &str = "kestrel-version";
 const NETWORK_HEADER: &str = "kestrel-network";
 const INSTANCE_HEADER: &str = "kestrel-instance";
 const LANE_HEADER: &str = "kestrel-lane";
+pub(crate) const PASS_HEADER: &str = "kestrel-pass";
 
 /// Large enough to be cheap, small enough that a short reply soon passes a long one.
 pub(crate) const FRAME_SIZE: u32 = 256 << 10;
+/// Every inbound connection can hold most of one, and requests are short.
+pub(crate) const REQUEST_FRAME_SIZE: u32 = 32 << 10;
 pub(crate) const MAX_HEADER_BYTES: u32 = 1024;
 /// Calls in flight on one connection. Further ones wait at the caller.
 pub(crate) const MAX_STREAMS: u32 = 128;
@@ -44,13 +50,14 @@ pub(crate) fn error_of(status: StatusCode) -> CallError {
 pub(crate) struct Identity {
     network: HeaderValue,
     instance: u64,
+    pub(crate) passes: RwLock<Passes>,
 }
 
 impl Identity {
-    pub(crate) fn new(network_id: [u8; 32], instance: u64) -> Self {
+    pub(crate) fn new(network_id: [u8; 32], instance: u64, name: Peer) -> Self {
         let network =
             HeaderValue::try_from(hex::encode(network_id)).expect("hex is a valid header");
-        Self { network, instance }
+        Self { network, instance, passes: Passes::new(network_id, name).into() }
     }
 
     pub(crate) fn request(&self, service: ServiceId, lane: Lane) -> Request<()> {
@@ -61,6 +68,18 @@ impl Identity {
             .header(LANE_HEADER, if lane == Lane::Urgent { "urgent" } else { "bulk" })
             .body(())
             .expect("a service's name is a plain word")
+    }
+
+    /// Adds a pass for `server` if this node is a validator. It is signed once, and then `kept`.
+    pub(crate) fn show_pass(
+        &self,
+        request: &mut Request<()>,
+        server: &Peer,
+        kept: &OnceLock<HeaderValue>,
+    ) {
+        if let Some(pass) = kept.get().cloned().or_else(|| self.passes.read().sign_for(server)) {
+            request.headers_mut().insert(PASS_HEADER, kept.get_or_init(|| pass).clone());
+        }
     }
 
     /// Checks a request's headers, and returns the caller's instance and the lane.

@@ -1,8 +1,8 @@
 //! Carries the state layer's requests over the node's network.
 
 use bytes::Bytes;
-use kestrel_net::{Caller, Network, Peer, PeerInfo, ServiceId};
-use kestrel_sync::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES};
+use kestrel_net::{Caller, Network, Peer, PeerInfo, ServiceId, address_block};
+use kestrel_sync::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Purpose};
 use kestrel_sync::{Contact, Lane, Server, Transport, Unreachable};
 
 const STATE: ServiceId =
@@ -13,9 +13,18 @@ const SHARES: u64 = 8;
 
 /// Answers other nodes' requests for state from now on.
 pub fn serve(network: &Network, server: Server) {
+    let this = network.clone();
     network.register(STATE, move |caller: Caller, _, request| {
-        let server = server.clone();
-        async move { server.handle((caller.ip, caller.instance % SHARES), request).await }
+        let (server, is_validator) = (server.clone(), this.is_validator());
+        let stranger = (address_block(caller.ip), caller.instance % SHARES);
+        async move {
+            match caller.validator {
+                Some(key) => server.handle(key, request).await,
+                // What a validator keeps for witnesses is for those that a vote waits for.
+                None if is_validator => server.handle_as(Purpose::Query, stranger, request).await,
+                None => server.handle(stranger, request).await,
+            }
+        }
     });
 }
 

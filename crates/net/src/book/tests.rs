@@ -107,5 +107,26 @@ fn a_flood_of_gossip_is_bounded_and_displaces_only_itself() {
     }
     assert!(node.book.entries.len() <= MAX_LEARNED + 5);
     assert!(peers(0..5).iter().chain(&peers(100..110)).all(|p| node.book.entries.contains_key(p)));
-    assert!(node.book.sample(100).iter().all(|peer| port(peer) < 5), "hearsay is not passed on");
+    assert!(
+        node.book.sample(100, Depth::Private).iter().all(|peer| port(peer) < 5),
+        "hearsay is not passed on"
+    );
+}
+
+#[test]
+fn a_stranger_cannot_send_a_node_further_inside_than_it_is_itself() {
+    let (mut book, now) = (Book::new(SmallRng::seed_from_u64(1), Instant::now()), Instant::now());
+    let named = |names: &str| names.split(' ').map(|n| n.parse().unwrap()).collect::<Vec<Peer>>();
+    let stranger = Source::Itself([198, 51, 100, 7].into());
+    book.learn(
+        named("127.0.0.1:22 10.0.0.5:80 169.254.169.254:80 evil.example:80"),
+        &stranger,
+        now,
+    );
+    assert_eq!(book.sample(10, Depth::Private), []);
+    assert_eq!(book.plan(now), named("evil.example:80"));
+    assert_eq!(book.hearsay(&named("evil.example:80")[0]), Some(Depth::Public));
+
+    book.learn(named("127.0.0.1:22 10.0.0.5:80"), &Source::Itself([10, 0, 0, 9].into()), now);
+    assert_eq!(book.plan(now), named("10.0.0.5:80"));
 }

@@ -103,12 +103,17 @@ impl Server {
 
     /// Answers one request. The budget is shared fairly between different `caller`s.
     pub async fn handle(&self, caller: impl Hash, request: Bytes) -> Bytes {
+        self.handle_as(Purpose::Witness, caller, request).await
+    }
+
+    /// The same, but as no more urgent than `at_most`, whatever the request says.
+    pub async fn handle_as(&self, at_most: Purpose, caller: impl Hash, request: Bytes) -> Bytes {
         let started = Instant::now();
         let mut hasher = DefaultHasher::new();
         caller.hash(&mut hasher);
         let caller = hasher.finish();
         let body = match Request::decode(&request) {
-            Ok(decoded) => self.0.respond(caller, decoded, &request).await,
+            Ok(decoded) => self.0.respond(caller, at_most, decoded, &request).await,
             Err(_) => Body::Refused(Refusal::NotUnderstood),
         };
         let demand = self.0.meter.lock().sent(Instant::now().into_std(), caller, body.data().len());
@@ -135,8 +140,9 @@ impl Server {
 }
 
 impl Inner {
-    async fn respond(&self, caller: u64, request: Request, raw: &[u8]) -> Body {
+    async fn respond(&self, caller: u64, at_most: Purpose, request: Request, raw: &[u8]) -> Body {
         let Some(purpose) = request.purpose() else { return self.status().await };
+        let purpose = purpose.max(at_most);
         let unit = if matches!(request, Request::Subtree { .. }) { A_CHUNK } else { A_KEY };
         let items = request.items().max(1);
         let estimate = Cost { bytes: unit.bytes * items, cpu: unit.cpu * items as u32 };

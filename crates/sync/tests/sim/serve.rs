@@ -99,3 +99,15 @@ fn any_request_gets_a_bounded_reply() {
         }
     });
 }
+
+#[test]
+fn a_stranger_that_claims_to_be_urgent_spends_nothing_of_what_witnesses_have() {
+    simulate(async {
+        let chain = Chain::new(3, 5000, 4, 0.0);
+        let small = ServerConfig { bytes_a_second: 100_000, ..server_config() };
+        let server = Server::new(chain.store.clone(), small).unwrap();
+        let (head, keys) = (Target::of(&chain.store.head().unwrap()), chain.keys());
+        server.handle_as(Purpose::Query, 0, paths(head, &keys[..4000]).encode()).await;
+        assert!(matches!(ask(&server, 1, &paths(head, &keys[..1])).await, Body::Fragments(_)));
+    });
+}

@@ -1,0 +1,141 @@
+//! An accepted connection: whose it is, and a stream that is read only as its [`Ration`] allows.
+
+use std::{
+    io::{self, IoSlice},
+    net::IpAddr,
+    pin::Pin,
+    sync::{Arc, OnceLock},
+    task::{Context, Poll, ready},
+};
+
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::{
+    origin::{Origin, address_block},
+    ration::Ration,
+    socket::{self, Metered},
+};
+
+/// Units a second for each core, up to eight. Validators have a ration of their own.
+const STRANGERS: u32 = 3000;
+const VALIDATORS: u32 = 8000;
+const BYTES_A_UNIT: usize = 2048;
+
+pub(crate) struct Rations {
+    strangers: Arc<Ration>,
+    validators: Arc<Ration>,
+}
+
+impl Rations {
+    pub(crate) fn new() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from).min(8) as u32;
+        let [strangers, validators] =
+            [STRANGERS, VALIDATORS].map(|rate| Arc::new(Ration::new(rate * cores)));
+        Self { strangers, validators }
+    }
+
+    pub(crate) fn of(&self, origin: Origin) -> &Arc<Ration> {
+        match origin {
+            Origin::Stranger(_) => &self.strangers,
+            Origin::Validator(_) => &self.validators,
+        }
+    }
+}
+
+/// Who is at the other end.
+pub(crate) struct Visitor {
+    pub(crate) ip: IpAddr,
+    /// The signer of the first pass that it showed. No other is checked.
+    pub(crate) key: OnceLock<Option<[u8; 32]>>,
+    pub(crate) origin: Mutex<Origin>,
+    rations: Arc<Rations>,
+}
+
+impl Visitor {
+    pub(crate) fn new(ip: IpAddr, rations: Arc<Rations>) -> Self {
+        let origin = Mutex::new(Origin::Stranger(address_block(ip)));
+        Self { ip: ip.to_canonical(), key: OnceLock::new(), origin, rations }
+    }
+
+    pub(crate) fn origin(&self) -> Origin {
+        *self.origin.lock()
+    }
+
+    pub(crate) fn spend(&self, units: u32) {
+        let origin = self.origin();
+        self.rations.of(origin).spend(origin, units);
+    }
+}
+
+pub(crate) struct Rationed {
+    stream: Metered,
+    visitor: Arc<Visitor>,
+    turn: Option<BoxFuture<'static, ()>>,
+    is_narrow: bool,
+}
+
+impl Rationed {
+    pub(crate) fn new(stream: Metered, visitor: Arc<Visitor>) -> Self {
+        socket::narrow(stream.socket());
+        Self { stream, visitor, turn: None, is_narrow: true }
+    }
+}
+
+impl AsyncRead for Rationed {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let origin = self.visitor.origin();
+        if self.is_narrow && matches!(origin, Origin::Validator(_)) {
+            socket::widen(self.stream.socket());
+            self.is_narrow = false;
+        }
+        if self.turn.is_none() {
+            // Only a connection with something to read joins the queue.
+            ready!(self.stream.socket().poll_read_ready(cx))?;
+            self.turn = self.visitor.rations.of(origin).turn(origin).map(FutureExt::boxed);
+        }
+        if let Some(turn) = &mut self.turn {
+            ready!(turn.poll_unpin(cx));
+            self.turn = None;
+        }
+        let before = buf.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(cx, buf))?;
+        self.visitor.spend(1 + ((buf.filled().len() - before) / BYTES_A_UNIT) as u32);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Rationed {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buf: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(buf)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bufs: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(cx, bufs)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,133 @@
+//! Bounds the work that callers can cause, by leaving what they send unread.
+//!
+//! To refuse a call costs nearly as much as to answer it, and HTTP/2 has frames that are no calls at
+//! all. So reads, bytes, calls and connections are all counted, in units of about 50 µs. Nobody
+//! waits until the total passes the rate. From then on every origin gets an equal part of it, and
+//! an origin's connections take turns.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use crate::origin::Origin;
+
+/// How much of the rate may be spent at once by all, and beyond its part by one origin.
+const BURST: Duration = Duration::from_secs(1);
+const OWN_BURST: Duration = Duration::from_millis(100);
+/// An origin with this much debt gets no new connection.
+const SHUT_OUT: Duration = Duration::from_secs(1);
+
+pub(crate) struct Ration(Mutex<Debts>);
+
+struct Debts {
+    unit: Duration,
+    /// When all that was spent will have been paid for.
+    paid_at: Instant,
+    /// Those that have lately spent while the rate was passed.
+    origins: HashMap<Origin, Debt>,
+    next_sweep: Instant,
+}
+
+struct Debt {
+    paid_at: Instant,
+    queue: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Ration {
+    pub(crate) fn new(units_a_second: u32) -> Self {
+        let (now, unit) = (Instant::now(), Duration::from_secs(1) / units_a_second);
+        Self(Mutex::new(Debts { unit, paid_at: now, origins: HashMap::new(), next_sweep: now }))
+    }
+
+    pub(crate) fn spend(&self, origin: Origin, units: u32) {
+        let (debts, now) = (&mut *self.0.lock(), Instant::now());
+        if now >= debts.next_sweep {
+            debts.next_sweep = now + OWN_BURST;
+            debts.origins.retain(|_, debt| debt.paid_at > now || debt.is_queued_for());
+        }
+        let cost = debts.unit * units;
+        debts.paid_at = (debts.paid_at.max(now) + cost).min(now + BURST + OWN_BURST);
+        if debts.paid_at > now + BURST {
+            let new = || Debt { paid_at: now, queue: Arc::default() };
+            let others = debts.origins.len() - usize::from(debts.origins.contains_key(&origin));
+            let debt = debts.origins.entry(origin).or_insert_with(new);
+            debt.paid_at = debt.paid_at.max(now) + cost * (others as u32 + 1);
+        }
+    }
+
+    pub(crate) fn is_shut_out(&self, origin: Origin) -> bool {
+        self.paid_at(origin).is_some_and(|at| at > Instant::now() + SHUT_OUT)
+    }
+
+    /// What to wait for before the origin's next read, if anything.
+    pub(crate) fn turn(
+        self: &Arc<Self>,
+        origin: Origin,
+    ) -> Option<impl Future<Output = ()> + Send + use<>> {
+        let is_due = |at: Instant| at <= Instant::now() + OWN_BURST;
+        let debts = self.0.lock();
+        let debt =
+            debts.origins.get(&origin).filter(|d| d.is_queued_for() || !is_due(d.paid_at))?;
+        let (this, queue) = (self.clone(), debt.queue.clone());
+        Some(async move {
+            let _first = queue.lock().await;
+            if let Some(at) = this.paid_at(origin).filter(|at| !is_due(*at)) {
+                sleep_until(at - OWN_BURST).await;
+            }
+        })
+    }
+
+    fn paid_at(&self, origin: Origin) -> Option<Instant> {
+        self.0.lock().origins.get(&origin).map(|debt| debt.paid_at)
+    }
+}
+
+impl Debt {
+    fn is_queued_for(&self) -> bool {
+        Arc::strong_count(&self.queue) > 1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::{OptionFuture, join_all};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// The units that each origin gets in 20 s, with so many connections that rest so many ms.
+    async fn spent(origins: &[(usize, u64)]) -> Vec<u32> {
+        let (ration, end) = (&Arc::new(Ration::new(1000)), Instant::now() + 20 * BURST);
+        let connection = async |origin, rest| {
+            let mut spent = 0;
+            loop {
+                OptionFuture::from(ration.turn(origin)).await;
+                if Instant::now() >= end {
+                    return spent;
+                }
+                ration.spend(origin, 10);
+                spent += 10;
+                sleep(Duration::from_millis(rest)).await;
+            }
+        };
+        let origin = async |(&(connections, rest), last)| {
+            let origin = Origin::Stranger([10, 0, 0, last].into());
+            join_all((0..connections).map(|_| connection(origin, rest))).await.into_iter().sum()
+        };
+        join_all(origins.iter().zip(0u8..).map(origin)).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_gets_what_the_modest_leave_however_many_connections_it_has() {
+        let spent = spent(&[(500, 1), (5, 1), (1, 100)]).await;
+        assert_eq!(spent[2], 2000);
+        assert!(spent[0] < 2 * spent[1], "{spent:?}");
+        assert!((18_000..23_000).contains(&spent.iter().sum::<u32>()), "{spent:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_address_may_have_the_whole_rate() {
+        assert_eq!(spent(&[(90, 1000)]).await, [18_000]);
+    }
+}
