@@ -89,7 +89,10 @@ impl Rig {
                 key: node_key(index),
                 keep_blocks: None,
             };
-            (Chain::open(config, network.clone()).unwrap(), network)
+            let chain = Chain::open(config, network.clone()).unwrap();
+            let founder = chain.clone();
+            tokio::spawn(async move { founder.holds_genesis().await });
+            (chain, network)
         };
         let chains = networks.into_iter().enumerate().map(open).collect();
 
