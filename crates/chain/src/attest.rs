@@ -25,15 +25,16 @@ use crate::{
 
 /// How many are asked beyond those whose answers are needed.
 const SPARE: usize = 8;
-/// A poll starts this long before the evidence runs out, when a block is already overdue.
-const LEAD: Duration = Duration::from_millis(900);
 /// How long a node that is not current waits for the last answers, which may be the honest ones.
 /// It is also when silent validators are passed over for others.
 const GRACE: Duration = Duration::from_millis(800);
 const DEADLINE: Duration = Duration::from_millis(2500);
-/// A set this small is asked whole. In a larger one a poll means many new connections,
-/// so at the start a recent block is given the chance to make it needless.
-const SMALL_SET: usize = 32;
+/// A set this small is asked whole, and at the first doubt. In a larger one a poll means many new
+/// connections, so a recent block is given every chance to make it needless.
+pub(crate) const SMALL_SET: usize = 32;
+/// How long a starting node gives it. A halted chain may be waiting for a validator.
+const VALIDATOR_PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = Duration::from_secs(4);
 /// The pause after a poll grows while the node is not current, so that a crowd of such nodes does
 /// not bury the few validators that are up.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -56,12 +57,15 @@ pub(crate) async fn run(shared: Arc<Shared>) {
     // Those that answered last time are asked first, so that their connections are used again.
     let mut responsive = HashSet::new();
     let (mut pause, mut next_warning) = (FIRST_PAUSE, Instant::now() + DEADLINE);
-    if shared.lineage().latest().len() > SMALL_SET {
-        sleep(LAST_PAUSE).await;
+    if shared.is_large() {
+        await_first_block(&shared).await;
     }
+    // Drawn once, so that on a halted chain the polls of a crowd stay apart.
+    let draw = rand::random();
     loop {
-        let until = shared.freshness.borrow().until();
-        if let Some(due) = until.map(|until| until - LEAD).filter(|due| *due > Instant::now()) {
+        let freshness = *shared.freshness.borrow();
+        let (until, due) = (freshness.until(), freshness.poll_due(shared.is_large(), draw));
+        if let Some(due) = due.filter(|due| *due > Instant::now()) {
             sleep_until(due).await;
             continue;
         }
@@ -81,6 +85,16 @@ pub(crate) async fn run(shared: Arc<Shared>) {
         }
         pause = if shared.is_current() { FIRST_PAUSE } else { LAST_PAUSE.min(pause * 3 / 2) };
         sleep(pause).await;
+    }
+}
+
+/// Returns when a recent block is not to be expected, or has had its time to come.
+async fn await_first_block(shared: &Shared) {
+    let started = Instant::now();
+    let patience = if shared.is_validator() { VALIDATOR_PATIENCE } else { PATIENCE };
+    if timeout_at(started + patience, shared.first_head_is_recent.wait()).await == Ok(&true) {
+        let mut freshness = shared.freshness.subscribe();
+        let _ = timeout_at(started + PATIENCE, freshness.wait_for(|it| it.until().is_some())).await;
     }
 }
 

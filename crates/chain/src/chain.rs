@@ -94,6 +94,7 @@ impl Chain {
             ),
             freshness: watch::Sender::new(Freshness::new(tip.as_ref().map_or(0, Tip::height))),
             tip: watch::Sender::new(tip),
+            first_head_is_recent: Default::default(),
             consensus_heard: Mutex::default(),
             avoided: Mutex::default(),
             gaps: Default::default(),

@@ -31,7 +31,7 @@ pub(crate) async fn run(shared: Arc<Shared>) {
     let mut feed = None;
     loop {
         // Consensus that is working through a backlog is no reason to leave the head unknown.
-        let heard = shared.consensus_heard.lock().filter(|_| shared.is_current());
+        let heard = shared.consensus_heard.lock().filter(|_| shared.is_in_touch());
         match heard.map(|heard| heard + CONSENSUS_PATIENCE).filter(|due| *due > Instant::now()) {
             Some(due) => {
                 feed = None;
@@ -51,7 +51,7 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
     let (started, mut rotate_at) = (Instant::now(), Instant::now() + FIRST_ROTATION);
     let mut tip = shared.tip.subscribe();
     while shared.height() == after {
-        let (now, current) = (Instant::now(), shared.is_current());
+        let (now, current) = (Instant::now(), shared.is_in_touch());
         let mut peers = shared.network.peers();
         peers.retain(|info| !shared.avoided.lock().contains(&info.peer, now));
         peers.shuffle(&mut rand::rng());
@@ -87,6 +87,7 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
             }
             Some((reply, News::Header { timestamp })) => {
                 let recent = recent_age(timestamp, clock_ms()).is_some();
+                let _ = shared.first_head_is_recent.set(recent);
                 round.offered(
                     peer,
                     Offer { height: reply.height(), slot: reply.slot, recent },

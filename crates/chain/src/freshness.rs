@@ -17,10 +17,18 @@ pub(crate) const LEASE: Duration = Duration::from_millis(3500);
 /// A verified header this far above the tip overrules any evidence.
 const MAX_LAG: u64 = 3;
 
-#[derive(Default)]
+/// A poll starts this long before the evidence runs out, when a block is already overdue.
+const LEAD: Duration = Duration::from_millis(900);
+/// In a large set it waits up to this long after, if the evidence was a block. Otherwise one late
+/// block has everybody dial a third of the validators, which makes the next one later.
+const HESITATION: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Freshness {
     tip: u64,
     until: Option<Instant>,
+    /// When the last evidence from a poll runs out.
+    attested_until: Option<Instant>,
     /// Evidence for a height that the tip has yet to reach.
     pending: Option<(u64, Instant)>,
     /// The highest verified header.
@@ -35,6 +43,19 @@ impl Freshness {
 
     pub(crate) fn is_current(&self, now: Instant) -> bool {
         self.until.is_some_and(|until| now < until) && self.known <= self.tip + MAX_LAG
+    }
+
+    /// Whether it is current, or in a large set has not yet asked whether it still is.
+    pub(crate) fn is_in_touch(&self, is_large: bool, now: Instant) -> bool {
+        let grace = if is_large { HESITATION + LEAD } else { Duration::ZERO };
+        self.until.is_some_and(|until| now < until + grace) && self.known <= self.tip + MAX_LAG
+    }
+
+    /// When to ask the validators, unless that is at once. `draw` is from 0 to 1.
+    pub(crate) fn poll_due(&self, is_large: bool, draw: f64) -> Option<Instant> {
+        let until = self.until?;
+        let hesitates = is_large && self.attested_until < Some(until);
+        Some(if hesitates { until + HESITATION.mul_f64(0.2 + 0.8 * draw) } else { until - LEAD })
     }
 
     /// When the evidence runs out, or ran out. `None` if there never was any.
@@ -65,6 +86,7 @@ impl Freshness {
 
     /// Enough validators, asked at `asked`, knew of nothing above `height`.
     pub(crate) fn attested(&mut self, height: u64, asked: Instant, now: Instant) {
+        self.attested_until = Some(asked + LEASE);
         self.grant(height, asked + LEASE, now);
     }
 
@@ -100,6 +122,19 @@ mod tests {
         freshness.advanced(6, recent_age(10_000, 11_000), now);
         assert!(freshness.is_current(now + 2 * SECOND));
         assert!(!freshness.is_current(now + 3 * SECOND));
+    }
+
+    #[test]
+    fn in_a_large_set_a_late_block_starts_no_poll_and_a_halt_does() {
+        let (mut freshness, now) = (Freshness::new(5), Instant::now());
+        freshness.advanced(6, Some(Duration::ZERO), now);
+        assert!(freshness.poll_due(false, 0.0) < Some(now + LEASE));
+        assert!(freshness.poll_due(true, 0.0) > Some(now + 4 * SECOND));
+        let last = freshness.poll_due(true, 1.0).unwrap();
+        assert!(!freshness.is_current(last) && freshness.is_in_touch(true, last));
+
+        freshness.attested(6, last, last);
+        assert!(freshness.is_current(freshness.poll_due(true, 1.0).unwrap()));
     }
 
     #[test]

@@ -121,7 +121,7 @@ impl Server {
     fn slot(&self, caller: Caller, how: fn(&mut Relay, Caller, usize, Instant) -> Slot) -> Slot {
         let shared = &self.shared;
         let slots = match shared.lineage().latest().index_of(&shared.key.mesh_key()) {
-            _ if !shared.is_current() => 0,
+            _ if !shared.is_in_touch() => 0,
             Some(_) => VALIDATOR_SLOTS,
             None => FOLLOWER_SLOTS,
         };

@@ -21,6 +21,7 @@ use tokio::{
 use crate::{
     Absent, Conflict,
     archive::{Archive, Lookup},
+    attest::SMALL_SET,
     blank::Blank,
     freshness::Freshness,
     limits::Avoided,
@@ -52,6 +53,8 @@ pub(crate) struct Shared {
     pub(crate) recent: Mutex<BTreeMap<u64, Record>>,
     pub(crate) tip: watch::Sender<Option<Tip>>,
     pub(crate) freshness: watch::Sender<Freshness>,
+    /// Of the first header above the tip that a peer showed. If not, the chain may be halted.
+    pub(crate) first_head_is_recent: SetOnce<bool>,
     /// When consensus last delivered a block at the tip.
     pub(crate) consensus_heard: Mutex<Option<Instant>>,
     pub(crate) avoided: Mutex<Avoided>,
@@ -95,6 +98,21 @@ impl Shared {
 
     pub(crate) fn is_current(&self) -> bool {
         self.freshness.borrow().is_current(Instant::now()) && !self.conflict.initialized()
+    }
+
+    /// Whether to go on following and relaying as if current.
+    pub(crate) fn is_in_touch(&self) -> bool {
+        let is_large = self.is_large();
+        self.freshness.borrow().is_in_touch(is_large, Instant::now())
+            && !self.conflict.initialized()
+    }
+
+    pub(crate) fn is_large(&self) -> bool {
+        self.lineage().latest().len() > SMALL_SET
+    }
+
+    pub(crate) fn is_validator(&self) -> bool {
+        self.lineage().latest().index_of(&self.key.mesh_key()).is_some()
     }
 
     pub(crate) fn distrust(&self, peer: &Peer, why: &dyn std::fmt::Display) {
