@@ -1,14 +1,17 @@
-//! Verified pages in memory.
+//! Pages in memory.
 //!
 //! Every path goes through the top levels, and blocks walk them from left to right. So the newest
-//! inner page at each of their positions sits in an array, in that order, which costs far fewer
-//! trips to memory than a hash table. All other pages share a general cache.
+//! small page at each of their positions sits in an array, in that order, which costs far fewer
+//! trips to memory than a hash table. All other pages share a general cache, where a bucket without
+//! holes is kept as its bytes: they are a fifth the size, and all that its successor needs.
 
+use std::slice::from_ref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use kestrel_trie::Hash;
 use parking_lot::Mutex;
+use prefetch_index::prefetch_index;
 use quick_cache::{Weighter, sync};
 
 use crate::log::{PageKey, Stamp};
@@ -16,24 +19,57 @@ use crate::page::{FANOUT, LEVELS, Page, index};
 
 /// The heap that a full inner page takes.
 const INNER_PAGE_BYTES: u64 = 2200;
+const CACHE_LINE: usize = 64;
 
 type Entry = Option<(Stamp, Arc<Page>)>;
 /// A branch's hash fixes its position.
 type Key = (Stamp, Hash);
 
+#[derive(Clone)]
+pub(crate) enum Held {
+    /// Verified.
+    Page(Arc<Page>),
+    /// A bucket without holes, whose checksum held.
+    Bucket(Arc<[u8]>),
+}
+
 pub(crate) struct Cache {
     /// For each level of pages, an entry for each position.
     top: Vec<Box<[Mutex<Entry>]>>,
     top_bytes: AtomicU64,
-    rest: sync::Cache<Key, Arc<Page>, HeapBytes>,
+    rest: sync::Cache<Key, Held, HeapBytes>,
 }
 
 #[derive(Clone)]
 struct HeapBytes;
 
-impl Weighter<Key, Arc<Page>> for HeapBytes {
-    fn weight(&self, _: &Key, page: &Arc<Page>) -> u64 {
-        (2 * size_of::<Key>() + page.heap_bytes()) as u64
+impl Weighter<Key, Held> for HeapBytes {
+    fn weight(&self, _: &Key, held: &Held) -> u64 {
+        let bytes = match held {
+            Held::Page(page) => page.heap_bytes(),
+            Held::Bucket(bytes) => bytes.len(),
+        };
+        (2 * size_of::<Key>() + bytes) as u64
+    }
+}
+
+impl Held {
+    pub fn bucket(&self) -> Option<&[u8]> {
+        if let Self::Bucket(bytes) = self { Some(bytes) } else { None }
+    }
+
+    fn prefetch(&self) {
+        match self {
+            Self::Page(page) => page.prefetch(),
+            Self::Bucket(bytes) => {
+                (0..bytes.len()).step_by(CACHE_LINE).for_each(|at| prefetch_index(bytes, at));
+            }
+        }
+    }
+
+    /// The array knows a page only by its position and stamp.
+    fn may_be(&self, key: &PageKey) -> bool {
+        !matches!(self, Self::Page(page) if page.fragment.hash() != key.id.hash)
     }
 }
 
@@ -52,19 +88,46 @@ impl Cache {
     }
 
     pub fn get(&self, key: &PageKey) -> Option<Arc<Page>> {
+        match self.look_up(key).filter(|held| held.may_be(key))? {
+            Held::Page(page) => Some(page),
+            Held::Bucket(_) => None,
+        }
+    }
+
+    /// Each step is taken for all the keys before the next, so that the trips to memory overlap.
+    pub fn get_many(&self, keys: &[PageKey]) -> Vec<Option<Held>> {
+        let entries = || keys.iter().filter_map(|key| self.entry(key));
+        entries().for_each(|entry| prefetch_index(from_ref(entry), 0));
+        for entry in entries() {
+            if let Some((_, page)) = &*entry.lock() {
+                (0..2).for_each(|end| prefetch_index(from_ref::<Page>(page), end));
+            }
+        }
+        let found: Vec<_> = keys.iter().map(|key| self.look_up(key)).collect();
+        found
+            .into_iter()
+            .zip(keys)
+            .map(|(held, key)| held.filter(|held| held.may_be(key)))
+            .collect()
+    }
+
+    fn look_up(&self, key: &PageKey) -> Option<Held> {
         let in_top = self.entry(key).and_then(|entry| {
             let entry = entry.lock();
             let (_, page) = entry.as_ref().filter(|(stamp, _)| *stamp == key.stamp)?;
-            Some(page.clone())
+            Some(Held::Page(page.clone()))
         });
-        let page = in_top.or_else(|| self.rest.get(&(key.stamp, key.id.hash)))?;
-        page.prefetch();
-        Some(page).filter(|page| page.fragment.hash() == key.id.hash)
+        in_top.or_else(|| self.rest.get(&(key.stamp, key.id.hash))).inspect(Held::prefetch)
+    }
+
+    pub fn insert_bucket(&self, key: &PageKey, bytes: Arc<[u8]>) {
+        self.rest.insert((key.stamp, key.id.hash), Held::Bucket(bytes));
     }
 
     pub fn insert(&self, stamp: Stamp, page: Arc<Page>) {
         let key = PageKey { id: page.fragment.id(), stamp };
-        if let Some(mut entry) = self.entry(&key).filter(|_| !page.is_bucket()).map(Mutex::lock)
+        let fits = !page.is_bucket() || page.heap_bytes() as u64 <= INNER_PAGE_BYTES;
+        if let Some(mut entry) = self.entry(&key).filter(|_| fits).map(Mutex::lock)
             && entry.as_ref().is_none_or(|(old, _)| *old <= stamp)
         {
             self.top_bytes.fetch_add(page.heap_bytes() as u64, Relaxed);
@@ -72,7 +135,7 @@ impl Cache {
                 self.top_bytes.fetch_sub(old.heap_bytes() as u64, Relaxed);
             }
         } else {
-            self.rest.insert((stamp, key.id.hash), page);
+            self.rest.insert((stamp, key.id.hash), Held::Page(page));
         }
     }
 

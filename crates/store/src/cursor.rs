@@ -21,6 +21,8 @@ pub(crate) enum Origin {
     Salvage(u8),
     /// In memory alone.
     Memory,
+    /// The same, and made from the version that is being replaced, which so has all its stubs.
+    Next,
 }
 
 #[derive(Clone, Copy)]

@@ -48,6 +48,8 @@ mod log;
 mod mark;
 mod page;
 mod pages;
+mod patch;
+mod paths;
 mod read;
 mod rewrite;
 mod root;

@@ -6,14 +6,17 @@
 //! Pages never change, so what a link says of its subtree is as durable as the link itself.
 
 use bytes::{Buf, BufMut};
-use kestrel_trie::{Fragment, Hash, MAX_NODES, Node, NodeId, Position, Side, View};
+use kestrel_trie::{Fragment, Hash, Key, MAX_NODES, Node, NodeId, Position, Side, View};
+use prefetch_index::prefetch_index;
 
 use crate::log::{MOST_BYTES, PAGE_OVERHEAD, PageKey, Stamp};
 
 pub(crate) const LEVELS: usize = 4;
 pub(crate) const FANOUT: usize = 1 << LEVELS;
-/// The most leaves and holes in a bucket.
+/// The most leaves in a bucket.
 pub(crate) const BUCKET: usize = 64;
+/// A hole counts as so many leaves, so that a bucket of holes is no larger than an inner page.
+const HOLE_WEIGHT: usize = 3;
 
 /// A page's links, from left to right, or none at all.
 pub(crate) type Links = [Option<Link>];
@@ -66,9 +69,9 @@ impl Link {
         PageKey { id, stamp: self.stamp }
     }
 
-    /// The link to a bucket's copy in another batch.
-    pub fn moved_to(self, stamp: Stamp) -> Self {
-        Self { stamp, oldest: stamp, ..self }
+    /// The link to a bucket without holes, once it is written under `stamp` in `length` bytes.
+    pub fn to_whole(stamp: Stamp, length: usize) -> Self {
+        Self { stamp, oldest: stamp, bytes: (length + PAGE_OVERHEAD) as u64, missing: Share::NONE }
     }
 
     /// Whether it is known, without reading it, to name a page with no links.
@@ -132,8 +135,7 @@ impl Page {
 
     /// The link to this page, once it is written under `stamp` in `length` bytes.
     pub fn link(&self, stamp: Stamp, length: usize) -> Link {
-        let bytes = (length + PAGE_OVERHEAD) as u64;
-        let mut link = Link { stamp, oldest: stamp, bytes, missing: Share::NONE };
+        let mut link = Link::to_whole(stamp, length);
         let mut complete = 0;
         for child in self.links.iter().flatten() {
             link.oldest = link.oldest.min(child.oldest);
@@ -160,6 +162,11 @@ impl Page {
     /// `None` unless the nodes hash to the key's hash.
     pub fn decode(mut bytes: &[u8], key: &PageKey) -> Option<Self> {
         let fragment = Fragment::verify_next(&mut bytes, key.id, MAX_NODES).ok()?;
+        Self::with_links(fragment, bytes, key)
+    }
+
+    /// `bytes` are those that followed the fragment's.
+    pub fn with_links(fragment: Fragment, mut bytes: &[u8], key: &PageKey) -> Option<Self> {
         let mut links = [None; FANOUT];
         if !bytes.is_empty() {
             let bits = bytes.try_get_u16_le().ok()?;
@@ -172,7 +179,7 @@ impl Page {
 
     /// Cached pages are seldom in the processor's cache.
     pub fn prefetch(&self) {
-        std::hint::black_box(self.links.iter().flatten().count());
+        (0..self.links.len()).for_each(|index| prefetch_index(&self.links, index));
         self.fragment.root().prefetch();
     }
 
@@ -183,7 +190,7 @@ impl Page {
 
 /// Whether all that `node` reveals is little enough for one bucket.
 pub(crate) fn fits_bucket(node: Node<'_>) -> bool {
-    node.leaves().len() + node.stub_count() <= BUCKET
+    node.leaves().len() + HOLE_WEIGHT * node.stub_count() <= BUCKET
 }
 
 pub(crate) fn starts_page(position: Position) -> bool {
@@ -200,9 +207,22 @@ pub(crate) fn index(position: Position, depth: usize) -> usize {
 /// Which of its parent's links is for the page at `position`.
 #[inline]
 pub(crate) fn slot(position: Position) -> usize {
-    let (path, depth) = (position.first_key(), position.depth());
-    let steps = depth.saturating_sub(LEVELS)..depth;
-    steps.fold(0, |slot, step| slot << 1 | usize::from(path.side(step) == Side::Right))
+    slot_of(&position.first_key(), position.depth())
+}
+
+/// The same for the page at `depth` on the path of `key`. Two pages span a byte of the key.
+#[inline]
+pub(crate) fn slot_of(key: &Key, depth: usize) -> usize {
+    let Some(above) = depth.checked_sub(LEVELS) else { return 0 };
+    usize::from(key.0[above / 8] >> (LEVELS - above % 8)) % FANOUT
+}
+
+/// Where the page hangs that has this slot in the page at `parent`.
+#[inline]
+pub(crate) fn at_slot(parent: Position, slot: usize) -> Position {
+    let (mut key, depth) = (parent.first_key(), parent.depth());
+    key.0[depth / 8] |= (slot as u8) << (LEVELS - depth % 8);
+    Position::of(&key, depth + LEVELS)
 }
 
 /// The link for a page's stub at `position`.

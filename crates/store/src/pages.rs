@@ -7,14 +7,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use kestrel_trie::NodeId;
+use kestrel_trie::{MAX_NODES, NodeId, Verifier};
 use parking_lot::Mutex;
 
-use crate::cache::Cache;
+use crate::cache::{Cache, Held};
 use crate::error::Result;
 use crate::log::{Batch, Log, PageKey, Stamp};
-use crate::page::{Link, Page};
+use crate::page::{Link, Page, Share};
 
+/// Pages to ask for at once: enough to keep a disk busy, few enough for the processor's cache.
+pub(crate) const STRIDE: usize = 64;
 /// Damaged pages remembered at once. Any more are found again when they are next read.
 const DAMAGED: usize = 4096;
 
@@ -56,11 +58,46 @@ impl Pages {
             return Ok(Some(page));
         }
         let Some(bytes) = self.read(key)? else { return Ok(None) };
-        let page = self.verify(key, &bytes).map(Arc::new);
-        if let Some(page) = page.as_ref().filter(|p| access == Access::Again || !p.is_bucket()) {
+        Ok(self.verify(key, &bytes).map(Arc::new).inspect(|page| self.keep(key, page, access)))
+    }
+
+    /// These pages, or `None` for one that is damaged. All that are not cached are read together,
+    /// and hashed together, but for the buckets without holes, which are left as their bytes.
+    pub fn get_many(&self, links: &[(NodeId, Link)], access: Access) -> Result<Vec<Option<Held>>> {
+        let keys: Vec<PageKey> = links.iter().map(|(id, link)| link.key(*id)).collect();
+        let mut found = self.cache.get_many(&keys);
+        let uncached: Vec<usize> = (0..keys.len()).filter(|at| found[*at].is_none()).collect();
+        if uncached.is_empty() {
+            return Ok(found);
+        }
+        let read = self.read_many(&Vec::from_iter(uncached.iter().map(|at| keys[*at])))?;
+        let (mut verifier, mut unverified) = (Verifier::with_capacity(0), Vec::new());
+        for (at, bytes) in uncached.into_iter().zip(&read) {
+            let (Some(mut bytes), (id, link)) = (bytes.as_deref(), links[at]) else { continue };
+            if link.is_complete() && link.is_bucket(bytes) {
+                let bytes = Arc::<[u8]>::from(bytes);
+                if access == Access::Again {
+                    self.cache.insert_bucket(&keys[at], bytes.clone());
+                }
+                found[at] = Some(Held::Bucket(bytes));
+            } else {
+                unverified.push((at, verifier.read(&mut bytes, id, MAX_NODES).ok(), bytes));
+            }
+        }
+        let forest = verifier.finish();
+        for (at, number, rest) in unverified {
+            let (key, fragment) = (&keys[at], number.and_then(|number| forest.fragment(number)));
+            let page = fragment.and_then(|fragment| Page::with_links(fragment, rest, key));
+            let page = page.or_else(|| self.report(key)).map(Arc::new);
+            found[at] = page.inspect(|page| self.keep(key, page, access)).map(Held::Page);
+        }
+        Ok(found)
+    }
+
+    fn keep(&self, key: &PageKey, page: &Arc<Page>, access: Access) {
+        if access == Access::Again || !page.is_bucket() {
             self.cache.insert(key.stamp, page.clone());
         }
-        Ok(page)
     }
 
     pub fn cached(&self, key: &PageKey) -> Option<Arc<Page>> {
@@ -71,6 +108,12 @@ impl Pages {
     pub fn read(&self, key: &PageKey) -> Result<Option<Vec<u8>>> {
         self.reads.fetch_add(1, Relaxed);
         Ok(self.log.get(key)?.or_else(|| self.report(key)))
+    }
+
+    pub fn read_many(&self, keys: &[PageKey]) -> Result<Vec<Option<Vec<u8>>>> {
+        self.reads.fetch_add(keys.len() as u64, Relaxed);
+        let read = self.log.get_many(keys)?.into_iter().zip(keys);
+        Ok(read.map(|(bytes, key)| bytes.or_else(|| self.report(key))).collect())
     }
 
     /// The page and its length, from nothing but the disk.
@@ -84,7 +127,7 @@ impl Pages {
         Page::decode(bytes, key).or_else(|| self.report(key))
     }
 
-    fn report<T>(&self, key: &PageKey) -> Option<T> {
+    pub fn report<T>(&self, key: &PageKey) -> Option<T> {
         self.damaged_reads.fetch_add(1, Relaxed);
         let mut damaged = self.damaged.lock();
         if damaged.len() < DAMAGED && damaged.insert(*key) && damaged.len() == 1 {
@@ -148,10 +191,10 @@ impl Draft<'_> {
         link
     }
 
-    /// Writes the bytes of a bucket as they were read.
-    pub fn copy(&mut self, id: &NodeId, link: Link, bytes: &[u8]) -> Link {
+    /// Writes the bytes of a bucket from which so much is missing.
+    pub fn put_bucket(&mut self, id: &NodeId, bytes: &[u8], missing: Share) -> Link {
         self.batch.put(id, |out| out.extend_from_slice(bytes));
-        link.moved_to(self.batch.stamp())
+        Link { missing, ..Link::to_whole(self.batch.stamp(), bytes.len()) }
     }
 
     /// Says that a page is getting a successor, and so is unlikely to be read again.

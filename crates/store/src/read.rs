@@ -44,13 +44,8 @@ pub(crate) fn cut(
     position: Position,
     want: Want<'_>,
 ) -> Result<Option<Fragment>> {
-    let (access, builder) = match want {
-        Want::Keys(keys) => {
-            (Access::Again, Builder::with_capacity(position, 28 * keys.len(), keys.len()))
-        }
-        Want::Limit(_) => (Access::Once, Builder::new(position)),
-    };
-    let mut reader = Reader { pages: (pages, access), builder, taken: 0 };
+    let mut reader =
+        Reader { pages: (pages, Access::Once), builder: Builder::new(position), taken: 0 };
     let found = reader.seek(&mut cursors, 0, NodeId::root(root), position, want)?;
     Ok(found.then(|| reader.builder.finish()))
 }

@@ -27,7 +27,7 @@ pub(crate) fn relocate(
             let Some(bytes) = draft.pages.read(&key)? else { return Ok(None) };
             // Its checksum held, and whoever uses the copy will hash it.
             if link.is_bucket(&bytes) {
-                return Ok(Some(draft.copy(&id, link, &bytes)));
+                return Ok(Some(draft.put_bucket(&id, &bytes, link.missing)));
             }
             let Some(page) = draft.pages.verify(&key, &bytes) else { return Ok(None) };
             page.into()

@@ -3,16 +3,15 @@
 use std::fmt;
 use std::sync::Arc;
 
-use kestrel_trie::{Fragment, Hash, Hole, Key, Lookup, NodeId, Position, Update};
+use kestrel_trie::{Fragment, Hash, Hole, Key, Lookup, Position, Update};
 use parking_lot::Mutex;
 
 use crate::cursor::{Cursor, Cursors, Origin};
 use crate::error::Result;
-use crate::holes;
 use crate::pages::Pages;
 use crate::read::{Limit, Want, cut};
 use crate::root::Root;
-use crate::warm::warm;
+use crate::{holes, paths};
 
 /// How many children's witnesses a version remembers.
 const WITNESSES: usize = 4;
@@ -65,28 +64,24 @@ impl Version {
 
     /// The least proof of `keys` from the root, with stubs where their paths are not held.
     pub fn prove(&self, keys: &[Key]) -> Result<Fragment> {
-        let proof = self.prove_at(Position::ROOT, keys)?;
-        Ok(proof.unwrap_or_else(|| Fragment::stub(NodeId::root(self.root()))))
-    }
-
-    /// The same from `position`, for the keys that pass through it. `None` if no node is known
-    /// to be there.
-    pub fn prove_at(&self, position: Position, keys: &[Key]) -> Result<Option<Fragment>> {
-        let mut keys = keys.to_vec();
-        keys.sort_unstable();
-        let keys = position.select(&keys);
+        let keys = sorted(keys);
         let witnesses = self.0.witnesses.lock().clone();
         let settles = |witness: &&Arc<Fragment>| {
             keys.first().is_some_and(|first| witness.get(first) != Lookup::Missing)
-                && !witness.get_many(keys).contains(&Lookup::Missing)
+                && !witness.get_many(&keys).contains(&Lookup::Missing)
         };
-        match witnesses.iter().find(settles) {
-            Some(witness) => Ok(witness.prove(position, keys)),
-            None => {
-                warm(&self.0.pages, &self.layers().0, keys)?;
-                self.cut(position, Want::Keys(keys))
-            }
+        let known = witnesses.iter().find(settles);
+        if let Some(proof) = known.and_then(|witness| witness.prove(Position::ROOT, &keys)) {
+            return Ok(proof);
         }
+        let (stored, newer) = self.overlay(&keys)?;
+        let proof = paths::prove(&self.0.pages, &stored, newer.root(), &keys)?;
+        #[cfg(feature = "filler")]
+        if let Some(filler) = self.0.pages.filler.get() {
+            let whole = filler.complete(Some(proof), Position::ROOT, Want::Keys(&keys))?;
+            return Ok(whole.expect("every trie has a root"));
+        }
+        Ok(proof)
     }
 
     /// The holes that [`Version::prove`] would leave for `keys`, but for any in pages not yet known
@@ -96,23 +91,17 @@ impl Version {
         if self.0.pages.filler.get().is_some() {
             return Ok(Vec::new());
         }
-        let (mut keys, mut found) = (keys.to_vec(), Vec::new());
-        keys.sort_unstable();
-        keys.dedup();
-        let root = NodeId::root(self.root());
-        self.walk(|mut cursors| {
-            holes::find(&self.0.pages, (&mut cursors, 0), root, &keys, &mut found)
-        })?;
-        Ok(found)
+        let keys = sorted(keys);
+        let (stored, newer) = self.overlay(&keys)?;
+        holes::find(&self.0.pages, &stored, &newer, &keys)
     }
 
     /// What is held from `position` down, within `limit`. `None` if no node is known to be there.
     pub fn subtree(&self, position: Position, limit: Limit) -> Result<Option<Fragment>> {
-        self.cut(position, Want::Limit(limit))
-    }
-
-    fn cut(&self, position: Position, want: Want<'_>) -> Result<Option<Fragment>> {
-        let held = self.walk(|cursors| cut(&self.0.pages, cursors, self.root(), position, want));
+        let (want, (stored, fragments)) = (Want::Limit(limit), self.layers());
+        let mut cursors = vec![stored.cursor(Origin::Own)];
+        cursors.extend(fragments.iter().map(|fragment| Cursor::of_fragment(fragment)));
+        let held = cut(&self.0.pages, Cursors(cursors), self.root(), position, want);
         #[cfg(feature = "filler")]
         if let Some(filler) = self.0.pages.filler.get() {
             return Ok(filler.complete(held?, position, want)?);
@@ -120,29 +109,35 @@ impl Version {
         held
     }
 
-    /// Calls `visit` with a cursor at the root of everything that may know a part of this version.
-    fn walk<T>(&self, visit: impl FnOnce(Cursors<'_>) -> T) -> T {
-        let (stored, mut fragments) = self.layers();
-        if !stored.is_complete() {
-            fragments.extend(self.0.witnesses.lock().iter().cloned());
+    /// The nearest stored root, and at least the paths of `keys` as far as memory has them. What a
+    /// stub on those hides has not changed since that root.
+    fn overlay(&self, keys: &[Key]) -> Result<(Root, Arc<Fragment>)> {
+        let (stored, fragments) = self.layers();
+        if let [only] = &fragments[..] {
+            return Ok((stored, only.clone()));
         }
-        let mut cursors = vec![stored.cursor(Origin::Own)];
-        cursors.extend(fragments.iter().map(|fragment| Cursor::of_fragment(fragment)));
-        visit(Cursors(cursors))
+        let cursors = Cursors(fragments.iter().map(|layer| Cursor::of_fragment(layer)).collect());
+        let paths = cut(&self.0.pages, cursors, self.root(), Position::ROOT, Want::Keys(keys))?;
+        Ok((stored, Arc::new(paths.expect("every trie has a root"))))
     }
 
-    /// The nearest stored root, and what the staged versions from there to here changed.
+    /// The nearest stored root, and all else that may know a part of this version: what the staged
+    /// versions from there to here changed, and the witnesses of its children.
     fn layers(&self) -> (Root, Vec<Arc<Fragment>>) {
         let (mut fragments, mut base) = (Vec::new(), self.base());
-        loop {
+        let stored = loop {
             match base {
-                Base::Stored(root) => return (root, fragments),
+                Base::Stored(root) => break root,
                 Base::Staged(Staged { parent, after, .. }) => {
                     fragments.push(after);
                     base = parent.base();
                 }
             }
+        };
+        if !stored.is_complete() {
+            fragments.extend(self.0.witnesses.lock().iter().cloned());
         }
+        (stored, fragments)
     }
 
     pub(crate) fn stored(pages: Arc<Pages>, height: u64, root: Root) -> Self {
@@ -194,6 +189,13 @@ impl Version {
         let ancestors = std::iter::successors(Some(self.clone()), |v| Some(v.staged()?.parent));
         ancestors.skip(1).any(|ancestor| ancestor == *head)
     }
+}
+
+fn sorted(keys: &[Key]) -> Vec<Key> {
+    let mut keys = keys.to_vec();
+    keys.sort_unstable();
+    keys.dedup();
+    keys
 }
 
 /// Versions of the same height and root are the same state, however each was come by.

@@ -12,6 +12,7 @@ use crate::error::Result;
 use crate::log::PageKey;
 use crate::page::{FANOUT, LEVELS, Link, Page, fits_bucket, slot};
 use crate::pages::{Access, Draft};
+use crate::patch::{Change, patch};
 
 /// So much of a fragment stays in the processor's cache while its pages are made.
 const PREFETCH_NODES: usize = 1024;
@@ -55,7 +56,7 @@ fn join<'a>(cursors: &mut Cursors<'a>, position: Position, mut pieces: Pieces<'a
 #[inline]
 fn has_news(best: &Cursor<'_>, here: &[Cursor<'_>], at: Position, pieces: Pieces<'_>) -> bool {
     let knows_more = |other: &Cursor<'_>| match other.origin {
-        Origin::Memory => other.is_branch(),
+        Origin::Memory | Origin::Next => other.is_branch(),
         origin => origin < best.origin && (other.is_branch() || other.link(at).is_some()),
     };
     !pieces.is_empty() || here.iter().any(knows_more)
@@ -74,6 +75,9 @@ fn page(
     let links = stored.filter_map(|cursor| Some((cursor, cursor.link(id.position)?)));
     if let Some((_, complete)) = links.clone().find(|(_, link)| link.is_complete()) {
         return Ok(Some(complete));
+    }
+    if let Some(change) = plain_change(here, id, pieces) {
+        return patch(draft, change).map(Some);
     }
     let (existing, best) =
         (links.min_by_key(|(cursor, _)| cursor.origin), cursors.best(run, &id.hash));
@@ -109,6 +113,21 @@ fn page(
             _ => put(draft, page, old),
         }))
     })
+}
+
+/// The subtree as a block changed it, if nothing else here has anything to add.
+fn plain_change<'a>(here: &[Cursor<'a>], id: NodeId, pieces: Pieces<'_>) -> Option<Change<'a>> {
+    let next = here.iter().find(|cursor| cursor.origin == Origin::Next && cursor.is_branch())?;
+    let own = here.iter().find(|cursor| cursor.origin == Origin::Own);
+    let old = own.and_then(|own| Some((own.node.hash(), own.link(id.position)?)));
+    let is_spent = |other: &Cursor<'_>| match other.origin {
+        Origin::Next => true,
+        Origin::Own => !other.is_branch(),
+        _ => !other.is_branch() && other.link(id.position).is_none(),
+    };
+    let is_plain = old.is_some_and(|(_, link)| link.is_complete())
+        || (pieces.is_empty() && here.iter().all(is_spent));
+    is_plain.then_some(Change { position: id.position, node: next.node, old })
 }
 
 fn put(draft: &mut Draft<'_>, page: Page, old: Option<(Link, PageKey)>) -> Link {

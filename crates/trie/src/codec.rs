@@ -70,11 +70,8 @@ fn encode(node: Node<'_>, depth: usize, next: &mut usize, out: &mut Vec<u8>) {
             out.extend_from_slice(&node.hash().0);
             STUB
         }
-        View::Leaf(Leaf { key, value }) => {
-            // The whole bytes of the path are known from the position.
-            out.extend_from_slice(&key.0[depth / 8..]);
-            out.push(value.as_bytes().len() as u8);
-            out.extend_from_slice(value.as_bytes());
+        View::Leaf(leaf) => {
+            encode_leaf(leaf, depth, out);
             LEAF
         }
         View::Branch(left, right) => {
@@ -84,6 +81,14 @@ fn encode(node: Node<'_>, depth: usize, next: &mut usize, out: &mut Vec<u8>) {
         }
     };
     out[index / 4] |= tag << shift(index);
+}
+
+#[inline]
+pub(crate) fn encode_leaf(Leaf { key, value }: &Leaf, depth: usize, out: &mut Vec<u8>) {
+    // The whole bytes of the path are known from the position.
+    out.extend_from_slice(&key.0[depth / 8..]);
+    out.push(value.as_bytes().len() as u8);
+    out.extend_from_slice(value.as_bytes());
 }
 
 #[inline]

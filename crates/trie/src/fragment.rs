@@ -6,6 +6,8 @@
 
 use std::fmt;
 
+use prefetch_index::prefetch_index;
+
 use crate::leaf::in_key_order;
 use crate::waves::Waves;
 use crate::{Builder, Hash, Leaf, NodeId, Position, Side};
@@ -236,8 +238,8 @@ impl<'a> Node<'a> {
     /// line in turn.
     #[inline]
     pub fn prefetch(&self) {
-        let nodes = self.slots.iter().fold(0, |sum, slot| sum ^ slot.nodes);
-        std::hint::black_box((nodes, self.leaves.iter().fold(0, |sum, leaf| sum ^ leaf.key.0[0])));
+        (0..self.slots.len()).for_each(|index| prefetch_index(self.slots, index));
+        (0..self.leaves.len()).for_each(|index| prefetch_index(self.leaves, index));
     }
 
     /// Whether only its hash is known.

@@ -23,6 +23,12 @@ impl Key {
     pub fn side(&self, depth: usize) -> Side {
         if self.0[depth / 8] & (0x80 >> (depth % 8)) == 0 { Side::Left } else { Side::Right }
     }
+
+    /// Divides sorted keys that all pass through one branch at `depth` between its children.
+    #[inline]
+    pub fn split(sorted: &[Self], depth: usize) -> (&[Self], &[Self]) {
+        split(sorted, depth)
+    }
 }
 
 /// The order of the bytes. The first eight nearly always settle it, without a call to `memcmp`.

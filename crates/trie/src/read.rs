@@ -2,7 +2,9 @@
 //!
 //! Keys may come in any order and repeat, but sorted, distinct ones cost no copy.
 
-use crate::leaf::in_key_order;
+use std::hint::select_unpredictable;
+
+use crate::leaf::{in_key_order, split};
 use crate::{Builder, Fragment, Key, Node, NodeId, Position, Side, Value, View};
 
 /// What a fragment says of one key.
@@ -50,7 +52,7 @@ impl Fragment {
             return keys.iter().map(|key| self.get(key)).collect();
         }
         let mut found = Vec::with_capacity(keys.len());
-        follow(self.root(), self.position, keys, &mut |end, _, keys| {
+        follow(self.root(), self.position.depth(), keys, &mut |end, _, keys| {
             found.extend(keys.iter().map(|key| lookup(end, key)));
         });
         found
@@ -63,11 +65,8 @@ impl Fragment {
 
     pub(crate) fn holes_of<T: AsRef<Key>>(&self, sorted: &[T]) -> Vec<Hole> {
         let mut holes = Vec::new();
-        follow(self.root(), self.position, sorted, &mut |end, position, items| {
-            if end.is_stub() {
-                let keys = items.iter().map(|item| *item.as_ref()).collect();
-                holes.push(Hole { id: NodeId { position, hash: end.hash() }, keys });
-            }
+        self.root().each_hole(self.position, sorted, |id, items| {
+            holes.push(Hole { id, keys: items.iter().map(|item| *item.as_ref()).collect() });
         });
         holes
     }
@@ -90,6 +89,24 @@ impl Fragment {
     }
 }
 
+impl Node<'_> {
+    /// Calls `visit`, in order, with each stub that hides any of `keys`, and with those keys. They
+    /// are sorted, and pass through this node, which is at `position`.
+    pub fn each_hole<'k, T: AsRef<Key>>(
+        &self,
+        position: Position,
+        keys: &'k [T],
+        mut visit: impl FnMut(NodeId, &'k [T]),
+    ) {
+        follow(*self, position.depth(), keys, &mut |end, depth, keys| {
+            if end.is_stub() {
+                let position = Position::of(keys[0].as_ref(), depth);
+                visit(NodeId { position, hash: end.hash() }, keys);
+            }
+        });
+    }
+}
+
 /// What the node at which the path of `key` ends says of it.
 fn lookup(end: Node<'_>, key: &Key) -> Lookup {
     match end.view() {
@@ -100,19 +117,24 @@ fn lookup(end: Node<'_>, key: &Key) -> Lookup {
 }
 
 /// Calls `visit`, in order, on each node at which some of the sorted items' paths end.
-fn follow<T: AsRef<Key>>(
-    node: Node<'_>,
-    position: Position,
-    items: &[T],
-    visit: &mut impl FnMut(Node<'_>, Position, &[T]),
+fn follow<'k, T: AsRef<Key>>(
+    mut node: Node<'_>,
+    mut depth: usize,
+    items: &'k [T],
+    visit: &mut impl FnMut(Node<'_>, usize, &'k [T]),
 ) {
+    // Most of the way has one key alone, and which way it turns cannot be predicted.
+    while let ([only], View::Branch(left, right)) = (items, node.view()) {
+        node = select_unpredictable(only.as_ref().side(depth) == Side::Left, left, right);
+        depth += 1;
+    }
     match node.view() {
         _ if items.is_empty() => {}
         View::Branch(left, right) => {
-            let (left_items, right_items) = position.split(items);
-            follow(left, position.child(Side::Left), left_items, visit);
-            follow(right, position.child(Side::Right), right_items, visit);
+            let (left_items, right_items) = split(items, depth);
+            follow(left, depth + 1, left_items, visit);
+            follow(right, depth + 1, right_items, visit);
         }
-        _ => visit(node, position, items),
+        _ => visit(node, depth, items),
     }
 }

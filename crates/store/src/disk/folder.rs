@@ -78,6 +78,16 @@ impl File for fs::File {
     }
 
     #[cfg(target_os = "linux")]
+    fn read_at_once(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        use rustix::io::{ReadWriteFlags, preadv2};
+
+        match preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+            Err(Errno::OPNOTSUPP) => self.read(offset, buffer),
+            read => Ok(read == Ok(buffer.len())),
+        }
+    }
+
+    #[cfg(target_os = "linux")]
     fn prefetch(&self, offset: u64, length: usize) -> bool {
         use rustix::fs::{Advice, fadvise};
         use rustix::io::{ReadWriteFlags, preadv2};

@@ -29,6 +29,10 @@ pub(crate) trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
     /// Fills `buffer`. False if the file ends first, or those sectors are lost.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool>;
+    /// Fills `buffer` if that takes no waiting for the disk, and returns whether it did.
+    fn read_at_once(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        self.read(offset, buffer)
+    }
     /// Starts reading these bytes unless they are in memory, and returns whether it had to.
     fn prefetch(&self, _offset: u64, _length: usize) -> bool {
         false

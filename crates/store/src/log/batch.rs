@@ -15,6 +15,7 @@ use std::io;
 
 use bytes::{Buf, BufMut};
 use kestrel_trie::NodeId;
+use prefetch_index::prefetch_index;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{PageKey, Stamp};
@@ -59,6 +60,11 @@ pub(super) struct Table {
     /// A copy in memory, which saves a read a page.
     entries: Option<Box<[u8]>>,
 }
+
+/// Fills a buffer from an offset in a batch, and returns whether it could.
+pub(super) trait Read: Fn(u64, &mut [u8]) -> io::Result<bool> {}
+
+impl<F: Fn(u64, &mut [u8]) -> io::Result<bool>> Read for F {}
 
 /// A batch that recovery found whole.
 pub(super) struct Recovered {
@@ -142,19 +148,37 @@ impl Table {
         Ok(Header::read(file, start)?.map(|header| Self { header, entries: None }))
     }
 
+    pub fn without_entries(&self) -> Self {
+        Self { header: self.header, entries: None }
+    }
+
     pub fn heap_bytes(&self) -> usize {
         self.entries.as_ref().map_or(0, |entries| entries.len())
     }
 
     /// Looks a page up in the batch at `start`. `None` if it is not there or not intact.
     pub fn find(&self, file: &dyn File, start: u64, key: &PageKey) -> io::Result<Option<Vec<u8>>> {
-        self.search(file, start, key, |offset, length| {
+        self.find_with(&|offset, buffer| file.read(start + offset, buffer), key)
+    }
+
+    /// The same with another way to read, from the start of the batch.
+    pub fn find_with(&self, read: &impl Read, key: &PageKey) -> io::Result<Option<Vec<u8>>> {
+        self.search(read, key, |offset, length| {
             let mut page = vec![0; length];
-            let intact = file.read(offset, &mut page)?
+            let intact = read(offset, &mut page)?
                 && page[..CHECKSUM] == page_checksum(&key.id, &page[CHECKSUM..]);
             page.drain(..CHECKSUM);
             Ok(intact.then_some(page))
         })
+    }
+
+    /// Asks the processor for the part of the table that a search will need.
+    pub fn expect(&self, key: &PageKey) {
+        if let Some(entries) = &self.entries {
+            let at = ENTRY * home(fingerprint(&key.id, key.stamp), self.header.homes);
+            prefetch_index(entries, at);
+            prefetch_index(entries, at + 4 * ENTRY);
+        }
     }
 
     /// Starts reading the header of the batch at `start`. These three return whether they had to.
@@ -169,15 +193,15 @@ impl Table {
     }
 
     pub fn prefetch_page(&self, file: &dyn File, start: u64, key: &PageKey) -> io::Result<bool> {
-        let prefetch = |offset, length| Ok(Some(file.prefetch(offset, length)));
-        Ok(self.search(file, start, key, prefetch)? == Some(true))
+        let prefetch = |offset, length| Ok(Some(file.prefetch(start + offset, length)));
+        let read = |offset, buffer: &mut [u8]| file.read(start + offset, buffer);
+        Ok(self.search(&read, key, prefetch)? == Some(true))
     }
 
     /// Gives `visit` the offset and length of each page that may be the one, until it is content.
     fn search<T>(
         &self,
-        file: &dyn File,
-        start: u64,
+        read: &impl Read,
         key: &PageKey,
         mut visit: impl FnMut(u64, usize) -> io::Result<Option<T>>,
     ) -> io::Result<Option<T>> {
@@ -188,7 +212,7 @@ impl Table {
             let buffer = &mut buffer[..(size - at).min(WINDOW)];
             let window = match &self.entries {
                 Some(entries) => &entries[at..][..buffer.len()],
-                None if file.read(start + u64::from(table) + at as u64, buffer)? => buffer,
+                None if read(u64::from(table) + at as u64, buffer)? => buffer,
                 None => break,
             };
             for mut entry in window.chunks_exact(ENTRY) {
@@ -198,7 +222,7 @@ impl Table {
                 }
                 if fingerprint == wanted {
                     let length = CHECKSUM + usize::from(entry.get_u16_le());
-                    if let Some(found) = visit(start + u64::from(offset), length)? {
+                    if let Some(found) = visit(offset.into(), length)? {
                         return Ok(Some(found));
                     }
                 }

@@ -137,6 +137,34 @@ impl Log {
             .map_or(Ok(None), |table| table.find(&*file, start, key))
     }
 
+    /// [`Self::get`] for each key. Those that must come from the disk are asked for together.
+    pub fn get_many(&self, keys: &[PageKey]) -> io::Result<Vec<Option<Vec<u8>>>> {
+        let tables: Vec<_> = {
+            let tables = self.tables.read();
+            keys.iter()
+                .map(|key| tables.get(key.stamp).inspect(|table| table.expect(key)))
+                .collect()
+        };
+        let (mut found, mut slow) = (Vec::with_capacity(keys.len()), Vec::new());
+        for (key, table) in keys.iter().zip(tables) {
+            let page = match table.zip(self.segments.locate(key.stamp)) {
+                Some((table, (file, start))) => {
+                    table.find_with(&|at, buffer| file.read_at_once(start + at, buffer), key)?
+                }
+                None => None,
+            };
+            slow.extend(page.is_none().then_some(*key));
+            found.push(page);
+        }
+        if slow.len() > 1 {
+            self.prefetch(&slow)?;
+        }
+        for (page, key) in found.iter_mut().filter(|page| page.is_none()).zip(&slow) {
+            *page = self.get(key)?;
+        }
+        Ok(found)
+    }
+
     /// Starts reading these pages side by side, and returns whether any was not in memory.
     pub fn prefetch(&self, keys: &[PageKey]) -> io::Result<bool> {
         let locate = |key: &PageKey| Some((*key, self.segments.locate(key.stamp)?));
@@ -197,6 +225,7 @@ impl Log {
         }
         Checkpoint { sequence: sequence + 1, tail, notes }.write(disk)?;
         *self.durable.lock() = (sequence + 1, tail.stamp);
+        self.tables.write().remove_before(floor);
         // Should this checkpoint rot, the one before needs the batches between the two.
         Ok(self.segments.remove_before(floor.min(previous))?)
     }

@@ -8,7 +8,7 @@ use kestrel_trie::{Fragment, Hash, NodeId, Update};
 
 use super::{Store, Writer};
 use crate::catalog::Note;
-use crate::cursor::Origin;
+use crate::cursor::{Cursor, Origin};
 use crate::error::{Error, Result};
 use crate::pages::Draft;
 use crate::root::Root;
@@ -56,9 +56,9 @@ impl Store {
             rivals.extend(losers.filter_map(|loser| Some(loser.staged()?.before)));
             rivals.retain(|rival| !Arc::ptr_eq(rival, &before));
         }
-        let pieces = [&after].into_iter().chain(&rivals).map(|piece| &**piece).collect();
+        let pieces = rivals.iter().map(|piece| &**piece).collect();
         let next = Note { height: version.height(), ..note };
-        self.advance(&mut writer, next, version.root(), pieces, Some(version)).map(drop)
+        self.advance(&mut writer, next, version.root(), pieces, Some((version, &after))).map(drop)
     }
 
     /// Makes the head a version known only by its root: on a blank start, or after skipped blocks.
@@ -95,18 +95,22 @@ impl Store {
     }
 
     /// Writes the trie with this root from `pieces` and the pages under the roots of `note`, and
-    /// makes it the head at the note's height.
+    /// makes it the head at the note's height. It may be a staged `child` of the head, with its paths.
     fn advance(
         &self,
         writer: &mut Writer,
         note: Note,
         root: Hash,
         pieces: Vec<&Fragment>,
-        handle: Option<&Version>,
+        child: Option<(&Version, &Fragment)>,
     ) -> Result<Version> {
+        let (handle, after) = child.unzip();
         let mut cursors = vec![note.head.cursor(Origin::Own)];
         cursors.extend(
             note.salvage.iter().zip(0..).map(|(old, age)| old.cursor(Origin::Salvage(age))),
+        );
+        cursors.extend(
+            after.map(|after| Cursor { origin: Origin::Next, ..Cursor::of_fragment(after) }),
         );
         let mut draft = self.0.pages.draft();
         let link = graft(&mut draft, root, cursors, pieces)?;

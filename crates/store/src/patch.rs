@@ -1,0 +1,195 @@
+//! Writing the pages that a block changed: the common case of [`crate::write`], made fast.
+//!
+//! Here only two tries have anything to say, the stored head and the block's touched paths, and
+//! every stub of those paths is a node of the head. So a new page is the old one with the paths
+//! laid over it, and a bucket without holes need not even be decoded.
+
+use kestrel_trie::{Builder, Hash, Node, NodeId, Position, Side, Splicer, View};
+
+use crate::cache::Held;
+use crate::error::Result;
+use crate::page::{BUCKET, FANOUT, LEVELS, Link, Page, Share, at_slot, fits_bucket, slot};
+use crate::pages::{Access, Draft, STRIDE};
+
+/// A branch on the touched paths, where a page starts.
+#[derive(Clone, Copy)]
+pub(crate) struct Change<'a> {
+    pub position: Position,
+    pub node: Node<'a>,
+    /// The head's page there.
+    pub old: Option<(Hash, Link)>,
+}
+
+/// Adds the pages of the changed subtree to `draft`, and returns the link to it.
+pub(crate) fn patch(draft: &mut Draft<'_>, change: Change<'_>) -> Result<Link> {
+    Ok(Patch { draft, splicer: Splicer::default() }.pages(&[change])?[0])
+}
+
+struct Patch<'d, 'p> {
+    draft: &'d mut Draft<'p>,
+    splicer: Splicer,
+}
+
+enum Step {
+    Written(Link),
+    /// An inner page, which lacks the links to so many changes below it.
+    Waiting(Page, usize),
+}
+
+impl Change<'_> {
+    fn id(&self) -> NodeId {
+        NodeId { position: self.position, hash: self.node.hash() }
+    }
+
+    fn old_link(&self) -> Option<(NodeId, Link)> {
+        self.old.map(|(hash, link)| (NodeId { position: self.position, hash }, link))
+    }
+}
+
+impl Patch<'_, '_> {
+    /// A stride at a time and a level at a time, so that the trips to memory overlap.
+    fn pages(&mut self, changes: &[Change<'_>]) -> Result<Vec<Link>> {
+        let stored: Vec<_> = changes.iter().filter_map(Change::old_link).collect();
+        let mut olds = self.draft.pages.get_many(&stored, Access::Once)?.into_iter();
+        let (mut steps, mut below) = (Vec::with_capacity(changes.len()), Vec::new());
+        for change in changes {
+            let old = change.old.and_then(|_| olds.next()?);
+            steps.push(self.begin(change, old, &mut below)?);
+        }
+        let mut links = Vec::with_capacity(below.len());
+        for stride in below.chunks(STRIDE) {
+            links.extend(self.pages(stride)?);
+        }
+        let mut below = below.iter().zip(links);
+        let finish = |step| match step {
+            Step::Written(link) => link,
+            Step::Waiting(mut page, count) => {
+                for (change, link) in below.by_ref().take(count) {
+                    page.links[slot(change.position)] = Some(link);
+                }
+                if page.links.iter().all(Option::is_none) {
+                    page.links = Box::default();
+                }
+                self.draft.put(page, Access::Once)
+            }
+        };
+        Ok(steps.into_iter().map(finish).collect())
+    }
+
+    /// Writes a bucket, or starts an inner page and adds to `below` the changes that hang from it.
+    fn begin<'a>(
+        &mut self,
+        change: &Change<'a>,
+        old: Option<Held>,
+        below: &mut Vec<Change<'a>>,
+    ) -> Result<Step> {
+        let (Change { position, node, .. }, pages) = (*change, self.draft.pages);
+        let key = change.old_link().map(|(id, link)| link.key(id));
+        match change.old {
+            Some((hash, link)) if hash == node.hash() && link.is_complete() => {
+                return Ok(Step::Written(link));
+            }
+            _ => key.iter().for_each(|key| self.draft.replace(key)),
+        }
+        let old = match old.zip(key) {
+            Some((Held::Bucket(bytes), key)) => {
+                if let Some((new, ..=BUCKET)) = self.splicer.splice(node, position.depth(), &bytes)
+                {
+                    return Ok(Step::Written(self.draft.put_bucket(
+                        &change.id(),
+                        new,
+                        Share::NONE,
+                    )));
+                }
+                pages.verify(&key, &bytes).map(Into::into)
+            }
+            Some((Held::Page(page), _)) => Some(page),
+            None => None,
+        };
+        let is_small = fits_bucket(node) && (old.is_none() || node.is_whole());
+        if is_small || old.as_ref().is_some_and(|old| old.is_bucket()) {
+            return self
+                .bucket(change, old.as_ref().map(|old| old.fragment.root()))
+                .map(Step::Written);
+        }
+
+        let before = below.len();
+        let builder = Builder::with_capacity(position, 2 * FANOUT - 1, 0);
+        let links = old.as_ref().map_or_else(|| [None; FANOUT].into(), |old| old.links.clone());
+        let mut inner = Inner { builder, links, position, below };
+        inner.lay(node, old.as_ref().map(|old| old.fragment.root()), LEVELS, 0);
+        let Inner { builder, links, .. } = inner;
+        Ok(Step::Waiting(Page { fragment: builder.finish(), links }, below.len() - before))
+    }
+
+    /// Writes all that the two reveal, as several pages if it has outgrown a bucket.
+    fn bucket(&mut self, change: &Change<'_>, old: Option<Node<'_>>) -> Result<Link> {
+        let (nodes, leaves) = extent(change.node, old);
+        let mut builder = Builder::with_capacity(change.position, nodes, leaves);
+        lay(&mut builder, change.node, old);
+        let all = builder.finish();
+        if fits_bucket(all.root()) {
+            return Ok(self.draft.put(Page::new(all, &[]), Access::Once));
+        }
+        Ok(self.pages(&[Change { position: change.position, node: all.root(), old: None }])?[0])
+    }
+}
+
+/// Pushes `new`, with what `old` has in place of its stubs.
+fn lay(builder: &mut Builder, new: Node<'_>, old: Option<Node<'_>>) {
+    match (new.view(), old) {
+        (View::Stub, Some(old)) => builder.push(old),
+        (View::Branch(left, right), Some(old)) if !new.is_whole() => {
+            lay(builder, left, old.child(Side::Left));
+            lay(builder, right, old.child(Side::Right));
+            builder.join_as(new);
+        }
+        _ => builder.push(new),
+    }
+}
+
+/// The nodes and leaves that [`lay`] pushes. Cached pages should have no room to spare.
+fn extent(new: Node<'_>, old: Option<Node<'_>>) -> (usize, usize) {
+    match (new.view(), old) {
+        (View::Stub, Some(old)) => (old.node_count(), old.leaves().len()),
+        (View::Branch(left, right), Some(old)) if !new.is_whole() => {
+            let left = extent(left, old.child(Side::Left));
+            let right = extent(right, old.child(Side::Right));
+            (left.0 + right.0 + 1, left.1 + right.1)
+        }
+        _ => (new.node_count(), new.leaves().len()),
+    }
+}
+
+/// An inner page in the making.
+struct Inner<'a, 'b> {
+    builder: Builder,
+    /// The old page's.
+    links: Box<[Option<Link>]>,
+    position: Position,
+    below: &'b mut Vec<Change<'a>>,
+}
+
+impl<'a> Inner<'a, '_> {
+    /// `turns` led here from the page's top, and so many `levels` are left.
+    fn lay(&mut self, new: Node<'a>, old: Option<Node<'_>>, levels: usize, turns: usize) {
+        match new.view() {
+            View::Stub => self.builder.push(old.unwrap_or(new)),
+            View::Branch(..) if levels == 0 => {
+                let old = old.zip(self.links[turns]).map(|(old, link)| (old.hash(), link));
+                self.below.push(Change { position: at_slot(self.position, turns), node: new, old });
+                self.builder.push_hash(new.hash());
+            }
+            View::Branch(left, right) => {
+                let (old_left, old_right) = match old.map(|old| old.view()) {
+                    Some(View::Branch(left, right)) => (Some(left), Some(right)),
+                    _ => (None, None),
+                };
+                self.lay(left, old_left, levels - 1, turns << 1);
+                self.lay(right, old_right, levels - 1, turns << 1 | 1);
+                self.builder.join_as(new);
+            }
+            View::Leaf(_) | View::Empty => self.builder.push(new),
+        }
+    }
+}
