@@ -25,6 +25,12 @@ use crate::{Config, Counts, Dropped, Fate, Full, Rejection, recent::Recent};
 
 /// Blocks for which a leader keeps what a peer sent ahead of its turn.
 const RELAYED_BLOCKS: u64 = 8;
+/// How many blocks' worth a leader takes from its peers. A lone peer gets half, which covers two
+/// blocks that are not final yet, and the leader's own. To take a whole backlog would have every
+/// leader check it again, so that the chain got slower the further it was behind.
+const APPETITE: usize = 6;
+/// What counts as a block's worth however small the recent ones were.
+const LEAST_BLOCK: usize = 3000;
 
 /// A transfer with its id, which is hashed once and outside the lock.
 pub(crate) type Identified = (TransferId, Transfer);
@@ -41,6 +47,8 @@ pub(crate) struct Pool {
     height: u64,
     /// Final blocks seen. Unlike the height, it does not leap when the node jumps to the head.
     clock: u64,
+    /// The size of the largest recent block.
+    block_size: usize,
     review: review::Progress,
 }
 
@@ -53,6 +61,7 @@ impl Pool {
             nonces: Recent::new(config.remembered / 2),
             height: 0,
             clock: 0,
+            block_size: LEAST_BLOCK,
             review: review::Progress::default(),
             config,
         }
@@ -130,7 +139,8 @@ impl Pool {
 
     /// A peer may hold no more than is still free, so the greedy always leave room for others.
     pub fn relay_room(&self, origin: Origin) -> usize {
-        let free = self.config.capacity.saturating_sub(self.shelves.relayed.len());
+        let most = self.config.capacity.min(APPETITE * self.block_size);
+        let free = most.saturating_sub(self.shelves.relayed.len());
         free.saturating_sub(self.shelves.origins.get(&origin).copied().unwrap_or(0))
     }
 
@@ -142,6 +152,7 @@ impl Pool {
         let skipped = height > self.height + 1;
         self.height = height;
         self.clock += 1;
+        self.block_size = transfers.len().max(self.block_size * 7 / 8).max(LEAST_BLOCK);
         for (id, _) in transfers {
             self.finals.insert(*id, height);
             self.shelves.take(id);
@@ -178,7 +189,7 @@ impl Pool {
         let mut lines = Vec::<VecDeque<Address>>::new();
         let mut line_of = HashMap::new();
         let own = self.shelves.outbox.range(..=self.cleared_up_to()).map(|(_, id)| id);
-        for id in own.chain(self.shelves.relayed.values()) {
+        for id in own.take(limit).chain(self.shelves.relayed.values()) {
             let entry = self.shelves.indexed(id);
             let line = *line_of.entry(entry.shelf).or_insert_with(|| {
                 lines.push(VecDeque::new());

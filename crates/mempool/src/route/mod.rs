@@ -35,6 +35,8 @@ const PATIENCE: Duration = Duration::from_millis(400);
 const RETRY: Duration = Duration::from_millis(500);
 /// The most transfers in one call.
 pub(crate) const BATCH: usize = 4096;
+/// The least, for a leader that had no room for the last.
+const LEAST_BATCH: usize = 64;
 /// The most transfers for one turn: its own block's, and those of the blocks not yet final.
 const TURN_LIMIT: usize = 60_000;
 
@@ -89,6 +91,8 @@ struct Delivery {
     /// The place in the outbox up to which the leader has everything.
     cursor: u64,
     delivered: usize,
+    /// A smaller batch than the most, once the leader has left part of one.
+    batch: Option<usize>,
     /// The revision of the pending changes that the leader has.
     revision: u64,
     call: Option<Call>,
@@ -159,8 +163,12 @@ impl Router {
         delivery.cursor = taken.last().copied().unwrap_or(delivery.cursor);
         delivery.delivered += taken.len();
         delivery.revision = call.revision;
+        let batch = delivery.batch.unwrap_or(BATCH);
+        if taken.len() < call.places.len() || taken.len() == batch {
+            delivery.batch = Some((2 * taken.len()).clamp(LEAST_BATCH, BATCH));
+        }
         delivery.not_before = match taken.len() {
-            BATCH => None,
+            count if count == batch => None,
             count if count < call.places.len() => Some(now + RETRY),
             _ => Some(call.began + pause.min(RETRY)),
         };
@@ -185,7 +193,7 @@ impl Delivery {
         if let Some((pool, newest)) = load
             && self.standing != Some(Standing::Absent)
         {
-            let room = BATCH.min(TURN_LIMIT.saturating_sub(self.delivered));
+            let room = self.batch.unwrap_or(BATCH).min(TURN_LIMIT.saturating_sub(self.delivered));
             let waiting = pool.outbox_after(self.cursor).take(room);
             (places, transfers) = waiting.map(|(place, transfer)| (place, *transfer)).unzip();
             revision = newest;

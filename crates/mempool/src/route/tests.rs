@@ -93,6 +93,18 @@ fn what_a_full_leader_did_not_take_comes_again() {
 }
 
 #[test]
+fn a_full_leader_is_offered_little_until_it_has_room_again() {
+    let mut bench = Bench::new(BATCH as u64);
+    bench.turns.truncate(1);
+    let parcel = bench.router.poll(bench.now, &[bench.turns.clone()], &bench.pool, 0).remove(0);
+    let receipt = Receipt { standing: Standing::Coming, taken: 0, pause: Duration::ZERO };
+    bench.router.on_receipt(bench.now, &parcel.turn, Some(receipt));
+    let sent = bench.run(1000, COMING);
+    assert_eq!(sent[..2], [(1, LEAST_BATCH), (1, 2 * LEAST_BATCH)]);
+    assert_eq!(sent.iter().map(|(_, count)| count).sum::<usize>(), BATCH);
+}
+
+#[test]
 fn a_backlog_goes_in_bounded_batches_and_a_bounded_number_a_turn() {
     let mut bench = Bench::new(TURN_LIMIT as u64 + 1000);
     bench.turns.truncate(1);
