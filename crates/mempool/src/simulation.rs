@@ -65,6 +65,7 @@ struct Figures {
     p99_ms: u64,
     worst_ms: u64,
     copies: f64,
+    calls_a_second: u64,
     busiest_leader_calls_a_second: u64,
 }
 
@@ -199,6 +200,7 @@ fn run(case: Case) -> Figures {
         p99_ms: waits[waits.len() * 99 / 100],
         worst_ms: waits[waits.len() - 1],
         copies: (100 * copies / waits.len()) as f64 / 100.0,
+        calls_a_second: calls.values().sum::<u64>() / seconds,
         busiest_leader_calls_a_second: calls.into_values().max().unwrap_or(0),
     };
     println!("{case:?}\n  {figures:?}");

@@ -33,6 +33,10 @@ const SCOUTED: usize = 2;
 const PATIENCE: Duration = Duration::from_millis(400);
 /// How long a leader that failed or is not voting is left alone.
 const RETRY: Duration = Duration::from_millis(500);
+/// How many times longer a batch is gathered for a turn that is not the first in line. That turn
+/// is brought up to date when it becomes the first, which is nearly always before its cut.
+const LATER_GATHER: u32 = 5;
+const LONGEST_GATHER: Duration = Duration::from_secs(1);
 /// The most transfers in one call.
 pub(crate) const BATCH: usize = 4096;
 /// The least, for a leader that had no room for the last.
@@ -97,6 +101,8 @@ struct Delivery {
     revision: u64,
     call: Option<Call>,
     not_before: Option<Instant>,
+    /// The same, while it is not the first in line.
+    later_not_before: Option<Instant>,
 }
 
 struct Call {
@@ -135,7 +141,7 @@ impl Router {
                     continue;
                 }
                 let delivery = self.deliveries.entry(turn.clone()).or_default();
-                if delivery.is_free(now) {
+                if delivery.is_free(now, live == 0) {
                     let load = (live < WINDOW).then_some((pool, revision));
                     parcels.extend(delivery.next(now, turn, load));
                 }
@@ -172,14 +178,17 @@ impl Router {
             count if count < call.places.len() => Some(now + RETRY),
             _ => Some(call.began + pause.min(RETRY)),
         };
+        let gather = LONGEST_GATHER.min(LATER_GATHER * pause);
+        delivery.later_not_before = (1..BATCH).contains(&taken.len()).then(|| call.began + gather);
     }
 }
 
 impl Delivery {
-    fn is_free(&self, now: Instant) -> bool {
+    fn is_free(&self, now: Instant, is_first: bool) -> bool {
         self.call.is_none()
             && self.standing != Some(Standing::Over)
             && self.not_before.is_none_or(|at| at <= now)
+            && (is_first || self.later_not_before.is_none_or(|at| at <= now))
     }
 
     fn counts(&self, now: Instant) -> bool {

@@ -63,6 +63,19 @@ fn two_leaders_get_each_transfer_once_and_the_next_gets_what_is_left() {
 }
 
 #[test]
+fn the_second_leader_is_called_seldom_and_catches_up_once_it_is_the_first() {
+    let mut bench = Bench::new(1);
+    let mut sent = bench.run(50, COMING);
+    for from in 1..=2 {
+        bench.pool.add_own(&[pay(from, 0, 1, 0)]).unwrap();
+        sent.extend(bench.run(50, COMING));
+    }
+    assert_eq!(sent, [(1, 1), (2, 1), (1, 1), (1, 1)]);
+    bench.turns.remove(0);
+    assert_eq!(bench.run(10, COMING), [(2, 2), (3, 3)]);
+}
+
+#[test]
 fn turns_that_are_over_absent_or_silent_do_not_count() {
     let mut bench = Bench::new(1);
     let sent = bench.run(5000, |view| match view {
