@@ -53,6 +53,7 @@ enum Switch {
 impl Args {
     pub fn run(self) -> Result<()> {
         allow_many_sockets();
+        keep_freed_memory();
         let runtime = tokio::runtime::Runtime::new()?;
         let result = runtime.block_on(self.serve());
         // The node has saved what it must. A name lookup that hangs must not hold up the exit.
@@ -84,6 +85,13 @@ impl Args {
 fn allow_many_sockets() {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}
+
+/// Each block needs the same megabytes as the last. Were they given back to the system meanwhile,
+/// it would have to clear and map them again, on the way to a vote.
+fn keep_freed_memory() {
+    const MILLISECONDS: std::ffi::c_long = 10_000;
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, MILLISECONDS);
 }
 
 /// The consensus engine panics on a corrupt file, which ends the process. Replace the process

@@ -11,8 +11,8 @@ use kestrel_ledger::{Address, MeshKey, Tip};
 use kestrel_net::{Caller, Lane, Network, address_block};
 use kestrel_trie::Fragment;
 use tokio::{
+    runtime::Handle,
     sync::watch,
-    task::JoinSet,
     time::{sleep, timeout},
 };
 
@@ -56,12 +56,9 @@ impl Mempool {
     ) {
         let host = Arc::new(host);
         let (mempool, serving) = (self.clone(), host.clone());
-        let runtime = tokio::runtime::Handle::current();
+        let runtime = Handle::current();
         network.register(SERVICE, move |caller, _, request| {
-            // The task is dropped with the call, which is what bounds those that wait.
-            let mut call = JoinSet::new();
-            call.spawn_on(mempool.clone().serve(caller, request, serving.round()), &runtime);
-            async move { call.join_next().await.and_then(Result::ok).unwrap_or_default() }
+            mempool.clone().serve(caller, request, serving.round(), runtime.clone())
         });
         let mempool = self.clone();
         tokio::spawn(async move {
@@ -72,15 +69,30 @@ impl Mempool {
         });
     }
 
-    async fn serve(self, caller: Caller, request: Bytes, voting_in: Option<Round>) -> Bytes {
+    async fn serve(
+        self,
+        caller: Caller,
+        request: Bytes,
+        voting_in: Option<Round>,
+        runtime: Handle,
+    ) -> Bytes {
         self.0.forwarding.lock().bytes_received += request.len() as u64;
         let Some(forwarded) = Forwarded::decode(request) else { return Bytes::new() };
-        let (standing, taken) = match voting_in {
-            None => (Standing::Absent, 0),
-            Some(round) if round > forwarded.round => (Standing::Over, 0),
-            Some(_) => (Standing::Coming, self.relay(address_block(caller.ip), forwarded).await),
+        let declined = |standing| Receipt { standing, taken: 0, pause: Duration::ZERO };
+        let receipt = match voting_in {
+            None => declined(Standing::Absent),
+            Some(round) if round > forwarded.round => declined(Standing::Over),
+            // The pool is locked only over there, since this thread serves votes too.
+            Some(_) => {
+                let relay = move |mempool: Self| Receipt {
+                    standing: Standing::Coming,
+                    taken: mempool.relay(address_block(caller.ip), forwarded),
+                    pause: pause_for(mempool.0.pool.lock().origins()),
+                };
+                self.checking(&self.0.peer_checks, &runtime, relay).await
+            }
         };
-        Receipt { standing, taken, pause: pause_for(self.0.pool.lock().origins()) }.encode()
+        receipt.encode()
     }
 
     async fn forward(

@@ -10,7 +10,10 @@ use kestrel_ledger::{
     badly_signed,
 };
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::{
+    runtime::Handle,
+    sync::{Notify, Semaphore},
+};
 
 use crate::{
     Config, Counts, Fate, Forwarding, Full, Rejection,
@@ -38,7 +41,7 @@ pub(crate) struct Shared {
     /// Signals that there may be something to forward.
     pub work: Notify,
     client_checks: Arc<Semaphore>,
-    peer_checks: Arc<Semaphore>,
+    pub peer_checks: Arc<Semaphore>,
 }
 
 impl Mempool {
@@ -59,13 +62,16 @@ impl Mempool {
     /// Takes on a client's batch, except for those that can never apply, which it returns by
     /// ascending index. When there is no room it takes none.
     pub async fn submit(&self, transfers: Vec<Transfer>) -> Result<Vec<(usize, Rejection)>, Full> {
-        self.checking(&self.0.client_checks, move |mempool| mempool.admit(&transfers)).await
+        self.checking(&self.0.client_checks, &Handle::current(), move |mempool| {
+            mempool.admit(&transfers)
+        })
+        .await
     }
 
     /// Takes on a client's change of the validator set, if it applies after the final changes and
     /// those that this node holds.
     pub async fn submit_change(&self, change: Change) -> Result<(), ChangeError> {
-        self.checking(&self.0.client_checks, move |Self(shared)| {
+        self.checking(&self.0.client_checks, &Handle::current(), move |Self(shared)| {
             change.authorize(&shared.genesis)?;
             let (head, set) = &*shared.head.lock();
             let accepted = head.header().carried_changes(shared.genesis.epochs());
@@ -136,29 +142,23 @@ impl Mempool {
     }
 
     /// Keeps what a peer sent, and returns how many of its transfers need not come again.
-    pub(crate) async fn relay(&self, origin: Origin, forwarded: Forwarded) -> usize {
-        if forwarded.transfers.is_empty() && forwarded.changes.is_empty() {
+    /// Blocks the thread.
+    pub(crate) fn relay(&self, origin: Origin, forwarded: Forwarded) -> usize {
+        // An honest peer has checked all that it sends, so one bad signature ends the work.
+        if !forwarded.changes.into_iter().all(|change| self.relay_change(change)) {
             return 0;
         }
-        self.checking(&self.0.peer_checks, move |mempool| {
-            // An honest peer has checked all that it sends, so one bad signature ends the work.
-            if !forwarded.changes.into_iter().all(|change| mempool.relay_change(change)) {
-                return 0;
-            }
-            let mut batch = identify(&forwarded.transfers);
-            let pool = mempool.0.pool.lock();
-            batch.truncate(pool.relay_room(origin));
-            let sent = batch.len();
-            batch.retain(|(_, transfer)| !pool.is_used(transfer));
-            let unchecked: Vec<_> = batch.iter().filter(|it| !pool.holds(it)).collect();
-            drop(pool);
-            if !all_signed(mempool.chain_id(), unchecked.iter().map(|(_, transfer)| transfer)) {
-                return 0;
-            }
-            let done = mempool.0.pool.lock().add_relayed(origin, &batch);
-            if done == batch.len() { sent } else { done }
-        })
-        .await
+        let sent = forwarded.transfers.len().min(self.0.pool.lock().relay_room(origin));
+        let mut batch = identify(&forwarded.transfers[..sent]);
+        let pool = self.0.pool.lock();
+        batch.retain(|(_, transfer)| !pool.is_used(transfer));
+        let unchecked: Vec<_> = batch.iter().filter(|it| !pool.holds(it)).collect();
+        drop(pool);
+        if !all_signed(self.chain_id(), unchecked.iter().map(|(_, transfer)| transfer)) {
+            return 0;
+        }
+        let done = self.0.pool.lock().add_relayed(origin, &batch);
+        if done == batch.len() { sent } else { done }
     }
 
     /// False if the change is not authorized.
@@ -197,17 +197,18 @@ impl Mempool {
         Ok(verdicts.into_iter().enumerate().filter_map(|(at, why)| Some((at, why?))).collect())
     }
 
-    /// Runs signature checks on a blocking thread. The slot is held even if the caller gives up.
-    async fn checking<T: Send + 'static>(
+    /// Runs signature checks on a blocking thread of `runtime`. The slot is held even if the caller gives up.
+    pub(crate) async fn checking<T: Send + 'static>(
         &self,
         slots: &Arc<Semaphore>,
+        runtime: &Handle,
         work: impl FnOnce(Self) -> T + Send + 'static,
     ) -> T {
         let (slot, mempool) = (slots.clone().acquire_owned().await, self.clone());
-        kestrel_work::blocking(move || {
+        kestrel_work::finished(runtime.spawn_blocking(move || {
             let _slot = slot;
             work(mempool)
-        })
+        }))
         .await
     }
 
