@@ -3,9 +3,14 @@
 //! The answer is read here from the very fragment whose hash it names as the state root, so the
 //! two cannot disagree, and an account behind a stub can only be refused.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use axum::{Json, extract::State};
+use axum::{
+    Json,
+    extract::State,
+    http::{HeaderValue, Method, Request, header},
+    response::{IntoResponse, Response},
+};
 use kestrel_client::{
     AccountAnswer, AccountProof, AccountQuery, ApiError, ErrorCode, schema::Hex32,
 };
@@ -20,6 +25,25 @@ use super::{
 
 /// The backend has its own, shorter deadline. This one frees the connection if that fails.
 const PATIENCE: Duration = Duration::from_secs(5);
+
+const ROUTE: &str = "/v1/accounts/{address}";
+
+/// The address, if this is the commonest request of all: a query with no options.
+pub(super) fn plain_query<B>(request: &Request<B>) -> Option<Address> {
+    let is_plain = request.method() == Method::GET && request.uri().query().is_none();
+    request.uri().path().strip_prefix("/v1/accounts/").filter(|_| is_plain)?.parse().ok()
+}
+
+/// Answers a [`plain_query`] as the router would, without the CPU that its layers take.
+pub(super) async fn answer_plain(api: Api, address: Address) -> Response {
+    let (began, options) = (Instant::now(), Query(AccountQuery::default()));
+    let mut response = account(State(api.clone()), Path(address), options).await.into_response();
+    for name in [header::ACCESS_CONTROL_ALLOW_ORIGIN, header::ACCESS_CONTROL_EXPOSE_HEADERS] {
+        response.headers_mut().insert(name, HeaderValue::from_static("*"));
+    }
+    api.0.metrics.note_request(ROUTE.into(), response.status(), began);
+    response
+}
 
 /// An account, or its proven absence, at a final height.
 #[utoipa::path(get, path = "/v1/accounts/{address}",

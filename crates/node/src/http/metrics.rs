@@ -3,11 +3,11 @@
 //! Only what cannot be read off the node at the time of a scrape is counted here. The rest comes
 //! from the status, so that the two never disagree.
 
-use std::{sync::atomic::AtomicU64, time::Instant};
+use std::{borrow::Cow, sync::atomic::AtomicU64, time::Instant};
 
 use axum::{
     extract::{MatchedPath, Request, State},
-    http::header::CONTENT_TYPE,
+    http::{StatusCode, header::CONTENT_TYPE},
     middleware::Next,
     response::{IntoResponse, Response},
 };
@@ -28,12 +28,13 @@ use super::Api;
 const SECONDS: [f64; 12] = [0.005, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.6, 0.8, 1.0, 2.5];
 
 type Labels<const N: usize> = [(&'static str, String); N];
+type Route = [(&'static str, Cow<'static, str>); 1];
 
 pub(super) struct Metrics {
     votes: Family<Labels<1>, Counter>,
     vote_delay: Histogram,
-    requests: Family<Labels<2>, Counter>,
-    request_time: Family<Labels<1>, Histogram>,
+    requests: Family<(Route, [(&'static str, u16); 1]), Counter>,
+    request_time: Family<Route, Histogram>,
 }
 
 impl Metrics {
@@ -58,6 +59,12 @@ impl Metrics {
         }
     }
 
+    pub fn note_request(&self, route: Cow<'static, str>, status: StatusCode, began: Instant) {
+        let labels = ([("route", route)], [("status", status.as_u16())]);
+        self.requests.get_or_create(&labels).inc();
+        self.request_time.get_or_create(&labels.0).observe(began.elapsed().as_secs_f64());
+    }
+
     fn count_votes(&self, outcome: Outcome, count: u64) {
         let name = match outcome {
             Outcome::Pending => return,
@@ -72,12 +79,9 @@ impl Metrics {
 /// Counts and times a request by its route, of which there are few, and never by its path.
 pub(super) async fn measure(State(api): State<Api>, request: Request, next: Next) -> Response {
     let route = request.extensions().get().map_or("other", MatchedPath::as_str);
-    let (route, began) = (("route", route.to_owned()), Instant::now());
+    let (route, began) = (route.to_owned(), Instant::now());
     let response = next.run(request).await;
-    let Metrics { requests, request_time, .. } = &api.0.metrics;
-    let status = ("status", response.status().as_str().to_owned());
-    requests.get_or_create(&[route.clone(), status]).inc();
-    request_time.get_or_create(&[route]).observe(began.elapsed().as_secs_f64());
+    api.0.metrics.note_request(route.into(), response.status(), began);
     response
 }
 

@@ -140,7 +140,7 @@ pub fn serve(
         fill_rate: Mutex::default(),
         metrics: metrics::Metrics::new(),
     }));
-    tokio::spawn(server::run(listener, routes::router(api.clone()), limits, prompt));
+    tokio::spawn(server::run(listener, api.clone(), prompt));
     Ok(api)
 }
 

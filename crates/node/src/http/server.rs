@@ -18,8 +18,6 @@ use std::{
     time::Duration,
 };
 
-use axum::Router;
-use futures::TryFutureExt;
 use hyper::{
     server::conn::http1,
     service::{Service, service_fn},
@@ -36,7 +34,7 @@ use tokio::{
     time::{Sleep, sleep},
 };
 
-use super::Limits;
+use super::{Api, accounts, routes};
 
 /// The longest head of a request, and the most of a reply that is gathered for one write.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -54,7 +52,8 @@ pub(super) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-pub(super) async fn run(listener: TcpListener, router: Router, limits: Limits, prompt: Handle) {
+pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
+    let (router, limits) = (TowerToHyperService::new(routes::router(api.clone())), api.0.limits);
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(limits.idle).max_buf_size(BUFFER_BYTES);
     let mut open = Vec::<(IpAddr, AbortHandle)>::new();
@@ -78,12 +77,16 @@ pub(super) async fn run(listener: TcpListener, router: Router, limits: Limits, p
             open.remove(index).1.abort();
         }
         let stream = Impatient { stream, patience: limits.stall, stalled: None };
-        let (is_prompt, router) = (Arc::<AtomicBool>::default(), router.clone());
-        let service = service_fn({
-            let (is_prompt, router) = (is_prompt.clone(), TowerToHyperService::new(router));
-            move |request| {
-                let is_prompt = is_prompt.clone();
-                router.call(request).inspect_ok(move |response| {
+        let is_prompt = Arc::<AtomicBool>::default();
+        let shared = Arc::new((api.clone(), router.clone(), is_prompt.clone()));
+        let service = service_fn(move |request| {
+            let shared = shared.clone();
+            async move {
+                let (api, router, is_prompt) = &*shared;
+                if let Some(address) = accounts::plain_query(&request) {
+                    return Ok(accounts::answer_plain(api.clone(), address).await);
+                }
+                router.call(request).await.inspect(|response| {
                     is_prompt.store(response.extensions().get::<Prompt>().is_some(), Relaxed);
                 })
             }

@@ -160,3 +160,17 @@ async fn changes_are_taken_in_order_and_only_with_authority() {
     let validators = retry(PATIENCE, || rig.client.validators()).await.unwrap();
     assert_eq!((validators.pending, validators.next_serial), (vec![add], 1));
 }
+
+#[tokio::test]
+async fn a_query_without_options_gets_the_same_reply_as_one_through_the_router() {
+    for rig in [Rig::running(), Rig::starting(Limits::default())] {
+        let reply = async |options: &str| {
+            let request = rig.request("GET", &format!("/v1/accounts/{}{options}", address(1)));
+            let response = request.header("origin", "http://a.example").send().await.unwrap();
+            let (status, mut headers) = (response.status(), response.headers().clone());
+            headers.remove("date");
+            (status, headers, response.bytes().await.unwrap())
+        };
+        assert_eq!(reply("").await, reply("?stale=false").await);
+    }
+}
