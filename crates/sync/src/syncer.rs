@@ -212,10 +212,13 @@ impl Syncer {
         let _ = self.commands.send(Command::Release);
     }
 
-    /// Says that this node's own vote was slow, or did not happen. If many queries are being
-    /// served, most are then refused, for some tens of seconds. The fill gives way for longer too.
+    /// Says that this node's own vote was slow, or did not happen. The fill gives way for longer.
     pub fn back_off(&self) {
         let _ = self.commands.send(Command::SlowVote);
+    }
+
+    /// If many queries are being served, refuses most of them for some tens of seconds.
+    pub fn shed_queries(&self) {
         self.shared.throttle.lock().back_off(Instant::now().into_std());
     }
 
