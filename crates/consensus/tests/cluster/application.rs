@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -24,6 +24,8 @@ pub struct Behaviour {
     pub execution_ms: AtomicU64,
     /// It fills every block, and a full one takes it far longer than a view.
     pub is_swamped: AtomicBool,
+    /// Transfers in each block that it proposes.
+    pub transfers: AtomicUsize,
     pub lacks_data: AtomicBool,
     /// It reaches validators, but nobody tells it of blocks that it has missed.
     pub is_uninformed: AtomicBool,
@@ -67,7 +69,10 @@ impl Application for TestNode {
             return None;
         }
         let lies = self.behaviour.proposes_wrong_root.load(SeqCst);
-        let count = if self.behaviour.is_swamped.load(SeqCst) { slot.room } else { 0 };
+        let count = match self.behaviour.is_swamped.load(SeqCst) {
+            true => slot.room,
+            false => self.behaviour.transfers.load(SeqCst),
+        };
         let transfer = account_key(0).transfer(self.genesis.chain_id(), Address([0; 32]), 1, 0);
         let draft = Draft {
             context: slot.context,
@@ -93,7 +98,9 @@ impl Application for TestNode {
             return Verdict::Invalid(error.to_string());
         }
         sleep(Duration::from_millis(self.behaviour.execution_ms.load(SeqCst))).await;
-        sleep(BLOCK_TIME * 6 * block.transfers().len() as u32 / MAX_TRANSFERS as u32).await;
+        if self.behaviour.is_swamped.load(SeqCst) {
+            sleep(BLOCK_TIME * 6 * block.transfers().len() as u32 / MAX_TRANSFERS as u32).await;
+        }
         self.record.lock().executed.insert((self.index, block.digest()));
         Verdict::Valid { root: root_after(&parent) }
     }

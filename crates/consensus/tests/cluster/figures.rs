@@ -21,6 +21,28 @@ async fn running(validators: usize, started: usize, epoch_blocks: u64) -> Networ
     network
 }
 
+fn setting(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |value| value.parse().expect("a number"))
+}
+
+/// This process's CPU time in ms, and the TCP packets and kB sent in its network namespace.
+fn counters() -> [f64; 3] {
+    let read = |path| std::fs::read_to_string(path).expect("Linux");
+    let field = |text: &str, index| -> f64 {
+        text.split_whitespace().nth(index).and_then(|word| word.parse().ok()).expect("a counter")
+    };
+    let last = |path, prefix| {
+        read(path).lines().rfind(|line| line.starts_with(prefix)).expect("a row").to_owned()
+    };
+    let stat = read("/proc/self/stat");
+    let cpu = 10.0 * (field(&stat, 13) + field(&stat, 14));
+    [
+        cpu,
+        field(&last("/proc/net/snmp", "Tcp:"), 11),
+        field(&last("/proc/net/netstat", "IpExt:"), 8) / 1e3,
+    ]
+}
+
 fn print(what: &str, mut times: Vec<Duration>) {
     times.sort();
     let (least, median, most) = (times[0], times[times.len() / 2], times[times.len() - 1]);
@@ -59,7 +81,7 @@ async fn first_vote_of_a_blank_validator() {
 #[tokio::test]
 #[ignore = "a measurement"]
 async fn first_vote_of_a_herd() {
-    let validators = std::env::var("VALIDATORS").map_or(31, |n| n.parse().expect("a number"));
+    let validators = setting("VALIDATORS", 31);
     let quorum = validators - (validators - 1) / 3;
     let mut network = running(validators, quorum, 60).await;
     let mut times = Vec::new();
@@ -119,4 +141,30 @@ async fn votes_of_a_slow_validator() {
         let votes = (from..from + 30).filter(|&height| log.voted_at(6, height)).count();
         println!("{slower_ms} ms slower: voted for {votes} of 30 blocks");
     }
+}
+
+/// Blocks of 3,000 transfers that take 100 ms to execute. Run it in a network namespace of its own.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "a measurement"]
+async fn cost_of_a_block() {
+    let validators = setting("VALIDATORS", 100);
+    let (up, blocks) = (validators - setting("ABSENT", 0), setting("BLOCKS", 30));
+    let mut network = Network::new(validators, 0, setting("EPOCH", 60) as u64);
+    network.block_time = Duration::from_secs(1);
+    network.record.lock().checks_all = false;
+    for node in 0..up {
+        network.behaviour(node).transfers.store(3000, SeqCst);
+        network.behaviour(node).execution_ms.store(100, SeqCst);
+    }
+    network.start(0..up);
+    network.blocks(15).await;
+
+    network.record.lock().times_to_final.clear();
+    let (began, before) = (Instant::now(), counters());
+    network.blocks(blocks as u64).await;
+    let (took, after) = (began.elapsed(), counters());
+    let [cpu, packets, kb] = [0, 1, 2].map(|i| (after[i] - before[i]) / (up * blocks) as f64);
+    println!("{up} of {validators}: {blocks} blocks in {took:.2?}");
+    println!("each, a block: {cpu:.1} ms of CPU, {packets:.0} packets and {kb:.0} kB sent");
+    print("proposal to final", network.record.lock().times_to_final.clone());
 }

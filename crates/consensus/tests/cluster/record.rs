@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use kestrel_consensus::{Event, Step};
@@ -18,6 +18,10 @@ pub struct Log {
     pub finals: BTreeMap<u64, (Arc<Block>, Instant)>,
     /// The highest block that consensus gave each node.
     pub delivered: HashMap<usize, u64>,
+    /// When each block was first heard of.
+    pub proposed: HashMap<Digest, Instant>,
+    /// For each node and block, the time from then until it was final there.
+    pub times_to_final: Vec<Duration>,
     pub executed: HashSet<(usize, Digest)>,
     /// The parents of the blocks that leaders have built.
     pub built_on: Vec<Digest>,
@@ -34,6 +38,8 @@ pub struct Log {
     /// Changes of the set for leaders to include.
     pub changes: Vec<Change>,
     pub broken: Vec<String>,
+    /// Whether each node's certificate is verified. That would be much of a large measurement.
+    pub checks_all: bool,
 }
 
 impl Record {
@@ -43,6 +49,8 @@ impl Record {
             tip: None,
             finals: BTreeMap::new(),
             delivered: HashMap::new(),
+            proposed: HashMap::new(),
+            times_to_final: Vec::new(),
             executed: HashSet::new(),
             built_on: Vec::new(),
             notarized: HashMap::new(),
@@ -53,6 +61,7 @@ impl Record {
             wrong: HashSet::new(),
             changes: Vec::new(),
             broken: Vec::new(),
+            checks_all: true,
         }))
     }
 
@@ -83,7 +92,9 @@ impl Record {
                 }
             }
             Event::Abstain { reason, .. } => log.abstentions.push((node, reason)),
-            Event::Proposal { .. } => {}
+            Event::Proposal { block, .. } => {
+                log.proposed.entry(block).or_insert_with(Instant::now);
+            }
         }
     }
 
@@ -100,7 +111,15 @@ impl Record {
             log.broken.push(format!("a second or a wrong block is final at height {height}"));
         }
         log.delivered.insert(node, height);
-        let tip = log.trust.tip(block, certificate?).expect("a valid certificate");
+        let took = log.proposed.get(&block.digest()).map(Instant::elapsed);
+        log.times_to_final.extend(took);
+        let certificate = certificate?;
+        if let Some(tip) =
+            log.tip.as_ref().filter(|tip| tip.block.height() == height && !log.checks_all)
+        {
+            return Some(tip.clone());
+        }
+        let tip = log.trust.tip(block, certificate).expect("a valid certificate");
         log.proposed_again += usize::from(tip.certificate.view() > tip.block.header().view());
         if log.height() < height {
             if let Some(handover) = tip.handover() {
