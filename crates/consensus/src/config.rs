@@ -24,12 +24,16 @@ pub struct Config {
     /// A moment by which every earlier process with this key had ended. The earlier it is, the
     /// sooner this one may vote, so take it as soon as the data folder is locked.
     pub started: Instant,
+    /// In a set of up to this size everyone sends to everyone, which is two hops quicker. In a
+    /// larger one a few validators collect the votes. All validators must agree on it.
+    pub direct_up_to: usize,
 }
 
 impl Config {
     /// A block a second, started now.
     pub fn new(directory: PathBuf, listen: SocketAddr) -> Self {
-        Self { directory, listen, block_time: Duration::from_secs(1), started: Instant::now() }
+        let block_time = Duration::from_secs(1);
+        Self { directory, listen, block_time, started: Instant::now(), direct_up_to: 20 }
     }
 }
 
@@ -41,8 +45,7 @@ pub(crate) struct Timing {
 }
 
 impl Timing {
-    /// For the proposal to arrive. An epoch's first leader cannot be skipped, as a new engine has
-    /// heard from nobody yet, so this bounds the gap at a boundary.
+    /// For the proposal to arrive.
     pub fn leader(self) -> Duration {
         self.block * 3 / 2
     }
@@ -63,7 +66,7 @@ impl Timing {
         self.certification() + self.leader()
     }
 
-    /// Between repeats of a `nullify`.
+    /// Between repeats of a `nullify`, and before any vote goes to more collectors.
     pub fn retry(self) -> Duration {
         self.block / 2
     }

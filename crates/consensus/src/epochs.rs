@@ -33,6 +33,8 @@ use crate::{
     fence::{Marks, journal_partition},
     guard::Guarded,
     mesh::{Members, Outlet, Sorter, Tap},
+    outbox::Outbox,
+    presence::{self, Sign},
     progress::Entry,
     review::Reviews,
     roster::{Roster, Schemes},
@@ -46,7 +48,13 @@ pub(crate) struct Sorters {
     pub requests: Sorter,
 }
 
-pub(crate) struct Epochs<'a> {
+impl Sorters {
+    fn show(&self, epoch: Epoch, signs: Vec<Sign>) {
+        signs.into_iter().for_each(|(validator, sign)| self.votes.deliver(validator, epoch, sign));
+    }
+}
+
+pub(crate) struct Epochs {
     pub context: Context,
     pub key: NodeKey,
     pub genesis: Genesis,
@@ -57,14 +65,14 @@ pub(crate) struct Epochs<'a> {
     pub members: Members,
     pub schemes: Schemes,
     pub marks: Arc<Marks>,
-    pub sorters: &'a Sorters,
+    pub sorters: Arc<Sorters>,
     pub requests: Outlet,
     pub blocker: Oracle<PublicKey>,
     pub cache: CacheRef,
     pub strategy: Rayon,
 }
 
-impl Epochs<'_> {
+impl Epochs {
     pub async fn run(self, mut tips: watch::Receiver<Option<Tip>>) -> Result<Infallible, Error> {
         let mut current: Option<Epoch> = None;
         let mut engine: Option<Handle<()>> = None;
@@ -155,7 +163,7 @@ impl Epochs<'_> {
         let adapter = Adapter::new(roster.clone(), self.reviews.clone());
         let config = simplex::Config {
             scheme: roster.scheme.clone(),
-            elector: roster,
+            elector: roster.clone(),
             blocker: self.blocker.clone(),
             automaton: adapter.clone(),
             relay: adapter.clone(),
@@ -182,16 +190,15 @@ impl Epochs<'_> {
             forward: ForwardPolicy::Disabled,
         };
 
-        let outbox = self.reviews.outbox.clone();
-        let votes = Tap::new(move |vote| outbox.encoded_vote(vote));
-        let outbox = self.reviews.outbox.clone();
+        let (outbox, of) = (self.reviews.outbox.clone(), roster.clone());
+        let votes = Tap::new(move |vote| outbox.encoded_vote(&of, vote));
+        let (outbox, of, sorters) =
+            (self.reviews.outbox.clone(), roster.clone(), self.sorters.clone());
         let certificates = Tap::new(move |certificate| {
-            // A certificate is a sign of life. If it were our only one, the few who got it would
-            // wait for our turn while the rest skipped it.
-            if outbox.has_voted_within(timing.grace()) {
-                outbox.certificate(epoch, certificate);
-            }
+            sorters.show(epoch, outbox.encoded_certificate(&of, certificate));
         });
+        let Outbox { prompt, connected, .. } = &*self.reviews.outbox;
+        self.sorters.show(epoch, presence::inherited(&roster, &prompt.lock(), &connected.borrow()));
         Engine::new(self.context.child("engine").with_attribute("epoch", epoch), config).start(
             (votes, self.sorters.votes.open(epoch)),
             (certificates, self.sorters.certificates.open(epoch)),

@@ -24,6 +24,7 @@
 //! | `guard`, `fence` | decide what may be signed |
 //! | `blocks` | spreads, stores and fetches blocks, and hands over the final ones |
 //! | `mesh`, `outbox` | connections between validators, and what goes out on them |
+//! | `routes`, `presence` | who works for all in a large set; who is alive, though unheard |
 //! | `pace`, `clock` | the block schedule; noticing that the wall clock was set back |
 //! | `damage` | starting afresh when files are corrupt |
 
@@ -44,10 +45,12 @@ mod host;
 mod mesh;
 mod outbox;
 mod pace;
+mod presence;
 mod progress;
 mod proposer;
 mod review;
 mod roster;
+mod routes;
 mod wiring;
 
 pub use application::{Application, Event, Slot, Step, Turn, Verdict, Voted};

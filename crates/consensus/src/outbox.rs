@@ -1,8 +1,13 @@
-//! Sends this node's votes and certificates.
+//! Sends this node's votes and certificates, and reports each vote to the application as it leaves.
 //!
-//! Votes go to every validator, and each is reported to the application as it leaves. Since every
-//! validator then assembles the certificates itself, those go to a few peers only, for whoever
-//! missed the votes.
+//! In a small set a vote goes to every validator, and each assembles the certificate itself. In a
+//! large one it goes to a few [collectors](crate::routes), who send the certificate to all. While
+//! none comes, the vote goes to more collectors and at last to everyone, so that bad collectors
+//! cost only time. Each validator also passes certificates to a few peers, for whoever was missed.
+//!
+//! Two kinds of vote always go to everyone. One is the leader's own, which announces its proposal
+//! or passes its turn. The other is that of a validator who is about to lead, which would otherwise
+//! be [taken for absent](crate::presence).
 
 use std::{
     collections::BTreeSet,
@@ -10,27 +15,39 @@ use std::{
     time::{Duration, Instant},
 };
 
-use commonware_codec::{DecodeExt, Encode};
+use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::{
     Roundable,
-    simplex::types::Vote,
+    simplex::types::{Certificate, Vote},
     types::{Epoch, Round},
 };
+use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::IoBuf;
 use kestrel_ledger::engine::Commitment;
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
+use tokio::time::sleep;
 
 use crate::{
     Event, Step,
+    config::Timing,
     guard::{Guard, Guarded},
     host::Host,
     mesh::{Connected, Outlet},
+    presence::{self, NOTICE},
+    progress::Entry,
+    roster::Roster,
+    routes::{Job, Prompt},
 };
 
-const CERTIFICATE_PEERS: usize = 4;
-const VOTES_REMEMBERED: usize = 256;
+const COLLECTORS: usize = 3;
+/// The collectors and those who stand in for them.
+const MORE_COLLECTORS: usize = 10;
+const CERTIFICATE_PEERS: usize = 2;
+/// While the chain is halted, one in so many repeats of a `nullify` goes to everyone.
+const REPEATS_TO_ALL: u32 = 4;
+const REMEMBERED: usize = 256;
 
 pub(crate) struct Outbox {
     pub votes: Outlet,
@@ -38,35 +55,68 @@ pub(crate) struct Outbox {
     pub connected: Connected,
     pub guard: Arc<Guard>,
     pub host: Arc<dyn Host>,
+    pub timing: Timing,
+    pub direct_up_to: usize,
+    pub prompt: Mutex<Prompt>,
     pub sent: Mutex<Sent>,
 }
 
 #[derive(Default)]
 pub(crate) struct Sent {
     votes: BTreeSet<(Round, Step)>,
+    certificates: BTreeSet<(Round, Step)>,
+    /// Votes that the first collectors have not answered in time.
+    overdue: BTreeSet<(Round, Step)>,
+    /// Of the latest `nullify`.
+    repeats: u32,
     last: Option<Instant>,
+    last_to_all: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reach {
+    Collectors,
+    MoreCollectors,
+    Everyone,
 }
 
 impl Outbox {
-    /// Takes a vote that the engine has encoded.
-    pub fn encoded_vote(&self, bytes: IoBuf) {
-        self.vote(&Vote::decode(bytes).expect("the engine encodes its own votes"));
+    /// Whether everyone sends to everyone in this epoch.
+    pub fn is_direct(&self, roster: &Roster) -> bool {
+        roster.set.len() <= self.direct_up_to
     }
 
-    pub fn vote(&self, vote: &Vote<Guarded, Commitment>) {
+    /// This node and its peers, in the order in which they take on `job`.
+    pub fn draw(&self, roster: &Roster, round: Round, job: Job) -> Vec<usize> {
+        let connected = self.connected.borrow().clone();
+        self.prompt.lock().draw(roster, round.view(), job, &connected)
+    }
+
+    /// Takes a vote that the engine has encoded.
+    pub fn encoded_vote(self: &Arc<Self>, roster: &Roster, bytes: IoBuf) {
+        self.vote(roster, &Vote::decode(bytes).expect("the engine encodes its own votes"));
+    }
+
+    pub fn vote(self: &Arc<Self>, roster: &Roster, vote: &Vote<Guarded, Commitment>) {
         let round = vote.round();
         let (step, proposal, attestation) = match vote {
             Vote::Notarize(v) => (Step::Notarize, Some(&v.proposal), &v.attestation),
             Vote::Finalize(v) => (Step::Finalize, Some(&v.proposal), &v.attestation),
             Vote::Nullify(v) => (Step::Nullify, None, &v.attestation),
         };
-        let is_new = self.remember(round, step);
+        let repeats = self.sent.lock().vote(round, step);
         // Only a `nullify` is repeated on purpose. A `notarize` may be signed both by the engine
         // and as a late vote.
-        if is_new || step == Step::Nullify {
-            self.votes.in_epoch(round.epoch()).send(Recipients::All, vote.encode(), true);
+        if repeats > 0 && step != Step::Nullify {
+            return;
         }
-        if is_new {
+        let parcel = Parcel { roster: roster.clone(), round, step, bytes: vote.encode().into() };
+        let reach = self.reach(&parcel, repeats);
+        self.send(&parcel, reach);
+        if reach == Reach::Collectors && step != Step::Nullify {
+            tokio::spawn(self.clone().insist(parcel));
+        }
+        if repeats == 0 {
             self.host.observe(Event::Vote {
                 step,
                 epoch: round.epoch().get(),
@@ -78,22 +128,151 @@ impl Outbox {
         }
     }
 
-    pub fn has_voted_within(&self, time: Duration) -> bool {
-        self.sent.lock().last.is_some_and(|last| last.elapsed() < time)
+    /// Takes a certificate that the engine has assembled, received or is repeating. If it is new
+    /// here, returns the signs of life in it, which the engine has not seen.
+    pub fn encoded_certificate(&self, roster: &Roster, bytes: IoBuf) -> Vec<presence::Sign> {
+        let certificate = Entry::decode_cfg(bytes.clone(), &roster.set.len())
+            .expect("the engine encodes its own certificates");
+        let (step, votes) = match &certificate {
+            Certificate::Notarization(it) => (Step::Notarize, &it.certificate),
+            Certificate::Finalization(it) => (Step::Finalize, &it.certificate),
+            Certificate::Nullification(it) => (Step::Nullify, &it.certificate),
+        };
+        let round = certificate.round();
+        let is_new = remember(&mut self.sent.lock().certificates, (round, step));
+
+        // A certificate is a sign of life. If it were our only one, the few who got it would wait
+        // for our turn while the rest skipped it.
+        if is_new
+            && self.collects(roster, round, step)
+            && self.has_voted_within(self.timing.silence())
+        {
+            self.certificates.in_epoch(roster.epoch).send(Recipients::All, bytes, true);
+        } else if self.has_voted_within(self.timing.grace()) {
+            self.certificate(roster.epoch, bytes);
+        }
+
+        if !is_new {
+            return Vec::new();
+        }
+        let signers = || votes.signers.iter().map(usize::from);
+        self.prompt.lock().record(signers().map(|index| &roster.voters()[index]));
+        match self.is_direct(roster) {
+            true => Vec::new(),
+            false => presence::signs(roster, signers()),
+        }
     }
 
+    /// Sends a certificate to a few peers.
     pub fn certificate(&self, epoch: Epoch, bytes: IoBuf) {
         let connected = self.connected.borrow().clone();
         let few = connected.sample(&mut rand::rng(), CERTIFICATE_PEERS).cloned().collect();
         self.certificates.in_epoch(epoch).send(Recipients::Some(few), bytes, true);
     }
 
-    fn remember(&self, round: Round, step: Step) -> bool {
-        let mut sent = self.sent.lock();
-        sent.last = Some(Instant::now());
-        if sent.votes.len() >= VOTES_REMEMBERED {
-            sent.votes.pop_first();
-        }
-        sent.votes.insert((round, step))
+    fn has_voted_within(&self, time: Duration) -> bool {
+        self.sent.lock().last.is_some_and(|last| last.elapsed() < time)
     }
+
+    fn collects(&self, roster: &Roster, round: Round, step: Step) -> bool {
+        let is_overdue = self.sent.lock().overdue.contains(&(round, step));
+        let count = if is_overdue { MORE_COLLECTORS } else { COLLECTORS };
+        let is_me = |index| Some(index) == roster.me();
+        !self.is_direct(roster)
+            && self.draw(roster, round, Job::Collect(step)).into_iter().take(count).any(is_me)
+    }
+
+    fn reach(&self, Parcel { roster, round, step, .. }: &Parcel, repeats: u32) -> Reach {
+        let leads = |ahead| roster.me() == Some(roster.turn(round.view().get() + ahead).leader);
+        let last_to_all = self.sent.lock().last_to_all;
+        let is_unheard = last_to_all.is_none_or(|last| last.elapsed() > self.timing.leader());
+        if self.is_direct(roster)
+            || (leads(0) && *step != Step::Finalize)
+            || (is_unheard && (1..=NOTICE).any(leads))
+            || repeats % REPEATS_TO_ALL == 2
+        {
+            Reach::Everyone
+        } else if repeats > 0 {
+            Reach::MoreCollectors
+        } else {
+            Reach::Collectors
+        }
+    }
+
+    /// Sends a vote further until a certificate has made it needless. The engine repeats only a
+    /// `nullify`.
+    async fn insist(self: Arc<Self>, parcel: Parcel) {
+        let wait = self.timing.retry();
+        for (wait, reach) in [(wait, Reach::MoreCollectors), (wait * 3 / 2, Reach::Everyone)] {
+            sleep(wait).await;
+            if self.sent.lock().is_settled(parcel.round, parcel.step) {
+                return;
+            }
+            self.send(&parcel, reach);
+        }
+    }
+
+    fn send(&self, parcel: &Parcel, reach: Reach) {
+        let recipients = match reach {
+            Reach::Collectors => self.collectors(parcel, COLLECTORS),
+            Reach::MoreCollectors => {
+                remember(&mut self.sent.lock().overdue, (parcel.round, parcel.step));
+                self.collectors(parcel, MORE_COLLECTORS)
+            }
+            Reach::Everyone => {
+                self.sent.lock().last_to_all = Some(Instant::now());
+                Recipients::All
+            }
+        };
+        self.votes.in_epoch(parcel.round.epoch()).send(recipients, parcel.bytes.clone(), true);
+    }
+
+    fn collectors(&self, parcel: &Parcel, count: usize) -> Recipients<PublicKey> {
+        let Parcel { roster, round, step, .. } = parcel;
+        let mut chosen: BTreeSet<_> =
+            self.draw(roster, *round, Job::Collect(*step)).into_iter().take(count).collect();
+        if *step == Step::Nullify {
+            // The leader passes if it has lost its quorum, and the next one need not wait a hop.
+            chosen.extend([0, 1].map(|ahead| roster.turn(round.view().get() + ahead).leader));
+        }
+        let others = chosen.into_iter().filter(|&index| Some(index) != roster.me());
+        Recipients::Some(others.map(|index| roster.voters()[index].clone()).collect())
+    }
+}
+
+/// A signed vote on its way.
+struct Parcel {
+    roster: Roster,
+    round: Round,
+    step: Step,
+    bytes: IoBuf,
+}
+
+impl Sent {
+    /// Records a vote, and returns how often it has been repeated.
+    fn vote(&mut self, round: Round, step: Step) -> u32 {
+        self.last = Some(Instant::now());
+        let is_new = remember(&mut self.votes, (round, step));
+        if step != Step::Nullify {
+            return u32::from(!is_new);
+        }
+        self.repeats = if is_new { 0 } else { self.repeats.saturating_add(1) };
+        self.repeats
+    }
+
+    fn is_settled(&self, round: Round, step: Step) -> bool {
+        self.certificates.range((round, Step::Notarize)..).any(|&(certified, kind)| {
+            step == Step::Notarize
+                || kind == Step::Finalize
+                || (certified, kind) == (round, Step::Nullify)
+        })
+    }
+}
+
+/// Returns whether `item` is new.
+fn remember(set: &mut BTreeSet<(Round, Step)>, item: (Round, Step)) -> bool {
+    if set.len() >= REMEMBERED {
+        set.pop_first();
+    }
+    set.insert(item)
 }

@@ -229,7 +229,7 @@ impl Reviews {
             && !self.guard.has_notarized(review.round)
             && let Some(vote) = Notarize::sign(&roster.scheme, proposal)
         {
-            self.outbox.vote(&Vote::Notarize(vote));
+            self.outbox.vote(roster, &Vote::Notarize(vote));
         }
     }
 

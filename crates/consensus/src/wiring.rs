@@ -61,6 +61,9 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         connected: mesh.connected.clone(),
         guard: guard.clone(),
         host: host.clone(),
+        timing: Timing { block: config.block_time },
+        direct_up_to: config.direct_up_to,
+        prompt: Mutex::default(),
         sent: Mutex::default(),
     });
     let prober = Prober {
@@ -72,7 +75,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         connected: mesh.connected,
         status,
     };
-    let sorters = Sorters::default();
+    let sorters = Arc::new(Sorters::default());
     members.follow(&me, &genesis, tip.borrow().as_ref());
 
     let catch_up = {
@@ -121,7 +124,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             members,
             schemes,
             marks,
-            sorters: &sorters,
+            sorters: sorters.clone(),
             requests: mesh.certificate_requests.0,
             blocker: mesh.blocker,
             cache,

@@ -30,7 +30,7 @@ use crate::Error;
 
 const TICK: Duration = Duration::from_millis(50);
 
-/// The peers that are connected now.
+/// The peers that are connected now, in order.
 pub(crate) type Connected = watch::Receiver<Arc<[PublicKey]>>;
 
 /// The current validators and those about to become one. Empty unless this node is among them.
@@ -106,7 +106,8 @@ impl Members {
         loop {
             // The transport tells who is connected only by listing a broadcast's recipients.
             if let Ok(broadcast) = any_channel.check(Recipients::All) {
-                let peers = broadcast.recipients();
+                let mut peers = broadcast.recipients();
+                peers.sort_unstable();
                 if **connected.borrow() != *peers {
                     let mut state = self.0.lock();
                     state.connected = peers.iter().cloned().collect();

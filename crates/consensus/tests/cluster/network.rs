@@ -29,6 +29,7 @@ const PATIENCE: Duration = Duration::from_secs(90);
 pub struct Network {
     pub record: Arc<Record>,
     pub block_time: Duration,
+    pub direct_up_to: usize,
     committee: Committee,
     nodes: Vec<Node>,
     folder: TempDir,
@@ -63,7 +64,9 @@ impl Network {
         let committee = Committee::of(candidates.collect(), epoch_blocks, Hash([0; 32]));
         let record = Arc::new(Record::new(committee.genesis()));
         let folder = TempDir::new().expect("a temporary folder");
-        Self { record, block_time: BLOCK_TIME, committee, nodes, folder, changes: 0 }
+        // The node's own tests cover small sets that send directly.
+        let direct_up_to = std::env::var("DIRECT_UP_TO").map_or(0, |n| n.parse().expect("a size"));
+        Self { record, block_time: BLOCK_TIME, direct_up_to, committee, nodes, folder, changes: 0 }
     }
 
     pub fn behaviour(&self, node: usize) -> &Behaviour {
@@ -81,7 +84,8 @@ impl Network {
     pub fn start(&mut self, nodes: impl IntoIterator<Item = usize>) {
         for index in nodes {
             let config = Config::new(self.directory(index), self.nodes[index].address);
-            let config = Config { block_time: self.block_time, ..config };
+            let config =
+                Config { block_time: self.block_time, direct_up_to: self.direct_up_to, ..config };
             let (node, genesis) = (&mut self.nodes[index], self.committee.genesis().clone());
             let application = TestNode {
                 index,
