@@ -34,6 +34,7 @@ pub fn targets() -> Vec<Target> {
         Target::canonical("chain_record", of_tips(chain::records).concat(), chain::record),
         Target::canonical("mempool_message", forwarded, mempool::message),
         Target::canonical("consensus_probe", consensus::probes(), consensus::probe),
+        Target::canonical("consensus_piece", consensus::pieces(), consensus::piece),
         Target::new("consensus_mesh", mesh_messages(), mesh_message),
     ]
 }

@@ -55,6 +55,11 @@ impl Timing {
         self.block * 11 / 10
     }
 
+    /// For a proposal's pieces to follow it, before more are asked for.
+    pub fn pieces(self) -> Duration {
+        self.block / 5
+    }
+
     /// For a quorum to execute it.
     pub fn certification(self) -> Duration {
         self.block * 3

@@ -33,7 +33,6 @@ use crate::{
     fence::{Marks, journal_partition},
     guard::Guarded,
     mesh::{Members, Outlet, Sorter, Tap},
-    outbox::Outbox,
     presence::{self, Sign},
     progress::Entry,
     review::Reviews,
@@ -197,8 +196,7 @@ impl Epochs {
         let certificates = Tap::new(move |certificate| {
             sorters.show(epoch, outbox.encoded_certificate(&of, certificate));
         });
-        let Outbox { prompt, connected, .. } = &*self.reviews.outbox;
-        self.sorters.show(epoch, presence::inherited(&roster, &prompt.lock(), &connected.borrow()));
+        self.sorters.show(epoch, presence::inherited(&roster, &self.reviews.outbox.routes));
         Engine::new(self.context.child("engine").with_attribute("epoch", epoch), config).start(
             (votes, self.sorters.votes.open(epoch)),
             (certificates, self.sorters.certificates.open(epoch)),

@@ -1,8 +1,14 @@
 //! The private decoders, for `fuzz/`.
 
-use kestrel_ledger::engine::round;
+use commonware_coding::Scheme;
+use commonware_consensus::marshal::coding::types::coding_config_for_participants;
+use commonware_parallel::Sequential;
+use kestrel_ledger::engine::{Coding, round};
 
-use crate::fence::{Claim, Message};
+use crate::{
+    blocks::pieces::{self, Audience, Piece},
+    fence::{Claim, Message},
+};
 
 /// A message of the fence. Gives the encoding of what it took.
 pub fn probe(bytes: &[u8]) -> Option<Vec<u8>> {
@@ -13,5 +19,25 @@ pub fn probe(bytes: &[u8]) -> Option<Vec<u8>> {
 pub fn probes() -> Vec<Vec<u8>> {
     let claim = Claim { signed: round(3, 200), timed_out: round(3, 1) };
     let messages = [Message::Ask { nonce: 7, age_ms: 900 }, Message::Answer { nonce: 7, claim }];
+    messages.map(|message| message.encode().as_ref().to_vec()).into()
+}
+
+/// A message about the pieces of a block, in a set of seven. Gives the encoding of what it took.
+pub fn piece(bytes: &[u8]) -> Option<Vec<u8>> {
+    Some(pieces::Message::decode(bytes.to_vec().into(), 7)?.encode().as_ref().to_vec())
+}
+
+/// One of each kind.
+pub fn pieces() -> Vec<Vec<u8>> {
+    let (round, counts) = (round(3, 200), coding_config_for_participants(7));
+    let (root, shards) = Coding::encode(&counts, &[7; 40][..], &Sequential).expect("a small block");
+    let commitment = (root, root, root, counts).into();
+    let piece = Piece { round, commitment, first: 2, shards: shards[2..3].into() };
+    let audience = Audience { relay: 2, relays: 6, reach: 4 };
+    let messages = [
+        pieces::Message::Want(round),
+        pieces::Message::Piece(piece.clone(), Some(audience)),
+        pieces::Message::Piece(piece, None),
+    ];
     messages.map(|message| message.encode().as_ref().to_vec()).into()
 }

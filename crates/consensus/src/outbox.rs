@@ -38,7 +38,7 @@ use crate::{
     presence::{self, NOTICE},
     progress::Entry,
     roster::Roster,
-    routes::{Job, Prompt},
+    routes::{Job, Routes},
 };
 
 const COLLECTORS: usize = 3;
@@ -56,8 +56,7 @@ pub(crate) struct Outbox {
     pub guard: Arc<Guard>,
     pub host: Arc<dyn Host>,
     pub timing: Timing,
-    pub direct_up_to: usize,
-    pub prompt: Mutex<Prompt>,
+    pub routes: Arc<Routes>,
     pub sent: Mutex<Sent>,
 }
 
@@ -81,17 +80,6 @@ enum Reach {
 }
 
 impl Outbox {
-    /// Whether everyone sends to everyone in this epoch.
-    pub fn is_direct(&self, roster: &Roster) -> bool {
-        roster.set.len() <= self.direct_up_to
-    }
-
-    /// This node and its peers, in the order in which they take on `job`.
-    pub fn draw(&self, roster: &Roster, round: Round, job: Job) -> Vec<usize> {
-        let connected = self.connected.borrow().clone();
-        self.prompt.lock().draw(roster, round.view(), job, &connected)
-    }
-
     /// Takes a vote that the engine has encoded.
     pub fn encoded_vote(self: &Arc<Self>, roster: &Roster, bytes: IoBuf) {
         self.vote(roster, &Vote::decode(bytes).expect("the engine encodes its own votes"));
@@ -156,8 +144,8 @@ impl Outbox {
             return Vec::new();
         }
         let signers = || votes.signers.iter().map(usize::from);
-        self.prompt.lock().record(signers().map(|index| &roster.voters()[index]));
-        match self.is_direct(roster) {
+        self.routes.record(signers().map(|index| &roster.voters()[index]));
+        match self.routes.is_direct(roster) {
             true => Vec::new(),
             false => presence::signs(roster, signers()),
         }
@@ -178,15 +166,20 @@ impl Outbox {
         let is_overdue = self.sent.lock().overdue.contains(&(round, step));
         let count = if is_overdue { MORE_COLLECTORS } else { COLLECTORS };
         let is_me = |index| Some(index) == roster.me();
-        !self.is_direct(roster)
-            && self.draw(roster, round, Job::Collect(step)).into_iter().take(count).any(is_me)
+        !self.routes.is_direct(roster)
+            && self
+                .routes
+                .draw(roster, round, Job::Collect(step))
+                .into_iter()
+                .take(count)
+                .any(is_me)
     }
 
     fn reach(&self, Parcel { roster, round, step, .. }: &Parcel, repeats: u32) -> Reach {
         let leads = |ahead| roster.me() == Some(roster.turn(round.view().get() + ahead).leader);
         let last_to_all = self.sent.lock().last_to_all;
         let is_unheard = last_to_all.is_none_or(|last| last.elapsed() > self.timing.leader());
-        if self.is_direct(roster)
+        if self.routes.is_direct(roster)
             || (leads(0) && *step != Step::Finalize)
             || (is_unheard && (1..=NOTICE).any(leads))
             || repeats % REPEATS_TO_ALL == 2
@@ -230,7 +223,7 @@ impl Outbox {
     fn collectors(&self, parcel: &Parcel, count: usize) -> Recipients<PublicKey> {
         let Parcel { roster, round, step, .. } = parcel;
         let mut chosen: BTreeSet<_> =
-            self.draw(roster, *round, Job::Collect(*step)).into_iter().take(count).collect();
+            self.routes.draw(roster, *round, Job::Collect(*step)).into_iter().take(count).collect();
         if *step == Step::Nullify {
             // The leader passes if it has lost its quorum, and the next one need not wait a hop.
             chosen.extend([0, 1].map(|ahead| roster.turn(round.view().get() + ahead).leader));

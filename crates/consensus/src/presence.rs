@@ -13,7 +13,7 @@ use commonware_consensus::types::{Participant, Round, View};
 use commonware_cryptography::{certificate::Scheme, ed25519::PublicKey};
 use commonware_runtime::IoBuf;
 
-use crate::{guard::Guarded, roster::Roster, routes::Prompt};
+use crate::{guard::Guarded, roster::Roster, routes::Routes};
 
 /// A validator makes itself heard from so many views before its turn.
 pub(crate) const NOTICE: u64 = 3;
@@ -32,12 +32,12 @@ pub(crate) fn signs(roster: &Roster, alive: impl Iterator<Item = usize>) -> Vec<
 }
 
 /// What a new engine should know of the epoch before, or it would wait for absent first leaders.
-/// Those could not give notice, so they get the benefit of the doubt if they are `connected`.
-pub(crate) fn inherited(roster: &Roster, prompt: &Prompt, connected: &[PublicKey]) -> Vec<Sign> {
+/// Those could not give notice, so they get the benefit of the doubt if they are connected.
+pub(crate) fn inherited(roster: &Roster, routes: &Routes) -> Vec<Sign> {
     let is_alive = |&index: &usize| {
         let validator = &roster.voters()[index];
         let leads_early = || (1..=NOTICE).any(|view| roster.turn(view).leader == index);
-        prompt.contains(validator) || (leads_early() && connected.contains(validator))
+        routes.is_prompt(validator) || (leads_early() && routes.is_connected(validator))
     };
     signs(roster, (0..roster.set.len()).filter(is_alive))
 }

@@ -242,7 +242,7 @@ impl Reviews {
             std::future::pending().await
         };
         let coded = tokio::select! {
-            coded = self.blocks.gather(round, commitment, roster.leader(round).clone()) => coded,
+            coded = self.blocks.gather(roster, round, commitment) => coded,
             never = fall_back => never,
         };
         let coded = coded.ok_or(Refusal::Unknown("its shards do not make a block"))?;

@@ -7,10 +7,11 @@
 
 use std::collections::HashMap;
 
-use commonware_consensus::types::View;
+use commonware_consensus::types::Round;
 use commonware_cryptography::ed25519::PublicKey;
+use parking_lot::Mutex;
 
-use crate::{Step, roster::Roster};
+use crate::{Step, mesh::Connected, roster::Roster};
 
 /// A validator counts as prompt while it has signed one of so many latest certificates.
 const CERTIFICATES_REMEMBERED: u64 = 8;
@@ -21,46 +22,63 @@ const STRIDE: u64 = 37;
 pub(crate) enum Job {
     /// Turning one kind of vote into a certificate.
     Collect(Step),
+    /// Passing on a piece of the block.
+    Relay,
+}
+
+pub(crate) struct Routes {
+    connected: Connected,
+    direct_up_to: usize,
+    prompt: Mutex<Prompt>,
 }
 
 /// Who has signed the latest certificates.
-#[derive(Debug, Default)]
-pub(crate) struct Prompt {
+#[derive(Default)]
+struct Prompt {
     certificates: u64,
     last_signed: HashMap<PublicKey, u64>,
 }
 
-impl Prompt {
-    pub fn record<'a>(&mut self, signers: impl Iterator<Item = &'a PublicKey>) {
-        self.certificates += 1;
-        let now = self.certificates;
-        self.last_signed.extend(signers.map(|signer| (signer.clone(), now)));
-        self.last_signed.retain(|_, last| now - *last < CERTIFICATES_REMEMBERED);
+impl Routes {
+    pub fn new(connected: Connected, direct_up_to: usize) -> Self {
+        Self { connected, direct_up_to, prompt: Mutex::default() }
     }
 
-    pub fn contains(&self, validator: &PublicKey) -> bool {
-        self.last_signed.contains_key(validator)
+    /// Whether everyone sends to everyone in this epoch.
+    pub fn is_direct(&self, roster: &Roster) -> bool {
+        roster.set.len() <= self.direct_up_to
     }
 
-    /// The indices of this node and of the `connected`, which is sorted. The first do the job.
-    pub fn draw(
-        &self,
-        roster: &Roster,
-        view: View,
-        job: Job,
-        connected: &[PublicKey],
-    ) -> Vec<usize> {
+    /// Records the signers of a new certificate.
+    pub fn record<'a>(&self, signers: impl Iterator<Item = &'a PublicKey>) {
+        let Prompt { certificates, last_signed } = &mut *self.prompt.lock();
+        *certificates += 1;
+        last_signed.extend(signers.map(|signer| (signer.clone(), *certificates)));
+        last_signed.retain(|_, last| *certificates - *last < CERTIFICATES_REMEMBERED);
+    }
+
+    pub fn is_prompt(&self, validator: &PublicKey) -> bool {
+        self.prompt.lock().last_signed.contains_key(validator)
+    }
+
+    pub fn is_connected(&self, validator: &PublicKey) -> bool {
+        self.connected.borrow().binary_search(validator).is_ok()
+    }
+
+    /// The indices of this node and its peers, in the order in which they take on `job`.
+    pub fn draw(&self, roster: &Roster, round: Round, job: Job) -> Vec<usize> {
         let place = match job {
             Job::Collect(step) => step as u64,
+            Job::Relay => 3,
         };
         let (voters, me) = (roster.voters(), roster.me());
         let size = voters.len() as u64;
-        let start = (view.get() % size * 4 + place) * STRIDE;
+        let start = (round.view().get() % size * 4 + place) * STRIDE;
         let mut drawn: Vec<_> = (start..start + size)
             .map(|place| roster.turn(place).leader)
-            .filter(|&index| Some(index) == me || connected.binary_search(&voters[index]).is_ok())
+            .filter(|&index| Some(index) == me || self.is_connected(&voters[index]))
             .collect();
-        drawn.sort_by_cached_key(|&index| !self.contains(&voters[index]));
+        drawn.sort_by_cached_key(|&index| !self.is_prompt(&voters[index]));
         drawn
     }
 }

@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::{
-    Config, Error, blocks,
+    Config, Error,
+    blocks::{self, Relay},
     config::Timing,
     damage,
     epochs::{Epochs, Sorters},
@@ -29,6 +30,7 @@ use crate::{
     progress::Progress,
     review::Reviews,
     roster::Schemes,
+    routes::Routes,
 };
 
 #[derive(Clone)]
@@ -55,15 +57,18 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
 
     let mesh =
         mesh::start(context.child("mesh"), config.listen, &key, &genesis, members.clone(), &status);
+    let timing = Timing { block: config.block_time };
+    let routes = Arc::new(Routes::new(mesh.connected.clone(), config.direct_up_to));
+    let relay =
+        Arc::new(Relay::new(mesh.pieces.0, routes.clone(), progress.clone(), timing.pieces()));
     let outbox = Arc::new(Outbox {
         votes: mesh.votes.0,
         certificates: mesh.certificates.0,
         connected: mesh.connected.clone(),
         guard: guard.clone(),
         host: host.clone(),
-        timing: Timing { block: config.block_time },
-        direct_up_to: config.direct_up_to,
-        prompt: Mutex::default(),
+        timing,
+        routes: routes.clone(),
         sent: Mutex::default(),
     });
     let prober = Prober {
@@ -97,7 +102,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             schemes: schemes.clone(),
             members: members.clone(),
             blocker: mesh.blocker.clone(),
-            shards: mesh.shards,
+            relay: relay.clone(),
             requests: mesh.block_requests,
             cache: cache.clone(),
             strategy: strategy.clone(),
@@ -111,7 +116,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             progress,
             pace: Mutex::new(Pace::new(config.block_time, config.started)),
             epochs: genesis.epochs(),
-            timing: Timing { block: config.block_time },
+            timing,
             open: Mutex::default(),
         });
         let epochs = Epochs {
@@ -141,6 +146,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         failed = sorters.votes.run(mesh.votes.1) => failed,
         failed = sorters.certificates.run(mesh.certificates.1) => failed,
         failed = sorters.requests.run(mesh.certificate_requests.1) => failed,
+        failed = relay.listen(mesh.pieces.1) => failed,
         failed = prober.run(mesh.probes) => failed,
         failed = chain => failed,
         never = catch_up => never,

@@ -2,8 +2,12 @@
 //!
 //! This wraps the engine's `marshal`, which keeps only the last few. History is the node's.
 
+mod assembly;
 mod delivery;
 mod finals;
+pub(crate) mod pieces;
+mod recent;
+mod relay;
 mod start;
 
 use std::{sync::Arc, time::Duration};
@@ -12,7 +16,7 @@ use commonware_consensus::{
     Reporter,
     marshal::{
         coding::{
-            Coding, shards,
+            Coding,
             types::{CodedBlock, coding_config_for_participants},
         },
         core::{CommitmentFallback, Mailbox},
@@ -28,11 +32,13 @@ use kestrel_ledger::{
 };
 use tokio::time::timeout;
 
+use self::recent::Recent;
 pub(crate) use self::{
     delivery::Delivery,
+    relay::Relay,
     start::{Parts, start},
 };
-use crate::guard::Guarded;
+use crate::{guard::Guarded, roster::Roster};
 
 /// How long [`Ancestors::next`] waits for peers.
 const ANCESTOR_TIMEOUT: Duration = Duration::from_secs(1);
@@ -60,7 +66,8 @@ impl Synced {
 #[derive(Clone)]
 pub(crate) struct Blocks {
     marshal: Marshal,
-    shards: shards::Mailbox<Block, engine::Coding, Sha256, PublicKey>,
+    relay: Arc<Relay>,
+    recent: Recent,
     strategy: Rayon,
     origin: Coded,
 }
@@ -86,20 +93,26 @@ impl Blocks {
         encode(Arc::new(block), set, &self.strategy).await
     }
 
-    /// Sends each validator its shard.
+    /// Sends our own block on its way to every validator.
     pub fn spread(&self, round: Round, block: &Coded) {
-        self.shards.proposed(round, CodedBlock::clone(block));
+        self.relay.spread(round, block, &self.strategy);
+        self.recent.keep(block.clone());
     }
 
-    /// Relays our shard of a proposal and waits for the block. `None` if the shards are not one.
+    /// Waits for a proposal's block. `None` if its shards are not one.
     pub async fn gather(
         &self,
+        roster: &Roster,
         round: Round,
         commitment: Commitment,
-        leader: PublicKey,
     ) -> Option<Coded> {
-        self.shards.discovered(commitment, leader, round);
-        self.marshal.subscribe_by_commitment(commitment, CommitmentFallback::Wait).await.ok()
+        let held = self.marshal.subscribe_by_commitment(commitment, CommitmentFallback::Wait);
+        tokio::select! {
+            block = held => block.ok(),
+            block = self.relay.gather(roster, round, commitment, &self.strategy) => {
+                block.inspect(|block| self.recent.keep(block.clone()))
+            }
+        }
     }
 
     /// Asks a peer for a whole notarized block, unless it is here.

@@ -1,9 +1,9 @@
 //! Opens the store of recent blocks and starts the engine's actors that fill it.
 
-use std::{convert::Infallible, num::NonZeroU64, time::Duration};
+use std::{convert::Infallible, num::NonZeroU64, sync::Arc, time::Duration};
 
 use commonware_consensus::{
-    marshal::{self, Start, coding::shards, core::Actor, resolver},
+    marshal::{self, Start, core::Actor, resolver},
     types::{FixedEpocher, ViewDelta},
 };
 use commonware_cryptography::ed25519::PublicKey;
@@ -14,7 +14,7 @@ use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
 use futures::{FutureExt, future::BoxFuture};
 use kestrel_ledger::Genesis;
 
-use super::{Blocks, Delivery, encode, finals::Finals};
+use super::{Blocks, Delivery, Relay, encode, finals::Finals, recent::Recent};
 use crate::{
     Error,
     config::BUFFER,
@@ -32,7 +32,7 @@ pub(crate) struct Parts {
     pub schemes: Schemes,
     pub members: Members,
     pub blocker: Oracle<PublicKey>,
-    pub shards: (Outlet, Inlet),
+    pub relay: Arc<Relay>,
     pub requests: (Outlet, Inlet),
     pub cache: CacheRef,
     pub strategy: Rayon,
@@ -41,26 +41,12 @@ pub(crate) struct Parts {
 pub(crate) struct Started {
     pub blocks: Blocks,
     pub delivery: Delivery,
-    /// Returns if one of the actors stops.
+    /// Returns if the actor stops.
     pub task: BoxFuture<'static, Result<Infallible, Error>>,
 }
 
 pub(crate) async fn start(context: Context, parts: Parts) -> Result<Started, Error> {
-    let Parts { genesis, schemes, members, blocker, cache, strategy, .. } = parts;
-    let (engine, shards) = shards::Engine::new(
-        context.child("shards"),
-        shards::Config {
-            scheme_provider: schemes.clone(),
-            blocker: blocker.clone(),
-            block_codec_config: (),
-            strategy: strategy.clone(),
-            mailbox_size: NZUsize!(256),
-            peer_buffer_size: NZUsize!(4),
-            records: NZUsize!(12),
-            peer_provider: members.clone(),
-        },
-    );
-    let spreading = engine.start(parts.shards);
+    let Parts { genesis, schemes, members, blocker, cache, strategy, relay, .. } = parts;
 
     // Marshal's note of how far it got would be ahead of the blocks that it has, which are none.
     match context.remove(&format!("{PREFIX}-application-metadata"), None).await {
@@ -101,14 +87,10 @@ pub(crate) async fn start(context: Context, parts: Parts) -> Result<Started, Err
     };
     let fetching = resolver::p2p::init(context.child("fetching"), fetching, parts.requests);
     let (delivery, queue) = Delivery::new(marshal.clone());
-    let ordering = actor.start(queue, shards.clone(), fetching);
+    let recent = Recent::default();
+    let ordering = actor.start(queue, recent.clone(), fetching);
 
-    let task = async move {
-        tokio::select! {
-            _ = spreading => Err(Error::Stopped("spreading blocks")),
-            _ = ordering => Err(Error::Stopped("ordering blocks")),
-        }
-    };
-    let blocks = Blocks { marshal, shards, strategy, origin };
+    let task = ordering.map(|_| Err(Error::Stopped("ordering blocks")));
+    let blocks = Blocks { marshal, relay, recent, strategy, origin };
     Ok(Started { blocks, delivery, task: task.boxed() })
 }

@@ -46,8 +46,8 @@ struct State {
     /// The current set, and how many changes to it have been accepted.
     basis: Option<(Digest, usize)>,
     addresses: Arc<BTreeMap<PublicKey, Address>>,
-    /// Validators are primary, and those about to become one are secondary.
-    tracked: TrackedPeers<PublicKey>,
+    /// Without those about to become one.
+    validators: Set<PublicKey>,
     connected: HashSet<PublicKey>,
     subscribers: Vec<mpsc::UnboundedSender<PeerSetUpdate<PublicKey>>>,
 }
@@ -55,12 +55,9 @@ struct State {
 impl State {
     fn update(&self) -> PeerSetUpdate<PublicKey> {
         // Blocks are fetched from the latest. Asking an absent validator would cost a timeout.
-        let present = self.tracked.primary.iter().filter(|peer| self.connected.contains(peer));
+        let present = self.validators.iter().filter(|peer| self.connected.contains(peer));
         let latest = TrackedPeers::primary(Set::from_iter_dedup(present.cloned()));
-        // Shards are kept only from primary peers, and a newcomer's may arrive just before its
-        // epoch opens here.
-        let all = TrackedPeers::primary(self.tracked.clone().union());
-        PeerSetUpdate { index: self.version, latest, all }
+        PeerSetUpdate { index: self.version, all: latest.clone(), latest }
     }
 
     fn publish(&mut self) {
@@ -84,12 +81,12 @@ impl Members {
         let upcoming = &current.apply(changes, 0).unwrap_or_else(|_| current.clone());
         // An address that is about to change counts from the next epoch.
         let mut addresses: BTreeMap<_, _> = addresses(upcoming).chain(addresses(current)).collect();
-        let mut tracked = TrackedPeers::new(keys(current), keys(upcoming));
+        let mut validators = keys(current);
         if addresses.remove(me).is_none() {
-            (addresses, tracked) = Default::default();
+            (addresses, validators) = Default::default();
         }
         let mut state = self.0.lock();
-        (state.addresses, state.tracked) = (Arc::new(addresses), tracked);
+        (state.addresses, state.validators) = (Arc::new(addresses), validators);
         state.publish();
     }
 

@@ -44,7 +44,7 @@ pub(crate) struct Mesh {
     pub votes: (Outlet, Inlet),
     pub certificates: (Outlet, Inlet),
     pub certificate_requests: (Outlet, Inlet),
-    pub shards: (Outlet, Inlet),
+    pub pieces: (Outlet, Inlet),
     pub block_requests: (Outlet, Inlet),
     pub probes: (Outlet, Inlet),
     pub blocker: Oracle<PublicKey>,
@@ -102,7 +102,7 @@ pub(crate) fn start(
     let votes = register(0, NZU32!(1000), NZU32!(16));
     let certificates = register(1, NZU32!(1000), NZU32!(8));
     let certificate_requests = register(2, NZU32!(100), NZU32!(4));
-    let shards = register(3, NZU32!(100), NZU32!(8));
+    let pieces = register(3, NZU32!(100), NZU32!(8));
     let block_requests = register(4, NZU32!(50), NZU32!(4));
     let probes = register(5, NZU32!(200), NZU32!(4));
 
@@ -120,7 +120,7 @@ pub(crate) fn start(
         votes,
         certificates,
         certificate_requests,
-        shards,
+        pieces,
         block_requests,
         probes,
         blocker: oracle,

@@ -1,0 +1,234 @@
+//! Carries a block's [pieces](super::pieces) from the leader, through relays, to everyone.
+//!
+//! A relay passes on one piece a view, from that view's leader, unchecked and without waiting for
+//! the engine. A validator that is still short after a while asks the other relays, and in the end
+//! everyone. So dead or lying relays cost time, as long as a third of them are sound.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet, VecDeque},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
+
+use commonware_consensus::types::Round;
+use commonware_cryptography::{Committable, ed25519::PublicKey};
+use commonware_p2p::{Receiver, Recipients, Sender};
+use commonware_parallel::{Rayon, Strategy};
+use commonware_runtime::IoBuf;
+use kestrel_ledger::{Block, engine::Commitment};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tokio::{sync::watch, time::sleep};
+
+use super::{
+    Coded,
+    assembly::Assembly,
+    pieces::{Audience, Cut, Message, Piece},
+    shard_counts,
+};
+use crate::{
+    Error,
+    mesh::{Inlet, Outlet},
+    progress::Progress,
+    roster::Roster,
+    routes::{Job, Routes},
+};
+
+/// Pieces kept from each peer, and of our own.
+const KEPT: usize = 4;
+/// A piece is passed on at once if its view is no further ahead than this.
+const VIEWS_AHEAD: u64 = 4;
+
+pub(crate) struct Relay {
+    outlet: Outlet,
+    routes: Arc<Routes>,
+    progress: Arc<Progress>,
+    /// How long pieces may take before more are asked for.
+    patience: Duration,
+    received: watch::Sender<HashMap<PublicKey, VecDeque<Received>>>,
+    passed: Mutex<BTreeMap<Round, Passed>>,
+}
+
+type Received = (Arc<Piece>, Option<Audience>);
+
+struct Passed {
+    message: IoBuf,
+    to: HashSet<PublicKey>,
+}
+
+impl Relay {
+    pub fn new(
+        outlet: Outlet,
+        routes: Arc<Routes>,
+        progress: Arc<Progress>,
+        patience: Duration,
+    ) -> Self {
+        let (received, passed) = Default::default();
+        Self { outlet, routes, progress, patience, received, passed }
+    }
+
+    pub async fn listen(&self, mut inlet: Inlet) -> Result<Infallible, Error> {
+        while let Ok((peer, bytes)) = inlet.recv().await {
+            let Some((roster, now)) = self.progress.current() else { continue };
+            match Message::decode(bytes, roster.set.len()) {
+                Some(Message::Piece(piece, audience)) => {
+                    let received = (Arc::new(piece), audience);
+                    let view = received.0.round.view().get();
+                    if view.abs_diff(now.view().get()) <= VIEWS_AHEAD {
+                        self.pass_on(&roster, &peer, &received);
+                    }
+                    self.keep(peer, received);
+                }
+                Some(Message::Want(round)) => self.answer(round, peer),
+                None => {}
+            }
+        }
+        Err(Error::Stopped("the mesh"))
+    }
+
+    /// Sends each relay its piece of our own block.
+    pub fn spread(&self, round: Round, block: &Coded, strategy: &Rayon) {
+        let Some((roster, _)) = self.progress.current() else { return };
+        let (commitment, cut) = (block.commitment(), Cut::of(block.config()));
+        let mut chosen = self.relays(&roster, round);
+        chosen.truncate(cut.pieces.into());
+        let relays = chosen.len() as u16;
+        let reach = if self.routes.is_direct(&roster) { relays } else { cut.ample() };
+        let pieces = block.shards(strategy).chunks_exact(cut.width.into());
+        for ((relay, peer), shards) in (0..).zip(chosen).zip(pieces) {
+            let piece =
+                Piece { round, commitment, first: relay * cut.width, shards: shards.into() };
+            let message = Message::Piece(piece, Some(Audience { relay, relays, reach }));
+            self.send(Recipients::One(peer), message.encode());
+        }
+    }
+
+    /// Waits for enough pieces of a proposal. `None` if they do not make its block.
+    pub async fn gather(
+        &self,
+        roster: &Roster,
+        round: Round,
+        commitment: Commitment,
+        strategy: &Rayon,
+    ) -> Option<Coded> {
+        let assembly = Mutex::new(Assembly::new(commitment));
+        tokio::select! {
+            () = self.fill(roster, commitment, &assembly) => {}
+            never = self.ask(roster, round, Cut::of(commitment.config()), &assembly) => match never {},
+        }
+        let assembly = assembly.into_inner();
+        strategy.spawn(Block::MAX_SIZE, |strategy| assembly.finish(&strategy)).await
+    }
+
+    async fn fill(&self, roster: &Roster, commitment: Commitment, assembly: &Mutex<Assembly>) {
+        let mut received = self.received.subscribe();
+        loop {
+            {
+                let mut assembly = assembly.lock();
+                let new: Vec<_> = (received.borrow_and_update().iter())
+                    .filter_map(|(peer, kept)| {
+                        let found =
+                            kept.iter().find(|(piece, _)| piece.commitment == commitment)?;
+                        (!assembly.has_heard(peer)).then(|| (peer.clone(), found.clone()))
+                    })
+                    .collect();
+                for (peer, received) in new {
+                    // It may have come before this node had reached its epoch or its view.
+                    self.pass_on(roster, &peer, &received);
+                    assembly.add(peer, &received.0);
+                }
+                if assembly.missing() == 0 {
+                    return;
+                }
+            }
+            let _ = received.changed().await;
+        }
+    }
+
+    /// Asks ever more validators at a time, each once, beginning with the likely relays.
+    async fn ask(
+        &self,
+        roster: &Roster,
+        round: Round,
+        cut: Cut,
+        assembly: &Mutex<Assembly>,
+    ) -> Infallible {
+        sleep(self.patience).await;
+        let mut peers = self.relays(roster, round);
+        let likely = peers.len().min(cut.pieces.into());
+        peers[..likely].shuffle(&mut rand::rng());
+        let mut peers = peers.into_iter().peekable();
+        let mut surplus = 2;
+        while peers.peek().is_some() {
+            let asked = {
+                let assembly = assembly.lock();
+                let count = assembly.missing().div_ceil(cut.width.into()) * surplus;
+                peers.by_ref().filter(|peer| !assembly.has_heard(peer)).take(count).collect()
+            };
+            self.send(Recipients::Some(asked), Message::Want(round).encode());
+            surplus *= 4;
+            sleep(self.patience).await;
+        }
+        std::future::pending().await
+    }
+
+    fn relays(&self, roster: &Roster, round: Round) -> Vec<PublicKey> {
+        let mut drawn = self.routes.draw(roster, round, Job::Relay);
+        drawn.retain(|&index| !is_left_out(roster, round, index));
+        drawn.into_iter().map(|index| roster.voters()[index].clone()).collect()
+    }
+
+    fn keep(&self, peer: PublicKey, received: Received) {
+        let finalized = self.progress.finalized();
+        self.received.send_modify(|all| {
+            // A review that is still waiting for a final block has it fetched whole.
+            all.retain(|_, kept| {
+                kept.retain(|(piece, _)| piece.round >= finalized);
+                !kept.is_empty()
+            });
+            let kept = all.entry(peer).or_default();
+            kept.truncate(KEPT - 1);
+            kept.push_front(received);
+        });
+    }
+
+    fn pass_on(&self, roster: &Roster, from: &PublicKey, (piece, audience): &Received) {
+        let (round, Some(audience)) = (piece.round, audience) else { return };
+        let mut passed = self.passed.lock();
+        let is_old = passed.len() == KEPT && passed.keys().all(|kept| round < *kept);
+        let is_from_leader = round.epoch() == roster.epoch && roster.leader(round) == from;
+        let fits = piece.commitment.config() == shard_counts(&roster.set);
+        if !is_from_leader || !fits || is_old || passed.contains_key(&round) {
+            return;
+        }
+        let to = (roster.voters().iter().enumerate())
+            .filter(|&(index, _)| audience.includes(index) && !is_left_out(roster, round, index))
+            .map(|(_, validator)| validator.clone());
+        let message = Message::Piece(Piece::clone(piece), None).encode();
+        let to = self.send(Recipients::Some(to.collect()), message.clone());
+        passed.insert(round, Passed { message, to: to.into_iter().collect() });
+        if passed.len() > KEPT {
+            passed.pop_first();
+        }
+    }
+
+    /// Each peer gets our piece once at most.
+    fn answer(&self, round: Round, peer: PublicKey) {
+        if let Some(passed) = self.passed.lock().get_mut(&round)
+            && passed.to.insert(peer.clone())
+        {
+            self.send(Recipients::One(peer), passed.message.clone());
+        }
+    }
+
+    /// Returns those who are connected.
+    fn send(&self, to: Recipients<PublicKey>, message: IoBuf) -> Vec<PublicKey> {
+        self.outlet.clone().send(to, message, true)
+    }
+}
+
+/// Neither this node nor the leader is to be sent a piece, or asked for one.
+fn is_left_out(roster: &Roster, round: Round, index: usize) -> bool {
+    Some(index) == roster.me() || index == roster.turn(round.view().get()).leader
+}
