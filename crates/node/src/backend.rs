@@ -72,8 +72,13 @@ fn total(parts: &[(&str, Traffic)]) -> Traffic {
 impl http::Backend for Backend {
     fn status(&self) -> Status {
         let (state, turn) = (&self.state, self.turn());
-        let (head, complete) =
-            (state.head(), state.store.is_complete() && !state.store.is_suspect());
+        let complete = state.store.is_complete() && !state.store.is_suspect();
+        let fill = state.store.progress();
+        // A jump reaches the store first, and what it lost must not be told of the height before.
+        let head = state.head().map(|head| match state.store.head() {
+            Some(jumped) if jumped.height() > head.height() + 1 => jumped,
+            _ => head,
+        });
         let ready = self.consensus.get().is_some() && state.is_ready();
         let (mesh, sockets) = (self.mesh_traffic(), self.network.traffic());
         let is_member = state.chain.validators().index_of(&self.own).is_some();
@@ -83,7 +88,7 @@ impl http::Backend for Backend {
             state_root: head.as_ref().map(|head| head.root()),
             voting: self.consensus.get().is_some_and(Handle::voting),
             complete,
-            fill: state.store.progress(),
+            fill,
             bytes_received: mesh.received + sockets.received,
             bytes_sent: mesh.sent + sockets.sent,
             bytes_by_purpose: by_purpose.map(|(name, traffic)| (name.into(), traffic)).collect(),
