@@ -13,6 +13,7 @@ found, and why the checker is built as it is.
 | `flipped-blocks` | With bytes flipped in its consensus files, a validator exited at every start | It sets them aside, and counts as wiped | `a_validator_whose_files_are_damaged_starts_afresh` |
 | `power-loss`, on separate machines | After everyone lost power behind a backlog, no leader finished a block for 70 s | Blocks shrink from the start: [block-size.md](block-size.md) | `blocks_shrink_also_if_none_was_seen_since_the_start` |
 | `power-loss`, on separate machines | A joiner went back from 46% of the state to 39%. The store synced every two blocks, and `kill -9` drops no write | An import syncs once the fill has gained a hundredth | `a_power_cut_undoes_only_the_last_of_a_fill` |
+| `partition-one-way` | One status gave the height from before a jump with the fill from after it, so a node seemed to lose its state for no reason | The status takes a jump's height from the store | none but the scenario: the window is a few milliseconds |
 
 For the clock we could have given the engine a steady clock instead. That needs a wrapper around a dozen runtime
 traits, and the mesh's handshake wants the real time. A restart is a path that is tested anyway. Reasoned, not built.

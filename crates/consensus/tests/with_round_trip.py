@@ -5,6 +5,7 @@
 
 Packets for 10.9.0.2 leave through a TUN device and come back, half a round trip later, with their
 source and destination swapped. So this machine sees itself at that address, TCP handshakes and all.
+The MTU is 60,000, as in the lab.
 """
 import fcntl
 import os
@@ -19,7 +20,7 @@ TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
 one_way, in_flight = int(sys.argv[1]) / 2000, queue.SimpleQueue()
 device = os.open("/dev/net/tun", os.O_RDWR)
 fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", b"mirror", IFF_TUN | IFF_NO_PI))
-for step in ["link set lo up", "addr add 10.9.0.1/24 dev mirror", "link set mirror txqueuelen 10000 up"]:
+for step in ["link set lo up", "addr add 10.9.0.1/24 dev mirror", "link set mirror mtu 60000 txqueuelen 10000 up"]:
     subprocess.run(["ip", *step.split()], check=True)
 
 
