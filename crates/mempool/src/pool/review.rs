@@ -6,6 +6,9 @@
 //! transfer costs only memory, which it gives up to any newcomer. It wakes when a final block
 //! changes its sender's account, or when a client sends an earlier nonce.
 //!
+//! Behind a backlog every transfer lingers, and to read them all again and again would take the time
+//! that the chain needs to catch up. So a pass ends at a batch in which little is wrong.
+//!
 //! Unfunded keys cost nothing, so a flood of them could fill every leader's share before any of it
 //! lingers. At the signs of one the pool turns *wary*: it reviews each transfer as it arrives, and
 //! passes on only what has been through that. A node that cannot get the accounts passes it on
@@ -27,6 +30,9 @@ const WARY_BLOCKS: u64 = 16;
 /// The most transfers that wait for a wary pool's review: a fraction of a second's work.
 pub(super) const UNREVIEWED: usize = 4096;
 
+/// A pass goes on while it gets rid of at least one transfer for so many senders.
+const WORTHWHILE: usize = 16;
+
 /// How far reviews have come, by places in the outbox.
 #[derive(Default)]
 pub(super) struct Progress {
@@ -34,6 +40,9 @@ pub(super) struct Progress {
     place: u64,
     /// The pool's clock when that pass began.
     began: u64,
+    /// The senders in that pass's last batch, and the transfers that it has got rid of.
+    batch: usize,
+    removed: usize,
     /// The furthest whose account has been asked for.
     asked: u64,
     /// The furthest whose review has ended, with or without its account.
@@ -49,14 +58,22 @@ impl Pool {
     pub fn due_for_review(&mut self, limit: usize) -> Vec<Address> {
         self.review.vetted = self.review.asked;
         let mut senders = HashSet::new();
-        if self.review.began + LINGER_BLOCKS <= self.clock && !self.lingers_after(self.review.place)
-        {
-            (self.review.place, self.review.began) = (0, self.clock);
+        let is_fruitless = self.review.removed < self.review.batch / WORTHWHILE;
+        let mut is_over = is_fruitless || !self.lingers_after(self.review.place);
+        if is_over && self.review.began + LINGER_BLOCKS <= self.clock {
+            (self.review.place, is_over) = (0, false);
         }
         if self.is_wary() {
             self.review.asked = self.gather(self.review.asked, 0, limit, &mut senders);
         }
-        self.review.place = self.gather(self.review.place, LINGER_BLOCKS, limit, &mut senders);
+        if !is_over {
+            if self.review.place == 0 {
+                self.review.began = self.clock;
+            }
+            let new = senders.len();
+            self.review.place = self.gather(self.review.place, LINGER_BLOCKS, limit, &mut senders);
+            (self.review.batch, self.review.removed) = (senders.len() - new, 0);
+        }
         self.review.asked = self.review.asked.max(self.review.place);
         senders.into_iter().collect()
     }
@@ -118,7 +135,9 @@ impl Pool {
         if !(sender.changed_at..=self.height).contains(&height) {
             return;
         }
+        let held = self.shelves.outbox.len();
         self.use_nonces(address, account.nonce, Dropped::StaleNonce);
+        self.review.removed += held - self.shelves.outbox.len();
         let Some(sender) = self.shelves.senders.get(address) else { return };
         let Account { mut balance, nonce: mut next } = account;
         let mut blocked = Vec::new();
@@ -132,6 +151,7 @@ impl Pool {
             }
         }
         self.review.parked += blocked.len();
+        self.review.removed += blocked.len();
         for id in blocked {
             let born = self.shelves.indexed(&id).born;
             if born + self.config.parked_blocks <= self.clock {

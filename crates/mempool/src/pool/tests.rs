@@ -84,6 +84,23 @@ fn only_lingering_transfers_cost_a_look_at_the_state() {
 }
 
 #[test]
+fn a_backlog_of_valid_transfers_is_not_read_to_its_end_but_one_of_junk_is() {
+    for (balance, expected) in [(1, 100), (0, 1000)] {
+        let mut pool = Pool::new(Config::default());
+        pool.add_own(&(0..1000).map(|from| pay(from, 9, 1, 0)).collect::<Vec<_>>()).unwrap();
+        pool.pass(LINGER_BLOCKS);
+        let mut read = 0;
+        for _ in 0..20 {
+            for address in pool.due_for_review(100) {
+                pool.review(&address, Account { balance, nonce: 0 }, pool.height);
+                read += 1;
+            }
+        }
+        assert_eq!(read, expected);
+    }
+}
+
+#[test]
 fn a_review_sorts_the_stale_the_valid_and_the_blocked() {
     let mut pool = Pool::new(CONFIG);
     let sent = [pay(1, 9, 5, 4), pay(1, 9, 60, 5), pay(1, 9, 60, 6), pay(1, 9, 1, 8)];

@@ -15,8 +15,9 @@ const FIRST: usize = 6000;
 const LEAST: usize = 2000;
 /// A joiner takes over twice as long as a full node, and has a second with the round trips.
 const BURST_BUDGET: Duration = Duration::from_millis(250);
-/// For a load that lasts, the chain must keep up even if joiners then do not.
-const LASTING_BUDGET: Duration = Duration::from_millis(600);
+/// For a load that lasts, the chain must keep up even if joiners then do not. Within a second a
+/// leader receives one block, executes it and builds the next, so more would only space them out.
+const LASTING_BUDGET: Duration = Duration::from_millis(400);
 /// How far above the recent mean a block counts as a lasting load.
 const HEADROOM: f64 = 1.3;
 /// Smaller blocks measure fixed costs.
@@ -71,7 +72,7 @@ mod tests {
             let transfers = size.affordable();
             size.executed(transfers, cost * transfers as u32);
         }
-        assert_eq!(size.affordable(), 12_000);
+        assert_eq!(size.affordable(), 8000);
     }
 
     #[test]
