@@ -9,7 +9,7 @@ use super::{
     limits::{self, Check},
     stats::max,
     stint::{Cause, stints},
-    window::{Slowdown, Window, block_rate},
+    window::{Slowdown, Upload, Window, block_rate},
 };
 use crate::{
     record::{Reply, Time, Timing},
@@ -45,6 +45,7 @@ pub struct Report {
     pub before_join: Option<Window>,
     pub during_join: Option<Window>,
     pub slowdown: Option<Slowdown>,
+    pub upload: Option<Upload>,
     /// For each node, rows of time, CPU seconds, heap MB, state MB, MB sent and MB received.
     #[serde(skip)]
     pub series: Vec<Vec<[Option<f64>; 6]>>,
@@ -92,6 +93,7 @@ impl Report {
         let failed_gates = failed_gates(facts, &joins, &broken);
         let around = around_first_join(facts, &joins);
         let slowdown = around.as_ref().and_then(|(before, during)| during.slowdown_from(before));
+        let upload = around.as_ref().and_then(|(before, during)| during.upload_over(before));
         let (before_join, during_join) = around.unzip();
         let slowest = max(joins.iter().filter_map(|join| join.duty_s));
         let mut report = Self {
@@ -109,6 +111,7 @@ impl Report {
             before_join,
             during_join,
             slowdown,
+            upload,
             series: (0..facts.nodes.len()).map(|node| series(facts, node)).collect(),
             joins,
         };

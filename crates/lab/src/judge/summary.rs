@@ -2,7 +2,12 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Report, join::Join, stats::Spread, window::Window};
+use super::{
+    Report,
+    join::Join,
+    stats::Spread,
+    window::{Upload, Window},
+};
 
 /// Of a herd, only the slowest are shown.
 const MAX_JOINS: usize = 5;
@@ -45,11 +50,15 @@ impl Display for Report {
             let slowness =
                 |join: &Join| join.duty_s.unwrap_or(if join.cut_short { 0.0 } else { f64::MAX });
             joins.sort_by(|a, b| slowness(b).total_cmp(&slowness(a)));
+            herd(f, &joins)?;
             writeln!(f, "the slowest {MAX_JOINS} of {} joins:", joins.len())?;
         }
         joins.iter().take(MAX_JOINS).try_for_each(|join| join.fmt(f))?;
         let mut windows = self.before_join.iter().chain(&self.during_join).chain(&self.windows);
         windows.try_for_each(|window| window.fmt(f))?;
+        if let Some(Upload { mean, worst }) = self.upload {
+            writeln!(f, "upload during the join, over before: mean {mean:.2}, worst {worst:.2}")?;
+        }
 
         writeln!(
             f,
@@ -68,6 +77,24 @@ impl Display for Report {
         self.failures.iter().take(MAX_FAILURES).try_for_each(|why| writeln!(f, "FAILED: {why}"))?;
         f.write_str(if self.passed { "passed" } else { "failed" })
     }
+}
+
+/// How many of a herd reached each milestone, and when.
+fn herd(f: &mut Formatter<'_>, joins: &[&Join]) -> fmt::Result {
+    let mut line = |name: &str, figure: fn(&Join) -> Option<f64>| {
+        let times = || joins.iter().filter_map(|join| figure(join));
+        let Some(Spread { p50, max, .. }) = Spread::of(times()) else { return Ok(()) };
+        writeln!(
+            f,
+            "{name}: {} of {}, p50 {p50:.1} s, last {max:.1} s",
+            times().count(),
+            joins.len()
+        )
+    };
+    line("first vote", |join| join.first_vote_s)?;
+    line("first answer", |join| join.first_answer_s)?;
+    line("duty", |join| join.duty_s)?;
+    line("complete", |join| join.complete_s)
 }
 
 impl Display for Join {

@@ -212,6 +212,22 @@ fn a_flawless_join_gets_its_figures() {
 }
 
 #[test]
+fn upload_is_compared_node_by_node_with_the_time_before_the_join() {
+    let mut story = Story::flawless();
+    for (node, factor) in [(0, 1), (1, 3)] {
+        for second in 1..ENDS_AT {
+            let joined = second.saturating_sub(JOINS_AT as u64);
+            let bytes_sent = 1000 * (second + (factor - 1) * joined);
+            let status = Box::new(Status { bytes_sent, ..Status::default() });
+            story.add(second as Time, Entry::Status { node, status });
+        }
+    }
+    let upload = story.judge().upload.unwrap();
+    assert_near(Some(upload.mean), 2.0);
+    assert_near(Some(upload.worst), 3.0);
+}
+
+#[test]
 fn a_late_vote_inside_the_streak_starts_it_again_and_after_it_fails_a_gate() {
     assert_near(Story::flawless().late_vote(81).join().duty_s, 32.3);
     let join = Story::flawless().late_vote(82).join();

@@ -35,6 +35,8 @@ pub struct Window {
 pub struct Cost {
     pub node: Node,
     pub sent_mb: f64,
+    /// The same for each second from its first status in the window to its last.
+    pub upload_mb_s: Option<f64>,
     pub received_mb: f64,
     pub cpu_ms_per_block: Option<f64>,
     pub peak_heap_mb: Option<f64>,
@@ -49,6 +51,13 @@ pub struct Slowdown {
     pub block_rate: f64,
     pub finality_p50: f64,
     pub finality_p99: f64,
+}
+
+/// What the nodes that were there before a join sent during it, over what they sent before.
+#[derive(Debug, Serialize)]
+pub struct Upload {
+    pub mean: f64,
+    pub worst: f64,
 }
 
 impl Window {
@@ -91,6 +100,15 @@ impl Window {
         max(self.nodes.iter().filter_map(figure))
     }
 
+    pub fn upload_over(&self, before: &Self) -> Option<Upload> {
+        let growth = |old: &Cost| {
+            let new = self.nodes.iter().find(|new| new.node == old.node)?;
+            ratio(new.upload_mb_s?, old.upload_mb_s?)
+        };
+        let each = || before.nodes.iter().filter_map(growth);
+        Some(Upload { mean: mean(each())?, worst: max(each())? })
+    }
+
     pub fn slowdown_from(&self, before: &Self) -> Option<Slowdown> {
         let (old, new) = (before.finality_ms?, self.finality_ms?);
         Some(Slowdown {
@@ -105,7 +123,8 @@ impl Cost {
     fn of(node: Node, facts: &NodeFacts, from: Time, until: Time, rate: f64) -> Option<Self> {
         let (statuses, usage) =
             (between(&facts.statuses, from, until), between(&facts.usage, from, until));
-        statuses.first()?;
+        let heard_s = statuses.last()?.0 - statuses.first()?.0;
+        let sent_mb = growth(statuses, |said| said.sent) / 1e6;
         let sampled_s =
             usage.first().zip(usage.last()).map_or(0.0, |(first, last)| last.0 - first.0);
         let peak_mb =
@@ -116,7 +135,8 @@ impl Cost {
         };
         Some(Self {
             node,
-            sent_mb: growth(statuses, |said| said.sent) / 1e6,
+            sent_mb,
+            upload_mb_s: ratio(sent_mb, heard_s),
             received_mb: growth(statuses, |said| said.received) / 1e6,
             cpu_ms_per_block: ratio(growth(usage, |usage| usage.cpu_ms), sampled_s * rate),
             peak_heap_mb: peak_mb(|usage| usage.heap_bytes),

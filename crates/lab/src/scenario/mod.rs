@@ -230,6 +230,8 @@ pub struct Limits {
     pub state_growth: Option<f64>,
     pub slowdown: Option<f64>,
     pub busiest_server: Option<f64>,
+    /// What a node sent during the first join, over what it sent before.
+    pub upload: Option<f64>,
     /// From a join's start to the next final block.
     pub next_block_s: Option<f64>,
     /// From `add_validator` to the node's first vote.
