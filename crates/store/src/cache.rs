@@ -9,6 +9,7 @@ use std::slice::from_ref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use bytes::Bytes;
 use kestrel_trie::Hash;
 use parking_lot::Mutex;
 use prefetch_index::prefetch_index;
@@ -30,7 +31,7 @@ pub(crate) enum Held {
     /// Verified.
     Page(Arc<Page>),
     /// A bucket without holes, whose checksum held.
-    Bucket(Arc<[u8]>),
+    Bucket(Bytes),
 }
 
 pub(crate) struct Cache {
@@ -120,7 +121,7 @@ impl Cache {
         in_top.or_else(|| self.rest.get(&(key.stamp, key.id.hash))).inspect(Held::prefetch)
     }
 
-    pub fn insert_bucket(&self, key: &PageKey, bytes: Arc<[u8]>) {
+    pub fn insert_bucket(&self, key: &PageKey, bytes: Bytes) {
         self.rest.insert((key.stamp, key.id.hash), Held::Bucket(bytes));
     }
 

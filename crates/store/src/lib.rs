@@ -5,12 +5,13 @@
 //! fragment with stubs where data is missing, and [`Store::import`] fills the head's holes.
 //!
 //! - Only [`Fragment`](kestrel_trie::Fragment)s go in, so all that is stored was verified or
-//!   computed here. All that comes off the disk is hashed again, and counts as missing if it fails.
+//!   computed here. Every node that comes out was hashed again after it left the disk, and counts as
+//!   missing if that failed.
 //! - A page of nodes is stored under its top node's position and hash, and never changes. The link
 //!   from its parent says that it is *present*, and apart from that whether it is *complete* below.
 //! - Every change is atomic. After a crash the store opens at a version that it once had, in a
 //!   time that does not depend on its size.
-//! - Calls block. The store has no thread and no clock: its owner calls [`Store::maintain`].
+//! - Calls block. The store keeps no thread and no clock: its owner calls [`Store::maintain`].
 //!
 //! ```
 //! use kestrel_store::{Config, Store};
@@ -39,6 +40,7 @@ mod check;
 mod cursor;
 mod disk;
 mod error;
+mod export;
 #[cfg(feature = "filler")]
 mod filler;
 #[cfg(feature = "fuzzing")]

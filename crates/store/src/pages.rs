@@ -7,13 +7,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use kestrel_trie::{MAX_NODES, NodeId, Verifier};
+use bytes::Bytes;
+use kestrel_trie::{MAX_NODES, NodeId, Verifier, side_by_side};
 use parking_lot::Mutex;
 
 use crate::cache::{Cache, Held};
 use crate::error::Result;
 use crate::log::{Batch, Log, PageKey, Stamp};
-use crate::page::{Link, Page, Share};
+use crate::page::{Link, Page};
 
 /// Pages to ask for at once: enough to keep a disk busy, few enough for the processor's cache.
 pub(crate) const STRIDE: usize = 64;
@@ -73,13 +74,13 @@ impl Pages {
         let read = self.read_many(&Vec::from_iter(uncached.iter().map(|at| keys[*at])))?;
         let (mut verifier, mut unverified) = (Verifier::with_capacity(0), Vec::new());
         for (at, bytes) in uncached.into_iter().zip(&read) {
-            let (Some(mut bytes), (id, link)) = (bytes.as_deref(), links[at]) else { continue };
+            let (Some(read), (id, link)) = (bytes, links[at]) else { continue };
+            let mut bytes = &read[..];
             if link.is_complete() && link.is_bucket(bytes) {
-                let bytes = Arc::<[u8]>::from(bytes);
                 if access == Access::Again {
-                    self.cache.insert_bucket(&keys[at], bytes.clone());
+                    self.cache.insert_bucket(&keys[at], read.clone());
                 }
-                found[at] = Some(Held::Bucket(bytes));
+                found[at] = Some(Held::Bucket(read.clone()));
             } else {
                 unverified.push((at, verifier.read(&mut bytes, id, MAX_NODES).ok(), bytes));
             }
@@ -105,12 +106,12 @@ impl Pages {
     }
 
     /// The page's bytes on disk, with their checksum passed but not yet hashed.
-    pub fn read(&self, key: &PageKey) -> Result<Option<Vec<u8>>> {
+    pub fn read(&self, key: &PageKey) -> Result<Option<Bytes>> {
         self.reads.fetch_add(1, Relaxed);
         Ok(self.log.get(key)?.or_else(|| self.report(key)))
     }
 
-    pub fn read_many(&self, keys: &[PageKey]) -> Result<Vec<Option<Vec<u8>>>> {
+    pub fn read_many(&self, keys: &[PageKey]) -> Result<Vec<Option<Bytes>>> {
         self.reads.fetch_add(keys.len() as u64, Relaxed);
         let read = self.log.get_many(keys)?.into_iter().zip(keys);
         Ok(read.map(|(bytes, key)| bytes.or_else(|| self.report(key))).collect())
@@ -191,10 +192,29 @@ impl Draft<'_> {
         link
     }
 
-    /// Writes the bytes of a bucket from which so much is missing.
-    pub fn put_bucket(&mut self, id: &NodeId, bytes: &[u8], missing: Share) -> Link {
-        self.batch.put(id, |out| out.extend_from_slice(bytes));
-        Link { missing, ..Link::to_whole(self.batch.stamp(), bytes.len()) }
+    /// Writes the bucket without holes that `encode` appends.
+    pub fn put_bucket(&mut self, id: &NodeId, encode: impl FnOnce(&mut Vec<u8>)) -> Link {
+        let length = self.batch.put(id, encode);
+        Link::to_whole(self.batch.stamp(), length)
+    }
+
+    /// What `work` makes of each part, each on a thread and in a draft of its own.
+    pub fn side_by_side<P: Copy + Send, T: Send>(
+        &mut self,
+        parts: impl IntoIterator<Item = P>,
+        work: impl Fn(&mut Self, P) -> T + Sync,
+    ) -> Vec<T> {
+        self.unwritten.1 = Some(self.batch.stamp());
+        let done = side_by_side(parts, |part| {
+            let unwritten = Unwritten(&self.pages.cache, None);
+            let mut draft = Draft { pages: self.pages, batch: self.batch.part(), unwritten };
+            let made = work(&mut draft, part);
+            draft.unwritten.1 = None;
+            (draft.batch, made)
+        });
+        let (batches, made): (Vec<_>, _) = done.into_iter().unzip();
+        batches.into_iter().for_each(|batch| self.batch.absorb(batch));
+        made
     }
 
     /// Says that a page is getting a successor, and so is unlikely to be read again.

@@ -4,11 +4,11 @@
 //! every stub of those paths is a node of the head. So a new page is the old one with the paths
 //! laid over it, and a bucket without holes need not even be decoded.
 
-use kestrel_trie::{Builder, Hash, Node, NodeId, Position, Side, Splicer, View};
+use kestrel_trie::{Builder, Hash, Node, NodeId, Position, Side, Splicer, View, threads_for};
 
 use crate::cache::Held;
 use crate::error::Result;
-use crate::page::{BUCKET, FANOUT, LEVELS, Link, Page, Share, at_slot, fits_bucket, slot};
+use crate::page::{BUCKET, FANOUT, LEVELS, Link, Page, at_slot, fits_bucket, slot};
 use crate::pages::{Access, Draft, STRIDE};
 
 /// A branch on the touched paths, where a page starts.
@@ -22,12 +22,14 @@ pub(crate) struct Change<'a> {
 
 /// Adds the pages of the changed subtree to `draft`, and returns the link to it.
 pub(crate) fn patch(draft: &mut Draft<'_>, change: Change<'_>) -> Result<Link> {
-    Ok(Patch { draft, splicer: Splicer::default() }.pages(&[change])?[0])
+    let threads = threads_for(change.node.leaves().len());
+    Ok(Patch { draft, splicer: Splicer::default(), threads }.pages(&[change])?[0])
 }
 
 struct Patch<'d, 'p> {
     draft: &'d mut Draft<'p>,
     splicer: Splicer,
+    threads: usize,
 }
 
 enum Step {
@@ -56,10 +58,7 @@ impl Patch<'_, '_> {
             let old = change.old.and_then(|_| olds.next()?);
             steps.push(self.begin(change, old, &mut below)?);
         }
-        let mut links = Vec::with_capacity(below.len());
-        for stride in below.chunks(STRIDE) {
-            links.extend(self.pages(stride)?);
-        }
+        let links = self.divide(&below)?;
         let mut below = below.iter().zip(links);
         let finish = |step| match step {
             Step::Written(link) => link,
@@ -74,6 +73,20 @@ impl Patch<'_, '_> {
             }
         };
         Ok(steps.into_iter().map(finish).collect())
+    }
+
+    /// [`Self::pages`] for any number of changes.
+    fn divide(&mut self, changes: &[Change<'_>]) -> Result<Vec<Link>> {
+        let links: Result<Vec<_>> = if self.threads > 1 && changes.len() > 1 {
+            let parts = changes.chunks(changes.len().div_ceil(self.threads));
+            let write = |draft: &mut Draft<'_>, part| {
+                Patch { draft, splicer: Splicer::default(), threads: 1 }.divide(part)
+            };
+            self.draft.side_by_side(parts, write).into_iter().collect()
+        } else {
+            changes.chunks(STRIDE).map(|stride| self.pages(stride)).collect()
+        };
+        Ok(links?.concat())
     }
 
     /// Writes a bucket, or starts an inner page and adds to `below` the changes that hang from it.
@@ -93,13 +106,13 @@ impl Patch<'_, '_> {
         }
         let old = match old.zip(key) {
             Some((Held::Bucket(bytes), key)) => {
-                if let Some((new, ..=BUCKET)) = self.splicer.splice(node, position.depth(), &bytes)
+                let splicer = &mut self.splicer;
+                splicer.clear();
+                if splicer.push_over(node, position.depth(), &bytes).is_some()
+                    && splicer.leaves() <= BUCKET
                 {
-                    return Ok(Step::Written(self.draft.put_bucket(
-                        &change.id(),
-                        new,
-                        Share::NONE,
-                    )));
+                    let link = self.draft.put_bucket(&change.id(), |out| splicer.encode_into(out));
+                    return Ok(Step::Written(link));
                 }
                 pages.verify(&key, &bytes).map(Into::into)
             }

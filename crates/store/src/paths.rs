@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use kestrel_trie::{Builder, Forest, Fragment, Key, MAX_NODES, Node, NodeId, Position, Side};
-use kestrel_trie::{Verifier, View};
+use kestrel_trie::{Verifier, View, side_by_side, threads_for};
 
 use crate::cache::Held;
 use crate::cursor::{Cursor, Origin};
@@ -28,6 +28,17 @@ pub(crate) fn prove(
     newer: Node<'_>,
     keys: &[Key],
 ) -> Result<Fragment> {
+    let threads = threads_for(keys.len());
+    if threads == 1 {
+        return walk(pages, stored, newer, keys);
+    }
+    let runs = keys.chunks(keys.len().div_ceil(threads));
+    let parts = side_by_side(runs, |keys| walk(pages, stored, newer, keys));
+    let parts = parts.into_iter().collect::<Result<Vec<_>>>()?;
+    Ok(parts[0].merge(&parts[1..]))
+}
+
+fn walk(pages: &Pages, stored: &Root, newer: Node<'_>, keys: &[Key]) -> Result<Fragment> {
     let builder = Builder::with_capacity(Position::ROOT, NODES_A_KEY * keys.len(), keys.len());
     let wanted = stored.link().map(|link| ((stored.id(), link), keys)).into_iter().collect();
     let mut walk = Walk { pages, builder, levels: vec![Level { wanted, ready: VecDeque::new() }] };

@@ -3,6 +3,7 @@
 
 use kestrel_trie::NodeId;
 
+use crate::cache::Held;
 use crate::error::Result;
 use crate::log::{PageKey, Stamp};
 use crate::page::{Link, Page, slot};
@@ -20,38 +21,43 @@ pub(crate) fn relocate(
     link: Link,
     horizon: Stamp,
 ) -> Result<Option<Link>> {
-    let key = link.key(id);
-    let page = match draft.pages.cached(&key) {
-        Some(page) => page,
-        None => {
-            let Some(bytes) = draft.pages.read(&key)? else { return Ok(None) };
-            // Its checksum held, and whoever uses the copy will hash it.
-            if link.is_bucket(&bytes) {
-                return Ok(Some(draft.put_bucket(&id, &bytes, link.missing)));
-            }
-            let Some(page) = draft.pages.verify(&key, &bytes) else { return Ok(None) };
-            page.into()
+    Ok(relocate_all(draft, &[(id, link)], horizon)?[0])
+}
+
+fn relocate_all(
+    draft: &mut Draft<'_>,
+    subtrees: &[(NodeId, Link)],
+    horizon: Stamp,
+) -> Result<Vec<Option<Link>>> {
+    let found = draft.pages.get_many(subtrees, Access::Once)?;
+    let relocate = |(held, (id, link)): (_, &(NodeId, Link))| match held {
+        // Its checksum held, and whoever uses the copy will hash it.
+        Some(Held::Bucket(bytes)) => {
+            Ok(Some(draft.put_bucket(id, |out| out.extend_from_slice(&bytes))))
         }
+        Some(Held::Page(page)) => relocate_page(draft, &page, *link, horizon).map(Some),
+        None => Ok(None),
     };
+    found.into_iter().zip(subtrees).map(relocate).collect()
+}
+
+fn relocate_page(draft: &mut Draft<'_>, page: &Page, link: Link, horizon: Stamp) -> Result<Link> {
     let (mut children, mut links) = (page.children(), page.links.to_vec());
-    let whole = link.bytes <= UNIT_BYTES;
-    if !whole {
+    if link.bytes <= UNIT_BYTES {
+        for ((child, _), link) in children.iter().zip(relocate_all(draft, &children, horizon)?) {
+            links[slot(child.position)] = link;
+        }
+    } else {
         children.retain(|(_, link)| link.oldest < horizon);
         children.sort_by_key(|(_, link)| link.oldest);
-    }
-    // Two children tell whether the disk will have to be read, and then all are asked for at once.
-    let keys: Vec<PageKey> = children.iter().map(|(child, link)| link.key(*child)).collect();
-    let (sample, rest) = keys.split_at(keys.len().min(2));
-    if whole && draft.pages.log.prefetch(sample)? {
-        draft.pages.log.prefetch(rest)?;
-    }
-    for (child, link) in children {
-        if whole || draft.size() < SLICE_BYTES {
-            links[slot(child.position)] = relocate(draft, child, link, horizon)?;
+        for (child, link) in children {
+            if draft.size() < SLICE_BYTES {
+                links[slot(child.position)] = relocate(draft, child, link, horizon)?;
+            }
         }
     }
-    draft.replace(&key);
-    Ok(Some(draft.put(Page::new(page.fragment.clone(), &links), Access::Again)))
+    draft.replace(&link.key(page.fragment.id()));
+    Ok(draft.put(Page::new(page.fragment.clone(), &links), Access::Again))
 }
 
 /// Leaves no link to any of `damaged`. One of which the cache has a good copy is written again.

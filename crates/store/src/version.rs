@@ -3,11 +3,12 @@
 use std::fmt;
 use std::sync::Arc;
 
-use kestrel_trie::{Fragment, Hash, Hole, Key, Lookup, Position, Update};
+use kestrel_trie::{Fragment, Hash, Hole, Key, Lookup, NodeId, Position, Update};
 use parking_lot::Mutex;
 
 use crate::cursor::{Cursor, Cursors, Origin};
 use crate::error::Result;
+use crate::export::export;
 use crate::pages::Pages;
 use crate::read::{Limit, Want, cut};
 use crate::root::Root;
@@ -107,6 +108,15 @@ impl Version {
             return Ok(filler.complete(held?, position, want)?);
         }
         held
+    }
+
+    /// The encoding of the subtree `id` within [`Limit::Leaves`], several times as fast as by
+    /// [`Version::subtree`]. `None` unless this version is final, has that node, and holds that much.
+    ///
+    /// Only checksums vouch for these bytes. They are for a peer, who will hash them.
+    pub fn export(&self, id: NodeId, most_leaves: usize) -> Result<Option<Vec<u8>>> {
+        let Base::Stored(root) = self.base() else { return Ok(None) };
+        export(&self.0.pages, &root, id, most_leaves)
     }
 
     /// The nearest stored root, and at least the paths of `keys` as far as memory has them. What a

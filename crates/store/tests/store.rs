@@ -158,6 +158,40 @@ fn any_node_of_a_kept_version_is_found_by_position_and_hash() {
 }
 
 #[test]
+fn an_export_is_the_subtree_or_nothing() {
+    let store = loaded(20_000);
+    let head = commit(&store, 100);
+    for depth in 0..14 {
+        let position = Position::of(&leaf(0, 0).key, depth);
+        let subtree = head.subtree(position, ALL).unwrap().unwrap();
+        assert_eq!(head.export(subtree.id(), usize::MAX).unwrap(), Some(subtree.encode()));
+        assert_eq!(head.export(NodeId { position, hash: Hash([9; 32]) }, 100).unwrap(), None);
+    }
+    let joiner = blank();
+    let id = NodeId::root(joiner.jump(1, head.root()).unwrap().root());
+    joiner.import(&[head.prove(&[leaf(0, 0).key]).unwrap()]).unwrap();
+    assert_eq!(joiner.head().unwrap().export(id, usize::MAX).unwrap(), None);
+}
+
+#[test]
+fn a_block_large_enough_for_several_cores_is_stored_whole() {
+    let (full, joiner) = (loaded(40_000), blank());
+    let mut truth = Fragment::from_leaves(Position::ROOT, &genesis(40_000)).unwrap();
+    joiner.jump(0, truth.hash()).unwrap();
+    for _ in 0..2 {
+        let parent = full.head().unwrap();
+        let changes = changes(&parent, 17_000);
+        let keys: Vec<_> = changes.iter().map(|leaf| leaf.key).collect();
+        assert_eq!(parent.prove(&keys).ok(), truth.prove(Position::ROOT, &keys));
+        truth = truth.update(&changes).unwrap().into_parts().1;
+        commit(&full, 17_000);
+        assert_eq!(execute(&joiner, &parent, 17_000).holes(&keys).unwrap(), []);
+    }
+    assert_eq!(full.head().unwrap().subtree(Position::ROOT, ALL).unwrap(), Some(truth));
+    assert!(full.check().unwrap().is_sound() && joiner.check().unwrap().is_sound());
+}
+
+#[test]
 fn upkeep_follows_the_change_and_the_disk_levels_off() {
     let store = loaded(300_000);
     let (size, mut peak) = (store.stats().head_bytes, 0);

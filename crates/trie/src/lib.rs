@@ -28,6 +28,7 @@
 
 mod builder;
 mod codec;
+mod cores;
 mod decode;
 mod fragment;
 mod hash;
@@ -43,6 +44,7 @@ mod waves;
 
 pub use builder::Builder;
 pub use codec::{MAX_NODES, VerifyError};
+pub use cores::{side_by_side, threads_for};
 pub use fragment::{Fragment, Node, OutsidePosition, View};
 pub use hash::Hash;
 pub use leaf::{Key, Leaf, Value};

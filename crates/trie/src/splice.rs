@@ -1,15 +1,14 @@
-//! Encoding an updated subtree from its old bytes and the touched paths, with no hashing.
+//! Making an encoding from other encodings and from nodes, with no hashing.
 //!
-//! The result is only bytes. If the old ones were wrong, it fails to verify, as they would have.
+//! The result is only bytes. If some that went in were wrong, it fails to verify, as they would have.
 
-use crate::codec::{BRANCH, EMPTY, LEAF, encode_leaf, measure, shift, tag};
-use crate::{MAX_NODES, Node, Position, View};
+use crate::codec::{BRANCH, EMPTY, LEAF, STUB, encode_leaf, measure, shift, tag};
+use crate::{Hash, MAX_NODES, Node, Position, View};
 
-/// Makes such encodings, one at a time, in memory that it uses again.
+/// An encoding in the making. Nodes are pushed in pre-order: a branch, and then its two sides.
 #[derive(Default)]
 pub struct Splicer {
-    /// The tags, and in the end the body after them.
-    out: Vec<u8>,
+    tags: Vec<u8>,
     body: Vec<u8>,
     nodes: usize,
     leaves: usize,
@@ -23,22 +22,83 @@ struct Old<'a> {
 }
 
 impl Splicer {
-    /// The encoding of `node`, which is at `depth`, with each stub replaced by what `old` has in
-    /// its place; and how many leaves that holds.
-    ///
-    /// `old` is the encoding, without stubs, of the subtree that an update made `node` from.
-    /// `None` if it cannot be that.
-    pub fn splice(&mut self, node: Node<'_>, depth: usize, old: &[u8]) -> Option<(&[u8], usize)> {
-        let (nodes, _) = measure(old, MAX_NODES).ok()?;
-        let (tags, body) = old.split_at(nodes.div_ceil(4));
-        self.out.clear();
-        self.out.resize((nodes + node.node_count()).div_ceil(4), 0);
+    /// Starts again, in the same memory.
+    pub fn clear(&mut self) {
+        self.tags.clear();
         self.body.clear();
         (self.nodes, self.leaves) = (0, 0);
-        self.over(node, depth, &mut Old { tags, next: 0, body })?;
-        self.out.truncate(self.nodes.div_ceil(4));
-        self.out.extend_from_slice(&self.body);
-        Some((&self.out, self.leaves))
+    }
+
+    /// How many leaves have been pushed.
+    pub fn leaves(&self) -> usize {
+        self.leaves
+    }
+
+    /// Appends the encoding.
+    pub fn encode_into(&self, out: &mut Vec<u8>) {
+        out.reserve(self.tags.len() + self.body.len());
+        out.extend_from_slice(&self.tags);
+        out.extend_from_slice(&self.body);
+    }
+
+    /// Pushes a branch, whose sides come next.
+    pub fn push_branch(&mut self) {
+        self.tag(BRANCH);
+    }
+
+    /// Pushes a stub, or the empty subtree for [`Hash::EMPTY`].
+    pub fn push_hash(&mut self, hash: Hash) {
+        if hash == Hash::EMPTY {
+            return self.tag(EMPTY);
+        }
+        self.tag(STUB);
+        self.body.extend_from_slice(&hash.0);
+    }
+
+    /// Pushes all that `node`, which is at `depth`, reveals.
+    pub fn push(&mut self, node: Node<'_>, depth: usize) {
+        match node.view() {
+            View::Branch(left, right) => {
+                self.tag(BRANCH);
+                self.push(left, depth + 1);
+                self.push(right, depth + 1);
+            }
+            View::Leaf(leaf) => {
+                self.tag(LEAF);
+                encode_leaf(leaf, depth, &mut self.body);
+            }
+            View::Empty | View::Stub => self.push_hash(node.hash()),
+        }
+    }
+
+    /// Pushes the fragment that has these bytes. `None` if it is plain that none has.
+    pub fn push_encoded(&mut self, bytes: &[u8]) -> Option<()> {
+        let (nodes, leaves) = measure(bytes, MAX_NODES).ok()?;
+        let (tags, body) = bytes.split_at(nodes.div_ceil(4));
+        match (2 * (self.nodes % 4), self.tags.pop_if(|_| !self.nodes.is_multiple_of(4))) {
+            (used, Some(mut open)) => {
+                for byte in tags {
+                    self.tags.push(open | byte >> used);
+                    open = byte << (8 - used);
+                }
+                self.tags.push(open);
+            }
+            (_, None) => self.tags.extend_from_slice(tags),
+        }
+        (self.nodes, self.leaves) = (self.nodes + nodes, self.leaves + leaves);
+        self.tags.truncate(self.nodes.div_ceil(4));
+        self.body.extend_from_slice(body);
+        Some(())
+    }
+
+    /// Pushes `node`, which is at `depth`, with each stub replaced by what `old` has in its place.
+    ///
+    /// `old` is the encoding, without stubs, of the subtree that an update made `node` from.
+    /// `None` if it cannot be that, and then nothing sensible has been pushed.
+    pub fn push_over(&mut self, node: Node<'_>, depth: usize, old: &[u8]) -> Option<()> {
+        let (nodes, _) = measure(old, MAX_NODES).ok()?;
+        let (tags, body) = old.split_at(nodes.div_ceil(4));
+        self.over(node, depth, &mut Old { tags, next: 0, body })
     }
 
     fn over(&mut self, node: Node<'_>, depth: usize, old: &mut Old<'_>) -> Option<()> {
@@ -52,29 +112,17 @@ impl Splicer {
             self.over(right, depth + 1, old)?;
         } else {
             old.pass(depth, &mut |_| {})?;
-            self.whole(node, depth);
+            self.push(node, depth);
         }
         Some(())
     }
 
-    fn whole(&mut self, node: Node<'_>, depth: usize) {
-        match node.view() {
-            View::Branch(left, right) => {
-                self.tag(BRANCH);
-                self.whole(left, depth + 1);
-                self.whole(right, depth + 1);
-            }
-            View::Leaf(leaf) => {
-                self.tag(LEAF);
-                encode_leaf(leaf, depth, &mut self.body);
-            }
-            View::Empty | View::Stub => self.tag(EMPTY),
-        }
-    }
-
     #[inline]
     fn tag(&mut self, tag: u8) {
-        self.out[self.nodes / 4] |= tag << shift(self.nodes);
+        match self.tags.get_mut(self.nodes / 4) {
+            Some(open) => *open |= tag << shift(self.nodes),
+            None => self.tags.push(tag << shift(0)),
+        }
         self.nodes += 1;
         self.leaves += usize::from(tag == LEAF);
     }

@@ -4,10 +4,7 @@ use std::thread;
 
 use crate::leaf::{in_key_order, split};
 use crate::waves::{Wave, Waves};
-use crate::{Fragment, Holes, Leaf, Node, NodeId, Position, Side, View};
-
-/// Fewer changes are not worth a thread, whose result must be copied once more.
-const CHANGES_A_THREAD: usize = 4000;
+use crate::{Fragment, Holes, Leaf, Node, NodeId, Position, Side, View, threads_for};
 
 /// A fragment, and what some changes made of it.
 ///
@@ -31,10 +28,7 @@ impl Fragment {
         let changes = in_key_order(changes);
         let inside = self.position.select(&changes).len();
         assert_eq!(inside, changes.len(), "a change is outside the fragment");
-        let threads = match changes.len() / CHANGES_A_THREAD {
-            0 | 1 => 1,
-            most => most.min(thread::available_parallelism().map_or(1, usize::from)),
-        };
+        let threads = threads_for(changes.len());
         match updated(self.root(), self.position, &changes, threads) {
             Some(after) => Ok(Update { after, before: self }),
             None => Err(Holes(self.holes_of(&changes))),

@@ -8,7 +8,9 @@ use std::convert::Infallible;
 use std::num::NonZeroUsize;
 
 use kestrel_trie::stream::{self, BuildError, Packing};
-use kestrel_trie::{Fragment, Hash, Key, Leaf, Lookup, NodeId, Position, Value, Verifier, View};
+use kestrel_trie::{
+    Fragment, Hash, Key, Leaf, Lookup, NodeId, Position, Splicer, Value, Verifier, View,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use reference::Map;
@@ -78,6 +80,23 @@ fn a_trie_too_large_to_be_hashed_at_once_has_the_same_root() {
 }
 
 proptest! {
+    #[test]
+    fn touched_paths_over_old_bytes_are_the_new_bytes(
+        all in leaves(80), changes in leaves(10), read in vec(key(), 0..4), junk in vec(any::<u8>(), 0..60),
+    ) {
+        let (full, _) = both(&all);
+        let touched = full.prove(Position::ROOT, &[keys_of(&changes), read].concat()).unwrap();
+        let after = touched.update(&changes).unwrap().into_parts().1;
+        let (mut splicer, mut bytes) = (Splicer::default(), Vec::new());
+        splicer.push_over(after.root(), 0, &junk);
+        splicer.push_encoded(&junk);
+        splicer.clear();
+        prop_assert!(splicer.push_over(after.root(), 0, &full.encode()).is_some());
+        splicer.encode_into(&mut bytes);
+        let whole = full.update(&changes).unwrap().into_parts().1;
+        prop_assert_eq!((bytes, splicer.leaves()), (whole.encode(), whole.leaves().len()));
+    }
+
     #[test]
     fn verifying_together_judges_each_as_if_alone(
         all in leaves(150), asked in vec((key(), 0..6usize, proptest::option::of(any::<usize>())), 0..40),

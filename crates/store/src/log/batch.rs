@@ -13,7 +13,7 @@
 
 use std::io;
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use kestrel_trie::NodeId;
 use prefetch_index::prefetch_index;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -104,6 +104,19 @@ impl Batch {
         page.len()
     }
 
+    /// An empty batch with the same stamp, for another thread to fill.
+    pub fn part(&self) -> Self {
+        Self::new(self.stamp, Vec::new())
+    }
+
+    /// Adds the pages of a part.
+    pub fn absorb(&mut self, part: Self) {
+        let shift = (self.bytes.len() - HEADER) as u32;
+        self.bytes.extend_from_slice(&part.bytes[HEADER..]);
+        let moved = |entry: Entry| Entry { offset: entry.offset + shift, ..entry };
+        self.entries.extend(part.entries.into_iter().map(moved));
+    }
+
     /// Returns the bytes to write, their checksum, and their table.
     pub(super) fn seal(self, note: &[u8], previous: u64) -> (Vec<u8>, u64, Table) {
         let Self { mut bytes, mut entries, .. } = self;
@@ -157,17 +170,18 @@ impl Table {
     }
 
     /// Looks a page up in the batch at `start`. `None` if it is not there or not intact.
-    pub fn find(&self, file: &dyn File, start: u64, key: &PageKey) -> io::Result<Option<Vec<u8>>> {
+    pub fn find(&self, file: &dyn File, start: u64, key: &PageKey) -> io::Result<Option<Bytes>> {
         self.find_with(&|offset, buffer| file.read(start + offset, buffer), key)
     }
 
     /// The same with another way to read, from the start of the batch.
-    pub fn find_with(&self, read: &impl Read, key: &PageKey) -> io::Result<Option<Vec<u8>>> {
+    pub fn find_with(&self, read: &impl Read, key: &PageKey) -> io::Result<Option<Bytes>> {
         self.search(read, key, |offset, length| {
             let mut page = vec![0; length];
             let intact = read(offset, &mut page)?
                 && page[..CHECKSUM] == page_checksum(&key.id, &page[CHECKSUM..]);
-            page.drain(..CHECKSUM);
+            let mut page = Bytes::from(page);
+            page.advance(CHECKSUM);
             Ok(intact.then_some(page))
         })
     }

@@ -19,6 +19,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use bytes::Bytes;
 use kestrel_trie::NodeId;
 use parking_lot::{Mutex, RwLock};
 
@@ -131,14 +132,14 @@ impl Log {
     }
 
     /// `None` if the page is lost or fails its checksum.
-    pub fn get(&self, key: &PageKey) -> io::Result<Option<Vec<u8>>> {
+    pub fn get(&self, key: &PageKey) -> io::Result<Option<Bytes>> {
         let Some((file, start)) = self.segments.locate(key.stamp) else { return Ok(None) };
         self.table(&*file, start, key.stamp)?
             .map_or(Ok(None), |table| table.find(&*file, start, key))
     }
 
     /// [`Self::get`] for each key. Those that must come from the disk are asked for together.
-    pub fn get_many(&self, keys: &[PageKey]) -> io::Result<Vec<Option<Vec<u8>>>> {
+    pub fn get_many(&self, keys: &[PageKey]) -> io::Result<Vec<Option<Bytes>>> {
         let tables: Vec<_> = {
             let tables = self.tables.read();
             keys.iter()
@@ -189,7 +190,7 @@ impl Log {
     }
 
     /// The same as a restarted store would find it, without any table that is in memory.
-    pub fn get_afresh(&self, key: &PageKey) -> io::Result<Option<Vec<u8>>> {
+    pub fn get_afresh(&self, key: &PageKey) -> io::Result<Option<Bytes>> {
         let Some((file, start)) = self.segments.locate(key.stamp) else { return Ok(None) };
         Table::open(&*file, start)?.map_or(Ok(None), |table| table.find(&*file, start, key))
     }

@@ -20,6 +20,8 @@ use crate::root::Root;
 const PACE_PERCENT: i64 = 50;
 /// Nothing is moved while the head spreads over less than this percentage of its size.
 const EASY_PERCENT: u64 = 125;
+/// The same while it has holes, and its node has better things to do.
+const FILLING_PERCENT: u64 = 250;
 /// Past this, pages are moved whatever the pace.
 const URGENT_PERCENT: u64 = 400;
 /// Blocks between checkpoints. They are durable elsewhere, and replayed after a power cut.
@@ -127,12 +129,17 @@ impl Store {
         let Some(mut note) = self.note() else { return Ok(false) };
         let (tail, live) =
             (self.0.pages.log.tail().stamp, note.roots().map(Root::bytes).sum::<u64>());
-        let reach = |percent| tail.before(live * percent / 100 + self.0.config.segment_bytes);
+        // A joiner's head is small beside the kept versions, which hold their part of the log anyway.
+        let (easy, least) = match note.head.is_complete() {
+            true => (EASY_PERCENT, 0),
+            false => (FILLING_PERCENT, self.window_bytes(tail)),
+        };
+        let segment = self.0.config.segment_bytes;
+        let reach = |percent: u64| tail.before((live * percent / 100).max(least) + segment);
         let roots = std::iter::once(&mut note.head).chain(&mut note.salvage);
         let linked = roots.filter_map(|root| Some((root.link()?, root)));
         let oldest = linked.min_by_key(|(link, _)| link.oldest);
-        let Some((link, root)) = oldest.filter(|(link, _)| link.oldest < reach(EASY_PERCENT))
-        else {
+        let Some((link, root)) = oldest.filter(|(link, _)| link.oldest < reach(easy)) else {
             writer.credit = 0;
             return Ok(false);
         };
@@ -140,13 +147,18 @@ impl Store {
             return Ok(false);
         }
         let mut draft = self.0.pages.draft();
-        *root =
-            Root::new(root.id().hash, relocate(&mut draft, root.id(), link, reach(EASY_PERCENT))?);
+        *root = Root::new(root.id().hash, relocate(&mut draft, root.id(), link, reach(easy))?);
         let moved = draft.size();
         self.commit(writer, draft, note, None)?;
         writer.credit = (writer.credit - moved as i64).max(-(moved as i64));
         self.0.moved_bytes.fetch_add(moved as u64, Relaxed);
         Ok(true)
+    }
+
+    /// What was written since the oldest kept version.
+    fn window_bytes(&self, tail: Stamp) -> u64 {
+        let oldest = self.0.catalog.read().kept.iter().find_map(|(_, root)| root.link());
+        oldest.map_or(0, |link| tail.bytes_since(link.stamp))
     }
 
     /// Turns the damaged pages that readers met into holes, durably, so that the fill sees them.

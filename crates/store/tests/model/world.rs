@@ -332,6 +332,15 @@ impl World {
             let truth = owed.block.state.get(key).map_or(Lookup::Absent, |v| Lookup::Present(*v));
             assert!([truth, Lookup::Missing].contains(&proof.get(key)));
         }
+        let truth = owed.block.full.subtree(Position::of(&keys[0], keys[1].0[0] as usize % 14));
+        if let Some(truth) = truth {
+            let most = [30, usize::MAX][keys[2].0[0] as usize % 2];
+            if let Some(bytes) = version.export(truth.id(), most).unwrap() {
+                let sent = Fragment::verify(&bytes, truth.id()).unwrap();
+                assert!(truth.leaves().starts_with(sent.leaves()));
+                assert!(sent.leaves().len() >= most.min(truth.leaves().len()));
+            }
+        }
         if !self.rotten {
             assert_eq!(Some(&proof), held.prove(Position::ROOT, &keys).as_ref());
             assert_eq!(version.holes(&keys).unwrap(), proof.holes(&keys));

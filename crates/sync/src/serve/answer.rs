@@ -10,7 +10,7 @@ use crate::wire::{
 /// What a node asked for by hash comes with: as much as a 16-way node holds.
 const LEVELS_BY_HASH: usize = 4;
 /// The store may overshoot a limit by the rest of a page.
-const CHUNK: Limit = Limit::Leaves(MAX_LEAVES - 512);
+const CHUNK: usize = MAX_LEAVES - 512;
 const HEADER_BYTES: usize = 64;
 
 /// `version` is the one that the request names, or else why this node does not have that.
@@ -43,7 +43,15 @@ fn subtree(
     id: NodeId,
     shape: &Shape,
 ) -> Result<Body, Error> {
-    let limit = if let Shape::Levels(levels) = shape { Limit::Levels(*levels) } else { CHUNK };
+    if let (Ok(version), Shape::Leaves) = (&version, shape)
+        && let Some(bytes) = version.export(id, CHUNK)?
+    {
+        return Ok(Body::Fragments(bytes.into()));
+    }
+    let limit = match shape {
+        Shape::Levels(levels) => Limit::Levels(*levels),
+        _ => Limit::Leaves(CHUNK),
+    };
     let found = match &version {
         Ok(version) => version.subtree(id.position, limit)?,
         Err(_) => store.node(id, limit)?,

@@ -34,10 +34,8 @@ pub fn fill(source: &Version, joiner: &Store, accounts: u32) -> anyhow::Result<F
 
     let mut fill = Fill::default();
     for id in chunks {
-        let (bytes, serve) = timed(|| {
-            let chunk = source.subtree(id.position, Limit::Leaves(usize::MAX))?;
-            Ok(chunk.context("the source lacks a subtree")?.encode())
-        })?;
+        let (bytes, serve) =
+            timed(|| source.export(id, usize::MAX)?.context("the source lacks a subtree"))?;
         let (leaves, import) = timed(|| {
             let chunk = Fragment::verify(&bytes, id)?;
             joiner.import(&[&chunk])?;

@@ -1,0 +1,33 @@
+//! Sharing the work on a large block between cores. A small one never leaves its thread.
+
+use std::thread;
+
+/// Fewer keys are not worth a thread, whose result must be copied once more.
+const KEYS_A_THREAD: usize = 4000;
+
+/// How many threads should share the work on so many keys.
+pub fn threads_for(keys: usize) -> usize {
+    match keys / KEYS_A_THREAD {
+        0 | 1 => 1,
+        most => most.min(thread::available_parallelism().map_or(1, usize::from)),
+    }
+}
+
+/// What `work` makes of each part, in order. The first stays on this thread, and so does any for
+/// which no thread can be had.
+pub fn side_by_side<P: Copy + Send, T: Send>(
+    parts: impl IntoIterator<Item = P>,
+    work: impl Fn(P) -> T + Sync,
+) -> Vec<T> {
+    let (mut parts, work) = (parts.into_iter(), &work);
+    let first = parts.next();
+    thread::scope(|scope| {
+        let start = |part| (part, thread::Builder::new().spawn_scoped(scope, move || work(part)));
+        let helpers: Vec<_> = parts.map(start).collect();
+        let rest = helpers.into_iter().map(|(part, helper)| match helper {
+            Ok(helper) => helper.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+            Err(_) => work(part),
+        });
+        first.map(work).into_iter().chain(rest).collect()
+    })
+}
