@@ -1,9 +1,12 @@
 //! The authenticated, encrypted connections between validators, one to each.
 //!
 //! Only the current set, and validators about to enter it, are let in. A message to a peer that is
-//! not connected is lost. A peer that exceeds a channel's rate is paused.
+//! not connected is lost. A peer that exceeds a channel's rate, or its rate in bytes, is paused.
 
+mod backlog;
 mod dialing;
+mod gate;
+mod lobby;
 mod members;
 mod port;
 mod sorter;
@@ -35,6 +38,8 @@ pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 const PING: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Handshakes at once: every validator may start at the same moment.
+const LOBBY: usize = MAX_VALIDATORS;
 /// How far apart two validators' clocks may be.
 pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_hours(1);
 /// A whole block with its certificate and framing.
@@ -70,7 +75,10 @@ pub(crate) fn start(
     // Every validator may be behind one address.
     let handshakes = Quota::per_second(NZU32!(2048));
     let config = lookup::Config {
-        handshake: Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
+        handshake: gate::Gate::new(
+            Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
+            LOBBY,
+        ),
         namespace: [engine::namespace(genesis.chain_id()).as_slice(), b"_MESH"].concat(),
         listen,
         allow_private_ips: true,
@@ -86,7 +94,8 @@ pub(crate) fn start(
         // `dialing` sets the real pace. These only say how soon the transport follows it.
         peer_connection_cooldown: Duration::from_millis(40),
         dial_frequency: Duration::from_micros(100),
-        max_concurrent_handshakes: NZU32!(1024),
+        // Never reached, since the gate makes room.
+        max_concurrent_handshakes: NZU32!(4 * LOBBY as u32),
         allowed_handshake_rate_per_ip: handshakes,
         allowed_handshake_rate_per_subnet: handshakes,
         ping_frequency: PING,
@@ -103,7 +112,8 @@ pub(crate) fn start(
     let certificates = register(1, NZU32!(1000), NZU32!(8));
     let certificate_requests = register(2, NZU32!(100), NZU32!(4));
     let pieces = register(3, NZU32!(100), NZU32!(8));
-    let block_requests = register(4, NZU32!(50), NZU32!(4));
+    let (block_replies, block_requests) = register(4, NZU32!(50), NZU32!(4));
+    let block_requests = (block_replies.bounded(), block_requests);
     let probes = register(5, NZU32!(200), NZU32!(4));
 
     let running = network.start();

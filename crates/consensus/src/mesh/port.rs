@@ -15,7 +15,11 @@ use commonware_p2p::{
 };
 use commonware_runtime::{IoBuf, IoBufs, tokio::Context};
 
+use super::backlog::Backlogs;
 use crate::handle::Status;
+
+/// More than the four blocks that a validator asks for at once, unless they are very full.
+const REPLIES_A_PEER: usize = 2 * super::MAX_MESSAGE;
 
 type RawSender = lookup::Sender<PublicKey, Context>;
 
@@ -23,12 +27,14 @@ type RawSender = lookup::Sender<PublicKey, Context>;
 pub(crate) struct Outlet {
     sender: RawSender,
     epoch: Option<Epoch>,
+    backlogs: Option<Arc<Backlogs>>,
     status: Arc<Status>,
 }
 
 pub(crate) struct Checked<'a> {
     sender: <RawSender as LimitedSender>::Checked<'a>,
     epoch: Option<Epoch>,
+    backlogs: Option<&'a Backlogs>,
     status: &'a Status,
 }
 
@@ -42,11 +48,16 @@ pub(super) fn ends(
     (sender, receiver): (RawSender, lookup::Receiver<PublicKey>),
     status: &Arc<Status>,
 ) -> (Outlet, Inlet) {
-    let outlet = Outlet { sender, epoch: None, status: status.clone() };
+    let outlet = Outlet { sender, epoch: None, backlogs: None, status: status.clone() };
     (outlet, Inlet { receiver, status: status.clone() })
 }
 
 impl Outlet {
+    /// An outlet for long replies, which holds only so many for a peer that does not read them.
+    pub(super) fn bounded(self) -> Self {
+        Self { backlogs: Some(Arc::default()), ..self }
+    }
+
     /// An outlet that puts `epoch` before each message, for the peer's [`Sorter`](super::Sorter).
     pub fn in_epoch(&self, epoch: Epoch) -> Self {
         Self { epoch: Some(epoch), ..self.clone() }
@@ -59,7 +70,12 @@ impl LimitedSender for Outlet {
 
     fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<Checked<'_>, SystemTime> {
         let sender = self.sender.check(recipients)?;
-        Ok(Checked { sender, epoch: self.epoch, status: &self.status })
+        Ok(Checked {
+            sender,
+            epoch: self.epoch,
+            backlogs: self.backlogs.as_deref(),
+            status: &self.status,
+        })
     }
 }
 
@@ -74,6 +90,14 @@ impl CheckedSender for Checked<'_> {
         let mut message = message.into();
         if let Some(epoch) = self.epoch {
             message.prepend(epoch.encode().into());
+        }
+        if let Some(backlogs) = self.backlogs
+            && let [peer] = &self.recipients()[..]
+        {
+            let Some(charged) = backlogs.of(peer).charge(message, REPLIES_A_PEER) else {
+                return Unreliable::Rejected;
+            };
+            message = charged;
         }
         self.status.bytes_sent.fetch_add((message.len() * self.recipients().len()) as u64, Relaxed);
         self.sender.send(message, priority)

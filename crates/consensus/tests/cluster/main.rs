@@ -303,3 +303,29 @@ async fn old_blocks_and_epochs_leave_the_disk() {
     let late = files(&network.directory(0));
     assert!(late < early * 3 / 2, "from {early} files to {late}");
 }
+
+#[tokio::test]
+async fn one_key_in_two_places_proposes_two_blocks_in_a_view_and_forks_nothing() {
+    let mut network = Network::new(4, 1, 1000);
+    // The highest key, which gives up dialing soonest and so leaves node 3's peers to node 3.
+    let mut order = [0, 1, 2, 3];
+    order.sort_by_key(|&node| kestrel_ledger::testing::node_key(node).mesh_key().0);
+    let [kept, moved, late, split] = order;
+    network.make_twin(4, split);
+    network.start([kept, moved, 4]);
+    network.all_vote([4]).await;
+
+    // A peer takes one connection for a key, so each of the two now has an audience of its own.
+    network.kill([moved]).await;
+    sleep(Duration::from_secs(4)).await;
+    network.start([split, moved, late]);
+    let equivocations = |log: &Log| {
+        let own = log.votes.iter().filter(|((node, .., is_first), _)| *node == 4 && *is_first);
+        own.filter(|&(&(_, epoch, view, _), block)| {
+            log.votes.get(&(split, epoch, view, true)).is_some_and(|other| other != block)
+        })
+        .count()
+    };
+    network.until("two proposals in one view, five times", |log| equivocations(log) >= 5).await;
+    network.all_vote([kept, moved, late]).await;
+}

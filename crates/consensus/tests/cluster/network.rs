@@ -38,6 +38,8 @@ pub struct Network {
 
 struct Node {
     address: SocketAddr,
+    /// The node whose key this one has.
+    twin_of: Option<usize>,
     behaviour: Arc<Behaviour>,
     tip: watch::Sender<Option<Tip>>,
     running: Option<(Handle, JoinHandle<()>)>,
@@ -96,7 +98,7 @@ impl Network {
             };
             let handle = kestrel_consensus::spawn(
                 config,
-                node_key(index),
+                node_key(node.twin_of.unwrap_or(index)),
                 genesis,
                 node.tip.subscribe(),
                 application,
@@ -106,6 +108,11 @@ impl Network {
                 tokio::spawn(follow(record, behaviour, node.tip.clone(), self.block_time));
             node.running = Some((handle.expect("consensus starts"), follower));
         }
+    }
+
+    /// Gives a spare node the key of a validator. Nobody dials it, but it dials the others.
+    pub fn make_twin(&mut self, node: usize, of: usize) {
+        self.nodes[node].twin_of = Some(of);
     }
 
     /// Starts a node that is sure, whatever the chain says, that it is about to be a validator.
@@ -206,7 +213,13 @@ impl Node {
         let own = TcpListener::bind((own, 0));
         let listener = own.or_else(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
         let address = listener.and_then(|listener| listener.local_addr()).expect("a free port");
-        Self { address, behaviour: Arc::default(), tip: watch::Sender::new(None), running: None }
+        Self {
+            address,
+            twin_of: None,
+            behaviour: Arc::default(),
+            tip: watch::Sender::new(None),
+            running: None,
+        }
     }
 
     fn end(&mut self) -> Option<(Handle, JoinHandle<()>)> {

@@ -1,0 +1,104 @@
+//! Bounds in bytes what is held from each validator and for each.
+//!
+//! The transport's queues count messages, and a message may be as long as a block. So each long
+//! one carries its own charge, which is given back when its last byte is dropped, in whatever queue
+//! or cache that is. One that would take a peer past its share is lost, as from a full queue.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_runtime::{IoBuf, IoBufs};
+use parking_lot::Mutex;
+
+/// Messages up to this long are bounded well enough by their number. Votes are, so they never
+/// suffer for a peer's blocks.
+pub(super) const SHORT: usize = 1024;
+/// Split evenly among the peers, since the fewer they are, the more of a block each carries.
+const TOTAL: usize = 256 << 20;
+const LEAST_SHARE: usize = 2 * super::MAX_MESSAGE;
+
+/// One direction's backlogs.
+#[derive(Default)]
+pub(super) struct Backlogs(Mutex<HashMap<PublicKey, Backlog>>);
+
+/// A peer's bytes. It outlives the peer's connection for as long as any are held.
+#[derive(Clone, Default)]
+pub(super) struct Backlog(Arc<AtomicUsize>);
+
+struct Charged {
+    message: IoBuf,
+    backlog: Backlog,
+}
+
+impl Backlogs {
+    pub fn of(&self, peer: &PublicKey) -> Backlog {
+        let mut backlogs = self.0.lock();
+        if !backlogs.contains_key(peer) {
+            backlogs.retain(|_, backlog| Arc::strong_count(&backlog.0) > 1);
+        }
+        backlogs.entry(peer.clone()).or_default().clone()
+    }
+
+    /// What each peer may have held.
+    pub fn share(&self) -> usize {
+        LEAST_SHARE.max(TOTAL / self.0.lock().len().max(1))
+    }
+}
+
+impl Backlog {
+    /// The same message, charged until it is dropped, unless that would be more than `share`.
+    pub fn charge(&self, message: IoBufs, share: usize) -> Option<IoBufs> {
+        let length = message.len();
+        if length <= SHORT {
+            return Some(message);
+        }
+        let within = |held: usize| Some(held + length).filter(|held| *held <= share);
+        self.0.fetch_update(Relaxed, Relaxed, within).ok()?;
+        Some(
+            Bytes::from_owner(Charged { message: message.coalesce(), backlog: self.clone() })
+                .into(),
+        )
+    }
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        self.message.as_ref()
+    }
+}
+
+impl Drop for Charged {
+    fn drop(&mut self) {
+        self.backlog.0.fetch_sub(self.message.len(), Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::testing::node_key;
+
+    use super::*;
+
+    #[test]
+    fn a_peer_has_its_share_whatever_others_do_and_however_often_it_connects() {
+        use commonware_cryptography::Signer;
+
+        let (backlogs, peers) = (Backlogs::default(), [0, 1].map(node_key));
+        let send = |peer: usize, length| {
+            let backlog = backlogs.of(&peers[peer].mesh().public_key());
+            backlog.charge(vec![0; length].into(), 10_000)
+        };
+        let sliver = send(0, 6000).unwrap().coalesce().slice(..1);
+        assert!(send(1, 6000).is_some() && send(0, SHORT).is_some());
+        assert!(send(0, 6000).is_none(), "a sliver keeps the whole message alive");
+        drop(sliver);
+        assert!(send(0, 6000).is_some());
+    }
+}
