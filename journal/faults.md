@@ -18,7 +18,9 @@ found, and why the checker is built as it is.
 For the clock we could have given the engine a steady clock instead. That needs a wrapper around a dozen runtime
 traits, and the mesh's handshake wants the real time. A restart is a path that is tested anyway. Reasoned, not built.
 
-A disk on which *no* damage has been met is not searched: there is no periodic scrub.
+Rot in pages that nobody reads is found by a patrol: 256 pages every 4 s from a random start, on a thread that gives way to
+all others and rests 200 times as long as it worked. So it takes at most 0.5% of a core or of the disk's time. By
+arithmetic a lap of 20 million accounts takes 20 hours, and one of 1.5 billion two months. Old blocks are not patrolled.
 
 ## Roots without a trie
 

@@ -302,6 +302,20 @@ fn one_damaged_page_sets_off_a_search_for_the_others() {
 }
 
 #[test]
+fn a_patrol_finds_damage_that_nobody_reads_wherever_it_starts() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path(), SMALL).unwrap();
+    store.load(genesis(20_000)).unwrap();
+    store.flush().unwrap();
+    let patrol = |from| (0..100).fold(from, |from, _| store.patrol(from, 128).unwrap());
+    patrol(leaf(1, 0).key);
+    assert!(!store.is_suspect());
+    spoil(folder.path(), &leaf(7777, 0).key.0[4..]);
+    patrol(kestrel_trie::Key([0xff; 32]));
+    assert!(store.is_suspect() && !store.is_complete());
+}
+
+#[test]
 fn readers_see_whole_versions_while_others_write_and_prune() {
     let source = loaded(5000);
     let folder = tempfile::tempdir().unwrap();

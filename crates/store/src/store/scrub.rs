@@ -1,4 +1,4 @@
-//! The search for more damage, once any has been met.
+//! The search for damage: a slow patrol at all times, and a quick lap once any has been met.
 //!
 //! A disk that spoiled one page has usually spoiled others, and those stay unnoticed until they are
 //! read. So the whole head is read, a slice at a time, until a lap ends without any damage.
@@ -31,6 +31,15 @@ impl Store {
     /// [`Self::is_complete`] speaks only of what is known.
     pub fn is_suspect(&self) -> bool {
         self.0.pages.damaged_reads.load(Relaxed) != self.0.scrub.settled.load(Relaxed)
+    }
+
+    /// Reads about so many of the head's pages from the disk, starting at the key `from`, so that rot
+    /// is found where nobody else reads. Returns where to go on, which after the last page is the first.
+    pub fn patrol(&self, from: Key, mut pages: usize) -> Result<Key> {
+        let Some(note) = self.note() else { return Ok(from) };
+        let read = |link| self.read_from(note.head.id(), link, from, &mut pages);
+        let rest = note.head.link().map(read).transpose()?.flatten();
+        Ok(rest.unwrap_or(Position::ROOT.first_key()))
     }
 
     /// Returns whether it did anything.
