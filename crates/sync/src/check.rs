@@ -53,6 +53,8 @@ pub(crate) fn paths(body: Body, holes: &[Hole], bits: Option<usize>) -> Result<F
             continue;
         }
         let limit = bits.map_or(MAX_NODES_A_PAGE, |_| MAX_NODES_A_KEY * hole.keys.len());
+        // No more than a chunk: for all the keys of a request, that is still 128 levels each.
+        let limit = limit.min(MAX_NODES_A_CHUNK);
         let piece = Fragment::verify_next(&mut bytes, hole.id, limit).map_err(|_| Failure::Lie)?;
         let rest = piece.holes(&hole.keys);
         let promised = bits.unwrap_or(hole.id.position.depth());
