@@ -1,5 +1,6 @@
 //! Load, scenarios and benchmarks.
 
+mod attack;
 mod bench;
 mod judge;
 mod lab;
@@ -32,6 +33,8 @@ enum Command {
     /// Measure one part by itself.
     #[command(subcommand)]
     Bench(bench::Bench),
+    /// Attack a validator of a running test network, and say what that did to it.
+    Attack(attack::Args),
     #[command(hide = true)]
     Confine(local::Confine),
 }
@@ -41,6 +44,7 @@ fn main() -> ExitCode {
         Command::Run(args) => args.run(),
         Command::Judge { folder } => run::judge(&folder),
         Command::Bench(bench) => bench.run().map(|()| true),
+        Command::Attack(args) => args.run().map(|()| true),
         Command::Confine(confine) => confine.run().map(|()| true),
     };
     match passed {
