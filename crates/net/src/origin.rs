@@ -1,6 +1,9 @@
 //! What an IP address says about who is behind it.
 
-use std::net::{IpAddr, Ipv6Addr};
+use std::{
+    fmt,
+    net::{IpAddr, Ipv6Addr},
+};
 
 /// The addresses that one party can be taken to hold: one of IPv4, or a /64 of IPv6.
 pub fn address_block(ip: IpAddr) -> IpAddr {
@@ -17,6 +20,15 @@ pub(crate) enum Origin {
     Stranger(IpAddr),
     /// A validator that has shown its [pass](crate::pass).
     Validator([u8; 32]),
+}
+
+impl fmt::Display for Origin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Stranger(block) => block.fmt(f),
+            Self::Validator(key) => write!(f, "validator {}", hex::encode(key)),
+        }
+    }
 }
 
 /// How far inside an address lies. A peer can send us only to addresses that are no further inside

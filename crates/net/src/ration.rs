@@ -17,6 +17,7 @@ const BURST: Duration = Duration::from_secs(1);
 const OWN_BURST: Duration = Duration::from_millis(100);
 /// An origin with this much debt gets no new connection.
 const SHUT_OUT: Duration = Duration::from_secs(1);
+const WARN_EVERY: Duration = Duration::from_secs(60);
 
 pub(crate) struct Ration(Mutex<Debts>);
 
@@ -27,6 +28,7 @@ struct Debts {
     /// Those that have lately spent while the rate was passed.
     origins: HashMap<Origin, Debt>,
     next_sweep: Instant,
+    next_warning: Instant,
 }
 
 struct Debt {
@@ -37,7 +39,8 @@ struct Debt {
 impl Ration {
     pub(crate) fn new(units_a_second: u32) -> Self {
         let (now, unit) = (Instant::now(), Duration::from_secs(1) / units_a_second);
-        Self(Mutex::new(Debts { unit, paid_at: now, origins: HashMap::new(), next_sweep: now }))
+        let origins = HashMap::new();
+        Self(Mutex::new(Debts { unit, paid_at: now, origins, next_sweep: now, next_warning: now }))
     }
 
     pub(crate) fn spend(&self, origin: Origin, units: u32) {
@@ -53,6 +56,10 @@ impl Ration {
             let others = debts.origins.len() - usize::from(debts.origins.contains_key(&origin));
             let debt = debts.origins.entry(origin).or_insert_with(new);
             debt.paid_at = debt.paid_at.max(now) + cost * (others as u32 + 1);
+            if debt.paid_at > now + OWN_BURST && now >= debts.next_warning {
+                debts.next_warning = now + WARN_EVERY;
+                tracing::warn!(%origin, "the state port is flooded; heavy callers must wait");
+            }
         }
     }
 

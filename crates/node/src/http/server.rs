@@ -26,6 +26,7 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use kestrel_net::address_block;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpSocket, TcpStream},
@@ -73,7 +74,7 @@ pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
             open.retain(|(_, task)| !task.is_finished());
         }
         if open.len() >= limits.connections {
-            let Some(index) = displaced_by(client.ip(), &open) else { continue };
+            let Some(index) = displaced_by(address_block(client.ip()), &open) else { continue };
             open.remove(index).1.abort();
         }
         let stream = Impatient { stream, patience: limits.stall, stalled: None };
@@ -93,7 +94,7 @@ pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
         });
         let connection = Box::pin(http.serve_connection(TokioIo::new(stream), service));
         let task = tokio::spawn(drive(connection, is_prompt, prompt.clone()));
-        open.push((client.ip(), task.abort_handle()));
+        open.push((address_block(client.ip()), task.abort_handle()));
     }
 }
 
