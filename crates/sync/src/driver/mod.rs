@@ -24,8 +24,9 @@ use crate::syncer::Shared;
 use crate::wire::{Purpose, Tag, Target};
 use crate::{Config, Contact, Priority, Transport};
 
-const BUSY_TICK: Duration = Duration::from_millis(5);
-const IDLE_TICK: Duration = Duration::from_millis(50);
+/// The longest sleeps. Whatever must happen sooner has a time of its own, or follows an event.
+const INCOMPLETE_TICK: Duration = Duration::from_millis(50);
+const COMPLETE_TICK: Duration = Duration::from_millis(500);
 /// How long after its deadline a waiter is still listening for what has come by then.
 pub(crate) const LAST_CALL: Duration = Duration::from_millis(20);
 const REFRESH_PEERS: Duration = Duration::from_millis(100);
@@ -95,7 +96,7 @@ pub(crate) async fn run<T: Transport>(
     loop {
         let is_complete = driver.shared.store.is_complete();
         complete.send_if_modified(|was| std::mem::replace(was, is_complete) != is_complete);
-        let tick = if driver.poll(now(), is_complete) { BUSY_TICK } else { IDLE_TICK };
+        let due = driver.poll(now(), is_complete);
         tokio::select! {
             biased;
             Some(event) = inbox.recv() => driver.on_event(now(), event),
@@ -103,7 +104,7 @@ pub(crate) async fn run<T: Transport>(
                 Some(command) => driver.on_command(now(), command),
                 None => return,
             },
-            () = tokio::time::sleep(tick) => {}
+            () = tokio::time::sleep_until(due.into()) => {}
         }
         while let Some(ended) = driver.tasks.try_join_next() {
             assert!(!ended.is_err_and(|error| error.is_panic()), "a task of the syncer panicked");
@@ -190,8 +191,8 @@ impl<T: Transport> Driver<T> {
         }
     }
 
-    /// Returns whether something may soon fall due.
-    fn poll(&mut self, now: Instant, is_complete: bool) -> bool {
+    /// Returns when to call it again, if no event comes first.
+    fn poll(&mut self, now: Instant, is_complete: bool) -> Instant {
         // A node that holds everything sends nothing.
         if !is_complete {
             self.refresh(now);
@@ -219,7 +220,10 @@ impl<T: Transport> Driver<T> {
                     .map_or_else(|e| Event::CannotStore(None, e), |_| Event::Imported)
             });
         }
-        !self.lookups.is_idle() || (self.fill.is_some() && !is_complete)
+        let tick = now + if is_complete { COMPLETE_TICK } else { INCOMPLETE_TICK };
+        let fill =
+            self.fill.as_ref().filter(|_| !is_complete && !hold).and_then(|fill| fill.due(now));
+        [self.lookups.due(now), fill].into_iter().flatten().fold(tick, Instant::min)
     }
 
     /// Reads the transport's list of peers, and probes those that are due.

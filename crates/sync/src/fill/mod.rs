@@ -339,7 +339,7 @@ impl Fill {
         }
         self.queue.retain(is_fresh);
         self.forage.queue.retain(is_fresh);
-        let (hold, mut actions) = (hold || self.rhythm.holds(now), Vec::new());
+        let (hold, mut actions) = (hold || self.rhythm.held_until(now).is_some(), Vec::new());
         while !hold && let Some(fetch) = self.next_fetch(now, peers) {
             actions.push(Action::Fetch(fetch));
         }
@@ -349,6 +349,12 @@ impl Fill {
             actions.extend(self.forage.question(now, depth, wanted, || peers.offered()));
         }
         actions
+    }
+
+    /// When time alone may let the next chunk go.
+    pub fn due(&self, now: Instant) -> Option<Instant> {
+        let has_work = !self.queue.is_empty() || !self.forage.queue.is_empty();
+        self.rhythm.held_until(now).or(self.pace.paced_until(now)).filter(|_| has_work)
     }
 
     fn next_fetch(&mut self, now: Instant, peers: &mut Peers) -> Option<Fetch> {

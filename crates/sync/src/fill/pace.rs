@@ -72,7 +72,12 @@ impl Pace {
         if 4 * (in_flight + 1) >= 3 * self.window() {
             self.last_full = Some(now);
         }
-        in_flight < self.window() && self.next_send <= Some(now + SLACK)
+        in_flight < self.window() && self.paced_until(now).is_none()
+    }
+
+    /// When the next chunk is to go, if that is not yet.
+    pub fn paced_until(&self, now: Instant) -> Option<Instant> {
+        self.next_send?.checked_sub(SLACK).filter(|at| *at > now)
     }
 
     /// Spreads a window over most of a round trip. Sent at once, it would all be queue.

@@ -41,11 +41,13 @@ impl Rhythm {
         self.wary_until = Some(now + WARY);
     }
 
-    pub fn holds(&self, now: Instant) -> bool {
-        let Some(since) = self.last.map(|last| now - last) else { return false };
+    /// The end of the pause that the fill is in, if it is in one.
+    pub fn held_until(&self, now: Instant) -> Option<Instant> {
+        let last = self.last?;
         let wary = self.period.filter(|_| Some(now) < self.wary_until);
         let after = wary.map_or(AFTER, |period| period.mul_f64(WARY_SHARE));
-        since < after || self.period.is_some_and(|period| since.abs_diff(period) < AROUND)
+        let around = self.period.filter(|period| (now - last).abs_diff(*period) < AROUND);
+        Some(last + around.map_or(after, |period| period + AROUND)).filter(|end| now < *end)
     }
 }
 
@@ -62,7 +64,7 @@ mod tests {
             if tick % gap == 0 && tick < until {
                 rhythm.on_proposal(now);
             }
-            tick >= 8000 && rhythm.holds(now)
+            tick >= 8000 && rhythm.held_until(now).is_some()
         };
         (0..10_000).filter(holds).collect()
     }
@@ -88,8 +90,8 @@ mod tests {
         rhythm.on_slow_vote(start);
         for second in 1..12 {
             rhythm.on_proposal(at(1000 * second));
-            assert_eq!(rhythm.holds(at(1000 * second + 500)), second < 8);
-            assert!(!rhythm.holds(at(1000 * second + 700)));
+            assert_eq!(rhythm.held_until(at(1000 * second + 500)).is_some(), second < 8);
+            assert!(rhythm.held_until(at(1000 * second + 700)).is_none());
         }
     }
 }

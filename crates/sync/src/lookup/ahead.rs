@@ -23,7 +23,7 @@ pub(crate) struct Expected {
 pub(super) struct Ahead {
     pub tag: Tag,
     pub job: u64,
-    asked: Instant,
+    pub asked: Instant,
     calls: Vec<(Range, CallId, Choice)>,
 }
 

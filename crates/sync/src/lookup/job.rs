@@ -23,6 +23,8 @@ const MAX_CALLS_A_STRIPE: usize = 3;
 const GIVE_UP: Duration = Duration::from_secs(1);
 /// The pause before a peer is asked again for a stripe that it failed. It doubles.
 const RETRY_SAME_PEER: Duration = Duration::from_millis(50);
+/// How often a stripe that has nobody to ask looks again.
+const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
 pub(super) struct Job<W> {
     pub priority: Priority,
@@ -162,6 +164,15 @@ impl<W> Job<W> {
 
     pub fn is_over(&self, now: Instant) -> bool {
         self.stripes.iter().all(|stripe| now >= self.deadline && stripe.calls.is_empty())
+    }
+
+    /// When a call is next late or given up, or the deadline passes.
+    pub fn due(&self, now: Instant) -> Option<Instant> {
+        let calls = self.stripes.iter().flat_map(|stripe| &stripe.calls);
+        let on_time = calls.filter_map(|call| call.due.filter(|_| !call.late));
+        let troubled = self.stripes.iter().any(|it| it.calls.iter().all(|call| call.late));
+        let again = (troubled || self.stripes.is_empty()).then_some(now + LOOK_AGAIN);
+        on_time.chain(again).chain((now < self.deadline).then_some(self.deadline)).min()
     }
 
     pub fn finish(mut self, now: Instant, peers: &mut Peers, actions: &mut Vec<Action<W>>) {

@@ -93,17 +93,19 @@ impl<W> Lookups<W> {
         }
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.jobs.is_empty()
+    /// When to [poll](Self::poll) again, if nothing happens before.
+    pub fn due(&self, now: Instant) -> Option<Instant> {
+        self.jobs.values().filter_map(|job| job.due(now)).min()
     }
 
     /// Whether a witness is about to need the link.
     pub fn holds_fill(&self, now: Instant) -> bool {
-        self.jobs.values().any(|job| {
-            job.priority != Priority::Query
-                && job.keys >= KEYS_TO_HOLD_FILL
-                && now < job.started + HOLD_FILL
-        })
+        let jobs = self.jobs.values();
+        let witnesses =
+            jobs.filter(|job| job.priority != Priority::Query && job.keys >= KEYS_TO_HOLD_FILL);
+        let mut began =
+            witnesses.map(|job| job.started).chain(self.ahead.iter().map(|it| it.asked));
+        began.any(|began| now < began + HOLD_FILL)
     }
 
     pub fn on_load(&mut self, now: Instant, load: Load<W>, peers: &mut Peers) {
@@ -148,7 +150,7 @@ impl<W> Lookups<W> {
         }
     }
 
-    /// What to do now. Call it after every event, and every few milliseconds unless idle.
+    /// What to do now. Call it after every event, and when it is [due](Self::due).
     pub fn poll(&mut self, now: Instant, peers: &mut Peers) -> Vec<Action<W>> {
         while let Some(ahead) = self.ahead.front()
             && (ahead.is_stale(now) || self.ahead.len() > MOST_AHEAD)
