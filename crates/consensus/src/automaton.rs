@@ -11,7 +11,7 @@ use commonware_consensus::{
     marshal::coding::types::hash_context,
     simplex::{
         Plan,
-        types::{Activity, Certificate},
+        types::{Activity, Attributable, Certificate, Notarize},
     },
     types::Round,
 };
@@ -51,6 +51,20 @@ impl Adapter {
             false => commitment.context() == hash_context::<Sha256, _>(context),
         };
         is_for_context && commitment.config() == shard_counts(&self.roster.set)
+    }
+
+    /// A leader's own vote is its proposal. The engine does not ask about that once it has timed
+    /// out, which a new one does at once for a leader that it has yet to hear from. The review
+    /// would then begin only with the certificate, so it is opened here.
+    fn saw_vote(&self, vote: &Notarize<Guarded, Commitment>) {
+        let (round, commitment) = (vote.proposal.round, vote.proposal.payload);
+        let leader = self.roster.turn(round.view().get()).leader;
+        if usize::from(vote.signer()) == leader
+            && self.roster.me() != Some(leader)
+            && commitment.config() == shard_counts(&self.roster.set)
+        {
+            self.reviews.of(&self.roster, round, commitment);
+        }
     }
 }
 
@@ -137,6 +151,7 @@ impl Reporter for Adapter {
     fn report(&mut self, activity: Self::Activity) -> Feedback {
         let (roster, progress) = (&self.roster, &self.reviews.progress);
         match &activity {
+            Activity::Notarize(vote) => self.saw_vote(vote),
             Activity::Notarization(notarization) => {
                 self.reviews.notarized(roster, &notarization.proposal);
             }

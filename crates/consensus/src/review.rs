@@ -107,8 +107,8 @@ impl Review {
 }
 
 impl Reviews {
-    /// The review of a proposal, which begins now unless it has. The commitment must have been
-    /// checked against the round, by this node or by a quorum. `None` if the round is long decided.
+    /// The review of a proposal, which begins now unless it has. The commitment must come from the
+    /// round's leader or a quorum. `None` if the round is long decided.
     pub fn of(
         self: &Arc<Self>,
         roster: &Roster,
