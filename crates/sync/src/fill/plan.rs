@@ -7,9 +7,6 @@ use crate::wire::MAX_LEVELS;
 
 /// A chunk has about two to this power leaves: 150 KB, or 6 ms of a 200 Mbit/s link.
 const CHUNK_LEVELS: f64 = 12.0;
-/// The top is fetched this far below the chunks. Each level takes a hash off every path of every
-/// witness and doubles the top's cost, which here is 0.3% of the fill.
-const TOP_BELOW_CHUNKS: usize = 4;
 /// Keys that are all alike make a deep trie of few leaves.
 const MAX_CHUNK_DEPTH: usize = 32;
 
@@ -38,7 +35,8 @@ pub(crate) struct Pass {
 }
 
 pub(super) struct Plan {
-    chunk_depth: usize,
+    pub chunk_depth: usize,
+    below: usize,
     pub pass: Pass,
     start: Key,
     /// Where the next survey begins, or `None` once the lap is done.
@@ -47,11 +45,11 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    pub fn new(log_size: f64, start: Key) -> Self {
+    pub fn new(log_size: f64, start: Key, below: usize) -> Self {
         let chunk_depth = ((log_size - CHUNK_LEVELS).round() as usize).min(MAX_CHUNK_DEPTH);
-        let first = (chunk_depth + TOP_BELOW_CHUNKS - 1) % MAX_LEVELS + 1;
+        let first = ((chunk_depth + below).max(1) - 1) % MAX_LEVELS + 1;
         let pass = Pass { depth: 0, down_to: Some(first) };
-        Self { chunk_depth, pass, start, cursor: Some(Position::ROOT), wrapped: false }
+        Self { chunk_depth, below, pass, start, cursor: Some(Position::ROOT), wrapped: false }
     }
 
     /// How many levels to ask of a hole that this pass found at `position`, or `None` for leaves.
@@ -85,6 +83,6 @@ impl Plan {
     }
 
     fn top(&self) -> usize {
-        self.chunk_depth + TOP_BELOW_CHUNKS
+        self.chunk_depth + self.below
     }
 }

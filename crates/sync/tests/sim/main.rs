@@ -11,6 +11,7 @@ mod fill;
 mod herd;
 mod loads;
 mod net;
+mod order;
 mod seeds;
 mod serve;
 mod world;
