@@ -1,30 +1,60 @@
-//! The workload of `kestrel-lab bench state` on Kestrel's store and on `nomt`, in one run.
+//! Kestrel's state layer beside `nomt` and commonware's QMDB, on one workload.
 //!
-//! Each block goes to every contender in turn, so all meet the same keys and the same noise.
+//! This process measures nothing itself. It starts itself again for each [`Role`], pinned to that
+//! role's cores and behind that role's link.
 
-mod kestrel;
+mod commit;
+mod copy;
+
+#[path = "../../../crates/lab/src/local/child.rs"]
+mod child;
+#[allow(dead_code)]
+#[path = "../../../crates/lab/src/links/mod.rs"]
+mod links;
 #[path = "../../../crates/lab/src/bench/state/meter.rs"]
 mod meter;
-mod nomt;
+#[allow(dead_code, unused_imports)]
+#[path = "../../../crates/lab/src/scenario/mod.rs"]
+mod scenario;
+#[path = "../../../crates/node/src/state_link.rs"]
+mod state_link;
 #[path = "../../../crates/lab/src/bench/state/workload.rs"]
 mod workload;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::process::Command;
 
-use ::nomt::hasher::{Blake3Hasher, Sha2Hasher};
-use clap::Parser;
-use kestrel_trie::Leaf;
-use serde_json::json;
+use anyhow::{Result, ensure};
+use clap::{Parser, Subcommand, ValueEnum};
+use serde::{Deserialize, Serialize};
 
-use self::meter::{Cost, Series, disk_bytes, timed};
-use self::workload::Workload;
+use self::child::{Confine, Scratch};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Prints a line of JSON for each contender. Pin it to one core with `taskset`.
+/// Prints a line of JSON for each measurement.
 #[derive(Parser)]
+struct Arguments {
+    #[command(flatten)]
+    options: Options,
+    #[command(subcommand)]
+    child: Option<Child>,
+}
+
+#[derive(Subcommand)]
+enum Child {
+    #[command(hide = true)]
+    Confine(Confine),
+    #[command(hide = true)]
+    Play { role: String },
+}
+
+#[derive(Clone, clap::Args, Serialize, Deserialize)]
 struct Options {
+    /// What to compare.
+    #[arg(long, value_delimiter = ',', default_value = "copy,commit")]
+    parts: Vec<Part>,
     #[arg(long, default_value_t = 20_000_000)]
     accounts: u32,
     /// Picks a block.
@@ -33,83 +63,85 @@ struct Options {
     /// Old versions that each can go back to.
     #[arg(long, default_value_t = 120)]
     retain: u32,
-    /// Blocks before any is measured. With the defaults, pruning is in full swing after 170.
+    /// Blocks before anything is measured. With the defaults, pruning is in full swing after 170.
     #[arg(long, default_value_t = 170)]
     aging: u32,
-    /// Blocks measured.
-    #[arg(long, default_value_t = 300)]
-    blocks: u32,
-    /// Give nomt its default hash, BLAKE3, in place of the SHA-256 that Kestrel uses.
-    #[arg(long)]
-    blake3: bool,
+    /// Decides the blocks. Each further round of copies adds one.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The cores of the process that commits or copies.
+    #[arg(long, value_delimiter = ',', default_value = "0")]
+    cores: Vec<usize>,
     /// Where to put the stores, which are removed afterwards.
     #[arg(long, default_value = ".")]
     dir: PathBuf,
+    /// Blocks measured.
+    #[arg(long, default_value_t = 300, help_heading = "Commit")]
+    blocks: u32,
+    /// Give nomt its default hash, BLAKE3, in place of the SHA-256 that Kestrel uses.
+    #[arg(long, help_heading = "Commit")]
+    blake3: bool,
+    #[command(flatten, next_help_heading = "Copy")]
+    copy: copy::Options,
 }
 
-trait Contender {
-    /// Takes leaves in key order.
-    fn load(&mut self, leaves: &mut dyn Iterator<Item = Leaf>) -> anyhow::Result<()>;
-    /// Fails unless the stateless root is the store's.
-    fn block(&mut self, changes: &[Leaf]) -> anyhow::Result<Block>;
+#[derive(Clone, Copy, PartialEq, ValueEnum, Serialize, Deserialize)]
+enum Part {
+    /// A full copy of a moving state, beside QMDB.
+    Copy,
+    /// Commits and witnesses, beside nomt.
+    Commit,
 }
 
-struct Block {
-    /// Read the old values with their proof, compute the root, write it all and sync it.
-    commit: Cost,
-    /// The proof for a receiver that holds nothing, with the old values.
-    witness_bytes: usize,
-    /// The same with nothing in it that a good encoding would leave out.
-    packed_bytes: usize,
-    /// Verify that proof and compute the new root.
-    stateless: Cost,
+/// What a child process does, in a folder of its own.
+#[derive(Serialize, Deserialize)]
+enum Role {
+    Commit,
+    Serve(copy::Store),
+    Join(copy::Store),
 }
 
-fn main() -> anyhow::Result<()> {
-    let options = Options::parse();
-    let dir = tempfile::Builder::new().prefix("kestrel-peers-").tempdir_in(&options.dir)?;
-    let rival = if options.blake3 { "nomt-blake3" } else { "nomt-sha256" };
-    let (ours, theirs) = (dir.path().join("kestrel"), dir.path().join(rival));
-    let mut contenders: [(&Path, Box<dyn Contender>); 2] = [
-        (&ours, Box::new(kestrel::Kestrel::open(&ours, &options)?)),
-        (
-            &theirs,
-            match options.blake3 {
-                true => Box::new(nomt::Nomt::<Blake3Hasher>::open(&theirs, &options)?),
-                false => Box::new(nomt::Nomt::<Sha2Hasher>::open(&theirs, &options)?),
-            },
-        ),
-    ];
-
-    let mut workload = Workload::new(options.accounts, options.keys, 0);
-    let mut runs = Vec::new();
-    for (_, contender) in &mut contenders {
-        let mut genesis = workload.genesis();
-        runs.push((timed(|| contender.load(&mut genesis))?.1, Vec::new()));
+impl Role {
+    /// The folder must outlive the process.
+    fn command(self, options: &Options, network: Option<PathBuf>) -> Result<(Command, Scratch)> {
+        let folder = Scratch::new(&options.dir)?;
+        let cores = match self {
+            Self::Serve(_) => &options.copy.server_cores,
+            Self::Commit | Self::Join(_) => &options.cores,
+        };
+        let mut command = Confine::command("/proc/self/exe".as_ref(), cores, network);
+        command.args(["play", &serde_json::to_string(&(self, options, &folder.path))?]);
+        Ok((command, folder))
     }
-    for _ in 0..options.aging + options.blocks {
-        let changes = workload.block();
-        for ((_, contender), (_, blocks)) in contenders.iter_mut().zip(&mut runs) {
-            blocks.push(contender.block(&changes)?);
+}
+
+fn main() -> Result<()> {
+    let Arguments { options, child } = Arguments::parse();
+    match child {
+        None => compare(&options),
+        Some(Child::Confine(confine)) => confine.run(),
+        Some(Child::Play { role }) => {
+            let (role, options, dir): (Role, Options, PathBuf) = serde_json::from_str(&role)?;
+            match role {
+                Role::Commit => commit::run(&options, &dir),
+                Role::Serve(store) => store.serve(&options, &dir),
+                Role::Join(store) => store.join(&options, &dir),
+            }
         }
     }
+}
 
-    for ((path, _), (load, blocks)) in contenders.iter().zip(&runs) {
-        let measured = &blocks[options.aging as usize..];
-        let series = |figure: fn(&Block) -> f64| Series(measured.iter().map(figure).collect());
-        let round = |figure: f64| (figure * 1e3).round() / 1e3;
-        let figures = json!({
-            "store": path.file_name().map(|name| name.to_string_lossy()),
-            "witness_mb": round(series(|block| block.witness_bytes as f64 / 1e6).mean()),
-            "packed_witness_mb": round(series(|block| block.packed_bytes as f64 / 1e6).mean()),
-            "stateless_ms": round(series(|block| block.stateless.cpu).mean()),
-            "commit_cpu_ms": round(series(|block| block.commit.cpu).mean()),
-            "synced_commit_p50_ms": round(series(|block| block.commit.wall).percentile(50)),
-            "synced_commit_p99_ms": round(series(|block| block.commit.wall).percentile(99)),
-            "load_accounts_per_s": (f64::from(options.accounts) / load.wall * 1e3).round(),
-            "disk_gb": round(disk_bytes(path) as f64 / 1e9),
-        });
-        println!("{figures}");
+fn compare(options: &Options) -> Result<()> {
+    if options.parts.contains(&Part::Copy) {
+        copy::run(options)?;
+    }
+    if options.parts.contains(&Part::Commit) {
+        let (mut command, _folder) = Role::Commit.command(options, None)?;
+        ensure!(command.status()?.success(), "the comparison of commits failed");
     }
     Ok(())
+}
+
+fn round(figure: f64) -> f64 {
+    (figure * 1e3).round() / 1e3
 }

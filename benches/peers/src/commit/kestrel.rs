@@ -6,8 +6,9 @@ use anyhow::{Context, ensure};
 use kestrel_store::{Config, Store};
 use kestrel_trie::{Fragment, Leaf, NodeId};
 
+use super::{Block, Contender};
+use crate::Options;
 use crate::meter::timed;
-use crate::{Block, Contender, Options};
 
 pub struct Kestrel(Store);
 

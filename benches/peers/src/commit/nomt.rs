@@ -9,8 +9,9 @@ use nomt::proof::{
 };
 use nomt::{HashAlgorithm, KeyReadWrite, SessionParams, WitnessMode};
 
+use super::{Block, Contender};
+use crate::Options;
 use crate::meter::timed;
-use crate::{Block, Contender, Options};
 
 const LOAD_BATCH: usize = 500_000;
 
