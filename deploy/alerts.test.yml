@@ -1,4 +1,4 @@
-# Every alert fires for a sick node, and none for a healthy one that is still filling its state.
+# Every alert fires for a sick node or a halted chain, and none for a healthy node that is still filling its state.
 rule_files: [alerts.yml]
 evaluation_interval: 1m
 tests:
@@ -26,7 +26,7 @@ tests:
     input_series:
       - {series: 'up{job="kestrel"}', values: 0x30}
       - {series: kestrel_start_time_seconds, values: 0+60x30}
-      - {series: kestrel_block_time_seconds, values: 0x30}
+      - {series: kestrel_block_time_seconds, values: 0+60x30}
       - {series: kestrel_validator, values: 1x30}
       - {series: kestrel_voting, values: 0x30}
       - {series: kestrel_ready, values: 0x30}
@@ -39,4 +39,15 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{labels: "{}", value: 9}]
+        exp_samples: [{labels: "{}", value: 8}]
+
+  - name: a halted chain pages once
+    interval: 1m
+    input_series:
+      - {series: kestrel_block_time_seconds, values: 0x30}
+      - {series: 'kestrel_validator{instance="a"}', values: 1x30}
+      - {series: 'kestrel_voting{instance="a"}', values: 1 0x29}
+    promql_expr_test:
+      - expr: count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[30m]))
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="KestrelChainHalted"}', value: 1}]

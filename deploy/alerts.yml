@@ -12,10 +12,11 @@ groups:
       - alert: KestrelChainHalted
         expr: time() - max(kestrel_block_time_seconds) > 60
         labels: {severity: page}
-        annotations: {summary: "No node has seen a new block for a minute. Over a third of the validators may be down."}
+        annotations: {summary: "No node has seen a new block for a minute. Over a third of the validators are down, or these nodes are cut off."}
 
       - alert: KestrelValidatorNotVoting
-        expr: kestrel_voting == 0 and kestrel_validator == 1
+        # On a halted chain nobody votes, and one page is enough.
+        expr: (kestrel_voting == 0 and kestrel_validator == 1) unless on () time() - max(kestrel_block_time_seconds) > 60
         for: 1m
         labels: {severity: page}
         annotations: {summary: "A member of the set is not voting. Check that its mesh port reaches the others."}

@@ -64,12 +64,18 @@ enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
+/// `deploy/kestrel.service` does not restart a node that ends so.
+const SAFETY_VIOLATION: u8 = 3;
+
 fn main() -> ExitCode {
     let Err(error) = dispatch(Command::parse()) else { return ExitCode::SUCCESS };
     if error.downcast_ref().is_none_or(|io: &io::Error| io.kind() != io::ErrorKind::BrokenPipe) {
         eprintln!("error: {error:#}");
     }
-    ExitCode::FAILURE
+    match error.downcast_ref() {
+        Some(kestrel_node::Error::Conflict(_)) => SAFETY_VIOLATION.into(),
+        _ => ExitCode::FAILURE,
+    }
 }
 
 fn dispatch(command: Command) -> Result<()> {
