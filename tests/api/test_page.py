@@ -45,6 +45,18 @@ def test_it_looks_up_a_balance(page, byte, answer):
     expect(page.locator("#answer")).to_have_text(re.compile(f"{answer},? at final height"))
 
 
+def test_it_says_when_blocks_have_stopped(page):
+    def halted(route):
+        overview = route.fetch().json()
+        overview["status"] |= {"lag": 0, "block_age_ms": overview["status"]["block_age_ms"] + 600_000}
+        route.fulfill(json=overview)
+
+    expect(page.locator("#lag")).to_have_text("In step with the chain")
+    page.route("**/v1/overview", halted)
+    expect(page.locator("#lag.trouble")).to_have_text("No new block for 10 min")
+    page.unroute_all(behavior="wait")
+
+
 def test_it_says_when_the_node_does_not_answer(page):
     expect(page.locator("#duty")).to_have_text("Voting")
     page.route("**/v1/overview", lambda route: route.abort())

@@ -11,6 +11,8 @@ use kestrel_client::{Outcome, Overview, Phase, Role, Status, VoteRecord};
 use crate::remote::{Remote, explain};
 
 const WIDTH: usize = 64;
+/// A block is due every second, and a dead leader costs a few.
+const STALLED_S: u64 = 10;
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
@@ -59,21 +61,19 @@ fn render(Overview { status, held, votes, .. }: &Overview) -> String {
         (Role::Validator, false) => "validator, NOT voting",
         (Role::Follower, _) => "follower",
     };
-    let height = status.height.map_or_else(
-        || "none known yet".into(),
-        |height| format!("{height}, {} behind the newest known", status.lag),
-    );
     let [received, sent] = [status.bytes_received, status.bytes_sent].map(|b| b as f64 / 1e6);
     let mut rows = vec![
         ("phase", phase.into()),
         ("role", role.into()),
-        ("height", height),
+        ("height", height(status)),
         ("queries", if status.ready { "answered" } else { "refused for now" }.into()),
         ("state", fill(status)),
         ("", held_map(held)),
         ("peers", format!("{}, {received:.1} MB received, {sent:.1} MB sent", status.peers)),
         ("mempool", format!("{} transfers", status.pending_transfers)),
     ];
+    let votes = if status.role == Role::Validator { &votes[..] } else { &[] };
+    let votes = &votes[votes.len().saturating_sub(WIDTH)..];
     if !votes.is_empty() {
         rows.push(("votes", vote_strip(votes)));
         rows.push(("", "+ on time   ~ late   x abstained   . pending".into()));
@@ -86,6 +86,16 @@ fn render(Overview { status, held, votes, .. }: &Overview) -> String {
         .collect::<String>()
         .trim_end()
         .into()
+}
+
+fn height(status: &Status) -> String {
+    let Some(height) = status.height else { return "none known yet".into() };
+    match (status.lag, status.block_age_ms.map(|age| age / 1000)) {
+        (lag @ 2.., _) => format!("{height}, {lag} behind the newest block"),
+        (_, Some(age @ STALLED_S..)) => format!("{height}, NO NEW BLOCK for {age} s"),
+        _ if status.ready => format!("{height}, in step with the chain"),
+        _ => format!("{height}, not in touch with the chain"),
+    }
 }
 
 fn fill(status: &Status) -> String {
@@ -109,12 +119,28 @@ fn held_map(held: &[f32]) -> String {
 }
 
 fn vote_strip(votes: &[VoteRecord]) -> String {
-    let recent = votes.iter().skip(votes.len().saturating_sub(WIDTH));
     let mark = |vote: &VoteRecord| match vote.outcome {
         Outcome::OnTime => '+',
         Outcome::Late => '~',
         Outcome::Abstained => 'x',
         Outcome::Pending => '.',
     };
-    recent.map(mark).collect()
+    votes.iter().map(mark).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_halted_chain_does_not_look_healthy() {
+        let aged = |ms| Status {
+            height: Some(7),
+            ready: true,
+            block_age_ms: Some(ms),
+            ..Status::default()
+        };
+        assert_eq!(height(&aged(1500)), "7, in step with the chain");
+        assert_eq!(height(&aged(100_000)), "7, NO NEW BLOCK for 100 s");
+    }
 }

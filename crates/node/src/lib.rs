@@ -14,6 +14,7 @@ pub mod http;
 mod options;
 mod pools;
 mod run;
+mod stall;
 mod state;
 mod state_link;
 mod validator;

@@ -24,7 +24,7 @@ use crate::pools::Pools;
 use crate::state::{State, blocking, upkeep};
 use crate::state_link::{self, StateLink};
 use crate::validator::Validator;
-use crate::{Error, Options, census};
+use crate::{Error, Options, census, stall};
 
 /// Runs a node, a validator or a follower as the chain says, until `shutdown` or a fatal error.
 ///
@@ -82,6 +82,7 @@ impl Node {
         let chain = open_chain(&home, &network)?;
         #[cfg(feature = "adversary")]
         chain.misbehave(options.false_heads());
+        tokio::spawn(stall::report(chain.tip()));
         let store = open_store(&home).await?;
         if store.head().is_some_and(|head| head.height() == 0) {
             chain.holds_genesis().await;

@@ -3,7 +3,11 @@
 //! Only what cannot be read off the node at the time of a scrape is counted here. The rest comes
 //! from the status, so that the two never disagree.
 
-use std::{borrow::Cow, sync::atomic::AtomicU64, time::Instant};
+use std::{
+    borrow::Cow,
+    sync::atomic::{AtomicU64, Ordering},
+    time::Instant,
+};
 
 use axum::{
     extract::{MatchedPath, Request, State},
@@ -35,6 +39,7 @@ pub(super) struct Metrics {
     vote_delay: Histogram,
     requests: Family<(Route, [(&'static str, u16); 1]), Counter>,
     request_time: Family<Route, Histogram>,
+    peer_bytes: Family<Labels<2>, Counter>,
 }
 
 impl Metrics {
@@ -44,6 +49,7 @@ impl Metrics {
             vote_delay: Histogram::new(SECONDS),
             requests: Family::default(),
             request_time: Family::new_with_constructor(|| Histogram::new(SECONDS)),
+            peer_bytes: Family::default(),
         };
         // A series that appears only with its first miss would hide that miss from `rate`.
         for outcome in [Outcome::OnTime, Outcome::Late, Outcome::Abstained] {
@@ -93,7 +99,7 @@ pub(super) async fn metrics(State(api): State<Api>) -> Response {
     let mut registry = Registry::with_prefix("kestrel");
     register_status(&mut registry, &api);
     register_mempool(&mut registry, &api);
-    let Metrics { votes, vote_delay, requests, request_time } = &api.0.metrics;
+    let Metrics { votes, vote_delay, requests, request_time, .. } = &api.0.metrics;
     registry.register("votes", "Proposals, by what this node did about them", votes.clone());
     registry.register("vote_delay_seconds", "From seeing a proposal to voting", vote_delay.clone());
     registry.register("http_requests", "Requests answered", requests.clone());
@@ -124,11 +130,13 @@ fn register_status(registry: &mut Registry, api: &Api) {
         gauge("block_transfers", "Transfers in the newest final block", transfers as f64);
         gauge("validators", "The size of the current set", tip.next_set.len() as f64);
     }
-    let bytes = Family::<Labels<2>, Counter>::default();
+    let bytes = api.0.metrics.peer_bytes.clone();
     for (purpose, traffic) in status.bytes_by_purpose {
         for (direction, count) in [("received", traffic.received), ("sent", traffic.sent)] {
             let labels = [("purpose", purpose.clone()), ("direction", direction.to_owned())];
-            bytes.get_or_create(&labels).inc_by(count);
+            // A reply counts under `blocks` until all of it is in. Prometheus would take the fall
+            // that follows for a restart, and the whole count for new traffic.
+            bytes.get_or_create(&labels).inner().fetch_max(count, Ordering::Relaxed);
         }
     }
     registry.register("peer_bytes", "Traffic with peers", bytes);

@@ -1,6 +1,6 @@
 //! What the node says about itself.
 
-use std::time::{Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use axum::{Json, extract::State};
 use kestrel_client::{ApiError, Overview, Peer, Status};
@@ -17,6 +17,10 @@ impl Api {
         if let Some(node) = self.0.node.get() {
             status = node.backend.status();
             status.peers = node.network.peers().iter().filter(|peer| peer.connected).count() as u64;
+            status.block_age_ms = node.chain.tip().borrow().as_ref().map(|tip| {
+                let made = UNIX_EPOCH + Duration::from_millis(tip.block.header().timestamp);
+                made.elapsed().unwrap_or_default().as_millis() as u64
+            });
             let rate = self.0.fill_rate.lock().observe(Instant::now(), status.fill);
             let growing = !status.complete && rate > 0.0;
             status.fill_rate = if growing { rate } else { 0.0 };

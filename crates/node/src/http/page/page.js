@@ -10,8 +10,8 @@ function size(bytes) {
 }
 
 function span(seconds) {
-  if (seconds < 120) return `${Math.round(seconds)} s`;
-  if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
+  if (seconds < 120) return `${Math.round(seconds)}\u00a0s`;
+  if (seconds < 7200) return `${Math.round(seconds / 60)}\u00a0min`;
   return seconds < 172800 ? `${(seconds / 3600).toFixed(1)} h` : `${Math.round(seconds / 86400)} days`;
 }
 
@@ -21,6 +21,12 @@ function fillTable(id, rows) {
     const row = $(id).insertRow();
     for (const text of cells) row.insertCell().textContent = text;
   }
+}
+
+function heightTrouble({ lag, block_age_ms, ready }) {
+  if (lag > 1) return `${count(lag)} behind the newest block`;
+  if (block_age_ms >= 10000) return `No new block for ${span(block_age_ms / 1000)}`;
+  return ready ? null : "Not in touch with the chain";
 }
 
 function duty({ role, voting, ready }) {
@@ -39,9 +45,12 @@ function drawStatus(status) {
   for (const phase of $("phases").children) phase.ariaCurrent = phase.dataset.phase === status.phase;
   show("identity", `${status.role} on chain ${status.chain_id.slice(0, 8)}`);
   show("height", status.height === null ? "–" : count(status.height));
-  const lag = status.lag > 1 ? `${count(status.lag)} behind the newest block` : "In step with the chain";
-  show("lag", status.ready || status.lag > 1 ? lag : "Not in touch with the chain");
+  const trouble = heightTrouble(status);
+  show("lag", trouble ?? "In step with the chain");
+  $("lag").classList.toggle("trouble", trouble !== null);
   show("duty", duty(status));
+  $("duty").classList.toggle("trouble", status.role === "validator" && !status.voting);
+  $("follower").hidden = status.role !== "follower" || status.phase === "starting";
   const uptime = span(Math.max(0, Date.now() - status.started_ms) / 1000);
   show("uptime", `${status.ready ? "Answering" : "Refusing"} queries, up ${uptime}`);
   show("fill", `${(Math.floor(1000 * status.fill) / 10).toFixed(1)}%`);
@@ -91,8 +100,10 @@ function drawVotes(votes) {
 
 function drawPeers(peers) {
   show("connected", `· ${peers.filter((peer) => peer.connected).length} of ${peers.length} connected`);
-  fillTable("peers", peers.map(({ address, connected, round_trip_ms }) =>
-    [address, connected ? "open" : "closed", round_trip_ms === null ? "–" : `${Math.round(round_trip_ms)} ms`]));
+  // By address, so that the rows keep still.
+  peers.sort((a, b) => a.address.localeCompare(b.address, "en", { numeric: true }));
+  const distance = (ms) => (ms === null ? "–" : `${Math.round(ms)} ms`);
+  fillTable("peers", peers.map((peer) => [peer.address, peer.connected ? distance(peer.round_trip_ms) : "not connected"]));
 }
 
 async function get(path) {

@@ -35,3 +35,13 @@ async fn the_description_defines_every_schema_that_it_names() {
     }
     assert!(text.contains("$ref"));
 }
+
+#[tokio::test]
+async fn a_counter_never_falls() {
+    let mut rig = Rig::running();
+    for _ in 0..2 {
+        let scrape = rig.request("GET", "/metrics").send().await.unwrap().text().await.unwrap();
+        assert!(scrape.contains(r#"{purpose="blocks",direction="received"} 1000"#), "{scrape}");
+        rig.finalize(Vec::new(), Vec::new(), true).await;
+    }
+}
