@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use kestrel_store::{Store, Version};
 use kestrel_sync::{Priority, Server, ServerConfig, Syncer};
 use kestrel_trie::{Fragment, Hash, Key, Lookup};
+use kestrel_work::Urgency;
 use tokio::runtime::Runtime;
 use tokio::task::{block_in_place, spawn_blocking};
 
@@ -45,7 +46,7 @@ fn open(options: &Options, dir: &Path) -> Result<Store> {
     let store = Store::open(dir, config)?;
     let kept = store.clone();
     thread::spawn(move || {
-        kestrel_sync::yield_to_votes();
+        Urgency::Background.adopt();
         loop {
             if !kept.maintain().expect("the store's upkeep failed") {
                 thread::sleep(Duration::from_millis(100));

@@ -16,10 +16,10 @@ use commonware_runtime::tokio::{Context, Runner};
 use commonware_runtime::{BLOB_PAGE_SIZE, Runner as _, Strategizer, Supervisor};
 use commonware_storage::journal::contiguous::fixed;
 use commonware_storage::merkle::{self, Location, mmr::Family};
-use commonware_storage::qmdb::any::{self, unordered::fixed::partitioned};
+use commonware_storage::qmdb::any::{self, unordered};
 use commonware_storage::qmdb::floor::Proportional;
 use commonware_storage::qmdb::sync::{self, Request, Response, Source, Target};
-use commonware_storage::translator::EightCap;
+use commonware_storage::{index, translator};
 use commonware_utils::channel::ring;
 use commonware_utils::sequence::FixedBytes;
 use commonware_utils::{NZU64, NZUsize, non_empty_range};
@@ -41,7 +41,12 @@ const SERVER_CACHE_MB: usize = 1024;
 const LOAD_BATCH: usize = 100_000;
 
 type Value = FixedBytes<6>;
-type Db = partitioned::p64k::Db<Family, Context, Digest, Value, Sha256, EightCap, Rayon>;
+type Operation = unordered::fixed::Operation<Family, Digest, Value>;
+type Update = unordered::fixed::Update<Digest, Value>;
+type Log = fixed::Journal<Context, Operation>;
+type Prefix = translator::EightCap;
+type Index = index::partitioned::unordered::Index<Prefix, Location<Family>, 1>;
+type Db = any::db::Db<Family, Context, Log, Index, Sha256, Update, 64, Rayon>;
 
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
 pub struct Tuning {
@@ -65,7 +70,7 @@ pub struct Tuning {
 pub fn serve(options: &Options, dir: &Path) -> Result<()> {
     runner(dir).start(async |context| {
         let config = config(&context, &options.copy.qmdb, SERVER_CACHE_MB);
-        let db = Shared::new(Db::init(context.child("db"), config, None).await?);
+        let db = Shared::new(any::init(context.child("db"), config, None).await?);
         let (network, served) = (feed::listen()?, db.clone());
         network.register(OPERATIONS, move |_, _, request: Bytes| {
             let (db, request) = (served.clone(), Request::decode(request));
@@ -128,7 +133,7 @@ fn config(
     context: &Context,
     tuning: &Tuning,
     cache_mb: usize,
-) -> any::FixedConfig<EightCap, Rayon, NonZeroUsize> {
+) -> any::FixedConfig<Prefix, Rayon, NonZeroUsize> {
     let pages = NZUsize!((cache_mb << 20) / BLOB_PAGE_SIZE as usize);
     let page_cache = CacheRef::new(page_size(BLOB_PAGE_SIZE), pages);
     any::FixedConfig {
@@ -148,7 +153,7 @@ fn config(
             write_buffer: BUFFER_BYTES,
             replay_buffer: BUFFER_BYTES,
         },
-        translator: EightCap,
+        translator: Prefix::default(),
         init_cache: NonZeroUsize::new(tuning.qmdb_init_cache),
         init_buffer: BUFFER_BYTES,
         init_concurrency: cores(),
@@ -165,7 +170,7 @@ struct Remote(Feed);
 impl Source for Remote {
     type Family = Family;
     type Digest = Digest;
-    type Op = partitioned::Operation<Family, Digest, Value>;
+    type Op = Operation;
     type Error = io::Error;
 
     async fn serve(&self, request: Request<Family>) -> sync::source::Result<Self> {
