@@ -55,7 +55,7 @@ fn stats(store: &Store, head: &Version) -> Result<()> {
     if store.is_complete() {
         say!("state     complete");
     } else {
-        say!("state     partial, about {:.1}% held", store.progress() * 100.0);
+        say!("state     partial, about {:.1}% held", (store.progress() * 100.0).min(99.9));
     }
     let stats = store.stats();
     let [disk, newest] = [stats.disk_bytes, stats.head_bytes].map(|bytes| bytes as f64 / 1e6);

@@ -72,6 +72,10 @@ fn main() -> ExitCode {
     if error.downcast_ref().is_none_or(|io: &io::Error| io.kind() != io::ErrorKind::BrokenPipe) {
         eprintln!("error: {error:#}");
     }
+    exit_code(&error)
+}
+
+fn exit_code(error: &anyhow::Error) -> ExitCode {
     match error.downcast_ref() {
         Some(kestrel_node::Error::Conflict(_)) => SAFETY_VIOLATION.into(),
         _ => ExitCode::FAILURE,
@@ -106,4 +110,20 @@ fn block_on(task: impl Future<Output = Result<()>>) -> Result<()> {
     // A name lookup that hangs must not hold up the exit.
     runtime.shutdown_background();
     result
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::Digest;
+
+    use super::*;
+
+    #[test]
+    fn systemd_does_not_restart_a_node_that_saw_a_fork() {
+        let fork =
+            kestrel_chain::Conflict { height: 1, held: Digest([0; 32]), other: Digest([1; 32]) };
+        assert_eq!(exit_code(&kestrel_node::Error::from(fork).into()), SAFETY_VIOLATION.into());
+        let rule = format!("\nRestartPreventExitStatus={SAFETY_VIOLATION}\n");
+        assert!(include_str!("../../../deploy/kestrel.service").contains(&rule));
+    }
 }

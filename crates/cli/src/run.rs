@@ -7,17 +7,21 @@ use std::{
     panic,
     path::PathBuf,
     process::Command,
+    sync::atomic::{AtomicBool, Ordering},
 };
 
 use anyhow::Result;
 use kestrel_node::home::Home;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{EnvFilter, fmt::writer::MakeWriterExt};
 
 use crate::signals;
 
 /// Quiet when all is well. `RUST_LOG` overrides it.
 const LOG_FILTER: &str = "error,kestrel=info";
+
+/// The engine's actors stop in no order, and each reports the loss of another as an error.
+static STOPPING: AtomicBool = AtomicBool::new(false);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -63,6 +67,10 @@ impl Args {
 
     async fn serve(self) -> Result<()> {
         let stop = signals::stop_request()?;
+        let stop = async {
+            stop.await;
+            STOPPING.store(true, Ordering::Relaxed);
+        };
         let mut home = Home::open(&self.home)?;
         if let Some(fill) = self.fill {
             home.config.state.fill = fill == Switch::On;
@@ -113,7 +121,10 @@ fn restart_on_damage(consensus: PathBuf) {
 
 fn start_logging(json: bool) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new(LOG_FILTER));
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    let writer = io::stderr.with_filter(|event| {
+        !(STOPPING.load(Ordering::Relaxed) && event.target().starts_with("commonware"))
+    });
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     if json { logs.json().init() } else { logs.with_ansi(io::stderr().is_terminal()).init() }
 }
 
