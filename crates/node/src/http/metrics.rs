@@ -33,11 +33,12 @@ const SECONDS: [f64; 12] = [0.005, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.6, 0
 
 type Labels<const N: usize> = [(&'static str, String); N];
 type Route = [(&'static str, Cow<'static, str>); 1];
+type Code = [(&'static str, u16); 1];
 
 pub(super) struct Metrics {
     votes: Family<Labels<1>, Counter>,
     vote_delay: Histogram,
-    requests: Family<(Route, [(&'static str, u16); 1]), Counter>,
+    requests: Family<(Route, Code), Counter>,
     request_time: Family<Route, Histogram>,
     peer_bytes: Family<Labels<2>, Counter>,
 }
