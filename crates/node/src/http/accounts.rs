@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use axum::{
     Json,
-    extract::State,
+    extract::{self, State},
     http::{HeaderValue, Method, Request, header},
     response::{IntoResponse, Response},
 };
@@ -28,15 +28,16 @@ const PATIENCE: Duration = Duration::from_secs(5);
 
 const ROUTE: &str = "/v1/accounts/{address}";
 
-/// The address, if this is the commonest request of all: a query with no options.
-pub(super) fn plain_query<B>(request: &Request<B>) -> Option<Address> {
-    let is_plain = request.method() == Method::GET && request.uri().query().is_none();
-    request.uri().path().strip_prefix("/v1/accounts/").filter(|_| is_plain)?.parse().ok()
+/// What it asks, if this is the commonest request of all: a query in its usual form.
+pub(super) fn plain_query<B>(request: &Request<B>) -> Option<(Address, AccountQuery)> {
+    let uri = Some(request.uri()).filter(|_| request.method() == Method::GET)?;
+    let address = uri.path().strip_prefix("/v1/accounts/")?.parse().ok()?;
+    Some((address, extract::Query::try_from_uri(uri).ok()?.0))
 }
 
 /// Answers a [`plain_query`] as the router would, without the CPU that its layers take.
-pub(super) async fn answer_plain(api: Api, address: Address) -> Response {
-    let (began, options) = (Instant::now(), Query(AccountQuery::default()));
+pub(super) async fn answer_plain(api: Api, address: Address, options: AccountQuery) -> Response {
+    let (began, options) = (Instant::now(), Query(options));
     let mut response = account(State(api.clone()), Path(address), options).await.into_response();
     for name in [header::ACCESS_CONTROL_ALLOW_ORIGIN, header::ACCESS_CONTROL_EXPOSE_HEADERS] {
         response.headers_mut().insert(name, HeaderValue::from_static("*"));

@@ -84,8 +84,8 @@ pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
             let shared = shared.clone();
             async move {
                 let (api, router, is_prompt) = &*shared;
-                if let Some(address) = accounts::plain_query(&request) {
-                    return Ok(accounts::answer_plain(api.clone(), address).await);
+                if let Some((address, options)) = accounts::plain_query(&request) {
+                    return Ok(accounts::answer_plain(api.clone(), address, options).await);
                 }
                 router.call(request).await.inspect(|response| {
                     is_prompt.store(response.extensions().get::<Prompt>().is_some(), Relaxed);

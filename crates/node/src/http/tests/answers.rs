@@ -162,15 +162,17 @@ async fn changes_are_taken_in_order_and_only_with_authority() {
 }
 
 #[tokio::test]
-async fn a_query_without_options_gets_the_same_reply_as_one_through_the_router() {
+async fn a_plain_query_gets_the_same_reply_as_one_through_the_router() {
     for rig in [Rig::running(), Rig::starting(Limits::default())] {
-        let reply = async |options: &str| {
-            let request = rig.request("GET", &format!("/v1/accounts/{}{options}", address(1)));
+        let reply = async |address: &str| {
+            let request = rig.request("GET", &format!("/v1/accounts/{address}?proof=true"));
             let response = request.header("origin", "http://a.example").send().await.unwrap();
             let (status, mut headers) = (response.status(), response.headers().clone());
             headers.remove("date");
             (status, headers, response.bytes().await.unwrap())
         };
-        assert_eq!(reply("").await, reply("?stale=false").await);
+        let plain = address(1).to_string();
+        let escaped = format!("%{:x}{}", plain.as_bytes()[0], &plain[1..]);
+        assert_eq!(reply(&plain).await, reply(&escaped).await);
     }
 }
