@@ -14,6 +14,7 @@ mod metrics;
 mod page;
 mod reply;
 mod routes;
+mod seats;
 mod server;
 mod status;
 #[cfg(test)]
@@ -37,6 +38,7 @@ use kestrel_mempool::Mempool;
 use kestrel_net::Network;
 use kestrel_trie::Fragment;
 use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
 use tokio::{runtime::Handle, sync::Semaphore};
 
 use self::reply::{Refusal, Reply};
@@ -80,7 +82,8 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            connections: 2048,
+            // Twice what 2,000 queries a second hold while they wait for a node that starts.
+            connections: 4096.min(most_files() / 2),
             streams: 256,
             body_bytes: 16 << 20,
             block_bytes: 128 << 20,
@@ -88,6 +91,12 @@ impl Default for Limits {
             stall: Duration::from_secs(10),
         }
     }
+}
+
+/// The store and the peers need their share of these, whatever clients do.
+fn most_files() -> usize {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)
 }
 
 /// The node's end of its API. Clones share it.

@@ -5,10 +5,9 @@
 //! when its client stops reading. Bodies are bounded in size and time where they are read.
 
 use std::{
-    collections::HashMap,
     future::poll_fn,
     io,
-    net::{IpAddr, SocketAddr},
+    net::SocketAddr,
     pin::Pin,
     sync::{
         Arc,
@@ -18,6 +17,7 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use hyper::{
     server::conn::http1,
     service::{Service, service_fn},
@@ -35,7 +35,7 @@ use tokio::{
     time::{Sleep, sleep},
 };
 
-use super::{Api, accounts, routes};
+use super::{Api, accounts, routes, seats::Seats};
 
 /// The longest head of a request, and the most of a reply that is gathered for one write.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -57,8 +57,8 @@ pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
     let (router, limits) = (TowerToHyperService::new(routes::router(api.clone())), api.0.limits);
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(limits.idle).max_buf_size(BUFFER_BYTES);
-    let mut open = Vec::<(IpAddr, AbortHandle)>::new();
-    loop {
+    let (mut open, mut seats) = (JoinSet::new(), Seats::<AbortHandle>::new(limits.connections));
+    for number in 0.. {
         let (stream, client) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -70,12 +70,13 @@ pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
         if stream.set_nodelay(true).is_err() {
             continue;
         }
-        if open.len() >= limits.connections {
-            open.retain(|(_, task)| !task.is_finished());
+        while let Some(ended) = open.try_join_next() {
+            ended.into_iter().for_each(|seat| drop(seats.leave(seat)));
         }
-        if open.len() >= limits.connections {
-            let Some(index) = displaced_by(address_block(client.ip()), &open) else { continue };
-            open.remove(index).1.abort();
+        let seat = (address_block(client.ip()), number);
+        if seats.is_full() {
+            let Some(displaced) = seats.displace_for(seat.0) else { continue };
+            displaced.abort();
         }
         let stream = Impatient { stream, patience: limits.stall, stalled: None };
         let is_prompt = Arc::<AtomicBool>::default();
@@ -93,8 +94,8 @@ pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
             }
         });
         let connection = Box::pin(http.serve_connection(TokioIo::new(stream), service));
-        let task = tokio::spawn(drive(connection, is_prompt, prompt.clone()));
-        open.push((address_block(client.ip()), task.abort_handle()));
+        let served = drive(connection, is_prompt, prompt.clone());
+        seats.take(seat, open.spawn(served.map(move |()| seat)));
     }
 }
 
@@ -114,14 +115,6 @@ where
         moved.spawn_on(connection, &prompt);
         moved.join_next().await;
     }
-}
-
-/// The newest connection of the address that has most, if the newcomer's address has fewer.
-fn displaced_by<T>(newcomer: IpAddr, open: &[(IpAddr, T)]) -> Option<usize> {
-    let mut counts = HashMap::from([(newcomer, 1)]);
-    open.iter().for_each(|(address, _)| *counts.entry(*address).or_default() += 1);
-    let heaviest = (0..open.len()).max_by_key(|&index| counts[&open[index].0]);
-    heaviest.filter(|&index| counts[&open[index].0] > counts[&newcomer])
 }
 
 /// A stream whose writes fail once the client has taken nothing for a while.
@@ -184,19 +177,5 @@ impl AsyncWrite for Impatient {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(cx)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_flood_of_connections_crowds_out_only_its_own_address() {
-        let ip = |last| IpAddr::from([10, 0, 0, last]);
-        let open = [1, 2, 2, 2, 3].map(|last| (ip(last), ()));
-        assert_eq!(displaced_by(ip(4), &open), Some(3));
-        assert_eq!(displaced_by(ip(1), &open), Some(3));
-        assert_eq!(displaced_by(ip(2), &open), None);
     }
 }
