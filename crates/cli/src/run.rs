@@ -3,7 +3,7 @@
 use std::{
     env,
     io::{self, IsTerminal},
-    os::unix::process::CommandExt,
+    os::{fd::RawFd, unix::process::CommandExt},
     panic,
     path::PathBuf,
     process::Command,
@@ -90,9 +90,15 @@ impl Args {
 }
 
 /// The usual soft limit of 1,024 files is less than the API alone may have open.
+///
+/// Linux also doubles a process's table of files as it fills, and once there are threads, each
+/// doubling holds up whoever opens one for tens of milliseconds. So it is grown here, before any.
 fn allow_many_sockets() {
+    const EXPECTED_FILES: u64 = 8192;
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    let last = limit.maximum.unwrap_or(u64::MAX).min(EXPECTED_FILES) as RawFd - 1;
+    let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), last);
 }
 
 /// Each block needs the same megabytes as the last. Were they given back to the system meanwhile,
