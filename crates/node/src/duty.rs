@@ -17,9 +17,6 @@ use crate::state::State;
 const LATE: Duration = Duration::from_millis(700);
 /// A vote this slow slows the fill, before one is missed.
 const SLOW: Duration = Duration::from_millis(600);
-/// Queries give way to votes as it is, and a refusal takes nearly as many packets as an answer. So
-/// shedding them is the last resort.
-const NEARLY_MISSED: Duration = Duration::from_millis(850);
 /// A node that has just started abstains for reasons that have nothing to do with load.
 const SETTLING: Duration = Duration::from_secs(5);
 /// A node that cannot vote, as on a halted chain, must still become complete.
@@ -62,19 +59,13 @@ impl Duty {
                 if took >= SLOW {
                     self.syncer.back_off();
                 }
-                if took >= NEARLY_MISSED {
-                    self.syncer.shed_queries();
-                }
                 if took >= LATE {
                     self.server.back_off();
                 } else {
                     let _ = self.voted.set(());
                 }
             }
-            Event::Abstain { .. } if self.started.elapsed() > SETTLING => {
-                self.syncer.back_off();
-                self.syncer.shed_queries();
-            }
+            Event::Abstain { .. } if self.started.elapsed() > SETTLING => self.syncer.back_off(),
             _ => {}
         }
     }

@@ -28,7 +28,6 @@ mod queries;
 mod serve;
 mod stats;
 mod syncer;
-mod throttle;
 mod transport;
 pub mod wire;
 mod witness;

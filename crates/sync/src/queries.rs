@@ -62,8 +62,7 @@ impl Queries {
         deadline: Instant,
     ) -> Result<Arc<Fragment>, Unavailable> {
         let (reply, answer) = oneshot::channel();
-        let admitted = self.syncer.shared.throttle.lock().admit(Instant::now().into_std());
-        if !admitted || self.waiting.try_send(Query { version, key, deadline, reply }).is_err() {
+        if self.waiting.try_send(Query { version, key, deadline, reply }).is_err() {
             return Err(self.syncer.overloaded());
         }
         answer.await.unwrap_or(Err(Unavailable::Overloaded))

@@ -13,7 +13,6 @@ use crate::debt::Allowance;
 use crate::driver::{self, Command, Delivery};
 use crate::lookup::Load;
 use crate::proof::{self, Part};
-use crate::throttle::Throttle;
 use crate::wire::{Purpose, Target};
 use crate::witness::Foresight;
 use crate::workers::{Threads, Workers};
@@ -113,7 +112,6 @@ pub(crate) struct Shared {
     /// For clients' keys, and apart from those for loads, so that neither uses up the other's.
     pub cold_queries: Mutex<Allowance>,
     cold_loads: Mutex<Allowance>,
-    pub throttle: Mutex<Throttle>,
 }
 
 impl Syncer {
@@ -125,7 +123,6 @@ impl Syncer {
             workers: Workers::start("sync", config.threads)?,
             stats: Mutex::default(),
             foresight: Mutex::default(),
-            throttle: Mutex::default(),
             cold_queries: Mutex::new(Allowance::new(config.cold_queries_a_second)),
             cold_loads: Mutex::new(Allowance::new(config.cold_queries_a_second)),
         });
@@ -218,11 +215,6 @@ impl Syncer {
     /// Says that this node's own vote was slow, or did not happen. The fill gives way for longer.
     pub fn back_off(&self) {
         let _ = self.commands.send(Command::SlowVote);
-    }
-
-    /// If many queries are being served, refuses most of them for some tens of seconds.
-    pub fn shed_queries(&self) {
-        self.shared.throttle.lock().back_off(Instant::now().into_std());
     }
 
     /// Waits until the store holds the whole state.

@@ -28,7 +28,7 @@ use kestrel_sync::{Queries, Server, Syncer};
 pub use kestrel_work::blocking;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use self::block_size::BlockSize;
 pub use self::execute::Failure;
@@ -43,6 +43,7 @@ pub struct State {
     server: Server,
     pub chain: Chain,
     queries: Queries,
+    waiting_queries: Semaphore,
     /// Where final blocks are stored while the node keeps up.
     storing: Handle,
     /// The store's head, once everyone who follows final blocks has been told of it.
@@ -62,6 +63,7 @@ impl State {
         let head = watch::Sender::new(store.head());
         Arc::new(Self {
             queries: Queries::spawn(syncer.clone(), pools.answering.handle()),
+            waiting_queries: Semaphore::new(query::MAX_WAITING),
             storing: pools.storing.handle().clone(),
             store,
             syncer,

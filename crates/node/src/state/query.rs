@@ -15,6 +15,9 @@ use super::State;
 
 /// A client is promised an answer or a refusal within a second.
 const DEADLINE: Duration = Duration::from_millis(900);
+/// Each that waits for the head holds a connection, and its client opens another for the next. In
+/// a flood that costs more than answering, so the rest are refused at once.
+pub(super) const MAX_WAITING: usize = 256;
 /// How far the head may be behind the tip: the blocks that are being executed and written.
 const MAX_LAG: u64 = 2;
 
@@ -56,16 +59,19 @@ impl State {
         stale: bool,
     ) -> Result<(u64, Arc<Fragment>), Refusal> {
         // A node that is nearly there waits, which saves the client a retry.
-        let deadline = Instant::now() + DEADLINE;
+        let (now, place) = (Instant::now(), self.waiting_queries.try_acquire());
+        let (deadline, patience) =
+            (now + DEADLINE, if place.is_ok() { DEADLINE } else { Duration::ZERO });
         let head = async {
             let head = self.reach(min_height).await;
             if stale { head } else { self.ready().await }
         };
-        let head = timeout_at(deadline, head).await.map_err(|_| match stale {
+        let head = timeout_at(now + patience, head).await.map_err(|_| match stale {
             false if !self.chain.is_current() => Refusal::OutOfTouch,
             false => Refusal::Behind(min_height.max(self.oldest_current_height())),
             true => Refusal::Behind(min_height),
         })?;
+        drop(place);
         Ok((head.height(), self.queries.get(head, key, deadline).await?))
     }
 
