@@ -67,6 +67,9 @@ pub struct Slot {
     pub timestamp: u64,
     /// The most transfers to put in it. Below the ledger's limit only while the chain struggles.
     pub room: usize,
+    /// About the most that other validators have lately voted on with time to spare. Only a load
+    /// that lasts is worth going above it.
+    pub prompt_room: usize,
     /// After this the others may give up on the turn. A smaller block is better than a late one.
     pub deadline: Instant,
 }

@@ -99,11 +99,13 @@ impl Drafter {
         sleep_until(due.checked_sub(head_start).unwrap_or(asked).into()).await;
 
         let began = Instant::now();
+        let prompt_room = pace.lock().prompt_room();
         let slot = Slot {
             context,
             set: self.roster.set.clone(),
             timestamp: (SystemTime::now() + due.saturating_duration_since(began)).epoch_millis(),
             room: pace.lock().room(due),
+            prompt_room,
             deadline: due.max(asked + timing.build()),
         };
         let block = host.propose(parent.clone(), blocks.ancestors_of(parent), slot).await?;

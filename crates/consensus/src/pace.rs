@@ -24,6 +24,11 @@ const STALL: f64 = 2.5;
 const LEAST_ROOM: usize = 250;
 /// The least room after one. Many stalls have nothing to do with the size of blocks.
 const LEAST_LASTING_ROOM: usize = MAX_TRANSFERS / 4;
+/// The share of a block time in which a quorum should have voted. The rest is for those who are
+/// slower than the quorum, joiners above all.
+const PROMPT: f64 = 0.5;
+/// Smaller blocks measure the network, and not the work.
+const LEAST_SAMPLE: usize = 1000;
 
 #[derive(Debug)]
 pub(crate) struct Pace {
@@ -33,6 +38,8 @@ pub(crate) struct Pace {
     /// Transfers in a block: halved by a stall, and up by half with each timely block. So a
     /// third of the leaders cannot wear it down by stalling.
     room: usize,
+    /// Transfers that the quorum can vote on promptly, going by the last few blocks.
+    prompt_room: Option<usize>,
     /// When the newest height was first proposed, or else when this validator started.
     rose: Instant,
 }
@@ -52,6 +59,7 @@ impl Pace {
             newest: None,
             build_time: block_time.mul_f64(FIRST_BUILD),
             room: MAX_TRANSFERS,
+            prompt_room: None,
             rose: started,
         }
     }
@@ -94,6 +102,19 @@ impl Pace {
     /// The most transfers for a block proposed `at` that time. It shrinks while a stall lasts.
     pub fn room(&self, at: Instant) -> usize {
         self.room.checked_shr(self.stalls(at)).unwrap_or(0).max(LEAST_ROOM)
+    }
+
+    /// Records how long after its first sight a block of so many transfers was notarized.
+    pub fn notarized(&mut self, transfers: usize, took: Duration) {
+        if transfers >= LEAST_SAMPLE {
+            let share = self.block_time.mul_f64(PROMPT).div_duration_f64(took);
+            let sample = ((transfers as f64 * share) as usize).min(2 * MAX_TRANSFERS);
+            self.prompt_room = Some(self.prompt_room.map_or(sample, |old| old.midpoint(sample)));
+        }
+    }
+
+    pub fn prompt_room(&self) -> usize {
+        self.prompt_room.unwrap_or(usize::MAX)
     }
 
     fn stalls(&self, at: Instant) -> u32 {
@@ -176,6 +197,18 @@ mod tests {
     fn blocks_shrink_also_if_none_was_seen_since_the_start() {
         let start = Instant::now();
         assert_eq!(Pace::new(SECOND, start).room(start + 600 * SECOND), LEAST_ROOM);
+    }
+
+    #[test]
+    fn prompt_blocks_settle_at_what_the_quorum_does_in_half_a_block_time() {
+        let mut pace = Pace::new(SECOND, Instant::now());
+        pace.notarized(10, SECOND);
+        assert_eq!(pace.prompt_room(), usize::MAX);
+        for _ in 0..30 {
+            let transfers = pace.prompt_room().min(MAX_TRANSFERS);
+            pace.notarized(transfers, SECOND / 5 + Duration::from_micros(50) * transfers as u32);
+        }
+        assert!(pace.prompt_room().abs_diff(6000) < 100, "{pace:?}");
     }
 
     #[test]

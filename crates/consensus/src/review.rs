@@ -138,7 +138,10 @@ impl Reviews {
     /// Records that a quorum has voted for `proposal`.
     pub fn notarized(self: &Arc<Self>, roster: &Roster, proposal: &Proposal) {
         if let Some(review) = self.of(roster, proposal.round, proposal.payload) {
-            review.notarized.send_replace(Some(proposal.clone()));
+            let is_news = review.notarized.send_replace(Some(proposal.clone())).is_none();
+            if let Some(block) = review.block.get().filter(|_| is_news) {
+                self.pace.lock().notarized(block.inner().transfers().len(), review.seen.elapsed());
+            }
         }
     }
 

@@ -60,10 +60,6 @@ impl Validator {
         Ok(tokio::try_join!(biased; execute, check_signatures)?.0)
     }
 
-    fn affordable(&self) -> usize {
-        self.state.block_size.lock().affordable()
-    }
-
     /// `block` and those of its `ancestors` of which the mempool has not been told.
     async fn not_yet_final(&self, block: Arc<Block>, mut ancestors: Ancestors) -> Vec<Arc<Block>> {
         let head = self.state.head().map_or(0, |head| head.height());
@@ -84,8 +80,9 @@ impl Validator {
         let state = self.state.after(parent.clone(), ancestors.clone()).await?;
         let pending = self.not_yet_final(parent.clone(), ancestors).await;
         let (mempool, room) = (self.mempool.clone(), slot.room);
+        let affordable = self.state.block_size.lock().affordable(slot.prompt_room);
         // Twice the room, since some will turn out not to apply.
-        let (most, began) = (self.affordable().min(2 * room), Instant::now());
+        let (most, began) = (affordable.min(2 * room), Instant::now());
         let (candidates, keys) = blocking(move || {
             let candidates = mempool.candidates_after(&pending, most);
             let keys = kestrel_ledger::keys(&candidates);

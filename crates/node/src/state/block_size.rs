@@ -2,7 +2,8 @@
 //!
 //! Consensus shrinks blocks once the chain has stalled. This keeps it from stalling, and keeps
 //! joiners on time: a proposer takes no more than it has lately been able to read and execute in
-//! good time, and spreads a burst over a few blocks unless it is fast enough not to notice.
+//! good time, and spreads a burst over a few blocks unless it and the voters are fast enough not
+//! to notice.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use kestrel_ledger::MAX_TRANSFERS;
 /// Twice a block, since some will turn out not to apply.
 const MOST: usize = 2 * MAX_TRANSFERS;
 /// Before anything is measured. After a start the disk is cold.
-const FIRST: usize = 6000;
+const FIRST: usize = 4000;
 const LEAST: usize = 2000;
 /// A joiner takes over twice as long as a full node, and has a second with the round trips.
 const BURST_BUDGET: Duration = Duration::from_millis(250);
@@ -41,10 +42,12 @@ impl BlockSize {
         }
     }
 
-    pub fn affordable(&self) -> usize {
+    /// `prompt` is what the other validators can take in a burst.
+    pub fn affordable(&self, prompt: usize) -> usize {
         let (Some(cost), Some(mean)) = (self.per_transfer, self.mean) else { return FIRST };
         let lasting = LASTING_BUDGET.div_duration_f64(cost).min(HEADROOM * mean);
-        (BURST_BUDGET.div_duration_f64(cost).max(lasting) as usize).clamp(LEAST, MOST)
+        let burst = prompt.min(BURST_BUDGET.div_duration_f64(cost) as usize);
+        burst.max(lasting as usize).clamp(LEAST, MOST)
     }
 }
 
@@ -60,23 +63,29 @@ mod tests {
 
     #[test]
     fn a_fast_machine_takes_a_burst_whole_and_a_slow_one_spreads_it() {
-        assert!(after(3000, 30).affordable() >= MAX_TRANSFERS);
-        assert_eq!(after(4000, 250).affordable(), 5200);
-        assert_eq!(after(3000, 3000).affordable(), LEAST);
+        assert!(after(3000, 30).affordable(MOST) >= MAX_TRANSFERS);
+        assert_eq!(after(4000, 250).affordable(MOST), 5200);
+        assert_eq!(after(3000, 3000).affordable(MOST), LEAST);
+    }
+
+    #[test]
+    fn slow_voters_spread_a_burst_but_cannot_hold_blocks_below_the_load() {
+        assert_eq!(after(3000, 30).affordable(5000), 5000);
+        assert_eq!(after(3000, 30).affordable(100), 3900);
     }
 
     #[test]
     fn behind_a_lasting_backlog_blocks_grow_to_what_the_machine_can_do() {
         let (mut size, cost) = (after(1000, 50), Duration::from_micros(50));
         for _ in 0..60 {
-            let transfers = size.affordable();
+            let transfers = size.affordable(MOST);
             size.executed(transfers, cost * transfers as u32);
         }
-        assert_eq!(size.affordable(), 8000);
+        assert_eq!(size.affordable(MOST), 8000);
     }
 
     #[test]
     fn small_blocks_say_nothing_of_the_cost() {
-        assert_eq!(after(3, 500).affordable(), FIRST);
+        assert_eq!(after(3, 500).affordable(MOST), FIRST);
     }
 }
