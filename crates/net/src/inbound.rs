@@ -6,22 +6,30 @@ use std::{
     pin::Pin,
     sync::{Arc, OnceLock},
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    time::{error::Elapsed, timeout},
+};
 
 use crate::{
     origin::{Origin, address_block},
     ration::Ration,
-    socket::{self, Metered},
+    socket::{self, Metered, Width},
 };
 
 /// Units a second for each core, up to eight. Validators have a ration of their own.
 const STRANGERS: u32 = 3000;
 const VALIDATORS: u32 = 8000;
 const BYTES_A_UNIT: usize = 2048;
+/// A connection's first bytes need no turn. A validator's pass is among them.
+const INTRODUCTION: usize = 512;
+/// By then the caller has given the connection up, and the kernel should have its buffer back.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Rations {
     strangers: Arc<Ration>,
@@ -72,14 +80,33 @@ impl Visitor {
 pub(crate) struct Rationed {
     stream: Metered,
     visitor: Arc<Visitor>,
-    turn: Option<BoxFuture<'static, ()>>,
-    is_narrow: bool,
+    turn: Option<BoxFuture<'static, Result<(), Elapsed>>>,
+    read: usize,
+    width: Width,
 }
 
 impl Rationed {
     pub(crate) fn new(stream: Metered, visitor: Arc<Visitor>) -> Self {
-        socket::narrow(stream.socket());
-        Self { stream, visitor, turn: None, is_narrow: true }
+        Self { stream, visitor, turn: None, read: 0, width: Width::Full }
+    }
+
+    fn set_width(&mut self, width: Width) {
+        if std::mem::replace(&mut self.width, width) != width {
+            socket::set_width(self.stream.socket(), width);
+        }
+    }
+
+    fn read_and_pay(
+        &mut self,
+        cx: &mut Context<'_>,
+        buf: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<usize>> {
+        let before = buf.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(cx, buf))?;
+        let length = buf.filled().len() - before;
+        self.read = self.read.saturating_add(length);
+        self.visitor.spend(1 + (length / BYTES_A_UNIT) as u32);
+        Poll::Ready(Ok(length))
     }
 }
 
@@ -90,23 +117,33 @@ impl AsyncRead for Rationed {
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let origin = self.visitor.origin();
-        if self.is_narrow && matches!(origin, Origin::Validator(_)) {
-            socket::widen(self.stream.socket());
-            self.is_narrow = false;
+        let is_validator = matches!(origin, Origin::Validator(_));
+        if is_validator && self.width != Width::Full {
+            self.set_width(Width::Full);
+            self.turn = None;
         }
         if self.turn.is_none() {
             // Only a connection with something to read joins the queue.
             ready!(self.stream.socket().poll_read_ready(cx))?;
-            self.turn = self.visitor.rations.of(origin).turn(origin).map(FutureExt::boxed);
+            let turn = self.visitor.rations.of(origin).turn(origin);
+            if !is_validator {
+                self.set_width(if turn.is_some() { Width::Waiting } else { Width::Stranger });
+            }
+            if turn.is_some() && self.read < INTRODUCTION {
+                let most = buf.remaining().min(INTRODUCTION - self.read);
+                let mut first = ReadBuf::new(buf.initialize_unfilled_to(most));
+                let length = ready!(self.read_and_pay(cx, &mut first))?;
+                buf.advance(length);
+                return Poll::Ready(Ok(()));
+            }
+            self.turn = turn.map(|turn| timeout(LONGEST_WAIT, turn).boxed());
         }
         if let Some(turn) = &mut self.turn {
-            ready!(turn.poll_unpin(cx));
+            let waited = ready!(turn.poll_unpin(cx));
             self.turn = None;
+            waited?;
         }
-        let before = buf.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(cx, buf))?;
-        self.visitor.spend(1 + ((buf.filled().len() - before) / BYTES_A_UNIT) as u32);
-        Poll::Ready(Ok(()))
+        self.read_and_pay(cx, buf).map_ok(drop)
     }
 }
 

@@ -3,10 +3,12 @@
 //! To refuse a call costs nearly as much as to answer it, and HTTP/2 has frames that are no calls at
 //! all. So reads, bytes, calls and connections are all counted, in units of about 50 µs. Nobody
 //! waits until the total passes the rate. From then on every origin gets an equal part of it, and
-//! an origin's connections take turns.
+//! an origin's connections take turns. Work is paid for afterwards, so thousands of origins could
+//! each have a first helping at once: past a ceiling, all take turns.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -15,6 +17,7 @@ use crate::origin::Origin;
 /// How much of the rate may be spent at once by all, and beyond its part by one origin.
 const BURST: Duration = Duration::from_secs(1);
 const OWN_BURST: Duration = Duration::from_millis(100);
+const CEILING: Duration = Duration::from_millis(1500);
 /// An origin with this much debt gets no new connection.
 const SHUT_OUT: Duration = Duration::from_secs(1);
 const WARN_EVERY: Duration = Duration::from_secs(60);
@@ -27,6 +30,8 @@ struct Debts {
     paid_at: Instant,
     /// Those that have lately spent while the rate was passed.
     origins: HashMap<Origin, Debt>,
+    /// Where all wait, past the ceiling.
+    queue: Arc<tokio::sync::Mutex<()>>,
     next_sweep: Instant,
     next_warning: Instant,
 }
@@ -39,8 +44,15 @@ struct Debt {
 impl Ration {
     pub(crate) fn new(units_a_second: u32) -> Self {
         let (now, unit) = (Instant::now(), Duration::from_secs(1) / units_a_second);
-        let origins = HashMap::new();
-        Self(Mutex::new(Debts { unit, paid_at: now, origins, next_sweep: now, next_warning: now }))
+        let (origins, queue) = Default::default();
+        Self(Mutex::new(Debts {
+            unit,
+            paid_at: now,
+            origins,
+            queue,
+            next_sweep: now,
+            next_warning: now,
+        }))
     }
 
     pub(crate) fn spend(&self, origin: Origin, units: u32) {
@@ -50,7 +62,8 @@ impl Ration {
             debts.origins.retain(|_, debt| debt.paid_at > now || debt.is_queued_for());
         }
         let cost = debts.unit * units;
-        debts.paid_at = (debts.paid_at.max(now) + cost).min(now + BURST + OWN_BURST);
+        // What cannot be held back, such as connecting, must not leave a debt that outlasts a flood.
+        debts.paid_at = (debts.paid_at.max(now) + cost).min(now + CEILING + BURST);
         if debts.paid_at > now + BURST {
             let new = || Debt { paid_at: now, queue: Arc::default() };
             let others = debts.origins.len() - usize::from(debts.origins.contains_key(&origin));
@@ -72,21 +85,31 @@ impl Ration {
         self: &Arc<Self>,
         origin: Origin,
     ) -> Option<impl Future<Output = ()> + Send + use<>> {
-        let is_due = |at: Instant| at <= Instant::now() + OWN_BURST;
-        let debts = self.0.lock();
-        let debt =
-            debts.origins.get(&origin).filter(|d| d.is_queued_for() || !is_due(d.paid_at))?;
-        let (this, queue) = (self.clone(), debt.queue.clone());
+        let (debts, now) = (self.0.lock(), Instant::now());
+        let own = debts.origins.get(&origin);
+        let own = own.filter(|debt| debt.is_queued_for() || debt.paid_at > now + OWN_BURST);
+        if own.is_none() && debts.paid_at <= now + CEILING && Arc::strong_count(&debts.queue) == 1 {
+            return None;
+        }
+        let (this, own) = (self.clone(), own.map(|debt| debt.queue.clone()));
         Some(async move {
-            let _first = queue.lock().await;
-            if let Some(at) = this.paid_at(origin).filter(|at| !is_due(*at)) {
-                sleep_until(at - OWN_BURST).await;
-            }
+            let _first = OptionFuture::from(own.as_ref().map(|queue| queue.lock())).await;
+            owe_no_more_than(OWN_BURST, this.paid_at(origin)).await;
+            let common = this.0.lock().queue.clone();
+            let _first_of_all = common.lock().await;
+            let paid_at = this.0.lock().paid_at;
+            owe_no_more_than(CEILING, Some(paid_at)).await;
         })
     }
 
     fn paid_at(&self, origin: Origin) -> Option<Instant> {
         self.0.lock().origins.get(&origin).map(|debt| debt.paid_at)
+    }
+}
+
+async fn owe_no_more_than(most: Duration, paid_at: Option<Instant>) {
+    if let Some(at) = paid_at.filter(|at| *at > Instant::now() + most) {
+        sleep_until(at - most).await;
     }
 }
 
@@ -98,7 +121,7 @@ impl Debt {
 
 #[cfg(test)]
 mod tests {
-    use futures::future::{OptionFuture, join_all};
+    use futures::future::join_all;
     use tokio::time::sleep;
 
     use super::*;
@@ -119,10 +142,10 @@ mod tests {
             }
         };
         let origin = async |(&(connections, rest), last)| {
-            let origin = Origin::Stranger([10, 0, 0, last].into());
+            let origin = Origin::Stranger(std::net::Ipv4Addr::from_bits(last).into());
             join_all((0..connections).map(|_| connection(origin, rest))).await.into_iter().sum()
         };
-        join_all(origins.iter().zip(0u8..).map(origin)).await
+        join_all(origins.iter().zip(0u32..).map(origin)).await
     }
 
     #[tokio::test(start_paused = true)]
@@ -131,6 +154,11 @@ mod tests {
         assert_eq!(spent[2], 2000);
         assert!(spent[0] < 2 * spent[1], "{spent:?}");
         assert!((18_000..23_000).contains(&spent.iter().sum::<u32>()), "{spent:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn thousands_of_addresses_get_no_more_than_one() {
+        assert!(spent(&[(1, 1); 4000]).await.iter().sum::<u32>() < 22_000);
     }
 
     #[tokio::test(start_paused = true)]

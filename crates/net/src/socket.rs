@@ -30,8 +30,6 @@ const DIAL_AGAIN: Duration = Duration::from_millis(500);
 const MAX_ADDRESSES: usize = 8;
 /// Left to itself the kernel takes several round trips to open the window this far.
 const RECEIVE_BUFFER: u32 = 4 << 20;
-/// The kernel holds about twice this of what a stranger has sent and we have not read.
-const NARROW_BUFFER: usize = 128 << 10;
 /// A herd dials all at once.
 const BACKLOG: u32 = 4096;
 
@@ -63,16 +61,18 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-/// Makes an accepted socket hold little. The listener's buffer has let its window grow large.
-pub(crate) fn narrow(stream: &TcpStream) {
-    if large_buffers_allowed() {
-        let _ = socket2::SockRef::from(stream).set_recv_buffer_size(NARROW_BUFFER);
-    }
+/// How much of what was sent to us the kernel may hold unread. It takes twice this, for overheads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Width {
+    Waiting = 16 << 10,
+    Stranger = 128 << 10,
+    Full = RECEIVE_BUFFER as isize,
 }
 
-pub(crate) fn widen(stream: &TcpStream) {
+/// An accepted socket starts full, so its window can grow that large later.
+pub(crate) fn set_width(stream: &TcpStream, width: Width) {
     if large_buffers_allowed() {
-        let _ = socket2::SockRef::from(stream).set_recv_buffer_size(RECEIVE_BUFFER as usize);
+        let _ = socket2::SockRef::from(stream).set_recv_buffer_size(width as usize);
     }
 }
 
