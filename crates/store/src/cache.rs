@@ -140,12 +140,11 @@ impl Cache {
         }
     }
 
-    /// Makes room, unless the page is in the array, where its successor takes its place.
+    /// Forgets a page that is getting a successor.
     pub fn retire(&self, key: &PageKey) {
-        let in_top =
-            |entry: &Mutex<Entry>| matches!(*entry.lock(), Some((at, _)) if at == key.stamp);
-        if !self.entry(key).is_some_and(in_top) {
-            self.rest.remove(&(key.stamp, key.id.hash));
+        match self.entry(key).and_then(|entry| entry.lock().take_if(|(at, _)| *at == key.stamp)) {
+            Some((_, page)) => _ = self.top_bytes.fetch_sub(page.heap_bytes() as u64, Relaxed),
+            None => drop(self.rest.remove(&(key.stamp, key.id.hash))),
         }
     }
 

@@ -104,6 +104,7 @@ impl Link {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Page {
     pub fragment: Fragment,
     pub links: Box<Links>,

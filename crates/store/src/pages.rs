@@ -181,13 +181,13 @@ impl Drop for Unwritten<'_> {
 
 impl Draft<'_> {
     /// Writes a page, and caches it unless it is a whole bucket that is not wanted again.
-    pub fn put(&mut self, page: Page, access: Access) -> Link {
-        let stamp = self.batch.stamp();
+    pub fn put(&mut self, page: impl Into<Arc<Page>>, access: Access) -> Link {
+        let (page, stamp) = (page.into(), self.batch.stamp());
         let length = self.batch.put(&page.fragment.id(), |out| page.encode(stamp, out));
         let link = page.link(stamp, length);
         if access == Access::Again || !page.is_bucket() || !link.is_complete() {
             self.unwritten.1 = Some(stamp);
-            self.pages.cache.insert(stamp, Arc::new(page));
+            self.pages.cache.insert(stamp, page);
         }
         link
     }

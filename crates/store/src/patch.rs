@@ -2,13 +2,18 @@
 //!
 //! Here only two tries have anything to say, the stored head and the block's touched paths, and
 //! every stub of those paths is a node of the head. So a new page is the old one with the paths
-//! laid over it, and a bucket without holes need not even be decoded.
+//! laid over it, and a bucket without holes need not even be decoded. A cached page's successor
+//! takes over its memory, which has just been read, while new memory would be cold.
 
-use kestrel_trie::{Builder, Hash, Node, NodeId, Position, Side, Splicer, View, threads_for};
+use std::sync::Arc;
+
+use kestrel_trie::{
+    Builder, Fragment, Hash, Node, NodeId, Position, Side, Splicer, View, threads_for,
+};
 
 use crate::cache::Held;
 use crate::error::Result;
-use crate::page::{BUCKET, FANOUT, LEVELS, Link, Page, at_slot, fits_bucket, slot};
+use crate::page::{BUCKET, FANOUT, LEVELS, Link, Links, Page, at_slot, fits_bucket, slot};
 use crate::pages::{Access, Draft, STRIDE};
 
 /// A branch on the touched paths, where a page starts.
@@ -23,19 +28,20 @@ pub(crate) struct Change<'a> {
 /// Adds the pages of the changed subtree to `draft`, and returns the link to it.
 pub(crate) fn patch(draft: &mut Draft<'_>, change: Change<'_>) -> Result<Link> {
     let threads = threads_for(change.node.leaves().len());
-    Ok(Patch { draft, splicer: Splicer::default(), threads }.pages(&[change])?[0])
+    Ok(Patch::new(draft, threads).pages(&[change])?[0])
 }
 
 struct Patch<'d, 'p> {
     draft: &'d mut Draft<'p>,
     splicer: Splicer,
+    builder: Builder,
     threads: usize,
 }
 
 enum Step {
     Written(Link),
     /// An inner page, which lacks the links to so many changes below it.
-    Waiting(Page, usize),
+    Waiting(Arc<Page>, usize),
 }
 
 impl Change<'_> {
@@ -48,7 +54,11 @@ impl Change<'_> {
     }
 }
 
-impl Patch<'_, '_> {
+impl<'d, 'p> Patch<'d, 'p> {
+    fn new(draft: &'d mut Draft<'p>, threads: usize) -> Self {
+        Self { draft, splicer: Splicer::default(), builder: Builder::new(Position::ROOT), threads }
+    }
+
     /// A stride at a time and a level at a time, so that the trips to memory overlap.
     fn pages(&mut self, changes: &[Change<'_>]) -> Result<Vec<Link>> {
         let stored: Vec<_> = changes.iter().filter_map(Change::old_link).collect();
@@ -63,11 +73,12 @@ impl Patch<'_, '_> {
         let finish = |step| match step {
             Step::Written(link) => link,
             Step::Waiting(mut page, count) => {
+                let links = &mut Arc::make_mut(&mut page).links;
                 for (change, link) in below.by_ref().take(count) {
-                    page.links[slot(change.position)] = Some(link);
+                    links[slot(change.position)] = Some(link);
                 }
-                if page.links.iter().all(Option::is_none) {
-                    page.links = Box::default();
+                if links.iter().all(Option::is_none) {
+                    *links = Box::default();
                 }
                 self.draft.put(page, Access::Once)
             }
@@ -79,9 +90,7 @@ impl Patch<'_, '_> {
     fn divide(&mut self, changes: &[Change<'_>]) -> Result<Vec<Link>> {
         let links: Result<Vec<_>> = if self.threads > 1 && changes.len() > 1 {
             let parts = changes.chunks(changes.len().div_ceil(self.threads));
-            let write = |draft: &mut Draft<'_>, part| {
-                Patch { draft, splicer: Splicer::default(), threads: 1 }.divide(part)
-            };
+            let write = |draft: &mut Draft<'_>, part| Patch::new(draft, 1).divide(part);
             self.draft.side_by_side(parts, write).into_iter().collect()
         } else {
             changes.chunks(STRIDE).map(|stride| self.pages(stride)).collect()
@@ -120,31 +129,29 @@ impl Patch<'_, '_> {
             None => None,
         };
         let is_small = fits_bucket(node) && (old.is_none() || node.is_whole());
-        if is_small || old.as_ref().is_some_and(|old| old.is_bucket()) {
-            return self
-                .bucket(change, old.as_ref().map(|old| old.fragment.root()))
-                .map(Step::Written);
-        }
+        let is_bucket = is_small || old.as_ref().is_some_and(|old| old.is_bucket());
+        let blank = || Page::new(Fragment::stub(change.id()), &[]).into();
+        let mut shared = old.unwrap_or_else(blank);
+        let page = Arc::make_mut(&mut shared);
 
+        if is_bucket {
+            lay(&mut self.builder, node, Some(page.fragment.root()));
+            self.builder.finish_into(&mut page.fragment);
+            page.links = Box::default();
+            let all = page.fragment.root();
+            return Ok(Step::Written(match fits_bucket(all) {
+                true => self.draft.put(shared, Access::Once),
+                false => self.pages(&[Change { position, node: all, old: None }])?[0],
+            }));
+        }
+        if page.is_bucket() {
+            page.links = [None; FANOUT].into();
+        }
         let before = below.len();
-        let builder = Builder::with_capacity(position, 2 * FANOUT - 1, 0);
-        let links = old.as_ref().map_or_else(|| [None; FANOUT].into(), |old| old.links.clone());
-        let mut inner = Inner { builder, links, position, below };
-        inner.lay(node, old.as_ref().map(|old| old.fragment.root()), LEVELS, 0);
-        let Inner { builder, links, .. } = inner;
-        Ok(Step::Waiting(Page { fragment: builder.finish(), links }, below.len() - before))
-    }
-
-    /// Writes all that the two reveal, as several pages if it has outgrown a bucket.
-    fn bucket(&mut self, change: &Change<'_>, old: Option<Node<'_>>) -> Result<Link> {
-        let (nodes, leaves) = extent(change.node, old);
-        let mut builder = Builder::with_capacity(change.position, nodes, leaves);
-        lay(&mut builder, change.node, old);
-        let all = builder.finish();
-        if fits_bucket(all.root()) {
-            return Ok(self.draft.put(Page::new(all, &[]), Access::Once));
-        }
-        Ok(self.pages(&[Change { position: change.position, node: all.root(), old: None }])?[0])
+        let mut inner = Inner { builder: &mut self.builder, links: &page.links, position, below };
+        inner.lay(node, Some(page.fragment.root()), LEVELS, 0);
+        self.builder.finish_into(&mut page.fragment);
+        Ok(Step::Waiting(shared, below.len() - before))
     }
 }
 
@@ -161,24 +168,11 @@ fn lay(builder: &mut Builder, new: Node<'_>, old: Option<Node<'_>>) {
     }
 }
 
-/// The nodes and leaves that [`lay`] pushes. Cached pages should have no room to spare.
-fn extent(new: Node<'_>, old: Option<Node<'_>>) -> (usize, usize) {
-    match (new.view(), old) {
-        (View::Stub, Some(old)) => (old.node_count(), old.leaves().len()),
-        (View::Branch(left, right), Some(old)) if !new.is_whole() => {
-            let left = extent(left, old.child(Side::Left));
-            let right = extent(right, old.child(Side::Right));
-            (left.0 + right.0 + 1, left.1 + right.1)
-        }
-        _ => (new.node_count(), new.leaves().len()),
-    }
-}
-
 /// An inner page in the making.
 struct Inner<'a, 'b> {
-    builder: Builder,
+    builder: &'b mut Builder,
     /// The old page's.
-    links: Box<[Option<Link>]>,
+    links: &'b Links,
     position: Position,
     below: &'b mut Vec<Change<'a>>,
 }

@@ -96,9 +96,29 @@ impl Builder {
     /// # Panics
     /// If there is not exactly one.
     pub fn finish(self) -> Fragment {
+        self.assert_finished();
+        Fragment { position: self.position, slots: self.slots, leaves: self.leaves }
+    }
+
+    /// Puts the one subtree on the stack in place of all that `fragment` holds, in its memory if
+    /// that will do, and leaves the stack empty.
+    ///
+    /// # Panics
+    /// If there is not exactly one.
+    pub fn finish_into(&mut self, fragment: &mut Fragment) {
+        fn move_all<T>(from: &mut Vec<T>, to: &mut Vec<T>) {
+            to.clear();
+            to.reserve_exact(from.len());
+            to.append(from);
+        }
+        self.assert_finished();
+        move_all(&mut self.slots, &mut fragment.slots);
+        move_all(&mut self.leaves, &mut fragment.leaves);
+    }
+
+    fn assert_finished(&self) {
         let top = self.slots.last().map(|slot| slot.nodes as usize);
         assert_eq!(top, Some(self.slots.len()), "a fragment has one top node");
-        Fragment { position: self.position, slots: self.slots, leaves: self.leaves }
     }
 
     #[inline]
