@@ -16,6 +16,9 @@ use crate::error::Result;
 use crate::page::{BUCKET, FANOUT, LEVELS, Link, Links, Page, at_slot, fits_bucket, slot};
 use crate::pages::{Access, Draft, STRIDE};
 
+/// A stride of subtrees this small fits the processor's cache.
+const PREFETCH_NODES: usize = 256;
+
 /// A branch on the touched paths, where a page starts.
 #[derive(Clone, Copy)]
 pub(crate) struct Change<'a> {
@@ -61,6 +64,8 @@ impl<'d, 'p> Patch<'d, 'p> {
 
     /// A stride at a time and a level at a time, so that the trips to memory overlap.
     fn pages(&mut self, changes: &[Change<'_>]) -> Result<Vec<Link>> {
+        let nodes = changes.iter().map(|change| change.node);
+        nodes.filter(|node| node.node_count() <= PREFETCH_NODES).for_each(|node| node.prefetch());
         let stored: Vec<_> = changes.iter().filter_map(Change::old_link).collect();
         let mut olds = self.draft.pages.get_many(&stored, Access::Once)?.into_iter();
         let (mut steps, mut below) = (Vec::with_capacity(changes.len()), Vec::new());

@@ -1,12 +1,15 @@
 //! The one encoding of a fragment.
 //!
 //! First comes the shape: a two-bit tag for each node in pre-order, four to a byte from the high
-//! bits down, padded with zeros. Then, in the same order, each stub's hash and each leaf. Branch
+//! bits down, padded with zeros. Then, in the same order, each stub's hash and each leaf, less
+//! the whole bytes of its key that its position gives. Branch
 //! hashes are never sent, so nothing can be believed without being recomputed.
 //!
 //! The encoding delimits itself and has no slack: a fragment has exactly one.
 
-use crate::{Fragment, Leaf, Node, View};
+use std::hint::select_unpredictable;
+
+use crate::{Fragment, Leaf, Node, Position, Value};
 
 /// The most nodes that [`Fragment::verify`] takes: twice the witness of 40,000 keys among billions.
 pub const MAX_NODES: usize = 1 << 22;
@@ -53,42 +56,40 @@ impl Fragment {
 impl Node<'_> {
     /// Appends the bytes of the fragment that hangs from this node, which is at `depth`.
     pub fn encode_into(&self, depth: usize, out: &mut Vec<u8>) {
+        // From the last node back, which knows each depth without recursion and guesses little.
         let (start, tag_bytes) = (out.len(), self.node_count().div_ceil(4));
-        out.reserve(tag_bytes + 32 * self.stub_count() + 40 * self.leaves().len());
-        out.resize(start + tag_bytes, 0);
-        encode(*self, depth, &mut (4 * start), out);
+        let most = 32 + 32 * self.stub_count() + (33 + Value::MAX_LEN) * self.leaves.len();
+        out.resize(start + tag_bytes + most, 0);
+        let (tags, body) = out[start..].split_at_mut(tag_bytes);
+        let (mut end, mut leaves) = (most, self.leaves.iter().rev());
+        let (mut levels, mut top) = ([0; Position::MAX_DEPTH + 4], 1);
+        for (index, slot) in self.slots.iter().enumerate().rev() {
+            let (level, is_branch) = (levels[top], slot.nodes > 1);
+            levels[top..top + 2].fill(level + 1u16);
+            top = top + 2 * usize::from(is_branch) - 1;
+
+            let fringe = (slot.stubs as u8).wrapping_mul(STUB) | slot.leaves as u8;
+            let tag = select_unpredictable(is_branch, BRANCH, fringe);
+            let before = index + 1 - slot.nodes as usize + usize::from(level);
+            tags[before / 4] |= tag << shift(before);
+
+            // What is written too far to the left is written over by the next.
+            body[end - 32..end].copy_from_slice(&slot.hash.0);
+            end -= 32 * usize::from(tag == STUB);
+            if tag == LEAF
+                && let Some(Leaf { key, value }) = leaves.next()
+            {
+                let value = value.as_bytes();
+                body[end - value.len()..end].copy_from_slice(value);
+                end -= value.len() + 1;
+                body[end] = value.len() as u8;
+                body[end - 32..end].copy_from_slice(&key.0);
+                end -= 32 - (depth + usize::from(level)) / 8;
+            }
+        }
+        body.copy_within(end.., 0);
+        out.truncate(out.len() - end);
     }
-}
-
-/// `next` counts tags from the start of `out`.
-fn encode(node: Node<'_>, depth: usize, next: &mut usize, out: &mut Vec<u8>) {
-    let index = *next;
-    *next += 1;
-    let tag = match node.view() {
-        View::Empty => EMPTY,
-        View::Stub => {
-            out.extend_from_slice(&node.hash().0);
-            STUB
-        }
-        View::Leaf(leaf) => {
-            encode_leaf(leaf, depth, out);
-            LEAF
-        }
-        View::Branch(left, right) => {
-            encode(left, depth + 1, next, out);
-            encode(right, depth + 1, next, out);
-            BRANCH
-        }
-    };
-    out[index / 4] |= tag << shift(index);
-}
-
-#[inline]
-pub(crate) fn encode_leaf(Leaf { key, value }: &Leaf, depth: usize, out: &mut Vec<u8>) {
-    // The whole bytes of the path are known from the position.
-    out.extend_from_slice(&key.0[depth / 8..]);
-    out.push(value.as_bytes().len() as u8);
-    out.extend_from_slice(value.as_bytes());
 }
 
 #[inline]

@@ -12,6 +12,9 @@ use crate::leaf::in_key_order;
 use crate::waves::Waves;
 use crate::{Builder, Hash, Leaf, NodeId, Position, Side};
 
+/// So many nodes can be on their way from memory at once.
+const SMALL_NODES: usize = 256;
+
 /// A node's hash, and what its subtree reveals.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct Slot {
@@ -240,6 +243,20 @@ impl<'a> Node<'a> {
     pub fn prefetch(&self) {
         (0..self.slots.len()).for_each(|index| prefetch_index(self.slots, index));
         (0..self.leaves.len()).for_each(|index| prefetch_index(self.leaves, index));
+    }
+
+    /// For a walk that will visit most of a large fragment: prefetches the sides of this branch
+    /// if they are the first on the way down to be small. The processor cannot guess such a walk.
+    #[inline]
+    pub fn look_ahead(&self) {
+        if self.node_count() > SMALL_NODES
+            && let View::Branch(left, right) = self.view()
+        {
+            [left, right]
+                .iter()
+                .filter(|side| side.node_count() <= SMALL_NODES)
+                .for_each(Self::prefetch);
+        }
     }
 
     /// Whether only its hash is known.

@@ -43,6 +43,7 @@ impl<'a> Merge<'a> {
         let found = own.is_stub().then(|| self.others[run..].iter().position(reveals)).flatten();
         let node = found.map_or(own, |index| self.others.swap_remove(run + index));
 
+        self.others[run..].iter().chain([&node]).for_each(Node::look_ahead);
         let end = self.others.len();
         let may_grow = !node.is_whole() && (end > run || !pieces.is_empty());
         match node.view() {

@@ -131,6 +131,7 @@ fn follow<'k, T: AsRef<Key>>(
     match node.view() {
         _ if items.is_empty() => {}
         View::Branch(left, right) => {
+            node.look_ahead();
             let (left_items, right_items) = split(items, depth);
             follow(left, depth + 1, left_items, visit);
             follow(right, depth + 1, right_items, visit);

@@ -2,7 +2,7 @@
 //!
 //! The result is only bytes. If some that went in were wrong, it fails to verify, as they would have.
 
-use crate::codec::{BRANCH, EMPTY, LEAF, STUB, encode_leaf, measure, shift, tag};
+use crate::codec::{BRANCH, EMPTY, LEAF, STUB, measure, shift, tag};
 use crate::{Hash, MAX_NODES, Node, Position, View};
 
 /// An encoding in the making. Nodes are pushed in pre-order: a branch, and then its two sides.
@@ -65,7 +65,9 @@ impl Splicer {
             }
             View::Leaf(leaf) => {
                 self.tag(LEAF);
-                encode_leaf(leaf, depth, &mut self.body);
+                self.body.extend_from_slice(&leaf.key.0[depth / 8..]);
+                self.body.push(leaf.value.as_bytes().len() as u8);
+                self.body.extend_from_slice(leaf.value.as_bytes());
             }
             View::Empty | View::Stub => self.push_hash(node.hash()),
         }

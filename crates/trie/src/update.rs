@@ -78,6 +78,9 @@ fn apply(waves: &mut Waves, node: Node<'_>, depth: usize, changes: &[Leaf]) -> O
     Some(match node.view() {
         _ if changes.is_empty() => waves.push(node),
         View::Branch(left, right) => {
+            if changes.len() > 1 {
+                node.look_ahead();
+            }
             let (left_changes, right_changes) = split(changes, depth);
             let left = apply(waves, left, depth + 1, left_changes)?;
             let right = apply(waves, right, depth + 1, right_changes)?;
