@@ -20,6 +20,9 @@ pub fn targets() -> Vec<Target> {
         Target::stable("store_page", pages, |bytes| {
             store::page(bytes, claimed_id(bytes, Position::ROOT))
         }),
+        Target::new("store_delta", vec![store::delta_of(&fixture::full_page())], |bytes| {
+            store::delta(bytes).is_some()
+        }),
         Target::stable("store_note", vec![store::note_of(&STATE)], store::note),
         Target::new("store_log", store::logs().unwrap(), |bytes| store::log(bytes).is_some()),
         damaged_store(),

@@ -23,6 +23,12 @@ pub fn keys() -> Vec<Key> {
     vec![STATE.leaves()[0].key, STATE.leaves()[9].key, Key([0xee; 32])]
 }
 
+/// Four levels, with nothing but stubs below them.
+pub fn full_page() -> Fragment {
+    let leaf = |index: u8| Leaf { key: Key([8 * index; 32]), ..STATE.leaves()[0] };
+    Fragment::from_leaves(Position::ROOT, &Vec::from_iter((0..32).map(leaf))).unwrap().top(4)
+}
+
 pub fn proof() -> Fragment {
     STATE.prove(Position::ROOT, &keys()).unwrap()
 }

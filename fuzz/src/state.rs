@@ -107,7 +107,12 @@ fn replies() -> Target {
         Body::Refused(Refusal::Pruned { oldest: 5, newest: 125 }),
         Body::Refused(Refusal::Busy { retry_after: Duration::from_millis(300) }),
     ];
-    let seeds = bodies.map(|body| Reply { complete: true, took: Duration::ZERO, demand: Default::default(), body });
+    let seeds = bodies.map(|body| Reply {
+        complete: true,
+        took: Duration::ZERO,
+        demand: Default::default(),
+        body,
+    });
     let keys = fixture::keys();
     Target::new("sync_reply", seeds.map(|it| it.encode().into()).into(), move |bytes| {
         let Ok(reply) = Reply::decode(Bytes::copy_from_slice(bytes)) else { return false };

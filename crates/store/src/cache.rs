@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use kestrel_trie::Hash;
+use kestrel_trie::{Hash, Position};
 use parking_lot::Mutex;
 use prefetch_index::prefetch_index;
 use quick_cache::{Weighter, sync};
@@ -156,6 +156,11 @@ impl Cache {
             }
         }
         self.rest.retain(|(at, _), _| *at != stamp);
+    }
+
+    /// Whether the array reaches that deep.
+    pub fn has_place(&self, position: Position) -> bool {
+        position.depth() / LEVELS < self.top.len()
     }
 
     pub fn bytes(&self) -> u64 {

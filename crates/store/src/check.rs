@@ -60,14 +60,14 @@ impl Check<'_> {
         if done == Some((id, link)) {
             return Ok(());
         }
-        let Some((page, length)) = self.pages.audit(&link.key(id))? else {
+        let Some(page) = self.pages.audit(&link.key(id))? else {
             self.report.holes += u64::from(self.in_head);
             self.report.damaged_in_head += u64::from(self.in_head);
             list(&mut self.report.damaged, id);
             return Ok(());
         };
         self.report.pages += 1;
-        if page.link(link.stamp, length) != link {
+        if page.link(link.stamp) != link {
             list(&mut self.report.misstated, id);
         }
         let children = page.children();
@@ -78,7 +78,7 @@ impl Check<'_> {
         let done = done.filter(|_| !page.is_bucket());
         let done = done.map(|(id, link)| self.pages.audit(&link.key(id))).transpose()?.flatten();
         for (child, link) in children {
-            let done = done.as_ref().and_then(|(page, _)| {
+            let done = done.as_ref().and_then(|page| {
                 let hash = page.fragment.node(child.position)?.hash();
                 Some((NodeId { hash, ..child }, link_at(&page.links, child.position)?))
             });

@@ -1,9 +1,10 @@
 //! The private decoders, for `fuzz/`. Each gives the encoding of what it took, or `None`.
 
-use kestrel_trie::{Fragment, NodeId};
+use kestrel_trie::{Fragment, Hash, NodeId};
 
 use crate::MemoryDisk;
 use crate::catalog::Note;
+use crate::delta::{self, Base};
 use crate::disk::Disk;
 pub use crate::log::fuzzing::{log, logs};
 use crate::log::{PageKey, Stamp};
@@ -16,8 +17,9 @@ const LINK: Link =
 
 /// A page that was asked for as `id`.
 pub fn page(bytes: &[u8], id: NodeId) -> Option<Vec<u8>> {
-    let page = Page::decode(bytes, &PageKey { id, stamp: STAMP })?;
-    std::hint::black_box((page.children(), page.link(STAMP, bytes.len())));
+    let key = PageKey { id, stamp: STAMP };
+    let page = Page::decode(bytes, Base::itself(&key, bytes.len()), &key)?;
+    std::hint::black_box((page.children(), page.link(STAMP)));
     Some(encoded(|out| page.encode(STAMP, out)))
 }
 
@@ -25,6 +27,22 @@ pub fn page(bytes: &[u8], id: NodeId) -> Option<Vec<u8>> {
 pub fn pages(fragment: &Fragment) -> Vec<Vec<u8>> {
     let pages = [None, Some(LINK)].map(|link| Page::new(fragment.clone(), &[link; FANOUT]));
     pages.map(|page| encoded(|out| page.encode(STAMP, out))).into()
+}
+
+/// The page that a delta makes of a base. The first byte is the length of the delta.
+pub fn delta(bytes: &[u8]) -> Option<Vec<u8>> {
+    let (length, rest) = bytes.split_first()?;
+    let (delta, base) = rest.split_at_checked((*length).into())?;
+    let key = PageKey { id: NodeId::root(Hash::EMPTY), stamp: STAMP };
+    Some(delta::expand(&key, delta, base)?.0)
+}
+
+/// A delta and its base, in that form. The fragment is four full levels.
+pub fn delta_of(fragment: &Fragment) -> Vec<u8> {
+    let page = Page::new(fragment.clone(), &[Some(LINK); FANOUT]);
+    let base = Base { hash: fragment.hash(), stamp: Stamp(2000), length: 0, changed: 0b1001 };
+    let delta = encoded(|out| delta::encode(&page, base, STAMP, out));
+    [vec![delta.len() as u8], delta, encoded(|out| page.encode(base.stamp, out))].concat()
 }
 
 /// The note of a batch or a checkpoint.

@@ -38,6 +38,7 @@ mod cache;
 mod catalog;
 mod check;
 mod cursor;
+mod delta;
 mod disk;
 mod error;
 mod export;

@@ -9,6 +9,7 @@ use bytes::{Buf, BufMut};
 use kestrel_trie::{Fragment, Hash, Key, MAX_NODES, Node, NodeId, Position, Side, View};
 use prefetch_index::prefetch_index;
 
+use crate::delta::Base;
 use crate::log::{MOST_BYTES, PAGE_OVERHEAD, PageKey, Stamp};
 
 pub(crate) const LEVELS: usize = 4;
@@ -27,7 +28,7 @@ pub(crate) struct Link {
     pub stamp: Stamp,
     /// The least stamp of any page of the subtree: the log before it is of no use to the subtree.
     pub oldest: Stamp,
-    /// What the subtree's pages take on disk.
+    /// What the subtree's pages take on disk, each in full.
     pub bytes: u64,
     pub missing: Share,
 }
@@ -82,21 +83,13 @@ impl Link {
     /// Stamps are written as distances back from `base`, which are short.
     pub fn encode(&self, base: Stamp, out: &mut Vec<u8>) {
         let ages = [base.0 - self.stamp.0, self.stamp.0 - self.oldest.0];
-        for mut field in [ages[0], ages[1], self.bytes, self.missing.0.into()] {
-            while field >= 0x80 {
-                out.push(field as u8 | 0x80);
-                field >>= 7;
-            }
-            out.push(field as u8);
+        for field in [ages[0], ages[1], self.bytes, self.missing.0.into()] {
+            put_varint(field, out);
         }
     }
 
     pub fn decode(bytes: &mut &[u8], base: Stamp) -> Option<Self> {
-        let mut field = || {
-            let length = bytes.iter().take(10).position(|byte| *byte < 0x80)? + 1;
-            let digits = bytes.split_off(..length)?.iter().rev();
-            Some(digits.fold(0, |number, digit| number << 7 | u64::from(digit & 0x7f)))
-        };
+        let mut field = || get_varint(bytes);
         let stamp = Stamp(base.0.checked_sub(field()?)?);
         let oldest = Stamp(stamp.0.checked_sub(field()?)?);
         let bytes = field().filter(|bytes| *bytes < MOST_BYTES)?;
@@ -108,12 +101,14 @@ impl Link {
 pub(crate) struct Page {
     pub fragment: Fragment,
     pub links: Box<Links>,
+    /// `None` until it is stored, unless it is to be stored as a delta.
+    pub base: Option<Base>,
 }
 
 impl Page {
     pub fn new(fragment: Fragment, links: &Links) -> Self {
         let links = if links.iter().any(Option::is_some) { links.into() } else { Box::default() };
-        Self { fragment, links }
+        Self { fragment, links, base: None }
     }
 
     /// What stands above a version's top page: the root's stub, and its link. It is never stored.
@@ -134,9 +129,10 @@ impl Page {
         self.fragment.stubs().into_iter().filter_map(linked).collect()
     }
 
-    /// The link to this page, once it is written under `stamp` in `length` bytes.
-    pub fn link(&self, stamp: Stamp, length: usize) -> Link {
-        let mut link = Link::to_whole(stamp, length);
+    /// The link to this page, once it is written under `stamp`.
+    pub fn link(&self, stamp: Stamp) -> Link {
+        let base = self.base.expect("a stored page has a full copy");
+        let mut link = Link { stamp, ..Link::to_whole(base.stamp, base.length.into()) };
         let mut complete = 0;
         for child in self.links.iter().flatten() {
             link.oldest = link.oldest.min(child.oldest);
@@ -154,28 +150,19 @@ impl Page {
     pub fn encode(&self, stamp: Stamp, out: &mut Vec<u8>) {
         self.fragment.encode_into(out);
         if !self.is_bucket() {
-            let bits = self.links.iter().rev().map(|link| u16::from(link.is_some()));
-            out.put_u16_le(bits.fold(0, |bits, bit| bits << 1 | bit));
-            self.links.iter().flatten().for_each(|link| link.encode(stamp, out));
+            encode_links(&self.links, stamp, out);
         }
     }
 
     /// `None` unless the nodes hash to the key's hash.
-    pub fn decode(mut bytes: &[u8], key: &PageKey) -> Option<Self> {
+    pub fn decode(mut bytes: &[u8], base: Base, key: &PageKey) -> Option<Self> {
         let fragment = Fragment::verify_next(&mut bytes, key.id, MAX_NODES).ok()?;
-        Self::with_links(fragment, bytes, key)
+        Self::with_links(fragment, bytes, base, key)
     }
 
     /// `bytes` are those that followed the fragment's.
-    pub fn with_links(fragment: Fragment, mut bytes: &[u8], key: &PageKey) -> Option<Self> {
-        let mut links = [None; FANOUT];
-        if !bytes.is_empty() {
-            let bits = bytes.try_get_u16_le().ok()?;
-            for slot in (0..FANOUT).filter(|slot| bits >> slot & 1 == 1) {
-                links[slot] = Some(Link::decode(&mut bytes, key.stamp)?);
-            }
-        }
-        bytes.is_empty().then(|| Self::new(fragment, &links))
+    pub fn with_links(fragment: Fragment, bytes: &[u8], base: Base, key: &PageKey) -> Option<Self> {
+        Some(Self { base: Some(base), ..Self::new(fragment, &decode_links(bytes, key.stamp)?) })
     }
 
     /// Cached pages are seldom in the processor's cache.
@@ -187,6 +174,39 @@ impl Page {
     pub fn heap_bytes(&self) -> usize {
         size_of::<Self>() + self.fragment.heap_bytes() + size_of_val(&*self.links)
     }
+}
+
+pub(crate) fn encode_links(links: &Links, stamp: Stamp, out: &mut Vec<u8>) {
+    let bits = links.iter().rev().map(|link| u16::from(link.is_some()));
+    out.put_u16_le(bits.fold(0, |bits, bit| bits << 1 | bit));
+    links.iter().flatten().for_each(|link| link.encode(stamp, out));
+}
+
+/// No bytes are no links.
+pub(crate) fn decode_links(mut bytes: &[u8], stamp: Stamp) -> Option<[Option<Link>; FANOUT]> {
+    let mut links = [None; FANOUT];
+    if !bytes.is_empty() {
+        let bits = bytes.try_get_u16_le().ok()?;
+        for slot in (0..FANOUT).filter(|slot| bits >> slot & 1 == 1) {
+            links[slot] = Some(Link::decode(&mut bytes, stamp)?);
+        }
+    }
+    bytes.is_empty().then_some(links)
+}
+
+#[inline]
+pub(crate) fn put_varint(mut number: u64, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+pub(crate) fn get_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let length = bytes.iter().take(10).position(|byte| *byte < 0x80)? + 1;
+    let digits = bytes.split_off(..length)?.iter().rev();
+    Some(digits.fold(0, |number, digit| number << 7 | u64::from(digit & 0x7f)))
 }
 
 /// Whether all that `node` reveals is little enough for one bucket.

@@ -4,14 +4,16 @@
 //! as missing, and is remembered until a writer cuts the links to it.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use kestrel_trie::{MAX_NODES, NodeId, Verifier, side_by_side};
+use kestrel_trie::{MAX_NODES, NodeId, Position, Verifier, side_by_side};
 use parking_lot::Mutex;
 
 use crate::cache::{Cache, Held};
+use crate::delta::{self, Base};
 use crate::error::Result;
 use crate::log::{Batch, Log, PageKey, Stamp};
 use crate::page::{Link, Page};
@@ -28,6 +30,12 @@ pub(crate) enum Access {
     Again,
     /// A scan must not push those out of the cache.
     Once,
+}
+
+/// A page's bytes in full, whose checksums held.
+struct Stored {
+    bytes: Bytes,
+    base: Base,
 }
 
 pub(crate) struct Pages {
@@ -58,8 +66,8 @@ impl Pages {
         if let Some(page) = self.cached(key) {
             return Ok(Some(page));
         }
-        let Some(bytes) = self.read(key)? else { return Ok(None) };
-        Ok(self.verify(key, &bytes).map(Arc::new).inspect(|page| self.keep(key, page, access)))
+        let page = self.read(key, Log::get)?.map(Arc::new);
+        Ok(page.inspect(|page| self.keep(key, page, access)))
     }
 
     /// These pages, or `None` for one that is damaged. All that are not cached are read together,
@@ -71,10 +79,13 @@ impl Pages {
         if uncached.is_empty() {
             return Ok(found);
         }
-        let read = self.read_many(&Vec::from_iter(uncached.iter().map(|at| keys[*at])))?;
+        let wanted: Vec<PageKey> = uncached.iter().map(|at| keys[*at]).collect();
+        let read = self.read_with(&wanted, |keys| self.log.get_many(keys))?;
         let (mut verifier, mut unverified) = (Verifier::with_capacity(0), Vec::new());
-        for (at, bytes) in uncached.into_iter().zip(&read) {
-            let (Some(read), (id, link)) = (bytes, links[at]) else { continue };
+        for (at, stored) in uncached.into_iter().zip(&read) {
+            let (Some(Stored { bytes: read, base }), (id, link)) = (stored, links[at]) else {
+                continue;
+            };
             let mut bytes = &read[..];
             if link.is_complete() && link.is_bucket(bytes) {
                 if access == Access::Again {
@@ -82,13 +93,13 @@ impl Pages {
                 }
                 found[at] = Some(Held::Bucket(read.clone()));
             } else {
-                unverified.push((at, verifier.read(&mut bytes, id, MAX_NODES).ok(), bytes));
+                unverified.push((at, verifier.read(&mut bytes, id, MAX_NODES).ok(), bytes, *base));
             }
         }
         let forest = verifier.finish();
-        for (at, number, rest) in unverified {
+        for (at, number, rest, base) in unverified {
             let (key, fragment) = (&keys[at], number.and_then(|number| forest.fragment(number)));
-            let page = fragment.and_then(|fragment| Page::with_links(fragment, rest, key));
+            let page = fragment.and_then(|fragment| Page::with_links(fragment, rest, base, key));
             let page = page.or_else(|| self.report(key)).map(Arc::new);
             found[at] = page.inspect(|page| self.keep(key, page, access)).map(Held::Page);
         }
@@ -105,27 +116,57 @@ impl Pages {
         self.cache.get(key)
     }
 
-    /// The page's bytes on disk, with their checksum passed but not yet hashed.
-    pub fn read(&self, key: &PageKey) -> Result<Option<Bytes>> {
-        self.reads.fetch_add(1, Relaxed);
-        Ok(self.log.get(key)?.or_else(|| self.report(key)))
+    /// Whether the cache would hold a page there for good, so that it is seldom read.
+    pub fn is_resident(&self, position: Position) -> bool {
+        self.cache.has_place(position)
     }
 
-    pub fn read_many(&self, keys: &[PageKey]) -> Result<Vec<Option<Bytes>>> {
-        self.reads.fetch_add(keys.len() as u64, Relaxed);
-        let read = self.log.get_many(keys)?.into_iter().zip(keys);
-        Ok(read.map(|(bytes, key)| bytes.or_else(|| self.report(key))).collect())
+    /// The page, from nothing but the disk.
+    pub fn audit(&self, key: &PageKey) -> Result<Option<Page>> {
+        self.read(key, Log::get_afresh)
     }
 
-    /// The page and its length, from nothing but the disk.
-    pub fn audit(&self, key: &PageKey) -> Result<Option<(Page, usize)>> {
-        self.reads.fetch_add(1, Relaxed);
-        let bytes = self.log.get_afresh(key)?.or_else(|| self.report(key));
-        Ok(bytes.and_then(|bytes| Some((self.verify(key, &bytes)?, bytes.len()))))
+    fn read(
+        &self,
+        key: &PageKey,
+        get: fn(&Log, &PageKey) -> io::Result<Option<Bytes>>,
+    ) -> Result<Option<Page>> {
+        let stored =
+            self.read_with(&[*key], |keys| keys.iter().map(|key| get(&self.log, key)).collect())?;
+        let stored = stored.into_iter().flatten().next();
+        Ok(stored.and_then(|Stored { bytes, base }| {
+            Page::decode(&bytes, base, key).or_else(|| self.report(key))
+        }))
     }
 
+    /// First the pages, and then the bases of those that are deltas.
+    fn read_with(
+        &self,
+        keys: &[PageKey],
+        get: impl Fn(&[PageKey]) -> io::Result<Vec<Option<Bytes>>>,
+    ) -> Result<Vec<Option<Stored>>> {
+        let read = get(keys)?;
+        let base_of =
+            |(key, bytes): (_, &Option<Bytes>)| Some(delta::base_of(key, bytes.as_ref()?)?.0);
+        let bases: Vec<PageKey> = keys.iter().zip(&read).filter_map(base_of).collect();
+        self.reads.fetch_add((keys.len() + bases.len()) as u64, Relaxed);
+        let mut bases = get(&bases)?.into_iter();
+        let mut whole = |key, bytes: Bytes| {
+            if delta::base_of(key, &bytes).is_none() {
+                return Some(Stored { base: Base::itself(key, bytes.len()), bytes });
+            }
+            let (bytes, base) = delta::expand(key, &bytes, &bases.next()??)?;
+            Some(Stored { bytes: bytes.into(), base })
+        };
+        let stored = |(key, bytes): (_, Option<Bytes>)| {
+            bytes.and_then(|bytes| whole(key, bytes)).or_else(|| self.report(key))
+        };
+        Ok(keys.iter().zip(read).map(stored).collect())
+    }
+
+    /// Decodes and hashes a bucket.
     pub fn verify(&self, key: &PageKey, bytes: &[u8]) -> Option<Page> {
-        Page::decode(bytes, key).or_else(|| self.report(key))
+        Page::decode(bytes, Base::itself(key, bytes.len()), key).or_else(|| self.report(key))
     }
 
     pub fn report<T>(&self, key: &PageKey) -> Option<T> {
@@ -182,9 +223,15 @@ impl Drop for Unwritten<'_> {
 impl Draft<'_> {
     /// Writes a page, and caches it unless it is a whole bucket that is not wanted again.
     pub fn put(&mut self, page: impl Into<Arc<Page>>, access: Access) -> Link {
-        let (page, stamp) = (page.into(), self.batch.stamp());
-        let length = self.batch.put(&page.fragment.id(), |out| page.encode(stamp, out));
-        let link = page.link(stamp, length);
+        let (mut page, stamp) = (page.into(), self.batch.stamp());
+        let key = PageKey { id: page.fragment.id(), stamp };
+        if let Some(base) = page.base {
+            self.batch.put(&key.id, |out| delta::encode(&page, base, stamp, out));
+        } else {
+            let length = self.batch.put(&key.id, |out| page.encode(stamp, out));
+            Arc::make_mut(&mut page).base = Some(Base::itself(&key, length));
+        }
+        let link = page.link(stamp);
         if access == Access::Again || !page.is_bucket() || !link.is_complete() {
             self.unwritten.1 = Some(stamp);
             self.pages.cache.insert(stamp, page);

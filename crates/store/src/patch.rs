@@ -12,6 +12,7 @@ use kestrel_trie::{
 };
 
 use crate::cache::Held;
+use crate::delta::Base;
 use crate::error::Result;
 use crate::page::{BUCKET, FANOUT, LEVELS, Link, Links, Page, at_slot, fits_bucket, slot};
 use crate::pages::{Access, Draft, STRIDE};
@@ -78,9 +79,11 @@ impl<'d, 'p> Patch<'d, 'p> {
         let finish = |step| match step {
             Step::Written(link) => link,
             Step::Waiting(mut page, count) => {
-                let links = &mut Arc::make_mut(&mut page).links;
+                let Page { links, base, .. } = Arc::make_mut(&mut page);
                 for (change, link) in below.by_ref().take(count) {
-                    links[slot(change.position)] = Some(link);
+                    let slot = slot(change.position);
+                    (links[slot], *base) =
+                        (Some(link), base.and_then(|base| base.and_changed(slot)));
                 }
                 if links.iter().all(Option::is_none) {
                     *links = Box::default();
@@ -138,6 +141,9 @@ impl<'d, 'p> Patch<'d, 'p> {
         let blank = || Page::new(Fragment::stub(change.id()), &[]).into();
         let mut shared = old.unwrap_or_else(blank);
         let page = Arc::make_mut(&mut shared);
+        // A delta takes two reads, which is too dear for a page that is not always in memory.
+        let suits = change.old.is_some_and(|(_, link)| Base::suits(page, &link));
+        page.base.take_if(|_| is_bucket || !suits || !pages.is_resident(position));
 
         if is_bucket {
             lay(&mut self.builder, node, Some(page.fragment.root()));
@@ -156,6 +162,8 @@ impl<'d, 'p> Patch<'d, 'p> {
         let mut inner = Inner { builder: &mut self.builder, links: &page.links, position, below };
         inner.lay(node, Some(page.fragment.root()), LEVELS, 0);
         self.builder.finish_into(&mut page.fragment);
+        // A hole that turned out to be a leaf is no change to a link.
+        page.base.take_if(|_| page.fragment.root().stub_count() < FANOUT);
         Ok(Step::Waiting(shared, below.len() - before))
     }
 }

@@ -192,6 +192,50 @@ fn a_block_large_enough_for_several_cores_is_stored_whole() {
 }
 
 #[test]
+fn pages_written_as_deltas_survive_pruning_and_power_cuts() {
+    let (mut disk, config) = (MemoryDisk::new(), Config { cache_bytes: 1 << 24, ..SMALL });
+    let (plain, mut store) = (loaded(30_000), Store::open_on(disk.clone(), config).unwrap());
+    store.load(genesis(30_000)).unwrap();
+    let written = |store: &Store| store.stats().written_bytes;
+    let (mut in_full, mut with_deltas) = (0, 0);
+    for block in 1..=400 {
+        let before = (written(&plain), written(&store));
+        assert_eq!(commit(&plain, 20), commit(&store, 20));
+        in_full += written(&plain) - before.0;
+        with_deltas += written(&store) - before.1;
+        maintain(&store);
+        if block % 50 == 0 {
+            store.flush().unwrap();
+            disk = disk.after_power_loss(block);
+            store = Store::open_on(disk.clone(), config).unwrap();
+            assert!(store.check().unwrap().is_sound());
+            let all =
+                |store: &Store| store.version_at(block - 3).unwrap().subtree(Position::ROOT, ALL);
+            assert_eq!(all(&store).unwrap(), all(&plain).unwrap());
+        }
+    }
+    assert!(with_deltas < in_full * 9 / 10, "{with_deltas} of {in_full}");
+}
+
+#[test]
+fn a_damaged_base_is_missing_data() {
+    let (source, folder) = (loaded(5000), tempfile::tempdir().unwrap());
+    let open = || Store::open(folder.path(), Config { cache_bytes: 1 << 24, ..SMALL }).unwrap();
+    let store = open();
+    store.load(genesis(5000)).unwrap();
+    let head = [&store, &source].map(|store| commit(store, 0))[1].clone();
+    drop(store);
+    let top = head.subtree(Position::ROOT, Limit::Levels(4)).unwrap().unwrap();
+    let untouched = top.stubs().into_iter().find(|id| !id.position.covers(&leaf(0, 0).key));
+    spoil(folder.path(), &untouched.unwrap().hash.0);
+
+    let (store, key) = (open(), leaf(0, 0).key);
+    assert_eq!(store.head().unwrap().prove(&[key]).unwrap().get(&key), Lookup::Missing);
+    fill(&store, &head);
+    assert_eq!(store.check().unwrap().leaves, 5000);
+}
+
+#[test]
 fn upkeep_follows_the_change_and_the_disk_levels_off() {
     let store = loaded(300_000);
     let (size, mut peak) = (store.stats().head_bytes, 0);
@@ -365,7 +409,7 @@ fn readers_see_whole_versions_while_others_write_and_prune() {
 #[test]
 fn the_bytes_on_disk_are_pinned() {
     let folder = tempfile::tempdir().unwrap();
-    let store = Store::open(folder.path(), SMALL).unwrap();
+    let store = Store::open(folder.path(), Config { cache_bytes: 1 << 20, ..SMALL }).unwrap();
     store.load(genesis(300)).unwrap();
     commit(&store, 5);
     store.jump(9, Hash([3; 32])).unwrap();
@@ -374,7 +418,7 @@ fn the_bytes_on_disk_are_pinned() {
     let bytes = names.map(|name| fs::read(folder.path().join(name)).unwrap()).concat();
     assert_eq!(
         Hash(Sha256::digest(bytes).into()).to_string(),
-        "763c65440fd3119b87a765d93c1c92f7391e99b6c1ff25597debafb07ae055bf"
+        "9c93f6aa911a88ac08d53776f305ee446ec5712afb2b71a08e8d448d98c110dc"
     );
 }
 

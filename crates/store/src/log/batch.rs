@@ -16,7 +16,7 @@ use std::io;
 use bytes::{Buf, BufMut, Bytes};
 use kestrel_trie::NodeId;
 use prefetch_index::prefetch_index;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use super::{PageKey, Stamp};
 use crate::disk::File;
@@ -136,7 +136,7 @@ impl Batch {
         for field in [table as u32, homes, note_offset, length] {
             fields.put_u32_le(field);
         }
-        let checksum = xxh3_64_with_seed(&bytes[8..], previous);
+        let checksum = XxHash3_64::oneshot_with_seed(previous, &bytes[8..]);
         bytes[..8].copy_from_slice(&checksum.to_le_bytes());
         let header = Header { checksum, table: table as u32, homes, note: note_offset, length };
         (bytes, checksum, Table { header, entries })
@@ -255,15 +255,15 @@ pub(super) fn recover(file: &dyn File, start: u64, previous: u64) -> io::Result<
         return Ok(None);
     }
     let mut bytes = vec![0; length as usize];
-    let whole =
-        file.read(start, &mut bytes)? && xxh3_64_with_seed(&bytes[8..], previous) == checksum;
+    let whole = file.read(start, &mut bytes)?
+        && XxHash3_64::oneshot_with_seed(previous, &bytes[8..]) == checksum;
     let note = bytes[note as usize..].to_vec();
     Ok(whole.then_some(Recovered { checksum, length: length.into(), note }))
 }
 
 /// Salted, so that hashes ground in advance do not crowd one slot.
 fn fingerprint(id: &NodeId, stamp: Stamp) -> u32 {
-    xxh3_64_with_seed(&id.hash.0, stamp.0) as u32
+    XxHash3_64::oneshot_with_seed(stamp.0, &id.hash.0) as u32
 }
 
 fn home(fingerprint: u32, homes: u32) -> usize {
@@ -272,5 +272,5 @@ fn home(fingerprint: u32, homes: u32) -> usize {
 
 fn page_checksum(id: &NodeId, page: &[u8]) -> [u8; CHECKSUM] {
     let seed = (&id.hash.0[..]).get_u64_le() ^ id.position.depth() as u64;
-    (xxh3_64_with_seed(page, seed) as u32).to_le_bytes()
+    (XxHash3_64::oneshot_with_seed(seed, page) as u32).to_le_bytes()
 }

@@ -8,14 +8,16 @@
 //! ```
 
 use bytes::{Buf, BufMut};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::{Stamp, Tail};
 use crate::disk::Disk;
 use crate::error::{Error, Result};
 
 /// Changes whenever the meaning of any stored byte does.
-pub(super) const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
+/// The second format only added deltas, so the first is read too.
+const OLDEST_FORMAT: u32 = 1;
 
 const FILES: [&str; 2] = ["checkpoint.0", "checkpoint.1"];
 
@@ -64,12 +66,13 @@ impl Checkpoint {
             body.put_u64_le(field);
         }
         body.extend_from_slice(&self.notes);
-        [&xxh3_64(&body).to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body].concat()
+        [&XxHash3_64::oneshot(&body).to_le_bytes()[..], &(body.len() as u32).to_le_bytes(), &body]
+            .concat()
     }
 
     fn decode(mut body: &[u8]) -> Result<Self> {
         let found = body.try_get_u32_le().map_err(|_| Error::NoCheckpoint)?;
-        if found != FORMAT {
+        if !(OLDEST_FORMAT..=FORMAT).contains(&found) {
             return Err(Error::Format { found, expected: FORMAT });
         }
         let mut field = || body.try_get_u64_le().map_err(|_| Error::NoCheckpoint);
@@ -81,7 +84,7 @@ impl Checkpoint {
 
 fn intact_body(mut bytes: &[u8]) -> Option<&[u8]> {
     let (checksum, length) = (bytes.try_get_u64_le().ok()?, bytes.try_get_u32_le().ok()?);
-    bytes.get(..length as usize).filter(|body| xxh3_64(body) == checksum)
+    bytes.get(..length as usize).filter(|body| XxHash3_64::oneshot(body) == checksum)
 }
 
 #[cfg(test)]

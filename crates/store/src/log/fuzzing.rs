@@ -1,9 +1,9 @@
 //! Recovery from any bytes. Their checksums are made right first, or a fuzzer would never get past.
 
 use kestrel_trie::{Hash, NodeId};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
 
-use super::{Batch, Checkpoint, FORMAT, Log, PageKey, Stamp, Tail};
+use super::{Batch, Checkpoint, FIRST_CHAIN, Log, PageKey, Stamp, Tail};
 use crate::MemoryDisk;
 use crate::fuzzing::{disk, files};
 
@@ -16,8 +16,9 @@ fn id(index: u8) -> NodeId {
 pub fn log(bytes: &[u8]) -> Option<Vec<u8>> {
     let (length, rest) = bytes.split_first()?;
     let (body, batch) = rest.split_at_checked((*length).into())?;
-    let checkpoint = [&xxh3_64(body).to_le_bytes()[..], &[*length, 0, 0, 0], body].concat();
-    let batch = [&xxh3_64_with_seed(batch, FORMAT.into()).to_le_bytes(), batch].concat();
+    let checkpoint =
+        [&XxHash3_64::oneshot(body).to_le_bytes()[..], &[*length, 0, 0, 0], body].concat();
+    let batch = [&XxHash3_64::oneshot_with_seed(FIRST_CHAIN, batch).to_le_bytes(), batch].concat();
     let disk = disk(&[("checkpoint.1".into(), checkpoint), ("0.log".into(), batch)]).ok()?;
     let (log, notes) = Log::open(Box::new(disk), 1 << 20, 1 << 20).ok()?;
     for index in 1..4 {
@@ -29,7 +30,7 @@ pub fn log(bytes: &[u8]) -> Option<Vec<u8>> {
 
 /// Logs of a few pages, in the form that [`log`] takes.
 pub fn logs() -> std::io::Result<Vec<Vec<u8>>> {
-    let (disk, tail) = (MemoryDisk::new(), Tail { stamp: Stamp(0), chain: FORMAT.into() });
+    let (disk, tail) = (MemoryDisk::new(), Tail { stamp: Stamp(0), chain: FIRST_CHAIN });
     Checkpoint { sequence: 0, tail, notes: b"old".into() }.write(&disk)?;
     let body = &files(&disk)?[0].1[12..];
     let log = |pages| {

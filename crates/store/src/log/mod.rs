@@ -25,7 +25,7 @@ use parking_lot::{Mutex, RwLock};
 
 use self::batch::Table;
 pub(crate) use self::batch::{Batch, PAGE_OVERHEAD};
-use self::checkpoint::{Checkpoint, FORMAT};
+use self::checkpoint::Checkpoint;
 use self::segments::Segments;
 use self::tables::Tables;
 use crate::disk::{Disk, File};
@@ -35,6 +35,8 @@ use crate::error::{Error, Result};
 const SECTOR: u64 = 512;
 /// Far more than a log will ever be written, and little enough for sums of sizes not to overflow.
 pub(crate) const MOST_BYTES: u64 = 1 << 59;
+/// Stands for the checksum of the batch before the first.
+const FIRST_CHAIN: u64 = 1;
 /// A buffer for batches is used again unless it has grown past this.
 const BUFFER_BYTES: usize = 32 << 20;
 
@@ -100,7 +102,7 @@ impl Log {
         let names = disk.list()?;
         let checkpoint = Checkpoint::read(&*disk, &names)?;
         let mut segments = Segments::open(disk, &names, segment_bytes)?;
-        let start = Tail { stamp: Stamp(0), chain: FORMAT.into() };
+        let start = Tail { stamp: Stamp(0), chain: FIRST_CHAIN };
         let Checkpoint { sequence, mut tail, mut notes } = match checkpoint {
             Some(checkpoint) => checkpoint,
             None if Checkpoint::ever_finished(&*segments.disk, &names)? => {

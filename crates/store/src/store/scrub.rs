@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use super::Store;
 use crate::error::Result;
-use crate::page::Link;
+use crate::page::{Link, Page};
 
 const PAGES_A_SLICE: usize = 512;
 
@@ -71,7 +71,7 @@ impl Store {
         let (pages, key) = (&self.0.pages, link.key(id));
         *budget = budget.saturating_sub(1);
         let page = pages.audit(&key)?;
-        for (child, link) in page.iter().flat_map(|(page, _)| page.children()) {
+        for (child, link) in page.iter().flat_map(Page::children) {
             let first = child.position.first_key();
             if first > from && *budget == 0 {
                 return Ok(Some(first));

@@ -7,7 +7,7 @@
 
 use bytes::{Buf, BufMut};
 use kestrel_trie::Leaf;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use super::{MAX_LEAVES, WireError};
 
@@ -71,6 +71,6 @@ fn mark(salt: u64, count: usize, leaf: &Leaf) -> u32 {
     let (value, mut bytes) = (leaf.value.as_bytes(), [0; 64]);
     bytes[..32].copy_from_slice(&leaf.key.0);
     bytes[32..32 + value.len()].copy_from_slice(value);
-    let hash = xxh3_64_with_seed(&bytes[..32 + value.len()], salt);
+    let hash = XxHash3_64::oneshot_with_seed(salt, &bytes[..32 + value.len()]);
     ((u128::from(hash) * count as u128 * u128::from(SPREAD)) >> 64) as u32
 }
