@@ -9,7 +9,6 @@ use kestrel_trie::{Builder, Fragment, Hash, NodeId, Position};
 
 use crate::cursor::{Cursor, Cursors, Origin, children};
 use crate::error::Result;
-use crate::log::PageKey;
 use crate::page::{FANOUT, LEVELS, Link, Page, fits_bucket, slot};
 use crate::pages::{Access, Draft};
 use crate::patch::{Change, patch};
@@ -93,9 +92,10 @@ fn page(
     });
 
     if let Some(best) = best.filter(|best| best.node.is_whole() && fits_bucket(best.node)) {
-        let mut builder = Builder::new(id.position);
-        builder.push(best.node);
-        return Ok(Some(put(draft, Page::new(builder.finish(), &[]), old)));
+        old.inspect(|(_, key)| draft.replace(key));
+        return Ok(Some(
+            draft.put_bucket(&id, |out| best.node.encode_into(id.position.depth(), out)),
+        ));
     }
     cursors.enter(run, id.position, (draft.pages, Access::Once), |cursors| {
         let mut cursors = Cursors(cursors.0);
@@ -110,7 +110,10 @@ fn page(
         };
         Ok(Some(match old {
             Some((link, _)) if cursors.0.iter().any(same) => link,
-            _ => put(draft, page, old),
+            _ => {
+                old.inspect(|(_, key)| draft.replace(key));
+                draft.put(page, Access::Once)
+            }
         }))
     })
 }
@@ -128,13 +131,6 @@ fn plain_change<'a>(here: &[Cursor<'a>], id: NodeId, pieces: Pieces<'_>) -> Opti
     let is_plain = old.is_some_and(|(_, link)| link.is_complete())
         || (pieces.is_empty() && here.iter().all(is_spent));
     is_plain.then_some(Change { position: id.position, node: next.node, old })
-}
-
-fn put(draft: &mut Draft<'_>, page: Page, old: Option<(Link, PageKey)>) -> Link {
-    if let Some((_, key)) = old {
-        draft.replace(&key);
-    }
-    draft.put(page, Access::Once)
 }
 
 /// Puts the page for `id` together. `None` if the only page that knew the node is damaged.

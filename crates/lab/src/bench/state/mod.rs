@@ -92,16 +92,19 @@ fn full_node(
     let before = store.stats();
     let [mut witness, mut stateless, mut cpu, mut upkeep_cpu, mut latency, mut with_upkeep] =
         std::array::from_fn(|_| Series::default());
+    let [mut to_root, mut write] = std::array::from_fn(|_| Series::default());
     for _ in 0..options.blocks {
         if options.cold {
             fill::evict(path)?;
         }
         let (parent, changes) = (head(&store)?, workload.block());
-        let (work, upkeep) = commit(&store, &changes, None)?;
-        cpu.0.push(work.cpu + upkeep.cpu);
+        let costs @ [executing, writing, upkeep] = commit(&store, &changes, None)?;
+        cpu.0.push(costs.iter().map(|cost| cost.cpu).sum());
         upkeep_cpu.0.push(upkeep.cpu);
-        latency.0.push(work.wall);
-        with_upkeep.0.push(work.wall + upkeep.wall);
+        to_root.0.push(executing.wall);
+        write.0.push(writing.wall);
+        latency.0.push(executing.wall + writing.wall);
+        with_upkeep.0.push(costs.iter().map(|cost| cost.wall).sum());
         peak_disk = peak_disk.max(disk_bytes(path));
 
         let bytes = parent.prove(&keys(&changes))?.encode();
@@ -122,6 +125,8 @@ fn full_node(
         ("stateless_ms", stateless.mean()),
         ("commit_cpu_ms", cpu.mean()),
         ("upkeep_cpu_ms", upkeep_cpu.mean()),
+        ("to_root_p50_ms", to_root.percentile(50)),
+        ("write_p50_ms", write.percentile(50)),
         ("commit_p50_ms", latency.percentile(50)),
         ("commit_p99_ms", latency.percentile(99)),
         ("commit_and_upkeep_p99_ms", with_upkeep.percentile(99)),
@@ -147,8 +152,8 @@ fn join(
     for _ in 0..JOINER_BLOCKS {
         let (parent, changes) = (head(&full)?, workload.block());
         commit(&full, &changes, None)?;
-        let (work, upkeep) = commit(&joiner, &changes, Some(&parent.prove(&keys(&changes))?))?;
-        joiner_cpu.0.push(work.cpu + upkeep.cpu);
+        let costs = commit(&joiner, &changes, Some(&parent.prove(&keys(&changes))?))?;
+        joiner_cpu.0.push(costs.iter().map(|cost| cost.cpu).sum());
     }
     drop(full);
     fill::evict(&path)?;
@@ -163,25 +168,26 @@ fn join(
     ])
 }
 
-/// Returns the costs of the block itself and of the upkeep after it.
+/// Returns the costs of what a vote waits for, of finalizing, and of the upkeep after that.
 fn commit(
     store: &Store,
     changes: &[Leaf],
     witness: Option<&Fragment>,
-) -> anyhow::Result<(Cost, Cost)> {
-    let ((), work) = timed(|| {
+) -> anyhow::Result<[Cost; 3]> {
+    let (next, executing) = timed(|| {
         let parent = head(store)?;
         let mut before = parent.prove(&keys(changes))?;
         if let Some(witness) = witness {
             before = before.merge(&[witness]);
         }
-        Ok(store.finalize(&store.stage(&parent, before.update(changes)?)?)?)
+        Ok(store.stage(&parent, before.update(changes)?)?)
     })?;
+    let ((), writing) = timed(|| Ok(store.finalize(&next)?))?;
     let ((), upkeep) = timed(|| {
         while store.maintain()? {}
         Ok(())
     })?;
-    Ok((work, upkeep))
+    Ok([executing, writing, upkeep])
 }
 
 fn head(store: &Store) -> anyhow::Result<Version> {
