@@ -33,7 +33,6 @@ pub mod wire;
 mod witness;
 mod workers;
 
-pub use fill::Order;
 pub use queries::Queries;
 #[cfg(feature = "adversary")]
 pub use serve::{Misbehave, Spoil};

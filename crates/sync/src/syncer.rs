@@ -26,8 +26,6 @@ const FEW_KEYS: usize = 8;
 pub struct Config {
     /// Whether to fetch, in the background, what nothing has asked for.
     pub fill: bool,
-    /// What of it goes first.
-    pub order: crate::Order,
     /// Beyond this rate, queries that need a peer are refused.
     pub cold_queries_a_second: u32,
     /// Where the store is read and replies are verified.
@@ -43,7 +41,6 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             fill: true,
-            order: crate::Order::default(),
             cold_queries_a_second: 4000,
             threads: Threads::default(),
             seed: rand::random(),

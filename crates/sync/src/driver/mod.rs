@@ -56,7 +56,6 @@ enum Event {
     Looked(CallId, Result<Found, Failure>),
     Sized(Option<f64>),
     Surveyed(Option<Survey>),
-    Hot(Vec<Survey>),
     Foraged(Option<Survey>),
     Arrived(Position, Arrival),
     Fetched(Position, Result<Stored, Failure>),
@@ -142,19 +141,13 @@ impl<T: Transport> Driver<T> {
             next_refresh: None,
             peers: Peers::new(rng.random()),
             lookups: Lookups::new(by_hash),
-            fill: config.fill.then(|| Fill::new(Key(rng.random()), config.order)),
+            fill: config.fill.then(|| Fill::new(Key(rng.random()))),
             imports: Imports::default(),
             rng,
         }
     }
 
     fn on_command(&mut self, now: Instant, command: Command) {
-        if let (Command::Load(load) | Command::Claim(_, load), Some(fill)) =
-            (&command, &mut self.fill)
-            && load.priority == Priority::Witness
-        {
-            fill.on_witness(&load.holes);
-        }
         match command {
             Command::Load(load) => {
                 self.refresh(now);
@@ -190,7 +183,6 @@ impl<T: Transport> Driver<T> {
             (Event::Imported | Event::CannotStore(None, _), _) => self.imports.written(),
             (Event::Sized(size), Some(fill)) => fill.on_size(now, size),
             (Event::Surveyed(survey), Some(fill)) => fill.on_survey(now, survey),
-            (Event::Hot(surveys), Some(fill)) => fill.on_hot(now, &surveys),
             (Event::Foraged(survey), Some(fill)) => fill.on_forage(now, survey),
             (Event::Arrived(at, arrival), Some(fill)) => fill.on_arrival(now, at, &arrival, peers),
             (Event::Fetched(at, outcome), Some(fill)) => fill.on_done(now, at, outcome, peers),
@@ -313,14 +305,6 @@ impl<T: Transport> Driver<T> {
                 let survey =
                     survey.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
                 Event::Foraged(survey.ok().flatten())
-            }),
-            fill::Action::Hot(chunks, pass) => self.on_worker(move |store| {
-                let survey = |at: Position| {
-                    let mut survey = tasks::survey(store, at, pass, 1).ok()??;
-                    survey.missing.retain(|id| id.position == at);
-                    Some(survey)
-                };
-                Event::Hot(chunks.into_iter().filter_map(survey).collect())
             }),
             fill::Action::Fetch(fetch) => {
                 let task = self.line(fetch.peer).fetch(fetch, self.rng.random());

@@ -5,7 +5,6 @@
 //! missing on the next lap. So a restart, a jump and a page found corrupt need no handling here.
 
 mod forage;
-mod order;
 mod pace;
 mod plan;
 mod rhythm;
@@ -14,11 +13,9 @@ mod sources;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use kestrel_trie::{Hole, Key, NodeId, Position};
+use kestrel_trie::{Key, NodeId, Position};
 
 use self::forage::Forage;
-use self::order::Heat;
-pub use self::order::Order;
 use self::pace::Pace;
 use self::plan::Plan;
 pub(crate) use self::plan::{Pass, estimate_size};
@@ -28,6 +25,8 @@ use crate::check::Failure;
 use crate::peers::{Fault, PeerId, Peers};
 use crate::wire::{Demand, HeldMap, Refusal, Target};
 
+/// All that the fill takes before it is released, less what may then be on its way.
+const ALLOWANCE: u64 = 40_000_000;
 /// No chunk of random keys is longer.
 const LARGEST_CHUNK: u64 = 512 << 10;
 /// Chunks received and waiting for the core, as they do while a block is executed.
@@ -50,8 +49,6 @@ pub(crate) enum Action {
     Size,
     /// List the next incomplete subtrees, for [`Fill::on_survey`].
     Survey { from: Position, pass: Pass, limit: usize },
-    /// The same for just these chunks, for [`Fill::on_hot`].
-    Hot(Vec<Position>, Pass),
     /// The same within the parts that are `offered`, for [`Fill::on_forage`].
     Forage { from: Position, offered: HeldMap, depth: usize, limit: usize },
     /// Fetch, check and store a chunk. Tell [`Fill::on_arrival`] if a reply comes, and then in any
@@ -130,8 +127,6 @@ struct Flight {
 
 pub(crate) struct Fill {
     start: Key,
-    order: Order,
-    heat: Heat,
     /// `None` until the size of the state is known.
     plan: Option<Plan>,
     /// A size or a survey is awaited.
@@ -150,11 +145,9 @@ pub(crate) struct Fill {
 
 impl Fill {
     /// Nodes that `start` in different places ask for different chunks, and can serve each other.
-    pub fn new(start: Key, order: Order) -> Self {
+    pub fn new(start: Key) -> Self {
         Self {
             start,
-            order,
-            heat: Heat::default(),
             plan: None,
             asking: false,
             ask_after: None,
@@ -165,7 +158,7 @@ impl Fill {
             pace: Pace::new(),
             rhythm: Rhythm::default(),
             last_arrival: None,
-            allowance: Some(order.allowance),
+            allowance: Some(ALLOWANCE),
         }
     }
 
@@ -201,8 +194,7 @@ impl Fill {
     }
 
     pub fn on_size(&mut self, now: Instant, log_size: Option<f64>) {
-        self.plan =
-            log_size.map(|log_size| Plan::new(log_size, self.start, self.order.top_below_chunks));
+        self.plan = log_size.map(|log_size| Plan::new(log_size, self.start));
         (self.asking, self.ask_after) = (false, log_size.is_none().then_some(now + PAUSE));
     }
 
@@ -212,17 +204,6 @@ impl Fill {
         let (Some(plan), Some(survey)) = (&mut self.plan, survey) else { return };
         plan.advance(survey.next);
         self.take_in(now, &survey, Origin::Lap);
-    }
-
-    pub fn on_witness(&mut self, holes: &[Hole]) {
-        if let Some(plan) = self.plan.as_ref().filter(|_| self.order.hot_first) {
-            self.heat.count(holes, plan.chunk_depth);
-        }
-    }
-
-    pub fn on_hot(&mut self, now: Instant, surveys: &[Survey]) {
-        self.asking = false;
-        surveys.iter().for_each(|survey| self.take_in(now, survey, Origin::Retry));
     }
 
     pub fn on_forage(&mut self, now: Instant, survey: Option<Survey>) {
@@ -436,11 +417,6 @@ impl Fill {
             self.asking = true;
             return Some(Action::Size);
         };
-        let hot = plan.leaves().map_or_else(Vec::new, |_| self.heat.take_hottest(4 + wanted / 2));
-        if !hot.is_empty() {
-            self.asking = true;
-            return Some(Action::Hot(hot, plan.pass));
-        }
         let Some(from) = plan.cursor else {
             // A pass looks for holes in what the last one stored. A trial may never answer.
             if self.queue.is_empty() && self.flights.values().all(|flight| flight.is_trial) {

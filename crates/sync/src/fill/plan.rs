@@ -1,4 +1,4 @@
-//! The order of the fill: the top of the trie, and then chunks of leaves, each as a lap round the
+//! The order of the fill: the top of the trie down to the chunks, and then their leaves, each as a lap round the
 //! key space from this node's own starting place.
 
 use kestrel_trie::{Fragment, Key, Position, Side, View};
@@ -35,8 +35,7 @@ pub(crate) struct Pass {
 }
 
 pub(super) struct Plan {
-    pub chunk_depth: usize,
-    below: usize,
+    chunk_depth: usize,
     pub pass: Pass,
     start: Key,
     /// Where the next survey begins, or `None` once the lap is done.
@@ -45,17 +44,18 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    pub fn new(log_size: f64, start: Key, below: usize) -> Self {
+    pub fn new(log_size: f64, start: Key) -> Self {
         let chunk_depth = ((log_size - CHUNK_LEVELS).round() as usize).min(MAX_CHUNK_DEPTH);
-        let first = ((chunk_depth + below).max(1) - 1) % MAX_LEVELS + 1;
+        let first = chunk_depth.saturating_sub(1) % MAX_LEVELS + 1;
         let pass = Pass { depth: 0, down_to: Some(first) };
-        Self { chunk_depth, below, pass, start, cursor: Some(Position::ROOT), wrapped: false }
+        Self { chunk_depth, pass, start, cursor: Some(Position::ROOT), wrapped: false }
     }
 
     /// How many levels to ask of a hole that this pass found at `position`, or `None` for leaves.
     pub fn levels(&self, position: Position) -> Option<usize> {
         let depth = position.depth();
-        let down_to = self.pass.down_to.or((depth < self.chunk_depth).then_some(self.top()))?;
+        let down_to =
+            self.pass.down_to.or((depth < self.chunk_depth).then_some(self.chunk_depth))?;
         Some(down_to.saturating_sub(depth).clamp(1, MAX_LEVELS))
     }
 
@@ -75,14 +75,10 @@ impl Plan {
 
     /// Begins the next pass. The last is repeated until nothing is missing.
     pub fn next_pass(&mut self) {
-        self.pass = match self.pass.down_to.filter(|&depth| depth < self.top()) {
+        self.pass = match self.pass.down_to.filter(|&depth| depth < self.chunk_depth) {
             Some(depth) => Pass { depth, down_to: Some(depth + MAX_LEVELS) },
             None => Pass { depth: self.chunk_depth, down_to: None },
         };
         (self.cursor, self.wrapped) = (Some(Position::of(&self.start, self.pass.depth)), false);
-    }
-
-    fn top(&self) -> usize {
-        self.chunk_depth + self.below
     }
 }

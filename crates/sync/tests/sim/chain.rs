@@ -91,18 +91,7 @@ impl Chain {
 
     /// Adds a block that changes so many keys.
     pub fn grow(&self, keys: usize) -> Block {
-        self.grow_with((0..keys).map(|_| self.random_key()).collect())
-    }
-
-    /// The key of this rank among the first leaves, in an order that has nothing to do with theirs.
-    pub fn ranked_key(&self, rank: usize) -> Key {
-        let genesis = &self.state.lock().genesis;
-        genesis[Key::of(&rank.to_be_bytes()).0[..6].iter().fold(0, |n, &b| n << 8 | b as usize)
-            % genesis.len()]
-        .key
-    }
-
-    pub fn grow_with(&self, keys: Vec<Key>) -> Block {
+        let keys: Vec<_> = (0..keys).map(|_| self.random_key()).collect();
         let mut state = self.state.lock();
         let changes: Arc<[Leaf]> =
             keys.iter().map(|&key| Leaf { key, value: value(&mut state.rng) }).collect();

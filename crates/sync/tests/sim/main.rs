@@ -11,7 +11,6 @@ mod fill;
 mod herd;
 mod loads;
 mod net;
-mod order;
 mod seeds;
 mod serve;
 mod world;
