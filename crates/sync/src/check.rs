@@ -56,29 +56,31 @@ pub(crate) fn paths(body: Body, holes: &[Hole], bits: Option<usize>) -> Result<F
         // No more than a chunk: for all the keys of a request, that is still 128 levels each.
         let limit = limit.min(MAX_NODES_A_CHUNK);
         let piece = Fragment::verify_next(&mut bytes, hole.id, limit).map_err(|_| Failure::Lie)?;
+        if is_exact(piece.root(), hole.id.position, &hole.keys) {
+            found.pieces.push(piece);
+            continue;
+        }
         let rest = piece.holes(&hole.keys);
         let promised = bits.unwrap_or(hole.id.position.depth());
         found.short |= rest.iter().any(|hole| hole.id.position.depth() <= promised);
         found.rest.extend(rest);
         if !piece.root().is_stub() {
-            let position = hole.id.position;
-            let least = (!is_least(piece.root(), position, &hole.keys))
-                .then(|| piece.prove(position, &hole.keys));
-            found.pieces.push(least.flatten().unwrap_or(piece));
+            found.pieces.extend(piece.prove(hole.id.position, &hole.keys));
         }
     }
     if bytes.is_empty() { Ok(found) } else { Err(Failure::Lie) }
 }
 
-/// Whether `node` reveals nothing beside the paths of `keys`, as an honest reply mostly does not.
-fn is_least(node: Node<'_>, position: Position, keys: &[Key]) -> bool {
+/// Whether `node` reveals the whole paths of `keys` and nothing else, as an honest reply mostly does.
+fn is_exact(node: Node<'_>, position: Position, keys: &[Key]) -> bool {
     match node.view() {
-        View::Stub | View::Empty => true,
+        View::Empty => true,
+        View::Stub => keys.is_empty(),
         _ if keys.is_empty() => false,
         View::Leaf(_) => true,
         View::Branch(left, right) => {
             let (positions, keys) = (position.children(), position.split(keys));
-            is_least(left, positions.0, keys.0) && is_least(right, positions.1, keys.1)
+            is_exact(left, positions.0, keys.0) && is_exact(right, positions.1, keys.1)
         }
     }
 }

@@ -19,6 +19,7 @@ mod check;
 mod debt;
 mod driver;
 mod fill;
+mod foresight;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod lookup;

@@ -142,7 +142,7 @@ async fn fetch(syncer: &Syncer, target: Target, mut held: Arc<Fragment>, mut col
         };
     while let Some(soonest) = cold.last().map(|query| query.deadline) {
         match timeout_at(soonest + driver::LAST_CALL, &mut delivery).await {
-            Ok(Ok(Delivery::Pieces(pieces))) => {
+            Ok(Ok(Delivery { pieces, .. })) => {
                 held = Arc::new(held.merge(&pieces));
                 break;
             }

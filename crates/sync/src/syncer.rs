@@ -11,10 +11,10 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::debt::Allowance;
 use crate::driver::{self, Command, Delivery};
+use crate::foresight::Foresight;
 use crate::lookup::Load;
 use crate::proof::{self, Part};
 use crate::wire::{Purpose, Target};
-use crate::witness::Foresight;
 use crate::workers::{Threads, Workers};
 use crate::{Stats, Transport};
 
@@ -179,7 +179,7 @@ impl Syncer {
             is_last = early.is_none();
             let delivery = early.take().unwrap_or_else(|| ask(holes(&parts).cloned().collect()));
             let delivery = timeout_at(deadline + driver::LAST_CALL, delivery).await;
-            let Ok(Ok(Delivery::Pieces(pieces))) = delivery else { break };
+            let Ok(Ok(Delivery { pieces, .. })) = delivery else { break };
             arrived = Some(started.elapsed());
             let merge = move |part: Part| part.merge(&pieces);
             parts = if is_small {

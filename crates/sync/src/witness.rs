@@ -4,61 +4,15 @@
 //! the root. Those come with no look at the store and no wait for the block. Ranges that are held
 //! are loaded as any keys are, so the witness shrinks as the fill goes on.
 
-use std::collections::VecDeque;
-
 use kestrel_store::Version;
 use kestrel_trie::{Fragment, Hole, Key, NodeId};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use crate::driver::{self, Command, Delivery};
-use crate::lookup::{Expected, Load};
+use crate::lookup::Load;
 use crate::wire::{Purpose, Range, Tag, Target};
 use crate::{Priority, Syncer, Unavailable};
-
-/// With more of a range held, its few holes are far smaller than its paths from the root.
-const MOSTLY_HELD: f64 = 0.9;
-/// Smaller blocks are not worth a request for each range.
-const LEAST_KEYS: usize = 512;
-/// What is expected of the first block.
-const USUAL_KEYS: usize = 6000;
-/// Proposals that may wait for their blocks at once.
-pub(crate) const MOST_AHEAD: usize = 4;
-
-/// What the next block is likely to need, going by the last.
-pub(crate) struct Foresight {
-    lacking: Vec<Range>,
-    keys: usize,
-    asked: VecDeque<(Tag, Vec<Range>)>,
-}
-
-impl Default for Foresight {
-    fn default() -> Self {
-        Self { lacking: Range::all().collect(), keys: USUAL_KEYS, asked: VecDeque::new() }
-    }
-}
-
-impl Foresight {
-    fn expect(&mut self, tag: Tag) -> Option<Expected> {
-        let is_new = self.asked.iter().all(|(asked, _)| *asked != tag);
-        if !is_new || self.lacking.is_empty() || self.keys < LEAST_KEYS {
-            return None;
-        }
-        if self.asked.len() == MOST_AHEAD {
-            self.asked.pop_front();
-        }
-        self.asked.push_back((tag, self.lacking.clone()));
-        let keys = (self.keys * self.lacking.len()) >> Range::DEPTH;
-        Some(Expected { tag, ranges: self.lacking.clone(), keys })
-    }
-
-    /// The ranges that were asked for ahead.
-    fn claim(&mut self, tag: Tag, keys: usize) -> Vec<Range> {
-        self.keys = keys;
-        let index = self.asked.iter().position(|(asked, _)| *asked == tag);
-        index.and_then(|index| self.asked.remove(index)).map_or_else(Vec::new, |asked| asked.1)
-    }
-}
 
 impl Syncer {
     /// Says that a block has been proposed, and with a `tag` asks peers for its witness. They answer
@@ -116,23 +70,21 @@ impl Syncer {
         };
         let read = started.elapsed();
         let delivery = timeout_at(deadline + driver::LAST_CALL, delivery).await;
-        let Ok(Ok(Delivery::Pieces(pieces))) = delivery else { return None };
-        let (arrived, keys) = (started.elapsed(), keys.to_vec());
-        let join = move || Some(held.merge(&pieces)).filter(|all| all.holes(&keys).is_empty());
-        let proof = self.shared.workers.run(Purpose::Witness, join).await;
+        let Ok(Ok(Delivery { pieces, whole: true })) = delivery else { return None };
+        let arrived = started.elapsed();
+        let proof = self.shared.workers.run(Purpose::Witness, move || held.merge(&pieces)).await;
         let (height, ranges, done) = (target.height, ranges.len(), started.elapsed());
         tracing::debug!(height, ranges, ?read, ?arrived, ?done, "a witness asked for ahead");
-        proof
+        Some(proof)
     }
 
     async fn note_what_is_lacking(&self) {
-        let (store, mut lacking) = (self.shared.store.clone(), Vec::from_iter(Range::all()));
-        // A complete store that jumps lacks everything.
+        // A complete store next needs peers when it has jumped, and lacks everything.
+        let (store, mut held) = (self.shared.store.clone(), Vec::new());
         if !store.is_complete() {
             let read = move || store.held_map(Range::DEPTH);
-            let Ok(held) = self.shared.workers.run(Purpose::Witness, read).await else { return };
-            lacking.retain(|range| held[usize::from(range.index())] < MOSTLY_HELD);
+            held = self.shared.workers.run(Purpose::Witness, read).await.unwrap_or_default();
         }
-        self.shared.foresight.lock().lacking = lacking;
+        self.shared.foresight.lock().held = held;
     }
 }

@@ -44,9 +44,10 @@ pub(crate) enum Command {
 
 pub(crate) type Waiter = oneshot::Sender<Delivery>;
 
-pub(crate) enum Delivery {
-    /// Shared by all who waited for one batch. They may not fill every hole.
-    Pieces(Arc<Vec<Fragment>>),
+pub(crate) struct Delivery {
+    pub pieces: Arc<Vec<Fragment>>,
+    /// Whether they fill every hole.
+    pub whole: bool,
 }
 
 enum Event {
@@ -261,9 +262,11 @@ impl<T: Transport> Driver<T> {
                 let task = self.spawn(task);
                 self.calls.insert(id, task);
             }
-            lookup::Action::CallAhead { id, peer, tag, range } => {
+            lookup::Action::CallAhead { id, choice, tag, range } => {
                 let (claim, holes) = oneshot::channel();
-                let task = self.spawn(self.line(peer).look_ahead(id, tag, range, holes));
+                let task =
+                    self.line(choice.peer).look_ahead(id, (tag, range), choice.round_trip, holes);
+                let task = self.spawn(task);
                 self.calls.insert(id, task);
                 self.unclaimed.insert(id, claim);
             }
@@ -280,7 +283,7 @@ impl<T: Transport> Driver<T> {
             lookup::Action::Deliver { waiters, priority, pieces, whole } => {
                 let (pieces, mut taken) = (Arc::new(pieces), false);
                 for waiter in waiters {
-                    taken |= waiter.send(Delivery::Pieces(pieces.clone())).is_ok();
+                    taken |= waiter.send(Delivery { pieces: pieces.clone(), whole }).is_ok();
                 }
                 if priority == Priority::Query {
                     self.imports.offer(now, pieces);
@@ -326,7 +329,7 @@ impl<T: Transport> Driver<T> {
             self.lookups.on_load(now, load, &mut self.peers);
         }
         self.spawn(async move {
-            let (Some(root), Ok(Delivery::Pieces(pieces))) = (root, delivery.await) else {
+            let (Some(root), Ok(Delivery { pieces, .. })) = (root, delivery.await) else {
                 return Event::Sized(None);
             };
             let proof = root.merge(&pieces);

@@ -1,6 +1,7 @@
 //! The I/O behind each action: one call or one visit to the store, reported as events.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kestrel_store::{Error, Limit, Missing, Store};
 use kestrel_trie::{Fragment, Hole, Leaf, NodeId, Position};
@@ -62,11 +63,18 @@ impl<T: Transport> Line<T> {
     pub async fn look_ahead(
         self,
         id: CallId,
-        tag: Tag,
-        range: Range,
+        (tag, range): (Tag, Range),
+        round_trip: Duration,
         holes: oneshot::Receiver<Arc<[Hole]>>,
     ) -> Event {
+        let sent = Instant::now();
         let reply = self.ask(&Request::Named { tag, range }).await;
+        if let Ok(Reply { took, body: Body::Fragments(_), .. }) = reply {
+            self.shared
+                .foresight
+                .lock()
+                .on_reply(tag, sent.elapsed().saturating_sub(took + round_trip));
+        }
         let Ok(holes) = holes.await else { return Event::Looked(id, Err(Failure::TimedOut)) };
         self.check(id, Purpose::Witness, reply, holes, Some(Position::MAX_DEPTH)).await
     }

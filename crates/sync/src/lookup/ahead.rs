@@ -38,7 +38,7 @@ impl Ahead {
         let chosen = stripe::choose(peers.for_lookup(now), keys);
         let calls = ranges.into_iter().zip(chosen.iter().cycle()).map(|(range, &choice)| {
             let id = CallId(job, range.index().into());
-            actions.push(Action::CallAhead { id, peer: choice.peer, tag, range });
+            actions.push(Action::CallAhead { id, choice, tag, range });
             (range, id, choice)
         });
         Self { tag, job, asked: now, calls: calls.collect() }

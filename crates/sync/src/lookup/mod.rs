@@ -17,13 +17,14 @@ pub(crate) use self::ahead::Expected;
 use self::job::Job;
 use crate::Priority;
 use crate::check::{Failure, Found};
-use crate::peers::{PeerId, Peers};
+use crate::peers::{Choice, PeerId, Peers};
 use crate::wire::{Purpose, Range, Tag, Target};
-use crate::witness::MOST_AHEAD;
 
 /// A witness that takes longer is not waiting for the link, and must not starve the fill.
 const HOLD_FILL: Duration = Duration::from_millis(400);
 const KEYS_TO_HOLD_FILL: usize = 128;
+/// Proposals that may wait for their blocks at once.
+const MOST_AHEAD: usize = 4;
 
 /// One caller's wish.
 pub(crate) struct Load<W> {
@@ -57,7 +58,7 @@ pub(crate) enum Action<W> {
     /// A request by name. Nothing is heard of it until it is claimed.
     CallAhead {
         id: CallId,
-        peer: PeerId,
+        choice: Choice,
         tag: Tag,
         range: Range,
     },
