@@ -204,7 +204,7 @@ impl Syncer {
         Ok(proof)
     }
 
-    /// Lets the fill go past its first 40 MB. Call it once the node votes and answers.
+    /// Lets the fill begin at once, and go past its first 40 MB. Call it once the node votes and answers.
     pub fn release_fill(&self) {
         let _ = self.commands.send(Command::Release);
     }

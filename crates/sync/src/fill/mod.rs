@@ -27,6 +27,9 @@ use crate::wire::{Demand, HeldMap, Refusal, Target};
 
 /// All that the fill takes before it is released, less what may then be on its way.
 const ALLOWANCE: u64 = 40_000_000;
+/// Unless it is released sooner, it does not begin for so long. Receiving it would take the core
+/// from the first vote, which gains nothing by it.
+const FIRST_VOTE: Duration = Duration::from_secs(3);
 /// No chunk of random keys is longer.
 const LARGEST_CHUNK: u64 = 512 << 10;
 /// Chunks received and waiting for the core, as they do while a block is executed.
@@ -145,12 +148,12 @@ pub(crate) struct Fill {
 
 impl Fill {
     /// Nodes that `start` in different places ask for different chunks, and can serve each other.
-    pub fn new(start: Key) -> Self {
+    pub fn new(now: Instant, start: Key) -> Self {
         Self {
             start,
             plan: None,
             asking: false,
-            ask_after: None,
+            ask_after: Some(now + FIRST_VOTE),
             queue: VecDeque::new(),
             forage: Forage::new(&start),
             flights: BTreeMap::new(),
@@ -164,6 +167,7 @@ impl Fill {
 
     pub fn release(&mut self) {
         self.allowance = None;
+        self.ask_after.take_if(|_| self.plan.is_none());
     }
 
     pub fn on_proposal(&mut self, now: Instant) {
