@@ -5,9 +5,9 @@ use std::{io, num::NonZero, thread};
 use kestrel_work::{Pool, Urgency};
 
 pub struct Pools {
-    /// The API, its queries, and the mempool.
+    /// The API and its queries.
     pub answering: Pool,
-    /// Writing the state after final blocks.
+    /// Writing the state after final blocks, and passing transfers between mempools.
     pub storing: Pool,
 }
 

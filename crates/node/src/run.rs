@@ -109,7 +109,7 @@ impl Node {
 
         let state = State::new(store, syncer, server.clone(), chain.clone(), pools);
         let backend = Backend { own, state, network, server, mempool, consensus: Arc::default() };
-        let entered = answering.enter();
+        let entered = pools.storing.handle().enter();
         backend.mempool.start(backend.network.clone(), own, chain.tip(), backend.clone());
         drop(entered);
         api.attach(backend.clone(), chain, backend.network.clone());

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use kestrel_store::{Store, Version};
 use kestrel_trie::{Fragment, Hole, Key};
+use kestrel_work::Urgency;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
@@ -117,7 +118,7 @@ impl Syncer {
         let (completion, complete) = watch::channel(store.is_complete());
         let shared = Arc::new(Shared {
             store,
-            workers: Workers::start("sync", config.threads)?,
+            workers: Workers::start("sync", config.threads, Urgency::Answer)?,
             stats: Mutex::default(),
             foresight: Mutex::default(),
             cold_queries: Mutex::new(Allowance::new(config.cold_queries_a_second)),

@@ -33,7 +33,7 @@ pub(crate) struct Workers {
 }
 
 impl Workers {
-    pub fn start(name: &str, threads: Threads) -> io::Result<Self> {
+    pub fn start(name: &str, threads: Threads, queries: Urgency) -> io::Result<Self> {
         if threads == Threads::Inline {
             // Always the same, so that a seed replays on any machine.
             return Ok(Self { pools: None, cores: 3 });
@@ -41,7 +41,7 @@ impl Workers {
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let pools = Some([
             pool(format!("{name}-witness"), cores.clamp(2, 8), Urgency::Vote)?,
-            pool(format!("{name}-query"), cores.div_ceil(2).min(4), Urgency::Answer)?,
+            pool(format!("{name}-query"), cores.div_ceil(2).min(4), queries)?,
             pool(format!("{name}-fill"), cores.div_ceil(2).min(4), Urgency::Background)?,
         ]);
         Ok(Self { pools, cores })

@@ -17,9 +17,9 @@ use tokio::{runtime, task::JoinHandle};
 pub enum Urgency {
     /// A vote. Any thread that has not said otherwise has this.
     Vote,
-    /// A client. Three tenths.
+    /// A client. Just under half: with less, a flood of queries piles up during each vote.
     Answer,
-    /// Nobody, if it is done within a block's time. A fifth.
+    /// Whoever has some slack: a peer, a transfer, the next block. A quarter.
     Soon,
     /// Nobody. A tenth: with any less, a lock that it holds could keep a vote waiting for long.
     Background,
@@ -31,8 +31,8 @@ impl Urgency {
     pub fn adopt(self) {
         let nice = match self {
             Self::Vote => 0,
-            Self::Answer => 4,
-            Self::Soon => 6,
+            Self::Answer => 1,
+            Self::Soon => 5,
             Self::Background => 10,
         };
         // Counted from the main thread's, which is what the operator chose.
@@ -106,7 +106,7 @@ mod tests {
         let base = nice();
         let pool = Pool::start("test", Urgency::Answer, NonZero::<usize>::MIN).unwrap();
         let seen = finished(pool.handle().spawn(async { [nice(), blocking(nice).await] })).await;
-        assert_eq!(seen, [(base + 4).min(19); 2]);
+        assert_eq!(seen, [(base + 1).min(19); 2]);
         assert_eq!(blocking(nice).await, base);
     }
 }

@@ -20,6 +20,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kestrel_store::{Store, Version};
 use kestrel_trie::Key;
+use kestrel_work::Urgency;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -90,7 +91,7 @@ impl Server {
     pub fn new(store: Store, config: ServerConfig) -> io::Result<Self> {
         Ok(Self(Arc::new(Inner {
             store,
-            workers: Workers::start("serve", config.threads)?,
+            workers: Workers::start("serve", config.threads, Urgency::Soon)?,
             budget: Mutex::new(Budget::new(config.bytes_a_second, config.cores)),
             cache: Mutex::default(),
             meter: Mutex::default(),
