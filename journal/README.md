@@ -23,6 +23,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Serving state](serving.md) | One budget for bytes and CPU. Refuse, do not queue |
 | [Kestrel's own size](kestrel-scale.md) | 1.5 billion accounts, mostly computed from a seed. The target at 15,000 transfers a second is missed |
 | [Finding the head](finding-the-head.md) | A node is current by a recent final block, or else on the word of f + 1 validators |
+| [Bounds](bounds.md) | Leave a flood unread, share by origin only what has run out, and let each message carry its own charge |
 | [Sockets for state traffic](state-sockets.md) | Plain HTTP/2 apart from the mesh, with a connection for each lane, and BBR |
 
 ## Consensus

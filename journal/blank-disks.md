@@ -42,6 +42,15 @@ The tests `wiped_founders_do_not_...` in `crates/chain/tests/chain/head.rs` stag
 - A new network in which at most f founders hold the state waits for all founders, and not only for a quorum.
 - A blank node on a halted chain asks half as many again (158 of 300, not 108), as a third of the answers may not count.
 
+## What is still open, and could be closed
+
+The fence counts a wiped validator's claim like any other. Suppose that n - 2f or more of one set are wiped, that f + 1
+others know of no end to that set, and that one of those went down between its `finalize` for the last block and the
+certificate. The tally passes, and the wiped may then outvote its claim. Within the current set that is beyond what we promise;
+for an earlier set it also needs all of them cut off from everyone who knows better. The cure would be to want f + 1 claims
+that are not blank, for the high water and for the exception. We did not build it: it changes the proof of liveness for
+networks that start mostly blank, and should have that proof attacked first.
+
 ## What cannot be closed
 
 A node acts on its disk, its clock and what it hears. If two worlds agree in those, and it must go on in one, it goes on

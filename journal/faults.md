@@ -20,7 +20,8 @@ traits, and the mesh's handshake wants the real time. A restart is a path that i
 
 Rot in pages that nobody reads is found by a patrol: 256 pages every 4 s from a random start, on a thread that gives way to
 all others and rests 200 times as long as it worked. So it takes at most 0.5% of a core or of the disk's time. By
-arithmetic a lap of 20 million accounts takes 20 hours, and one of 1.5 billion two months. Old blocks are not patrolled.
+arithmetic a lap of 20 million accounts takes 20 hours, and one of 1.5 billion two months. With 200,000 accounts in memory
+its thread used 0.18 s of CPU in 217 s (one run, on an overloaded machine). Old blocks are not patrolled.
 
 ## Roots without a trie
 
