@@ -21,6 +21,8 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [The fill](fill.md) | The store is the only record of progress. The window follows delay, and pauses before a proposal |
 | [The refill after a jump](refill.md) | Send a digest of the old leaves, and get only those that are not in it |
 | [Serving state](serving.md) | One budget for bytes and CPU. Refuse, do not queue |
+| [A herd of validators](herds.md) | Servers say what they send, and joiners even it out. A late block starts no poll |
+| [A crowd of followers](swarm.md) | Validators give a crowd a fixed rate. Followers pass on blocks, witnesses and the state |
 | [Kestrel's own size](kestrel-scale.md) | 1.5 billion accounts, mostly computed from a seed. The target at 15,000 transfers a second is missed |
 | [Finding the head](finding-the-head.md) | A node is current by a recent final block, or else on the word of f + 1 validators |
 | [Bounds](bounds.md) | Leave a flood unread, share by origin only what has run out, and let each message carry its own charge |

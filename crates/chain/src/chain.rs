@@ -3,7 +3,7 @@
 use std::{
     ops::RangeInclusive,
     path::PathBuf,
-    sync::{Arc, Once},
+    sync::{Arc, Once, atomic::Ordering::Relaxed},
 };
 
 use kestrel_ledger::{
@@ -96,6 +96,7 @@ impl Chain {
             tip: watch::Sender::new(tip),
             first_head_is_recent: Default::default(),
             consensus_heard: Mutex::default(),
+            relayed: Default::default(),
             avoided: Mutex::default(),
             gaps: Default::default(),
             conflict: Default::default(),
@@ -197,6 +198,11 @@ impl Chain {
     /// final. False after a restart until peers have been heard, and soon after losing touch.
     pub fn is_current(&self) -> bool {
         self.shared.is_current()
+    }
+
+    /// Whether this node is a follower that gets its blocks from other followers.
+    pub fn is_relayed(&self) -> bool {
+        self.shared.relayed.load(Relaxed) && !self.shared.network.is_validator()
     }
 
     /// The tip when this node last became current. The blocks up to there may be of any age, so a

@@ -1,6 +1,9 @@
 //! Finds the head and follows it, whenever consensus brings nothing: the driver of [`Round`].
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_net::{Lane, Peer};
@@ -71,6 +74,10 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
             _ = peer_changes.changed() => continue,
             () = sleep(if round.has_offers() { FAST_TICK } else { SLOW_TICK }) => continue,
         };
+        // Said before the tip can move, since that is when it is asked.
+        if want != Want::Announcement {
+            shared.relayed.store(!shared.network.is_validators(&peer), Relaxed);
+        }
         let outcome = match reply {
             Some(reply) => take(shared, &peer, reply).await,
             None => None,

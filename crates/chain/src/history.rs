@@ -156,12 +156,13 @@ async fn download(
     }
 }
 
-/// The working set in random order, without those that lied.
+/// The working set in random order, without those that lied. A follower asks followers first.
 fn sources(shared: &Shared) -> Vec<Peer> {
     let mut peers = shared.network.peers();
     peers.retain(|info| !shared.avoided.lock().contains(&info.peer, Instant::now()));
     peers.shuffle(&mut rand::rng());
-    peers.sort_by_key(|info| !info.connected);
+    let spares = !shared.network.is_validator();
+    peers.sort_by_key(|info| (!info.connected, spares && info.validator));
     peers.into_iter().map(|info| info.peer).collect()
 }
 

@@ -10,6 +10,18 @@ use crate::wire::Slot;
 /// How long a request for a new header may wait for one.
 pub(crate) const LONG_POLL: Duration = Duration::from_secs(4);
 
+/// The slots of all validators together, for a crowd. Each also costs them the block's witness.
+const SLOTS_FOR_A_CROWD: usize = 32;
+/// One slot moves on to another validator with every so many blocks.
+const BLOCKS_A_MOVE: u64 = 2;
+
+/// One validator's part of those. A slot alone doubles its upload, so in a large set they take turns.
+pub(crate) fn slots_for_a_crowd(index: usize, validators: usize, height: u64) -> usize {
+    let moves = if validators > SLOTS_FOR_A_CROWD { height / BLOCKS_A_MOVE } else { 0 };
+    let place = (index + (moves % validators as u64) as usize) % validators;
+    SLOTS_FOR_A_CROWD.saturating_sub(place).div_ceil(validators)
+}
+
 /// The few callers that are sent every new block. A slot lapses unless its holder keeps asking.
 #[derive(Default)]
 pub(crate) struct Relay {
@@ -25,6 +37,10 @@ struct Lease {
 impl Relay {
     pub(crate) fn peek(&mut self, caller: Caller, slots: usize, now: Instant) -> Slot {
         self.leases.retain(|_, lease| lease.until > now);
+        // A validator has fewer once a crowd comes.
+        if self.leases.len() > slots {
+            self.leases.remove(&caller);
+        }
         let free = self.leases.contains_key(&caller) || self.leases.len() < slots;
         if free { Slot::Free } else { Slot::Full }
     }
@@ -90,6 +106,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_crowd_gets_as_many_slots_from_any_set_and_large_ones_take_turns() {
+        for (validators, height) in [(4, 0), (20, 7), (33, 100), (300, u64::MAX)] {
+            let each = (0..validators).map(|index| slots_for_a_crowd(index, validators, height));
+            assert_eq!(each.sum::<usize>(), SLOTS_FOR_A_CROWD);
+        }
+        assert_eq!((0..600).map(|height| slots_for_a_crowd(7, 300, height)).sum::<usize>(), 64);
+    }
+
+    #[test]
     fn slots_are_kept_by_use_and_lapse_without_it() {
         let caller = |instance| Caller { ip: [127, 0, 0, 1].into(), instance, validator: None };
         let (mut relay, now) = (Relay::default(), Instant::now());
@@ -101,5 +126,7 @@ mod tests {
         assert_eq!(relay.claim(caller(2), 2, now + 2 * LONG_POLL), Slot::Full);
         let covered = [(1, 7), (1, 7), (1, 8), (2, 8)].map(|(c, h)| relay.covers(caller(c), h));
         assert_eq!(covered, [true, false, true, false]);
+        let kept = [1, 3].map(|holder| relay.claim(caller(holder), 1, now + 2 * LONG_POLL));
+        assert_eq!(kept, [Slot::Full, Slot::Granted]);
     }
 }

@@ -20,6 +20,8 @@ use crate::wire::{Slot, Want};
 const FEED_PATIENCE: Duration = Duration::from_millis(300);
 /// How long a current node looks for a free slot before it takes the block from a full peer.
 const SLOT_PATIENCE: Duration = Duration::from_millis(600);
+/// The same if that peer is a validator. By then the block has come down a long line of followers.
+const VALIDATOR_PATIENCE: Duration = Duration::from_millis(900);
 /// How long an old block waits for an offer of a newer one.
 const OLD_PATIENCE: Duration = Duration::from_millis(300);
 /// How long a pull has before another is started beside it.
@@ -96,8 +98,12 @@ impl Round {
     fn lookouts(&self, peers: &[PeerInfo], now: Instant) -> Vec<Peer> {
         let idle = peers.iter().filter(|info| !self.peers.contains_key(&info.peer));
         let late = self.first_offer.is_some_and(|at| now >= at + FEED_PATIENCE);
-        if self.feed.is_none() || late || now >= self.started + SILENCE {
+        if self.feed.is_none() || now >= self.started + SILENCE {
             return idle.map(|info| info.peer.clone()).collect();
+        }
+        // One validator has been asked, and in a crowd the others have no more room than it has.
+        if late {
+            return idle.filter(|info| !info.validator).map(|info| info.peer.clone()).collect();
         }
         let watching = |info: &PeerInfo| {
             matches!(self.peers.get(&info.peer), Some(State::Watching | State::Offered { .. }))
@@ -122,17 +128,21 @@ impl Round {
             _ => None,
         });
         let highest = offers.clone().map(|(_, offer, _)| offer.height).max()?;
-        let patience = |offer: Offer| match (current, offer.slot) {
+        let is_validator =
+            |peer: &Peer| peers.iter().any(|info| info.peer == *peer && info.validator);
+        let has_followers = peers.iter().any(|info| !info.validator);
+        let patience = |peer: &Peer, offer: Offer| match (current, offer.slot) {
             (false, _) if offer.recent => Duration::ZERO,
             (false, _) => OLD_PATIENCE,
+            (true, Slot::Full) if is_validator(peer) && has_followers => VALIDATOR_PATIENCE,
             (true, Slot::Full) => SLOT_PATIENCE,
             (true, _) if self.feed.is_some() => FEED_PATIENCE,
             (true, _) => Duration::ZERO,
         };
-        let is_validator =
-            |peer: &Peer| peers.iter().any(|info| info.peer == *peer && info.validator);
         let (peer, offer, _) = offers
-            .filter(|&(_, offer, _)| offer.height + 1 >= highest && waited >= patience(offer))
+            .filter(|&(peer, offer, _)| {
+                offer.height + 1 >= highest && waited >= patience(peer, offer)
+            })
             .max_by_key(|&(peer, offer, at)| {
                 let full = offer.slot == Slot::Full;
                 (offer.height, !full, full && !is_validator(peer), Reverse(at))

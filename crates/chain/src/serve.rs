@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
     attest,
-    limits::{LONG_POLL, Pacer, Relay},
+    limits::{LONG_POLL, Pacer, Relay, slots_for_a_crowd},
     shared::Shared,
     tally::Word,
     wire::{
@@ -57,11 +57,11 @@ pub(crate) fn register(shared: &Arc<Shared>) {
             server.head(caller, request).await
         }
     });
-    shared.network.register(BLOCKS, move |_, lane, request| {
+    shared.network.register(BLOCKS, move |caller, lane, request| {
         let server = server.clone();
         async move {
             let Ok(request) = BlocksRequest::decode(request) else { return Bytes::new() };
-            wire::encode_list(server.blocks(lane, request).await.iter())
+            wire::encode_list(server.blocks(caller, lane, request).await.iter())
         }
     });
 }
@@ -122,13 +122,20 @@ impl Server {
         let shared = &self.shared;
         let slots = match shared.lineage().latest().index_of(&shared.key.mesh_key()) {
             _ if !shared.is_in_touch() => 0,
+            Some(index) if shared.network.is_crowded() => {
+                let validators = shared.lineage().latest().len();
+                slots_for_a_crowd(index, validators, shared.height()).min(VALIDATOR_SLOTS)
+            }
             Some(_) => VALIDATOR_SLOTS,
             None => FOLLOWER_SLOTS,
         };
         how(&mut self.relay.lock(), caller, slots, Instant::now())
     }
 
-    async fn blocks(&self, lane: Lane, request: BlocksRequest) -> Vec<Bytes> {
+    async fn blocks(&self, caller: Caller, lane: Lane, request: BlocksRequest) -> Vec<Bytes> {
+        if lane == Lane::Bulk && self.shared.network.bulk_wait(caller).is_some() {
+            return Vec::new();
+        }
         let queue = if lane == Lane::Urgent { &self.urgent } else { &self.bulk };
         let Ok(mut pacer) = timeout(QUEUE_TIME, queue.lock()).await else { return Vec::new() };
         paid(&pacer).await;

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     io,
     ops::RangeInclusive,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, SystemTime},
 };
 
@@ -57,6 +57,8 @@ pub(crate) struct Shared {
     pub(crate) first_head_is_recent: SetOnce<bool>,
     /// When consensus last delivered a block at the tip.
     pub(crate) consensus_heard: Mutex<Option<Instant>>,
+    /// Whether the peer that last answered a request for a block is a follower.
+    pub(crate) relayed: AtomicBool,
     pub(crate) avoided: Mutex<Avoided>,
     /// Signalled when the archive may have gained a gap.
     pub(crate) gaps: Notify,

@@ -307,6 +307,10 @@ impl Book {
         told.map(|entry| entry.depth)
     }
 
+    pub(crate) fn is_validator(&self, peer: &Peer) -> bool {
+        self.entries.get(peer).is_some_and(|entry| entry.validator)
+    }
+
     pub(crate) fn is_member(&self, peer: &Peer) -> bool {
         self.entries.get(peer).is_some_and(|entry| entry.state == State::Member)
     }

@@ -12,6 +12,7 @@
 //!   of the other nodes, biased towards near ones and kept connected.
 
 mod admission;
+mod allowance;
 mod book;
 mod client;
 mod discovery;

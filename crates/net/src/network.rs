@@ -1,6 +1,6 @@
 //! The handle that the rest of a node holds.
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use commonware_cryptography::ed25519::PrivateKey;
@@ -8,7 +8,7 @@ use tokio::{sync::watch, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    CallError, Lane, Peer, PeerInfo, Service, ServiceId, Traffic,
+    CallError, Caller, Lane, Peer, PeerInfo, Service, ServiceId, Traffic,
     client::Client,
     discovery::{Directory, Discovery, GREETING},
     server::Server,
@@ -126,12 +126,30 @@ impl Network {
     /// Replaces the list of validators' keys, each with its address. They are told from strangers
     /// when they call, and if `own` is among them, so is this node when it calls others.
     pub fn set_keys(&self, own: &PrivateKey, validators: Vec<([u8; 32], Peer)>) {
+        let count = validators.len();
         self.identity.passes.write().set_keys(own, validators);
+        self.server.allowance.lock().share_with(self.is_validator().then_some(count));
     }
 
     /// Whether this node's own key is among those of [`Self::set_keys`].
     pub fn is_validator(&self) -> bool {
         self.identity.passes.read().has_own()
+    }
+
+    /// Whether this is the address of a validator.
+    pub fn is_validators(&self, peer: &Peer) -> bool {
+        self.discovery.directory.note(|book| book.is_validator(peer))
+    }
+
+    /// Whether this node is a validator that many followers are calling.
+    pub fn is_crowded(&self) -> bool {
+        self.server.allowance.lock().is_crowded(Instant::now())
+    }
+
+    /// For how long a service should turn down this caller's bulk requests, because a crowd of
+    /// followers has had all that this validator gives.
+    pub fn bulk_wait(&self, caller: Caller) -> Option<Duration> {
+        self.server.allowance.lock().wait(caller, Instant::now())
     }
 
     /// Asks for a peer that lied, stalled or is of no use to be replaced in the working set. It

@@ -8,13 +8,14 @@ use http::{HeaderMap, Request, Response, StatusCode};
 use parking_lot::{Mutex, RwLock};
 use tokio::{
     net::TcpListener,
-    time::{sleep, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     CallError, Caller, Service, ServiceId,
     admission::{Admission, ConnectionId, Limits},
+    allowance::Allowance,
     inbound::{Rationed, Rations, Visitor},
     origin::{Origin, address_block},
     socket::{Activity, Counters, Metered},
@@ -37,13 +38,15 @@ pub(crate) struct Server {
     services: RwLock<Services>,
     admission: Mutex<Admission<DropGuard>>,
     rations: Arc<Rations>,
+    pub(crate) allowance: Mutex<Allowance>,
 }
 
 impl Server {
     pub(crate) fn new(identity: Arc<Identity>, counters: Arc<Counters>) -> Self {
         let admission = Mutex::new(Admission::new(Limits::default()));
         let rations = Arc::new(Rations::new());
-        Self { identity, counters, services: RwLock::default(), admission, rations }
+        let allowance = Mutex::new(Allowance::new());
+        Self { identity, counters, services: RwLock::default(), admission, rations, allowance }
     }
 
     pub(crate) fn register(&self, id: ServiceId, service: Arc<dyn Service>) {
@@ -161,8 +164,9 @@ impl Server {
             Origin::Validator(key) => Some(key),
             Origin::Stranger(_) => None,
         };
-        let reply =
-            service.handle(Caller { ip: visitor.ip, instance, validator }, lane, body).await;
+        let caller = Caller { ip: visitor.ip, instance, validator };
+        let reply = service.handle(caller, lane, body).await;
+        self.allowance.lock().sent(caller, reply.len(), Instant::now());
         charge.add(reply.len())?;
         Ok(Bytes::from_owner(Unsent { reply, _charge: charge }))
     }

@@ -1,5 +1,6 @@
 //! The running node, as the API and the mempool see it.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
@@ -24,7 +25,9 @@ pub struct Backend {
     pub network: Network,
     pub server: Server,
     pub mempool: Mempool,
-    /// Empty until consensus has started. Nothing is answered before that.
+    /// Whether the node has started to answer queries.
+    pub answers: Arc<AtomicBool>,
+    /// Empty on a node that has never been a validator.
     pub consensus: Arc<OnceLock<Handle>>,
 }
 
@@ -79,7 +82,7 @@ impl http::Backend for Backend {
             Some(jumped) if jumped.height() > head.height() + 1 => jumped,
             _ => head,
         });
-        let ready = self.consensus.get().is_some() && state.is_ready();
+        let ready = self.answers.load(Relaxed) && state.is_ready();
         let (mesh, sockets) = (self.mesh_traffic(), self.network.traffic());
         let is_member = state.chain.validators().index_of(&self.own).is_some();
         let by_purpose = self.traffic_by_purpose().into_iter();
@@ -119,7 +122,7 @@ impl http::Backend for Backend {
         query: AccountQuery,
     ) -> BoxFuture<'_, Result<(u64, Arc<Fragment>), ApiError>> {
         Box::pin(async move {
-            if self.consensus.get().is_none() {
+            if !self.answers.load(Relaxed) {
                 return Err(ApiError::not_yet("the node is starting"));
             }
             let min_height = query.min_height.unwrap_or(0);

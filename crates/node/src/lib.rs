@@ -17,6 +17,7 @@ mod run;
 mod stall;
 mod state;
 mod state_link;
+mod upstream;
 mod validator;
 
 pub use error::Error;

@@ -48,6 +48,8 @@ pub enum Baseline {
     DownloadFirst,
     /// Fetch what a block needs by hash, a page of nodes in each round trip
     NodeByNode,
+    /// Ask the same three peers as everybody else, and serve without a budget
+    Stampede,
 }
 
 #[cfg(feature = "adversary")]

@@ -4,12 +4,14 @@
 //! dialling of the mesh and the fence all run side by side.
 
 use std::convert::Infallible;
+use std::net::TcpListener;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use kestrel_chain::Chain;
 use kestrel_client::Event;
-use kestrel_ledger::{Block, Endpoint};
+use kestrel_ledger::{Action, Block, Change, Endpoint, Genesis, MeshKey, Tip};
 use kestrel_mempool::Mempool;
 use kestrel_net::{Network, Peer};
 use kestrel_store::Store;
@@ -23,6 +25,7 @@ use crate::http::{self, Api};
 use crate::pools::Pools;
 use crate::state::{State, blocking, upkeep};
 use crate::state_link::{self, StateLink};
+use crate::upstream::Upstream;
 use crate::validator::Validator;
 use crate::{Error, Options, census, stall};
 
@@ -93,6 +96,13 @@ impl Node {
             misbehave: options.spoiled_replies(),
             ..ServerConfig::default()
         };
+        #[cfg(feature = "baselines")]
+        let stampedes = options.baseline == Some(crate::Baseline::Stampede);
+        #[cfg(feature = "baselines")]
+        let serving = match stampedes {
+            true => ServerConfig { bytes_a_second: u64::MAX, cores: 1e6, ..serving },
+            false => serving,
+        };
         let server = Server::new(store.clone(), serving).map_err(Error::Thread)?;
         state_link::serve(&network, server.clone());
         let (own, counted) = (home.key.mesh_key(), store.clone());
@@ -104,11 +114,15 @@ impl Node {
             node_by_node: options.baseline == Some(crate::Baseline::NodeByNode),
             ..kestrel_sync::Config::default()
         };
-        let syncer = Syncer::spawn(store.clone(), StateLink::new(network.clone()), syncing)
-            .map_err(Error::Thread)?;
+        let upstream = Upstream::serve(&network);
+        let link = StateLink::new(network.clone(), upstream.clone());
+        #[cfg(feature = "baselines")]
+        let link = if stampedes { link.first_few_only() } else { link };
+        let syncer = Syncer::spawn(store.clone(), link, syncing).map_err(Error::Thread)?;
 
-        let state = State::new(store, syncer, server.clone(), chain.clone(), pools);
-        let backend = Backend { own, state, network, server, mempool, consensus: Arc::default() };
+        let state = State::new(store, syncer, server.clone(), chain.clone(), upstream, pools);
+        let (answers, consensus) = Default::default();
+        let backend = Backend { own, state, network, server, mempool, answers, consensus };
         let entered = pools.storing.handle().enter();
         backend.mempool.start(backend.network.clone(), own, chain.tip(), backend.clone());
         drop(entered);
@@ -116,7 +130,7 @@ impl Node {
         Ok(Self { home, options, started, api, backend })
     }
 
-    /// Starts consensus, and with it the answering of queries.
+    /// Starts the answering of queries, and consensus once this node has a part in it.
     async fn take_part(&self) -> Result<Infallible, Error> {
         let (home, Backend { state, mempool, server, .. }) = (&self.home, &self.backend);
         #[cfg(feature = "baselines")]
@@ -125,6 +139,22 @@ impl Node {
             state.syncer.completed().await;
         }
         let duty = Arc::new(Duty::new(server.clone(), state.syncer.clone()));
+        // A follower learns of this now, and not on the day when it becomes a validator.
+        let address = home.config.listen.mesh;
+        TcpListener::bind(address).map_err(|reason| Error::Listen {
+            setting: "mesh",
+            address,
+            reason,
+        })?;
+        self.backend.answers.store(true, Relaxed);
+        let height = state.store.head().map(|head| head.height());
+        info!(api = %self.api.address(), height, held = state.store.progress(), "started");
+        let (watcher, watched, own) = (duty.clone(), state.clone(), self.backend.own);
+        tokio::spawn(async move { watcher.release_background_work(&watched, own).await });
+
+        let mut tips = state.chain.tip();
+        // The sender is in the chain, so this cannot fail.
+        let _ = tips.wait_for(|tip| is_called_on(&own, &home.genesis, tip.as_ref())).await;
         let validator = Validator {
             genesis: home.genesis.clone(),
             state: state.clone(),
@@ -140,11 +170,6 @@ impl Node {
         let (key, genesis, tip) = (home.key.clone(), home.genesis.clone(), state.chain.tip());
         let consensus = kestrel_consensus::spawn(config, key, genesis, tip, validator)?;
         let consensus = self.backend.consensus.get_or_init(|| consensus);
-        let height = state.store.head().map(|head| head.height());
-        info!(api = %self.api.address(), height, held = state.store.progress(), "started");
-
-        let (state, own) = (state.clone(), self.backend.own);
-        tokio::spawn(async move { duty.release_background_work(&state, own).await });
         Err(consensus.failed().await.into())
     }
 
@@ -153,6 +178,14 @@ impl Node {
         self.api.publish(Event::Final { height, block: block.digest(), state_root });
         self.backend.mempool.on_final(block);
     }
+}
+
+/// Whether the node is a validator, or will be one in the next epoch and should connect now.
+fn is_called_on(own: &MeshKey, genesis: &Genesis, tip: Option<&Tip>) -> bool {
+    let Some(tip) = tip else { return genesis.validators().index_of(own).is_some() };
+    let adds_it = |change: &Change| matches!(&change.action, Action::Add(new) if new.validator.mesh_key == *own);
+    [&tip.set, &tip.next_set].iter().any(|set| set.index_of(own).is_some())
+        || tip.block.header().changes.iter().any(adds_it)
 }
 
 fn open_mempool(home: &Home) -> Mempool {

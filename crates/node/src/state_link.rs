@@ -5,6 +5,8 @@ use kestrel_net::{Caller, Network, Peer, PeerInfo, ServiceId, address_block};
 use kestrel_sync::wire::{MAX_REPLY_BYTES, MAX_REQUEST_BYTES, Purpose};
 use kestrel_sync::{Contact, Lane, Server, Transport, Unreachable};
 
+use crate::upstream::Upstream;
+
 const STATE: ServiceId =
     ServiceId::new("state").max_request(MAX_REQUEST_BYTES).max_reply(MAX_REPLY_BYTES);
 
@@ -14,10 +16,14 @@ const SHARES: u64 = 8;
 /// Answers other nodes' requests for state from now on.
 pub fn serve(network: &Network, server: Server) {
     let this = network.clone();
-    network.register(STATE, move |caller: Caller, _, request| {
+    network.register(STATE, move |caller: Caller, lane, request| {
+        let wait = this.bulk_wait(caller).filter(|_| lane == kestrel_net::Lane::Bulk);
         let (server, is_validator) = (server.clone(), this.is_validator());
         let stranger = (address_block(caller.ip), caller.instance % SHARES);
         async move {
+            if let Some(wait) = wait {
+                return server.busy(wait);
+            }
             match caller.validator {
                 Some(key) => server.handle(key, request).await,
                 // What a validator keeps for witnesses is for those that a vote waits for.
@@ -29,12 +35,28 @@ pub fn serve(network: &Network, server: Server) {
 }
 
 /// The network, as a [`kestrel_sync::Syncer`] needs it.
-pub struct StateLink(Network);
+pub struct StateLink {
+    network: Network,
+    upstream: Upstream,
+    #[cfg(feature = "baselines")]
+    first_few_only: bool,
+}
 
 impl StateLink {
     /// Asks the peers of this network's working set.
-    pub fn new(network: Network) -> Self {
-        Self(network)
+    pub fn new(network: Network, upstream: Upstream) -> Self {
+        Self {
+            network,
+            upstream,
+            #[cfg(feature = "baselines")]
+            first_few_only: false,
+        }
+    }
+
+    /// Asks only the three peers with the lowest addresses, as if everybody kept the same seeds.
+    #[cfg(feature = "baselines")]
+    pub fn first_few_only(self) -> Self {
+        Self { first_few_only: true, ..self }
     }
 }
 
@@ -42,12 +64,27 @@ impl Transport for StateLink {
     type Peer = Peer;
 
     fn peers(&self) -> Vec<Contact<Peer>> {
-        let contact = |info: PeerInfo| Contact { round_trip: info.rtt, ..Contact::new(info.peer) };
-        self.0.peers().into_iter().map(contact).collect()
+        let is_follower = !self.network.is_validator();
+        let contact = |info: PeerInfo| Contact {
+            peer: info.peer,
+            round_trip: info.rtt,
+            spared: is_follower && info.validator,
+        };
+        #[cfg(feature = "baselines")]
+        if self.first_few_only {
+            let mut peers = self.network.peers();
+            peers.sort_by_key(|info| (info.peer.as_str().len(), info.peer.clone()));
+            return peers.into_iter().take(3).map(contact).collect();
+        }
+        self.network.peers().into_iter().map(contact).collect()
+    }
+
+    fn upstream(&self) -> Option<Peer> {
+        self.upstream.source()
     }
 
     fn exchange(&self, peer: &Peer) {
-        self.0.shun(peer);
+        self.network.shun(peer);
     }
 
     async fn call(
@@ -61,6 +98,9 @@ impl Transport for StateLink {
             Lane::Urgent => kestrel_net::Lane::Urgent,
             Lane::Bulk => kestrel_net::Lane::Bulk,
         };
-        self.0.call(peer, STATE.max_reply(max_reply), lane, request).await.map_err(|_| Unreachable)
+        self.network
+            .call(peer, STATE.max_reply(max_reply), lane, request)
+            .await
+            .map_err(|_| Unreachable)
     }
 }

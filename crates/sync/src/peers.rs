@@ -26,6 +26,8 @@ const FIRST_SHUN: Duration = Duration::from_millis(250);
 const MAX_STRIKES: u32 = 8;
 const STRIKE_LASTS: Duration = Duration::from_secs(20);
 const DOUBT_LASTS: Duration = Duration::from_secs(2);
+/// An upstream peer sends all of the witness, to several, while it stores the same block.
+const UPSTREAM_DELAY: Duration = Duration::from_millis(200);
 /// The longest that a busy peer is believed.
 const MAX_REST: Duration = Duration::from_secs(1);
 const MAX_REST_FOR_FILL: Duration = Duration::from_secs(4);
@@ -120,12 +122,13 @@ pub(crate) struct Choice {
 
 pub(crate) struct Peers {
     all: BTreeMap<PeerId, Peer>,
+    upstream: Option<PeerId>,
     rng: ChaCha8Rng,
 }
 
 impl Peers {
     pub fn new(seed: u64) -> Self {
-        Self { all: BTreeMap::new(), rng: ChaCha8Rng::seed_from_u64(seed) }
+        Self { all: BTreeMap::new(), upstream: None, rng: ChaCha8Rng::seed_from_u64(seed) }
     }
 
     /// Replaces the list of peers, and keeps what is known of those that stay.
@@ -192,6 +195,20 @@ impl Peers {
     /// Everyone who may be asked for something urgent.
     pub fn for_lookup(&mut self, now: Instant) -> Vec<Choice> {
         self.choices(|peer| (peer.busy_until <= Some(now)).then(|| peer.rank(now)))
+    }
+
+    pub fn set_upstream(&mut self, id: Option<PeerId>) {
+        self.upstream = id;
+    }
+
+    /// Whom to ask first for a witness: the upstream peer alone, unless it has lately failed.
+    pub fn for_witness(&mut self, now: Instant) -> Vec<Choice> {
+        let choices = self.for_lookup(now);
+        let is_upstream = |choice: &&Choice| {
+            Some(choice.peer) == self.upstream && self.all[&choice.peer].next_trial <= Some(now)
+        };
+        let Some(&choice) = choices.iter().find(is_upstream) else { return choices };
+        vec![Choice { round_trip: choice.round_trip + UPSTREAM_DELAY, partial: false, ..choice }]
     }
 
     /// Everyone who may be asked for the subtree at `position`. The fill keeps its own record of

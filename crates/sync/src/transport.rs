@@ -17,6 +17,11 @@ pub trait Transport: Send + Sync + 'static {
     /// random sample of a few dozen: that is what spreads a herd of joiners.
     fn peers(&self) -> Vec<Contact<Self::Peer>>;
 
+    /// One of those that is known to have the witness that is wanted now, however little else.
+    fn upstream(&self) -> Option<Self::Peer> {
+        None
+    }
+
     /// A hint that this peer lies or holds too little, and that a stranger would do better.
     fn exchange(&self, _peer: &Self::Peer) {}
 

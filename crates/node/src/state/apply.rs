@@ -17,9 +17,13 @@ use super::catch_up::{Situation, Step};
 use super::execute::PATIENCE;
 use super::{Failure, State, blocking};
 use crate::Error;
+use crate::upstream::Source;
 
 const RETRY: Duration = Duration::from_millis(100);
 const RETRY_FULL_DISK: Duration = Duration::from_secs(1);
+/// How long a follower waits for a neighbour with a block's witness, before it asks validators.
+const AWAIT_SOURCE: Duration = Duration::from_millis(1200);
+const AWAIT_WHEN_BEHIND: Duration = Duration::from_millis(300);
 
 /// Why the head did not move.
 enum Stuck {
@@ -124,9 +128,15 @@ impl State {
         heights: RangeInclusive<u64>,
         on_final: &impl Fn(&Block),
     ) -> Result<(), Stuck> {
-        let Ok(Ok(blocks)) = timeout(PATIENCE, self.chain.fetch(heights)).await else {
+        let Ok(Ok(mut blocks)) = timeout(PATIENCE, self.chain.fetch(heights)).await else {
             return Err(Stuck::Missing("no peer delivered the skipped blocks".into()));
         };
+        // A neighbour has the witness of each block that it executed, and not of a run of them.
+        let is_relayed = self.chain.is_relayed() && !self.store.is_complete();
+        let source = if is_relayed { self.find_source(head.height() + 1).await } else { None };
+        if source.is_some() {
+            blocks.truncate(1);
+        }
         let ahead = self.witness_of_all(&head, &blocks).await?;
         for block in blocks {
             let next = self.execute(&block, head, ahead.clone()).await.map_err(|f| match f {
@@ -135,6 +145,7 @@ impl State {
                     Stuck::Fatal(Error::InvalidFinalBlock { height: block.height(), reason })
                 }
             })?;
+            self.upstream.executed(block.height());
             on_final(&block);
             let (store, began) = (self.store.clone(), Instant::now());
             let finalize = move || store.finalize(&next).map(|()| next);
@@ -148,6 +159,14 @@ impl State {
             self.publish(head.clone());
         }
         Ok(())
+    }
+
+    async fn find_source(&self, height: u64) -> Option<Source> {
+        let began = Instant::now();
+        let patience = if self.tip_height() > height { AWAIT_WHEN_BEHIND } else { AWAIT_SOURCE };
+        let source = self.upstream.find(height, patience).await;
+        debug!(height, found = source.is_some(), waited = ?began.elapsed(), "asked neighbours");
+        source
     }
 
     /// One round trip for a whole gap, where block by block it would be one each.

@@ -35,6 +35,7 @@ pub use self::execute::Failure;
 use self::execute::Runs;
 pub use self::upkeep::upkeep;
 use crate::pools::Pools;
+use crate::upstream::Upstream;
 
 /// Shared by consensus, the API and the task that applies final blocks.
 pub struct State {
@@ -42,6 +43,7 @@ pub struct State {
     pub syncer: Syncer,
     server: Server,
     pub chain: Chain,
+    upstream: Upstream,
     queries: Queries,
     waiting_queries: Semaphore,
     /// Where final blocks are stored while the node keeps up.
@@ -58,6 +60,7 @@ impl State {
         syncer: Syncer,
         server: Server,
         chain: Chain,
+        upstream: Upstream,
         pools: &Pools,
     ) -> Arc<Self> {
         let head = watch::Sender::new(store.head());
@@ -69,6 +72,7 @@ impl State {
             syncer,
             server,
             chain,
+            upstream,
             head,
             runs: Mutex::default(),
             block_size: Mutex::default(),

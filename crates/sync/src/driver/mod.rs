@@ -152,6 +152,9 @@ impl<T: Transport> Driver<T> {
         match command {
             Command::Load(load) => {
                 self.refresh(now);
+                let upstream = self.transport.upstream();
+                let named = self.names.iter().find(|(_, peer)| Some(*peer) == upstream.as_ref());
+                self.peers.set_upstream(named.map(|(id, _)| *id));
                 self.lookups.on_load(now, load, &mut self.peers);
             }
             Command::Claim(tag, load) => self.lookups.on_claim(now, tag, load, &mut self.peers),

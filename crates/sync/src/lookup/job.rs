@@ -81,7 +81,9 @@ impl<W> Job<W> {
         let holes = std::mem::take(&mut load.holes);
         let mut job = Self::new(id, now, load, &holes);
         job.by_hash = by_hash;
-        let chosen = stripe::choose(peers.for_lookup(now), job.keys);
+        let is_witness = job.priority == Priority::Witness;
+        let choices = if is_witness { peers.for_witness(now) } else { peers.for_lookup(now) };
+        let chosen = stripe::choose(choices, job.keys);
         job.stripes = stripe::cut(holes, chosen.len()).into_iter().map(Stripe::new).collect();
         for (index, &choice) in (0..job.stripes.len()).zip(chosen.iter().cycle()) {
             job.call(now, index, choice, actions);

@@ -14,6 +14,8 @@ const MIN_KEYS: usize = 128;
 const KEYS_IN_FIRST_WINDOW: f64 = 128.0;
 /// What a key costs a server that is busy with the same block.
 const SERVER_SECONDS_A_KEY: f64 = 20e-6;
+/// In a herd, a peer counts as so much farther for each megabyte a second that it serves.
+const A_MEGABYTE: Duration = Duration::from_millis(20);
 
 pub(super) fn count_keys(holes: &[Hole]) -> usize {
     holes.iter().map(|hole| hole.keys.len()).sum()
@@ -43,11 +45,14 @@ pub(super) fn combine(mut holes: Vec<Hole>) -> Vec<Hole> {
 pub(super) fn choose(mut choices: Vec<Choice>, keys: usize) -> Vec<Choice> {
     let best = choices.iter().map(|choice| choice.rank).min();
     choices.retain(|choice| Some(choice.rank) == best);
-    choices.sort_by_key(|choice| choice.round_trip.mul_f64(choice.jitter));
+    let least = choices.iter().map(|choice| choice.crowding).fold(f64::INFINITY, f64::min);
+    let distance =
+        |choice: &Choice| choice.round_trip + A_MEGABYTE.mul_f64(choice.crowding - least);
+    choices.sort_by_key(|choice| distance(choice).mul_f64(choice.jitter));
     choices.truncate(keys.div_ceil(MIN_KEYS).min(MAX_STRIPES));
 
     let expected = |stripes: &usize| {
-        let farthest = choices[..*stripes].iter().map(|choice| choice.round_trip).max();
+        let farthest = choices[..*stripes].iter().map(distance).max();
         let share = keys as f64 / *stripes as f64;
         let rounds = 1.0 + 0.5 * (share / KEYS_IN_FIRST_WINDOW).max(1.0).log2();
         farthest.unwrap_or_default().mul_f64(rounds)
@@ -85,6 +90,23 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::peers::PeerId;
+
+    #[test]
+    fn a_near_peer_is_passed_over_only_if_it_is_far_busier() {
+        let choice = |peer, millis, crowding| Choice {
+            peer: PeerId(peer),
+            rank: 0,
+            delivers: true,
+            partial: false,
+            spared: false,
+            round_trip: Duration::from_millis(millis),
+            crowding,
+            jitter: 1.0,
+        };
+        let first = |near| choose(vec![choice(0, 1, near), choice(1, 50, 3.0)], 1)[0].peer;
+        assert_eq!([first(4.0), first(7.0)], [PeerId(0), PeerId(1)]);
+    }
 
     proptest! {
         #[test]

@@ -128,6 +128,14 @@ impl Server {
         self.0.offers.add(tag, Target::of(version), keys);
     }
 
+    /// The reply to a request that its transport has no room for.
+    pub fn busy(&self, retry_after: Duration) -> Bytes {
+        self.0.stats.lock().busy += 1;
+        let (complete, body) = (self.0.store.is_complete(), Refusal::Busy { retry_after });
+        let (took, demand) = Default::default();
+        Reply { complete, took, demand, body: Body::Refused(body) }.encode()
+    }
+
     /// Tells the server that this node's own vote was late. The budget is halved, and grows back
     /// over some seconds.
     pub fn back_off(&self) {

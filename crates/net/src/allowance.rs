@@ -1,0 +1,99 @@
+//! What a validator gives to a crowd of followers. No I/O: time is an argument.
+//!
+//! Followers can get nearly everything from each other, so all validators together give a crowd of
+//! them a fixed rate, whatever its size. Every reply counts against it, and only bulk data waits for
+//! it. A few followers are no crowd, and have the services' own budgets to themselves.
+
+use std::{
+    hash::{BuildHasher, RandomState},
+    time::Duration,
+};
+
+use tokio::time::Instant;
+
+use crate::Caller;
+
+/// Bytes a second from all validators. With 300 that is about half of what each sends for consensus.
+const IN_ALL: f64 = 90e6;
+const CROWD: usize = 6;
+/// Longer than a follower that lacks state goes without a probe.
+const PRESENT: Duration = Duration::from_secs(6);
+/// Callers are told apart by a few bits, so the count takes no memory that they could grow.
+const BINS: usize = 64;
+const BURST: Duration = Duration::from_secs(2);
+/// A crowd's first blocks and witnesses all come from validators, and must not stop its fill for long.
+const MOST_OWED: Duration = Duration::from_secs(6);
+/// A refused caller stays away so long for each that is present, so refusals have a fixed rate too.
+const A_CALLER: Duration = Duration::from_millis(100);
+
+pub(crate) struct Allowance {
+    /// `None` on a node that is not a validator.
+    bytes_a_second: Option<f64>,
+    paid_at: Option<Instant>,
+    seen: [Option<Instant>; BINS],
+    hasher: RandomState,
+}
+
+impl Allowance {
+    pub(crate) fn new() -> Self {
+        Self { bytes_a_second: None, paid_at: None, seen: [None; BINS], hasher: RandomState::new() }
+    }
+
+    /// The size of the validator set, if this node is in it.
+    pub(crate) fn share_with(&mut self, validators: Option<usize>) {
+        self.bytes_a_second = validators.map(|count| IN_ALL / count as f64);
+    }
+
+    pub(crate) fn sent(&mut self, caller: Caller, bytes: usize, now: Instant) {
+        let (Some(rate), None) = (self.bytes_a_second, caller.validator) else { return };
+        self.seen[self.hasher.hash_one(caller) as usize % BINS] = Some(now);
+        if self.is_crowded(now) {
+            let owed = self.owed(now) + Duration::from_secs_f64(bytes as f64 / rate);
+            self.paid_at = Some(now + owed.min(MOST_OWED));
+        }
+    }
+
+    pub(crate) fn is_crowded(&self, now: Instant) -> bool {
+        self.present(now) >= CROWD
+    }
+
+    /// How long the caller should stay away with its bulk requests, if at all.
+    pub(crate) fn wait(&self, caller: Caller, now: Instant) -> Option<Duration> {
+        let over = self.owed(now).checked_sub(BURST).filter(|_| caller.validator.is_none())?;
+        Some(over.max(A_CALLER * self.present(now) as u32))
+    }
+
+    fn present(&self, now: Instant) -> usize {
+        self.seen.iter().flatten().filter(|seen| now < **seen + PRESENT).count()
+    }
+
+    fn owed(&self, now: Instant) -> Duration {
+        self.paid_at.map_or(Duration::ZERO, |at| at.saturating_duration_since(now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The megabytes that so many callers get in 100 s from one validator of 300.
+    fn served(callers: u64, validator: Option<[u8; 32]>) -> usize {
+        let (mut allowance, start, mut bytes) = (Allowance::new(), Instant::now(), 0);
+        allowance.share_with(Some(300));
+        for tick in 0..10_000 {
+            let caller = Caller { ip: [10, 0, 0, 1].into(), instance: tick % callers, validator };
+            let now = start + Duration::from_millis(10 * tick);
+            let reply = if allowance.wait(caller, now).is_none() { 100_000 } else { 0 };
+            allowance.sent(caller, reply, now);
+            bytes += reply;
+        }
+        bytes / 1_000_000
+    }
+
+    #[test]
+    fn only_a_crowd_of_followers_is_held_to_the_rate() {
+        assert!((30..35).contains(&served(36, None)));
+        assert_eq!(served(2, None), 1000);
+        assert_eq!(served(36, Some([1; 32])), 1000);
+    }
+}

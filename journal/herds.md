@@ -1,0 +1,56 @@
+# A herd of validators
+
+**Problem.** 99 blank validators of 300 start together and want 73 GB from the other 201, whose one core is mostly taken. No server may send over
+twice the mean, and the chain must not slow down. A real run of that size is costly, so most of this was found by arithmetic and in simulation.
+
+*Simulated* is `crates/sync/tests/sim/herd.rs`: the real syncers, servers and stores, on a clock in which work takes no time. Three sites, with no
+delay inside one and 50, 100 and 150 ms between them.
+
+## A random working set is not enough
+
+Each joiner draws 16 validators, of which about 11 are full, and asked whichever answered soonest. So it really used the three or four at its own site. A server
+then has about two joiners on average, and the unluckiest of 201 has six or seven. A run of 160 real machines had shown only 1.6 times the mean, but with 2 million
+accounts the consensus traffic, which is even, hid the rest.
+
+| Option | |
+|---|---|
+| Ignore distance in the fill | A server is still in 5.4 working sets on average and the unluckiest in 12 or 13 (reasoned). A lone joiner would pay for it too |
+| Cap each server near the mean | The mean is not known: it depends on how fast the joiners' cores are (reasoned) |
+| Go by how long a server takes | It says nothing until the core is full, which is too late (reasoned) |
+| **Have each reply say what its server has been sending** | Two bytes. Built |
+
+A peer counts as 150 ms farther for each megabyte a second that it says it sends. The meter forgets over 8 s, so it evens out totals, although a peer that is not being
+asked is heard from only every 3 s. It counts witnesses too, and so the fill goes where they do not. A joiner heeds it only once two peers say that others are being
+served, so a lone joiner behaves as before. A liar can attract requests, and is then judged by what it delivers.
+
+Simulated: 33 joiners on links of 7 MB a second, each knowing 11 of 67 servers and 5 other joiners; 4 million leaves; three seeds.
+
+| | The busiest server, over the mean | Slowest complete | Taken from other joiners |
+|---|---|---|---|
+| By distance | 3.65, 3.21, 2.34 | 26, 28, 25 s | 4 to 5% |
+| **And by demand** | **1.30, 1.21, 1.20** | 32, 30, 33 s | 16 to 17% |
+
+The price is a fifth more time: the window of the fill follows delay, and finds the link's rate less well among far peers. A smaller case of this is a test, which gave 2.65 before.
+
+For witnesses, which a vote waits for, a megabyte a second above the least busy peer counts as only 20 ms. That figure is reasoned.
+
+## One late block set off 32,000 connections
+
+A node is current for 3.5 s after a block's timestamp, and used to poll f + 1 validators from 0.9 s before that ran out. With a block final about 0.8 s after its
+timestamp, one that was 0.8 s late had each of 300 validators dial 108 others. We put that at a quarter of a second of each core (reasoned, from the cost of a packet),
+which makes the next block late as well. With 680 followers it is three times as much. The chain of 160 that made 0.56 blocks a second was
+probably polling all the time, but its record cannot show that.
+
+In a set of over 32, evidence from a block is now left to run out, and the poll comes 0.6 to 3 s later. A query waits 0.9 s for the next block anyway, so refusals begin only
+when a block is over 2.5 s late. Once a poll has succeeded the chain is known to be halted, cores are idle, and polls overlap as before. Following and relaying go on during the wait, or the
+followers' tree would fall apart at each hiccup.
+
+Polling only while a query waits was considered. It does nothing for followers, which are all being queried, and would make `ready` in the status flap.
+
+A starting node waited a fixed second before its first poll, in case a recent block made it needless. Now the first head that it is shown decides: an old one starts the
+poll at once, and a recent one puts it off. That takes up to a second off a halted chain's restart (reasoned).
+
+## What was there already
+
+Seeds are dropped once they can be replaced ([state-sockets.md](state-sockets.md)). Equal requests share one reply, and since witnesses are asked for by name all joiners' are equal.
+The budget backs off with late votes ([serving.md](serving.md)): even if every vote is late it settles at 4 to 8% of a core, and a five-minute fill of the herd needs about 4% (reasoned).
