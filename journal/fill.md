@@ -14,18 +14,28 @@ The size of the state comes from the depth of 64 random keys' verified paths, so
 A first version surveyed a fixed number of chunks ahead. With a slow server they went stale and were skipped, and a herd's holdings became too scattered to serve each other. It now looks
 as far ahead as its last 600 ms of requests.
 
-## How much of the top first
+## The order: how much of the top, and hot chunks
 
-Simulated, 8 million accounts, 6,000 uniform keys a block, one run each:
+All of these were built (`8db6a8c`, which has the measurement as `tests/sim/order.rs`), and all but the first removed (`c2ca306`). *Hot first* counts where witnesses' keys fall, and fetches the chunks with
+most before the lap. Simulated, 8 million accounts, 15 peers, 6,000 keys a block of which 90% fall on 5% of the accounts; one run each. Witnesses went [by key or by name](witness-by-name.md):
 
-| The top, in levels below the chunks | Fill | Witnesses during it | Witness p50 | Complete |
-|---|---|---|---|---|
-| 0 | 296.9 MB | 12.6 MB | 116 ms | 14 s |
-| **4** | 297.9 MB | 12.2 MB | 121 ms | 14 s |
-| 8 | 313.9 MB | 9.8 MB | 113 ms | 15 s |
+| The top, in levels below the chunks | Fill, MB | By key: witnesses' MB, p50 | Complete | By name | Complete |
+|---|---|---|---|---|---|
+| **0** | 296.9 | 13.0, 81 ms | 15.7 s | 20.9, 79 ms | **15.7 s** |
+| 4, as it was | 297.9 | 13.1, 78 ms | 16.3 s | 22.3, 79 ms | 16.6 s |
+| 8 | 313.9 | 10.0, 71 ms | 16.8 s | 23.7, 84 ms | 17.0 s |
+| 4, hot first | 297.9 | 12.8, 82 ms | 16.1 s | **34.3, 111 ms** | 16.7 s |
 
-We expected more. Witnesses reveal the top by themselves, and a fill this short soon makes them small anyway: 8 levels cost 16 MB to save 2.4. Four levels are nearly free. At 1.5 billion accounts the
-fill lasts long enough for a deeper top to pay (reasoned), so the depth should grow with the size. It does not yet.
+With keys drawn by Zipf's law the order was the same. By key: 7.7, 7.4, 5.7 and 7.3 MB. By name: 14.2, 15.3, 16.0 and 22.9 MB.
+
+We expected the top to halve later witnesses. But witnesses reveal the top by themselves, so 8 levels cost 17 MB to save 3, and a witness by name gains nothing from it at all. Even four levels, which are nearly free in bytes,
+cost most of a second, because they are a pass of their own. Hot chunks do not exist: keys are hashed, so each chunk has its share of hot accounts, and those are held once they are first touched. Worse, a scattered fill completes no range
+until the end, so every witness stays whole. Not measured: these orders on real nodes, or at 1.5 billion accounts, where a deeper top would shrink a joiner's own proposals.
+
+## Before duty
+
+The fill used to take its first 40 MB from the start, for the sake of the top. Since that does nothing for the first vote, it now waits for that vote, or 3 s (`8909593`). **The gain is reasoned**: receiving is not done at a low priority, and costs
+a small machine 5 ms a MB just when it shakes hands with 300 peers. The price is about a second of the time to complete. We ran 28 starts with half of the joiner's core taken, with and without, but the machine's load was 90 to 400, and they show nothing.
 
 ## Yielding the link
 
@@ -68,4 +78,4 @@ at a time, outside the window, until it has delivered, and the top, retries and 
 
 ## Not done
 
-Hot ranges do not go first: keys are hashed, so hot accounts are spread evenly and no range is hot. A chunk that is mostly held is fetched whole, so one damaged page costs about 180 KB, and as much again for the top above it.
+A chunk that is mostly held is fetched whole, so one damaged page costs about 180 KB.

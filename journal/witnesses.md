@@ -17,7 +17,7 @@ each stripe is verified by itself as it arrives.
 Considered and not built:
 
 - *Name the block, and let the server work out its keys.* The request would be tiny, but the server must have the block, and cannot know
-  what the asker holds. "I hold the top *n* levels" is too coarse once the fill has completed some ranges.
+  what the asker holds. "I hold the top *n* levels" is too coarse once the fill has completed some ranges. (Built since, and for most of a join it won: [witness-by-name.md](witness-by-name.md).)
 - *Send each hole's hash.* The server would need no root, but a key would cost 41 bytes where it now costs 9. That form is the fallback.
 - *Six bytes of each key.* At 1.5 billion accounts a sixth of all blocks would have a path longer than 48 bits (reasoned). With 8 bytes only
   ground keys do, and they cost a second round trip with whole keys and get nobody blamed.
@@ -87,6 +87,5 @@ On separate machines it was **not enough** on one core (1% of votes on time, on 
 
 ## Not done
 
-- A witness is pulled once the whole block is here. Asking at the first sight of the proposal, or pushing, is not built.
 - Two batches in flight may ask for the same key.
 - The server that is slowest to get its core decides: in the lab, stripes of one witness spent from 4 to 76 ms at their servers.
