@@ -17,14 +17,20 @@ const EAGER_ATTEMPTS: u32 = 3;
 /// The mean pause after an eager attempt, and after a later one.
 const EAGER_PAUSE: Duration = Duration::from_millis(400);
 const PATIENT_PAUSE: Duration = Duration::from_millis(1200);
+/// With many absent each waits longer, so that dialing them all costs no more.
+const PATIENT_PAUSE_PER_PEER: Duration = Duration::from_millis(40);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// A turn lasts long enough for the transport to notice it and to work through its queue.
 const TURN: Duration = Duration::from_millis(70);
 const TURN_PER_PEER: Duration = Duration::from_millis(2);
+/// A node that has just started is busy, and all of its dials lead to a handshake.
+const FIRST_TURN_PER_PEER: Duration = Duration::from_millis(5);
 
 #[derive(Debug)]
 pub(super) struct Dialing<P> {
     me: P,
     absent: BTreeMap<P, Attempts>,
+    has_dialed: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -36,7 +42,7 @@ struct Attempts {
 
 impl<P: Ord + Clone> Dialing<P> {
     pub fn new(me: P) -> Self {
-        Self { me, absent: BTreeMap::new() }
+        Self { me, absent: BTreeMap::new(), has_dialed: false }
     }
 
     /// Of the peers that are not connected, those to be dialed now, in order.
@@ -53,14 +59,18 @@ impl<P: Ord + Clone> Dialing<P> {
         };
         self.absent = absent.into_iter().map(carry_over).collect();
 
+        let patient_pause =
+            (PATIENT_PAUSE_PER_PEER * self.absent.len() as u32).clamp(PATIENT_PAUSE, LONGEST_PAUSE);
         let due: Vec<_> = (self.absent.iter_mut())
             .filter(|(peer, attempts)| attempts.made < EAGER_ATTEMPTS || self.me < **peer)
             .filter_map(|(_, attempts)| (attempts.next_turn <= now).then_some(attempts))
             .collect();
-        let turn_ends = now + TURN + TURN_PER_PEER * due.len() as u32;
+        let per_peer = if self.has_dialed { TURN_PER_PEER } else { FIRST_TURN_PER_PEER };
+        self.has_dialed |= !due.is_empty();
+        let turn_ends = now + TURN + per_peer * due.len() as u32;
         for attempts in due {
             let made = attempts.made.saturating_add(1);
-            let pause = if made < EAGER_ATTEMPTS { EAGER_PAUSE } else { PATIENT_PAUSE };
+            let pause = if made < EAGER_ATTEMPTS { EAGER_PAUSE } else { patient_pause };
             let next_turn = turn_ends + pause.mul_f64(rng.random_range(0.5..1.5));
             *attempts = Attempts { made, turn_ends, next_turn };
         }

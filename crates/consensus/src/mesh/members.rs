@@ -1,7 +1,7 @@
 //! Who may be in the mesh, and keeping connections to them.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::BTreeMap,
     convert::Infallible,
     net::{Ipv4Addr, SocketAddr},
     sync::Arc,
@@ -10,9 +10,8 @@ use std::{
 
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{
-    Address, AddressableManager, AddressableTrackedPeers, CheckedSender, Ingress, LimitedSender,
-    PeerSetSubscription, PeerSetUpdate, Provider, Recipients, TrackedPeers,
-    authenticated::lookup::Oracle,
+    Address, AddressableManager, AddressableTrackedPeers, Ingress, PeerSetSubscription,
+    PeerSetUpdate, Provider, TrackedPeers, authenticated::lookup::Oracle,
 };
 use commonware_utils::{
     Hostname,
@@ -21,14 +20,15 @@ use commonware_utils::{
 use kestrel_ledger::{Digest, Endpoint, Genesis, Tip, ValidatorSet};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{mpsc, watch},
+    sync::{Notify, mpsc, watch},
     time::sleep,
 };
 
-use super::{Outlet, dialing::Dialing};
-use crate::Error;
+use super::{dialing::Dialing, links::Links};
 
 const TICK: Duration = Duration::from_millis(50);
+/// While nobody is being dialed. Turns that fall due meanwhile are taken together.
+const IDLE_TICK: Duration = Duration::from_millis(200);
 
 /// The peers that are connected now, in order.
 pub(crate) type Connected = watch::Receiver<Arc<[PublicKey]>>;
@@ -48,14 +48,19 @@ struct State {
     addresses: Arc<BTreeMap<PublicKey, Address>>,
     /// Without those about to become one.
     validators: Set<PublicKey>,
-    connected: HashSet<PublicKey>,
+    connected: Arc<[PublicKey]>,
+    changed: Arc<Notify>,
     subscribers: Vec<mpsc::UnboundedSender<PeerSetUpdate<PublicKey>>>,
 }
 
 impl State {
+    fn is_connected(&self, peer: &PublicKey) -> bool {
+        self.connected.binary_search(peer).is_ok()
+    }
+
     fn update(&self) -> PeerSetUpdate<PublicKey> {
         // Blocks are fetched from the latest. Asking an absent validator would cost a timeout.
-        let present = self.validators.iter().filter(|peer| self.connected.contains(peer));
+        let present = self.validators.iter().filter(|peer| self.is_connected(peer));
         let latest = TrackedPeers::primary(Set::from_iter_dedup(present.cloned()));
         PeerSetUpdate { index: self.version, all: latest.clone(), latest }
     }
@@ -75,7 +80,7 @@ impl Members {
         let changes =
             tip.map_or(&[][..], |tip| tip.block.header().carried_changes(genesis.epochs()));
         let basis = Some((current.digest(), changes.len()));
-        if std::mem::replace(&mut self.0.lock().basis, basis) == basis {
+        if self.0.lock().basis == basis {
             return;
         }
         let upcoming = &current.apply(changes, 0).unwrap_or_else(|_| current.clone());
@@ -86,8 +91,10 @@ impl Members {
             (addresses, validators) = Default::default();
         }
         let mut state = self.0.lock();
+        state.basis = basis;
         (state.addresses, state.validators) = (Arc::new(addresses), validators);
         state.publish();
+        state.changed.notify_one();
     }
 
     /// Tells the transport whom to accept and whom to dial, and publishes who is connected.
@@ -95,29 +102,29 @@ impl Members {
         self,
         me: PublicKey,
         mut oracle: Oracle<PublicKey>,
-        mut any_channel: Outlet,
+        links: Arc<Links>,
         connected: watch::Sender<Arc<[PublicKey]>>,
-    ) -> Result<Infallible, Error> {
-        let mut dialing = Dialing::new(me);
+    ) -> Infallible {
+        let (mut dialing, mut open) = (Dialing::new(me), links.watch());
+        let changed = self.0.lock().changed.clone();
         let (mut tracked, mut updates) = (None, 0);
         loop {
-            // The transport tells who is connected only by listing a broadcast's recipients.
-            if let Ok(broadcast) = any_channel.check(Recipients::All) {
-                let mut peers = broadcast.recipients();
-                peers.sort_unstable();
-                if **connected.borrow() != *peers {
-                    let mut state = self.0.lock();
-                    state.connected = peers.iter().cloned().collect();
+            let peers = Some(open.borrow_and_update())
+                .filter(|open| open.has_changed())
+                .map(|open| open.keys().cloned().collect::<Arc<[_]>>());
+            let (basis, addresses, absent) = {
+                let mut state = self.0.lock();
+                if let Some(peers) = peers {
+                    state.connected = peers.clone();
                     state.publish();
-                    connected.send_replace(peers.into());
+                    connected.send_replace(peers);
                 }
-            }
-            let (version, addresses, absent) = {
-                let state = self.0.lock();
-                let absent = state.addresses.keys().filter(|peer| !state.connected.contains(peer));
-                (state.version, state.addresses.clone(), absent.cloned().collect::<Vec<_>>())
+                let absent = state.addresses.keys().filter(|peer| !state.is_connected(peer));
+                (state.basis, state.addresses.clone(), absent.cloned().collect::<Vec<_>>())
             };
-            let wanted = Some((version, dialing.poll(absent, Instant::now(), &mut rand::rng())));
+            let dial = dialing.poll(absent, Instant::now(), &mut rand::rng());
+            let is_dialing = !dial.is_empty();
+            let wanted = Some((basis, dial));
             if wanted != tracked {
                 tracked = wanted;
                 updates += 1;
@@ -130,7 +137,16 @@ impl Members {
                     AddressableTrackedPeers::new(Map::from_iter_dedup(dial), accept),
                 );
             }
+            // Hundreds of connections open within a second, and each pass costs as much as all.
             sleep(TICK).await;
+            if !is_dialing {
+                let mut moved = open.clone();
+                tokio::select! {
+                    _ = moved.changed() => {}
+                    () = changed.notified() => {}
+                    () = sleep(IDLE_TICK) => {}
+                }
+            }
         }
     }
 }

@@ -6,9 +6,11 @@
 mod backlog;
 mod dialing;
 mod gate;
+mod links;
 mod lobby;
 mod members;
 mod port;
+mod pulse;
 mod sorter;
 
 use std::{convert::Infallible, net::SocketAddr, num::NonZeroU32, sync::Arc, time::Duration};
@@ -25,6 +27,7 @@ use futures::{FutureExt, future::BoxFuture};
 use kestrel_ledger::{Block, Genesis, MAX_CHANGES, MAX_VALIDATORS, NodeKey, engine};
 use tokio::sync::watch;
 
+use self::links::{Linked, Links};
 pub(crate) use self::{
     members::{Connected, Members},
     port::{Inlet, Outlet, Tap},
@@ -34,9 +37,11 @@ use crate::{Error, handle::Status};
 
 /// Shorter than the kernel's first retransmission would make it, so a healed link is found soon.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A peer cannot connect again until its dead connection has been noticed.
-pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
-const PING: Duration = Duration::from_secs(2);
+/// The sockets' own limit, which `pulse` comes before.
+pub(crate) const SILENCE_TIMEOUT: Duration =
+    pulse::MOST_QUIET.saturating_add(pulse::ANSWER_TIMEOUT).saturating_mul(2);
+/// The transport's pings cannot be turned off.
+const PING: Duration = Duration::from_hours(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Handshakes at once: every validator may start at the same moment.
 const LOBBY: usize = MAX_VALIDATORS;
@@ -72,13 +77,13 @@ pub(crate) fn start(
         max_handshake_age: MAX_CLOCK_SKEW,
         version: sake::Version::V1,
     };
+    let handshake = Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1);
+    let me = key.mesh().public_key();
+    let links = Links::new(me.clone());
     // Every validator may be behind one address.
     let handshakes = Quota::per_second(NZU32!(2048));
     let config = lookup::Config {
-        handshake: gate::Gate::new(
-            Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
-            LOBBY,
-        ),
+        handshake: Linked(gate::Gate::new(handshake, LOBBY), links.clone()),
         namespace: [engine::namespace(genesis.chain_id()).as_slice(), b"_MESH"].concat(),
         listen,
         allow_private_ips: true,
@@ -115,15 +120,16 @@ pub(crate) fn start(
     let (block_replies, block_requests) = register(4, NZU32!(50), NZU32!(4));
     let block_requests = (block_replies.bounded(), block_requests);
     let probes = register(5, NZU32!(200), NZU32!(4));
+    let pulses = register(6, NZU32!(20), NZU32!(2));
 
     let running = network.start();
     let (publish, connected) = watch::channel(Arc::from([]));
-    let me = key.mesh().public_key();
-    let dialing = members.keep_connected(me, oracle.clone(), probes.0.clone(), publish);
+    let dialing = members.keep_connected(me, oracle.clone(), links.clone(), publish);
     let task = async move {
         tokio::select! {
             _ = running => Err(Error::Stopped("the mesh")),
-            failed = dialing => failed,
+            never = dialing => match never {},
+            failed = links.run(pulses) => failed,
         }
     };
     Mesh {

@@ -1,0 +1,206 @@
+//! The open connections: who is on them, and whether they are still there.
+//!
+//! The transport tells neither, and its own pings cost every validator the same whether a link is
+//! busy or not. So [`Linked`] wraps its handshake, to see each connection open, speak and close.
+
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{Receiver as _, Recipients, Sender as _};
+use commonware_runtime::{Clock, IoBufs, Sink, Stream};
+use commonware_stream::{Receiver, Upgrader};
+use parking_lot::Mutex;
+use rand::CryptoRng;
+use tokio::{
+    sync::{Notify, watch},
+    time::{sleep, timeout},
+};
+
+use super::{
+    Inlet, Outlet,
+    pulse::{Action, Pulse},
+};
+use crate::Error;
+
+const TICK: Duration = Duration::from_millis(250);
+/// How long a handshake waits for the same peer's old connection to turn out dead.
+const MAKE_WAY: Duration = Duration::from_secs(1);
+/// For the transport to let go of a connection that has closed.
+const RELEASE: Duration = Duration::from_millis(20);
+const QUESTION: &[u8] = &[0];
+const ANSWER: &[u8] = &[1];
+
+pub(super) struct Links {
+    me: PublicKey,
+    open: watch::Sender<BTreeMap<PublicKey, Arc<Link>>>,
+    doubts: Notify,
+}
+
+pub(super) struct Link {
+    pulse: Mutex<Pulse>,
+    hang_up: Notify,
+}
+
+impl Links {
+    pub fn new(me: PublicKey) -> Arc<Self> {
+        Arc::new(Self { me, open: watch::Sender::default(), doubts: Notify::new() })
+    }
+
+    pub fn watch(&self) -> watch::Receiver<BTreeMap<PublicKey, Arc<Link>>> {
+        self.open.subscribe()
+    }
+
+    /// Asks after quiet peers, answers theirs, and hangs up on the silent.
+    pub async fn run(&self, (outlet, inlet): (Outlet, Inlet)) -> Result<Infallible, Error> {
+        tokio::select! {
+            failed = answer(outlet.clone(), inlet) => failed,
+            never = self.ask(outlet) => match never {},
+        }
+    }
+
+    async fn ask(&self, mut outlet: Outlet) -> Infallible {
+        loop {
+            let _ = timeout(TICK, self.doubts.notified()).await;
+            let (now, open, mut quiet) = (Instant::now(), self.open.borrow(), Vec::new());
+            for (peer, link) in open.iter() {
+                match link.pulse.lock().poll(open.len(), now) {
+                    Some(Action::Ask) => quiet.push(peer.clone()),
+                    Some(Action::HangUp) => link.hang_up.notify_one(),
+                    None => {}
+                }
+            }
+            if !quiet.is_empty() {
+                outlet.send(Recipients::Some(quiet), QUESTION, true);
+            }
+        }
+    }
+
+    /// The transport refuses a peer that it takes to be connected. If that peer has restarted, a
+    /// question on the old connection has its machine reset it.
+    async fn make_way(&self, peer: &PublicKey) {
+        let Some(old) = self.open.borrow().get(peer).cloned() else { return };
+        old.pulse.lock().doubt();
+        self.doubts.notify_one();
+        let _ = timeout(MAKE_WAY, self.watch().wait_for(|open| !open.contains_key(peer))).await;
+        sleep(RELEASE).await;
+    }
+}
+
+async fn answer(mut outlet: Outlet, mut inlet: Inlet) -> Result<Infallible, Error> {
+    while let Ok((peer, message)) = inlet.recv().await {
+        if message.as_ref() == QUESTION {
+            outlet.send(Recipients::One(peer), ANSWER, true);
+        }
+    }
+    Err(Error::Stopped("the mesh"))
+}
+
+/// A handshake whose connections show in [`Links`].
+#[derive(Clone)]
+pub(super) struct Linked<U>(pub U, pub Arc<Links>);
+
+/// The receiving half of a connection. It counts as open from its first read, since the transport
+/// may yet refuse it after the handshake, and can send on it only by then.
+pub(super) struct Line<R> {
+    receiver: R,
+    peer: PublicKey,
+    links: Arc<Links>,
+    link: Option<Arc<Link>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum LineError<E> {
+    #[error("the peer has fallen silent")]
+    Silent,
+    #[error(transparent)]
+    Failed(E),
+}
+
+impl<R: Receiver> Receiver for Line<R> {
+    type Error = LineError<R::Error>;
+
+    async fn recv(&mut self) -> Result<IoBufs, Self::Error> {
+        let link = self.link.get_or_insert_with(|| {
+            let pulse = Mutex::new(Pulse::new(self.links.me > self.peer, Instant::now()));
+            let link = Arc::new(Link { pulse, hang_up: Notify::new() });
+            self.links.open.send_modify(|open| drop(open.insert(self.peer.clone(), link.clone())));
+            link
+        });
+        let message = tokio::select! {
+            biased;
+            message = self.receiver.recv() => message.map_err(LineError::Failed)?,
+            () = link.hang_up.notified() => return Err(LineError::Silent),
+        };
+        link.pulse.lock().heard(Instant::now());
+        Ok(message)
+    }
+}
+
+impl<R> Drop for Line<R> {
+    fn drop(&mut self) {
+        self.links.open.send_if_modified(|open| {
+            let both = open.get(&self.peer).zip(self.link.as_ref());
+            let is_ours = both.is_some_and(|(listed, ours)| Arc::ptr_eq(listed, ours));
+            is_ours && open.remove(&self.peer).is_some()
+        });
+    }
+}
+
+impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Linked<U> {
+    const MAX_SIZE: u32 = U::MAX_SIZE;
+
+    type PublicKey = PublicKey;
+    type Error = U::Error;
+    type Sender<I: Stream, O: Sink> = U::Sender<I, O>;
+    type Receiver<I: Stream, O: Sink> = Line<U::Receiver<I, O>>;
+
+    fn public_key(&self) -> PublicKey {
+        self.0.public_key()
+    }
+
+    async fn dial<C: Clock + CryptoRng, I: Stream, O: Sink>(
+        self,
+        context: C,
+        namespace: &[u8],
+        max_size: u32,
+        peer: PublicKey,
+        stream: I,
+        sink: O,
+    ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), U::Error> {
+        let Self(inner, links) = self;
+        let (sender, receiver) =
+            inner.dial(context, namespace, max_size, peer.clone(), stream, sink).await?;
+        Ok((sender, Line { receiver, peer, links, link: None }))
+    }
+
+    async fn listen<C, I, O, B, F>(
+        self,
+        context: C,
+        namespace: &[u8],
+        max_size: u32,
+        admits: B,
+        stream: I,
+        sink: O,
+    ) -> Result<(PublicKey, Self::Sender<I, O>, Self::Receiver<I, O>), U::Error>
+    where
+        C: Clock + CryptoRng,
+        I: Stream,
+        O: Sink,
+        B: FnOnce(PublicKey) -> F + Send,
+        F: Future<Output = bool> + Send,
+    {
+        let Self(inner, links) = self;
+        let admits = |peer| async {
+            links.make_way(&peer).await;
+            admits(peer).await
+        };
+        let (peer, sender, receiver) =
+            inner.listen(context, namespace, max_size, admits, stream, sink).await?;
+        Ok((peer.clone(), sender, Line { receiver, peer, links, link: None }))
+    }
+}
