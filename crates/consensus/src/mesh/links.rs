@@ -4,7 +4,7 @@
 //! busy or not. So [`Linked`] wraps its handshake, to see each connection open, speak and close.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap},
     convert::Infallible,
     sync::Arc,
     time::{Duration, Instant},
@@ -39,6 +39,8 @@ pub(super) struct Links {
     me: PublicKey,
     open: watch::Sender<BTreeMap<PublicKey, Arc<Link>>>,
     doubts: Notify,
+    /// When each peer last began a handshake while it seemed connected.
+    returned: Mutex<HashMap<PublicKey, Instant>>,
 }
 
 pub(super) struct Link {
@@ -48,11 +50,21 @@ pub(super) struct Link {
 
 impl Links {
     pub fn new(me: PublicKey) -> Arc<Self> {
-        Arc::new(Self { me, open: watch::Sender::default(), doubts: Notify::new() })
+        let (open, doubts, returned) = Default::default();
+        Arc::new(Self { me, open, doubts, returned })
     }
 
     pub fn watch(&self) -> watch::Receiver<BTreeMap<PublicKey, Arc<Link>>> {
         self.open.subscribe()
+    }
+
+    /// Whether `peer` is about to replace its old connection. Dialing it would spoil that.
+    pub fn is_returning(&self, peer: &PublicKey) -> bool {
+        let mut returned = self.returned.lock();
+        if returned.get(peer).is_some_and(|at| at.elapsed() > MAKE_WAY) {
+            returned.remove(peer);
+        }
+        returned.contains_key(peer)
     }
 
     /// Asks after quiet peers, answers theirs, and hangs up on the silent.
@@ -85,6 +97,7 @@ impl Links {
     async fn make_way(&self, peer: &PublicKey) {
         let Some(old) = self.open.borrow().get(peer).cloned() else { return };
         old.pulse.lock().doubt();
+        self.returned.lock().insert(peer.clone(), Instant::now());
         self.doubts.notify_one();
         let _ = timeout(MAKE_WAY, self.watch().wait_for(|open| !open.contains_key(peer))).await;
         sleep(RELEASE).await;
