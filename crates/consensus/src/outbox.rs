@@ -269,3 +269,24 @@ fn remember(set: &mut BTreeSet<(Round, Step)>, item: (Round, Step)) -> bool {
     }
     set.insert(item)
 }
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::engine::round;
+
+    use super::*;
+
+    #[test]
+    fn a_vote_is_pressed_until_a_certificate_makes_it_needless() {
+        let settles = |view, kind| {
+            let sent = Sent { certificates: [(round(1, view), kind)].into(), ..Sent::default() };
+            [Step::Notarize, Step::Finalize].map(|step| sent.is_settled(round(1, 5), step))
+        };
+        assert_eq!(settles(4, Step::Finalize), [false, false]);
+        assert_eq!(settles(5, Step::Notarize), [true, false]);
+        assert_eq!(settles(5, Step::Nullify), [true, true]);
+        // The block is still worth making final while later views fail.
+        assert_eq!(settles(6, Step::Nullify), [true, false]);
+        assert_eq!(settles(6, Step::Finalize), [true, true]);
+    }
+}

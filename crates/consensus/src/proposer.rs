@@ -71,6 +71,12 @@ impl Proposer {
         let _ = self.timeouts.subscribe().wait_for(too_few_left).await;
     }
 
+    fn needs_fenced_votes(&self, round: Round) -> bool {
+        let connected = self.reviews.outbox.connected.borrow().clone();
+        let fenced = self.reviews.askers.sitting_out(round, &connected);
+        fenced > 0 && connected.len() + 1 < self.roster.set.quorum() + fenced
+    }
+
     async fn prepare(&self, context: Context) -> Option<Commitment> {
         let Reviews { blocks, guard, pace, progress, timing, epochs, .. } = &*self.reviews;
         let (entered, round) = (Instant::now(), context.round);
@@ -79,7 +85,7 @@ impl Proposer {
             return None;
         }
         // A halt ends when validators come back, and those may only nullify in this view.
-        if progress.time_before(round).await > timing.halt() {
+        if progress.time_before(round).await > timing.halt() || self.needs_fenced_votes(round) {
             return None;
         }
 

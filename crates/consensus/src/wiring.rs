@@ -20,7 +20,7 @@ use crate::{
     config::Timing,
     damage,
     epochs::{Epochs, Sorters},
-    fence::{Marks, Prober},
+    fence::{Askers, Marks, Prober},
     guard::Guard,
     handle::Status,
     host::Host,
@@ -71,7 +71,9 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         routes: routes.clone(),
         sent: Mutex::default(),
     });
+    let askers = Arc::new(Askers::default());
     let prober = Prober {
+        askers: askers.clone(),
         started: config.started,
         guard: guard.clone(),
         marks: marks.clone(),
@@ -112,6 +114,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             host: host.clone(),
             blocks: started.blocks,
             guard,
+            askers,
             outbox,
             progress,
             pace: Mutex::new(Pace::new(config.block_time, config.started)),

@@ -119,7 +119,10 @@ impl Members {
                     state.publish();
                     connected.send_replace(peers);
                 }
-                let absent = state.addresses.keys().filter(|peer| !state.is_connected(peer) && !links.is_returning(peer));
+                let absent = state
+                    .addresses
+                    .keys()
+                    .filter(|peer| !state.is_connected(peer) && !links.is_returning(peer));
                 (state.basis, state.addresses.clone(), absent.cloned().collect::<Vec<_>>())
             };
             let dial = dialing.poll(absent, Instant::now(), &mut rand::rng());

@@ -98,7 +98,7 @@ async fn first_vote_of_a_herd() {
 #[ignore = "a measurement"]
 async fn first_vote_on_a_halted_chain() {
     let mut network = running(9, 9, 60).await;
-    let (mut wiped, mut restarted) = (Vec::new(), Vec::new());
+    let (mut wiped, mut bounced, mut restarted) = (Vec::new(), Vec::new(), Vec::new());
     for fifth in 0..5 {
         sleep(Duration::from_millis(200 * fifth)).await;
         network.kill(6..9).await;
@@ -106,10 +106,14 @@ async fn first_vote_on_a_halted_chain() {
         sleep(Duration::from_secs(5)).await;
         wiped.push(time_to_vote(&mut network, 6..9).await);
         sleep(Duration::from_millis(200 * fifth)).await;
+        network.kill(6..9).await;
+        bounced.push(time_to_vote(&mut network, 6..9).await);
+        sleep(Duration::from_millis(200 * fifth)).await;
         network.kill(0..9).await;
         restarted.push(time_to_vote(&mut network, 0..9).await);
     }
     print("a wiped third", wiped);
+    print("a third restarted at once", bounced);
     print("everyone restarted", restarted);
 }
 

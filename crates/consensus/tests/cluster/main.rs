@@ -217,6 +217,31 @@ async fn a_halted_chain_goes_on_when_its_wiped_third_returns() {
 }
 
 #[tokio::test]
+async fn the_chain_goes_on_while_a_third_is_connected_but_neither_votes_nor_relays() {
+    let mut network = running(13, 4).await;
+    network.blocks(4).await;
+    network.kill(9..13).await;
+    network.wipe(9..13);
+    // They stay in the first epoch. Some of the others are left short of pieces, and must ask.
+    (9..13).for_each(|node| network.behaviour(node).is_uninformed.store(true, SeqCst));
+    network.start(9..13);
+    network
+        .until("them to connect", |_| (9..13).all(|node| network.handle(node).bytes_received() > 0))
+        .await;
+    network.blocks(10).await;
+}
+
+#[tokio::test]
+async fn a_small_set_that_sends_directly_goes_on_without_a_third() {
+    let mut network = Network::new(7, 0, 4);
+    network.direct_up_to = 7;
+    network.start(0..7);
+    network.all_vote(0..7).await;
+    network.kill(5..7).await;
+    network.blocks(10).await;
+}
+
+#[tokio::test]
 async fn a_validator_alone_signs_nothing() {
     let mut network = running(4, 1000).await;
     network.kill(0..4).await;

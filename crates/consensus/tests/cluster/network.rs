@@ -66,7 +66,7 @@ impl Network {
         let committee = Committee::of(candidates.collect(), epoch_blocks, Hash([0; 32]));
         let record = Arc::new(Record::new(committee.genesis()));
         let folder = TempDir::new().expect("a temporary folder");
-        // The node's own tests cover small sets that send directly.
+        // Collectors and relays, however small the set.
         let direct_up_to = std::env::var("DIRECT_UP_TO").map_or(0, |n| n.parse().expect("a size"));
         Self { record, block_time: BLOCK_TIME, direct_up_to, committee, nodes, folder, changes: 0 }
     }
