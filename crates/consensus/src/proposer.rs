@@ -71,7 +71,8 @@ impl Proposer {
         let _ = self.timeouts.subscribe().wait_for(too_few_left).await;
     }
 
-    fn needs_fenced_votes(&self, round: Round) -> bool {
+    /// Whether a notarization in `round` would need validators who must sit it out.
+    fn lacks_voters(&self, round: Round) -> bool {
         let connected = self.reviews.outbox.connected.borrow().clone();
         let fenced = self.reviews.askers.sitting_out(round, &connected);
         fenced > 0 && connected.len() + 1 < self.roster.set.quorum() + fenced
@@ -85,7 +86,7 @@ impl Proposer {
             return None;
         }
         // A halt ends when validators come back, and those may only nullify in this view.
-        if progress.time_before(round).await > timing.halt() || self.needs_fenced_votes(round) {
+        if progress.time_before(round).await > timing.halt() || self.lacks_voters(round) {
             return None;
         }
 
@@ -109,7 +110,7 @@ impl Proposer {
         let commitment = block.commitment();
         *self.ready.lock() = Some(block);
         sleep_until(due.into()).await;
-        Some(commitment)
+        (!self.lacks_voters(round)).then_some(commitment)
     }
 
     /// Tells of a proposal that this node has found valid, and may be the next to build on.

@@ -98,7 +98,7 @@ async fn first_vote_of_a_herd() {
 #[ignore = "a measurement"]
 async fn first_vote_on_a_halted_chain() {
     let mut network = running(9, 9, 60).await;
-    let (mut wiped, mut bounced, mut restarted) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut wiped, mut restarted) = (Vec::new(), Vec::new());
     for fifth in 0..5 {
         sleep(Duration::from_millis(200 * fifth)).await;
         network.kill(6..9).await;
@@ -106,15 +106,27 @@ async fn first_vote_on_a_halted_chain() {
         sleep(Duration::from_secs(5)).await;
         wiped.push(time_to_vote(&mut network, 6..9).await);
         sleep(Duration::from_millis(200 * fifth)).await;
-        network.kill(6..9).await;
-        bounced.push(time_to_vote(&mut network, 6..9).await);
-        sleep(Duration::from_millis(200 * fifth)).await;
         network.kill(0..9).await;
         restarted.push(time_to_vote(&mut network, 0..9).await);
     }
     print("a wiped third", wiped);
-    print("a third restarted at once", bounced);
     print("everyone restarted", restarted);
+}
+
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn first_vote_after_a_short_halt() {
+    let mut network = running(9, 9, 60).await;
+    let mut times = Vec::new();
+    for step in 0..20 {
+        network.blocks(4).await;
+        sleep(Duration::from_millis(50 * step)).await;
+        network.kill(6..9).await;
+        sleep(Duration::from_millis(500 * (step % 4))).await;
+        times.push(time_to_vote(&mut network, 6..9).await);
+    }
+    println!("mean {:.2?}", times.iter().sum::<Duration>() / 20);
+    print("a third restarted within 1.5 s", times);
 }
 
 #[tokio::test]
