@@ -71,13 +71,6 @@ impl Proposer {
         let _ = self.timeouts.subscribe().wait_for(too_few_left).await;
     }
 
-    /// Whether a notarization in `round` would need validators who must sit it out.
-    fn lacks_voters(&self, round: Round) -> bool {
-        let connected = self.reviews.outbox.connected.borrow().clone();
-        let fenced = self.reviews.askers.sitting_out(round, &connected);
-        fenced > 0 && connected.len() + 1 < self.roster.set.quorum() + fenced
-    }
-
     async fn prepare(&self, context: Context) -> Option<Commitment> {
         let Reviews { blocks, guard, pace, progress, timing, epochs, .. } = &*self.reviews;
         let (entered, round) = (Instant::now(), context.round);
@@ -86,7 +79,7 @@ impl Proposer {
             return None;
         }
         // A halt ends when validators come back, and those may only nullify in this view.
-        if progress.time_before(round).await > timing.halt() || self.lacks_voters(round) {
+        if progress.time_before(round).await > timing.halt() {
             return None;
         }
 
@@ -110,7 +103,7 @@ impl Proposer {
         let commitment = block.commitment();
         *self.ready.lock() = Some(block);
         sleep_until(due.into()).await;
-        (!self.lacks_voters(round)).then_some(commitment)
+        Some(commitment)
     }
 
     /// Tells of a proposal that this node has found valid, and may be the next to build on.

@@ -20,7 +20,7 @@ use crate::{
     config::Timing,
     damage,
     epochs::{Epochs, Sorters},
-    fence::{Askers, Marks, Prober},
+    fence::{Marks, Prober},
     guard::Guard,
     handle::Status,
     host::Host,
@@ -71,9 +71,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         routes: routes.clone(),
         sent: Mutex::default(),
     });
-    let askers = Arc::new(Askers::default());
     let prober = Prober {
-        askers: askers.clone(),
         started: config.started,
         guard: guard.clone(),
         marks: marks.clone(),
@@ -114,7 +112,6 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             host: host.clone(),
             blocks: started.blocks,
             guard,
-            askers,
             outbox,
             progress,
             pace: Mutex::new(Pace::new(config.block_time, config.started)),

@@ -4,13 +4,11 @@
 //! `rule` decides, from what `probe` learns from the other validators. They answer from their
 //! `history`, which `marks` carries over a restart.
 
-mod askers;
 mod history;
 mod marks;
 mod probe;
 mod rule;
 
-pub(crate) use askers::Askers;
 pub(crate) use history::{History, Moment};
 pub(crate) use marks::{Marks, PARTITION as MARKS_PARTITION, journal_partition};
 #[cfg(feature = "fuzzing")]

@@ -19,7 +19,7 @@ use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::IoBuf;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::{Allowance, Askers, Claim, Marks};
+use super::{Allowance, Claim, Marks};
 use crate::{
     Error,
     guard::Guard,
@@ -69,7 +69,6 @@ impl Message {
 pub(crate) struct Prober {
     pub started: Instant,
     pub guard: Arc<Guard>,
-    pub askers: Arc<Askers>,
     pub marks: Arc<Marks>,
     pub progress: Arc<Progress>,
     pub outbox: Arc<Outbox>,
@@ -96,7 +95,6 @@ impl Prober {
             match Message::decode(bytes) {
                 Some(Message::Ask { nonce, age_ms }) => {
                     let claim = self.guard.claim(Duration::from_millis(age_ms));
-                    self.askers.told(peer.clone(), claim.signed);
                     outlet.send(
                         Recipients::One(peer),
                         Message::Answer { nonce, claim }.encode(),
