@@ -40,6 +40,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [A slower validator still votes](slow-votes.md) | The engine runs on, and the review sends the late `notarize` itself |
 | [One block a second](pacing.md) | Each validator keeps a schedule of its own, and blocks shrink when the chain stalls |
 | [Epochs](epochs.md) | The verified tip is the one input for a boundary, a blank start and a return |
+| [Collectors and relays](collectors.md) | In a large set votes go to three validators, and a block comes as 25 pieces |
 | [Connecting the mesh](dialing.md) | Two validators take turns to dial, since they refuse each other when both do |
 
 ## Blocks and transfers

@@ -1,6 +1,6 @@
 # Connecting the validators' mesh
 
-Code: `crates/consensus/src/mesh/dialing.rs`, `members.rs`.
+Code: `crates/consensus/src/mesh/dialing.rs`, `members.rs`, `links.rs`, `pulse.rs`.
 
 ## The problem
 
@@ -30,10 +30,22 @@ trip, a busy shared machine, 20 joins each. Time from start to first vote:
 Letting only the lower key dial, ever, also avoids collisions (reasoned). But then a joiner waits for
 half of its peers to try again, and making that quick means hammering every absent validator.
 
+## Noticing a dead connection
+
+A peer cannot reconnect until its dead connection is noticed, by default after 60 s. We first had the transport ping
+every 2 s and give up after 5 s. Among 300 that is 600 packets a second with the acknowledgements, several times all
+that [collectors](collectors.md) leave. And the transport pings a busy link as often as an idle one.
+
+So we wrap its handshake, and see each connection open, speak and close. Only a link that has been quiet is asked:
+for 2 s in a set of up to 80, rising to 7.5 s at 300. It is dropped 3 s later. A peer that comes back from a power cut
+need not wait for that: its handshake has us ask on the old connection at once, which its machine resets. We have not
+staged that case. The price is that among 300 a silent peer counts as connected for up to 11 s. Leaders are skipped,
+and collectors drawn, by their signatures and not by that.
+
+The same wrapper ended our polling for who is connected, 20 times a second. With many absent each is dialed less often,
+up to every 4 s, and a starting node's first turn is longer, so that a busy core gets through its queue (both reasoned).
+
 ## Other settings that matter (reasoned)
 
-- A peer cannot reconnect until its dead connection is noticed, by default after 60 s. We ping every
-  2 s and give up after 5 s.
 - Blocks are fetched only from connected validators. The library picks among all, so with a third
   absent every third fetch would wait out a timeout, and a joiner's first fetch is on its path to duty.
-- Certificates go to 4 random peers, since everyone assembles them from the votes anyway.

@@ -87,8 +87,8 @@ is. A trace of a restart showed a view where four of nine skipped the leader and
 neither side had a quorum until the 3 s timeout. Three changes followed:
 
 - The silence limit was 3.1 s, and a view that times out silences everyone for 3 s. It is now 4.5 s.
-- Certificates go to four random peers, and count as a sign of life with those four only. A validator
-  now relays them only while it is also voting, which everyone hears.
+- Certificates go to a few random peers, and count as a sign of life with those only. A validator
+  now relays them only while it is also voting, which everyone hears or, in a [large set](collectors.md), is told.
 - A leader that is still waiting to propose, and sees that too few are left for a quorum, passes its
   turn. Everyone follows a leader's `nullify` at once.
 
