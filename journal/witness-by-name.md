@@ -35,8 +35,8 @@ On a link of 40 Mbit/s that was ruinous (otherwise as the first row; separate ru
 |---|---|---|---|
 | Votes on time; p50 | 63%; 796 ms | **6%**; 1,500 ms | 51%; 876 ms |
 
-So both stay (`269ecba`, `foresight.rs`). A range goes by name only while under 90% of it is held, and only as many go as the link has lately carried in 150 ms. That is about how long it would otherwise stand idle (reasoned, not
-fitted). Time that a server owns up to does not count, or slow servers would be taken for a slow link. No design makes 40 Mbit/s enough for 3,000 transfers a second.
+So both stay (`269ecba`, `foresight.rs`). A range goes by name only while under 90% of it is held, and only as many go as the link has lately carried in 150 ms, or more for a larger block. That is about how long it would otherwise stand idle (reasoned, not
+fitted). Time that a server owns up to does not count, or slow servers would be taken for a slow link. At first one block's time was enough, and the cold connections of a start then cut the very block of the first vote; it now takes three. No design makes 40 Mbit/s enough for 3,000 transfers a second.
 
 With one near peer frozen twice and then killed, all 48 votes were on time. The worst witness took 456 ms, against 161 at the median.
 

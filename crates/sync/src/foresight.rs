@@ -16,7 +16,10 @@ const LEAST_KEYS: usize = 512;
 /// What is expected of the first block.
 const USUAL_KEYS: usize = 6000;
 /// About as long as the link would stand idle while holes are found, asked for and read.
-const LINK_TIME: Duration = Duration::from_millis(150);
+const LINK_TIME: Duration = Duration::from_millis(120);
+const LINK_TIME_A_KEY: Duration = Duration::from_micros(5);
+/// The first blocks meet cold connections, and a blank store would save little by key.
+const LEAST_SAMPLES: usize = 3;
 /// The best of so many blocks counts, since a slow peer or a busy core only ever adds time.
 const REMEMBERED: usize = 6;
 
@@ -79,8 +82,13 @@ impl Foresight {
 
     /// In ranges. At least one, which goes on measuring the link.
     fn affordable(&self) -> usize {
-        let keys = |it: &Asked| Some(it.keys? as f64 * LINK_TIME.div_duration_f64(it.travelled?));
-        let best = self.asked.iter().filter_map(keys).reduce(f64::max).unwrap_or(f64::INFINITY);
+        let time = LINK_TIME + LINK_TIME_A_KEY * self.keys as u32;
+        let keys = |it: &Asked| Some(it.keys? as f64 * time.div_duration_f64(it.travelled?));
+        let samples = self.asked.iter().filter_map(keys);
+        if samples.clone().count() < LEAST_SAMPLES {
+            return usize::MAX;
+        }
+        let best = samples.fold(0.0, f64::max);
         ((best / (self.keys >> Range::DEPTH) as f64) as usize).max(1)
     }
 
@@ -108,8 +116,8 @@ mod tests {
 
     #[test]
     fn a_slow_link_gets_fewer_ranges_until_it_is_fast_again() {
-        let got = ranges(&[35, 35, 35, 5, 5]);
-        assert_eq!(got, [16, 4, 4, 4, 16]);
+        let got = ranges(&[35, 35, 35, 35, 5, 5]);
+        assert_eq!(got, [16, 16, 16, 4, 4, 16]);
     }
 
     #[test]
