@@ -34,6 +34,18 @@ The price is a fifth more time: the window of the fill follows delay, and finds 
 
 For witnesses, which a vote waits for, a megabyte a second above the least busy peer counts as only 20 ms. That figure is reasoned.
 
+## No faster than it needs to be
+
+On 100 real machines with 20 million accounts, one run, 33 joiners were complete in 65 s and the busiest server sent 1.2 times the mean. What missed was the tail. After a halt, 34
+joiners filled at 14 to 17 MB a second while the chain worked off its backlog in large blocks. The busiest cores were at 84 to 91%, and 47 votes were late. Five minutes are allowed, so speed
+was being bought with the wrong coin.
+
+- In a herd the fill keeps to 6 MB a second for each core, which is 125 s. The price: two joiners that meet at the same servers count as a herd too.
+- It is released after three prompt votes in a row, where one vote under 700 ms used to do.
+- A slow vote stops it for 2.5 s. On a machine whose votes are always slow that would be for good, so stops are limited to 20 s on end, and then to a third of the time.
+
+Servers do not stop. At this rate each sends 3 MB a second, which we put at a twentieth of its core.
+
 ## One late block set off 32,000 connections
 
 A node is current for 3.5 s after a block's timestamp, and used to poll f + 1 validators from 0.9 s before that ran out. With a block final about 0.8 s after its

@@ -7,7 +7,7 @@ use kestrel_ledger::MeshKey;
 use kestrel_sync::wire::Tag;
 use kestrel_sync::{Server, Syncer};
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
+use tokio::sync::watch;
 use tokio::time::timeout;
 use tracing::info;
 
@@ -17,6 +17,8 @@ use crate::state::State;
 const LATE: Duration = Duration::from_millis(700);
 /// A vote this slow slows the fill, before one is missed.
 const SLOW: Duration = Duration::from_millis(600);
+/// So many votes in a row that are not slow show that the node has settled, and can bear the fill.
+const PROMPT_VOTES: u32 = 3;
 /// A node that has just started abstains for reasons that have nothing to do with load.
 const SETTLING: Duration = Duration::from_secs(5);
 /// A node that cannot vote, as on a halted chain, must still become complete.
@@ -28,7 +30,8 @@ pub struct Duty {
     syncer: Syncer,
     /// The newest proposal's epoch and view, and when it was first seen.
     proposal: Mutex<Option<((u64, u64), Instant)>>,
-    voted: SetOnce<()>,
+    /// In a row.
+    prompt_votes: watch::Sender<u32>,
     started: Instant,
 }
 
@@ -38,7 +41,7 @@ impl Duty {
             server,
             syncer,
             proposal: Mutex::default(),
-            voted: SetOnce::new(),
+            prompt_votes: watch::Sender::new(0),
             started: Instant::now(),
         }
     }
@@ -61,9 +64,9 @@ impl Duty {
                 }
                 if took >= LATE {
                     self.server.back_off();
-                } else {
-                    let _ = self.voted.set(());
                 }
+                self.prompt_votes
+                    .send_modify(|run| *run = if took < SLOW { run.saturating_add(1) } else { 0 });
             }
             Event::Abstain { .. } if self.started.elapsed() > SETTLING => self.syncer.back_off(),
             _ => {}
@@ -76,7 +79,7 @@ impl Duty {
         let on_duty = async {
             state.ready().await;
             if state.chain.validators().index_of(&own).is_some() {
-                self.voted.wait().await;
+                let _ = self.prompt_votes.subscribe().wait_for(|run| *run >= PROMPT_VOTES).await;
             }
         };
         if timeout(LONGEST_WAIT, on_duty).await.is_ok() {

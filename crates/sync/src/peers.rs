@@ -151,6 +151,11 @@ impl Peers {
         self.all.iter().filter(|(_, peer)| useless(peer)).map(|(&id, _)| id).collect()
     }
 
+    /// Whether peers say that they are serving others too.
+    pub fn in_herd(&self) -> bool {
+        self.all.values().filter(|peer| peer.demand.shared).count() > 1
+    }
+
     /// How many peers have nothing against them, and how many are suspects.
     pub fn census(&self, now: Instant) -> (usize, usize) {
         let good = self.all.values().filter(|peer| peer.rank(now) == 0);
@@ -238,8 +243,7 @@ impl Peers {
     }
 
     fn choices(&mut self, rank: impl Fn(&Peer) -> Option<u32>) -> Vec<Choice> {
-        let in_herd = self.all.values().filter(|peer| peer.demand.shared).count() > 1;
-        let unit = if in_herd { Demand::UNIT / 1e6 } else { 0.0 };
+        let unit = if self.in_herd() { Demand::UNIT / 1e6 } else { 0.0 };
         let choices = self.all.iter().filter_map(|(&id, peer)| {
             Some(Choice {
                 peer: id,

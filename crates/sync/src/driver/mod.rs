@@ -142,7 +142,7 @@ impl<T: Transport> Driver<T> {
             next_refresh: None,
             peers: Peers::new(rng.random()),
             lookups: Lookups::new(by_hash),
-            fill: config.fill.then(|| Fill::new(now(), Key(rng.random()))),
+            fill: config.fill.then(|| Fill::new(now(), Key(rng.random()), config.fill_in_a_herd)),
             imports: Imports::default(),
             rng,
         }

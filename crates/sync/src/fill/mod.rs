@@ -141,6 +141,8 @@ pub(crate) struct Fill {
     sources: Sources,
     pace: Pace,
     rhythm: Rhythm,
+    /// Bytes a second.
+    rate_in_a_herd: f64,
     last_arrival: Option<Instant>,
     /// The bytes left until it must be released.
     allowance: Option<u64>,
@@ -148,7 +150,7 @@ pub(crate) struct Fill {
 
 impl Fill {
     /// Nodes that `start` in different places ask for different chunks, and can serve each other.
-    pub fn new(now: Instant, start: Key) -> Self {
+    pub fn new(now: Instant, start: Key, rate_in_a_herd: u64) -> Self {
         Self {
             start,
             plan: None,
@@ -160,6 +162,7 @@ impl Fill {
             sources: Sources::default(),
             pace: Pace::new(),
             rhythm: Rhythm::default(),
+            rate_in_a_herd: rate_in_a_herd.max(1) as f64,
             last_arrival: None,
             allowance: Some(ALLOWANCE),
         }
@@ -245,6 +248,10 @@ impl Fill {
         let Some(flight) = self.flights.get_mut(&position) else { return };
         flight.arrived = true;
         peers.in_demand(flight.peer, arrival.demand);
+        if peers.in_herd() {
+            let takes = Duration::from_secs_f64(arrival.bytes as f64 / self.rate_in_a_herd);
+            self.rhythm.on_chunk_in_a_herd(now, takes);
+        }
         self.sources.landed(flight.peer);
         self.last_arrival = Some(now);
         self.allowance = self.allowance.map(|left| left.saturating_sub(arrival.bytes as u64));

@@ -3,8 +3,12 @@
 //! To stop when a witness is asked for is too late: a whole window of chunks is then on its way.
 //! Worse, servers put the fill aside while they execute the same block, and then send all of it
 //! together with the witness. Blocks come at a steady rate, so the fill can stop beforehand.
+//!
+//! It also stops for a while after a slow vote, and in a herd it keeps to a modest rate.
 
 use std::time::{Duration, Instant};
+
+use crate::debt::Debt;
 
 /// From the first sight of a proposal until its witness is asked for.
 const AFTER: Duration = Duration::from_millis(150);
@@ -17,12 +21,23 @@ const MOST_PERIOD: Duration = Duration::from_secs(5);
 /// from it. For so long the fill then also sits out this share of each period, in which votes fall.
 const WARY: Duration = Duration::from_secs(8);
 const WARY_SHARE: f64 = 0.6;
+/// And for so long it stops outright: the next two votes have the node to themselves.
+const STOP: Duration = Duration::from_millis(2500);
+/// Where votes are always slow, the fill must still end. It may stop for 20 s on end, and then for
+/// a third of the time: each second counts three, and one is forgiven each second.
+const STOP_COSTS: u32 = 3;
+const MOST_OWED_FOR_STOPS: Duration = Duration::from_secs(40);
+/// How much of a herd's rate may be taken at once, to make up for the pause around a block.
+const BURST: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Rhythm {
     last: Option<Instant>,
     period: Option<Duration>,
     wary_until: Option<Instant>,
+    stopped: Debt,
+    stops: Debt,
+    taken: Debt,
 }
 
 impl Rhythm {
@@ -39,10 +54,25 @@ impl Rhythm {
 
     pub fn on_slow_vote(&mut self, now: Instant) {
         self.wary_until = Some(now + WARY);
+        if self.stops.owed(now) < MOST_OWED_FOR_STOPS {
+            let longer = STOP.saturating_sub(self.stopped.owed(now));
+            self.stopped.add(now, longer);
+            self.stops.add(now, longer * STOP_COSTS);
+        }
+    }
+
+    /// A chunk has come that takes so long at the rate for a herd.
+    pub fn on_chunk_in_a_herd(&mut self, now: Instant, takes: Duration) {
+        self.taken.add(now, takes);
     }
 
     /// The end of the pause that the fill is in, if it is in one.
     pub fn held_until(&self, now: Instant) -> Option<Instant> {
+        let wait = self.stopped.owed(now).max(self.taken.owed(now).saturating_sub(BURST));
+        self.made_way_until(now).max((!wait.is_zero()).then(|| now + wait))
+    }
+
+    fn made_way_until(&self, now: Instant) -> Option<Instant> {
         let last = self.last?;
         let wary = self.period.filter(|_| Some(now) < self.wary_until);
         let after = wary.map_or(AFTER, |period| period.mul_f64(WARY_SHARE));
@@ -83,7 +113,7 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_vote_widens_the_pause_for_a_while_but_never_to_a_whole_period() {
+    fn a_slow_vote_stops_the_fill_for_two_blocks_and_then_widens_the_pause_for_a_while() {
         let (start, mut rhythm) = (Instant::now(), Rhythm::default());
         let at = |millis| start + Duration::from_millis(millis);
         rhythm.on_proposal(start);
@@ -91,7 +121,20 @@ mod tests {
         for second in 1..12 {
             rhythm.on_proposal(at(1000 * second));
             assert_eq!(rhythm.held_until(at(1000 * second + 500)).is_some(), second < 8);
-            assert!(rhythm.held_until(at(1000 * second + 700)).is_none());
+            assert_eq!(rhythm.held_until(at(1000 * second + 700)).is_some(), second < 2);
         }
+    }
+
+    #[test]
+    fn votes_that_are_always_slow_leave_the_fill_most_of_its_time() {
+        let (start, mut rhythm) = (Instant::now(), Rhythm::default());
+        let is_stopped = |second| {
+            let now = start + Duration::from_secs(second);
+            rhythm.on_slow_vote(now);
+            rhythm.held_until(now + Duration::from_millis(700)).is_some()
+        };
+        let stopped: Vec<_> = (0..300).map(is_stopped).collect();
+        assert!(!stopped[..15].contains(&false));
+        assert!(stopped.iter().filter(|stopped| **stopped).count() < 130);
     }
 }
