@@ -34,6 +34,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | Entry | What was decided |
 |---|---|
 | [How large a block to propose](block-size.md) | What the proposer can execute in good time, without its parent's transfers. Two fixes made it worse |
+| [Catching up with a backlog](backlog.md) | A leader takes a few blocks' worth, builds early, and sizes a burst by the quorum |
 | [One guard for every signature](signing-guard.md) | The rule sits where the key is: no vote for a block that was not executed and synced |
 | [Blank disks](blank-disks.md) | A wiped validator's word on where the chain ends does not count. With what no rule can close |
 | [Never signing twice](double-signing.md) | Every start asks a quorum what had been signed, and stays above that. With the argument and its one exception |

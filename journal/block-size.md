@@ -32,11 +32,7 @@ A longer delay before the allocator gives memory back looked free, since zeroing
 one network's nodes changed, never giving it back saved 10% (326 against 360 ms a block), and a delay of 15 s saved nothing
 (379 against 365). That is within the spread between machines, so it was left alone.
 
-## What is not solved
+## What came after
 
-A leader builds only once its parent is notarized. So behind a backlog, building and judging a block follow each other,
-and the chain's capacity is about half of what one node can execute. On the slow machines that is close to the load.
-After a power cut of everyone, with cold disks, the chain came back within 3 s but made 0.65 blocks and 2,700 transfers a
-second, and was still behind 100 s later. Reading the store ahead at start (`fcba951`) came between that run and one at 0.5
-blocks a second, but so did the last two rows above. The same limit stops 15,000 a second in
-[kestrel-scale.md](kestrel-scale.md). Building on the parent as soon as it is executed here is the next thing to try.
+Behind a backlog these chains still made only 0.65 blocks a second. We blamed the order of building and judging, and were
+wrong again: [backlog.md](backlog.md).
