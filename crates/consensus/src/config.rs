@@ -71,6 +71,21 @@ impl Timing {
         self.certification() + self.leader()
     }
 
+    /// A validator of a large set lets its turns go for this long after its start.
+    pub fn settling(self) -> Duration {
+        self.block * 8
+    }
+
+    /// Until this age it leads only if it has said that it will.
+    pub fn probation(self) -> Duration {
+        self.settling() + self.silence()
+    }
+
+    /// Until this age its link is likely to be full, and it is not made a relay.
+    pub fn filling(self) -> Duration {
+        self.block * 150
+    }
+
     /// Between repeats of a `nullify`, and before any vote goes to more collectors.
     pub fn retry(self) -> Duration {
         self.block / 2

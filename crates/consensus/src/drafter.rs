@@ -49,12 +49,15 @@ impl Drafter {
         Self { reviews, roster, early: Arc::new(Mutex::new(early)) }
     }
 
-    /// This node's turn, if it is the next after `round` but for leaders that it cannot reach.
+    /// This node's turn, if it is the next after `round` but for leaders that are absent or new.
     fn turn_after(&self, round: Round) -> Option<Round> {
-        let (me, connected) = (self.roster.me()?, self.reviews.outbox.connected.borrow().clone());
+        let (me, Reviews { outbox, timing, .. }) = (self.roster.me()?, &*self.reviews);
+        let newcomers = outbox.routes.newcomers(&self.roster, timing.settling());
         let views = (1..=VIEWS_AHEAD).map(|ahead| round.view().get() + ahead);
         let mut turns = views.map(|view| self.roster.turn(view));
-        let is_live = |leader| leader == me || connected.contains(&self.roster.voters()[leader]);
+        let is_there =
+            |leader| leader == me || outbox.routes.is_connected(&self.roster.voters()[leader]);
+        let is_live = |leader| is_there(leader) && !newcomers.contains(&leader);
         let next = turns.find(|turn| is_live(turn.leader))?;
         (next.leader == me).then(|| Round::new(round.epoch(), View::new(next.view)))
     }

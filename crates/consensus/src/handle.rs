@@ -36,6 +36,7 @@ pub enum Error {
 #[derive(Debug, Default)]
 pub(crate) struct Status {
     pub voting: AtomicBool,
+    pub settling: AtomicBool,
     pub turn: watch::Sender<Option<Turn>>,
     pub bytes_sent: AtomicU64,
     pub bytes_received: AtomicU64,
@@ -114,6 +115,11 @@ impl Handle {
     /// Whether this node is a validator, reaches a quorum, and may sign any vote in this view.
     pub fn voting(&self) -> bool {
         self.status.voting.load(Relaxed)
+    }
+
+    /// Whether this node has only just started, and lets its turns to lead go by.
+    pub fn settling(&self) -> bool {
+        self.status.settling.load(Relaxed)
     }
 
     /// The view that this node is in, or `None` while it is not a validator.

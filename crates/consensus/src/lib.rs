@@ -24,7 +24,7 @@
 //! | `guard`, `fence` | decide what may be signed |
 //! | `blocks` | spreads, stores and fetches blocks, and hands over the final ones |
 //! | `mesh`, `outbox` | connections between validators, and what goes out on them |
-//! | `routes`, `presence` | who works for all in a large set; who is alive, though unheard |
+//! | `routes`, `newcomers`, `presence` | in a large set: who works for all, who is spared, who is alive though unheard |
 //! | `pace`, `clock` | the block schedule; noticing that the wall clock was set back |
 //! | `damage` | starting afresh when files are corrupt |
 
@@ -43,6 +43,7 @@ mod guard;
 mod handle;
 mod host;
 mod mesh;
+mod newcomers;
 mod outbox;
 mod pace;
 mod presence;

@@ -69,7 +69,7 @@ pub(crate) struct Sent {
     /// Of the latest `nullify`.
     repeats: u32,
     last: Option<Instant>,
-    last_to_all: Option<Instant>,
+    last_notice: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -136,19 +136,36 @@ impl Outbox {
             && self.has_voted_within(self.timing.silence())
         {
             self.certificates.in_epoch(roster.epoch).send(Recipients::All, bytes, true);
-        } else if self.has_voted_within(self.timing.grace()) {
+        } else if self.has_voted_within(self.timing.grace()) && !(is_new && self.is_skipped(roster))
+        {
             self.certificate(roster.epoch, bytes);
         }
 
         if !is_new {
             return Vec::new();
         }
-        let signers = || votes.signers.iter().map(usize::from);
-        self.routes.record(signers().map(|index| &roster.voters()[index]));
-        match self.routes.is_direct(roster) {
-            true => Vec::new(),
-            false => presence::signs(roster, signers()),
+        let signers: Vec<_> = votes.signers.iter().map(usize::from).collect();
+        self.routes.record(signers.iter().map(|&index| &roster.voters()[index]));
+        if self.routes.is_direct(roster) {
+            return Vec::new();
         }
+        let newcomers = self.routes.newcomers(roster, self.timing.probation());
+        presence::certified(roster, round.view(), &signers, &newcomers)
+    }
+
+    /// Whether this node is a newcomer that has not said that it will lead, and so is being skipped.
+    pub fn is_skipped(&self, roster: &Roster) -> bool {
+        let has_given_notice = self.sent.lock().last_notice.is_some();
+        !has_given_notice && self.is_younger(roster, self.timing.probation())
+    }
+
+    /// Whether this node is too new to say so.
+    pub fn is_settling(&self, roster: &Roster) -> bool {
+        self.is_younger(roster, self.timing.settling())
+    }
+
+    fn is_younger(&self, roster: &Roster, age: Duration) -> bool {
+        roster.me().is_some_and(|me| self.routes.newcomers(roster, age).contains(&me))
     }
 
     /// Sends a certificate to a few peers.
@@ -177,11 +194,12 @@ impl Outbox {
 
     fn reach(&self, Parcel { roster, round, step, .. }: &Parcel, repeats: u32) -> Reach {
         let leads = |ahead| roster.me() == Some(roster.turn(round.view().get() + ahead).leader);
-        let last_to_all = self.sent.lock().last_to_all;
-        let is_unheard = last_to_all.is_none_or(|last| last.elapsed() > self.timing.leader());
+        let gives_notice = (1..=NOTICE).any(leads)
+            && !self.is_settling(roster)
+            && self.sent.lock().give_notice(self.timing.leader());
         if self.routes.is_direct(roster)
             || (leads(0) && *step != Step::Finalize)
-            || (is_unheard && (1..=NOTICE).any(leads))
+            || gives_notice
             || repeats % REPEATS_TO_ALL == 2
         {
             Reach::Everyone
@@ -212,10 +230,7 @@ impl Outbox {
                 remember(&mut self.sent.lock().overdue, (parcel.round, parcel.step));
                 self.collectors(parcel, MORE_COLLECTORS)
             }
-            Reach::Everyone => {
-                self.sent.lock().last_to_all = Some(Instant::now());
-                Recipients::All
-            }
+            Reach::Everyone => Recipients::All,
         };
         self.votes.in_epoch(parcel.round.epoch()).send(recipients, parcel.bytes.clone(), true);
     }
@@ -251,6 +266,13 @@ impl Sent {
         }
         self.repeats = if is_new { 0 } else { self.repeats.saturating_add(1) };
         self.repeats
+    }
+
+    /// Records a notice of our turn, unless there was one `within` that time.
+    fn give_notice(&mut self, within: Duration) -> bool {
+        let is_due = self.last_notice.is_none_or(|last| last.elapsed() > within);
+        self.last_notice = is_due.then(Instant::now).or(self.last_notice);
+        is_due
     }
 
     fn is_settled(&self, round: Round, step: Step) -> bool {

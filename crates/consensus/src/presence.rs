@@ -6,7 +6,7 @@
 //! activity and then drops unchecked. Signs never leave this process.
 //!
 //! A certificate leaves out the slowest third, so those who are about to lead also send a real vote
-//! to everyone.
+//! to everyone. A [newcomer](crate::newcomers) does not until it has settled, and is skipped meanwhile.
 
 use commonware_codec::{Encode, FixedSize};
 use commonware_consensus::types::{Participant, Round, View};
@@ -17,6 +17,8 @@ use crate::{guard::Guarded, roster::Roster, routes::Routes};
 
 /// A validator makes itself heard from so many views before its turn.
 pub(crate) const NOTICE: u64 = 3;
+/// More views than pass while a sign is remembered.
+const SOON: u64 = 16;
 /// The engine's tag for a `nullify`.
 const NULLIFY: u8 = 1;
 const NO_SIGNATURE: [u8; <Guarded as Scheme>::Signature::SIZE] = [0; _];
@@ -24,7 +26,24 @@ const NO_SIGNATURE: [u8; <Guarded as Scheme>::Signature::SIZE] = [0; _];
 /// A message for the engine's vote channel, and whom it is to seem from.
 pub(crate) type Sign = (PublicKey, IoBuf);
 
-pub(crate) fn signs(roster: &Roster, alive: impl Iterator<Item = usize>) -> Vec<Sign> {
+/// The signs in a certificate for `view`. A newcomer whose turn is near must speak for itself. To
+/// make up the quorum, someone who has just had a turn is named in its place.
+pub(crate) fn certified(
+    roster: &Roster,
+    view: View,
+    signers: &[usize],
+    newcomers: &[usize],
+) -> Vec<Sign> {
+    let (view, size) = (view.get(), roster.set.len() as u64);
+    let leader = |ahead| roster.turn(view + ahead).leader;
+    let mut silenced: Vec<_> = (1..=SOON.min(size / 3)).map(leader).collect();
+    silenced.retain(|index| newcomers.contains(index) && signers.contains(index));
+    let stand_ins = (1..=size).rev().map(leader).filter(|index| !signers.contains(index));
+    let vouched = signers.iter().copied().filter(|index| !silenced.contains(index));
+    signs(roster, vouched.chain(stand_ins.take(silenced.len())))
+}
+
+fn signs(roster: &Roster, alive: impl Iterator<Item = usize>) -> Vec<Sign> {
     let never = Round::new(roster.epoch, View::zero());
     let vote = IoBuf::from((NULLIFY, never, Participant::new(0), NO_SIGNATURE).encode());
     let others = alive.filter(|&index| Some(index) != roster.me());

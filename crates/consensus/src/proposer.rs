@@ -78,6 +78,9 @@ impl Proposer {
         if guard.wait_for(round, self.roster.voters(), known).await != Allowance::Everything {
             return None;
         }
+        if self.reviews.outbox.is_skipped(&self.roster) {
+            return None;
+        }
         // A halt ends when validators come back, and those may only nullify in this view.
         if progress.time_before(round).await > timing.halt() {
             return None;

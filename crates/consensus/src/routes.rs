@@ -2,16 +2,19 @@
 //!
 //! Each validator draws them by itself, walking the epoch's shuffled order from a place that the
 //! view and the job fix. It passes over those that it is not connected to, and puts last those that
-//! signed none of the latest certificates, as they are slow or still joining. So draws agree
+//! are new, or signed none of the latest certificates and so are slow. So draws agree
 //! nearly always. Where they do not, time is lost and nothing else.
 
-use std::collections::HashMap;
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
 
 use commonware_consensus::types::Round;
 use commonware_cryptography::ed25519::PublicKey;
 use parking_lot::Mutex;
 
-use crate::{Step, mesh::Connected, roster::Roster};
+use crate::{Step, config::Timing, mesh::Connected, newcomers::Newcomers, roster::Roster};
 
 /// A validator counts as prompt while it has signed one of so many latest certificates.
 const CERTIFICATES_REMEMBERED: u64 = 8;
@@ -29,7 +32,9 @@ pub(crate) enum Job {
 pub(crate) struct Routes {
     connected: Connected,
     direct_up_to: usize,
+    timing: Timing,
     prompt: Mutex<Prompt>,
+    newcomers: Mutex<Newcomers>,
 }
 
 /// Who has signed the latest certificates.
@@ -40,8 +45,25 @@ struct Prompt {
 }
 
 impl Routes {
-    pub fn new(connected: Connected, direct_up_to: usize) -> Self {
-        Self { connected, direct_up_to, prompt: Mutex::default() }
+    pub fn new(connected: Connected, direct_up_to: usize, timing: Timing) -> Self {
+        let newcomers = Mutex::new(Newcomers::new(timing.filling()));
+        Self { connected, direct_up_to, timing, prompt: Mutex::default(), newcomers }
+    }
+
+    /// Records when a validator, which may be this one, started.
+    pub fn started(&self, validator: PublicKey, at: Instant) {
+        self.newcomers.lock().record(validator, at, Instant::now());
+    }
+
+    /// The indices, in order, of those who are spared for being younger than `age`.
+    pub fn newcomers(&self, roster: &Roster, age: Duration) -> Vec<usize> {
+        if self.is_direct(roster) || !self.newcomers.lock().has_any(age, Instant::now()) {
+            return Vec::new();
+        }
+        let (voters, me) = (roster.voters().iter().enumerate(), roster.me());
+        let live = voters.filter(|&(index, voter)| Some(index) == me || self.is_connected(voter));
+        let faulty = roster.set.len() - roster.set.quorum();
+        self.newcomers.lock().among(live, age, faulty, Instant::now())
     }
 
     /// Whether everyone sends to everyone in this epoch.
@@ -67,10 +89,11 @@ impl Routes {
 
     /// The indices of this node and its peers, in the order in which they take on `job`.
     pub fn draw(&self, roster: &Roster, round: Round, job: Job) -> Vec<usize> {
-        let place = match job {
-            Job::Collect(step) => step as u64,
-            Job::Relay => 3,
+        let (place, spared_until) = match job {
+            Job::Collect(step) => (step as u64, self.timing.probation()),
+            Job::Relay => (3, self.timing.filling()),
         };
+        let newcomers = self.newcomers(roster, spared_until);
         let (voters, me) = (roster.voters(), roster.me());
         let size = voters.len() as u64;
         let start = (round.view().get() % size * 4 + place) * STRIDE;
@@ -78,7 +101,9 @@ impl Routes {
             .map(|place| roster.turn(place).leader)
             .filter(|&index| Some(index) == me || self.is_connected(&voters[index]))
             .collect();
-        drawn.sort_by_cached_key(|&index| !self.is_prompt(&voters[index]));
+        drawn.sort_by_cached_key(|index| {
+            (newcomers.binary_search(index).is_ok(), !self.is_prompt(&voters[*index]))
+        });
         drawn
     }
 }

@@ -58,7 +58,8 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
     let mesh =
         mesh::start(context.child("mesh"), config.listen, &key, &genesis, members.clone(), &status);
     let timing = Timing { block: config.block_time };
-    let routes = Arc::new(Routes::new(mesh.connected.clone(), config.direct_up_to));
+    let routes = Arc::new(Routes::new(mesh.connected.clone(), config.direct_up_to, timing));
+    routes.started(me.clone(), config.started);
     let relay =
         Arc::new(Relay::new(mesh.pieces.0, routes.clone(), progress.clone(), timing.pieces()));
     let outbox = Arc::new(Outbox {

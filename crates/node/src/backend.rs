@@ -134,7 +134,8 @@ impl http::Backend for Backend {
 
 impl Host for Backend {
     fn round(&self) -> Option<Round> {
-        self.turn().map(|Turn { epoch, view, .. }| Round { epoch, view })
+        let leads = !self.consensus.get()?.settling();
+        self.turn().filter(|_| leads).map(|Turn { epoch, view, .. }| Round { epoch, view })
     }
 
     async fn accounts(&self, addresses: &[Address]) -> Option<(u64, Fragment)> {

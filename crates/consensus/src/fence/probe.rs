@@ -94,7 +94,11 @@ impl Prober {
         while let Ok((peer, bytes)) = inlet.recv().await {
             match Message::decode(bytes) {
                 Some(Message::Ask { nonce, age_ms }) => {
-                    let claim = self.guard.claim(Duration::from_millis(age_ms));
+                    let age = Duration::from_millis(age_ms);
+                    let claim = self.guard.claim(age);
+                    if let Some(started) = Instant::now().checked_sub(age) {
+                        self.outbox.routes.started(peer.clone(), started);
+                    }
                     outlet.send(
                         Recipients::One(peer),
                         Message::Answer { nonce, claim }.encode(),
@@ -127,6 +131,7 @@ impl Prober {
             let reaches_quorum = connected.len() + 1 >= roster.set.quorum();
             let voting = is_member && reaches_quorum && allowance == Allowance::Everything;
             self.status.voting.store(voting, Relaxed);
+            self.status.settling.store(self.outbox.is_settling(&roster), Relaxed);
 
             asked.retain(|_, at| now - *at < ASK_AGAIN);
             let peers: Vec<_> = (connected.iter())

@@ -242,6 +242,21 @@ async fn a_small_set_that_sends_directly_goes_on_without_a_third() {
 }
 
 #[tokio::test]
+async fn a_newcomer_that_the_quorum_needs_comes_to_lead() {
+    let mut network = running(7, 1000).await;
+    network.kill(4..7).await;
+    sleep(BLOCK_TIME * 9).await;
+    network.start([4]);
+    let (from, key) = (network.height() + 2, kestrel_ledger::testing::node_key(4).mesh_key());
+    let has_led = |log: &Log| {
+        log.finals
+            .range(from..)
+            .any(|(_, (block, _))| key == (&block.header().context.leader).into())
+    };
+    network.until("a block of its own", has_led).await;
+}
+
+#[tokio::test]
 async fn a_validator_alone_signs_nothing() {
     let mut network = running(4, 1000).await;
     network.kill(0..4).await;

@@ -1,0 +1,73 @@
+//! Which validators have only just started. No I/O.
+//!
+//! For its first seconds a validator is busy connecting and fetching state. As a leader it would be
+//! late, and split those who have heard of it from those who have not. So in a large set it lets its
+//! turns go, and others keep work off it. They know its age from the fence's questions. A peer that
+//! lies about that only shirks, which it could anyway.
+
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
+
+use commonware_cryptography::ed25519::PublicKey;
+
+#[derive(Debug)]
+pub(crate) struct Newcomers {
+    started: HashMap<PublicKey, Instant>,
+    /// Older ones are forgotten.
+    longest: Duration,
+}
+
+impl Newcomers {
+    pub fn new(longest: Duration) -> Self {
+        Self { started: HashMap::new(), longest }
+    }
+
+    pub fn record(&mut self, validator: PublicKey, started: Instant, now: Instant) {
+        self.started.retain(|_, started| now.saturating_duration_since(*started) < self.longest);
+        self.started.insert(validator, started);
+    }
+
+    pub fn has_any(&self, age: Duration, now: Instant) -> bool {
+        self.started.values().any(|at| now.saturating_duration_since(*at) < age)
+    }
+
+    /// Those of `live` that are younger than `age`. Nobody is, unless more than `elders` are older:
+    /// when all start together, someone has to do the work.
+    pub fn among<'a>(
+        &self,
+        live: impl Iterator<Item = (usize, &'a PublicKey)>,
+        age: Duration,
+        elders: usize,
+        now: Instant,
+    ) -> Vec<usize> {
+        let is_young = |validator| {
+            self.started.get(validator).is_some_and(|at| now.saturating_duration_since(*at) < age)
+        };
+        let (young, old): (Vec<_>, Vec<_>) = live.partition(|&(_, validator)| is_young(validator));
+        young.into_iter().map(|(index, _)| index).filter(|_| old.len() > elders).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_cryptography::Signer;
+    use kestrel_ledger::testing::node_key;
+
+    use super::*;
+
+    #[test]
+    fn newcomers_are_spared_for_a_while_and_only_if_enough_others_are_there() {
+        let keys: Vec<_> = (0..4).map(|node| node_key(node).mesh().public_key()).collect();
+        let (start, age) = (Instant::now(), Duration::from_secs(8));
+        let mut newcomers = Newcomers::new(age);
+        let among =
+            |newcomers: &Newcomers, now| newcomers.among(keys.iter().enumerate(), age, 1, now);
+        keys[2..].iter().for_each(|key| newcomers.record(key.clone(), start, start));
+        assert_eq!(among(&newcomers, start + age / 2), [2, 3]);
+        assert_eq!(among(&newcomers, start + age), [0; 0]);
+        newcomers.record(keys[1].clone(), start, start);
+        assert_eq!(among(&newcomers, start + age / 2), [0; 0]);
+    }
+}
