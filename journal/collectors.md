@@ -50,17 +50,36 @@ The price: one validator in five sends 125 pieces, 2.8 MB at 3,000 transfers a b
 receives 0.56 MB and not 1.35. Relays are not chosen by distance, so a block comes with the 20th of 25 paths and not
 with the fastest third.
 
+## Newcomers
+
+On 100 separate machines, with 33 blank validators starting together, the chain's worst moments were their turns. One
+proposed 0.7 s late and one after the timeout, and each time 11 to 22 validators had skipped a leader that the rest waited for.
+
+So for 8 s a validator gives no notice of its turns, passes them, and tells the mempools that it is absent. The others know
+its age from the fence's questions. They leave it out of the signs while its turn is near, draft as if it were absent, and
+draw it last: as a collector for 12.5 s, and as a relay for 150 s, while the fill has its link. None of this applies unless
+a third of the set is older. We chose age over "three prompt votes" because everyone can tell it without a new message,
+and it ends by itself (`newcomers.rs`). Its gain was reasoned from that run's trace, and has not been measured alone.
+
 ## Measured
 
 `cost_of_a_block` in `tests/cluster/figures.rs`: validators in one process on six cores, blocks of 3,000 transfers whose
 execution is a sleep of 100 ms. The limit on open files allows about 130. Figures are for each validator and block, and
-packets include TCP's acknowledgements. Other work kept the machine's load between 30 and 170, so **trust the packets and
+packets include TCP's acknowledgements. Other work kept the machine's load between 30 and 300, so **trust the packets and
 bytes, and take the times as rough**. The old design saturated the six cores at 120.
 
 | Up, round trip | Design | Packets sent | CPU, ms | Proposal to final, median |
 |---|---|---|---|---|
+| 120 of 120, none | all to all | 827, 820, 829 | 51, 47, 52 | 1,140, 1,050, 1,190 ms |
+| | collectors alone | 382 | 30 | 490 ms |
+| | and relays, and quiet links not pinged | 131, 131, 131 | 26, 26, 25 | 427, 418, 410 ms |
+| 81 of 120, none | all to all | 723, 686 | 65, 58 | 1,200, 620 ms |
+| | collectors alone | 321 | 40 | 398 ms |
+| | and relays, and quiet links not pinged | 168 | 34 | 355 ms |
 | 31 of 46, 100 ms | all to all | 262, 264 | 40, 46 | 499, 543 ms |
 | | collectors and relays | 126, 127 | 34, 34 | 506, 526 ms |
+
+At 120, bytes sent fell from 1,425 to 569 kB. With 31 of 46 and epochs of ten blocks, both designs made a block a second.
 
 Bad collectors, by a patch that drops votes on their way (15 of 22 up, 100 ms round trip, one run each):
 
