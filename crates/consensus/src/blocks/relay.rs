@@ -35,13 +35,15 @@ use crate::{
     routes::{Job, Routes},
 };
 
-/// Pieces kept from each peer, and of our own.
+/// Pieces kept from each peer.
 const KEPT: usize = 4;
 /// A piece is passed on at once if its view is no further ahead than this.
 const VIEWS_AHEAD: u64 = 4;
+/// Pieces kept of our own: so many that the leaders of nearby views cannot crowd out the present one.
+const PASSED: usize = 2 * VIEWS_AHEAD as usize + 1;
 
-pub(crate) struct Relay {
-    outlet: Outlet,
+pub(crate) struct Relay<S = Outlet> {
+    outlet: S,
     routes: Arc<Routes>,
     progress: Arc<Progress>,
     /// How long pieces may take before more are asked for.
@@ -57,9 +59,9 @@ struct Passed {
     to: HashSet<PublicKey>,
 }
 
-impl Relay {
+impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
     pub fn new(
-        outlet: Outlet,
+        outlet: S,
         routes: Arc<Routes>,
         progress: Arc<Progress>,
         patience: Duration,
@@ -70,21 +72,25 @@ impl Relay {
 
     pub async fn listen(&self, mut inlet: Inlet) -> Result<Infallible, Error> {
         while let Ok((peer, bytes)) = inlet.recv().await {
-            let Some((roster, now)) = self.progress.current() else { continue };
-            match Message::decode(bytes, roster.set.len()) {
-                Some(Message::Piece(piece, audience)) => {
-                    let received = (Arc::new(piece), audience);
-                    let view = received.0.round.view().get();
-                    if view.abs_diff(now.view().get()) <= VIEWS_AHEAD {
-                        self.pass_on(&roster, &peer, &received);
-                    }
-                    self.keep(peer, received);
-                }
-                Some(Message::Want(round)) => self.answer(round, peer),
-                None => {}
-            }
+            self.receive(peer, bytes);
         }
         Err(Error::Stopped("the mesh"))
+    }
+
+    fn receive(&self, peer: PublicKey, bytes: IoBuf) {
+        let Some((roster, now)) = self.progress.current() else { return };
+        match Message::decode(bytes, roster.set.len()) {
+            Some(Message::Piece(piece, audience)) => {
+                let received = (Arc::new(piece), audience);
+                let view = received.0.round.view().get();
+                if view.abs_diff(now.view().get()) <= VIEWS_AHEAD {
+                    self.pass_on(&roster, &peer, &received);
+                }
+                self.keep(peer, received);
+            }
+            Some(Message::Want(round)) => self.answer(round, peer),
+            None => {}
+        }
     }
 
     /// Sends each relay its piece of our own block.
@@ -114,22 +120,29 @@ impl Relay {
     ) -> Option<Coded> {
         let assembly = Mutex::new(Assembly::new(commitment));
         tokio::select! {
-            () = self.fill(roster, commitment, &assembly) => {}
+            () = self.fill(roster, round, commitment, &assembly) => {}
             never = self.ask(roster, round, Cut::of(commitment.config()), &assembly) => match never {},
         }
         let assembly = assembly.into_inner();
         strategy.spawn(Block::MAX_SIZE, |strategy| assembly.finish(&strategy)).await
     }
 
-    async fn fill(&self, roster: &Roster, commitment: Commitment, assembly: &Mutex<Assembly>) {
+    async fn fill(
+        &self,
+        roster: &Roster,
+        round: Round,
+        commitment: Commitment,
+        assembly: &Mutex<Assembly>,
+    ) {
+        // Any leader can put this commitment on a piece for its own view, however distant.
+        let is_wanted = |piece: &Piece| (piece.round, piece.commitment) == (round, commitment);
         let mut received = self.received.subscribe();
         loop {
             {
                 let mut assembly = assembly.lock();
                 let new: Vec<_> = (received.borrow_and_update().iter())
                     .filter_map(|(peer, kept)| {
-                        let found =
-                            kept.iter().find(|(piece, _)| piece.commitment == commitment)?;
+                        let found = kept.iter().find(|(piece, _)| is_wanted(piece))?;
                         (!assembly.has_heard(peer)).then(|| (peer.clone(), found.clone()))
                     })
                     .collect();
@@ -196,7 +209,7 @@ impl Relay {
     fn pass_on(&self, roster: &Roster, from: &PublicKey, (piece, audience): &Received) {
         let (round, Some(audience)) = (piece.round, audience) else { return };
         let mut passed = self.passed.lock();
-        let is_old = passed.len() == KEPT && passed.keys().all(|kept| round < *kept);
+        let is_old = passed.len() == PASSED && passed.keys().all(|kept| round < *kept);
         let is_from_leader = round.epoch() == roster.epoch && roster.leader(round) == from;
         let fits = piece.commitment.config() == shard_counts(&roster.set);
         if !is_from_leader || !fits || is_old || passed.contains_key(&round) {
@@ -208,7 +221,7 @@ impl Relay {
         let message = Message::Piece(Piece::clone(piece), None).encode();
         let to = self.send(Recipients::Some(to.collect()), message.clone());
         passed.insert(round, Passed { message, to: to.into_iter().collect() });
-        if passed.len() > KEPT {
+        if passed.len() > PASSED {
             passed.pop_first();
         }
     }
@@ -232,3 +245,7 @@ impl Relay {
 fn is_left_out(roster: &Roster, round: Round, index: usize) -> bool {
     Some(index) == roster.me() || index == roster.turn(round.view().get()).leader
 }
+
+#[cfg(test)]
+#[path = "relay_tests.rs"]
+mod tests;
