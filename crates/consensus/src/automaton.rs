@@ -100,6 +100,7 @@ impl Automaton for Adapter {
         if !self.fits(&context, commitment) {
             return answer(async { Some(false) });
         }
+        self.reviews.certified(context.parent.1);
         let review = self.reviews.of(&self.roster, context.round, commitment);
         let (guard, roster) = (self.reviews.guard.clone(), self.roster.clone());
         let proposer = self.proposer.clone();
@@ -117,6 +118,7 @@ impl Automaton for Adapter {
 
 impl CertifiableAutomaton for Adapter {
     async fn certify(&mut self, round: Round, commitment: Commitment) -> oneshot::Receiver<bool> {
+        self.reviews.certified(commitment);
         let (reviews, roster) = (self.reviews.clone(), self.roster.clone());
         let proposer = self.proposer.clone();
         answer(async move {

@@ -94,6 +94,7 @@ impl Proposer {
             // The epoch ends when this block is final, which normally happens during the wait.
             let due = pace.lock().due(height, Instant::now());
             sleep_until(due.max(entered + timing.retry()).into()).await;
+            self.reviews.certified(parent_commitment);
             let review = self.reviews.of(&self.roster, round, parent_commitment)?;
             return review.verdict().await?.then_some(parent_commitment);
         }

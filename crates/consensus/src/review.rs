@@ -6,7 +6,7 @@
 //! sends the `notarize` itself. Nothing is held back for that, and the node never falls behind.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, OnceLock},
     time::{Duration, Instant, SystemTime},
 };
@@ -43,6 +43,7 @@ use crate::{
 /// Shards travel ahead of votes, so a notarized block is most likely being decoded right now.
 const WAIT_FOR_SHARDS: Duration = Duration::from_millis(150);
 const EXECUTE_AGAIN: Duration = Duration::from_millis(50);
+const CERTIFIED_KEPT: usize = 32;
 
 pub(crate) struct Reviews {
     pub host: Arc<dyn Host>,
@@ -54,6 +55,8 @@ pub(crate) struct Reviews {
     pub epochs: Epochs,
     pub timing: Timing,
     pub open: Mutex<BTreeMap<(Round, Commitment), Arc<Review>>>,
+    /// The latest blocks that a quorum is known to have voted for.
+    pub certified: watch::Sender<VecDeque<Commitment>>,
 }
 
 pub(crate) struct Review {
@@ -135,8 +138,21 @@ impl Reviews {
         Some(review)
     }
 
+    /// Records that a quorum has voted for a block, so that it and its children may be executed.
+    pub fn certified(&self, block: Commitment) {
+        self.certified.send_if_modified(|known| {
+            let is_news = !known.contains(&block);
+            if is_news {
+                known.truncate(CERTIFIED_KEPT - 1);
+                known.push_front(block);
+            }
+            is_news
+        });
+    }
+
     /// Records that a quorum has voted for `proposal`.
     pub fn notarized(self: &Arc<Self>, roster: &Roster, proposal: &Proposal) {
+        self.certified(proposal.payload);
         if let Some(review) = self.of(roster, proposal.round, proposal.payload) {
             let is_news = review.notarized.send_replace(Some(proposal.clone())).is_none();
             if let Some(block) = review.block.get().filter(|_| is_news) {
@@ -253,6 +269,11 @@ impl Reviews {
         self.check_round(&block, round)?;
 
         let execute = async {
+            // A leader's word opens a review, but must not make us execute a chain of its invention.
+            review.waits_for("no quorum stands behind its parent");
+            let line = [commitment, block.header().context.parent.1];
+            let is_backed = |known: &VecDeque<_>| line.iter().any(|block| known.contains(block));
+            let _ = self.certified.subscribe().wait_for(is_backed).await;
             review.waits_for("its parent did not arrive");
             let parent = self.blocks.parent(block.header()).await;
             let parent = parent.ok_or(Refusal::Unknown("its parent is not a block"))?;

@@ -119,6 +119,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             epochs: genesis.epochs(),
             timing,
             open: Mutex::default(),
+            certified: watch::Sender::default(),
         });
         let epochs = Epochs {
             context: context.child("epochs"),

@@ -8,12 +8,17 @@ use std::{
     time::Duration,
 };
 
+use commonware_consensus::marshal::coding::types::{CodedBlock, coding_config_for_participants};
+use commonware_cryptography::{Committable, Digested, Sha256};
+use commonware_parallel::Sequential;
 use kestrel_consensus::{Ancestors, Application, Event, Slot, Step, Verdict};
 use kestrel_ledger::{
     Address, Block, Certificate, Draft, Genesis, MAX_TRANSFERS, Tip, ValidatorSet,
+    engine::{Coding, Commitment},
     testing::account_key,
 };
 use kestrel_trie::{Hash, Key};
+use parking_lot::Mutex;
 use tokio::{sync::watch, time::sleep};
 
 use crate::{network::BLOCK_TIME, record::Record};
@@ -30,6 +35,9 @@ pub struct Behaviour {
     /// It reaches validators, but nobody tells it of blocks that it has missed.
     pub is_uninformed: AtomicBool,
     pub proposes_wrong_root: AtomicBool,
+    /// If so, it builds each block on its own last one, which nobody notarized.
+    pub builds_on_its_own: AtomicBool,
+    pub last_built: Mutex<Option<Arc<Block>>>,
     /// After its `notarize` at this height, the engine freezes until the node is killed.
     pub freezes_at: AtomicU64,
 }
@@ -44,6 +52,13 @@ pub struct TestNode {
 
 fn root_after(parent: &Block) -> Hash {
     Hash(Key::of(&parent.digest().0).0)
+}
+
+async fn commitment(block: Arc<Block>, set: &ValidatorSet) -> Commitment {
+    let (digest, counts) = (block.digest().into(), set.len() as u16);
+    let block = Digested::precomputed(block, digest);
+    let counts = coding_config_for_participants(counts);
+    CodedBlock::<Block, Coding, Sha256>::encode(block, counts, &Sequential).await.commitment()
 }
 
 /// Moves a node's tip forward, never back.
@@ -64,9 +79,14 @@ impl Application for TestNode {
         let _ = self.tip.subscribe().wait_for(is_there).await;
     }
 
-    async fn propose(&self, parent: Arc<Block>, _: Ancestors, slot: Slot) -> Option<Block> {
+    async fn propose(&self, mut parent: Arc<Block>, _: Ancestors, mut slot: Slot) -> Option<Block> {
         if self.behaviour.lacks_data.load(SeqCst) {
             return None;
+        }
+        let own = self.behaviour.last_built.lock().take();
+        if let Some(own) = own {
+            slot.context.parent.1 = commitment(own.clone(), &slot.set).await;
+            parent = own;
         }
         let lies = self.behaviour.proposes_wrong_root.load(SeqCst);
         let count = match self.behaviour.is_swamped.load(SeqCst) {
@@ -86,6 +106,9 @@ impl Application for TestNode {
         log.executed.insert((self.index, block.digest()));
         log.built_on.push(parent.digest());
         log.wrong.extend(lies.then(|| block.digest()));
+        if self.behaviour.builds_on_its_own.load(SeqCst) {
+            *self.behaviour.last_built.lock() = Some(Arc::new(block.clone()));
+        }
         Some(block)
     }
 
@@ -94,6 +117,7 @@ impl Application for TestNode {
             return Verdict::Missing("no data".into());
         }
         let parent = line.next().await.expect("the parent is at hand");
+        self.record.lock().executed_on.insert(parent.digest());
         if let Err(error) = block.header().check_follows(parent.header(), &set, &self.genesis) {
             return Verdict::Invalid(error.to_string());
         }

@@ -108,6 +108,17 @@ async fn a_wrong_root_gets_no_honest_vote() {
 }
 
 #[tokio::test]
+async fn nothing_is_executed_on_a_parent_that_only_its_leader_stands_behind() {
+    let network = running(4, 1000).await;
+    network.behaviour(0).proposes_wrong_root.store(true, SeqCst);
+    network.behaviour(0).builds_on_its_own.store(true, SeqCst);
+    network.until("a chain of wrong blocks", |log| log.wrong.len() >= 4).await;
+    network.blocks(3).await;
+    let log = network.record.lock();
+    assert!(log.executed_on.is_disjoint(&log.wrong));
+}
+
+#[tokio::test]
 async fn everyone_restarts_together_at_any_point_of_a_view() {
     let mut network = running(4, 4).await;
     for fifth in 0..5 {

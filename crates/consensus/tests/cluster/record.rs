@@ -25,6 +25,8 @@ pub struct Log {
     pub executed: HashSet<(usize, Digest)>,
     /// The parents of the blocks that leaders have built.
     pub built_on: Vec<Digest>,
+    /// The parents of the blocks that validators were asked to execute.
+    pub executed_on: HashSet<Digest>,
     pub notarized: HashMap<(usize, Digest), Instant>,
     /// By node, epoch, view, and whether it is the first vote. `None` is a `nullify`.
     pub votes: HashMap<(usize, u64, u64, bool), Option<Digest>>,
@@ -53,6 +55,7 @@ impl Record {
             times_to_final: Vec::new(),
             executed: HashSet::new(),
             built_on: Vec::new(),
+            executed_on: HashSet::new(),
             notarized: HashMap::new(),
             votes: HashMap::new(),
             finalize_sent: HashSet::new(),
