@@ -43,7 +43,8 @@ Three details came from thinking through a wiped disk:
   once, and the one honest reply may be the last.
 
 What remains is in `docs/network.md`: with no up-to-date honest peer in reach, a node can be wrong about *freshness*,
-never about a balance at a height. And each poll of a halted 300-validator chain costs a node about 110 calls.
+never about a balance at a height. And each poll of a halted 300-validator chain costs a node about 110 calls,
+which is why large sets hesitate ([herds.md](herds.md)).
 
 ## Retired keys
 

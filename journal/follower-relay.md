@@ -40,7 +40,7 @@ With 30 followers, 1,000 transfers a second and round trips of 50 to 150 ms, the
 block was final on a follower 157 ms after its first sight anywhere (p99 270 ms). Each follower received 145 KB a second,
 which is one copy, and a validator's upload went from 310 to 750 KB a second, which is its three slots.
 
-With 100 followers **the scenario has not passed**. Over loopback, with two runtime threads a process, all were on duty in
+With 100 followers **the scenario did not pass** at first; [swarm.md](swarm.md) has the run that did. Over loopback, with two runtime threads a process, all were on duty in
 3.1 s and complete in 6.4 s, and then lagged by 101 ms (p99 367 ms). But the chain stood still for 4.3 s while the
 processes started, against a limit of 0.98 blocks a second. With emulated links, and another network running beside it, it
 stood still for 27 s and for 115 s in two runs. Hundreds of threads were waiting for a core while the validators used

@@ -34,6 +34,19 @@ The price is a fifth more time: the window of the fill follows delay, and finds 
 
 For witnesses, which a vote waits for, a megabyte a second above the least busy peer counts as only 20 ms. That figure is reasoned.
 
+## With both turned off
+
+`--baseline stampede`, in a build with the feature `baselines`, has every joiner ask the same three validators, which serve without a budget. `herd.toml` with 16 validators of which 5 blank, 4 million accounts, 500 transfers a second,
+joiners on 80 Mbit/s; real processes on a busy machine, not pinned, before the limit on the rate below. One run each:
+
+| | Busiest server: over the mean; MB in 19 s | Most CPU on a node, ms a block | p99 finality against before | Slowest complete |
+|---|---|---|---|---|
+| Stampede | 3.61; 230 | 328 | +4% | 22.3 s |
+| **Spread, with a budget** | **1.19; 62** | 248 | -1% | 24.4 s |
+
+No vote was late in either, and one run cannot tell the two finalities apart. Five joiners do not make a stampede hurt on cores as fast as these, and the budget was never reached. What the table shows is the
+load that would: with 99 joiners each of the three would be asked for 24 GB, against a mean of 0.36.
+
 ## No faster than it needs to be
 
 On 100 real machines with 20 million accounts, one run, 33 joiners were complete in 65 s and the busiest server sent 1.2 times the mean. What missed was the tail. After a halt, 34

@@ -1,6 +1,6 @@
 # Serving state
 
-**Problem.** A validator serves strangers with the core that its own vote needs, and a hundred may come at once. Most of this page is reasoned and checked in simulation. It has not been tuned on a large herd.
+**Problem.** A validator serves strangers with the core that its own vote needs, and a hundred may come at once. Most of this page is reasoned and checked in simulation. [herds.md](herds.md) and [swarm.md](swarm.md) say what large herds added.
 
 ## Refuse, do not queue
 

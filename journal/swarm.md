@@ -4,7 +4,7 @@
 
 ## The arithmetic
 
-A validator sends between 0.5 and 0.6 MB a block for consensus (reasoned from 1.1 to 1.2 times the block, measured at 36 validators). So all 300 have about 160 MB a second to give.
+A validator sends 0.56 MB a block for consensus, on average ([collectors.md](collectors.md)). So all 300 have about 170 MB a second to give.
 
 | The followers need | MB a second | For each validator |
 |---|---|---|
@@ -18,7 +18,7 @@ others only where their holdings happened to lie on its own lap. That is over te
 
 ## One allowance
 
-All validators together give a crowd 90 MB a second, each an equal part: 0.3 MB at 300, and no limit worth the name at four. It sits in the transport, so that blocks, witnesses, the fill and
+All validators together give a crowd 75 MB a second, each an equal part: 0.25 MB at 300, and no limit worth the name at four. It sits in the transport, so that blocks, witnesses, the fill and
 history count against one figure. Only the bulk lane waits for it. A refusal says to stay away 100 ms for each follower present, or refusals would cost more than chunks.
 
 A lone follower must still fill at full speed. A bucket deep enough for that, 50 MB, would be most of a validator's allowance for three minutes, and too small at a larger state. So the
@@ -26,7 +26,7 @@ allowance holds only once six followers are calling. Anyone can pose as six, and
 
 ## Blocks
 
-A crowd gets 32 slots from all validators, and with four slots a follower the tree is three or four deep. One slot is a block a second, which nearly doubles that validator's upload by
+A crowd gets 24 slots from all validators, and with four slots a follower the tree is about four deep. One slot is a block a second, which nearly doubles that validator's upload by
 itself. So the slots move round the set, one every second block.
 
 ## Witnesses
@@ -58,4 +58,29 @@ Simulated as in [herds.md](herds.md), one run each: 68 followers, 2 million leav
 | The lap alone, keeping its place | 409 s | 8.5 |
 | **And the second cursor** | **275 s** | **5.2** |
 
-At full size one copy takes the validators 10 to 15 s.
+At full size one copy takes the validators 10 to 20 s, depending on what witnesses leave.
+
+## Real processes
+
+All on one busy machine, over emulated links of 1 to 150 ms.
+
+`scenarios/followers.toml`, 100 followers of 4 validators, had never passed. It now did, in one run: the slowest was on duty in 2.2 s and complete in 6.7 s, and the chain made 0.997 blocks a second meanwhile.
+A follower no longer starts the consensus runtime. We did not separate how much that is worth from other changes of the same day.
+
+At that size nothing is short. So we built a node with 2 slots and 1.2 MB a second for the crowd, and ran 36 followers of 6 validators on four cores, with 600,000 accounts (22 MB) and 200 transfers a second. One run:
+
+| | |
+|---|---|
+| Slowest on duty; complete | 1.2 s; 49 s, in which the validators can have given 3 copies of the 36 |
+| Witnesses sought among neighbours, and found | 1,360 of 1,360 |
+| A block applied on a follower after its first sight as final | mostly 0.3 to 0.7 s at the median, and at worst 1.6 s in the blocks that we looked at |
+| A validator sent, from 20 s to 40 s | 184 KB a second to followers, of 200 allowed |
+
+Two runs with 116 processes overloaded the machine and stalled, so they show nothing. In the first 15 s of the second, with 80 followers on 4 slots, blocks were applied after 1.1 s at the median and 2.0 s at worst.
+
+## What cannot be met
+
+"A validator's upload at most doubled" holds for the mean and for the busiest, by the arithmetic above. It does not hold for each validator against itself: one that is seldom among the fastest is seldom
+a relay, and sends next to nothing before the crowd comes. The lab reports all three, and limits the first two.
+
+A follower's witness now depends on a chain of up to four slow machines. If it takes over 1.2 s, that follower asks validators, and the allowance does not refuse it: duty comes before upload.

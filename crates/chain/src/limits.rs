@@ -11,7 +11,7 @@ use crate::wire::Slot;
 pub(crate) const LONG_POLL: Duration = Duration::from_secs(4);
 
 /// The slots of all validators together, for a crowd. Each also costs them the block's witness.
-const SLOTS_FOR_A_CROWD: usize = 32;
+const SLOTS_FOR_A_CROWD: usize = 24;
 /// One slot moves on to another validator with every so many blocks.
 const BLOCKS_A_MOVE: u64 = 2;
 
@@ -111,7 +111,7 @@ mod tests {
             let each = (0..validators).map(|index| slots_for_a_crowd(index, validators, height));
             assert_eq!(each.sum::<usize>(), SLOTS_FOR_A_CROWD);
         }
-        assert_eq!((0..600).map(|height| slots_for_a_crowd(7, 300, height)).sum::<usize>(), 64);
+        assert_eq!((0..600).map(|height| slots_for_a_crowd(7, 300, height)).sum::<usize>(), 48);
     }
 
     #[test]

@@ -13,8 +13,8 @@ use tokio::time::Instant;
 
 use crate::Caller;
 
-/// Bytes a second from all validators. With 300 that is about half of what each sends for consensus.
-const IN_ALL: f64 = 90e6;
+/// Bytes a second from all validators. With 300 that is under half of what each sends for consensus.
+const IN_ALL: f64 = 75e6;
 const CROWD: usize = 6;
 /// Longer than a follower that lacks state goes without a probe.
 const PRESENT: Duration = Duration::from_secs(6);
@@ -92,7 +92,7 @@ mod tests {
 
     #[test]
     fn only_a_crowd_of_followers_is_held_to_the_rate() {
-        assert!((30..35).contains(&served(36, None)));
+        assert!((25..30).contains(&served(36, None)));
         assert_eq!(served(2, None), 1000);
         assert_eq!(served(36, Some([1; 32])), 1000);
     }

@@ -69,7 +69,7 @@ pub fn check(limits: &Limits, report: &Report) -> Vec<Check> {
         state_growth AtMost windows(|window| window.worst(|cost| cost.state_growth));
         slowdown AtMost vec![slowdown];
         busiest_server AtMost vec![busiest];
-        upload AtMost vec![report.upload.as_ref().map(|upload| upload.worst)];
+        upload AtMost vec![report.upload.as_ref().map(|it| it.mean.max(it.busiest))];
     };
     checks.into_iter().flatten().collect()
 }

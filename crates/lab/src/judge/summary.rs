@@ -56,8 +56,11 @@ impl Display for Report {
         joins.iter().take(MAX_JOINS).try_for_each(|join| join.fmt(f))?;
         let mut windows = self.before_join.iter().chain(&self.during_join).chain(&self.windows);
         windows.try_for_each(|window| window.fmt(f))?;
-        if let Some(Upload { mean, worst }) = self.upload {
-            writeln!(f, "upload during the join, over before: mean {mean:.2}, worst {worst:.2}")?;
+        if let Some(Upload { mean, busiest, worst }) = self.upload {
+            writeln!(
+                f,
+                "upload during the join, over before: mean {mean:.2}, busiest {busiest:.2}, most for one node {worst:.2}"
+            )?;
         }
 
         writeln!(

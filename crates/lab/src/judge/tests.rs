@@ -224,6 +224,7 @@ fn upload_is_compared_node_by_node_with_the_time_before_the_join() {
     }
     let upload = story.judge().upload.unwrap();
     assert_near(Some(upload.mean), 2.0);
+    assert_near(Some(upload.busiest), 3.0);
     assert_near(Some(upload.worst), 3.0);
 }
 

@@ -56,7 +56,11 @@ pub struct Slowdown {
 /// What the nodes that were there before a join sent during it, over what they sent before.
 #[derive(Debug, Serialize)]
 pub struct Upload {
+    /// Of all of them together.
     pub mean: f64,
+    /// The most that one sent, over the most that one had sent.
+    pub busiest: f64,
+    /// The greatest growth of one node. A validator that seldom relays starts from next to nothing.
     pub worst: f64,
 }
 
@@ -101,12 +105,16 @@ impl Window {
     }
 
     pub fn upload_over(&self, before: &Self) -> Option<Upload> {
-        let growth = |old: &Cost| {
+        let pair = |old: &Cost| {
             let new = self.nodes.iter().find(|new| new.node == old.node)?;
-            ratio(new.upload_mb_s?, old.upload_mb_s?)
+            new.upload_mb_s.zip(old.upload_mb_s)
         };
-        let each = || before.nodes.iter().filter_map(growth);
-        Some(Upload { mean: mean(each())?, worst: max(each())? })
+        let (new, old): (Vec<_>, Vec<_>) = before.nodes.iter().filter_map(pair).unzip();
+        Some(Upload {
+            mean: ratio(new.iter().sum(), old.iter().sum())?,
+            worst: max(new.iter().zip(&old).filter_map(|(new, old)| ratio(*new, *old)))?,
+            busiest: ratio(max(new)?, max(old)?)?,
+        })
     }
 
     pub fn slowdown_from(&self, before: &Self) -> Option<Slowdown> {

@@ -230,7 +230,7 @@ pub struct Limits {
     pub state_growth: Option<f64>,
     pub slowdown: Option<f64>,
     pub busiest_server: Option<f64>,
-    /// What a node sent during the first join, over what it sent before.
+    /// The mean and the busiest node's upload during the first join, over those before.
     pub upload: Option<f64>,
     /// From a join's start to the next final block.
     pub next_block_s: Option<f64>,

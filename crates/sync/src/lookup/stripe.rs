@@ -50,6 +50,10 @@ pub(super) fn choose(mut choices: Vec<Choice>, keys: usize) -> Vec<Choice> {
         |choice: &Choice| choice.round_trip + A_MEGABYTE.mul_f64(choice.crowding - least);
     choices.sort_by_key(|choice| distance(choice).mul_f64(choice.jitter));
     choices.truncate(keys.div_ceil(MIN_KEYS).min(MAX_STRIPES));
+    // No vote waits for a node that spares its peers, and in a herd their loads add up.
+    if choices.iter().all(|choice| choice.spared) && choices.iter().any(|it| it.crowding > 0.0) {
+        return choices;
+    }
 
     let expected = |stripes: &usize| {
         let farthest = choices[..*stripes].iter().map(distance).max();
