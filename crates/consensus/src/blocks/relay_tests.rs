@@ -13,6 +13,7 @@ use kestrel_trie::Hash;
 use super::*;
 use crate::{
     blocks::digested,
+    config::Timing,
     guard::{Guard, Guarded},
     mesh::Tap,
 };
@@ -36,7 +37,8 @@ impl Bench {
             Roster::new(Epoch::zero(), set.clone(), Guarded::new(genesis, set, &key, guard));
         let progress = Arc::new(Progress::new(Arc::default()));
         progress.begin(&roster);
-        let routes = Arc::new(Routes::new(watch::channel(Arc::from([])).1, 0));
+        let timing = Timing { block: Duration::from_secs(1) };
+        let routes = Arc::new(Routes::new(watch::channel(Arc::from([])).1, 0, timing));
         let sent = Arc::<Mutex<Vec<_>>>::default();
         let record = sent.clone();
         let outlet = Tap::new(move |message| record.lock().push(message));
