@@ -55,6 +55,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Checking transfers](signatures.md) | Batches under ZIP 215. A failed one is searched in groups of 24 |
 | [Getting transfers to the leaders](mempool-forwarding.md) | The node that accepted a transfer sends it to the next two live leaders, until it is final |
 | [Transfers that never apply](mempool-junk.md) | Review what lingers, and under a flood review before passing on |
+| [One core, in the order of urgency](one-core.md) | A runtime for each urgency, and queries in batches. Shedding them did harm |
 | [The HTTP server](http-api.md) | An accept loop of our own, with budgets in bytes |
 
 ## Testing

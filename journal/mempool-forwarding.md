@@ -43,6 +43,17 @@ swallow calls. Each variant is one changed line of `route/mod.rs` at 0f04719, ru
   is one run each, and the first was already slow before any kill, so it settles nothing. Two stays for that reasoned case.
 - When every third leader takes the transfers and leaves them out, p99 is 2,683 ms (7) and 2,849 ms (300).
 
+**The second leader in line is called a fifth as often**, and brought up to date when it becomes the first. A call is about
+three packets at each end, and on a small machine those cost more than the transfers. In the same model, one run each:
+
+| Calls a second in all; p99 in ms | 7 up | 300 up | 99 of 300 down | The same, through 4 followers |
+|---|---|---|---|---|
+| Both leaders alike | 153; 1,724 | 2,324; 1,894 | 2,076; 1,807 | 99; 1,687 |
+| **The second seldom** | 114; 1,690 | 1,787; 1,863 | 1,470; 1,763 | 74; 1,689 |
+
+The busiest leader of 300 still gets 981 calls in a second when clients use every node. Most calls to the first leader come
+too early or after its cut. Only the leader knows when that is, and it does not say.
+
 ## Real processes
 
 Seven validators with a core each, 3,000 transfers a second, on one shared machine with a load average of 30 to 200.
@@ -58,6 +69,10 @@ One run a row. Round trips are 50 to 150 ms with 1 million accounts and Zipf sen
 A killed leader costs its view's timeout, so 2.5 s is not met while leaders die every 20 s. The worst single waits,
 6 to 9 s, were of transfers whose *own* node was killed before it had forwarded them. The lab's client sends those
 again after five blocks, and the sender's later nonces wait. In the rows where no such node died it sent nothing again.
+
+Later, with blocks built early (`96908ae`, one run each, seven nodes on four cores), p99 was 1,680 ms with all up, 1,740 ms with
+two down, and 2,379 ms with leaders killed. A leader cuts its block twice its building time before it is due, and every transfer
+waits that out. With 1.25 times, the median fell by 30 and 60 ms and p99 went both ways, so it was left.
 
 ## Cost
 

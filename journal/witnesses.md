@@ -84,6 +84,7 @@ Whether that is enough **has not been shown**. In the lab, with a busy loop on t
 nodes' votes late (p99 1.4 s), so they prove only that the shedding starts.
 
 On separate machines it was **not enough** on one core (1% of votes on time, on machines half as fast as before), and with four cores no vote was missed. A refusal costs the tunnel and the HTTP server about what an answer does, and neither yields to votes.
+The shedding has since been removed: [one-core.md](one-core.md).
 
 ## Not done
 
