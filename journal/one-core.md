@@ -27,6 +27,7 @@ twice as long on one core as on the next. Latencies are of the flood's answers f
 | `96908ae`, three runs | 100% each; 840, 546, 538 | none | 78, 190; 77, 169; 78, 214 |
 
 The newer build also has a cheaper store and witnesses asked for by name, so not all of that is this work's.
+The first of its runs, here and with 63% taken, was built a few commits earlier.
 
 | `96908ae` | Votes on time | Refused or lost | p50, p99, ms |
 |---|---|---|---|
@@ -35,13 +36,13 @@ The newer build also has a cheaper store and witnesses asked for by name, so not
 | 63% taken, two runs | 100%; **97.6%** | none; **13%** | 90, 339; 94, 894 |
 
 **The aim of a round trip plus 100 ms is met only with the whole core.** The node needs 290 to 370 ms a second here, so 37%
-of a core is the edge, whatever the order. A query still costs about 60 µs, spread flat over the kernel, hyper and the store.
+of a core is the edge, whatever the order. A query still costs about 70 µs, spread flat over the kernel, hyper and the store.
 It also takes three packets, since its answer comes too late to carry the acknowledgement (reasoned).
 
 ## What failed
 
 - **Answers at nice 4**, so that votes would clearly come first. A vote keeps several threads busy, and the one thread of the
-  API then gets less than the flood needs. With half of the core taken, p99 was 205, 493 and 1,050 ms; at nice 0 it was 175,
+  API then gets less than the flood needs. With half of the core taken, p99 was 205 (of the probes), 493 and 1,050 ms; at nice 0 it was 175,
   and votes were no later (p99 615 ms against 567 to 600). One thread can take only one thread's share, which is protection
   enough. At nice 0 with 63% taken, two runs lost votes, one of them at a load of 550. Hence 1.
 - **Shedding queries after a slow vote** (last in `a173225`). With four in five refused, the API's thread used 108 ms a second,
@@ -64,7 +65,7 @@ these virtual machines.
 | Tried | Found | Kept |
 |---|---|---|
 | Growing the table of files before any thread starts | Each doubling from 256 to 2,048 held up the caller for 25 to 36 ms. A join among 300 validators crosses several | yes |
-| Giving freed memory back after 10 s, not 1 | Page faults fell from 250 to 550 a second to about 10 in most runs: under 1% of the CPU, for at most 8% more memory | yes, one line |
+| Giving freed memory back after 10 s, not 1 | Page faults fell from 250 to 550 a second to about 10 in most runs: under 1% of the CPU, for up to 8% more memory side by side | yes, one line |
 | Thin LTO with one codegen unit | 2 and 3% less CPU, old and new on the same core. The node alone then took 16 CPU-minutes to build | no |
 | Hashing and sorting a block's keys only once | 0.5 ms each time ([signatures.md](signatures.md)), which no run could show | not built |
 | Fewer syncs | About 14 a block, all but two of them the engine's. With its writes they take about 2.5% of the CPU | not built |
