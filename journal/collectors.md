@@ -60,13 +60,15 @@ its age from the fence's questions. They leave it out of the signs while its tur
 draw it last: as a collector for 12.5 s, and as a relay for 150 s, while the fill has its link. None of this applies unless
 a third of the set is older. We chose age over "three prompt votes" because everyone can tell it without a new message,
 and it ends by itself (`newcomers.rs`). Its gain was reasoned from that run's trace, and has not been measured alone.
+With it, `herd` (31 validators on six shared cores, 50,000 accounts, 500 transfers a second, one run) had a largest gap of
+1.08 s during the join and 1.42 s before it, and `herd-halted` a block 1.7 s after the start.
 
 ## Measured
 
 `cost_of_a_block` in `tests/cluster/figures.rs`: validators in one process on six cores, blocks of 3,000 transfers whose
 execution is a sleep of 100 ms. The limit on open files allows about 130. Figures are for each validator and block, and
 packets include TCP's acknowledgements. Other work kept the machine's load between 30 and 300, so **trust the packets and
-bytes, and take the times as rough**. The old design saturated the six cores at 120.
+bytes, and take the times as rough**. The old design (`f27c626`, measured just before the drafter came) saturated the six cores at 120.
 
 | Up, round trip | Design | Packets sent | CPU, ms | Proposal to final, median |
 |---|---|---|---|---|
@@ -90,13 +92,15 @@ Bad collectors, by a patch that drops votes on their way (15 of 22 up, 100 ms ro
 
 `the_chain_goes_on_while_a_third_is_connected_but_neither_votes_nor_relays` hangs if nobody asks for missing pieces.
 `scenarios/faults/collectors.toml` has 22 validators. The other fault scenarios have seven, and we ran those on leaders,
-partitions, loss and wiped disks once more with `direct_up_to` set to 0.
+partitions, loss and wiped disks once more with `direct_up_to` set to 0. All passed in the end. One found a
+[torn status](faults.md). Four missed the limit on duty, three of them twice, while other work had their nodes wait 5 to 9 s
+for cores within a second; nothing else was broken in those runs, and they passed on a quieter machine.
 
 ## What did not help
 
 After a short halt, the leader of the one view that returning validators must sit out still proposes, and that view runs
 to its timeout. A leader can tell from the fence's questions who has just started, so we had it pass
-(see the history of `fence/askers.rs`). Time to the first vote in `first_vote_after_a_short_halt`, mean of 20 restarts, two runs on a very
+(commit `b575381`). Time to the first vote in `first_vote_after_a_short_halt`, mean of 20 restarts, two runs on a very
 busy machine: 2.58 and 3.17 s with it, 2.66 and 2.67 s without. We took it out. Our guess is that most of the wait is for
 the view in which they died, which no leader can help.
 
