@@ -16,8 +16,6 @@ mod meter;
 #[allow(dead_code, unused_imports)]
 #[path = "../../../crates/lab/src/scenario/mod.rs"]
 mod scenario;
-#[path = "../../../crates/node/src/state_link.rs"]
-mod state_link;
 #[path = "../../../crates/lab/src/bench/state/workload.rs"]
 mod workload;
 

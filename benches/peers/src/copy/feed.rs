@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -90,13 +91,16 @@ pub async fn run(network: &Network, options: &Options, mut store: impl Original)
 }
 
 /// Every request is a height. The block at height `h` has the index `h - 1`.
+type Answer = dyn Fn(&[Block], usize) -> Bytes + Send + Sync;
+
+/// Each service waits until the height that it is asked for has come.
 fn offer(
     network: &Network,
     chain: &watch::Sender<Vec<Block>>,
     sample: BTreeMap<[u8; 32], [u8; 6]>,
 ) {
-    let register = |service, answer: Box<dyn Fn(&[Block], usize) -> Bytes + Send + Sync>| {
-        let (chain, answer) = (chain.subscribe(), std::sync::Arc::new(answer));
+    let register = |service, answer: Arc<Answer>| {
+        let chain = chain.subscribe();
         network.register(service, move |_, _, request: Bytes| {
             let (mut chain, answer) = (chain.clone(), answer.clone());
             let height = u64::decode(request).expect("only our joiner calls") as usize;
@@ -106,8 +110,8 @@ fn offer(
             }
         });
     };
-    register(NEWEST, Box::new(|all, _| (all.len() as u64, all[all.len() - 1].1).encode()));
-    register(BLOCKS, Box::new(|all, from| all[from - 1..].to_vec().encode()));
+    register(NEWEST, Arc::new(|all, _| (all.len() as u64, all[all.len() - 1].1).encode()));
+    register(BLOCKS, Arc::new(|all, from| all[from - 1..].to_vec().encode()));
     let expected = move |all: &[Block], height: usize| {
         let mut expected = sample.clone();
         for (index, (changes, _)) in all[..height].iter().enumerate() {
@@ -119,7 +123,7 @@ fn offer(
         }
         Vec::from_iter(expected).encode()
     };
-    register(EXPECTED, Box::new(expected));
+    register(EXPECTED, Arc::new(expected));
 }
 
 /// The joiner's end.
@@ -137,23 +141,23 @@ impl Feed {
 
     /// The newest height and its state, once that is at least `height`.
     pub async fn newest(&self, height: u64) -> Result<(u64, Commitment)> {
-        let reply = self.call(NEWEST, height).await?;
+        let reply = self.ask(NEWEST, height).await?;
         Ok(Decode::decode_cfg(reply, &Default::default())?)
     }
 
     /// The blocks from `height` to the newest, once there is one.
     pub async fn blocks(&self, height: u64) -> Result<Vec<Block>> {
         let block = (((..).into(), Default::default()), Default::default());
-        Ok(Decode::decode_cfg(self.call(BLOCKS, height).await?, &((..).into(), block))?)
+        Ok(Decode::decode_cfg(self.ask(BLOCKS, height).await?, &((..).into(), block))?)
     }
 
     /// Entries of the state at `height`, in key order.
     pub async fn expected(&self, height: u64) -> Result<Vec<Entry>> {
-        let reply = self.call(EXPECTED, height).await?;
+        let reply = self.ask(EXPECTED, height).await?;
         Ok(Decode::decode_cfg(reply, &((..).into(), Default::default()))?)
     }
 
-    async fn call(&self, service: ServiceId, height: u64) -> Result<Bytes> {
+    async fn ask(&self, service: ServiceId, height: u64) -> Result<Bytes> {
         Ok(self.network.call(&self.server, service, Lane::Urgent, height.encode()).await?)
     }
 }

@@ -1,22 +1,24 @@
-//! Kestrel's store and sync, wired as in a follower.
+//! Kestrel's store and sync, with one peer and nothing to vote on.
 
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use kestrel_net::ServiceId;
 use kestrel_store::{Store, Version};
-use kestrel_sync::{Priority, Server, ServerConfig, Syncer};
+use kestrel_sync::{Contact, Lane, Priority, Server, ServerConfig, Syncer, Transport, Unreachable};
 use kestrel_trie::{Fragment, Hash, Key, Lookup};
 use kestrel_work::Urgency;
 use tokio::runtime::Runtime;
 use tokio::task::{block_in_place, spawn_blocking};
 
-use super::feed::{self, Commitment, Entry, Original, leaf};
+use super::feed::{self, Commitment, Entry, Feed, Original, leaf};
 use super::joiner::{self, Replica};
 use crate::Options;
-use crate::state_link::{self, StateLink};
 
+const STATE: ServiceId = ServiceId::new("state");
 const PATIENCE: Duration = Duration::from_secs(30);
 
 pub fn serve(options: &Options, dir: &Path) -> Result<()> {
@@ -25,7 +27,11 @@ pub fn serve(options: &Options, dir: &Path) -> Result<()> {
         // A node keeps three fifths of its machine for voting. QMDB's server keeps nothing back.
         let cores = options.copy.server_cores.len() as f64;
         let budget = ServerConfig { cores, bytes_a_second: 10_000_000_000, ..Default::default() };
-        state_link::serve(&network, Server::new(store.clone(), budget)?);
+        let server = Server::new(store.clone(), budget)?;
+        network.register(STATE, move |caller: kestrel_net::Caller, _, request| {
+            let server = server.clone();
+            async move { server.handle(caller.instance, request).await }
+        });
         feed::run(&network, options, store).await
     })
 }
@@ -34,8 +40,7 @@ pub fn join(options: &Options, dir: &Path) -> Result<()> {
     Runtime::new()?.block_on(joiner::measure(dir, async |feed| {
         let (store, (height, (root, ..))) = (open(options, dir)?, feed.newest(1).await?);
         let head = store.jump(height, Hash(root))?;
-        let link = StateLink::new(feed.network.clone());
-        let syncer = Syncer::spawn(store.clone(), link, kestrel_sync::Config::default())?;
+        let syncer = Syncer::spawn(store.clone(), feed.clone(), kestrel_sync::Config::default())?;
         syncer.release_fill();
         Ok(Partial { store, syncer, head })
     }))
@@ -54,6 +59,30 @@ fn open(options: &Options, dir: &Path) -> Result<Store> {
         }
     });
     Ok(store)
+}
+
+impl Transport for Feed {
+    type Peer = ();
+
+    fn peers(&self) -> Vec<Contact<()>> {
+        let round_trip = self.network.peers().first().and_then(|server| server.rtt);
+        vec![Contact { round_trip, ..Contact::new(()) }]
+    }
+
+    async fn call(
+        &self,
+        (): &(),
+        lane: Lane,
+        request: Bytes,
+        most: usize,
+    ) -> Result<Bytes, Unreachable> {
+        let lane = match lane {
+            Lane::Urgent => kestrel_net::Lane::Urgent,
+            Lane::Bulk => kestrel_net::Lane::Bulk,
+        };
+        let reply = self.network.call(&self.server, STATE.max_reply(most), lane, request);
+        reply.await.map_err(|_| Unreachable)
+    }
 }
 
 fn keys(changes: &[Entry]) -> Vec<Key> {

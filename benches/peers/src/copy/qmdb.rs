@@ -33,10 +33,9 @@ use crate::Options;
 
 const OPERATIONS: ServiceId = ServiceId::new("operations");
 
-// These three are as in its own benchmark of large databases.
+// These two are as in its own benchmark of large databases.
 const ITEMS_PER_BLOB: NonZeroU64 = NZU64!(1_000_000);
 const BUFFER_BYTES: NonZeroUsize = NZUsize!(2 << 20);
-const SERVER_CACHE_MB: usize = 1024;
 
 const LOAD_BATCH: usize = 100_000;
 
@@ -44,32 +43,33 @@ type Value = FixedBytes<6>;
 type Operation = unordered::fixed::Operation<Family, Digest, Value>;
 type Update = unordered::fixed::Update<Digest, Value>;
 type Log = fixed::Journal<Context, Operation>;
-type Prefix = translator::EightCap;
-type Index = index::partitioned::unordered::Index<Prefix, Location<Family>, 1>;
+/// With the two bytes that choose a partition, 48 bits of each key are indexed.
+type Prefix = translator::FourCap;
+type Index = index::partitioned::ordered::Index<Prefix, Location<Family>, 2>;
 type Db = any::db::Db<Family, Context, Log, Index, Sha256, Update, 64, Rayon>;
 
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
 pub struct Tuning {
     /// Operations in each of QMDB's requests.
-    #[arg(long, default_value = "16384")]
+    #[arg(long, default_value = "4096")]
     qmdb_fetch: NonZeroU64,
     /// Its requests on their way.
-    #[arg(long, default_value = "8")]
+    #[arg(long, default_value = "32")]
     qmdb_requests: NonZeroUsize,
     /// Operations that it hashes at once when it rebuilds its tree.
     #[arg(long, default_value = "16384")]
     qmdb_apply: NonZeroU64,
-    /// Its joiner's page cache.
-    #[arg(long, default_value_t = 64)]
+    /// Its page cache. It rebuilds its index far faster if this holds the whole log.
+    #[arg(long, default_value_t = 1024)]
     qmdb_cache_mb: usize,
     /// Entries of the cache with which it rebuilds its index, or 0.
-    #[arg(long, default_value_t = 1 << 18)]
+    #[arg(long, default_value_t = 0)]
     qmdb_init_cache: usize,
 }
 
 pub fn serve(options: &Options, dir: &Path) -> Result<()> {
     runner(dir).start(async |context| {
-        let config = config(&context, &options.copy.qmdb, SERVER_CACHE_MB);
+        let config = config(&context, &options.copy.qmdb);
         let db = Shared::new(any::init(context.child("db"), config, None).await?);
         let (network, served) = (feed::listen()?, db.clone());
         network.register(OPERATIONS, move |_, _, request: Bytes| {
@@ -90,7 +90,7 @@ pub fn join(options: &Options, dir: &Path) -> Result<()> {
             let mut targets = vec![feed.newest(1).await?];
             let (updates, update_rx) = ring::channel(NZUsize!(1));
             let mut syncing = std::pin::pin!(sync::sync::<Db, _>(sync::engine::Config {
-                db_config: config(&context, tuning, tuning.qmdb_cache_mb),
+                db_config: config(&context, tuning),
                 context: context.child("db"),
                 source: Remote(feed.clone()),
                 target: target(targets[0].1),
@@ -129,12 +129,8 @@ fn runner(dir: &Path) -> Runner {
     Runner::new(config.with_storage_directory(dir).with_worker_threads(cores().get()))
 }
 
-fn config(
-    context: &Context,
-    tuning: &Tuning,
-    cache_mb: usize,
-) -> any::FixedConfig<Prefix, Rayon, NonZeroUsize> {
-    let pages = NZUsize!((cache_mb << 20) / BLOB_PAGE_SIZE as usize);
+fn config(context: &Context, tuning: &Tuning) -> any::FixedConfig<Prefix, Rayon, NonZeroUsize> {
+    let pages = NZUsize!((tuning.qmdb_cache_mb << 20) / BLOB_PAGE_SIZE as usize);
     let page_cache = CacheRef::new(page_size(BLOB_PAGE_SIZE), pages);
     any::FixedConfig {
         merkle_config: merkle::full::Config {
