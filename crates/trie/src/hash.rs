@@ -58,9 +58,30 @@ impl Preimage {
     }
 
     /// Neighbours of one length are hashed sixteen at a time, where the processor can.
-    pub fn hash_all(preimages: &[Self]) -> impl Iterator<Item = Hash> + use<> {
-        Sha256::hash_many(preimages, &Sequential).into_iter().map(|digest| Hash(digest.0))
+    pub fn hash_all(preimages: &[Self]) -> Vec<Hash> {
+        if !has_wide_vectors() {
+            return Self::hash_in_turn(preimages);
+        }
+        Sha256::hash_many(preimages, &Sequential).into_iter().map(|digest| Hash(digest.0)).collect()
     }
+
+    /// All are padded first. A block that was written just before it is read holds the processor
+    /// up, and otherwise it starts on each hash before the last has ended.
+    fn hash_in_turn(preimages: &[Self]) -> Vec<Hash> {
+        let mut padded = vec![([[0; 64]; 2], 0); preimages.len()];
+        for (Self { bytes, length }, (blocks, used)) in preimages.iter().zip(&mut padded) {
+            blocks.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
+            *used = pad(blocks, usize::from(*length));
+        }
+        padded.iter().map(|(blocks, used)| compress(&blocks[..*used])).collect()
+    }
+}
+
+fn has_wide_vectors() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("avx512bw");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
 }
 
 impl AsRef<[u8]> for Preimage {
@@ -73,22 +94,33 @@ impl AsRef<[u8]> for Preimage {
 /// Pads by hand, because for inputs this short the streaming hasher's buffering is a large share.
 #[inline(always)]
 fn sha256(domain: u8, first: &[u8; 32], second: &[u8]) -> Hash {
-    const INITIAL: [u32; 8] = [
-        0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,
-        0x5be0cd19,
-    ];
     let length = 33 + second.len();
-    let used = (length + 9).div_ceil(64);
     let mut blocks = [[0; 64]; 2];
     let bytes = blocks.as_flattened_mut();
     bytes[0] = domain;
     bytes[1..33].copy_from_slice(first);
     bytes[33..length].copy_from_slice(second);
+    let used = pad(&mut blocks, length);
+    compress(&blocks[..used])
+}
+
+/// Returns how many of the blocks, which are zero after so many bytes, are used.
+#[inline(always)]
+fn pad(blocks: &mut [[u8; 64]; 2], length: usize) -> usize {
+    let (bytes, used) = (blocks.as_flattened_mut(), (length + 9).div_ceil(64));
     bytes[length] = 0x80;
     bytes[used * 64 - 8..used * 64].copy_from_slice(&(length as u64 * 8).to_be_bytes());
+    used
+}
 
+#[inline(always)]
+fn compress(blocks: &[[u8; 64]]) -> Hash {
+    const INITIAL: [u32; 8] = [
+        0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,
+        0x5be0cd19,
+    ];
     let mut state = INITIAL;
-    compress256(&mut state, &blocks[..used]);
+    compress256(&mut state, blocks);
     let mut hash = [0; 32];
     hash.copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
     Hash(hash)
@@ -103,5 +135,21 @@ impl fmt::Display for Hash {
 impl fmt::Debug for Hash {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}..", hex::encode(&self.0[..6]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Key, Value};
+
+    #[test]
+    fn every_processor_gets_the_same_hashes() {
+        let leaf = |n| Leaf { key: Key([n; 32]), value: Value::new(&vec![9; n.into()]).unwrap() };
+        let leaves: Vec<_> = (0..=32).flat_map(|length| [leaf(length); 9]).collect();
+        let preimages: Vec<_> = leaves.iter().map(Preimage::of_leaf).collect();
+        let expected: Vec<_> = leaves.iter().map(Hash::of_leaf).collect();
+        assert_eq!(Preimage::hash_all(&preimages), expected);
+        assert_eq!(Preimage::hash_in_turn(&preimages), expected);
     }
 }
