@@ -93,7 +93,7 @@ impl Routes {
             Job::Collect(step) => (step as u64, self.timing.probation()),
             Job::Relay => (3, self.timing.filling()),
         };
-        let newcomers = self.newcomers(roster, spared_until);
+        let mut newcomers = self.newcomers(roster, spared_until);
         let (voters, me) = (roster.voters(), roster.me());
         let size = voters.len() as u64;
         let start = (round.view().get() % size * 4 + place) * STRIDE;
@@ -101,6 +101,10 @@ impl Routes {
             .map(|place| roster.turn(place).leader)
             .filter(|&index| Some(index) == me || self.is_connected(&voters[index]))
             .collect();
+        // A third of the relays must be sound, and every faulty validator may be among the old.
+        if matches!(job, Job::Relay) && drawn.len() < newcomers.len() + 2 * roster.set.faults() {
+            newcomers.clear();
+        }
         drawn.sort_by_cached_key(|index| {
             (newcomers.binary_search(index).is_ok(), !self.is_prompt(&voters[*index]))
         });

@@ -1,5 +1,7 @@
 //! One relay of seven validators, against others that lie.
 
+use std::time::Instant;
+
 use commonware_consensus::{marshal::coding::types::CodedBlock, types::Epoch};
 use commonware_cryptography::Signer;
 use commonware_parallel::Sequential;
@@ -38,7 +40,8 @@ impl Bench {
         let progress = Arc::new(Progress::new(Arc::default()));
         progress.begin(&roster);
         let timing = Timing { block: Duration::from_secs(1) };
-        let routes = Arc::new(Routes::new(watch::channel(Arc::from([])).1, 0, timing));
+        let connected = watch::channel(roster.voters().iter().cloned().collect()).1;
+        let routes = Arc::new(Routes::new(connected, 0, timing));
         let sent = Arc::<Mutex<Vec<_>>>::default();
         let record = sent.clone();
         let outlet = Tap::new(move |message| record.lock().push(message));
@@ -100,4 +103,16 @@ fn junk_that_a_relay_passed_on_for_another_view_does_not_silence_it() {
         }
     }
     assert!(bench.review());
+}
+
+#[test]
+fn newcomers_relay_too_unless_half_of_the_rest_are_sure_to_be_sound() {
+    let Bench { relay, roster, .. } = Bench::new();
+    let draws = || (1..=SIZE).map(|view| relay.relays(&roster, round(0, view))).collect::<Vec<_>>();
+    let start = |index: usize| relay.routes.started(roster.voters()[index].clone(), Instant::now());
+    let even = draws();
+    (0..3).for_each(start);
+    assert_ne!(draws(), even);
+    start(3);
+    assert_eq!(draws(), even);
 }
