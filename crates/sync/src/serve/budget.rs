@@ -24,6 +24,8 @@ const REGAINED_A_SECOND: f64 = 0.1;
 /// Requests being served or parked, for each purpose.
 const MAX_OPEN: usize = 512;
 const MAX_OPEN_A_CALLER: usize = 32;
+/// The same once half of the places are taken, or sixteen callers could hold them all.
+const MAX_OPEN_IN_A_CROWD: usize = 2;
 const MAX_CALLERS: usize = 2048;
 /// How long it takes for what a caller has had to fade to a third.
 const MEMORY_SECONDS: f64 = 1.0;
@@ -94,8 +96,10 @@ impl Budget {
             let all: f64 = account.callers.values().map(|caller| caller.had).sum();
             had * (account.callers.len() as f64) < all
         };
+        let most =
+            if account.open < MAX_OPEN / 2 { MAX_OPEN_A_CALLER } else { MAX_OPEN_IN_A_CROWD };
         let crowded = account.open >= MAX_OPEN
-            || open >= MAX_OPEN_A_CALLER
+            || open >= most
             || (account.callers.len() >= MAX_CALLERS && had == 0.0);
         if crowded || owed > burst || (owed > burst / 2 && !within_share()) {
             return Err(owed.saturating_sub(burst / 2).max(Duration::from_millis(20)));
@@ -207,6 +211,15 @@ mod tests {
         (0..4).for_each(|_| budget.back_off(Instant::now()));
         let got = serve(&mut budget, REPLY, &[(Purpose::Fill, 1)]);
         assert!((40_000_000..65_000_000).contains(&got[0]), "{got:?}");
+    }
+
+    #[test]
+    fn a_third_of_300_validators_cannot_hold_every_place() {
+        let (mut budget, now) = (Budget::new(RATE, 1.0), Instant::now());
+        let mut admit =
+            |caller| budget.admit(now, caller, Purpose::Witness, Cost::default()).is_ok();
+        (0..99).for_each(|caller| while admit(caller) {});
+        assert!(admit(99));
     }
 
     #[test]
