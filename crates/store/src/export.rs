@@ -71,7 +71,9 @@ impl Export<'_> {
                     && self.node(page, below, right, right_at)?);
             }
             View::Stub => {
-                return match link_at(&page.links, position).and(below[slot(position)].as_ref()) {
+                return match link_at(&page.links, position)
+                    .and_then(|_| below[slot(position)].as_ref())
+                {
                     Some(Held::Bucket(bytes)) => Ok(self.splicer.push_encoded(bytes).is_some()),
                     Some(Held::Page(page)) => self.page(page, page.fragment.root(), position),
                     None => Ok(false),

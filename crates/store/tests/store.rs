@@ -171,6 +171,11 @@ fn an_export_is_the_subtree_or_nothing() {
     let id = NodeId::root(joiner.jump(1, head.root()).unwrap().root());
     joiner.import(&[head.prove(&[leaf(0, 0).key]).unwrap()]).unwrap();
     assert_eq!(joiner.head().unwrap().export(id, usize::MAX).unwrap(), None);
+    // Holes at every depth, and not only where pages start.
+    for depth in 1..12 {
+        let id = head.subtree(Position::of(&leaf(0, 0).key, depth), ALL).unwrap().unwrap().id();
+        assert_eq!(joiner.head().unwrap().export(id, usize::MAX).unwrap(), None);
+    }
 }
 
 #[test]
