@@ -45,7 +45,7 @@ pub fn verb(step: &Step) -> String {
     let verb = fields.remove("do").unwrap_or_default();
     let telling = |(key, value): &(String, Value)| match value {
         Value::Null => false,
-        Value::Bool(set) => *set != (key == "fill"),
+        Value::Bool(set) => *set != (key == "fill") && key != "required",
         Value::Array(items) => !items.is_empty(),
         _ => key != "timeout_s",
     };

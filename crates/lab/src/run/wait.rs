@@ -50,6 +50,7 @@ pub async fn wait(lab: &Lab, wait: &Wait, nodes: &[Node], planned: Option<Time>)
             return Ok(());
         }
         if planned.is_some_and(|planned| now + POLL.as_secs_f64() >= planned) {
+            ensure!(!wait.required, "the next planned step came first, at height {}", head());
             narrate::say(lab, format_args!("the wait is cut short by the next planned step"));
             return Ok(());
         }

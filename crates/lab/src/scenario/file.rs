@@ -131,6 +131,13 @@ mod tests {
     }
 
     #[test]
+    fn no_planned_power_cut_can_stand_in_for_a_recovery() {
+        let timeline = read(&folder().join("power-loss.toml"), &[], 1.0).unwrap().timeline;
+        let may_be_cut = |step: &Step| matches!(&step.action, Action::Wait(wait) if !wait.required);
+        assert_eq!(timeline.iter().rposition(may_be_cut), Some(1), "only that for pruning");
+    }
+
+    #[test]
     fn a_misspelt_key_is_an_error() {
         assert!(join_with("limits.duty=5").is_err());
         assert!(join_with("timeline.join.filll=false").is_err());

@@ -152,6 +152,8 @@ pub struct Wait {
     pub history: bool,
     /// The run fails if the wait takes this much longer than its seconds and blocks should.
     pub timeout_s: Option<f64>,
+    /// The run also fails if a planned step comes first, which otherwise just ends the wait.
+    pub required: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -169,7 +171,8 @@ impl Step {
         if self.action != (Action::Recover {}) {
             return vec![self];
         }
-        let wait = |until| Action::Wait(Wait { until: Some(until), ..Wait::default() });
+        let wait =
+            |until| Action::Wait(Wait { until: Some(until), required: true, ..Wait::default() });
         let actions = [Action::Probe {}, wait(Milestone::Duty), wait(Milestone::Complete)];
         let who = self.who.unwrap_or(Target::Group(Group::Honest));
         actions.map(|action| Self { name: None, who: Some(who.clone()), action }).into()
