@@ -51,6 +51,13 @@ for an earlier set it also needs all of them cut off from everyone who knows bet
 that are not blank, for the high water and for the exception. We did not build it: it changes the proof of liveness for
 networks that start mostly blank, and should have that proof attacked first.
 
+[A second reading](second-reading.md) did that, on paper, and left it open too. A chain halted by f + 1 wiped validators is not the
+obstacle, for the other 2f are enough. Birth is. The mark above ends when a node is current, which is before it makes or
+needs a claim, so the fence would want a mark of its own that lasts until the first signature. But every new member bears that one.
+Four founders that admit 32 have four such claims and need twelve, and so would wait for all 36 where a quorum does today. Nor
+can the highest of the few be believed instead: one liar would fence everyone for ever. A cure has to tell a new member from
+a wiped one, say by the epoch in which the set admitted it, and put that on the wire.
+
 ## What cannot be closed
 
 A node acts on its disk, its clock and what it hears. If two worlds agree in those, and it must go on in one, it goes on
