@@ -2,8 +2,8 @@
 
 **The target.** A joiner on 4 cores and 1 Gbit/s joins 1.5 billion accounts at 15,000 transfers a second, is on duty within 5 s, and votes on time in 99% of 300 blocks.
 
-**It is missed.** At that rate the joiner answered after 0.4 s and voted after 2.9 s, but only 72% of its votes were on time, and the chain itself carried 11,900 transfers a second.
-At 10,000 a second the chain kept up and duty came after 1.7 s, but 94.7% of 300 votes on time still fails the gate.
+**It is still missed**, by less. In the last two runs the joiner was on duty after 2.8 and 3.6 s, but only 96% and 95% of its votes were on time, and the chain carried 14,300 and 14,500 transfers a second at 0.91 blocks a second.
+At first it was 72%, with no 30 in a row, at 11,900 and 0.70. [The later runs](#the-later-runs) come after the first six.
 A real state of 100 million accounts on disk passes through to `complete`.
 
 ## What is simulated
@@ -76,6 +76,32 @@ full block leaves the joiner no margin. The profile is flat and mostly cache mis
 Run 5 fetched 12.2 MB a second and held 9.4% of the state after 390 s. At 37 bytes an account the whole is 55 GB, so **completing would take about 70 to 75 minutes**. Run 6 fetched 17.3 MB a second and held 10.4% after 314 s, which implies 50 to 53 minutes.
 These are straight lines through the first tenth or so. The link alone would allow 7.5 minutes. The limit seems to be the store's one writer, which blocks keep busy for more than half of the time.
 The joiner's log had reached 22 GB by then, which points to over 200 GB for the whole state.
+
+## The later runs
+
+Since run 6 the next block is built early, nodes are hashed sixteen at a time, a large block is stored on several cores, and [a witness is asked for by name](witness-by-name.md). Again they came together.
+The joiner had four cores and the three full nodes shared eighteen, none of them to themselves. The stores were in memory, which limited runs 9 and 10 to 230 blocks. All were offered 15,000 a second.
+
+| Run | Load | Blocks, transfers a second | First vote; duty | Votes on time | Vote p50, p99 (full nodes) | Fill |
+|---|---|---|---|---|---|---|
+| 7. `8909593`, a trial | 28-237 | 0.96, 8,875 | 2.30; 10.0 s | 98.4% of 62 from duty on | 550, 1059 ms (423, 963) | 1,473 MB |
+| 8. `de6c16d` | 36-130 | 0.97, 10,281 | 1.60; 11.3 s | 286 of 289 from duty on | 512, 1034 ms (393, 802) | 7,079 MB |
+| **9.** `2a22532` | 25-40 | 0.91, 14,287 | 2.83; **2.83 s** | **96.1% of 231** | 672, 1163 ms (417, 843) | 3,041 MB |
+| **10.** The same | 27-41 | 0.91, 14,464 | 2.59; **3.56 s** | **94.8% of 229** | 678, 1228 ms (409, 852) | 3,106 MB |
+
+Runs 7 and 8 look better only because the overloaded proposers made smaller blocks. In run 8 that left 908,000 transfers waiting at the end, which the lab reports as never final. No answer or vote was wrong in any run, and all probes were good.
+Run 7 showed that one cold connection could halve the ranges asked for by name, which `de6c16d` mends.
+
+What is left, by the medians of runs 9 and 10:
+
+- **The joiner's own turn** comes 1.33 s after the block before, where a full node's takes 0.92 to 1.10. It must execute the parent (570 ms) and then fetch its own block's accounts by key (500 ms). It leads one block in four here, so that is most of the
+  missing 0.09 blocks a second. The others then propose up to 20,000 transfers to catch up.
+- **The witness** is whole 440 ms after the block, though the link needs about 130. Each of two or three servers must compute its part of the filler while it executes the same block: in run 8, serving witnesses took a full node nearly as much CPU as reading its own.
+  With 200 servers each would cut a sixteenth, once (reasoned). From witness to root then takes about 90 ms.
+
+Not tried: fetching a joiner's candidates while it still executes the parent, and a set large enough that the joiner seldom leads.
+
+In runs 9 and 10 the fill took 12 MB a second, as it now stops after each slow vote, and held 6.8% after 275 s. **Completing would take 67 to 77 minutes**, by a straight line through the share or the bytes. In run 8, with smaller blocks, it took 22 MB a second, or about 40 minutes.
 
 ## 100 million accounts, all on disk
 

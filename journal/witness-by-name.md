@@ -51,7 +51,8 @@ With the fence, the first vote is in the second view after the start: one to two
 We found no way to shorten the fence that does not trust a leader. Two things beside it were in the way:
 
 - **A new engine skips a leader that it has not heard from**, as soon as it has heard from a quorum. A far leader's first vote can lose that race. The engine then never asks about the proposal, and the review began only with the
-  certificate: in one trace 348 ms after the proposal, where 75 is usual. A review now opens on the leader's own vote (`d8d4963`). No test covers this, since all that changes is when the vote is cast.
+  certificate: in one trace 348 ms after the proposal, where 75 is usual. A review now opens on the leader's own vote (`d8d4963`). No test covers that, since all that changes is when the vote is cast. **It also opened a hole**: a faulty leader could have everyone
+  execute a block on a parent that nobody had notarized. [A second reading](second-reading.md) found it, and `93d2cba` closed it.
 - **The fill** had brought up to 25 MB by then: [fill.md](fill.md#before-duty).
 
 When the first vote still came after 3 s, the machine's load was near 100 or far above, and in the one such start that we traced the chain itself had taken 2 s for a block.
