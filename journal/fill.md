@@ -34,7 +34,7 @@ until the end, so every witness stays whole. Not measured: these orders on real 
 
 ## Before duty
 
-The fill used to take its first 40 MB from the start, for the sake of the top. Since that does nothing for the first vote, it now waits for that vote, or 3 s (`8909593`). **The gain is reasoned**: receiving is not done at a low priority, and costs
+The fill used to take its first 40 MB from the start, for the sake of the top. Since that does nothing for the first vote, it now waits until it is released, or 3 s (`8909593`). **The gain is reasoned**: receiving is not done at a low priority, and costs
 a small machine 5 ms a MB just when it shakes hands with 300 peers. The price is about a second of the time to complete. We ran 28 starts with half of the joiner's core taken, with and without, but the machine's load was 90 to 400, and they show nothing.
 
 ## Yielding the link
