@@ -106,7 +106,7 @@ impl Validator {
             Ok((transfers, store.stage(&state, update).map_err(Failure::missing)?))
         })
         .await?;
-        self.state.block_size.lock().executed(tried, began.elapsed());
+        self.state.block_size.lock().executed(tried, began, began.elapsed());
         debug!(most, tried, chosen = transfers.len(), took = ?began.elapsed(), "built a block");
 
         let (context, timestamp, changes) = (slot.context, slot.timestamp, self.mempool.changes());

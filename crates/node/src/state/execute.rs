@@ -164,7 +164,7 @@ impl State {
                 Err(error @ ExecuteError::Missing(_)) => return Err(Failure::missing(error)),
                 Err(error) => return Err(Failure::Invalid(error.to_string())),
             };
-            self.block_size.lock().executed(block.transfers().len(), began.elapsed());
+            self.block_size.lock().executed(block.transfers().len(), began.into(), began.elapsed());
             let (height, transfers) = (block.height(), block.transfers().len());
             tracing::debug!(height, transfers, ?loaded, took = ?began.elapsed(), "executed a block");
             let (computed, named) = (update.after().hash(), block.header().state_root);
