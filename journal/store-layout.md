@@ -58,7 +58,7 @@ which flatters it.
 The log wins every row, serving only barely. "Cold" empties the guest's cache, and the host may still have had the
 blocks. The witness is 2.388 MB, and verifying it and computing the new root takes 21 to 22 ms.
 
-**The aim of 120 ms a block is missed**, at a median of 143. The aim of 250 ms at p99 is met.
+**The aim of 120 ms a block is missed**, at a median of 143. The aim of 250 ms at p99 is met. [What came of that](store-cpu.md) changed the walks and added deltas.
 
 ## Where the time goes, and wrong guesses
 
