@@ -75,6 +75,15 @@ Polling only while a query waits was considered. It does nothing for followers, 
 A starting node waited a fixed second before its first poll, in case a recent block made it needless. Now the first head that it is shown decides: an old one starts the
 poll at once, and a recent one puts it off. That takes up to a second off a halted chain's restart (reasoned).
 
+## On one machine
+
+Real processes over emulated links, not pinned, on a busy machine. One run each, and all passed.
+
+| | Slowest on duty | Votes on time | Complete | Busiest server |
+|---|---|---|---|---|
+| `herd.toml`: 10 blank of 31, 500,000 accounts, 1,000 transfers a second | 1.84 s | all | 4.8 s | 1.39 |
+| `herd-halted.toml` with 12 wiped of 36, which is a large set; 300,000 accounts, 300 a second | 1.40 s, and a block after 1.33 s | all | 4.8 s | 1.36 |
+
 ## What was there already
 
 Seeds are dropped once they can be replaced ([state-sockets.md](state-sockets.md)). Equal requests share one reply, and since witnesses are asked for by name all joiners' are equal.

@@ -64,7 +64,7 @@ At full size one copy takes the validators 10 to 20 s, depending on what witness
 
 All on one busy machine, over emulated links of 1 to 150 ms.
 
-`scenarios/followers.toml`, 100 followers of 4 validators, had never passed. It now did, in one run: the slowest was on duty in 2.2 s and complete in 6.7 s, and the chain made 0.997 blocks a second meanwhile.
+`scenarios/followers.toml`, 100 followers of 4 validators, had never passed. It now did, in both of two runs: the slowest was on duty in 2.2 and 1.2 s and complete in 6.7 and 3.5 s, and the chain made 0.997 and 1.000 blocks a second meanwhile. Its p99 finality rose by 68 and 45%, on the machine that also ran the hundred.
 A follower no longer starts the consensus runtime. We did not separate how much that is worth from other changes of the same day.
 
 At that size nothing is short. So we built a node with 2 slots and 1.2 MB a second for the crowd, and ran 36 followers of 6 validators on four cores, with 600,000 accounts (22 MB) and 200 transfers a second. One run:
@@ -76,7 +76,11 @@ At that size nothing is short. So we built a node with 2 slots and 1.2 MB a seco
 | A block applied on a follower after its first sight as final | mostly 0.3 to 0.7 s at the median, and at worst 1.6 s in the blocks that we looked at |
 | A validator sent, from 20 s to 40 s | 184 KB a second to followers, of 200 allowed |
 
+It ran under the limits of `followers-1000.toml` and missed one: p99 finality rose by 12%, with all 42 processes on those four cores. It was too short for a figure of upload.
+
 Two runs with 116 processes overloaded the machine and stalled, so they show nothing. In the first 15 s of the second, with 80 followers on 4 slots, blocks were applied after 1.1 s at the median and 2.0 s at worst.
+
+680 followers have not been run.
 
 ## What cannot be met
 
