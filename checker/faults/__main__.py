@@ -19,6 +19,8 @@ ROOT = Path(__file__).resolve().parents[2]
 SCENARIOS = ROOT / "scenarios/faults"
 CORES_A_RUN = 3
 SHORT = ["--untimed", "--rate=200", "--time-scale=0.5", "--set=watch.audit=1000"]
+#: The set and the load of `collectors.toml`.
+LARGE = ["network.validators=22", "load.rate=500", "watch.probes=10", "watch.background_probes=4"]
 
 
 def parse() -> argparse.Namespace:
@@ -26,6 +28,7 @@ def parse() -> argparse.Namespace:
     add, cores = parser.add_argument, len(os.sched_getaffinity(0))
     add("names", nargs="*", default=["*"], help="such as `skew` or 'liars-*' [default: all]")
     add("--short", action="store_true", help="a light load, and no limit on any time")
+    add("--large", action="store_true", help="22 validators, so collectors and relays")
     add("--seed", default=secrets.token_hex(4), help="of the load, the targets and `random-N`")
     add("--random", type=int, default=1, metavar="N", help="scenarios to draw [default: 1]")
     add("--jobs", type=int, default=max(1, cores // CORES_A_RUN), help="runs at once")
@@ -56,6 +59,7 @@ def run(name: str, arguments: list, options: argparse.Namespace) -> tuple[bool, 
     shutil.rmtree(out, ignore_errors=True)
     out.mkdir()
     lab = [options.lab, "run", *arguments, "--out", out, f"--seed={options.seed}/{name}"]
+    lab += [f"--set={setting}" for setting in LARGE] * options.large
     lab += SHORT * options.short + ["--scratch", options.scratch] * bool(options.scratch)
     with open(out / "lab.log", "w") as log:
         ran = subprocess.run(lab, stdout=log, stderr=log).returncode == 0

@@ -4,6 +4,7 @@ import pytest
 from story import ABSENT, JOINER, STREAK, Story
 
 from kestrel_checker.ledger import Header, body_digest
+from kestrel_checker.promises import recovery
 
 REFUSAL = {"error": {"code": "not_yet_available", "retryable": True}}
 WRONG_ROOT = b"\x66" * 32
@@ -183,6 +184,20 @@ def test_a_restart_that_loses_state(story, harm, broken):
     assert story.broken() == broken
 
 
+def test_a_wipe_excuses_one_loss_also_if_the_old_process_answered_after_it(story):
+    story.kill(JOINER)
+    story.step("wipe", [JOINER])
+    story.status(JOINER)
+    story.start([JOINER])
+    story.status(JOINER, fill=0.5)
+    story.block()
+    assert not story.broken()
+    restart(story, JOINER)
+    story.status(JOINER, fill=0.5)
+    story.block()
+    assert story.broken() == {"keeps-state"}
+
+
 def test_a_good_disk_may_not_lose_state_to_blocks_that_it_once_executed(story):
     old = story.head
     story.blocks(3)
@@ -268,4 +283,11 @@ def test_a_slow_return_to_duty(story, missed, broken):
     restart(story, JOINER)
     story.blocks(missed, voters=[0, 1, 2])
     story.blocks(STREAK + 3)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("small_set", "broken"), [(4, set()), (3, {"settles"})])
+def test_a_leader_that_has_just_started_in_a_large_set(story, monkeypatch, small_set, broken):
+    monkeypatch.setattr(recovery, "SMALL_SET", small_set)
+    story.blocks(4)
     assert story.broken() == broken

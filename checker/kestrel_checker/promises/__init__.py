@@ -17,4 +17,8 @@ JUDGES = [
     state.complete_is_true,
     recovery.nothing_stops,
 ]
-TIMED_JUDGES = [answers.answers_are_fresh, recovery.nodes_return_to_duty]
+TIMED_JUDGES = [
+    answers.answers_are_fresh,
+    recovery.nodes_return_to_duty,
+    recovery.newcomers_do_not_lead,
+]

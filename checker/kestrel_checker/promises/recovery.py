@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from itertools import accumulate
 
-from ..evidence import Evidence, who
+from ..evidence import SLACK_S, Evidence, who
 from ..timeline import Period
 from ..verdict import Verdict
 
@@ -15,6 +15,8 @@ HALT_S = 3.0
 ON_TIME_S = 1.0
 MAX_LAG = 3
 GOOD_SHARE = 0.99
+#: In a larger set a validator does not lead for this long after its start (docs/consensus.md).
+SMALL_SET, NEWCOMER_S = 20, 8.0
 
 
 def nothing_stops(evidence: Evidence, verdict: Verdict) -> None:
@@ -61,6 +63,23 @@ def nodes_return_to_duty(evidence: Evidence, verdict: Verdict) -> None:
             duty_s = round(took, 2) if shown or took > limit else None
             facts = {"node": node, "t": period.start, "after": period.cause, "limit_s": limit}
             verdict.recoveries.append({**facts, "duty_s": duty_s})
+
+
+def newcomers_do_not_lead(evidence: Evidence, verdict: Verdict) -> None:
+    """Judged only while no fault keeps a newcomer from learning how old the others are."""
+    for header in evidence.chain.headers[1:]:
+        signers = evidence.chain.set_of(header.epoch)
+        sight = evidence.first_sight.get(header.digest.hex())
+        if len(signers.members) <= SMALL_SET or sight is None:
+            continue
+        now, nodes = sight["t"], evidence.timeline.at(sight["t"]).nodes
+        ages = {evidence.vote_key(n, now): now - c.started for n, c in enumerate(nodes) if c.active}
+        older = sum(ages.get(each.vote_key, 0) > NEWCOMER_S + SLACK_S for each in signers.members)
+        age = ages.get(signers.leader(header.epoch, header.view).vote_key, NEWCOMER_S)
+        if age < NEWCOMER_S - SLACK_S and 3 * older > len(signers.members):
+            periods = evidence.timeline.between(now - age, now)
+            if not any(node.troubled for period in periods for node in period.nodes):
+                verdict.breaks("settles", f"block {header.height} has a leader {age:.1f} s old")
 
 
 def _starvation(evidence: Evidence, until: float) -> str:

@@ -26,8 +26,11 @@ def verified_state_is_kept(evidence: Evidence, verdict: Verdict) -> None:
             continue
         before, condition = earlier["status"], evidence.timeline.of(line)
         restarted = earlier["t"] < condition.started
+        # A process that is killed from outside may answer just after the time planned for its wipe.
+        wiped = evidence.timeline.of(earlier).started < condition.harmed < condition.started
+        harmed = wiped or condition.harmed > earlier["t"]
         # Damage may come to light at any time, and a jump shows as a height with no event.
-        harmed = condition.harmed > earlier["t"] or line["node"] in _ever_flipped(evidence, line)
+        harmed = harmed or line["node"] in _ever_flipped(evidence, line)
         heights = range(before["height"] + 1, now["height"] + 1)
         if harmed or not executed[line["node"], condition.harmed].issuperset(heights):
             continue
