@@ -62,6 +62,9 @@ chain in its turn, since a leader that sees no quorum passes. It takes peers tha
 - The lab sent a change of the set to a node that it had just killed.
 - `flipped-state` passed although the bug above was in its record: the audit excuses a node that does not claim to be
   complete at that moment. Taking `complete` back before the closing audit is now a broken promise.
+- `keeps-state` blamed seven of 100 wiped validators on separate machines. Their old processes had answered once more,
+  some milliseconds after the time planned for the wipe. A wipe now counts against the process that began before it. A second
+  loss is still caught (`test_a_wipe_excuses_one_loss_...`).
 
 ## A busy machine
 
