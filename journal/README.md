@@ -10,6 +10,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 |---|---|
 | [The trie's shape](trie-shape.md) | Binary, with no path compression and no deletes, and one type for all partial state |
 | [The store's layout](store-layout.md) | Pages under position, hash and stamp in a log of our own, which beat an LSM tree |
+| [Beside QMDB and nomt](peers.md) | A full copy takes 34 s against 51 on a capped link, but costs its server more |
 | [A cheap block](store-cpu.md) | Hash in waves, fetch pages in strides, splice buckets as bytes, and write inner pages as deltas |
 | [Making the first accounts](first-accounts.md) | Keys only for those that spend, and sorting by dealing into 256 files |
 
