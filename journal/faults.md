@@ -45,6 +45,15 @@ faults was also put into a copy of the node, and run in the short form.
 | A vote does not wait for the sync | `slow-disk` | `synced-first` | **missed** |
 | No fence after a start | `wiped-leader` | `no-double-vote` | **missed** by `wiped-disk` |
 
+Four more were planted after collectors and the rule on blank disks had come. All were caught at once.
+
+| Planted | Scenario | Caught as |
+|---|---|---|
+| A validator takes the proposal's root when its own differs | `wrong-roots` | `own-root` |
+| `complete` from the start | `window-5` | `true-complete` |
+| Blank attesters count as others do | `founders-alone` | `catch-up`, `no-double-vote`, `saved`: the three made a chain of their own, and exited with 3 when they met the real one |
+| Nobody is spared as a newcomer | `collectors`, timed | `settles` |
+
 The node that did not wait for its sync cast only two blocks' votes before something else blocked on the stuck disk,
 and those were inside the margin that we allowed for the lab's own delay. A block's timestamp says when it can first
 have been sent, which needs no such margin.
