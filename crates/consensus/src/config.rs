@@ -71,9 +71,10 @@ impl Timing {
         self.certification() + self.leader()
     }
 
-    /// A validator of a large set lets its turns go for this long after its start.
+    /// A validator of a large set lets its turns go for this long after its start. Its blocks would
+    /// come late and spread slowly, while other newcomers have the least time to spare.
     pub fn settling(self) -> Duration {
-        self.block * 8
+        self.block * 60
     }
 
     /// Until this age it leads only if it has said that it will.
