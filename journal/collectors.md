@@ -63,6 +63,12 @@ and it ends by itself (`newcomers.rs`). Its gain was reasoned from that run's tr
 With it, `herd` (31 validators on six shared cores, 50,000 accounts, 500 transfers a second, one run) had a largest gap of
 1.08 s during the join and 1.42 s before it, and `herd-halted` a block 1.7 s after the start.
 
+**Eight seconds were too few.** Among 300 on separate machines, two runs of three had a joiner or two with one vote 1.01 to 1.14 s late,
+which began its count of 30 again: duty after 17 and 28 s, where the other 97 took under 5. In one trace, four of the five blocks with a late vote
+had a joiner for their leader, and joiners led 42 of 118. Their blocks came 100 ms later, and their slowest voter was 70 ms slower. An absent leader costs almost nothing,
+so a newcomer now rests for a minute (and is no collector for 64.5 s). The one run since had its slowest on duty in 4.5 s. A better cure may be to open a review from
+relayed pieces, for the late voters first saw the proposal with its certificate. That is not built.
+
 ## Measured
 
 `cost_of_a_block` in `tests/cluster/figures.rs`: validators in one process on six cores, blocks of 3,000 transfers whose

@@ -16,7 +16,7 @@ ON_TIME_S = 1.0
 MAX_LAG = 3
 GOOD_SHARE = 0.99
 #: In a larger set a validator does not lead for this long after its start (docs/consensus.md).
-SMALL_SET, NEWCOMER_S = 20, 8.0
+SMALL_SET, NEWCOMER_S = 20, 60.0
 
 
 def nothing_stops(evidence: Evidence, verdict: Verdict) -> None:
