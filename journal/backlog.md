@@ -37,6 +37,12 @@ to use 5,000. So a block cost more the further the chain was behind, which is co
   10,000, and two slow validators voted on one after 1.02 and 1.12 s. A proposer now scales the last blocks by how long they
   took to be notarized, aiming at half a second. A load that lasts may go above that by 30% of the recent mean, so slow or
   faulty validators cannot hold blocks below the load.
+- **Blocks stop growing once that only spaces them out.** Among 300 validators, after a halt of 13 s, blocks grew to 6,600 and came 1.3
+  to 1.9 s apart: 0.78 a second and 3,720 transfers, with late votes for as long as we watched. Blocks of 4,000 had carried as much. The 30%
+  now shrinks with the cube of the mean gap (`e712067`). The same fault then gave **0.98 blocks and 3,740 transfers a second**, and 20
+  late votes for 158.
+- **Sizing by the quorum had a cost that we had not foreseen.** With 99 of 300 absent even an empty block takes 300 ms to notarize, so
+  bursts were held to 2,000, and a new chain fell behind its load for a minute, with p99 finality at 12 s. The voters can now hold a burst no lower than 4,000.
 
 Building early is kept. It replaced a prefetch ahead of a joiner's turn, and it takes the slowest voter out of the leader's
 path. At 3,000 a second with every vote needed it showed no cost (1.003 against 1.012 blocks a second, the same CPU), and we have
@@ -44,5 +50,5 @@ no run that shows its gain apart from the rest.
 
 ## What is not solved
 
-A load above what the slowest needed validator can do still makes blocks late, and not merely full: the last row is at 0.78 a second.
-Throughput is the same either way, and a limit that the voters set could be abused by a third of them.
+A load above what the slowest needed validator can do still makes blocks late, and not merely full: the table's last row is at 0.78 a
+second, and was not run again after the later changes.

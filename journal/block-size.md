@@ -3,7 +3,7 @@
 **Problem.** A block may hold 20,000 transfers, and the load is 3,000 a second, so nobody planned for the size of
 blocks. Then three chains on separate one-core machines stalled, one of them for good. We fixed it four times, and two of
 the fixes made it worse. All figures are single runs of 16 validators with 20 million accounts; see
-[benchmarks.md](../docs/benchmarks.md) for the machines, whose speed varied by a factor of two between runs.
+[the earlier benchmarks](../docs/benchmarks-earlier.md) for the machines, whose speed varied by a factor of two between runs.
 
 | Design | What happened |
 |---|---|
