@@ -289,5 +289,7 @@ def test_a_slow_return_to_duty(story, missed, broken):
 @pytest.mark.parametrize(("small_set", "broken"), [(4, set()), (3, {"settles"})])
 def test_a_leader_that_has_just_started_in_a_large_set(story, monkeypatch, small_set, broken):
     monkeypatch.setattr(recovery, "SMALL_SET", small_set)
+    # The story is too short for anyone to be a minute old.
+    monkeypatch.setattr(recovery, "NEWCOMER_S", 8.0)
     story.blocks(4)
     assert story.broken() == broken
