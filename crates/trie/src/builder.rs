@@ -1,8 +1,8 @@
 //! Assembling a fragment, children first.
 
-use crate::fragment::Slot;
 use crate::leaf::split;
-use crate::{Fragment, Hash, Key, Leaf, Node, Position, View};
+use crate::node::Slot;
+use crate::{Fragment, Hash, Key, Leaf, Node, NodeId, Position, View};
 
 /// A stack of subtrees, from which [`Builder::join`] makes branches until one is left.
 ///
@@ -138,5 +138,22 @@ impl Builder {
         let last = self.slots.len() - 1;
         let right = &self.slots[last];
         (&self.slots[last - right.nodes as usize], right)
+    }
+}
+
+impl Fragment {
+    /// The fragment that knows a hash and nothing else.
+    pub fn stub(id: NodeId) -> Self {
+        let mut builder = Builder::new(id.position);
+        builder.push_hash(id.hash);
+        builder.finish()
+    }
+
+    /// Its top `levels` of branches, with stubs for the branches below.
+    #[must_use]
+    pub fn top(&self, levels: usize) -> Self {
+        let mut builder = Builder::new(self.position);
+        builder.push_top(self.root(), levels);
+        builder.finish()
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! First comes the shape: a two-bit tag for each node in pre-order, four to a byte from the high
 //! bits down, padded with zeros. Then, in the same order, each stub's hash and each leaf, less
-//! the whole bytes of its key that its position gives. Branch
-//! hashes are never sent, so nothing can be believed without being recomputed.
+//! the whole bytes of its key that its position gives. Branch hashes are never sent, so nothing can
+//! be believed without being recomputed.
 //!
 //! The encoding delimits itself and has no slack: a fragment has exactly one.
 
@@ -56,7 +56,9 @@ impl Fragment {
 impl Node<'_> {
     /// Appends the bytes of the fragment that hangs from this node, which is at `depth`.
     pub fn encode_into(&self, depth: usize, out: &mut Vec<u8>) {
-        // From the last node back, which knows each depth without recursion and guesses little.
+        // Reverse post-order meets each parent before its children, so a stack of levels stands in
+        // for recursion. The body is written from its end back, and moved to the front at last.
+        // Arithmetic replaces most tests of a node's kind, which the processor cannot predict.
         let (start, tag_bytes) = (out.len(), self.node_count().div_ceil(4));
         let most = 32 + 32 * self.stub_count() + (33 + Value::MAX_LEN) * self.leaves.len();
         out.resize(start + tag_bytes + most, 0);
@@ -70,10 +72,11 @@ impl Node<'_> {
 
             let fringe = (slot.stubs as u8).wrapping_mul(STUB) | slot.leaves as u8;
             let tag = select_unpredictable(is_branch, BRANCH, fringe);
+            // In pre-order a node comes after its ancestors and all that lies to its left.
             let before = index + 1 - slot.nodes as usize + usize::from(level);
             tags[before / 4] |= tag << shift(before);
 
-            // What is written too far to the left is written over by the next.
+            // Every hash is written, but `end` moves only for a stub. The next node covers the rest.
             body[end - 32..end].copy_from_slice(&slot.hash.0);
             end -= 32 * usize::from(tag == STUB);
             if tag == LEAF
@@ -92,6 +95,7 @@ impl Node<'_> {
     }
 }
 
+/// How far up its byte the tag of the node with this index in pre-order sits.
 #[inline]
 pub(crate) fn shift(index: usize) -> usize {
     6 - 2 * (index % 4)

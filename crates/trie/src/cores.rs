@@ -1,4 +1,4 @@
-//! Sharing the work on a large block between cores. A small one never leaves its thread.
+//! Sharing the work on many keys between cores. A small batch never leaves its thread.
 
 use std::thread;
 

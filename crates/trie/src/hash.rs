@@ -65,8 +65,8 @@ impl Preimage {
         Sha256::hash_many(preimages, &Sequential).into_iter().map(|digest| Hash(digest.0)).collect()
     }
 
-    /// All are padded first. A block that was written just before it is read holds the processor
-    /// up, and otherwise it starts on each hash before the last has ended.
+    /// Pads all before hashing any. Reading a block right after writing it stalls the processor,
+    /// which can otherwise start each hash before the last has ended.
     fn hash_in_turn(preimages: &[Self]) -> Vec<Hash> {
         let mut padded = vec![([[0; 64]; 2], 0); preimages.len()];
         for (Self { bytes, length }, (blocks, used)) in preimages.iter().zip(&mut padded) {

@@ -1,4 +1,4 @@
-//! What the trie holds.
+//! What the trie holds: keys, whose bits are their paths, and short values.
 
 use std::borrow::Cow;
 use std::cmp::Ordering;
@@ -6,7 +6,14 @@ use std::fmt;
 
 use sha2::{Digest, Sha256};
 
-use crate::Side;
+/// One of a branch's two children.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Side {
+    /// Bit 0.
+    Left,
+    /// Bit 1.
+    Right,
+}
 
 /// A leaf's path: its bits, most significant first, choose left (0) or right (1).
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

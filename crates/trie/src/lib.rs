@@ -25,6 +25,11 @@
 //! assert_eq!(witness.update(&change)?.after().hash(), full.update(&change)?.after().hash());
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
+//!
+//! Most callers need no more than that. The rest is for a store: [`Node`] walks a fragment,
+//! [`Builder`] assembles one, [`Verifier`] checks many at once, [`Splicer`] edits encodings without
+//! hashing, and [`stream::build`] makes a trie too large for memory. `kestrel-store` keeps versions
+//! of this trie on disk, and `kestrel-sync` fetches it from peers.
 
 mod builder;
 mod codec;
@@ -34,6 +39,7 @@ mod fragment;
 mod hash;
 mod leaf;
 mod merge;
+mod node;
 mod position;
 mod read;
 mod splice;
@@ -45,11 +51,12 @@ mod waves;
 pub use builder::Builder;
 pub use codec::{MAX_NODES, VerifyError};
 pub use cores::{side_by_side, threads_for};
-pub use fragment::{Fragment, Node, OutsidePosition, View};
+pub use fragment::Fragment;
 pub use hash::Hash;
-pub use leaf::{Key, Leaf, Value};
-pub use position::{NodeId, Position, Side};
+pub use leaf::{Key, Leaf, Side, Value};
+pub use node::{Node, View};
+pub use position::{NodeId, Position};
 pub use read::{Hole, Holes, Lookup};
 pub use splice::Splicer;
-pub use update::Update;
+pub use update::{OutsidePosition, Update};
 pub use verify::{Forest, Verifier};

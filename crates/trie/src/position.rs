@@ -3,16 +3,7 @@
 use std::fmt;
 
 use crate::leaf::split;
-use crate::{Hash, Key};
-
-/// One of a branch's two children.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Side {
-    /// Bit 0.
-    Left,
-    /// Bit 1.
-    Right,
-}
+use crate::{Hash, Key, Side};
 
 /// The path from the root to a node: a prefix of every key below it.
 ///

@@ -79,14 +79,6 @@ impl Fragment {
         builder.push_paths(self.node(position)?, position.depth(), position.select(&keys));
         Some(builder.finish())
     }
-
-    /// The least proof of `keys` for a receiver that holds [`self.top(levels)`](Fragment::top): one
-    /// piece for each of its holes, in order.
-    pub fn prove_below(&self, levels: usize, keys: &[Key]) -> Vec<Self> {
-        let Some(proof) = self.prove(self.position, keys) else { return Vec::new() };
-        let holes = proof.top(levels).holes(keys);
-        holes.iter().filter_map(|hole| proof.subtree(hole.id.position)).collect()
-    }
 }
 
 impl Node<'_> {

@@ -1,10 +1,10 @@
-//! Changing many leaves at once, from the touched paths alone.
+//! Computing new nodes: a subtree from its leaves, or many changes from the touched paths alone.
 
 use std::thread;
 
 use crate::leaf::{in_key_order, split};
 use crate::waves::{Wave, Waves};
-use crate::{Fragment, Holes, Leaf, Node, NodeId, Position, Side, View, threads_for};
+use crate::{Fragment, Holes, Leaf, Node, Position, View, threads_for};
 
 /// A fragment, and what some changes made of it.
 ///
@@ -16,11 +16,28 @@ pub struct Update {
     after: Fragment,
 }
 
+/// A leaf was given for a subtree that its key does not pass through.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a leaf's key is not below {0}")]
+pub struct OutsidePosition(pub Position);
+
 impl Fragment {
+    /// The whole subtree at `position` that holds just these leaves. Of equal keys the last wins.
+    pub fn from_leaves(position: Position, leaves: &[Leaf]) -> Result<Self, OutsidePosition> {
+        let leaves = in_key_order(leaves);
+        if position.select(&leaves).len() != leaves.len() {
+            return Err(OutsidePosition(position));
+        }
+        // Random keys make 2.9 nodes a leaf, empty ones included.
+        let mut waves = Waves::new(position, 3 * leaves.len() + 1, leaves.len());
+        waves.push_leaves(&leaves, position.depth());
+        Ok(waves.finish().finish())
+    }
+
     /// Sets each of `changes`, adding the keys that are absent. Of equal keys the last wins.
     ///
-    /// If stubs hide any of the keys, nothing is changed and all those stubs are returned. Many thousands
-    /// of changes are hashed on several cores.
+    /// If stubs hide any of the keys, nothing is changed and all those stubs are returned. Many
+    /// thousands of changes are hashed on several cores.
     ///
     /// # Panics
     /// If a key is outside the fragment's position.
@@ -112,31 +129,4 @@ impl Update {
     pub fn into_parts(self) -> (Fragment, Fragment) {
         (self.before, self.after)
     }
-
-    /// The nodes that it made, in order. A leaf that was pushed down counts, at its new position.
-    pub fn created(&self) -> Vec<NodeId> {
-        only_in(&self.after, &self.before)
-    }
-
-    /// The nodes that no longer stand where they stood, in order.
-    pub fn replaced(&self) -> Vec<NodeId> {
-        only_in(&self.before, &self.after)
-    }
-}
-
-fn only_in(one: &Fragment, other: &Fragment) -> Vec<NodeId> {
-    fn walk(node: Node<'_>, other: Option<Node<'_>>, position: Position, ids: &mut Vec<NodeId>) {
-        if matches!(node.view(), View::Empty) || other.is_some_and(|o| o.hash() == node.hash()) {
-            return;
-        }
-        ids.push(NodeId { position, hash: node.hash() });
-        for side in [Side::Left, Side::Right] {
-            if let Some(child) = node.child(side) {
-                walk(child, other.and_then(|other| other.child(side)), position.child(side), ids);
-            }
-        }
-    }
-    let mut ids = Vec::new();
-    walk(one.root(), Some(other.root()), one.position, &mut ids);
-    ids
 }

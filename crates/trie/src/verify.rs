@@ -57,7 +57,7 @@ impl Verifier {
         Self { waves: Waves::new(Position::ROOT, bytes / 12, bytes / 36), trees: Vec::new() }
     }
 
-    /// Like [`Fragment::verify_next`], but for the comparison of hashes, which the forest makes.
+    /// Like [`Fragment::verify_next`], except that the hash is compared later, by the [`Forest`].
     /// Returns the fragment's number there. After an error it is as if nothing had been read.
     pub fn read(
         &mut self,

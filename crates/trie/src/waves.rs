@@ -4,9 +4,9 @@
 //! branch is in the wave after its later child's, so no node of a wave needs another of it.
 //! Nodes leave this module only once all are hashed.
 
-use crate::fragment::Slot;
 use crate::hash::Preimage;
 use crate::leaf::split;
+use crate::node::Slot;
 use crate::{Builder, Hash, Leaf, Node, Position};
 
 /// Branches that may wait, which keeps them in the processor's cache until they are hashed.
@@ -20,6 +20,7 @@ const LEAST_WAVE: usize = 7;
 #[derive(Clone, Copy)]
 pub(crate) struct Wave(u32);
 
+/// A [`Builder`] whose new leaves and branches carry a placeholder until they are hashed.
 pub(crate) struct Waves {
     builder: Builder,
     /// The slot and the leaf of each that waits.
@@ -111,6 +112,7 @@ impl Waves {
         self.builder
     }
 
+    /// Hashes all that waits: the leaves, grouped by length, and then the branches wave by wave.
     fn hash(&mut self) {
         let Builder { slots, leaves, .. } = &mut self.builder;
         let mut preimages = Vec::with_capacity(STRIDE);

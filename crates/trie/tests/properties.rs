@@ -162,7 +162,8 @@ proptest! {
             let on_a_path = keys.iter().any(|key| id.position.covers(key));
             prop_assert_eq!(proof.node(id.position).unwrap().is_stub(), !on_a_path);
         }
-        let pieces = full.prove_below(held, &keys);
+        let holes = full.top(held).holes(&keys);
+        let pieces: Vec<_> = holes.iter().map(|hole| full.prove(hole.id.position, &hole.keys).unwrap()).collect();
         prop_assert!(pieces.iter().all(|piece| piece.position().depth() == held));
         prop_assert_eq!(full.top(held).merge(&pieces).prove(Position::ROOT, &keys).unwrap(), proof);
     }
@@ -183,16 +184,6 @@ proptest! {
         let merged = touched.merge(&[&old]);
         prop_assert_eq!(&over_the_wire(&merged), &merged);
         prop_assert!(merged.stubs().iter().all(|stub| !node_ids(&old).contains(stub)));
-    }
-
-    #[test]
-    fn an_update_names_its_new_and_replaced_nodes(all in leaves(150), changes in leaves(20)) {
-        let (old, _) = both(&all);
-        let new = old.clone().update(&changes).unwrap().into_parts().1;
-        let update = old.prove(Position::ROOT, &keys_of(&changes)).unwrap().update(&changes).unwrap();
-        let (old, new) = (node_ids(&old), node_ids(&new));
-        prop_assert_eq!(update.created(), new.difference(&old).copied().collect::<Vec<_>>());
-        prop_assert_eq!(update.replaced(), old.difference(&new).copied().collect::<Vec<_>>());
     }
 
     #[test]
