@@ -76,7 +76,7 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
         };
         // Said before the tip can move, since that is when it is asked.
         if want != Want::Announcement {
-            shared.relayed.store(!shared.network.is_validators(&peer), Relaxed);
+            shared.relayed.store(!shared.network.is_validator_address(&peer), Relaxed);
         }
         let outcome = match reply {
             Some(reply) => take(shared, &peer, reply).await,

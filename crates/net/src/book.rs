@@ -25,6 +25,7 @@ const OTHER_QUOTA: usize = 8;
 /// Seeds greeted at the start whatever the quotas say: the validators we know may be long gone.
 const SEEDS_AT_START: usize = 8;
 const MAX_LEARNED: usize = 1024;
+/// How often each group takes in one new member.
 const ROTATION: Duration = Duration::from_secs(15);
 /// A greeting unanswered for this long no longer holds a place.
 const HOPE: Duration = Duration::from_millis(500);
@@ -267,6 +268,7 @@ impl Book {
         while members.len() > quota {
             let badness = |&index: &usize| {
                 let entry = &self.entries[&members[index]];
+                // `members` is shuffled, so its first three are a random three.
                 (entry.is_shunned(now), entry.rtt.filter(|_| index < 3))
             };
             let worst = (0..members.len()).max_by_key(badness).unwrap_or_default();

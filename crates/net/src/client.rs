@@ -25,8 +25,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     CallError, Lane, Peer, ServiceId,
-    discovery::Directory,
-    lookups::Lookups,
+    directory::Directory,
+    resolver::Resolver,
     socket::{self, Activity, Counters, Metered},
     wire::{self, Identity},
 };
@@ -47,7 +47,7 @@ pub(crate) struct Client {
     counters: Arc<Counters>,
     directory: Arc<Directory>,
     links: Mutex<HashMap<(Peer, Lane), Arc<Link>>>,
-    lookups: Lookups,
+    resolver: Resolver,
     pub(crate) runtime: Handle,
     closed: CancellationToken,
 }
@@ -83,7 +83,7 @@ impl Client {
             counters,
             directory,
             links: Mutex::default(),
-            lookups: Lookups::new(),
+            resolver: Resolver::new(),
             runtime,
             closed,
         }
@@ -154,7 +154,7 @@ impl Client {
 
     async fn drive(&self, peer: &Peer, lane: Lane, link: &Link) -> Result<(), Ended> {
         let hearsay = self.directory.note(|book| book.hearsay(peer));
-        let stream = socket::dial(peer, hearsay.map(|depth| (&self.lookups, depth))).await?;
+        let stream = socket::dial(peer, hearsay.map(|depth| (&self.resolver, depth))).await?;
         let socket = stream.peer_addr()?;
         self.directory.note(|book| book.resolved(peer, socket));
         let (stream, activity) = Metered::new(stream, self.counters.clone());

@@ -6,16 +6,13 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
-use tokio::{
-    sync::{Notify, watch},
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     CallError, Caller, Lane, Peer, ServiceId,
     book::{Book, Source},
     client::Client,
+    directory::Directory,
     origin::{Depth, address_block},
     peer::MAX_NAME_LEN,
 };
@@ -31,45 +28,19 @@ const TICK: Duration = Duration::from_millis(250);
 const FIRST_EXCHANGE: Duration = Duration::from_millis(500);
 const LAST_EXCHANGE: Duration = Duration::from_secs(15);
 
-/// The shared [`Book`], and those who wait for it to change.
-pub(crate) struct Directory {
-    book: Mutex<Book>,
-    replan: Notify,
-    pub(crate) changes: watch::Sender<()>,
-}
-
-impl Directory {
-    pub(crate) fn new() -> Self {
-        let book = Mutex::new(Book::new(rand::make_rng(), Instant::now()));
-        Self { book, replan: Notify::new(), changes: watch::Sender::new(()) }
-    }
-
-    /// Uses the book in a way that leaves the working set as it is.
-    pub(crate) fn note<T>(&self, action: impl FnOnce(&mut Book) -> T) -> T {
-        action(&mut self.book.lock())
-    }
-
-    /// Uses the book in a way that may change the working set.
-    pub(crate) fn change<T>(&self, action: impl FnOnce(&mut Book, Instant) -> T) -> T {
-        let result = self.note(|book| action(book, Instant::now()));
-        self.replan.notify_one();
-        self.changes.send_replace(());
-        result
-    }
-
-    pub(crate) fn answer_greeting(&self, caller: Caller, request: &[u8]) -> Bytes {
-        // A node that listens on all interfaces may not know its address, but we see it.
-        let own = parse(request).into_iter().take(1).map(|peer| match peer.socket_addr() {
-            Some(own) if own.ip().is_unspecified() => SocketAddr::new(caller.ip, own.port()).into(),
-            _ => peer,
-        });
-        let known = self.note(|book| {
-            let known = book.sample(MAX_SHARED, Depth::of(caller.ip));
-            book.learn(own.collect(), &Source::Itself(address_block(caller.ip)), Instant::now());
-            known
-        });
-        known.iter().map(Peer::as_str).collect::<Vec<_>>().join("\n").into()
-    }
+/// Learns the caller's address, and gives it some others.
+pub(crate) fn answer_greeting(directory: &Directory, caller: Caller, request: &[u8]) -> Bytes {
+    // A node that listens on all interfaces may not know its address, but we see it.
+    let own = parse(request).into_iter().take(1).map(|peer| match peer.socket_addr() {
+        Some(own) if own.ip().is_unspecified() => SocketAddr::new(caller.ip, own.port()).into(),
+        _ => peer,
+    });
+    let known = directory.note(|book| {
+        let known = book.sample(MAX_SHARED, Depth::of(caller.ip));
+        book.learn(own.collect(), &Source::Itself(address_block(caller.ip)), Instant::now());
+        known
+    });
+    known.iter().map(Peer::as_str).collect::<Vec<_>>().join("\n").into()
 }
 
 pub(crate) fn parse(lines: &[u8]) -> Vec<Peer> {

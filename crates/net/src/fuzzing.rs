@@ -6,7 +6,8 @@ use tokio::time::Instant;
 use crate::{
     Caller, Lane, Peer,
     book::Source,
-    discovery::{self, Directory, GREETING},
+    directory::Directory,
+    discovery::{self, GREETING},
     wire::{Identity, PASS_HEADER},
 };
 
@@ -21,8 +22,8 @@ pub fn greeting(bytes: &[u8]) -> Option<Vec<u8>> {
     let (directory, peers) = (Directory::new(), discovery::parse(bytes));
     let source = Source::Gossip(peers.first()?.clone());
     directory.note(|book| book.learn(peers.clone(), &source, Instant::now()));
-    directory
-        .answer_greeting(Caller { ip: [10, 0, 0, 1].into(), instance: 1, validator: None }, bytes);
+    let caller = Caller { ip: [10, 0, 0, 1].into(), instance: 1, validator: None };
+    discovery::answer_greeting(&directory, caller, bytes);
     directory.note(|book| book.plan(Instant::now()));
     Some(peers.iter().map(Peer::as_str).collect::<Vec<_>>().join("\n").into())
 }

@@ -19,7 +19,7 @@ use tokio::{
 use crate::{
     origin::{Origin, address_block},
     ration::Ration,
-    socket::{self, Metered, Width},
+    socket::{self, Metered, ReceiveBuffer},
 };
 
 /// Units a second for each core, up to eight. Validators have a ration of their own.
@@ -77,22 +77,24 @@ impl Visitor {
     }
 }
 
+/// A stream whose reads wait for their turn, and are paid for. Writes pass straight through.
 pub(crate) struct Rationed {
     stream: Metered,
     visitor: Arc<Visitor>,
     turn: Option<BoxFuture<'static, Result<(), Elapsed>>>,
+    /// Bytes so far.
     read: usize,
-    width: Width,
+    buffer: ReceiveBuffer,
 }
 
 impl Rationed {
     pub(crate) fn new(stream: Metered, visitor: Arc<Visitor>) -> Self {
-        Self { stream, visitor, turn: None, read: 0, width: Width::Full }
+        Self { stream, visitor, turn: None, read: 0, buffer: ReceiveBuffer::Full }
     }
 
-    fn set_width(&mut self, width: Width) {
-        if std::mem::replace(&mut self.width, width) != width {
-            socket::set_width(self.stream.socket(), width);
+    fn set_receive_buffer(&mut self, buffer: ReceiveBuffer) {
+        if std::mem::replace(&mut self.buffer, buffer) != buffer {
+            socket::set_receive_buffer(self.stream.socket(), buffer);
         }
     }
 
@@ -118,8 +120,8 @@ impl AsyncRead for Rationed {
     ) -> Poll<io::Result<()>> {
         let origin = self.visitor.origin();
         let is_validator = matches!(origin, Origin::Validator(_));
-        if is_validator && self.width != Width::Full {
-            self.set_width(Width::Full);
+        if is_validator && self.buffer != ReceiveBuffer::Full {
+            self.set_receive_buffer(ReceiveBuffer::Full);
             self.turn = None;
         }
         if self.turn.is_none() {
@@ -127,7 +129,11 @@ impl AsyncRead for Rationed {
             ready!(self.stream.socket().poll_read_ready(cx))?;
             let turn = self.visitor.rations.of(origin).turn(origin);
             if !is_validator {
-                self.set_width(if turn.is_some() { Width::Waiting } else { Width::Stranger });
+                self.set_receive_buffer(if turn.is_some() {
+                    ReceiveBuffer::Waiting
+                } else {
+                    ReceiveBuffer::Stranger
+                });
             }
             if turn.is_some() && self.read < INTRODUCTION {
                 let most = buf.remaining().min(INTRODUCTION - self.read);

@@ -10,21 +10,34 @@
 //! - [`Network::register`] puts a [`Service`] behind a [`ServiceId`].
 //! - [`Network::peers`] is the working set: a random, slowly changing sample of the validators and
 //!   of the other nodes, biased towards near ones and kept connected.
+//!
+//! # Reading the source
+//!
+//! `client` calls and `server` answers, over `wire` and `socket`. `discovery` keeps the working set
+//! that `book` chooses. Four modules bound what callers can take:
+//!
+//! | Module | Bounds |
+//! |---|---|
+//! | `admission` | Connections, and the memory that their calls hold |
+//! | `ration`, applied by `inbound` | CPU time, by leaving a flood unread |
+//! | `allowance` | The bytes that a validator sends to a crowd of followers |
+//! | `resolver` | The threads that wait for strangers' host names |
 
 mod admission;
 mod allowance;
 mod book;
 mod client;
+mod directory;
 mod discovery;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod inbound;
-mod lookups;
 mod network;
 mod origin;
 mod pass;
 mod peer;
 mod ration;
+mod resolver;
 mod server;
 mod service;
 mod socket;

@@ -10,7 +10,8 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     CallError, Caller, Lane, Peer, PeerInfo, Service, ServiceId, Traffic,
     client::Client,
-    discovery::{Directory, Discovery, GREETING},
+    directory::Directory,
+    discovery::{Discovery, GREETING, answer_greeting},
     server::Server,
     socket::{self, Counters},
     wire::Identity,
@@ -64,7 +65,7 @@ impl Network {
             Self { address, identity, discovery, server, counters, closed: closed.clone() };
 
         network.register(GREETING, move |caller, _, request: Bytes| {
-            std::future::ready(directory.answer_greeting(caller, &request))
+            std::future::ready(answer_greeting(&directory, caller, &request))
         });
         network.add_peers(config.seeds);
         tokio::spawn(network.server.clone().run(listener, closed.clone()));
@@ -137,7 +138,7 @@ impl Network {
     }
 
     /// Whether this is the address of a validator.
-    pub fn is_validators(&self, peer: &Peer) -> bool {
+    pub fn is_validator_address(&self, peer: &Peer) -> bool {
         self.discovery.directory.note(|book| book.is_validator(peer))
     }
 

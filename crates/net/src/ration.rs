@@ -17,6 +17,7 @@ use crate::origin::Origin;
 /// How much of the rate may be spent at once by all, and beyond its part by one origin.
 const BURST: Duration = Duration::from_secs(1);
 const OWN_BURST: Duration = Duration::from_millis(100);
+/// Past this much debt in all, every read waits in one queue.
 const CEILING: Duration = Duration::from_millis(1500);
 /// An origin with this much debt gets no new connection.
 const SHUT_OUT: Duration = Duration::from_secs(1);

@@ -10,9 +10,9 @@ use tokio::{sync::Semaphore, task::spawn_blocking};
 
 const AT_ONCE: usize = 8;
 
-pub(crate) struct Lookups(Arc<Semaphore>);
+pub(crate) struct Resolver(Arc<Semaphore>);
 
-impl Lookups {
+impl Resolver {
     pub(crate) fn new() -> Self {
         Self(Arc::new(Semaphore::new(AT_ONCE)))
     }
@@ -40,15 +40,15 @@ mod tests {
 
     #[tokio::test]
     async fn abandoned_lookups_hold_a_bounded_number_of_threads() {
-        let lookups = Lookups::new();
+        let resolver = Resolver::new();
         let abandon = |_| {
             let (answer, hang) = oneshot::channel::<()>();
-            assert!(lookups.run(move || hang.blocking_recv()).now_or_never().is_none());
+            assert!(resolver.run(move || hang.blocking_recv()).now_or_never().is_none());
             answer
         };
         let answers: Vec<_> = (0..100).map(abandon).collect();
         assert_eq!(answers.iter().filter(|answer| !answer.is_closed()).count(), AT_ONCE);
         drop(answers);
-        assert_eq!(lookups.run(|| 7).await.unwrap(), 7);
+        assert_eq!(resolver.run(|| 7).await.unwrap(), 7);
     }
 }

@@ -21,6 +21,7 @@ pub struct ServiceId {
     pub(crate) name: &'static str,
     pub(crate) max_request: usize,
     pub(crate) max_reply: usize,
+    /// In the units of a [ration](crate::ration).
     pub(crate) cost: u32,
 }
 

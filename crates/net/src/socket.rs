@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{Peer, lookups::Lookups, origin::Depth};
+use crate::{Peer, origin::Depth, resolver::Resolver};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The kernel resends a lost SYN only after a second or more. Racing a fresh attempt this often
@@ -63,26 +63,33 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 /// How much of what was sent to us the kernel may hold unread. It takes twice this, for overheads.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Width {
+pub(crate) enum ReceiveBuffer {
+    /// For a stranger that is waiting for its turn to be read.
     Waiting = 16 << 10,
     Stranger = 128 << 10,
     Full = RECEIVE_BUFFER as isize,
 }
 
 /// An accepted socket starts full, so its window can grow that large later.
-pub(crate) fn set_width(stream: &TcpStream, width: Width) {
+pub(crate) fn set_receive_buffer(stream: &TcpStream, buffer: ReceiveBuffer) {
     if large_buffers_allowed() {
-        let _ = socket2::SockRef::from(stream).set_recv_buffer_size(width as usize);
+        let _ = socket2::SockRef::from(stream).set_recv_buffer_size(buffer as usize);
     }
 }
 
-/// A peer known from `hearsay` is looked up within that bound, and dialled no deeper than that.
-pub(crate) async fn dial(peer: &Peer, hearsay: Option<(&Lookups, Depth)>) -> io::Result<TcpStream> {
+/// Connects to whichever of the peer's addresses answers first.
+///
+/// `hearsay` is given for a peer that is known only on another node's word. Its name then waits for
+/// that resolver, and no address further inside than that depth is dialled.
+pub(crate) async fn dial(
+    peer: &Peer,
+    hearsay: Option<(&Resolver, Depth)>,
+) -> io::Result<TcpStream> {
     let race = async {
         let name = peer.clone();
         let mut addresses: Vec<_> = match hearsay.filter(|_| peer.socket_addr().is_none()) {
-            Some((turns, _)) => {
-                turns.run(move || name.as_str().to_socket_addrs()).await??.collect()
+            Some((resolver, _)) => {
+                resolver.run(move || name.as_str().to_socket_addrs()).await??.collect()
             }
             None => lookup_host(peer.as_str()).await?.collect(),
         };
