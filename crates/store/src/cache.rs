@@ -15,8 +15,9 @@ use parking_lot::Mutex;
 use prefetch_index::prefetch_index;
 use quick_cache::{Weighter, sync};
 
+use crate::layout::{FANOUT, LEVELS, index};
 use crate::log::{PageKey, Stamp};
-use crate::page::{FANOUT, LEVELS, Page, index};
+use crate::page::Page;
 
 /// The heap that a full inner page takes.
 const INNER_PAGE_BYTES: u64 = 2200;
@@ -26,6 +27,7 @@ type Entry = Option<(Stamp, Arc<Page>)>;
 /// A branch's hash fixes its position.
 type Key = (Stamp, Hash);
 
+/// A page as it is kept in memory.
 #[derive(Clone)]
 pub(crate) enum Held {
     /// Verified.

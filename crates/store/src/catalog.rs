@@ -21,14 +21,14 @@ pub(crate) struct Note {
 }
 
 impl Note {
-    /// Each costs up to a state's worth of disk.
+    /// Each earlier head costs up to a state's worth of disk.
     const MOST_SALVAGE: usize = 2;
 
     pub fn roots(&self) -> impl Iterator<Item = &Root> {
         std::iter::once(&self.head).chain(&self.salvage)
     }
 
-    /// Beside the newest, the fullest is kept.
+    /// Makes `root` the newest of the earlier heads. Of the others, the fullest is kept.
     pub fn add_salvage(&mut self, root: Root) {
         if root.link().is_some() && self.salvage.iter().all(|kept| kept.link() != root.link()) {
             self.salvage.sort_by_key(|kept| std::cmp::Reverse(kept.bytes()));
@@ -76,7 +76,8 @@ impl Catalog {
         self.kept.iter().rev().map(|(version, _)| version).chain(self.staged.iter().rev())
     }
 
-    /// `handle` stands for the note's head, unless that is the head already. Returns the head.
+    /// Makes `handle`, which is the version that the note names, the head. If that version is the
+    /// head already, the old handle stays and gets the note's pages. Returns the head.
     pub fn apply(&mut self, note: Note, handle: Version, retain: usize) -> Version {
         self.salvage = note.salvage;
         if let Some((head, root)) = self.kept.back_mut().filter(|(head, _)| *head == handle) {

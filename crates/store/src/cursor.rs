@@ -9,7 +9,8 @@ use std::sync::Arc;
 use kestrel_trie::{Fragment, Hash, Node, NodeId, Position, Side, View};
 
 use crate::error::Result;
-use crate::page::{Link, Links, Page, Share, link_at};
+use crate::link::{Link, Links, Share, link_at};
+use crate::page::Page;
 use crate::pages::{Access, Pages};
 
 /// Where a cursor's nodes are kept. Those on disk sort newest first.
@@ -21,7 +22,8 @@ pub(crate) enum Origin {
     Salvage(u8),
     /// In memory alone.
     Memory,
-    /// The same, and made from the version that is being replaced, which so has all its stubs.
+    /// In memory, and computed from the version that is being replaced. Each of its stubs is
+    /// therefore a node of that version.
     Next,
 }
 
@@ -68,7 +70,8 @@ impl<'a> Cursor<'a> {
     }
 }
 
-/// A stack with a run of cursors for each level being walked, within one page's depth.
+/// A stack with a *run* of cursors for each level being walked, within one page's depth. Methods
+/// take the index at which the top run starts.
 pub(crate) struct Cursors<'a>(pub Vec<Cursor<'a>>);
 
 impl<'a> Cursors<'a> {
@@ -115,14 +118,14 @@ impl<'a> Cursors<'a> {
         &self,
         run: usize,
         position: Position,
-        (pages, access): (&Pages, Access),
+        pages: &Pages,
         visit: impl FnOnce(Cursors<'_>) -> Result<T>,
     ) -> Result<T> {
         let mut entered: Vec<(Arc<Page>, Origin)> = Vec::new();
         for cursor in &self.0[run..] {
             let id = NodeId { position, hash: cursor.node.hash() };
             if let Some(link) = cursor.link(position)
-                && let Some(page) = pages.get(&link.key(id), access)?
+                && let Some(page) = pages.get(&link.key(id), Access::Once)?
             {
                 entered.push((page, cursor.origin));
             }

@@ -13,8 +13,10 @@
 use bytes::{Buf, BufMut};
 use kestrel_trie::{Hash, Node, NodeId, Side};
 
+use crate::layout::{FANOUT, LEVELS};
+use crate::link::{Link, decode_links, encode_links, get_varint, put_varint};
 use crate::log::{PageKey, Stamp};
-use crate::page::{FANOUT, LEVELS, Link, Page, decode_links, encode_links, get_varint, put_varint};
+use crate::page::{Base, Page};
 
 const MARK: u8 = 1;
 /// With more, the page is written in full.
@@ -24,21 +26,7 @@ const MOST_SUBTREE_BYTES: u64 = 512 << 10;
 /// The bytes that a full page's tags take, before its hashes.
 const TAGS: usize = (2 * FANOUT - 1).div_ceil(4);
 
-/// A page's last full copy, which may be the page itself.
-#[derive(Clone, Copy)]
-pub(crate) struct Base {
-    pub hash: Hash,
-    pub stamp: Stamp,
-    pub length: u16,
-    /// A bit for each child that differs from it.
-    pub changed: u16,
-}
-
 impl Base {
-    pub fn itself(key: &PageKey, length: usize) -> Self {
-        Self { hash: key.id.hash, stamp: key.stamp, length: length as u16, changed: 0 }
-    }
-
     /// Whether the successors of a page, which has this link, may have a base.
     pub fn suits(page: &Page, link: &Link) -> bool {
         let root = page.fragment.root();

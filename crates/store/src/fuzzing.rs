@@ -4,11 +4,13 @@ use kestrel_trie::{Fragment, Hash, NodeId};
 
 use crate::MemoryDisk;
 use crate::catalog::Note;
-use crate::delta::{self, Base};
+use crate::delta;
 use crate::disk::Disk;
+use crate::layout::FANOUT;
+use crate::link::{Link, Share};
 pub use crate::log::fuzzing::{log, logs};
 use crate::log::{PageKey, Stamp};
-use crate::page::{FANOUT, Link, Page, Share};
+use crate::page::{Base, Page};
 use crate::root::Root;
 
 const STAMP: Stamp = Stamp(1 << 20);

@@ -1,4 +1,4 @@
-//! Versions of a partly present trie, on disk.
+//! Versions of a partly present trie ([`kestrel_trie`]), on disk.
 //!
 //! A [`Store`] has a *head*, which is its newest final [`Version`], a window of versions behind
 //! it, and staged forks ahead of it in memory. Any of them may be mostly holes. A read gives a
@@ -33,40 +33,50 @@
 //! assert_eq!(proof.get(&leaf(7).key), Lookup::Missing);
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
+//!
+//! A *block* here is any batch of changes that makes one version from the last, and its *witness*
+//! is the proof of its keys in the version before. The store knows nothing else of either. Its
+//! owner decides which version is final, and must be able to apply the last few blocks again after
+//! a power cut, or else call [`Store::flush`].
+//!
+//! # Reading the source
+//!
+//! From the bottom up, each using only those before it:
+//!
+//! 1. `disk` and `log` keep checksummed bytes, and know no trie.
+//! 2. `layout`, `link`, `page` and `delta` say how a trie is packed into those.
+//! 3. `cache` and `pages` give verified pages, and `cursor` and `root` lead through them.
+//! 4. `read` and `write` hold the walks, one to a file.
+//! 5. `version`, `catalog` and `store` keep the versions and order the commits.
 
 mod cache;
 mod catalog;
-mod check;
 mod cursor;
 mod delta;
 mod disk;
 mod error;
-mod export;
 #[cfg(feature = "filler")]
 mod filler;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
-mod holes;
+mod layout;
+mod link;
 mod log;
-mod mark;
 mod page;
 mod pages;
-mod patch;
-mod paths;
 mod read;
-mod rewrite;
 mod root;
 mod store;
 mod version;
-mod warm;
+mod want;
 mod write;
 
-pub use check::Report;
 #[cfg(feature = "sim")]
 pub use disk::MemoryDisk;
 pub use error::Error;
 #[cfg(feature = "filler")]
 pub use filler::{Filler, Recipe};
-pub use read::Limit;
+pub use read::check::Report;
 pub use store::{Config, Missing, Stats, Store};
 pub use version::Version;
+pub use want::Limit;

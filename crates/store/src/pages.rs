@@ -9,19 +9,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
-use kestrel_trie::{MAX_NODES, NodeId, Position, Verifier, side_by_side};
+use kestrel_trie::{MAX_NODES, NodeId, Position, Verifier};
 use parking_lot::Mutex;
 
 use crate::cache::{Cache, Held};
-use crate::delta::{self, Base};
+use crate::delta;
 use crate::error::Result;
-use crate::log::{Batch, Log, PageKey, Stamp};
-use crate::page::{Link, Page};
+use crate::link::Link;
+use crate::log::{Log, PageKey};
+use crate::page::{Base, Page};
 
 /// Pages to ask for at once: enough to keep a disk busy, few enough for the processor's cache.
 pub(crate) const STRIDE: usize = 64;
 /// Damaged pages remembered at once. Any more are found again when they are next read.
-const DAMAGED: usize = 4096;
+const MOST_DAMAGED: usize = 4096;
 
 /// Whether a read is likely to be followed by another of the same bucket.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,7 +41,7 @@ struct Stored {
 
 pub(crate) struct Pages {
     pub log: Log,
-    cache: Cache,
+    pub cache: Cache,
     damaged: Mutex<BTreeSet<PageKey>>,
     pub reads: AtomicU64,
     pub damaged_reads: AtomicU64,
@@ -169,10 +170,11 @@ impl Pages {
         Page::decode(bytes, Base::itself(key, bytes.len()), key).or_else(|| self.report(key))
     }
 
+    /// Remembers that a page is damaged. Always `None`, which is what the read then gives.
     pub fn report<T>(&self, key: &PageKey) -> Option<T> {
         self.damaged_reads.fetch_add(1, Relaxed);
         let mut damaged = self.damaged.lock();
-        if damaged.len() < DAMAGED && damaged.insert(*key) && damaged.len() == 1 {
+        if damaged.len() < MOST_DAMAGED && damaged.insert(*key) && damaged.len() == 1 {
             let NodeId { position, hash } = key.id;
             tracing::error!(%position, %hash, "a page of the state is damaged; it counts as missing");
         }
@@ -184,98 +186,12 @@ impl Pages {
         self.damaged.lock().iter().copied().collect()
     }
 
+    /// `keys` are sorted.
     pub fn forget_damaged(&self, keys: &[PageKey]) {
         self.damaged.lock().retain(|key| keys.binary_search(key).is_err());
     }
 
     pub fn cache_bytes(&self) -> u64 {
         self.cache.bytes()
-    }
-
-    /// Starts the next batch. There is one writer, with one draft at a time.
-    pub fn draft(&self) -> Draft<'_> {
-        let batch = self.log.batch();
-        Draft { pages: self, unwritten: Unwritten(&self.cache, None), batch }
-    }
-}
-
-/// A batch being put together.
-///
-/// Its pages enter the cache at once, while the memory of those that they push out is still warm
-/// for the next to use. Nobody has a link to them before the batch is in the log.
-pub(crate) struct Draft<'a> {
-    pub pages: &'a Pages,
-    batch: Batch,
-    unwritten: Unwritten<'a>,
-}
-
-/// Takes a batch that never reached the log out of the cache, because the next gets its stamp.
-struct Unwritten<'a>(&'a Cache, Option<Stamp>);
-
-impl Drop for Unwritten<'_> {
-    fn drop(&mut self) {
-        if let Some(stamp) = self.1 {
-            self.0.discard(stamp);
-        }
-    }
-}
-
-impl Draft<'_> {
-    /// Writes a page, and caches it unless it is a whole bucket that is not wanted again.
-    pub fn put(&mut self, page: impl Into<Arc<Page>>, access: Access) -> Link {
-        let (mut page, stamp) = (page.into(), self.batch.stamp());
-        let key = PageKey { id: page.fragment.id(), stamp };
-        if let Some(base) = page.base {
-            self.batch.put(&key.id, |out| delta::encode(&page, base, stamp, out));
-        } else {
-            let length = self.batch.put(&key.id, |out| page.encode(stamp, out));
-            Arc::make_mut(&mut page).base = Some(Base::itself(&key, length));
-        }
-        let link = page.link(stamp);
-        if access == Access::Again || !page.is_bucket() || !link.is_complete() {
-            self.unwritten.1 = Some(stamp);
-            self.pages.cache.insert(stamp, page);
-        }
-        link
-    }
-
-    /// Writes the bucket without holes that `encode` appends.
-    pub fn put_bucket(&mut self, id: &NodeId, encode: impl FnOnce(&mut Vec<u8>)) -> Link {
-        let length = self.batch.put(id, encode);
-        Link::to_whole(self.batch.stamp(), length)
-    }
-
-    /// What `work` makes of each part, each on a thread and in a draft of its own.
-    pub fn side_by_side<P: Copy + Send, T: Send>(
-        &mut self,
-        parts: impl IntoIterator<Item = P>,
-        work: impl Fn(&mut Self, P) -> T + Sync,
-    ) -> Vec<T> {
-        self.unwritten.1 = Some(self.batch.stamp());
-        let done = side_by_side(parts, |part| {
-            let unwritten = Unwritten(&self.pages.cache, None);
-            let mut draft = Draft { pages: self.pages, batch: self.batch.part(), unwritten };
-            let made = work(&mut draft, part);
-            draft.unwritten.1 = None;
-            (draft.batch, made)
-        });
-        let (batches, made): (Vec<_>, _) = done.into_iter().unzip();
-        batches.into_iter().for_each(|batch| self.batch.absorb(batch));
-        made
-    }
-
-    /// Says that a page is getting a successor, and so is unlikely to be read again.
-    pub fn replace(&self, key: &PageKey) {
-        self.pages.cache.retire(key);
-    }
-
-    pub fn size(&self) -> usize {
-        self.batch.size()
-    }
-
-    pub fn append(mut self, note: &[u8]) -> Result<()> {
-        self.pages.log.append(self.batch, note)?;
-        self.unwritten.1 = None;
-        Ok(())
     }
 }

@@ -6,8 +6,9 @@ use bytes::{Buf, BufMut};
 use kestrel_trie::{Hash, NodeId, Position};
 
 use crate::cursor::{Cursor, Origin};
+use crate::link::{Link, Share};
 use crate::log::Stamp;
-use crate::page::{Link, Page, Share};
+use crate::page::Page;
 
 /// A root hash, and the link to its top page if any is held. While a clone lives, [`Pins`] keeps
 /// every page below it on disk.

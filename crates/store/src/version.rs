@@ -1,4 +1,6 @@
-//! The state at one height, final or staged.
+//! The state at one height, final or staged, and all that can be read of it.
+//!
+//! A staged version is the paths that its updates touched, laid over the nearest stored ancestor.
 
 use std::fmt;
 use std::sync::Arc;
@@ -8,11 +10,12 @@ use parking_lot::Mutex;
 
 use crate::cursor::{Cursor, Cursors, Origin};
 use crate::error::Result;
-use crate::export::export;
 use crate::pages::Pages;
-use crate::read::{Limit, Want, cut};
+use crate::read::cut::cut;
+use crate::read::export::export;
+use crate::read::{holes, proof};
 use crate::root::Root;
-use crate::{holes, paths};
+use crate::want::{Limit, Want};
 
 /// How many children's witnesses a version remembers.
 const WITNESSES: usize = 4;
@@ -28,13 +31,14 @@ struct Inner {
     height: u64,
     root: Hash,
     pages: Arc<Pages>,
-    base: Mutex<Base>,
+    backing: Mutex<Backing>,
     /// What its children were computed from, which is just what joiners ask of it.
     witnesses: Mutex<Vec<Arc<Fragment>>>,
 }
 
+/// Where a version is read from. A staged one becomes stored when it is finalized.
 #[derive(Clone)]
-pub(crate) enum Base {
+enum Backing {
     Stored(Root),
     Staged(Staged),
 }
@@ -48,7 +52,7 @@ pub(crate) struct Staged {
 }
 
 impl Version {
-    /// The block after which this is the state.
+    /// One more than its parent's. A load is at 0, and a jump says where it is.
     pub fn height(&self) -> u64 {
         self.0.height
     }
@@ -76,7 +80,7 @@ impl Version {
             return Ok(proof);
         }
         let (stored, newer) = self.overlay(&keys)?;
-        let proof = paths::prove(&self.0.pages, &stored, newer.root(), &keys)?;
+        let proof = proof::prove(&self.0.pages, &stored, newer.root(), &keys)?;
         #[cfg(feature = "filler")]
         if let Some(filler) = self.0.pages.filler.get() {
             let whole = filler.complete(Some(proof), Position::ROOT, Want::Keys(&keys))?;
@@ -115,7 +119,7 @@ impl Version {
     ///
     /// Only checksums vouch for these bytes. They are for a peer, who will hash them.
     pub fn export(&self, id: NodeId, most_leaves: usize) -> Result<Option<Vec<u8>>> {
-        let Base::Stored(root) = self.base() else { return Ok(None) };
+        let Backing::Stored(root) = self.backing() else { return Ok(None) };
         export(&self.0.pages, &root, id, most_leaves)
     }
 
@@ -134,13 +138,13 @@ impl Version {
     /// The nearest stored root, and all else that may know a part of this version: what the staged
     /// versions from there to here changed, and the witnesses of its children.
     fn layers(&self) -> (Root, Vec<Arc<Fragment>>) {
-        let (mut fragments, mut base) = (Vec::new(), self.base());
+        let (mut fragments, mut backing) = (Vec::new(), self.backing());
         let stored = loop {
-            match base {
-                Base::Stored(root) => break root,
-                Base::Staged(Staged { parent, after, .. }) => {
+            match backing {
+                Backing::Stored(root) => break root,
+                Backing::Staged(Staged { parent, after, .. }) => {
                     fragments.push(after);
-                    base = parent.base();
+                    backing = parent.backing();
                 }
             }
         };
@@ -151,7 +155,7 @@ impl Version {
     }
 
     pub(crate) fn stored(pages: Arc<Pages>, height: u64, root: Root) -> Self {
-        Self::new(pages, height, root.id().hash, Base::Stored(root))
+        Self::new(pages, height, root.id().hash, Backing::Stored(root))
     }
 
     /// `update` starts from this version's root.
@@ -164,29 +168,30 @@ impl Version {
         }
         witnesses.push(before.clone());
         let staged = Staged { parent: self.clone(), before, after };
-        Self::new(self.0.pages.clone(), self.height() + 1, root, Base::Staged(staged))
+        Self::new(self.0.pages.clone(), self.height() + 1, root, Backing::Staged(staged))
     }
 
-    fn new(pages: Arc<Pages>, height: u64, root: Hash, base: Base) -> Self {
-        let (base, witnesses) = (Mutex::new(base), Mutex::default());
-        Self(Arc::new(Inner { height, root, pages, base, witnesses }))
+    fn new(pages: Arc<Pages>, height: u64, root: Hash, backing: Backing) -> Self {
+        let (backing, witnesses) = (Mutex::new(backing), Mutex::default());
+        Self(Arc::new(Inner { height, root, pages, backing, witnesses }))
     }
 
-    pub(crate) fn base(&self) -> Base {
-        self.0.base.lock().clone()
+    fn backing(&self) -> Backing {
+        self.0.backing.lock().clone()
     }
 
     pub(crate) fn staged(&self) -> Option<Staged> {
-        match self.base() {
-            Base::Staged(staged) => Some(staged),
-            Base::Stored(_) => None,
+        match self.backing() {
+            Backing::Staged(staged) => Some(staged),
+            Backing::Stored(_) => None,
         }
     }
 
     /// From now on it is read from these pages.
     pub(crate) fn store(&self, root: Root) {
         assert_eq!(root.id().hash, self.root(), "a version's root never changes");
-        let old = std::mem::replace(&mut *self.0.base.lock(), Base::Stored(root));
+        // Freeing the staged paths takes time, so it is done after the lock is released.
+        let old = std::mem::replace(&mut *self.0.backing.lock(), Backing::Stored(root));
         drop(old);
     }
 

@@ -16,7 +16,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::page::index;
+use crate::layout::index;
 
 /// Levels from one stored row of hashes to the next.
 const STRIDE: usize = 3;

@@ -13,7 +13,7 @@ use std::io;
 use kestrel_trie::{Builder, Fragment, Hash, Position};
 
 pub use self::file::{Filler, Recipe};
-use crate::read::{Limit, Want};
+use crate::want::{Limit, Want};
 
 impl Filler {
     /// `held` is what the store has of `want` at `position`. Returns it with its holes revealed.

@@ -18,7 +18,7 @@ use kestrel_trie::NodeId;
 use prefetch_index::prefetch_index;
 use twox_hash::XxHash3_64;
 
-use super::{PageKey, Stamp};
+use super::stamp::{PageKey, Stamp};
 use crate::disk::File;
 
 const HEADER: usize = 24;
@@ -49,6 +49,7 @@ struct Entry {
 struct Header {
     checksum: u64,
     table: u32,
+    /// The slots that a fingerprint can map to. Entries that were pushed along may lie beyond.
     homes: u32,
     note: u32,
     length: u32,
@@ -187,7 +188,7 @@ impl Table {
     }
 
     /// Asks the processor for the part of the table that a search will need.
-    pub fn expect(&self, key: &PageKey) {
+    pub fn prefetch_in_memory(&self, key: &PageKey) {
         if let Some(entries) = &self.entries {
             let at = ENTRY * home(fingerprint(&key.id, key.stamp), self.header.homes);
             prefetch_index(entries, at);

@@ -10,7 +10,7 @@
 use bytes::{Buf, BufMut};
 use twox_hash::XxHash3_64;
 
-use super::{Stamp, Tail};
+use super::stamp::{Stamp, Tail};
 use crate::disk::Disk;
 use crate::error::{Error, Result};
 
@@ -43,7 +43,8 @@ impl Checkpoint {
         Ok(found.into_iter().max_by_key(|checkpoint| checkpoint.sequence))
     }
 
-    /// Whether the first was written whole, for only then is the second begun.
+    /// Whether any checkpoint was ever written whole, which tells a lost one from a crash during
+    /// the very first. That one goes to `checkpoint.1`, and only then is `checkpoint.0` written.
     pub fn ever_finished(disk: &dyn Disk, names: &[String]) -> std::io::Result<bool> {
         Ok(names.iter().any(|name| name == FILES[0]) && disk.open(FILES[0])?.size()? > 0)
     }

@@ -13,6 +13,7 @@ mod checkpoint;
 #[cfg(feature = "fuzzing")]
 pub(crate) mod fuzzing;
 mod segments;
+mod stamp;
 mod tables;
 
 use std::io;
@@ -20,65 +21,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
-use kestrel_trie::NodeId;
 use parking_lot::{Mutex, RwLock};
 
 use self::batch::Table;
 pub(crate) use self::batch::{Batch, PAGE_OVERHEAD};
 use self::checkpoint::Checkpoint;
 use self::segments::Segments;
+pub(crate) use self::stamp::{MOST_BYTES, PageKey, Stamp, Tail};
 use self::tables::Tables;
 use crate::disk::{Disk, File};
 use crate::error::{Error, Result};
 
-/// Batches start on a sector, so that writing one cannot tear the one before.
-const SECTOR: u64 = 512;
-/// Far more than a log will ever be written, and little enough for sums of sizes not to overflow.
-pub(crate) const MOST_BYTES: u64 = 1 << 59;
 /// Stands for the checksum of the batch before the first.
 const FIRST_CHAIN: u64 = 1;
 /// A buffer for batches is used again unless it has grown past this.
 const BUFFER_BYTES: usize = 32 << 20;
-
-/// Names a batch by the sector at which it starts, counted from the log's first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Stamp(pub u64);
-
-impl Stamp {
-    /// One that was read from the disk, unless no log can be that long.
-    pub fn stored(sector: u64) -> Option<Self> {
-        (sector < MOST_BYTES / SECTOR).then_some(Self(sector))
-    }
-
-    /// How much was written from `earlier` to here.
-    pub fn bytes_since(self, earlier: Self) -> u64 {
-        self.0.saturating_sub(earlier.0) * SECTOR
-    }
-
-    /// The stamp from which so much was written to here, or the first.
-    pub fn before(self, bytes: u64) -> Self {
-        Self(self.0.saturating_sub(bytes.div_ceil(SECTOR)))
-    }
-
-    fn after(self, bytes: u64) -> Self {
-        Self(self.0 + bytes.div_ceil(SECTOR))
-    }
-}
-
-/// What a page is stored under.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct PageKey {
-    pub id: NodeId,
-    pub stamp: Stamp,
-}
-
-/// The end of the log.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Tail {
-    pub stamp: Stamp,
-    /// The last batch's checksum.
-    chain: u64,
-}
 
 pub(crate) struct Log {
     segments: Segments,
@@ -145,7 +102,7 @@ impl Log {
         let tables: Vec<_> = {
             let tables = self.tables.read();
             keys.iter()
-                .map(|key| tables.get(key.stamp).inspect(|table| table.expect(key)))
+                .map(|key| tables.get(key.stamp).inspect(|table| table.prefetch_in_memory(key)))
                 .collect()
         };
         let (mut found, mut slow) = (Vec::with_capacity(keys.len()), Vec::new());
@@ -223,7 +180,7 @@ impl Log {
     pub fn checkpoint(&self, tail: Tail, notes: Vec<u8>, floor: Stamp) -> Result<()> {
         self.check_poison()?;
         let (disk, (sequence, previous)) = (&*self.segments.disk, *self.durable.lock());
-        for file in self.segments.from(previous) {
+        for file in self.segments.files_from(previous) {
             file.sync().inspect_err(|_| self.poisoned.store(true, Ordering::Relaxed))?;
         }
         Checkpoint { sequence: sequence + 1, tail, notes }.write(disk)?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 
-use super::Stamp;
+use super::stamp::Stamp;
 use crate::disk::{Disk, File};
 
 /// A long log gets longer segments, to keep to about so many open files.
@@ -67,7 +67,7 @@ impl Segments {
     }
 
     /// The files that hold the log from `stamp` on.
-    pub fn from(&self, stamp: Stamp) -> Vec<Arc<dyn File>> {
+    pub fn files_from(&self, stamp: Stamp) -> Vec<Arc<dyn File>> {
         let live = self.live.read();
         let first = live.range(..=stamp).next_back().map_or(stamp, |(start, _)| *start);
         live.range(first..).map(|(_, file)| file.clone()).collect()

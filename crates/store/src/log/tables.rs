@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::Stamp;
 use super::batch::Table;
+use super::stamp::Stamp;
 
 /// About what one costs beside its entries.
 const OVERHEAD: usize = 128;

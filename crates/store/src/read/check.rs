@@ -3,7 +3,7 @@
 use kestrel_trie::NodeId;
 
 use crate::error::Result;
-use crate::page::{Link, link_at};
+use crate::link::{Link, link_at};
 use crate::pages::Pages;
 use crate::root::Root;
 

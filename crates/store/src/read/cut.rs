@@ -2,39 +2,13 @@
 //!
 //! What is not held, or is damaged, comes out as a stub.
 
-use kestrel_trie::{Builder, Fragment, Hash, Key, NodeId, Position, Side};
+use kestrel_trie::{Builder, Fragment, Hash, NodeId, Position, Side};
 
 use crate::cursor::{Cursors, children};
 use crate::error::Result;
-use crate::page::fits_bucket;
-use crate::pages::{Access, Pages};
-
-/// How much of a subtree to give. The rest is left as stubs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Limit {
-    /// So many levels of branches.
-    Levels(usize),
-    /// From the left, until about so many leaves and holes are in. A bucket is never cut.
-    Leaves(usize),
-}
-
-/// What to reveal below a node.
-#[derive(Clone, Copy)]
-pub(crate) enum Want<'k> {
-    /// The paths of these sorted keys, which all pass through it.
-    Keys(&'k [Key]),
-    Limit(Limit),
-}
-
-impl Want<'_> {
-    pub fn below(self, position: Position) -> [Self; 2] {
-        match self {
-            Self::Keys(keys) => <[_; 2]>::from(position.split(keys)).map(Self::Keys),
-            Self::Limit(Limit::Levels(levels)) => [Self::Limit(Limit::Levels(levels - 1)); 2],
-            Self::Limit(Limit::Leaves(_)) => [self; 2],
-        }
-    }
-}
+use crate::layout::fits_bucket;
+use crate::pages::Pages;
+use crate::want::{Limit, Want};
 
 /// The fragment at `position` of the trie with this root. `None` if no node is known to be there.
 pub(crate) fn cut(
@@ -44,14 +18,13 @@ pub(crate) fn cut(
     position: Position,
     want: Want<'_>,
 ) -> Result<Option<Fragment>> {
-    let mut reader =
-        Reader { pages: (pages, Access::Once), builder: Builder::new(position), taken: 0 };
+    let mut reader = Reader { pages, builder: Builder::new(position), taken: 0 };
     let found = reader.seek(&mut cursors, 0, NodeId::root(root), position, want)?;
     Ok(found.then(|| reader.builder.finish()))
 }
 
 struct Reader<'a> {
-    pages: (&'a Pages, Access),
+    pages: &'a Pages,
     builder: Builder,
     /// Leaves and holes so far.
     taken: usize,

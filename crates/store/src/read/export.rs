@@ -7,7 +7,9 @@ use kestrel_trie::{Node, NodeId, Position, Splicer, View};
 
 use crate::cache::Held;
 use crate::error::Result;
-use crate::page::{FANOUT, Link, Page, link_at, slot};
+use crate::layout::{FANOUT, slot};
+use crate::link::{Link, link_at};
+use crate::page::Page;
 use crate::pages::{Access, Pages};
 use crate::root::Root;
 

@@ -4,7 +4,7 @@ use kestrel_trie::{Fragment, Hole, Key, NodeId};
 
 use crate::cache::Held;
 use crate::error::Result;
-use crate::page::{Link, link_at};
+use crate::link::{Link, link_at};
 use crate::pages::{Access, Pages, STRIDE};
 use crate::root::Root;
 

@@ -4,7 +4,7 @@ use kestrel_trie::{NodeId, Position, Side};
 
 use crate::cursor::{Cursor, Origin};
 use crate::error::Result;
-use crate::page::Share;
+use crate::link::Share;
 use crate::pages::{Access, Pages};
 use crate::root::Root;
 

@@ -14,7 +14,9 @@ use kestrel_trie::{Verifier, View, side_by_side, threads_for};
 use crate::cache::Held;
 use crate::cursor::{Cursor, Origin};
 use crate::error::Result;
-use crate::page::{LEVELS, Link, Page, link_at, slot_of};
+use crate::layout::{LEVELS, slot_of};
+use crate::link::{Link, link_at};
+use crate::page::Page;
 use crate::pages::{Access, Pages, STRIDE};
 use crate::root::Root;
 

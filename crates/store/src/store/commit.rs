@@ -10,14 +10,14 @@ use super::{Store, Writer};
 use crate::catalog::Note;
 use crate::cursor::{Cursor, Origin};
 use crate::error::{Error, Result};
-use crate::pages::Draft;
+use crate::read::warm::warm;
 use crate::root::Root;
 use crate::version::{Staged, Version};
-use crate::warm::warm;
-use crate::write::graft;
+use crate::write::draft::Draft;
+use crate::write::graft::graft;
 
 /// Staged versions that can be found by their root. Any more live only as long as their handles.
-const STAGED: usize = 32;
+const MOST_STAGED: usize = 32;
 
 impl Store {
     /// A child of `parent`, in memory only. It never waits for the disk or for a writer.
@@ -30,7 +30,7 @@ impl Store {
         }
         let version = parent.child(update);
         let mut catalog = self.0.catalog.write();
-        if catalog.staged.len() == STAGED {
+        if catalog.staged.len() == MOST_STAGED {
             catalog.staged.remove(0);
         }
         catalog.staged.push(version.clone());
@@ -49,6 +49,7 @@ impl Store {
         };
         // Executing it read the head's pages, but not those from before a jump.
         note.salvage.iter().try_for_each(|old| warm(&self.0.pages, old, after.leaves()))?;
+        // A rival's witness was verified too, and may fill holes that this one leaves.
         let mut rivals = Vec::new();
         if !note.head.is_complete() {
             let staged = self.0.catalog.read().staged.clone();
@@ -112,7 +113,7 @@ impl Store {
         cursors.extend(
             after.map(|after| Cursor { origin: Origin::Next, ..Cursor::of_fragment(after) }),
         );
-        let mut draft = self.0.pages.draft();
+        let mut draft = Draft::new(&self.0.pages);
         let link = graft(&mut draft, root, cursors, pieces)?;
         if let Some((head, old)) = self.0.catalog.read().kept.back()
             && (head.height(), head.root(), old.link()) == (note.height, root, link)

@@ -8,11 +8,14 @@ use kestrel_trie::{Hash, Leaf, Position};
 use super::Store;
 use crate::catalog::Note;
 use crate::error::{Error, Result};
+use crate::layout::{BUCKET, FANOUT, LEVELS, slot};
+use crate::link::Link;
 use crate::log::Stamp;
-use crate::page::{BUCKET, FANOUT, LEVELS, Link, Page, slot};
+use crate::page::Page;
 use crate::pages::Access;
 use crate::root::Root;
 use crate::version::Version;
+use crate::write::draft::Draft;
 
 const BATCH_BYTES: usize = 4 << 20;
 const PACKING: Packing = Packing {
@@ -44,7 +47,7 @@ impl Store {
             while let Some((child, link)) = orphans.pop_if(|(child, _)| position.contains(child)) {
                 links[slot(child)] = Some(link);
             }
-            let open = draft.get_or_insert_with(|| pages.draft());
+            let open = draft.get_or_insert_with(|| Draft::new(pages));
             orphans.push((position, open.put(Page::new(fragment, &links), Access::Once)));
             if let Some(full) = draft.take_if(|draft| draft.size() >= BATCH_BYTES) {
                 self.append(full, &[])?;
@@ -60,6 +63,6 @@ impl Store {
         })?;
         let link = orphans.pop().map(|(_, link)| link).filter(|_| root != Hash::EMPTY);
         let note = Note { height: 0, head: Root::new(root, link), salvage: Vec::new() };
-        self.commit(&mut writer, draft.unwrap_or_else(|| pages.draft()), note, None)
+        self.commit(&mut writer, draft.unwrap_or_else(|| Draft::new(pages)), note, None)
     }
 }

@@ -18,17 +18,18 @@ use kestrel_trie::{Fragment, Hash, Leaf, NodeId, Position};
 use parking_lot::{Mutex, RwLock};
 
 use crate::catalog::{Catalog, Note};
-use crate::check::{Report, check};
 use crate::cursor::{Cursors, Origin};
 use crate::disk::{Disk, Folder};
 use crate::error::{Error, Result};
+use crate::layout::index;
 use crate::log::Log;
-use crate::mark::mark;
-use crate::page::index;
 use crate::pages::Pages;
-use crate::read::{Limit, Want, cut};
+use crate::read::check::{Report, check};
+use crate::read::cut::cut;
+use crate::read::mark::mark;
 use crate::root::{Pins, Root};
 use crate::version::Version;
+use crate::want::{Limit, Want};
 
 /// How much a store keeps.
 #[derive(Clone, Copy, Debug)]
@@ -68,7 +69,7 @@ pub struct Stats {
     pub damaged_reads: u64,
 }
 
-/// The result of the mark pass.
+/// What [`Store::missing`] found.
 #[derive(Clone, Debug)]
 pub struct Missing {
     /// The head when it ran.
@@ -84,15 +85,23 @@ pub struct Store(Arc<Shared>);
 struct Shared {
     config: Config,
     pages: Arc<Pages>,
-    /// The head's height and completeness at the last checkpoint.
-    checkpoint: Mutex<Option<(u64, bool)>>,
-    /// The share of the head that was held then. Apart, so that reading it never waits for a sync.
+    /// Whoever holds this may take a checkpoint, and so prune.
+    checkpoint: Mutex<Option<Synced>>,
+    /// The share of the head that was held at the last checkpoint. It has a lock of its own, so
+    /// that reading it never waits for a sync.
     synced_share: Mutex<f64>,
     writer: Mutex<Writer>,
     catalog: RwLock<Catalog>,
     scrub: scrub::Scrub,
     written_bytes: AtomicU64,
     moved_bytes: AtomicU64,
+}
+
+/// The head at the last checkpoint.
+#[derive(Clone, Copy)]
+struct Synced {
+    height: u64,
+    complete: bool,
 }
 
 /// Whoever holds this may append to the log.
@@ -195,8 +204,8 @@ impl Store {
         Ok(map)
     }
 
-    /// The mark pass: the head's incomplete subtrees at `depth` and its holes above that depth,
-    /// at most `limit`, but for those that end before `from`. `None` if there is no head.
+    /// What there is left to fetch: the head's incomplete subtrees at `depth` and its holes above
+    /// that depth, from `from` on and at most `limit`. `None` if there is no head.
     ///
     /// It waits for the writer only if damage has been found, to turn that into holes.
     pub fn missing(&self, from: Position, depth: usize, limit: usize) -> Result<Option<Missing>> {
@@ -254,14 +263,8 @@ impl Store {
     pub fn check(&self) -> Result<Report> {
         let roots: Vec<Root> = {
             let catalog = self.0.catalog.read();
-            catalog
-                .kept
-                .iter()
-                .rev()
-                .map(|(_, root)| root)
-                .chain(&catalog.salvage)
-                .cloned()
-                .collect()
+            let newest_first = catalog.kept.iter().rev().map(|(_, root)| root);
+            newest_first.chain(&catalog.salvage).cloned().collect()
         };
         check(&self.0.pages, &roots)
     }

@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 
 use super::Store;
 use crate::error::Result;
-use crate::page::{Link, Page};
+use crate::link::Link;
+use crate::page::Page;
 
 const PAGES_A_SLICE: usize = 512;
 

@@ -9,12 +9,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::MutexGuard;
 
-use super::{Store, Writer};
+use super::{Store, Synced, Writer};
 use crate::catalog::Note;
 use crate::error::Result;
 use crate::log::{PageKey, Stamp};
-use crate::rewrite::{mend, relocate};
 use crate::root::Root;
+use crate::write::draft::Draft;
+use crate::write::rewrite::{mend, relocate};
 
 /// Bytes moved for every hundred written. The head then spreads over three times its size.
 const PACE_PERCENT: i64 = 50;
@@ -68,7 +69,7 @@ impl Store {
         self.checkpoint(&mut self.0.checkpoint.lock())
     }
 
-    /// What every change starts with.
+    /// What every change starts with: bounding what is unsynced, the lock, and any repair.
     pub(super) fn begin(&self) -> Result<MutexGuard<'_, Writer>> {
         if self.is_far_from_checkpoint() {
             self.flush()?;
@@ -91,10 +92,10 @@ impl Store {
         self.0.pages.log.unsynced_bytes() > UNSYNCED_SEGMENTS * self.0.config.segment_bytes
     }
 
-    fn is_checkpoint_due(&self, last: Option<(u64, bool)>) -> bool {
+    fn is_checkpoint_due(&self, last: Option<Synced>) -> bool {
         let log = &self.0.pages.log;
         let worth_it = match (last, self.note()) {
-            (Some((height, complete)), Some(note)) => {
+            (Some(Synced { height, complete }), Some(note)) => {
                 note.height.abs_diff(height) >= CHECKPOINT_BLOCKS
                     || note.head.is_complete() != complete
                     || log.unsynced_bytes() > 2 * self.0.config.segment_bytes
@@ -106,12 +107,14 @@ impl Store {
     }
 
     /// Writers wait only while the state to record is picked, not while it is synced.
-    fn checkpoint(&self, last: &mut Option<(u64, bool)>) -> Result<()> {
+    fn checkpoint(&self, last: &mut Option<Synced>) -> Result<()> {
         let log = &self.0.pages.log;
         let mut writer = self.0.writer.lock();
         let (tail, floor) = (log.tail(), self.floor(&mut writer));
         let notes = self.0.catalog.read().encode();
-        let head = self.note().map(|note| (note.height, note.head.is_complete()));
+        let head = self
+            .note()
+            .map(|note| Synced { height: note.height, complete: note.head.is_complete() });
         let share = self.progress();
         drop(writer);
         log.checkpoint(tail, notes, floor)?;
@@ -125,6 +128,8 @@ impl Store {
         writer.pins.floor().unwrap_or(self.0.pages.log.tail().stamp)
     }
 
+    /// Moves one slice from the start of the log to its end, if the pace allows. Returns whether
+    /// it did.
     fn move_oldest(&self, writer: &mut Writer) -> Result<bool> {
         let Some(mut note) = self.note() else { return Ok(false) };
         let (tail, live) =
@@ -146,7 +151,7 @@ impl Store {
         if writer.credit <= 0 && link.oldest >= reach(URGENT_PERCENT) {
             return Ok(false);
         }
-        let mut draft = self.0.pages.draft();
+        let mut draft = Draft::new(&self.0.pages);
         *root = Root::new(root.id().hash, relocate(&mut draft, root.id(), link, reach(easy))?);
         let moved = draft.size();
         self.commit(writer, draft, note, None)?;
@@ -176,16 +181,18 @@ impl Store {
             *root = self.without(root, &damaged)?;
         }
         if !note.roots().map(Root::link).eq(old.roots().map(Root::link)) {
-            self.commit(writer, self.0.pages.draft(), note, None)?;
+            self.commit(writer, Draft::new(&self.0.pages), note, None)?;
         }
         self.0.pages.forget_damaged(&damaged);
         Ok(())
     }
 
-    /// A batch of its own, because two roots may each make a page for the same node.
+    /// `root` with no link to any of `damaged`.
+    ///
+    /// It is a batch of its own, because two roots may each make a page for the same node.
     fn without(&self, root: &Root, damaged: &[PageKey]) -> Result<Root> {
         let Some(link) = root.link() else { return Ok(root.clone()) };
-        let mut draft = self.0.pages.draft();
+        let mut draft = Draft::new(&self.0.pages);
         let mended = mend(&mut draft, root.id(), link, damaged)?;
         if mended.is_some_and(|mended| mended != link) {
             self.append(draft, &[])?;

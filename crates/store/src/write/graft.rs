@@ -7,11 +7,14 @@
 
 use kestrel_trie::{Builder, Fragment, Hash, NodeId, Position};
 
+use super::draft::Draft;
+use super::patch::{Change, patch};
 use crate::cursor::{Cursor, Cursors, Origin, children};
 use crate::error::Result;
-use crate::page::{FANOUT, LEVELS, Link, Page, fits_bucket, slot};
-use crate::pages::{Access, Draft};
-use crate::patch::{Change, patch};
+use crate::layout::{FANOUT, LEVELS, fits_bucket, slot};
+use crate::link::Link;
+use crate::page::Page;
+use crate::pages::Access;
 
 /// So much of a fragment stays in the processor's cache while its pages are made.
 const PREFETCH_NODES: usize = 1024;
@@ -30,8 +33,8 @@ pub(crate) fn graft<'a>(
     }
     pieces.sort_by_key(|piece| piece.position());
     let mut cursors = Cursors(cursors);
-    let below = join(&mut cursors, Position::ROOT, &pieces);
-    page(draft, &cursors, 0, NodeId::root(root), below)
+    let below = take_pieces_at(&mut cursors, Position::ROOT, &pieces);
+    link_to(draft, &cursors, 0, NodeId::root(root), below)
 }
 
 /// Sorted fragments that hang below the walk's position.
@@ -39,7 +42,11 @@ type Pieces<'a> = &'a [&'a Fragment];
 
 /// Adds cursors for the pieces that hang at `position`, and returns the rest.
 #[inline]
-fn join<'a>(cursors: &mut Cursors<'a>, position: Position, mut pieces: Pieces<'a>) -> Pieces<'a> {
+fn take_pieces_at<'a>(
+    cursors: &mut Cursors<'a>,
+    position: Position,
+    mut pieces: Pieces<'a>,
+) -> Pieces<'a> {
     while let [piece, rest @ ..] = pieces
         && piece.position() == position
     {
@@ -62,7 +69,7 @@ fn has_news(best: &Cursor<'_>, here: &[Cursor<'_>], at: Position, pieces: Pieces
 }
 
 /// The link to a page for `id`, found or written. `None` if it is a hole.
-fn page(
+fn link_to(
     draft: &mut Draft<'_>,
     cursors: &Cursors<'_>,
     run: usize,
@@ -92,13 +99,14 @@ fn page(
     });
 
     if let Some(best) = best.filter(|best| best.node.is_whole() && fits_bucket(best.node)) {
-        old.inspect(|(_, key)| draft.replace(key));
+        old.inspect(|(_, key)| draft.retire(key));
         return Ok(Some(
             draft.put_bucket(&id, |out| best.node.encode_into(id.position.depth(), out)),
         ));
     }
-    cursors.enter(run, id.position, (draft.pages, Access::Once), |cursors| {
-        let mut cursors = Cursors(cursors.0);
+    cursors.enter(run, id.position, draft.pages, |cursors| {
+        // Bound anew to shorten its lifetime, so that cursors into `pieces` can join it.
+        let mut cursors = cursors;
         let Some(page) = make(draft, &mut cursors, id, pieces)? else { return Ok(None) };
         // Knowledge only grows, so a page with as many nodes and stubs has learnt nothing.
         let same = |own: &Cursor<'_>| {
@@ -111,7 +119,7 @@ fn page(
         Ok(Some(match old {
             Some((link, _)) if cursors.0.iter().any(same) => link,
             _ => {
-                old.inspect(|(_, key)| draft.replace(key));
+                old.inspect(|(_, key)| draft.retire(key));
                 draft.put(page, Access::Once)
             }
         }))
@@ -187,10 +195,10 @@ impl<'d, 'p> Maker<'d, 'p> {
         id: NodeId,
         pieces: Pieces<'a>,
     ) -> Result<()> {
-        let pieces = join(cursors, id.position, pieces);
+        let pieces = take_pieces_at(cursors, id.position, pieces);
         let best = cursors.best(run, &id.hash);
         if self.bottom == Some(id.position.depth()) && best.is_none_or(|best| best.is_branch()) {
-            self.links[slot(id.position)] = page(self.draft, cursors, run, id, pieces)?;
+            self.links[slot(id.position)] = link_to(self.draft, cursors, run, id, pieces)?;
             self.builder.push_hash(id.hash);
             return Ok(());
         }

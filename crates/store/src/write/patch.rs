@@ -1,4 +1,4 @@
-//! Writing the pages that a block changed: the common case of [`crate::write`], made fast.
+//! Writing the pages that a block changed: the common case of [`super::graft`], made fast.
 //!
 //! Here only two tries have anything to say, the stored head and the block's touched paths, and
 //! every stub of those paths is a node of the head. So a new page is the old one with the paths
@@ -11,11 +11,13 @@ use kestrel_trie::{
     Builder, Fragment, Hash, Node, NodeId, Position, Side, Splicer, View, threads_for,
 };
 
+use super::draft::Draft;
 use crate::cache::Held;
-use crate::delta::Base;
 use crate::error::Result;
-use crate::page::{BUCKET, FANOUT, LEVELS, Link, Links, Page, at_slot, fits_bucket, slot};
-use crate::pages::{Access, Draft, STRIDE};
+use crate::layout::{BUCKET, FANOUT, LEVELS, at_slot, fits_bucket, slot};
+use crate::link::{Link, Links};
+use crate::page::{Base, Page};
+use crate::pages::{Access, STRIDE};
 
 /// A stride of subtrees this small fits the processor's cache.
 const PREFETCH_NODES: usize = 256;
@@ -119,7 +121,7 @@ impl<'d, 'p> Patch<'d, 'p> {
             Some((hash, link)) if hash == node.hash() && link.is_complete() => {
                 return Ok(Step::Written(link));
             }
-            _ => key.iter().for_each(|key| self.draft.replace(key)),
+            _ => key.iter().for_each(|key| self.draft.retire(key)),
         }
         let old = match old.zip(key) {
             Some((Held::Bucket(bytes), key)) => {

@@ -3,11 +3,14 @@
 
 use kestrel_trie::NodeId;
 
+use super::draft::Draft;
 use crate::cache::Held;
 use crate::error::Result;
+use crate::layout::slot;
+use crate::link::Link;
 use crate::log::{PageKey, Stamp};
-use crate::page::{Link, Page, slot};
-use crate::pages::{Access, Draft};
+use crate::page::Page;
+use crate::pages::Access;
 
 /// A subtree this small is moved whole and in key order, so that a scan finds it in one piece.
 const UNIT_BYTES: u64 = 256 << 10;
@@ -56,7 +59,7 @@ fn relocate_page(draft: &mut Draft<'_>, page: &Page, link: Link, horizon: Stamp)
             }
         }
     }
-    draft.replace(&link.key(page.fragment.id()));
+    draft.retire(&link.key(page.fragment.id()));
     Ok(draft.put(Page::new(page.fragment.clone(), &links), Access::Again))
 }
 

@@ -1,0 +1,31 @@
+//! How much of a subtree a read is to reveal. The rest comes out as stubs.
+
+use kestrel_trie::{Key, Position};
+
+/// How much of a subtree to give. The rest is left as stubs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Limit {
+    /// So many levels of branches.
+    Levels(usize),
+    /// From the left, until about so many leaves and holes are in. A bucket is never cut.
+    Leaves(usize),
+}
+
+/// What to reveal below a node.
+#[derive(Clone, Copy)]
+pub(crate) enum Want<'k> {
+    /// The paths of these sorted keys, which all pass through it.
+    Keys(&'k [Key]),
+    Limit(Limit),
+}
+
+impl Want<'_> {
+    /// What that means for the two children of the branch at `position`.
+    pub fn below(self, position: Position) -> [Self; 2] {
+        match self {
+            Self::Keys(keys) => <[_; 2]>::from(position.split(keys)).map(Self::Keys),
+            Self::Limit(Limit::Levels(levels)) => [Self::Limit(Limit::Levels(levels - 1)); 2],
+            Self::Limit(Limit::Leaves(_)) => [self; 2],
+        }
+    }
+}
