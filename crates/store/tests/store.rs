@@ -427,6 +427,52 @@ fn the_bytes_on_disk_are_pinned() {
     );
 }
 
+/// A copy of a folder that the last build of format 1 wrote: `genesis(100)`, and twice
+/// `commit(_, 1)`, of which the second came after the last checkpoint.
+fn folder_of_format_1() -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1")).unwrap()
+    {
+        let file = file.unwrap();
+        fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
+    }
+    folder
+}
+
+#[test]
+fn a_folder_of_the_first_format_is_read_and_written_on() {
+    let (folder, twin) = (folder_of_format_1(), loaded(100));
+    (0..2).for_each(|_| drop(commit(&twin, 1)));
+    for _ in 0..2 {
+        let store = Store::open(folder.path(), SMALL).unwrap();
+        assert_eq!(store.head(), twin.head());
+        let report = store.check().unwrap();
+        assert!(report.is_sound() && store.is_complete());
+        assert_eq!(report.leaves, 100);
+        assert_eq!(commit(&store, 1), commit(&twin, 1));
+        store.flush().unwrap();
+    }
+}
+
+#[test]
+fn a_folder_of_a_later_format_is_refused_by_name_and_left_as_it_is() {
+    let folder = folder_of_format_1();
+    let mut checkpoint = fs::read(folder.path().join("checkpoint.0")).unwrap();
+    checkpoint[12..16].copy_from_slice(&99u32.to_le_bytes());
+    let checksum = twox_hash::XxHash3_64::oneshot(&checkpoint[12..]);
+    checkpoint[..8].copy_from_slice(&checksum.to_le_bytes());
+    fs::write(folder.path().join("checkpoint.0"), checkpoint).unwrap();
+    let names = ["0000000000000000.log", "checkpoint.0", "checkpoint.1"];
+    let files = || names.map(|name| fs::read(folder.path().join(name)).unwrap());
+    let before = files();
+
+    // The other checkpoint is readable, and must not be fallen back on.
+    let error = Store::open(folder.path(), SMALL).err().unwrap();
+    assert!(matches!(error, Error::Format { found: 99, .. }), "{error}");
+    assert!(error.to_string().contains("format 99"));
+    assert!(files() == before);
+}
+
 #[test]
 fn a_power_cut_undoes_only_the_last_of_a_fill() {
     let full = loaded(200_000).head().unwrap();
