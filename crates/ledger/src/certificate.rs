@@ -16,13 +16,42 @@ use commonware_math::algebra::Additive;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChainId, DecodeError, Digest, Header, MAX_VALIDATORS, ProofError, ValidatorSet, Wire,
+    ChainId, ChangeError, DecodeError, Digest, Header, MAX_VALIDATORS, ValidatorSet, Wire,
     engine::{self, Commitment, Proposal, Votes},
     wire::{encode_fields, list_size, read_list, serde_as_hex, write_list},
 };
 
 /// The most headers in a [`FinalProof`].
 pub const MAX_PROOF_HEADERS: usize = 1024;
+
+/// Why a proof is not accepted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum ProofError {
+    /// The one error that an honest, up-to-date peer causes: fetch the handovers and try again.
+    #[error("signed by a validator set that is not known yet")]
+    UnknownSet,
+    #[error("signed by a validator set that does not sign that epoch")]
+    WrongSet,
+    #[error("older than the pinned checkpoint")]
+    BeforeCheckpoint,
+    #[error("the checkpoint belongs to another chain")]
+    OtherChain,
+    #[error("the certificate is for another block or epoch")]
+    OtherBlock,
+    #[error("the signers are not a quorum of the validator set")]
+    NoQuorum,
+    #[error("the certificate's signature does not hold")]
+    BadSignature,
+    #[error("the headers do not form a chain")]
+    BrokenChain,
+    #[error("not the last header of an epoch that changed the validator set")]
+    NotHandover,
+    #[error("a handover that is already behind")]
+    OldHandover,
+    #[error("a certified change does not apply: {0}")]
+    Change(#[from] ChangeError),
+}
 
 /// The engine's finalization, byte for byte.
 #[derive(Clone, Debug, PartialEq, Eq)]

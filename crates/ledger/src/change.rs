@@ -4,12 +4,12 @@
 //! change applies once, in one place, and of two with the same number only the first.
 
 use bytes::BufMut;
-use commonware_codec::{Buf, EncodeSize, Read, ReadExt, Write};
+use commonware_codec::{Buf, EncodeSize, FixedSize, Read, ReadExt, Write};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     AccountKey, Address, Candidate, ChainId, DecodeError, Endpoint, Genesis, MAX_VALIDATORS,
-    MIN_VALIDATORS, MeshKey, Signature, Validator, Wire, signatures,
+    MIN_VALIDATORS, MeshKey, Possession, Signature, Validator, Wire, signatures,
     wire::{encode_fields, list_size, read_list, write_list},
 };
 
@@ -111,7 +111,10 @@ impl ChangeError {
 }
 
 impl Change {
-    pub(crate) const MAX_SIZE: usize = 8 + 1 + Validator::MAX_SIZE + 48 + 2 + MAX_GOVERNORS * 65;
+    /// The serial number, the longest action with its tag, and the list of approvals.
+    pub(crate) const MAX_SIZE: usize = u64::SIZE
+        + (1 + Validator::MAX_SIZE + Possession::SIZE)
+        + (2 + MAX_GOVERNORS * (1 + Signature::SIZE));
 
     /// A change that nobody has approved yet.
     pub fn new(serial: u64, action: Action) -> Self {

@@ -2,7 +2,7 @@
 
 use commonware_coding::ReedSolomon;
 use commonware_consensus::{
-    BoundedBlock, CertifiableBlock, Heightable,
+    CertifiableBlock, Heightable,
     marshal::coding::types::coding_config_for_participants,
     simplex::{self, scheme::bls12381_multisig},
     types::{Epoch, Height, Round, View, coding},
@@ -13,7 +13,7 @@ use commonware_cryptography::{
     ed25519, sha256,
 };
 
-use crate::{Block, ChainId, Digest, MeshKey, ValidatorSet, keys::array};
+use crate::{Block, ChainId, Digest, MeshKey, ValidatorSet, wire::array};
 
 /// How blocks are cut into shards.
 pub type Coding = ReedSolomon<Sha256>;
@@ -88,11 +88,5 @@ impl CertifiableBlock for Block {
 
     fn context(&self) -> Context {
         self.header().context.clone()
-    }
-}
-
-impl BoundedBlock for Block {
-    fn max_encode_size(_: &()) -> usize {
-        Self::MAX_SIZE
     }
 }

@@ -42,8 +42,9 @@ impl Epochs {
 
     /// Whether the block at `height` may bring a new change of the set. An epoch's last few blocks
     /// may not, so that a newcomer has time to connect before its votes are needed.
-    pub fn takes_changes(self, height: u64) -> bool {
-        height % self.0 < self.0 - (self.0 / 4).min(5)
+    pub(crate) fn takes_changes(self, height: u64) -> bool {
+        let closed = (self.0 / 4).min(5);
+        height % self.0 < self.0 - closed
     }
 }
 

@@ -5,13 +5,13 @@
 //! state, and an epoch's last header alone says who signs the next epoch.
 
 use bytes::BufMut;
-use commonware_codec::{Buf, EncodeSize, Read, ReadExt, Write};
+use commonware_codec::{Buf, EncodeSize, FixedSize, Read, ReadExt, Write};
 use commonware_consensus::types::View;
 use kestrel_trie::Hash;
 
 use crate::{
     Change, ChangeError, DecodeError, Digest, Epochs, Genesis, MAX_CHANGES, ValidatorSet, Wire,
-    engine::{self, Context},
+    engine::{self, Commitment, Context},
     wire::{list_size, read_list, serde_as_hex, tagged_hash, write_list},
 };
 
@@ -57,7 +57,8 @@ pub enum HeaderError {
 }
 
 impl Header {
-    const FIXED_SIZE: usize = 2 * 8 + 4 * 32 + (3 * 8 + 32 + 100);
+    /// Two numbers and four hashes, then the context: three numbers, a key and a commitment.
+    const FIXED_SIZE: usize = 2 * 8 + 4 * 32 + (3 * 8 + 32 + Commitment::SIZE);
     /// The longest encoding.
     pub const MAX_SIZE: usize = Self::FIXED_SIZE + 2 + MAX_CHANGES * Change::MAX_SIZE;
 

@@ -9,14 +9,15 @@ mod account;
 mod block;
 mod certificate;
 mod change;
+mod endpoint;
 pub mod engine;
 mod epochs;
 mod execute;
 mod genesis;
 mod header;
 mod ids;
-mod keys;
 mod population;
+mod secrets;
 mod set;
 mod signatures;
 #[cfg(feature = "testing")]
@@ -28,8 +29,11 @@ mod wire;
 
 pub use account::{Account, MalformedAccount, Rejection};
 pub use block::{Block, Draft, MAX_TRANSFERS};
-pub use certificate::{Certificate, Certified, FinalProof, Handover, MAX_PROOF_HEADERS};
+pub use certificate::{
+    Certificate, Certified, FinalProof, Handover, MAX_PROOF_HEADERS, ProofError,
+};
 pub use change::{Action, Approval, Change, ChangeError, Governance, MAX_CHANGES, MAX_GOVERNORS};
+pub use endpoint::{Endpoint, EndpointError};
 pub use epochs::Epochs;
 pub use execute::{ExecuteError, execute, keys};
 pub use genesis::{Genesis, GenesisError};
@@ -37,11 +41,11 @@ pub use header::{Header, HeaderError};
 pub use ids::{
     Address, ChainId, Digest, MeshKey, ParseHexError, Possession, Signature, TransferId, VoteKey,
 };
-pub use keys::{AccountKey, NodeKey};
 pub use population::Population;
-pub use set::{Leaders, MAX_VALIDATORS, MIN_VALIDATORS, ValidatorSet};
+pub use secrets::{AccountKey, NodeKey};
+pub use set::{Leaders, ValidatorSet};
 pub use signatures::{all_signed, badly_signed};
 pub use transfer::Transfer;
-pub use trust::{Checkpoint, ProofError, Tip, Trust};
-pub use validator::{Candidate, Endpoint, EndpointError, Validator};
+pub use trust::{Checkpoint, Tip, Trust};
+pub use validator::{Candidate, MAX_VALIDATORS, MIN_VALIDATORS, Validator};
 pub use wire::{DecodeError, Wire, decimal};

@@ -13,15 +13,10 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
 use crate::{
-    Action, Change, ChangeError, DecodeError, Digest, Genesis, Header, MAX_CHANGES, MeshKey,
-    Validator, Wire,
+    Action, Change, ChangeError, DecodeError, Digest, Genesis, Header, MAX_CHANGES, MAX_VALIDATORS,
+    MIN_VALIDATORS, MeshKey, Validator, Wire,
     wire::{list_size, read_list, tagged_hash, write_list},
 };
-
-/// Fewer would tolerate no fault.
-pub const MIN_VALIDATORS: usize = 4;
-/// The most validators in a set.
-pub const MAX_VALIDATORS: usize = 1024;
 
 /// Validators in ascending order of mesh key, which is the order of a certificate's bitmap.
 /// Cheap to clone.
@@ -147,16 +142,12 @@ impl ValidatorSet {
 
     /// The set that signs the child of `header`, which this set signed.
     pub fn next(&self, header: &Header, genesis: &Genesis) -> Result<Self, ChangeError> {
-        if genesis.epochs().is_last(header.height) {
-            self.upcoming(header, genesis)
+        let epochs = genesis.epochs();
+        if epochs.is_last(header.height) {
+            self.apply(&header.changes, epochs.of(header.height) + 1)
         } else {
             Ok(self.clone())
         }
-    }
-
-    /// The set of the next epoch, should this one bring no changes beyond those in `header`.
-    pub fn upcoming(&self, header: &Header, genesis: &Genesis) -> Result<Self, ChangeError> {
-        self.apply(&header.changes, genesis.epochs().of(header.height) + 1)
     }
 
     /// Whether `change` may follow those `accepted` so far in an epoch of this set.

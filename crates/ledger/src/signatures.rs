@@ -14,6 +14,13 @@ use crate::{
 /// check costs only four times a place in a batch, so deeper searches lose more than they save.
 const GROUP: usize = 24;
 
+impl Transfer {
+    /// Checks this one signature. For many, [`all_signed`] is much faster.
+    pub fn is_signed(&self, chain: &ChainId) -> bool {
+        holds(&self.from, &namespace(chain), &self.payload(), &self.signature)
+    }
+}
+
 /// Whether every signature holds. Takes any iterator, so that those already checked can be left out.
 pub fn all_signed<'a>(chain: &ChainId, transfers: impl IntoIterator<Item = &'a Transfer>) -> bool {
     let claims: Vec<_> = transfers.into_iter().map(Claim::from).collect();
@@ -43,7 +50,7 @@ pub(crate) fn holds(
     message: &[u8],
     signature: &Signature,
 ) -> bool {
-    let (key, signature) = lift(signer, signature);
+    let (key, signature) = decode(signer, signature);
     key.verify(namespace, message, &signature)
 }
 
@@ -61,12 +68,13 @@ impl Claim {
 
 impl From<&Transfer> for Claim {
     fn from(transfer: &Transfer) -> Self {
-        let (key, signature) = lift(&transfer.from, &transfer.signature);
+        let (key, signature) = decode(&transfer.from, &transfer.signature);
         Self { key, payload: transfer.payload(), signature }
     }
 }
 
-fn lift(signer: &Address, signature: &Signature) -> (VerifyingKey, signing::Signature) {
+/// As the library's types. A key that is no curve point decodes too, and fails the check.
+fn decode(signer: &Address, signature: &Signature) -> (VerifyingKey, signing::Signature) {
     (
         Wire::from_bytes(&signer.0).expect("any 32 bytes decode"),
         Wire::from_bytes(&signature.0).expect("any 64 bytes decode"),

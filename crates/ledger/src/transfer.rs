@@ -5,7 +5,7 @@ use commonware_codec::{Buf, FixedSize, Read, ReadExt, Write};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
-use crate::{Address, ChainId, DecodeError, Signature, TransferId, decimal, signatures};
+use crate::{Address, ChainId, DecodeError, Signature, TransferId, decimal};
 
 const NAMESPACE_TAG: &[u8] = b"kestrel/transfer/v1";
 pub(crate) const PAYLOAD_SIZE: usize = 80;
@@ -37,11 +37,7 @@ impl Transfer {
         TransferId(Sha256::digest(self.payload()).into())
     }
 
-    /// Checks this one signature. For many, [`crate::all_signed`] is much faster.
-    pub fn is_signed(&self, chain: &ChainId) -> bool {
-        signatures::holds(&self.from, &namespace(chain), &self.payload(), &self.signature)
-    }
-
+    /// What is signed: every field but the signature.
     pub(crate) fn payload(&self) -> [u8; PAYLOAD_SIZE] {
         let mut payload = [0; PAYLOAD_SIZE];
         (self.from, self.to, self.amount, self.nonce).write(&mut &mut payload[..]);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, Certificate, Certified, ChainId, ChangeError, FinalProof, Genesis, Handover, Header,
+    Block, Certificate, Certified, ChainId, FinalProof, Genesis, Handover, Header, ProofError,
     ValidatorSet,
 };
 
@@ -35,35 +35,6 @@ pub struct Tip {
     pub set: ValidatorSet,
     /// The set that signs the next block.
     pub next_set: ValidatorSet,
-}
-
-/// Why a proof is not accepted.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[expect(missing_docs, reason = "the messages say it")]
-pub enum ProofError {
-    /// The one error that an honest, up-to-date peer causes: fetch the handovers and try again.
-    #[error("signed by a validator set that is not known yet")]
-    UnknownSet,
-    #[error("signed by a validator set that does not sign that epoch")]
-    WrongSet,
-    #[error("older than the pinned checkpoint")]
-    BeforeCheckpoint,
-    #[error("the checkpoint belongs to another chain")]
-    OtherChain,
-    #[error("the certificate is for another block or epoch")]
-    OtherBlock,
-    #[error("the signers are not a quorum of the validator set")]
-    NoQuorum,
-    #[error("the certificate's signature does not hold")]
-    BadSignature,
-    #[error("the headers do not form a chain")]
-    BrokenChain,
-    #[error("not the last header of an epoch that changed the validator set")]
-    NotHandover,
-    #[error("a handover that is already behind")]
-    OldHandover,
-    #[error("a certified change does not apply: {0}")]
-    Change(#[from] ChangeError),
 }
 
 /// The validator sets of a chain, as far as they are known.

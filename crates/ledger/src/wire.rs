@@ -32,6 +32,11 @@ pub(crate) fn tagged_hash(tag: &str, message: &[u8]) -> [u8; 32] {
     Sha256::new().chain_update(tag).chain_update(message).finalize().into()
 }
 
+/// A library's key or signature as plain bytes.
+pub(crate) fn array<const N: usize>(bytes: &[u8]) -> [u8; N] {
+    bytes.try_into().expect("keys and signatures have a fixed length")
+}
+
 pub(crate) fn write_list<T: Write>(items: &[T], buf: &mut impl BufMut) {
     u16::try_from(items.len()).expect("every list's bound fits 16 bits").write(buf);
     items.iter().for_each(|item| item.write(buf));
@@ -83,6 +88,8 @@ macro_rules! encode_fields {
 pub(crate) use encode_fields;
 
 /// Gives types the JSON form of their encoding in hex: what is hashed or signed travels as it is.
+///
+/// `const_hex` writes a block twice as fast, but would also read a leading `0x`, so `hex` reads.
 macro_rules! serde_as_hex {
     ($($name:ty),+) => {$(
         impl serde::Serialize for $name {

@@ -15,7 +15,9 @@ use commonware_cryptography_curve25519::signing::SigningKey;
 
 use crate::{
     Address, Candidate, ChainId, Endpoint, MeshKey, Possession, Signature, Transfer, Validator,
-    VoteKey, Wire, transfer, validator::possession_namespace, wire::tagged_hash,
+    VoteKey, Wire, transfer,
+    validator::possession_namespace,
+    wire::{array, tagged_hash},
 };
 
 /// The Ed25519 key of an account or a governor.
@@ -95,10 +97,6 @@ impl NodeKey {
             possession: Possession(array(&proof.to_bytes())),
         }
     }
-}
-
-pub(crate) fn array<const N: usize>(bytes: &[u8]) -> [u8; N] {
-    bytes.try_into().expect("keys and signatures have a fixed length")
 }
 
 impl fmt::Debug for AccountKey {
