@@ -7,6 +7,11 @@ use std::collections::VecDeque;
 
 use kestrel_ledger::{Change, ChangeError, MAX_CHANGES, ValidatorSet};
 
+/// Blocks for which a peer's change is kept.
+const RELAYED_BLOCKS: u64 = 16;
+/// The most changes from peers that are kept. The oldest give way.
+const MAX_RELAYED: usize = 2 * MAX_CHANGES;
+
 #[derive(Default)]
 pub(crate) struct Changes {
     /// Each applies on top of the final ones and those before it.
@@ -15,9 +20,6 @@ pub(crate) struct Changes {
     relayed: VecDeque<(u64, Change)>,
     revision: u64,
 }
-
-/// Blocks for which a peer's change is kept.
-const RELAYED_BLOCKS: u64 = 16;
 
 impl Changes {
     /// Takes on a client's change. `accepted` are the final changes of `set`'s current epoch.
@@ -33,6 +35,7 @@ impl Changes {
         if self.own.len() == MAX_CHANGES {
             return Err(ChangeError::EpochClosed);
         }
+        // Only whether they apply matters, so the new set's epoch does not.
         set.apply(&[accepted, &self.own, std::slice::from_ref(&change)].concat(), 0)?;
         self.own.push(change);
         self.revision += 1;
@@ -44,7 +47,9 @@ impl Changes {
         if change.serial >= next_serial {
             self.relayed.retain(|(_, held)| !is_same(held, &change));
             self.relayed.push_back((height, change));
-            self.relayed.drain(..self.relayed.len().saturating_sub(2 * MAX_CHANGES));
+            if self.relayed.len() > MAX_RELAYED {
+                self.relayed.pop_front();
+            }
         }
     }
 
@@ -55,7 +60,9 @@ impl Changes {
         self.own.retain(|change| {
             applied.push(change.clone());
             let applies = set.apply(&applied, 0).is_ok();
-            applied.truncate(applied.len() - usize::from(!applies));
+            if !applies {
+                applied.pop();
+            }
             applies
         });
     }

@@ -82,7 +82,7 @@ impl Mempool {
         let receipt = match voting_in {
             None => declined(Standing::Absent),
             Some(round) if round > forwarded.round => declined(Standing::Over),
-            // The pool is locked only over there, since this thread serves votes too.
+            // This thread serves votes too, so the pool is locked only on a blocking one.
             Some(_) => {
                 let relay = move |mempool: Self| Receipt {
                     standing: Standing::Coming,
@@ -106,7 +106,7 @@ impl Mempool {
         let (mut legs, mut planned_for) = (Vec::new(), None);
         tip.mark_changed();
         loop {
-            let waiting = self.counts().outbox > 0 || !self.0.changes.lock().own().is_empty();
+            let waiting = self.has_anything_to_forward();
             tokio::select! {
                 biased;
                 changed = tip.changed() => match changed {
@@ -120,16 +120,21 @@ impl Mempool {
                 () = sleep(TICK), if waiting => {}
             }
             let revision = self.0.changes.lock().revision();
-            if self.counts().outbox == 0 && self.0.changes.lock().own().is_empty() {
+            if !self.has_anything_to_forward() {
                 continue;
             }
             let ((head, set), round) = (self.0.head.lock().clone(), host.round());
-            if planned_for.replace((head.height(), round)) != planned_for {
+            if planned_for != Some((head.height(), round)) {
+                planned_for = Some((head.height(), round));
                 legs = coming_turns(&self.0.genesis, head.header(), &set, &me, round);
             }
             let parcels = router.poll(Instant::now(), &legs, &self.0.pool.lock(), revision);
             calls.extend(parcels.into_iter().map(|parcel| self.deliver(network, parcel)));
         }
+    }
+
+    fn has_anything_to_forward(&self) -> bool {
+        self.counts().outbox > 0 || !self.0.changes.lock().own().is_empty()
     }
 
     fn follow(&self, tip: Option<Tip>) {

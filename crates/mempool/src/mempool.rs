@@ -158,6 +158,7 @@ impl Mempool {
             return 0;
         }
         let done = self.0.pool.lock().add_relayed(origin, &batch);
+        // Places in `batch` are no later than in what was sent, so at worst some come again.
         if done == batch.len() { sent } else { done }
     }
 
@@ -197,7 +198,8 @@ impl Mempool {
         Ok(verdicts.into_iter().enumerate().filter_map(|(at, why)| Some((at, why?))).collect())
     }
 
-    /// Runs signature checks on a blocking thread of `runtime`. The slot is held even if the caller gives up.
+    /// Runs signature checks on a blocking thread of `runtime`. The slot is held until they end,
+    /// even if the caller gives up.
     pub(crate) async fn checking<T: Send + 'static>(
         &self,
         slots: &Arc<Semaphore>,

@@ -22,8 +22,9 @@ pub fn select(candidates: &[Transfer], parent: &Fragment) -> Vec<Transfer> {
     candidates.iter().filter_map(&mut apply).take(MAX_TRANSFERS).collect()
 }
 
-/// One walk in the order of the keys. A large witness is too big for the processor's cache, and a
-/// walk for each key would miss it at every level.
+/// The accounts of `transfers` that `state` reveals, found in one walk in the order of the keys. A
+/// large witness is too big for the processor's cache, and a walk for each key would miss it at
+/// every level.
 fn revealed(transfers: &[Transfer], state: &Fragment) -> HashMap<Address, Account> {
     let addresses = transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
     let mut named: Vec<_> = addresses.map(|address| (address.key(), address)).collect();

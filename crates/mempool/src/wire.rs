@@ -3,17 +3,20 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use commonware_codec::{Decode, Encode};
+use commonware_codec::{Decode, Encode, FixedSize};
 use kestrel_ledger::{Change, Header, MAX_CHANGES, Transfer};
 use kestrel_net::ServiceId;
 
 use crate::route::{BATCH, Receipt, Round, Standing};
 
-/// A header's bound is that of as many changes as a call may carry, and more.
-pub(crate) const SERVICE: ServiceId =
-    ServiceId::new("mempool").max_request(Header::MAX_SIZE + BATCH * Transfer::SIZE).max_reply(5);
+/// A header can hold as many changes as a call, so its bound covers those and the round.
+const MAX_CALL_SIZE: usize = Header::MAX_SIZE + BATCH * Transfer::SIZE;
+const RECEIPT_SIZE: usize = u8::SIZE + 2 * u16::SIZE;
 
-/// Nothing in it is checked yet.
+pub(crate) const SERVICE: ServiceId =
+    ServiceId::new("mempool").max_request(MAX_CALL_SIZE).max_reply(RECEIPT_SIZE);
+
+/// What a node sends a leader for its turn. Nothing in it is checked yet.
 pub(crate) struct Forwarded {
     pub round: Round,
     pub changes: Vec<Change>,

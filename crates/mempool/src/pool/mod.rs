@@ -28,7 +28,7 @@ const RELAYED_BLOCKS: u64 = 8;
 /// How many blocks' worth a leader takes from its peers. A lone peer gets half, which covers two
 /// blocks that are not final yet, and the leader's own. To take a whole backlog would have every
 /// leader check it again, so that the chain got slower the further it was behind.
-const APPETITE: usize = 6;
+const BLOCKS_TAKEN: usize = 6;
 /// What counts as a block's worth however small the recent ones were.
 const LEAST_BLOCK: usize = 3000;
 
@@ -47,7 +47,7 @@ pub(crate) struct Pool {
     height: u64,
     /// Final blocks seen. Unlike the height, it does not leap when the node jumps to the head.
     clock: u64,
-    /// The size of the largest recent block.
+    /// The size of the largest recent block. It shrinks by an eighth with each smaller one.
     block_size: usize,
     review: review::Progress,
 }
@@ -139,7 +139,7 @@ impl Pool {
 
     /// A peer may hold no more than is still free, so the greedy always leave room for others.
     pub fn relay_room(&self, origin: Origin) -> usize {
-        let most = self.config.capacity.min(APPETITE * self.block_size);
+        let most = self.config.capacity.min(BLOCKS_TAKEN * self.block_size);
         let free = most.saturating_sub(self.shelves.relayed.len());
         free.saturating_sub(self.shelves.origins.get(&origin).copied().unwrap_or(0))
     }
@@ -163,6 +163,7 @@ impl Pool {
             self.account_changed(&transfer.from);
             self.account_changed(&transfer.to);
         }
+        // The blocks that were skipped may have changed any account.
         if skipped {
             let senders: Vec<_> = self.shelves.senders.keys().copied().collect();
             senders.iter().for_each(|address| self.account_changed(address));
@@ -172,6 +173,8 @@ impl Pool {
         {
             self.shelves.take(&id);
         }
+        self.watch_for_flood();
+        self.review.parked_since_block = 0;
         self.expire_parked();
     }
 
@@ -186,6 +189,7 @@ impl Pool {
     ///
     /// When they do not all fit, each forwarding peer gets an equal share, oldest first.
     pub fn candidates(&self, limit: usize) -> Vec<Transfer> {
+        // A line of senders for each peer, and one for our own clients.
         let mut lines = Vec::<VecDeque<Address>>::new();
         let mut line_of = HashMap::new();
         let own = self.shelves.outbox.range(..=self.cleared_up_to()).map(|(_, id)| id);
@@ -197,6 +201,7 @@ impl Pool {
             });
             lines[line].push_back(entry.transfer.from);
         }
+        // The line that has had the least goes next, with all that its next sender has here.
         let mut served: BinaryHeap<_> = (0..lines.len()).map(|line| Reverse((0, line))).collect();
         let (mut chosen, mut senders) = (Vec::new(), HashSet::new());
         while chosen.len() < limit

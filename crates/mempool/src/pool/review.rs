@@ -46,9 +46,8 @@ pub(super) struct Progress {
     /// The furthest whose account has been asked for.
     asked: u64,
     /// The furthest whose review has ended, with or without its account.
-    vetted: u64,
-    /// Transfers parked since the last block.
-    parked: usize,
+    reviewed: u64,
+    pub(super) parked_since_block: usize,
     wary_until: u64,
 }
 
@@ -56,7 +55,7 @@ impl Pool {
     /// Up to `limit` senders whose accounts the pool wants to see. Pass those that can be had to
     /// [`Pool::review`] before asking again.
     pub fn due_for_review(&mut self, limit: usize) -> Vec<Address> {
-        self.review.vetted = self.review.asked;
+        self.review.reviewed = self.review.asked;
         let mut senders = HashSet::new();
         let is_fruitless = self.review.removed < self.review.batch / WORTHWHILE;
         let mut is_over = is_fruitless || !self.lingers_after(self.review.place);
@@ -92,13 +91,13 @@ impl Pool {
 
     /// The place in the outbox up to which transfers may be passed on.
     pub(super) fn cleared_up_to(&self) -> u64 {
-        if self.is_wary() { self.review.vetted } else { u64::MAX }
+        if self.is_wary() { self.review.reviewed } else { u64::MAX }
     }
 
     /// A flood shows as more than a block's worth waiting, or as many transfers parked at once.
     pub(super) fn watch_for_flood(&mut self) {
         let crowd = MAX_TRANSFERS.min(self.config.capacity / 2);
-        if self.shelves.outbox.len() > crowd || self.review.parked > crowd / 10 {
+        if self.shelves.outbox.len() > crowd || self.review.parked_since_block > crowd / 10 {
             self.review.wary_until = self.clock + WARY_BLOCKS;
         }
     }
@@ -150,7 +149,7 @@ impl Pool {
                 blocked.push(id);
             }
         }
-        self.review.parked += blocked.len();
+        self.review.parked_since_block += blocked.len();
         self.review.removed += blocked.len();
         for id in blocked {
             let born = self.shelves.indexed(&id).born;
@@ -162,11 +161,13 @@ impl Pool {
         }
     }
 
-    /// A young transfer behind a gap may only be waiting for one that went to another node.
+    /// A young transfer behind a gap may only be waiting for one that went to another node. A wary
+    /// pool gives it no time if the sender is `stuck`: none of its transfers here applies.
     fn is_overdue(&self, id: &TransferId, stuck: bool) -> bool {
         (self.is_wary() && stuck) || self.shelves.indexed(id).since + LINGER_BLOCKS <= self.clock
     }
 
+    /// A final block has changed this account, so what was known of it is void.
     pub(super) fn account_changed(&mut self, address: &Address) {
         let Some(sender) = self.shelves.senders.get_mut(address) else { return };
         sender.changed_at = self.height;
@@ -185,10 +186,7 @@ impl Pool {
         woken.into_iter().for_each(|(_, id)| self.move_to(id, Shelf::Outbox));
     }
 
-    /// Called once a block.
     pub(super) fn expire_parked(&mut self) {
-        self.watch_for_flood();
-        self.review.parked = 0;
         while let Some((_, &id)) = self.shelves.parked.first_key_value()
             && self.shelves.indexed(&id).since + self.config.parked_blocks <= self.clock
         {

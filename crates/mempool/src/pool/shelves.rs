@@ -30,6 +30,7 @@ pub(super) struct Entry {
     pub born: u64,
 }
 
+/// One sender's entries, by nonce.
 pub(super) type Queue = BTreeSet<(u64, TransferId)>;
 
 #[derive(Default)]
@@ -45,6 +46,7 @@ pub(super) struct Sender {
 
 #[derive(Default)]
 pub(super) struct Shelves {
+    /// Each with its *place*, a number that only grows, by which its shelf is ordered.
     entries: HashMap<TransferId, (u64, Entry)>,
     pub senders: HashMap<Address, Sender>,
     pub outbox: BTreeMap<u64, TransferId>,

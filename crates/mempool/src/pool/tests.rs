@@ -213,11 +213,11 @@ fn a_flooding_peer_leaves_others_room_in_the_pool_and_in_the_block() {
 #[test]
 fn a_leader_takes_a_few_blocks_worth_of_a_backlog() {
     let mut pool = Pool::new(Config::default());
-    assert_eq!(pool.relay_room(peer(1)), APPETITE * LEAST_BLOCK);
+    assert_eq!(pool.relay_room(peer(1)), BLOCKS_TAKEN * LEAST_BLOCK);
     pool.finalize(&(0..5000).map(|from| pay(from, 9, 1, 0)).collect::<Vec<_>>());
-    assert_eq!(pool.relay_room(peer(1)), APPETITE * 5000);
+    assert_eq!(pool.relay_room(peer(1)), BLOCKS_TAKEN * 5000);
     pool.pass(10);
-    assert_eq!(pool.relay_room(peer(1)), APPETITE * LEAST_BLOCK);
+    assert_eq!(pool.relay_room(peer(1)), BLOCKS_TAKEN * LEAST_BLOCK);
 }
 
 #[test]

@@ -25,7 +25,7 @@ pub(crate) use self::schedule::coming_turns;
 use crate::pool::Pool;
 
 /// How many coming leaders hold each transfer.
-pub(crate) const WINDOW: usize = 2;
+const WINDOW: usize = 2;
 /// How many leaders beyond those are greeted, so that their connections are open and the dead
 /// among them known when their time comes.
 const SCOUTED: usize = 2;
@@ -88,6 +88,7 @@ pub(crate) struct Parcel {
     pub with_changes: bool,
 }
 
+/// What one turn's leader has had from us.
 #[derive(Default)]
 struct Delivery {
     /// `None` until the leader answers.
@@ -100,13 +101,16 @@ struct Delivery {
     /// The revision of the pending changes that the leader has.
     revision: u64,
     call: Option<Call>,
+    /// When the next call may begin.
     not_before: Option<Instant>,
     /// The same, while it is not the first in line.
     later_not_before: Option<Instant>,
 }
 
+/// A call that has not been answered yet.
 struct Call {
     began: Instant,
+    /// Where in the outbox its transfers stand.
     places: Vec<u64>,
     revision: u64,
 }
@@ -164,26 +168,38 @@ impl Router {
             };
             return;
         };
-        let taken = &call.places[..taken.min(call.places.len())];
-        delivery.standing = Some(Standing::Coming);
-        delivery.cursor = taken.last().copied().unwrap_or(delivery.cursor);
-        delivery.delivered += taken.len();
-        delivery.revision = call.revision;
-        let batch = delivery.batch.unwrap_or(BATCH);
-        if taken.len() < call.places.len() || taken.len() == batch {
-            delivery.batch = Some((2 * taken.len()).clamp(LEAST_BATCH, BATCH));
-        }
-        delivery.not_before = match taken.len() {
-            count if count == batch => None,
-            count if count < call.places.len() => Some(now + RETRY),
-            _ => Some(call.began + pause.min(RETRY)),
-        };
-        let gather = LONGEST_GATHER.min(LATER_GATHER * pause);
-        delivery.later_not_before = (1..BATCH).contains(&taken.len()).then(|| call.began + gather);
+        delivery.on_taken(now, &call, taken, pause);
     }
 }
 
 impl Delivery {
+    /// A leader whose turn is coming took the first `taken` transfers of `call`.
+    fn on_taken(&mut self, now: Instant, call: &Call, taken: usize, pause: Duration) {
+        let taken = taken.min(call.places.len());
+        self.standing = Some(Standing::Coming);
+        self.cursor = call.places[..taken].last().copied().unwrap_or(self.cursor);
+        self.delivered += taken;
+        self.revision = call.revision;
+
+        let took_whole_batch = taken == self.batch.unwrap_or(BATCH);
+        let ran_out_of_room = taken < call.places.len();
+        if took_whole_batch || ran_out_of_room {
+            self.batch = Some((2 * taken).clamp(LEAST_BATCH, BATCH));
+        }
+        self.not_before = if took_whole_batch {
+            None
+        } else if ran_out_of_room {
+            Some(now + RETRY)
+        } else {
+            Some(call.began + pause.min(RETRY))
+        };
+        // Only the largest batch spares a later turn its wait. A smaller one means that the leader
+        // was short of room, and until it is the first in line there is no hurry to fill it again.
+        let gather = LONGEST_GATHER.min(LATER_GATHER * pause);
+        self.later_not_before = (1..BATCH).contains(&taken).then(|| call.began + gather);
+    }
+
+    /// Whether a call may begin.
     fn is_free(&self, now: Instant, is_first: bool) -> bool {
         self.call.is_none()
             && self.standing != Some(Standing::Over)
@@ -191,12 +207,14 @@ impl Delivery {
             && (is_first || self.later_not_before.is_none_or(|at| at <= now))
     }
 
+    /// Whether the leader takes up a place in the window.
     fn counts(&self, now: Instant) -> bool {
         matches!(self.standing, None | Some(Standing::Coming))
             && self.call.as_ref().is_none_or(|call| now < call.began + PATIENCE)
     }
 
-    /// Begins a call if there is anything to tell or to learn.
+    /// Begins a call if there is anything to tell or to learn. `load` is the pool and the revision
+    /// of the changes; without it the leader is only greeted.
     fn next(&mut self, now: Instant, turn: &Turn, load: Option<(&Pool, u64)>) -> Option<Parcel> {
         let (mut places, mut transfers, mut revision) = (Vec::new(), Vec::new(), self.revision);
         if let Some((pool, newest)) = load

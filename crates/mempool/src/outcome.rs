@@ -1,0 +1,54 @@
+//! What a client is told of its transfers: when it sends them, and when it asks later.
+
+use kestrel_ledger::Address;
+
+/// Why a whole batch is refused. It may fit later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Full {
+    /// The pool has no room.
+    #[error("the mempool is full")]
+    Pool,
+    /// One of its senders has no room.
+    #[error("too many transfers from {0} are waiting")]
+    Sender(Address),
+}
+
+/// Why a transfer can never apply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// Its signature does not hold.
+    BadSignature,
+    /// It moves nothing.
+    ZeroAmount,
+    /// Its nonce is used.
+    StaleNonce,
+}
+
+/// What became of a recent transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It is on its way to a block.
+    Pending,
+    /// It is held, but lacks funds or an earlier nonce.
+    Parked,
+    /// It is in a final block.
+    Final {
+        /// That block's height.
+        height: u64,
+    },
+    /// The pool gave it up.
+    Dropped(Dropped),
+}
+
+/// Why an accepted transfer was given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dropped {
+    /// Another with its nonce is final.
+    Conflict,
+    /// Its nonce was used in a block that the pool did not see.
+    StaleNonce,
+    /// It was parked for too long.
+    Expired,
+    /// It was parked, and its room was needed.
+    Evicted,
+}
