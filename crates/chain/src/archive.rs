@@ -21,7 +21,7 @@ use kestrel_ledger::{Handover, Wire};
 use parking_lot::Mutex;
 use segment::{HEIGHTS, Segment, Slot};
 
-use crate::{record::Record, wire};
+use crate::{framing, record::Record};
 
 /// The names carry the format's version.
 const SEGMENT_SUFFIX: &str = ".blocks-v1";
@@ -168,8 +168,8 @@ impl Archive {
         let decoded = bytes
             .split_first_chunk()
             .filter(|(checksum, list)| u32::from_be_bytes(**checksum) == crc32fast::hash(list))
-            .and_then(|(_, list)| wire::decode_list(bytes.slice_ref(list), usize::MAX).ok())
-            .and_then(|items| items.iter().map(|item| wire::parse(item).ok()).collect());
+            .and_then(|(_, list)| framing::decode_list(bytes.slice_ref(list), usize::MAX).ok())
+            .and_then(|items| items.iter().map(|item| framing::parse(item).ok()).collect());
         Ok(decoded.unwrap_or_else(|| {
             tracing::warn!("the file of handovers is damaged; they will be fetched again");
             Vec::new()
@@ -178,7 +178,7 @@ impl Archive {
 
     /// Replaces the saved handovers, atomically and durably. Only one caller at a time.
     pub(crate) fn save_handovers(&self, handovers: &[Handover]) -> io::Result<()> {
-        let list = wire::encode_list(handovers.iter().map(Wire::to_bytes));
+        let list = framing::encode_list(handovers.iter().map(Wire::to_bytes));
         let draft = self.dir.join(HANDOVERS).with_extension("new");
         let mut file = File::create(&draft)?;
         file.write_all(&[&crc32fast::hash(&list).to_be_bytes(), &list[..]].concat())?;

@@ -6,21 +6,19 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use commonware_cryptography::{
-    Signer, Verifier,
-    ed25519::{PublicKey, Signature},
-};
 use futures::{StreamExt, stream::FuturesUnordered};
-use kestrel_ledger::{ChainId, MeshKey, NodeKey, Validator, ValidatorSet, Wire};
+use kestrel_ledger::{MeshKey, Validator, ValidatorSet};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::{
     follow::{ask, take},
+    freshness::SMALL_SET,
     intake::News,
     shared::Shared,
-    tally::{Tally, Word},
-    wire::{Nonce, Want},
+    tally::Tally,
+    wire::Want,
+    word::{Nonce, Word},
 };
 
 /// How many are asked beyond those whose answers are needed.
@@ -29,10 +27,8 @@ const SPARE: usize = 8;
 /// It is also when silent validators are passed over for others.
 const GRACE: Duration = Duration::from_millis(800);
 const DEADLINE: Duration = Duration::from_millis(2500);
-/// A set this small is asked whole, and at the first doubt. In a larger one a poll means many new
-/// connections, so a recent block is given every chance to make it needless.
-pub(crate) const SMALL_SET: usize = 32;
-/// How long a starting node gives it. A halted chain may be waiting for a validator.
+/// How long a starting node in a large set waits for a recent block before it polls. A validator
+/// waits less, since a halted chain may be waiting for it.
 const VALIDATOR_PATIENCE: Duration = Duration::from_secs(1);
 const PATIENCE: Duration = Duration::from_secs(4);
 /// The pause after a poll grows while the node is not current, so that a crowd of such nodes does
@@ -40,18 +36,6 @@ const PATIENCE: Duration = Duration::from_secs(4);
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LAST_PAUSE: Duration = Duration::from_secs(1);
 const WARN_EVERY: Duration = Duration::from_secs(30);
-
-fn statement(chain: &ChainId, nonce: &Nonce, height: u64) -> Vec<u8> {
-    [&chain.0[..], nonce, &height.to_be_bytes()].concat()
-}
-
-fn namespace(blank: bool) -> &'static [u8] {
-    if blank { b"kestrel/blank-head/v1" } else { b"kestrel/head/v1" }
-}
-
-pub(crate) fn sign(key: &NodeKey, chain: &ChainId, nonce: &Nonce, word: Word) -> Signature {
-    key.mesh().sign(namespace(word.blank), &statement(chain, nonce, word.height))
-}
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     // Those that answered last time are asked first, so that their connections are used again.
@@ -122,8 +106,9 @@ async fn poll(
     // Where one disk was lost a third may have been, and to ask for more later takes round trips.
     let first = if blank { tally.lacking() * 3 / 2 } else { tally.lacking() } + SPARE;
     let mut calls: FuturesUnordered<_> = waiting.by_ref().take(SMALL_SET.max(first)).collect();
-    let mut deadline = started + GRACE;
-    while tally.lacking() > 0 || !(shared.is_current() || deadline > started + GRACE) {
+    let mut in_grace = true;
+    while tally.lacking() > 0 || (in_grace && !shared.is_current()) {
+        let deadline = started + if in_grace { GRACE } else { DEADLINE };
         match timeout_at(deadline, calls.next()).await {
             Ok(Some((key, word))) => {
                 word.into_iter().for_each(|word| tally.hear(word));
@@ -133,8 +118,8 @@ async fn poll(
                     calls.extend(waiting.next());
                 }
             }
-            Err(_) if deadline == started + GRACE => {
-                deadline = started + DEADLINE;
+            Err(_) if in_grace => {
+                in_grace = false;
                 calls.extend(waiting.by_ref().take(3 * tally.lacking()));
             }
             Ok(None) | Err(_) => break,
@@ -151,16 +136,11 @@ async fn attestation(shared: &Arc<Shared>, member: &Validator, nonce: Nonce) -> 
     }
     let reply = ask(shared, &peer, shared.height(), Want::Attestation(nonce)).await?;
     let (reply, news) = take(shared, &peer, reply).await?;
-    let height = reply.height();
     match news {
         News::Sets => return None,
         News::Blocks(records) => drop(shared.save(records).await),
         News::Nothing | News::Header { .. } => {}
     }
-    let key = PublicKey::from_bytes(&member.mesh_key.0).ok()?;
-    let signed = statement(shared.genesis.chain_id(), &nonce, height);
     let signature = reply.signature.as_ref()?;
-    let blank =
-        [false, true].into_iter().find(|&it| key.verify(namespace(it), &signed, signature))?;
-    Some(Word { height, blank })
+    Word::verify(&member.mesh_key, shared.genesis.chain_id(), &nonce, reply.height(), signature)
 }

@@ -76,6 +76,7 @@ impl Chain {
             return Err(OpenError::Contradicted);
         }
         let tip = tip.and_then(Result::ok);
+        // Nor is one that ends a set, if its handover was not saved.
         let tip = tip.filter(|tip| tip.next_set.serial() <= lineage.latest().serial());
 
         let shared = Arc::new(Shared {
@@ -134,6 +135,7 @@ impl Chain {
         if block.height() == 0 {
             return Ok(());
         }
+        // Consensus that delivers old blocks is still catching up, so peers are asked as before.
         if block.height() + 1 >= shared.height() {
             *shared.consensus_heard.lock() = Some(Instant::now());
         }

@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf};
 
-use kestrel_ledger::{Digest, ProofError};
+use kestrel_ledger::{Digest, Header, ProofError};
 
 /// Why a block is not here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -29,6 +29,20 @@ pub struct Conflict {
     pub held: Digest,
     /// The one that came later.
     pub other: Digest,
+}
+
+impl Conflict {
+    /// How two final headers at the same or at adjacent heights contradict each other.
+    pub(crate) fn between(held: &Header, other: &Header) -> Option<Self> {
+        let height = held.height.min(other.height);
+        let block_at_height = |header: &Header| match header.height - height {
+            0 => Some(header.digest()),
+            1 => Some(header.parent),
+            _ => None,
+        };
+        let (held, other) = (block_at_height(held)?, block_at_height(other)?);
+        (held != other).then_some(Self { height, held, other })
+    }
 }
 
 /// Why the chain did not open.

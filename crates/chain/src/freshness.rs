@@ -17,6 +17,9 @@ pub(crate) const LEASE: Duration = Duration::from_millis(3500);
 /// A verified header this far above the tip overrules any evidence.
 const MAX_LAG: u64 = 3;
 
+/// A set this small is asked whole, and at the first doubt. In a larger one a poll means many new
+/// connections, so a recent block is given every chance to make it needless.
+pub(crate) const SMALL_SET: usize = 32;
 /// A poll starts this long before the evidence runs out, when a block is already overdue.
 const LEAD: Duration = Duration::from_millis(900);
 /// In a large set it waits up to this long after, if the evidence was a block. Otherwise one late
@@ -68,6 +71,7 @@ impl Freshness {
         self.floor
     }
 
+    /// A header at this height has been verified. Its block may not be here.
     pub(crate) fn saw_header(&mut self, height: u64) {
         self.known = self.known.max(height);
     }
@@ -90,6 +94,7 @@ impl Freshness {
         self.grant(height, asked + LEASE, now);
     }
 
+    /// Takes evidence that nothing above `height` is final, which counts `until` then.
     fn grant(&mut self, height: u64, until: Instant, now: Instant) {
         if height <= self.tip {
             if !self.is_current(now) {

@@ -7,8 +7,9 @@ use kestrel_ledger::{Tip, Wire};
 
 use crate::{
     archive::{Archive, Lookup},
+    framing::{decode_list, encode_list},
     record::Record,
-    wire::{self, BlocksRequest, HeadReply, HeadRequest, MAX_BLOCKS, Slot, Want},
+    wire::{BlocksRequest, HeadReply, HeadRequest, MAX_BLOCKS, Slot, Want},
 };
 
 /// A request to either service.
@@ -29,14 +30,14 @@ pub fn requests() -> Vec<Vec<u8>> {
 pub fn reply(bytes: &[u8]) -> Option<Vec<u8>> {
     let bytes = Bytes::copy_from_slice(bytes);
     let head = HeadReply::decode(bytes.clone()).map(|reply| reply.encode());
-    let blocks = wire::decode_list(bytes, MAX_BLOCKS).map(|list| wire::encode_list(list.iter()));
+    let blocks = decode_list(bytes, MAX_BLOCKS).map(|list| encode_list(list.iter()));
     head.or(blocks).ok().map(Vec::from)
 }
 
 /// The replies of a node at this tip.
 pub fn replies(tip: &Tip) -> Vec<Vec<u8>> {
     let records = vec![record_of(tip).bytes().clone()];
-    let blocks = wire::encode_list(records.iter());
+    let blocks = encode_list(records.iter());
     let (handovers, head) = (tip.handover().into_iter().collect(), Some(tip.certified()));
     let reply = HeadReply { slot: Slot::Granted, handovers, head, signature: None, records };
     vec![reply.encode().into(), blocks.into()]

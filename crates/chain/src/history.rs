@@ -16,10 +16,10 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Absent,
-    intake::between,
+    Absent, Conflict,
+    framing::decode_list,
     shared::Shared,
-    wire::{self, BLOCKS, BlocksRequest, HeadReply, HeadRequest, MAX_BLOCKS, Want},
+    wire::{BLOCKS, BlocksRequest, HeadReply, HeadRequest, MAX_BLOCKS, Want},
 };
 
 /// How a gap is fetched.
@@ -55,7 +55,7 @@ const BACKGROUND: Pace = Pace {
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Peers that fail a chunk before the gap is given up for now.
+/// False replies for one chunk after which the gap is given up for now.
 const MAX_LIES: usize = 32;
 /// The pause before gaps that nobody could fill are tried again.
 const FIRST_RETRY: Duration = Duration::from_secs(1);
@@ -79,7 +79,7 @@ pub(crate) async fn fill_down_to(
         top = gap.start() - 1;
         let lowest = fill(shared, gap, above?.block.header().clone(), pace).await?;
         if let Ok(below) = shared.record(top).await
-            && let Some(conflict) = between(below.block.header(), &lowest)
+            && let Some(conflict) = Conflict::between(below.block.header(), &lowest)
         {
             shared.halt(conflict);
         }
@@ -141,8 +141,7 @@ async fn download(
     let most = (request.top - request.bottom + 1) as usize;
     let mut waiting = sources(shared).into_iter().map(|peer| async move {
         let call = shared.network.call(&peer, BLOCKS, pace.lane, request.encode());
-        let records =
-            wire::decode_list(timeout(CALL_TIMEOUT, call).await.ok()?.ok()?, most).ok()?;
+        let records = decode_list(timeout(CALL_TIMEOUT, call).await.ok()?.ok()?, most).ok()?;
         (!records.is_empty()).then_some((peer, records))
     });
     let mut calls = FuturesUnordered::new();
@@ -161,8 +160,8 @@ fn sources(shared: &Shared) -> Vec<Peer> {
     let mut peers = shared.network.peers();
     peers.retain(|info| !shared.avoided.lock().contains(&info.peer, Instant::now()));
     peers.shuffle(&mut rand::rng());
-    let spares = !shared.network.is_validator();
-    peers.sort_by_key(|info| (!info.connected, spares && info.validator));
+    let spares_validators = !shared.network.is_validator();
+    peers.sort_by_key(|info| (!info.connected, spares_validators && info.validator));
     peers.into_iter().map(|info| info.peer).collect()
 }
 
@@ -195,6 +194,7 @@ async fn fetch_past_sets(shared: &Arc<Shared>) -> bool {
             shared.lineage().with_past(past).map(|whole| shared.set_lineage(whole))
         };
         shared.blocking(adopt).await;
+        // Every write begins with the handovers, if there are new ones.
         shared.save(Vec::new()).await;
     }
     shared.lineage().reaches_genesis()

@@ -11,11 +11,12 @@ use tokio::time::Instant;
 
 use crate::{
     AddError, Conflict,
+    framing::Malformed,
     freshness::recent_age,
     lineage::Lineage,
     record::Record,
     shared::{Shared, clock_ms},
-    wire::{HeadReply, Malformed},
+    wire::HeadReply,
 };
 
 /// Why a peer's reply was not taken.
@@ -62,6 +63,7 @@ impl Shared {
         let learned = self.learn(&reply.handovers)?;
         let Some(head) = &reply.head else { return Ok(News::Nothing) };
         let header = &head.header;
+        // An old head is checked only if it contradicts ours, as it may then prove a fork.
         if header.height <= self.height() && self.conflict_with(header).is_none() {
             return Ok(News::Nothing);
         }
@@ -69,8 +71,8 @@ impl Shared {
             return Ok(News::Nothing);
         }
         let certificate = match self.verify(head) {
-            Err(ProofError::UnknownSet) if learned => return Ok(News::Sets),
-            verdict => verdict??,
+            Err(Fault::Proof(ProofError::UnknownSet)) if learned => return Ok(News::Sets),
+            verdict => verdict?,
         };
         let Some((newest, older)) = reply.records.split_first() else {
             return Ok(News::Header { timestamp: header.timestamp });
@@ -124,32 +126,38 @@ impl Shared {
         let header = block.header().clone();
         self.check_no_conflict(&header)?;
         let certified = certificate.map(|certificate| Certified { header, certificate });
-        let certificate = certified.map(|head| self.verify(&head)).transpose()?.transpose()?;
+        let certificate = certified.map(|head| self.verify::<AddError>(&head)).transpose()?;
         let record = Record::new(block, certificate);
         self.advance(&record)?;
         Ok(record)
     }
 
     /// Checks that a header is final. Returns a valid certificate for it, maybe an earlier one.
-    fn verify(&self, head: &Certified) -> Result<Result<Certificate, Conflict>, ProofError> {
+    ///
+    /// The error is the caller's, since a peer's head and a block from consensus both come here.
+    fn verify<E>(&self, head: &Certified) -> Result<Certificate, E>
+    where
+        E: From<ProofError> + From<Conflict>,
+    {
         let mut verified = self.verified.lock();
         if let Some(known) = verified.as_ref().filter(|known| known.header == head.header) {
-            return Ok(Ok(known.certificate.clone()));
+            return Ok(known.certificate.clone());
         }
         let (header, lineage) = (&head.header, self.lineage());
         let next_set = lineage.trust().verify(head)?.next(header, &self.genesis);
-        let with_known = verified.as_ref().and_then(|known| between(&known.header, header));
+        let with_known =
+            verified.as_ref().and_then(|known| Conflict::between(&known.header, header));
         if let Some(conflict) = self.conflict_with(header).or(with_known) {
-            return Ok(Err(self.halt(conflict)));
+            return Err(self.halt(conflict).into());
         }
-        if next_set?.serial() > lineage.latest().serial() {
+        if next_set.map_err(ProofError::from)?.serial() > lineage.latest().serial() {
             self.learn_locked(&[Handover(head.clone())])?;
         }
         if verified.as_ref().is_none_or(|known| known.header.height < header.height) {
             *verified = Some(head.clone());
             self.freshness.send_modify(|freshness| freshness.saw_header(header.height));
         }
-        Ok(Ok(head.certificate.clone()))
+        Ok(head.certificate.clone())
     }
 
     /// Learns the sets that are new in `handovers`, as far as they hold. True if there were any.
@@ -161,6 +169,7 @@ impl Shared {
         self.learn_locked(handovers)
     }
 
+    /// The same for a caller that holds `verified`.
     fn learn_locked(&self, handovers: &[Handover]) -> Result<bool, ProofError> {
         let before = self.lineage();
         let mut news = handovers.iter().skip_while(|handover| !before.is_news(handover)).peekable();
@@ -175,6 +184,7 @@ impl Shared {
         outcome.map(|()| true)
     }
 
+    /// Adopts a lineage, and tells the network who the validators are.
     pub(crate) fn set_lineage(&self, lineage: Lineage) {
         let members = lineage.latest().iter().filter_map(|member| {
             Some((member.mesh_key.0, member.state_address.to_string().parse::<Peer>().ok()?))
@@ -222,7 +232,10 @@ impl Shared {
     /// How `header` contradicts the newest blocks held, were it final.
     fn conflict_with(&self, header: &Header) -> Option<Conflict> {
         let around = header.height.saturating_sub(1)..=header.height.saturating_add(1);
-        self.recent.lock().range(around).find_map(|(_, held)| between(held.block.header(), header))
+        self.recent
+            .lock()
+            .range(around)
+            .find_map(|(_, held)| Conflict::between(held.block.header(), header))
     }
 
     fn check_no_conflict(&self, final_header: &Header) -> Result<(), Conflict> {
@@ -232,22 +245,11 @@ impl Shared {
         }
     }
 
+    /// Records the first conflict, after which the node is never current again.
     pub(crate) fn halt(&self, conflict: Conflict) -> Conflict {
         if self.conflict.set(conflict).is_ok() {
             tracing::error!("{conflict}");
         }
         conflict
     }
-}
-
-/// How two headers at the same or at adjacent heights contradict each other.
-pub(crate) fn between(held: &Header, other: &Header) -> Option<Conflict> {
-    let height = held.height.min(other.height);
-    let names = |header: &Header| match header.height - height {
-        0 => Some(header.digest()),
-        1 => Some(header.parent),
-        _ => None,
-    };
-    let (held, other) = (names(held)?, names(other)?);
-    (held != other).then_some(Conflict { height, held, other })
 }

@@ -17,6 +17,7 @@ mod blank;
 mod chain;
 mod error;
 mod follow;
+mod framing;
 mod freshness;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
@@ -30,6 +31,7 @@ mod serve;
 mod shared;
 mod tally;
 mod wire;
+mod word;
 
 #[cfg(feature = "adversary")]
 pub use adversary::Misbehave;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kestrel_ledger::{Block, Certificate, Wire};
 
-use crate::wire::{Malformed, Reader, Writer};
+use crate::framing::{Malformed, Reader, Writer};
 
 /// A block, with its own certificate unless it became final through a descendant.
 #[derive(Clone, Debug)]

@@ -9,14 +9,14 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
-    attest,
+    framing::encode_list,
     limits::{LONG_POLL, Pacer, Relay, slots_for_a_crowd},
     shared::Shared,
-    tally::Word,
     wire::{
-        self, BLOCK_BYTES, BLOCKS, BlocksRequest, HANDOVER_BYTES, HEAD, HeadReply, HeadRequest,
+        BLOCK_BYTES, BLOCKS, BlocksRequest, HANDOVER_BYTES, HEAD, HeadReply, HeadRequest,
         MAX_BLOCKS, MAX_HANDOVERS, Slot, Want,
     },
+    word::Word,
 };
 
 /// Three copies of a block are about what a validator uploads for consensus.
@@ -61,7 +61,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
         let server = server.clone();
         async move {
             let Ok(request) = BlocksRequest::decode(request) else { return Bytes::new() };
-            wire::encode_list(server.blocks(caller, lane, request).await.iter())
+            encode_list(server.blocks(caller, lane, request).await.iter())
         }
     });
 }
@@ -113,7 +113,7 @@ impl Server {
         shared.adversary.lock().spoil(&mut reply, tip, with_blocks);
         if let Want::Attestation(nonce) = want {
             let (chain, word) = (shared.genesis.chain_id(), Word { height: reply.height(), blank });
-            reply.signature = Some(attest::sign(&shared.key, chain, &nonce, word));
+            reply.signature = Some(word.sign(&shared.key, chain, &nonce));
         }
         reply
     }

@@ -21,9 +21,8 @@ use tokio::{
 use crate::{
     Absent, Conflict,
     archive::{Archive, Lookup},
-    attest::SMALL_SET,
     blank::Blank,
-    freshness::Freshness,
+    freshness::{Freshness, SMALL_SET},
     limits::Avoided,
     lineage::Lineage,
     record::Record,
@@ -31,7 +30,8 @@ use crate::{
 
 /// The newest blocks stay in memory, to be relayed, compared, and read before they are written.
 const RECENT: usize = 12;
-/// Fewer than [`RECENT`], so that a new block is always in one place or the other.
+/// Writes under way at once. Fewer than [`RECENT`], so that a new block is always in memory or on
+/// disk.
 pub(crate) const WRITES: usize = 8;
 /// How long a peer that lied is not asked.
 const DISTRUST: Duration = Duration::from_secs(10);
@@ -53,7 +53,8 @@ pub(crate) struct Shared {
     pub(crate) recent: Mutex<BTreeMap<u64, Record>>,
     pub(crate) tip: watch::Sender<Option<Tip>>,
     pub(crate) freshness: watch::Sender<Freshness>,
-    /// Of the first header above the tip that a peer showed. If not, the chain may be halted.
+    /// Whether the first header that a peer showed above the tip was stamped about now. If not, the
+    /// chain may be halted.
     pub(crate) first_head_is_recent: SetOnce<bool>,
     /// When consensus last delivered a block at the tip.
     pub(crate) consensus_heard: Mutex<Option<Instant>>,

@@ -12,16 +12,12 @@
 
 use kestrel_ledger::{Epochs, ValidatorSet};
 
-/// One validator's statement that it knows of nothing final above `height`.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Word {
-    pub(crate) height: u64,
-    pub(crate) blank: bool,
-}
+use crate::word::Word;
 
 pub(crate) struct Tally {
     members: usize,
     needed: usize,
+    /// Of the first block that this set signs.
     first_height: u64,
     heard: usize,
     /// 1 while this node's own word is in `heard`, and does not count as honest.
@@ -57,10 +53,10 @@ impl Tally {
 
     /// How many more answers are wanted, if none of them is blank.
     pub(crate) fn lacking(&self) -> usize {
-        let is_birth =
+        let is_new_set =
             self.highest < self.first_height && self.heard == self.members && self.not_blank > 0;
         let answered = self.heard - self.unproven;
-        self.needed.saturating_sub(if is_birth { answered } else { answered.min(self.not_blank) })
+        self.needed.saturating_sub(if is_new_set { answered } else { answered.min(self.not_blank) })
     }
 
     /// Whether a quorum is up, and only lost disks stand in the way.

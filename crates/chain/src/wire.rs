@@ -1,12 +1,16 @@
-//! The two services' messages. Integers are big-endian, and every other field has a 32-bit length
-//! before it, of zero if it is absent. Decoding proves nothing and never panics.
+//! The two services' messages, laid out as [`crate::framing`] says. Decoding proves nothing and
+//! never panics.
 
-use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
+use bytes::{Buf, BufMut, Bytes};
 use commonware_cryptography::ed25519::Signature;
 use kestrel_ledger::{Certified, Handover, Wire};
 use kestrel_net::ServiceId;
 
-use crate::record::Record;
+use crate::{
+    framing::{Malformed, Reader, Writer, parse},
+    record::Record,
+    word::Nonce,
+};
 
 /// The most handovers in a reply, and the size after which no more are added.
 pub(crate) const MAX_HANDOVERS: usize = 256;
@@ -22,8 +26,6 @@ pub(crate) const HEAD: ServiceId =
     ServiceId::new("head").max_request(64).max_reply(MAX_HEAD_SIZE + MAX_RECORDS_SIZE).cost_us(50);
 pub(crate) const BLOCKS: ServiceId =
     ServiceId::new("blocks").max_request(16).max_reply(MAX_RECORDS_SIZE);
-
-pub(crate) type Nonce = [u8; 32];
 
 /// Asks for a peer's newest certified header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,8 +54,11 @@ pub(crate) enum Want {
 /// Whether the peer will send the asker each new block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Slot {
+    /// It has no room.
     Full,
+    /// It would, if asked.
     Free,
+    /// It will, while the asker keeps asking.
     Granted,
 }
 
@@ -159,84 +164,6 @@ impl BlocksRequest {
         let mut reader = Reader::new(bytes);
         let request = Self { top: reader.0.try_get_u64()?, bottom: reader.0.try_get_u64()? };
         reader.end().map(|()| request)
-    }
-}
-
-pub(crate) fn encode_list(items: impl ExactSizeIterator<Item: AsRef<[u8]>>) -> Bytes {
-    let mut out = Writer::default();
-    out.list(items);
-    out.finish()
-}
-
-pub(crate) fn decode_list(bytes: Bytes, most: usize) -> Result<Vec<Bytes>, Malformed> {
-    let mut reader = Reader::new(bytes);
-    let items = reader.list(most)?;
-    reader.end().map(|()| items)
-}
-
-pub(crate) fn parse<T: Wire>(bytes: &Bytes) -> Result<T, Malformed> {
-    T::from_bytes(bytes).map_err(|_| Malformed)
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Malformed;
-
-impl From<TryGetError> for Malformed {
-    fn from(_: TryGetError) -> Self {
-        Self
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct Writer(BytesMut);
-
-impl Writer {
-    pub(crate) fn field(&mut self, bytes: &[u8]) {
-        self.0.put_u32(bytes.len() as u32);
-        self.0.put_slice(bytes);
-    }
-
-    pub(crate) fn optional(&mut self, value: Option<&impl Wire>) {
-        self.field(&value.map(Wire::to_bytes).unwrap_or_default());
-    }
-
-    fn list(&mut self, items: impl ExactSizeIterator<Item: AsRef<[u8]>>) {
-        self.0.put_u32(items.len() as u32);
-        items.for_each(|item| self.field(item.as_ref()));
-    }
-
-    pub(crate) fn finish(self) -> Bytes {
-        self.0.freeze()
-    }
-}
-
-pub(crate) struct Reader(Bytes);
-
-impl Reader {
-    pub(crate) fn new(bytes: Bytes) -> Self {
-        Self(bytes)
-    }
-
-    fn field(&mut self) -> Result<Bytes, Malformed> {
-        let len = self.0.try_get_u32()? as usize;
-        if len > self.0.len() { Err(Malformed) } else { Ok(self.0.split_to(len)) }
-    }
-
-    pub(crate) fn value<T: Wire>(&mut self) -> Result<T, Malformed> {
-        parse(&self.field()?)
-    }
-
-    pub(crate) fn optional<T: Wire>(&mut self) -> Result<Option<T>, Malformed> {
-        Some(self.field()?).filter(|bytes| !bytes.is_empty()).as_ref().map(parse).transpose()
-    }
-
-    fn list(&mut self, most: usize) -> Result<Vec<Bytes>, Malformed> {
-        let count = self.0.try_get_u32()? as usize;
-        if count > most { Err(Malformed) } else { (0..count).map(|_| self.field()).collect() }
-    }
-
-    pub(crate) fn end(self) -> Result<(), Malformed> {
-        if self.0.is_empty() { Ok(()) } else { Err(Malformed) }
     }
 }
 
