@@ -161,6 +161,7 @@ pub async fn retry<T, F: Future<Output = Result<T, Error>>>(
     }
 }
 
+/// The response itself, or the error that its body names.
 async fn succeeded(response: Response) -> Result<Response, Error> {
     let status = response.status();
     if status.is_success() {
@@ -170,6 +171,7 @@ async fn succeeded(response: Response) -> Result<Response, Error> {
     Err(error.map_or_else(|_| Error::malformed(status), Error::Api))
 }
 
+/// The body, up to [`MAX_REPLY_BYTES`].
 async fn read(mut response: Response) -> Result<Vec<u8>, Error> {
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {

@@ -61,8 +61,8 @@ pub fn verify_account(
         Lookup::Absent => None,
         Lookup::Missing => return Err(VerifyError::OtherAccount),
     };
-    if AccountAnswer::new(height, state_root, account) != (AccountAnswer { proof: None, ..*answer })
-    {
+    let claimed = AccountAnswer { proof: None, ..*answer };
+    if claimed != AccountAnswer::new(height, state_root, account) {
         return Err(VerifyError::Contradiction);
     }
     Ok(Verified { height, timestamp, state_root, account })

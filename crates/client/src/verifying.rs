@@ -59,9 +59,10 @@ impl VerifyingClient {
         address: &Address,
         query: AccountQuery,
     ) -> Result<Verified, Error> {
-        // A retired set could still sign a false block for one of its own heights.
-        let newest_set = self.trust.genesis().epochs().first(self.trust.latest().first_epoch());
-        let least = self.height.max(newest_set).max(query.min_height.unwrap_or(0));
+        // A retired set could still sign a false block for one of its own heights, so only the
+        // newest set's heights will do.
+        let set_begins = self.trust.genesis().epochs().first(self.trust.latest().first_epoch());
+        let least = self.height.max(set_begins).max(query.min_height.unwrap_or(0));
         let query = AccountQuery { min_height: Some(least), proof: true, ..query };
         let answer = retry(self.patience, || self.client.account(address, query)).await?;
         let verified = match verify_account(&self.trust, address, &answer) {
