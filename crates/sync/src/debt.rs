@@ -24,12 +24,12 @@ impl Debt {
 
 /// So many keys a second, of which half a second's worth may come at once.
 #[derive(Clone, Copy)]
-pub(crate) struct Allowance {
+pub(crate) struct RateLimit {
     cost: Duration,
     debt: Debt,
 }
 
-impl Allowance {
+impl RateLimit {
     const BURST: Duration = Duration::from_millis(500);
 
     pub fn new(a_second: u32) -> Self {

@@ -11,11 +11,38 @@
 //! No peer is trusted. Every reply is checked against a hash that was held before asking, so a liar
 //! can cost time and never a wrong answer, and one honest peer is enough to finish.
 //!
+//! # Using it
+//!
+//! The crate never decides which root is right. Its owner learns that elsewhere, moves the head of
+//! the [store](kestrel_store::Store) by `jump` or `finalize`, and calls `maintain` on it. The owner
+//! also supplies a [`Transport`], hands the requests that arrive to [`Server::handle`], and calls
+//! [`Syncer::release_fill`], without which the fill stops at 40 MB. All else is optional.
+//!
+//! The words come from a blockchain, but nothing here needs one:
+//!
+//! | Word | Means |
+//! |---|---|
+//! | block | A batch of changes that makes one version from the last |
+//! | witness | The proof of a block's keys in the version before it |
+//! | proposal | The first news that a block is coming |
+//! | vote | Whatever the owner must do promptly once it has a witness |
+//! | fill | The background download of what nothing has asked for |
+//! | herd | Many nodes that fill at once |
+//!
+//! This is `examples/key_value.rs`:
+//!
+//! ```no_run
+#![doc = include_str!("../examples/key_value.rs")]
+//! ```
+//!
+//! # Reading the source
+//!
 //! The decisions are made by plain structs that are told the time (`lookup`, `fill`, `peers` and
-//! the server's `budget`). A thin driver runs them on tokio over any [`Transport`].
-//! `examples/key_value.rs` joins a plain key-value state, and `docs/sync.md` has the protocol.
+//! the server's `budget`). A thin `driver` runs them on tokio. Only `check` turns a reply into
+//! nodes. `docs/sync.md` has the protocol.
 
 mod check;
+mod config;
 mod debt;
 mod driver;
 mod fill;
@@ -27,6 +54,7 @@ mod peers;
 mod proof;
 mod queries;
 mod serve;
+mod shared;
 mod stats;
 mod syncer;
 mod transport;
@@ -34,11 +62,12 @@ pub mod wire;
 mod witness;
 mod workers;
 
+pub use config::Config;
 pub use queries::Queries;
 #[cfg(feature = "adversary")]
 pub use serve::{Misbehave, Spoil};
 pub use serve::{Server, ServerConfig};
 pub use stats::{ServerStats, Stats, Traffic};
-pub use syncer::{Config, Priority, Syncer, Unavailable};
+pub use syncer::{Priority, Syncer, Unavailable};
 pub use transport::{Contact, Lane, Transport, Unreachable};
 pub use workers::Threads;

@@ -13,8 +13,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
-use crate::driver::{self, Command, Delivery};
-use crate::lookup::Load;
+use crate::driver::{self, Delivery};
 use crate::wire::{Purpose, Target};
 use crate::{Priority, Syncer, Unavailable};
 
@@ -80,8 +79,10 @@ impl Batches {
         while inbox.recv_many(&mut waiting, MAX_BATCH).await > 0 {
             if due > Instant::now() {
                 let fill_up = async {
-                    while waiting.len() < ENOUGH && inbox.recv_many(&mut waiting, ENOUGH).await > 0
-                    {
+                    while waiting.len() < ENOUGH {
+                        if inbox.recv_many(&mut waiting, ENOUGH).await == 0 {
+                            break;
+                        }
                     }
                 };
                 let _ = timeout_at(due, fill_up).await;
@@ -126,20 +127,18 @@ impl Batches {
 /// Fills the holes that `held` has for `cold`, and refuses each query as its own time runs out.
 async fn fetch(syncer: &Syncer, target: Target, mut held: Arc<Fragment>, mut cold: Vec<Query>) {
     cold.sort_by_key(|query| std::cmp::Reverse(query.deadline));
-    let Some(deadline) = cold.first().map(|query| query.deadline.into_std()) else { return };
-    let ((waiter, mut delivery), holes) = (oneshot::channel(), held.holes(&sorted_keys(&cold)));
-    let load = Load { waiter, target, priority: Priority::Query, holes, deadline };
-    let _ = syncer.commands.send(Command::Load(load));
+    let Some(deadline) = cold.first().map(|query| query.deadline) else { return };
+    let holes = held.holes(&sorted_keys(&cold));
+    let mut delivery = syncer.ask(target, Priority::Query, holes, deadline);
 
-    let late =
-        |query: Query, partial: &Arc<Fragment>| {
-            syncer.shared.stats.lock().late_loads += 1;
-            let partial = partial.prove(partial.position(), &[query.key]);
-            query.refuse(partial.map_or(Unavailable::Overloaded, |partial| Unavailable::Late {
-                missing: 1,
-                partial,
-            }));
-        };
+    let late = |query: Query, held: &Fragment| {
+        syncer.shared.stats.lock().late_loads += 1;
+        let partial = held.prove(held.position(), &[query.key]);
+        query.refuse(match partial {
+            Some(partial) => Unavailable::Late { missing: 1, partial },
+            None => Unavailable::Overloaded,
+        });
+    };
     while let Some(soonest) = cold.last().map(|query| query.deadline) {
         match timeout_at(soonest + driver::LAST_CALL, &mut delivery).await {
             Ok(Ok(Delivery { pieces, .. })) => {

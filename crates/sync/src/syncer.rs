@@ -5,56 +5,18 @@ use std::sync::Arc;
 
 use kestrel_store::{Store, Version};
 use kestrel_trie::{Fragment, Hole, Key};
-use kestrel_work::Urgency;
-use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 
-use crate::debt::Allowance;
 use crate::driver::{self, Command, Delivery};
-use crate::foresight::Foresight;
 use crate::lookup::Load;
 use crate::proof::{self, Part};
+use crate::shared::Shared;
 use crate::wire::{Purpose, Target};
-use crate::workers::{Threads, Workers};
-use crate::{Stats, Transport};
+use crate::{Config, Stats, Transport};
 
 /// Putting together the proof of so few keys takes less than handing it to a thread.
 const FEW_KEYS: usize = 8;
-
-/// How a [`Syncer`] works.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// Whether to fetch, in the background, what nothing has asked for.
-    pub fill: bool,
-    /// The bytes a second to which it keeps while its peers serve others too. A whole herd at full
-    /// speed makes votes late, its own and its servers'.
-    pub fill_in_a_herd: u64,
-    /// Beyond this rate, queries that need a peer are refused.
-    pub cold_queries_a_second: u32,
-    /// Where the store is read and replies are verified.
-    pub threads: Threads,
-    /// Decides the choice between peers, and where the fill starts. Random by default.
-    pub seed: u64,
-    /// Fetch paths by hash, a few levels in each round trip.
-    #[cfg(feature = "baselines")]
-    pub node_by_node: bool,
-}
-
-impl Default for Config {
-    fn default() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
-        Self {
-            fill: true,
-            fill_in_a_herd: 6_000_000 * cores,
-            cold_queries_a_second: 4000,
-            threads: Threads::default(),
-            seed: rand::random(),
-            #[cfg(feature = "baselines")]
-            node_by_node: false,
-        }
-    }
-}
 
 /// Who waits for a load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,29 +68,11 @@ pub struct Syncer {
     pub(crate) shared: Arc<Shared>,
 }
 
-/// What the handle and the driver's tasks have in common.
-pub(crate) struct Shared {
-    pub store: Store,
-    pub workers: Workers,
-    pub stats: Mutex<Stats>,
-    pub foresight: Mutex<Foresight>,
-    /// For clients' keys, and apart from those for loads, so that neither uses up the other's.
-    pub cold_queries: Mutex<Allowance>,
-    cold_loads: Mutex<Allowance>,
-}
-
 impl Syncer {
     /// Starts on the current tokio runtime. The fill follows the store's head by itself.
     pub fn spawn(store: Store, transport: impl Transport, config: Config) -> io::Result<Self> {
         let (completion, complete) = watch::channel(store.is_complete());
-        let shared = Arc::new(Shared {
-            store,
-            workers: Workers::start("sync", config.threads, Urgency::Answer)?,
-            stats: Mutex::default(),
-            foresight: Mutex::default(),
-            cold_queries: Mutex::new(Allowance::new(config.cold_queries_a_second)),
-            cold_loads: Mutex::new(Allowance::new(config.cold_queries_a_second)),
-        });
+        let shared = Arc::new(Shared::new(store, &config)?);
         let (commands, inbox) = mpsc::unbounded_channel();
         tokio::spawn(driver::run(shared.clone(), transport, config, inbox, completion));
         Ok(Self { commands, complete, shared })
@@ -148,12 +92,7 @@ impl Syncer {
     ) -> Result<Fragment, Unavailable> {
         let (started, deadline, purpose) = (Instant::now(), deadline.into(), priority.purpose());
         let (workers, target) = (&self.shared.workers, Target::of(version));
-        let ask = |holes| {
-            let (waiter, delivery) = oneshot::channel();
-            let load = Load { waiter, target, priority, holes, deadline: deadline.into_std() };
-            let _ = self.commands.send(Command::Load(load));
-            delivery
-        };
+        let ask = |holes| self.ask(target, priority, holes, deadline);
         if priority == Priority::Query
             && !self.shared.store.is_complete()
             && !self.shared.cold_loads.lock().take(started.into_std(), keys.len())
@@ -179,7 +118,7 @@ impl Syncer {
         let mut parts = parts.into_iter().collect::<Result<Vec<_>, _>>()?;
         let (read, mut arrived) = (started.elapsed(), None);
 
-        // The read may have met damage that the early request knew nothing of.
+        // An early request may be followed by one more, for damage that only the read has met.
         let mut is_last = false;
         while holes(&parts).next().is_some() && !is_last {
             is_last = early.is_none();
@@ -210,7 +149,8 @@ impl Syncer {
         Ok(proof)
     }
 
-    /// Lets the fill begin at once, and go past its first 40 MB. Call it once the node votes and answers.
+    /// Lets the fill begin at once, and go past its first 40 MB. Until then it is held back, so that
+    /// it cannot delay what the node starts with. Call it once the node votes and answers.
     pub fn release_fill(&self) {
         let _ = self.commands.send(Command::Release);
     }
@@ -232,6 +172,20 @@ impl Syncer {
     /// Counters since the start.
     pub fn stats(&self) -> Stats {
         *self.shared.stats.lock()
+    }
+
+    /// Starts fetching `holes`. The result comes by `deadline`, or within [`driver::LAST_CALL`].
+    pub(crate) fn ask(
+        &self,
+        target: Target,
+        priority: Priority,
+        holes: Vec<Hole>,
+        deadline: Instant,
+    ) -> oneshot::Receiver<Delivery> {
+        let (waiter, delivery) = oneshot::channel();
+        let load = Load { waiter, target, priority, holes, deadline: deadline.into_std() };
+        let _ = self.commands.send(Command::Load(load));
+        delivery
     }
 
     pub(crate) fn overloaded(&self) -> Unavailable {

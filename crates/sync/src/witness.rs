@@ -42,7 +42,7 @@ impl Syncer {
             }
             self.load(version, keys, Priority::Witness, deadline).await
         };
-        tokio::join!(biased; load, self.note_what_is_lacking()).0
+        tokio::join!(biased; load, self.refresh_foresight()).0
     }
 
     /// `None` if any key is not settled by the deadline.
@@ -78,7 +78,8 @@ impl Syncer {
         Some(proof)
     }
 
-    async fn note_what_is_lacking(&self) {
+    /// Notes how much of each range is held, for the next block.
+    async fn refresh_foresight(&self) {
         // A complete store next needs peers when it has jumped, and lacks everything.
         let (store, mut held) = (self.shared.store.clone(), Vec::new());
         if !store.is_complete() {

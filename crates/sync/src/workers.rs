@@ -33,6 +33,7 @@ pub(crate) struct Workers {
 }
 
 impl Workers {
+    /// Witnesses are as urgent as votes and the fill is background work. `queries` lie between.
     pub fn start(name: &str, threads: Threads, queries: Urgency) -> io::Result<Self> {
         if threads == Threads::Inline {
             // Always the same, so that a seed replays on any machine.

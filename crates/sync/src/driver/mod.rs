@@ -20,7 +20,7 @@ use crate::check::{Failure, Found};
 use crate::fill::{self, Arrival, Fill, Stored, Survey};
 use crate::lookup::{self, CallId, Expected, Load, Lookups};
 use crate::peers::{PeerId, Peers, Probe};
-use crate::syncer::Shared;
+use crate::shared::Shared;
 use crate::wire::{Purpose, Tag, Target};
 use crate::{Config, Contact, Priority, Transport};
 

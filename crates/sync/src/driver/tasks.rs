@@ -13,7 +13,7 @@ use crate::check::{self, Failure};
 use crate::fill::{Arrival, Fetch, Pass, Stored, Survey, Want};
 use crate::lookup::{Call, CallId};
 use crate::peers::{PROBE_TIMEOUT, PeerId, Probe};
-use crate::syncer::Shared;
+use crate::shared::Shared;
 use crate::wire::{
     Body, Digest, HeldMap, MAX_LEAVES, Purpose, Range, Reply, Request, Shape, Tag, Target,
 };

@@ -93,7 +93,7 @@ fn a_digest_is_short_and_seldom_takes_a_new_leaf_for_an_old_one() {
 proptest! {
     #[test]
     fn damaged_messages_are_refused_or_mean_just_what_they_say(
-        pick in 0..7_usize,
+        pick in any::<prop::sample::Index>(),
         edits in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4),
         cut in 0..4_usize,
     ) {
@@ -103,11 +103,11 @@ proptest! {
             bytes.truncate(bytes.len().saturating_sub(cut));
             Bytes::from(bytes)
         };
-        let bytes = damage(requests()[pick].encode());
+        let bytes = damage(pick.get(&requests()).encode());
         if let Ok(request) = Request::decode(&bytes) {
             prop_assert_eq!(request.encode(), bytes);
         }
-        let bytes = damage(replies()[pick].encode());
+        let bytes = damage(pick.get(&replies()).encode());
         if let Ok(reply) = Reply::decode(bytes.clone()) {
             let _ = decode_leaves(reply.body.data());
             prop_assert_eq!(reply.encode(), bytes);

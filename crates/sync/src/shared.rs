@@ -1,0 +1,38 @@
+//! What a syncer's handles and its driver's tasks have in common.
+
+use std::io;
+
+use kestrel_store::Store;
+use kestrel_work::Urgency;
+use parking_lot::Mutex;
+
+use crate::config::Config;
+use crate::debt::RateLimit;
+use crate::foresight::Foresight;
+use crate::stats::Stats;
+use crate::workers::Workers;
+
+pub(crate) struct Shared {
+    pub store: Store,
+    pub workers: Workers,
+    pub stats: Mutex<Stats>,
+    pub foresight: Mutex<Foresight>,
+    /// For keys that [`Queries`](crate::Queries) must ask of peers.
+    pub cold_queries: Mutex<RateLimit>,
+    /// For keys that are loaded as [`Priority::Query`](crate::Priority::Query). A limit of its own,
+    /// so that neither kind of query can use up the other's.
+    pub cold_loads: Mutex<RateLimit>,
+}
+
+impl Shared {
+    pub fn new(store: Store, config: &Config) -> io::Result<Self> {
+        Ok(Self {
+            store,
+            workers: Workers::start("sync", config.threads, Urgency::Answer)?,
+            stats: Mutex::default(),
+            foresight: Mutex::default(),
+            cold_queries: Mutex::new(RateLimit::new(config.cold_queries_a_second)),
+            cold_loads: Mutex::new(RateLimit::new(config.cold_queries_a_second)),
+        })
+    }
+}
