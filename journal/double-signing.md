@@ -1,6 +1,6 @@
 # Never signing twice after an empty or an old disk
 
-Code: `crates/consensus/src/fence/` (the rule is `rule.rs`) and `guard/`.
+Code: `crates/consensus/src/fence/` (the rule is `rule.rs`), `prober.rs` and `guard/`.
 
 ## The problem
 

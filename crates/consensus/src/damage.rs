@@ -35,6 +35,7 @@ pub fn is_damage(panic: &PanicHookInfo<'_>) -> bool {
 /// Has the next start with this [`Config::directory`](crate::Config::directory) begin afresh.
 /// Fails, and reports nothing, if the disk takes no more data.
 pub fn report_damage(directory: &Path) -> io::Result<()> {
+    // A megabyte that syncs shows that the disk is neither full nor failing.
     let trial = directory.join(format!("{REPORT}.new"));
     let mut file = fs::File::create(&trial)?;
     file.write_all(&vec![0; 1 << 20])?;

@@ -7,7 +7,8 @@ use kestrel_ledger::engine::{Coding, round};
 
 use crate::{
     blocks::pieces::{self, Audience, Piece},
-    fence::{Claim, Message},
+    fence::Claim,
+    prober::Message,
 };
 
 /// A message of the fence. Gives the encoding of what it took.

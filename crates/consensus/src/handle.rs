@@ -1,12 +1,8 @@
 //! Starts consensus on its own threads, and lets the node watch and stop it.
 
 use std::{
-    io,
-    net::{SocketAddr, TcpListener},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
+    net::TcpListener,
+    sync::{Arc, atomic::Ordering::Relaxed},
     thread,
     time::{Duration, Instant, SystemTime},
 };
@@ -16,31 +12,7 @@ use kestrel_ledger::{Genesis, NodeKey, Tip};
 use tokio::sync::watch;
 use tracing::warn;
 
-use crate::{Application, Config, Turn, clock, host, mesh, wiring};
-
-/// Why consensus could not start or go on.
-#[derive(Debug, thiserror::Error)]
-#[expect(missing_docs, reason = "the messages say it")]
-pub enum Error {
-    #[error("cannot listen for validators on {0}: {1}")]
-    Listen(SocketAddr, io::Error),
-    #[error("cannot start consensus: {0}")]
-    Start(io::Error),
-    #[error("consensus cannot use its disk: {0}")]
-    Disk(#[from] commonware_runtime::Error),
-    #[error("a part of consensus has stopped: {0}")]
-    Stopped(&'static str),
-}
-
-/// What the node can see of consensus.
-#[derive(Debug, Default)]
-pub(crate) struct Status {
-    pub voting: AtomicBool,
-    pub settling: AtomicBool,
-    pub turn: watch::Sender<Option<Turn>>,
-    pub bytes_sent: AtomicU64,
-    pub bytes_received: AtomicU64,
-}
+use crate::{Application, Config, Error, Turn, clock, host, mesh, status::Status, wiring};
 
 /// Running consensus. It stops when the last clone is dropped.
 #[derive(Clone, Debug)]
@@ -90,6 +62,7 @@ pub fn spawn(
     Ok(Handle { status, stop, failure })
 }
 
+/// Why one run of the engine ended.
 enum End {
     Asked,
     Failed(Error),

@@ -18,10 +18,12 @@
 //! | Module | Job |
 //! |---|---|
 //! | `handle`, `wiring` | start everything |
-//! | `epochs` | runs one engine for each epoch, as the tip dictates |
-//! | `automaton`, `proposer` | answer the engine: is this block valid, what do we propose |
+//! | `application`, `host`, `status` | what passes between consensus and the node |
+//! | `engines` | runs one engine for each epoch, as the tip dictates |
+//! | `roster`, `progress` | who votes in this epoch, and which view it is |
+//! | `automaton`, `proposer`, `drafter` | answer the engine: is this block valid, what do we propose |
 //! | `review` | takes a proposal from first sight to a vote or an abstention |
-//! | `guard`, `fence` | decide what may be signed |
+//! | `guard`, `fence`, `prober` | decide what may be signed, and ask the others what that takes |
 //! | `blocks` | spreads, stores and fetches blocks, and hands over the final ones |
 //! | `mesh`, `outbox` | connections between validators, and what goes out on them |
 //! | `routes`, `newcomers`, `presence` | in a large set: who works for all, who is spared, who is alive though unheard |
@@ -35,7 +37,8 @@ mod clock;
 mod config;
 mod damage;
 mod drafter;
-mod epochs;
+mod engines;
+mod error;
 mod fence;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
@@ -47,15 +50,18 @@ mod newcomers;
 mod outbox;
 mod pace;
 mod presence;
+mod prober;
 mod progress;
 mod proposer;
 mod review;
 mod roster;
 mod routes;
+mod status;
 mod wiring;
 
 pub use application::{Application, Event, Slot, Step, Turn, Verdict, Voted};
 pub use blocks::Ancestors;
 pub use config::Config;
 pub use damage::{is_damage, report_damage};
-pub use handle::{Error, Handle, spawn};
+pub use error::Error;
+pub use handle::{Handle, spawn};

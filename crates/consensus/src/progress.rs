@@ -13,8 +13,9 @@ use commonware_consensus::{
 use kestrel_ledger::engine::Commitment;
 use tokio::sync::watch;
 
-use crate::{guard::Guarded, handle::Status, roster::Roster};
+use crate::{guard::Guarded, roster::Roster, status::Status};
 
+/// A certificate of any kind. Each is a way to enter the view after its own.
 pub(crate) type Entry = Certificate<Guarded, Commitment>;
 
 pub(crate) struct Progress {

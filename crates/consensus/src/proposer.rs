@@ -71,6 +71,7 @@ impl Proposer {
         let _ = self.timeouts.subscribe().wait_for(too_few_left).await;
     }
 
+    /// Gets a block ready, and waits for its time. An epoch's last block is proposed again.
     async fn prepare(&self, context: Context) -> Option<Commitment> {
         let Reviews { blocks, guard, pace, progress, timing, epochs, .. } = &*self.reviews;
         let (entered, round) = (Instant::now(), context.round);

@@ -42,9 +42,13 @@ use crate::{
 
 /// Shards travel ahead of votes, so a notarized block is most likely being decoded right now.
 const WAIT_FOR_SHARDS: Duration = Duration::from_millis(150);
+/// The pause before a block whose state was missing is executed again.
 const EXECUTE_AGAIN: Duration = Duration::from_millis(50);
+/// How many blocks are remembered as having a quorum behind them.
 const CERTIFIED_KEPT: usize = 32;
 
+/// The open reviews, with the parts of consensus that outlast an epoch. Whatever is made for one
+/// epoch reaches those through here.
 pub(crate) struct Reviews {
     pub host: Arc<dyn Host>,
     pub blocks: Blocks,
@@ -59,6 +63,7 @@ pub(crate) struct Reviews {
     pub certified: watch::Sender<VecDeque<Commitment>>,
 }
 
+/// The work on one proposal.
 pub(crate) struct Review {
     round: Round,
     commitment: Commitment,
@@ -100,10 +105,12 @@ impl Review {
         (stage != Stage::GivenUp).then_some(stage == Stage::Valid)
     }
 
+    /// Waits until a quorum has signed the proposal.
     async fn certificate(&self) -> Option<Proposal> {
         self.notarized.subscribe().wait_for(Option::is_some).await.ok()?.clone()
     }
 
+    /// Notes the reason to give, should the review end here.
     fn waits_for(&self, obstacle: impl Into<String>) {
         *self.obstacle.lock() = obstacle.into();
     }
@@ -202,7 +209,9 @@ impl Reviews {
         }
         review.stage.send_if_modified(|stage| {
             let unfinished = *stage == Stage::Working;
-            *stage = if unfinished { Stage::GivenUp } else { *stage };
+            if unfinished {
+                *stage = Stage::GivenUp;
+            }
             unfinished
         });
         if !self.guard.has_notarized(review.round) {
@@ -217,10 +226,9 @@ impl Reviews {
     async fn becomes_pointless(&self, review: &Review) {
         sleep_until((review.seen + self.timing.grace()).into()).await;
         let round = review.round;
-        (self.progress)
-            .wait_for(|now| {
-                now.finalized >= round || (now.round > round && review.notarized.borrow().is_none())
-            })
+        let has_quorum = || review.notarized.borrow().is_some();
+        self.progress
+            .wait_for(|now| now.finalized >= round || (now.round > round && !has_quorum()))
             .await;
     }
 
@@ -252,6 +260,7 @@ impl Reviews {
         }
     }
 
+    /// Gathers the block, and then executes and syncs it side by side.
     async fn examine(&self, roster: &Roster, review: &Review) -> Result<Executed, Refusal> {
         let (round, commitment) = (review.round, review.commitment);
         let fall_back = async {
@@ -311,6 +320,7 @@ impl Reviews {
     }
 }
 
+/// Why a proposal gets no vote.
 enum Refusal {
     /// Every honest validator will say the same.
     Invalid(String),

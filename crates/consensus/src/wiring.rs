@@ -19,18 +19,19 @@ use crate::{
     blocks::{self, Relay},
     config::Timing,
     damage,
-    epochs::{Epochs, Sorters},
-    fence::{Marks, Prober},
+    engines::{Engines, Sorters},
+    fence::Marks,
     guard::Guard,
-    handle::Status,
     host::Host,
     mesh::{self, Members},
     outbox::Outbox,
     pace::Pace,
+    prober::Prober,
     progress::Progress,
     review::Reviews,
     roster::Schemes,
     routes::Routes,
+    status::Status,
 };
 
 #[derive(Clone)]
@@ -121,7 +122,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             open: Mutex::default(),
             certified: watch::Sender::default(),
         });
-        let epochs = Epochs {
+        let engines = Engines {
             context: context.child("epochs"),
             key,
             genesis,
@@ -140,7 +141,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         tokio::select! {
             failed = started.task => failed,
             failed = started.delivery.run(&*host, &reviews) => failed,
-            failed = epochs.run(tip) => failed,
+            failed = engines.run(tip) => failed,
         }
     };
     tokio::select! {

@@ -10,6 +10,7 @@ use std::{
 
 use commonware_consensus::types::Round;
 
+/// Rounds whose times are remembered. An older question gets the newest round that was forgotten.
 const KEPT: usize = 256;
 
 /// A moment on both clocks: the monotonic one stands still while the machine is suspended, and

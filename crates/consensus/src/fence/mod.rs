@@ -1,17 +1,13 @@
 //! Keeps a validator that has lost its disk, or got an old one back, from signing against votes
 //! that it has forgotten.
 //!
-//! `rule` decides, from what `probe` learns from the other validators. They answer from their
-//! `history`, which `marks` carries over a restart.
+//! `rule` decides, from what the [prober](crate::prober) learns from the other validators. They
+//! answer from their `history`, which `marks` carries over a restart.
 
 mod history;
 mod marks;
-mod probe;
 mod rule;
 
 pub(crate) use history::{History, Moment};
 pub(crate) use marks::{Marks, PARTITION as MARKS_PARTITION, journal_partition};
-#[cfg(feature = "fuzzing")]
-pub(crate) use probe::Message;
-pub(crate) use probe::Prober;
 pub(crate) use rule::{Allowance, Claim, Fence, Voters};

@@ -161,5 +161,4 @@ fn quorum(voters: &Voters) -> usize {
 }
 
 #[cfg(test)]
-#[path = "rule_tests.rs"]
 mod tests;

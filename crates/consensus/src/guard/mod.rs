@@ -73,11 +73,13 @@ struct State {
     unmarked: Option<Round>,
 }
 
+/// What may be, and has been, voted for in one round.
 #[derive(Debug, Default)]
 struct Signable {
     /// The leader's proposal, and the notarized one if the leader equivocated.
     executed: Vec<Executed>,
-    /// With its parent's view: a block that is proposed again can name more than one.
+    /// What our `notarize` was for, with its parent's view: a block that is proposed again can name
+    /// more than one.
     notarized: Option<(View, Commitment)>,
 }
 
@@ -195,12 +197,13 @@ impl Guard {
                 (round, permitted)
             }
             Subject::Notarize { proposal } => {
-                let vote = state.signable(proposal.round, &proposal.payload, voters);
-                let first = vote.is_some_and(|(round, commitment)| {
+                let found = state.signable(proposal.round, &proposal.payload, voters);
+                // Only one proposal a round, however often it is asked for.
+                let is_the_one = found.is_some_and(|(signable, commitment)| {
                     let vote = (proposal.parent, commitment);
-                    *round.notarized.get_or_insert(vote) == vote
+                    *signable.notarized.get_or_insert(vote) == vote
                 });
-                (proposal.round, first)
+                (proposal.round, is_the_one)
             }
             Subject::Finalize { proposal } => (
                 proposal.round,
@@ -218,6 +221,7 @@ impl Guard {
 }
 
 impl State {
+    /// The round's record and the block's commitment, if the fence is open and it was executed.
     fn signable(
         &mut self,
         round: Round,
@@ -232,6 +236,7 @@ impl State {
         Some((signable, commitment))
     }
 
+    /// Also records the timeout, refused or not, as that may be what shows the view to be dead.
     fn permit_nullify(&mut self, me: &PublicKey, round: Round, voters: &Voters) -> bool {
         self.timed_out = self.timed_out.max(round);
         self.fence.hear(me.clone(), Claim { signed: self.history.latest(), timed_out: round });

@@ -43,6 +43,7 @@ impl fmt::Debug for Guarded {
     }
 }
 
+/// The same vote under the other of the two schemes.
 fn recast<A: Scheme, B: Scheme<Signature = A::Signature>>(vote: Attestation<A>) -> Attestation<B> {
     Attestation { signer: vote.signer, signature: vote.signature }
 }

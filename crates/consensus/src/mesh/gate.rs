@@ -101,12 +101,14 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
     }
 }
 
+/// One handshake's place in the lobby.
 #[derive(Clone)]
 struct Place {
     lobby: Arc<Mutex<Lobby<oneshot::Sender<()>>>>,
     ticket: Ticket,
 }
 
+/// Gives up a place in the lobby, however the handshake ends.
 struct Leaving(Place);
 
 impl Drop for Leaving {
@@ -134,6 +136,7 @@ impl<O: Sink> Sink for Watched<O> {
     }
 }
 
+/// Holds a peer's long messages to its rate, and charges them to its backlog.
 pub(super) struct Bounded<R> {
     receiver: R,
     backlog: Backlog,

@@ -115,7 +115,10 @@ async fn answer(mut outlet: Outlet, mut inlet: Inlet) -> Result<Infallible, Erro
 
 /// A handshake whose connections show in [`Links`].
 #[derive(Clone)]
-pub(super) struct Linked<U>(pub U, pub Arc<Links>);
+pub(super) struct Linked<U> {
+    pub inner: U,
+    pub links: Arc<Links>,
+}
 
 /// The receiving half of a connection. It counts as open from its first read, since the transport
 /// may yet refuse it after the handshake, and can send on it only by then.
@@ -173,7 +176,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Linked<U> {
     type Receiver<I: Stream, O: Sink> = Line<U::Receiver<I, O>>;
 
     fn public_key(&self) -> PublicKey {
-        self.0.public_key()
+        self.inner.public_key()
     }
 
     async fn dial<C: Clock + CryptoRng, I: Stream, O: Sink>(
@@ -185,7 +188,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Linked<U> {
         stream: I,
         sink: O,
     ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), U::Error> {
-        let Self(inner, links) = self;
+        let Self { inner, links } = self;
         let (sender, receiver) =
             inner.dial(context, namespace, max_size, peer.clone(), stream, sink).await?;
         Ok((sender, Line { receiver, peer, links, link: None }))
@@ -207,7 +210,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Linked<U> {
         B: FnOnce(PublicKey) -> F + Send,
         F: Future<Output = bool> + Send,
     {
-        let Self(inner, links) = self;
+        let Self { inner, links } = self;
         let admits = |peer| async {
             links.make_way(&peer).await;
             admits(peer).await

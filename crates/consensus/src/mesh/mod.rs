@@ -33,7 +33,7 @@ pub(crate) use self::{
     port::{Inlet, Outlet, Tap},
     sorter::Sorter,
 };
-use crate::{Error, handle::Status};
+use crate::{Error, status::Status};
 
 /// Shorter than the kernel's first retransmission would make it, so a healed link is found soon.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -83,7 +83,7 @@ pub(crate) fn start(
     // Every validator may be behind one address.
     let handshakes = Quota::per_second(NZU32!(2048));
     let config = lookup::Config {
-        handshake: Linked(gate::Gate::new(handshake, LOBBY), links.clone()),
+        handshake: Linked { inner: gate::Gate::new(handshake, LOBBY), links: links.clone() },
         namespace: [engine::namespace(genesis.chain_id()).as_slice(), b"_MESH"].concat(),
         listen,
         allow_private_ips: true,

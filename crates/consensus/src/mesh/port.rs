@@ -16,7 +16,7 @@ use commonware_p2p::{
 use commonware_runtime::{IoBuf, IoBufs, tokio::Context};
 
 use super::backlog::Backlogs;
-use crate::handle::Status;
+use crate::status::Status;
 
 /// More than the four blocks that a validator asks for at once, unless they are very full.
 const REPLIES_A_PEER: usize = 2 * super::MAX_MESSAGE;

@@ -24,9 +24,11 @@ use tokio::sync::mpsc;
 use super::Inlet;
 use crate::Error;
 
+/// Messages for later epochs that are kept from each peer.
 const EARLY_PER_PEER: usize = 8;
 /// No vote or certificate is longer.
 const MAX_MESSAGE: usize = 1024;
+/// Room for all that was kept when an epoch opens, and as much again.
 const QUEUE: NonZeroUsize = NZUsize!(2 * EARLY_PER_PEER * MAX_VALIDATORS);
 
 #[derive(Default)]

@@ -4,6 +4,8 @@
 //! is stuck in a view where it may not sign, it keeps asking who else has timed out there. It also
 //! spreads the certificate that let it into that view, since the engine does so only along with a
 //! vote, and validators that lack it would never join the timeout.
+//!
+//! The same tick tells the node whether it is voting, since that follows from the answers.
 
 use std::{
     collections::HashMap,
@@ -19,14 +21,15 @@ use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::IoBuf;
 use tokio::time::{MissedTickBehavior, interval};
 
-use super::{Allowance, Claim, Marks};
 use crate::{
     Error,
+    fence::{Allowance, Claim, Marks},
     guard::Guard,
-    handle::Status,
     mesh::{Connected, Inlet, Outlet},
     outbox::Outbox,
     progress::Progress,
+    roster::Roster,
+    status::Status,
 };
 
 const TICK: Duration = Duration::from_millis(50);
@@ -127,11 +130,7 @@ impl Prober {
             };
             let (now, connected) = (Instant::now(), self.connected.borrow().clone());
             let allowance = self.guard.allowance(round, roster.voters());
-            let is_member = roster.me().is_some();
-            let reaches_quorum = connected.len() + 1 >= roster.set.quorum();
-            let voting = is_member && reaches_quorum && allowance == Allowance::Everything;
-            self.status.voting.store(voting, Relaxed);
-            self.status.settling.store(self.outbox.is_settling(&roster), Relaxed);
+            self.publish_status(&roster, allowance, connected.len());
 
             asked.retain(|_, at| now - *at < ASK_AGAIN);
             let peers: Vec<_> = (connected.iter())
@@ -156,5 +155,13 @@ impl Prober {
                 self.outbox.certificate(round.epoch(), entry.encode().into());
             }
         }
+    }
+
+    fn publish_status(&self, roster: &Roster, allowance: Allowance, peers: usize) {
+        let is_member = roster.me().is_some();
+        let reaches_quorum = peers + 1 >= roster.set.quorum();
+        let voting = is_member && reaches_quorum && allowance == Allowance::Everything;
+        self.status.voting.store(voting, Relaxed);
+        self.status.settling.store(self.outbox.is_settling(roster), Relaxed);
     }
 }

@@ -48,12 +48,13 @@ pub(crate) struct Sorters {
 }
 
 impl Sorters {
+    /// Puts signs of life before the engine, as if they had come from the mesh.
     fn show(&self, epoch: Epoch, signs: Vec<Sign>) {
         signs.into_iter().for_each(|(validator, sign)| self.votes.deliver(validator, epoch, sign));
     }
 }
 
-pub(crate) struct Epochs {
+pub(crate) struct Engines {
     pub context: Context,
     pub key: NodeKey,
     pub genesis: Genesis,
@@ -71,7 +72,7 @@ pub(crate) struct Epochs {
     pub strategy: Rayon,
 }
 
-impl Epochs {
+impl Engines {
     pub async fn run(self, mut tips: watch::Receiver<Option<Tip>>) -> Result<Infallible, Error> {
         let mut current: Option<Epoch> = None;
         let mut engine: Option<Handle<()>> = None;
@@ -90,6 +91,7 @@ impl Epochs {
                 }
                 engine = self.begin(epoch, tip.as_ref()).await?;
             } else if let Some(tip) = tip.filter(|_| leapt) {
+                // The running engine learns of the leap as it would from a peer.
                 let certificate = Entry::Finalization(tip.certificate.to_finalization());
                 self.sorters.certificates.deliver(
                     self.me.clone(),
@@ -111,7 +113,7 @@ impl Epochs {
         }
     }
 
-    /// Returns whether consensus had to leap to get to `tip`.
+    /// Tells every part of a new tip. Returns whether consensus had to leap to get there.
     fn take_in(&self, tip: &Tip) -> bool {
         let Reviews { guard, progress, blocks, .. } = &*self.reviews;
         let round = tip.certificate.proposal.round;

@@ -1,0 +1,17 @@
+//! What ends consensus. Anything that a peer can cause is handled where it happens.
+
+use std::{io, net::SocketAddr};
+
+/// Why consensus could not start or go on.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error("cannot listen for validators on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    #[error("cannot start consensus: {0}")]
+    Start(io::Error),
+    #[error("consensus cannot use its disk: {0}")]
+    Disk(#[from] commonware_runtime::Error),
+    #[error("a part of consensus has stopped: {0}")]
+    Stopped(&'static str),
+}

@@ -1,0 +1,17 @@
+//! What the parts of consensus write, and its [`Handle`](crate::Handle) reads.
+
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use tokio::sync::watch;
+
+use crate::Turn;
+
+/// Each field is described at the method of the handle that has its name.
+#[derive(Debug, Default)]
+pub(crate) struct Status {
+    pub voting: AtomicBool,
+    pub settling: AtomicBool,
+    pub turn: watch::Sender<Option<Turn>>,
+    pub bytes_sent: AtomicU64,
+    pub bytes_received: AtomicU64,
+}
