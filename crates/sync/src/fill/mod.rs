@@ -9,6 +9,8 @@ mod pace;
 mod plan;
 mod rhythm;
 mod sources;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -151,6 +153,8 @@ pub(crate) struct Fill {
 impl Fill {
     /// Nodes that `start` in different places ask for different chunks, and can serve each other.
     pub fn new(now: Instant, start: Key, rate_in_a_herd: u64) -> Self {
+        // Half a part could not be offered.
+        let start = HeldMap::position(start.0[0]).first_key();
         Self {
             start,
             plan: None,
@@ -343,13 +347,7 @@ impl Fill {
 
     /// What to do now, while the store is incomplete. With `hold`, the link is wanted for a witness.
     pub fn poll(&mut self, now: Instant, hold: bool, peers: &mut Peers) -> Vec<Action> {
-        let is_fresh = |chunk: &Chunk| now < chunk.surveyed + STALE;
-        let unserved = self.queue.iter().find(|it| !is_fresh(it) && it.origin == Origin::Lap);
-        if let (Some(plan), Some(chunk)) = (&mut self.plan, unserved) {
-            plan.cursor = Some(chunk.id.position);
-        }
-        self.queue.retain(is_fresh);
-        self.forage.queue.retain(is_fresh);
+        self.drop_stale(now);
         let (hold, mut actions) = (hold || self.rhythm.held_until(now).is_some(), Vec::new());
         while !hold && let Some(fetch) = self.next_fetch(now, peers) {
             actions.push(Action::Fetch(fetch));
@@ -360,6 +358,21 @@ impl Fill {
             actions.extend(self.forage.question(now, depth, wanted, || peers.offered()));
         }
         actions
+    }
+
+    /// If the lap's chunks have waited too long, it goes back to the first of them. Were it to move
+    /// on, the little that a crowd gets would be spread over all parts, and none could be offered.
+    fn drop_stale(&mut self, now: Instant) {
+        let is_fresh = |chunk: &Chunk| now < chunk.surveyed + STALE;
+        self.forage.queue.retain(is_fresh);
+        // A survey under way would move the cursor on again.
+        let (Some(plan), false) = (&mut self.plan, self.asking) else { return };
+        let is_of_lap = |chunk: &&Chunk| chunk.origin == Origin::Lap;
+        if !self.queue.iter().filter(is_of_lap).all(is_fresh) {
+            self.queue.iter().filter(is_of_lap).for_each(|chunk| plan.go_back(chunk.id.position));
+            self.queue.retain(|chunk| !is_of_lap(&chunk));
+        }
+        self.queue.retain(is_fresh);
     }
 
     /// When time alone may let the next chunk go.

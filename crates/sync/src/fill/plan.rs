@@ -68,6 +68,15 @@ impl Plan {
         self.cursor.take_if(|cursor| self.wrapped && cursor.first_key() >= start.first_key());
     }
 
+    /// Has the next survey begin at `position`, unless the lap has yet to get there.
+    pub fn go_back(&mut self, position: Position) {
+        let key = position.first_key();
+        let wrapped = key < Position::of(&self.start, self.pass.depth).first_key();
+        if self.cursor.is_none_or(|at| (wrapped, key) < (self.wrapped, at.first_key())) {
+            (self.cursor, self.wrapped) = (Some(position), wrapped);
+        }
+    }
+
     /// The depth of the chunks, once the top is done.
     pub fn leaves(&self) -> Option<usize> {
         self.pass.down_to.is_none().then_some(self.chunk_depth)

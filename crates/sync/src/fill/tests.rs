@@ -1,0 +1,57 @@
+use kestrel_trie::Hash;
+
+use super::*;
+
+const TARGET: Target = Target { height: 1, root: Hash([1; 32]) };
+
+/// Where each survey for leaves begins in two minutes in which no peer serves anything. A survey
+/// lists one chunk, and `takes` so long.
+fn surveys(start: Key, takes: Duration) -> Vec<Position> {
+    let (mut now, mut peers, mut asked) = (Instant::now(), Peers::new(1), Vec::new());
+    let (end, mut fill) = (now + Duration::from_secs(120), Fill::new(now, start, 1));
+    fill.release();
+    fill.on_size(now, Some(24.0));
+    while now < end {
+        now += Duration::from_millis(50);
+        let Some(Action::Survey { from, pass, .. }) = fill.poll(now, false, &mut peers).pop()
+        else {
+            continue;
+        };
+        let mut survey =
+            Survey { target: TARGET, missing: vec![], next: None, salvage: false, progress: 0.0 };
+        if pass.down_to.is_none() {
+            asked.push(from);
+            survey.missing.push(NodeId { position: from, hash: TARGET.root });
+            survey.next = from.next();
+            now += takes;
+            assert!(fill.poll(now, false, &mut peers).is_empty());
+        }
+        fill.on_survey(now, Some(survey));
+    }
+    asked
+}
+
+#[test]
+fn a_lap_that_nobody_serves_stays_at_the_beginning_of_its_part() {
+    for (part, millis) in [(0, 10), (77, 10), (77, 3500), (255, 3500)] {
+        let asked = surveys(Key([part; 32]), Duration::from_millis(millis));
+        let first = HeldMap::position(part).first_key();
+        assert!(asked.iter().all(|from| from.first_key().0[0] == part));
+        assert!(asked.iter().rev().take(3).any(|from| from.first_key() == first));
+    }
+}
+
+#[test]
+fn a_lap_goes_back_over_the_end_of_the_key_space_and_never_forward() {
+    let (start, at) = (Key([200; 32]), |part| Position::of(&Key([part; 32]), 12));
+    let mut plan = Plan::new(24.0, start);
+    while plan.leaves().is_none() {
+        plan.next_pass();
+    }
+    plan.advance(None);
+    plan.advance(Some(at(3)));
+    [1, 250, 2, 255].into_iter().for_each(|part| plan.go_back(at(part)));
+    assert_eq!(plan.cursor, Some(at(250)));
+    plan.advance(None);
+    assert_eq!(plan.cursor, Some(Position::ROOT));
+}
