@@ -20,10 +20,10 @@ use serde::Deserialize;
 use tokio::sync::watch;
 
 use crate::{
+    accounts::Accounts,
     judge::Facts,
-    load::Accounts,
     record::{Number, Recorder, Run, Serial, Time},
-    scenario::Scenario,
+    scenario::{Node, Scenario},
 };
 
 /// Twice what a good answer may take.
@@ -48,6 +48,7 @@ pub struct Lab {
     seed: String,
 }
 
+/// One node, as the lab sees it through its API.
 pub struct Watched {
     pub client: Client,
     /// Whether its event stream is open.
@@ -60,6 +61,7 @@ pub struct Watched {
     pub measured: watch::Sender<bool>,
 }
 
+/// A transfer that is not final yet.
 pub struct Pending {
     pub serial: Serial,
     pub to: Number,
@@ -108,7 +110,7 @@ impl Lab {
     }
 
     /// Notes that a node called `height` final.
-    pub fn reached(&self, node: usize, height: u64) {
+    pub fn reached(&self, node: Node, height: u64) {
         self.nodes[node].height.fetch_max(height, Relaxed);
         self.head.fetch_max(height, Relaxed);
     }

@@ -1,5 +1,12 @@
-//! Load, scenarios and benchmarks.
+//! Runs networks of real nodes under load and faults, and judges what they did. `docs/lab.md` is
+//! the manual.
+//!
+//! A run flows one way. [`scenario`] says what to do, and [`run`] plays it, on [`local`] processes
+//! joined by emulated [`links`] or on someone else's. Meanwhile [`load`] sends transfers and
+//! [`watch`] asks questions. All of them write into the [`record`], and the [`judge`] sees nothing
+//! else. [`attack`] and [`mod@bench`] are tools of their own.
 
+mod accounts;
 mod attack;
 mod bench;
 mod judge;
@@ -7,6 +14,7 @@ mod lab;
 mod links;
 mod load;
 mod local;
+mod open_files;
 mod record;
 mod run;
 mod scenario;
@@ -42,7 +50,7 @@ enum Command {
 fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Run(args) => args.run(),
-        Command::Judge { folder } => run::judge(&folder),
+        Command::Judge { folder } => run::judge_again(&folder),
         Command::Bench(bench) => bench.run().map(|()| true),
         Command::Attack(args) => args.run().map(|()| true),
         Command::Confine(confine) => confine.run().map(|()| true),

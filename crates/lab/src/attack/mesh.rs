@@ -16,14 +16,16 @@ use kestrel_ledger::{Block, Wire, engine};
 use kestrel_node::home::{KEY_FILE, Secret};
 use tokio::{io::AsyncReadExt, net::TcpStream};
 
-use super::Victim;
+use super::node::Node;
 
+/// Says nothing, and waits to be thrown out.
 pub(super) async fn loiter(mut stream: TcpStream) -> Result<()> {
     stream.read_u8().await?;
     Ok(())
 }
 
-pub(super) fn betray(victim: &Victim, home: Option<&Path>) -> Result<()> {
+/// Enters the mesh with the key in `home`, and floods the victim for ever.
+pub(super) fn betray(victim: &Node, home: Option<&Path>) -> Result<()> {
     let key = Secret::read(&home.context("--traitor is needed")?.join(KEY_FILE))?.node_key();
     let mut members = victim.genesis.validators().iter();
     let member = members.find(|it| it.mesh_address.port() == victim.mesh.port());
@@ -41,7 +43,7 @@ pub(super) fn betray(victim: &Victim, home: Option<&Path>) -> Result<()> {
     let message = (0u8, 0u8, Bytes::from(vec![0; Block::MAX_SIZE])).encode();
 
     Runner::default().start(|context| async move {
-        let session = async || -> Result<()> {
+        let flood = async || -> Result<()> {
             let (sink, stream) = context.dial(victim.mesh).await?;
             let (clock, most) = (context.child("handshake"), message.len() as u32);
             let dialing =
@@ -52,7 +54,7 @@ pub(super) fn betray(victim: &Victim, home: Option<&Path>) -> Result<()> {
             }
         };
         loop {
-            if let Err(error) = session().await {
+            if let Err(error) = flood().await {
                 eprintln!("the traitor starts again: {error:#}");
             }
             context.sleep(Duration::from_millis(200)).await;

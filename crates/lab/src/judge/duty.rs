@@ -8,7 +8,9 @@ use crate::{
 
 /// How long a vote or an answer may take.
 const DEADLINE_S: Time = 1.0;
-const MAX_BLOCKS_BEHIND: u64 = 3;
+/// How old a good answer may be.
+pub const MAX_BLOCKS_BEHIND: u64 = 3;
+/// Of the probes in a span of good answers.
 const GOOD_PERCENT: usize = 99;
 
 /// What a node did about one final block.
@@ -29,12 +31,16 @@ impl Ballot {
     }
 }
 
+/// One query, judged.
 #[derive(Clone, Copy, Debug)]
 pub struct Asked {
+    /// When it was asked.
     pub at: Time,
     pub back: Time,
     pub purpose: Purpose,
+    /// Whether a right answer came, however late or old.
     pub answered: bool,
+    /// Whether it was also recent and on time.
     pub good: bool,
 }
 
@@ -89,6 +95,7 @@ impl<'a> Progress<'a> {
         streaks.position(|streak| streak.iter().all(Ballot::on_time))
     }
 
+    /// When it cast the first vote of that streak.
     pub fn voting(&self) -> Option<Time> {
         self.ballots[self.streak()?].voted
     }
@@ -112,6 +119,7 @@ impl<'a> Progress<'a> {
         None
     }
 
+    /// When it came on duty: answering and, if it is a validator, voting.
     pub fn duty(&self) -> Option<Time> {
         let answering = self.answering()?;
         if self.stint.validator { Some(answering.max(self.voting()?)) } else { Some(answering) }
@@ -135,6 +143,7 @@ impl<'a> Progress<'a> {
     }
 }
 
+/// A vote counts only if it is for the block and the root that became final at `height`.
 pub fn ballot(facts: &Facts, node: Node, height: u64) -> Ballot {
     let block = facts.finals.get(&height);
     let voted = block.and_then(|(block, root)| {

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// One bug can break a promise a million times, and the first few say it all.
-const MAX_COMPLAINTS: usize = 20;
+pub const MAX_COMPLAINTS: usize = 20;
 
 pub struct Facts {
     pub run: Run,
@@ -31,11 +31,14 @@ pub struct Facts {
     pub heads: Vec<(Time, u64)>,
     /// Why the run itself went wrong.
     pub failures: Vec<String>,
+    /// When measuring ended.
     pub finish: Option<Time>,
+    /// The promises that were seen broken on the way in.
+    pub broken: Vec<String>,
     latest: Time,
-    broken: Vec<String>,
 }
 
+/// What one node said and did.
 #[derive(Default)]
 pub struct NodeFacts {
     /// Whether it was last started without `--misbehave`.
@@ -85,6 +88,7 @@ impl Facts {
         }
     }
 
+    /// Takes the next line of the record.
     pub fn absorb(&mut self, Line { t, entry }: Line) {
         self.latest = self.latest.max(t);
         match entry {
@@ -196,52 +200,5 @@ impl Facts {
     /// When `height` was first final anywhere.
     pub fn final_at(&self, height: u64) -> Option<Time> {
         Some(self.heads.get(self.heads.partition_point(|(_, head)| *head < height))?.0)
-    }
-
-    /// The promises broken, some of each kind. Call it once the replay has caught up.
-    pub fn broken_promises(&self) -> Vec<String> {
-        let nodes = || self.nodes.iter().enumerate();
-        let queries = self.nodes.iter().flat_map(|node| &node.queries);
-        let answers = queries.filter_map(|(_, query)| self.fault_in(query));
-        let statuses = nodes().filter_map(|(node, facts)| {
-            let wrong = |said: &Said| Some(self.replay.root(said.height?)? != said.state_root?);
-            let (t, _) = facts.statuses.iter().find(|(_, said)| wrong(said) == Some(true))?;
-            Some(format!("node {node}'s status at {t:.1} s names a root that is not final"))
-        });
-        let votes = nodes().filter_map(|(node, facts)| {
-            let (height, _) = self.finals.iter().find(|(_, (block, root))| {
-                facts.votes.get(block).is_some_and(|(_, voted)| voted != root)
-            })?;
-            Some(format!("node {node} voted for block {height} with another root"))
-        });
-        let audits = (self.nodes.iter().flat_map(|node| &node.audits))
-            .filter(|audit| audit.claimed_complete && !audit.answered_all)
-            .map(|audit| {
-                format!("node {} said it was complete but cannot answer alone", audit.node)
-            });
-        let by_node = votes.chain(audits).chain(statuses).take(MAX_COMPLAINTS);
-        self.broken.iter().cloned().chain(by_node).chain(answers.take(MAX_COMPLAINTS)).collect()
-    }
-
-    fn fault_in(&self, query: &Query) -> Option<String> {
-        let Query { node, asked, account, reply, min_height, .. } = query;
-        let fault = match reply {
-            Reply::Ok(answer) if answer.height > self.replay.height() => {
-                format!("named height {}, at which no node served a final block", answer.height)
-            }
-            Reply::Ok(answer) if !self.replay.agrees(*account, answer) => {
-                format!("answered wrongly at height {}", answer.height)
-            }
-            Reply::Ok(answer) if answer.proof.is_some() && min_height.is_none() => {
-                "gave a proof that was not asked for".to_owned()
-            }
-            Reply::Error(error)
-                if error.code != kestrel_client::ErrorCode::NotYetAvailable || !error.retryable =>
-            {
-                format!("failed with {:?} ({error}) in place of the retryable refusal", error.code)
-            }
-            _ => return None,
-        };
-        Some(format!("node {node}, asked for account {account} at {asked:.3} s, {fault}"))
     }
 }

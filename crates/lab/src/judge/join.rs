@@ -29,9 +29,11 @@ pub struct Join {
     pub next_block_s: Option<f64>,
     pub first_vote_s: Option<f64>,
     pub first_answer_s: Option<f64>,
+    /// To the first of a streak of on-time votes.
     pub voting_s: Option<f64>,
+    /// To the first of a span of good answers.
     pub answering_s: Option<f64>,
-    /// Before the gates.
+    /// The later of the two, whether or not the gates hold.
     pub duty_s: Option<f64>,
     pub mb_before_duty: Option<f64>,
     /// Final heights from its streak on, or all if it had none.
@@ -56,6 +58,7 @@ pub struct Join {
     pub refill: Option<f64>,
 }
 
+/// How a claim to be complete stood up to an audit.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Audited {

@@ -1,13 +1,17 @@
-//! Holds a report's figures against the scenario's limits.
+//! Holds a run's figures against the scenario's limits.
 
 use std::fmt;
 
 use serde::Serialize;
 
-use super::report::Addition;
-use super::{Report, join::Join, window::Window};
+use super::{
+    additions::Addition,
+    join::Join,
+    window::{Slowdown, Upload, Window},
+};
 use crate::scenario::Limits;
 
+/// One limit, and how the run did against it.
 #[derive(Debug, Serialize)]
 pub struct Check {
     pub name: &'static str,
@@ -25,25 +29,38 @@ pub enum Bound {
     AtLeast,
 }
 
+/// All that a limit can be set on.
+pub struct Measured<'a> {
+    pub joins: &'a [Join],
+    pub additions: &'a [Addition],
+    pub windows: &'a [Window],
+    pub during_join: Option<&'a Window>,
+    pub slowdown: Option<&'a Slowdown>,
+    pub upload: Option<&'a Upload>,
+}
+
+/// One for each join, window or addition that a limit applies to.
 type Figures = Vec<Option<f64>>;
 
-pub fn check(limits: &Limits, report: &Report) -> Vec<Check> {
+/// One check for each limit that is set.
+pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
     use Bound::{AtLeast, AtMost};
 
-    let joins = || report.joins.iter().filter(|join| !join.cut_short);
+    let joins = || measured.joins.iter().filter(|join| !join.cut_short);
     let each = |figure: fn(&Join) -> Option<f64>| joins().map(figure).collect::<Figures>();
     let any = |figure: fn(&Join) -> Option<f64>| {
-        report.joins.iter().filter_map(figure).map(Some).collect::<Figures>()
+        measured.joins.iter().filter_map(figure).map(Some).collect::<Figures>()
     };
-    let windows = |figure: fn(&Window) -> Option<f64>| report.windows.iter().map(figure).collect();
+    let windows =
+        |figure: fn(&Window) -> Option<f64>| measured.windows.iter().map(figure).collect();
     let voters = joins().filter(|join| join.stint.validator).map(|join| join.votes_on_time);
     let fillers = joins()
         .filter(|join| join.stint.fill && (join.stint.until.is_none() || join.complete_s.is_some()))
         .map(|join| join.complete_s);
-    let slowdown = report.slowdown.as_ref().map(|by| by.block_rate.max(by.finality_p99));
-    let busiest = report.during_join.as_ref().and_then(|window| window.busiest_server);
+    let slowdown = measured.slowdown.map(|by| by.block_rate.max(by.finality_p99));
+    let busiest = measured.during_join.and_then(|window| window.busiest_server);
     let added =
-        |figure: fn(&Addition) -> Option<f64>| report.additions.iter().map(figure).collect();
+        |figure: fn(&Addition) -> Option<f64>| measured.additions.iter().map(figure).collect();
 
     macro_rules! checks {
         ($($name:ident $bound:ident $figures:expr;)+) => {
@@ -69,7 +86,7 @@ pub fn check(limits: &Limits, report: &Report) -> Vec<Check> {
         state_growth AtMost windows(|window| window.worst(|cost| cost.state_growth));
         slowdown AtMost vec![slowdown];
         busiest_server AtMost vec![busiest];
-        upload AtMost vec![report.upload.as_ref().map(|it| it.mean.max(it.busiest))];
+        upload AtMost vec![measured.upload.map(|it| it.mean.max(it.busiest))];
     };
     checks.into_iter().flatten().collect()
 }

@@ -1,12 +1,16 @@
 //! Turns a record into figures and a verdict. No I/O and no clock: the same record always gives
 //! the same report. `docs/lab.md` has the definitions.
 
+mod additions;
 mod duty;
 mod facts;
+mod gates;
 mod join;
 mod limits;
+mod promises;
 mod replay;
 mod report;
+mod series;
 mod stats;
 mod stint;
 mod summary;
@@ -15,7 +19,7 @@ mod tests;
 mod window;
 
 pub use self::{
-    duty::Progress,
+    duty::{MAX_BLOCKS_BEHIND, Progress},
     facts::Facts,
     report::Report,
     stint::{Stint, stints},

@@ -25,6 +25,7 @@ pub struct Replay {
     batches: BTreeMap<Serial, Sent>,
 }
 
+/// A block that has been replayed.
 pub struct Applied {
     pub hash: Digest,
     pub state_root: Hash,
@@ -66,6 +67,7 @@ impl Replay {
         if height == 0 { self.genesis_root } else { Some(self.block(height)?.state_root) }
     }
 
+    /// The account as block `height` left it, if it existed by then.
     pub fn account(&self, number: Number, height: u64) -> Option<Account> {
         let states = self.history.get(&number).map_or(&[][..], Vec::as_slice);
         let held = states[..states.partition_point(|(from, _)| *from <= height)].last();
@@ -92,11 +94,13 @@ impl Replay {
         })
     }
 
+    /// Whether the lab made this transfer without a flaw.
     pub fn is_valid(&self, serial: Serial) -> bool {
         let batch = self.batches.range(..=serial).next_back();
         batch.is_some_and(|(first, sent)| !sent.is_flawed((serial - first) as usize))
     }
 
+    /// Notes transfers that the lab made, which blocks may now hold.
     pub fn sent(&mut self, due: Time, batch: Batch) {
         let heights = vec![None; batch.transfers.len()];
         self.batches.insert(batch.first, Sent { due, batch, heights });
@@ -125,6 +129,7 @@ impl Replay {
         verdict.and(self.check_root(&touched, block))
     }
 
+    /// Marks a transfer as held by this block, so that no other can hold it.
     fn take(&mut self, transfer: &Included, height: u64) -> Result<Payment, &'static str> {
         const UNKNOWN: &str = "the lab did not send, or an earlier block took";
         let Included::Ours(serial) = transfer else { return Err(UNKNOWN) };

@@ -23,10 +23,12 @@ pub struct Stint {
     pub until: Option<Time>,
     /// Whether it began with an empty disk.
     pub blank: bool,
+    /// Whether it was started with the fill on.
     pub fill: bool,
     pub validator: bool,
 }
 
+/// What opened a stint.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
@@ -37,6 +39,7 @@ pub enum Cause {
     Probe,
 }
 
+/// What the steps so far have done to one node.
 #[derive(Default)]
 struct State {
     running: bool,

@@ -39,6 +39,7 @@ pub fn address(node: Node) -> Ipv4Addr {
     Ipv4Addr::from_bits(FIRST_ADDRESS.to_bits() + node as u32)
 }
 
+/// Carries the packets, with two threads for each port that last as long as the process.
 pub struct Switch {
     /// The nodes', then the lab's.
     ports: Vec<Port>,
@@ -59,7 +60,7 @@ struct Inbox {
     count: u64,
 }
 
-/// What a packet reaches when it is due.
+/// What a packet reaches when it is due: the receiver's link, and after that its device.
 enum Leg {
     Wire,
     Device,
@@ -100,6 +101,7 @@ impl Switch {
         self.paths.write()
     }
 
+    /// Sends what one node writes on its way.
     fn collect(&self, from: usize, mut wire: Wire) {
         let lab = self.ports.len() - 1;
         let mut buffer = vec![0; 1 << 16];
@@ -159,6 +161,7 @@ impl Port {
         }
     }
 
+    /// Hands the node its packets as they fall due.
     fn deliver(&self, mut wire: Wire) {
         loop {
             match self.next_due() {
@@ -183,6 +186,7 @@ fn destination(packet: &[u8]) -> Option<usize> {
     Some(index as usize)
 }
 
+/// Enters a new network namespace. Anyone but root needs a new user namespace for that.
 fn leave_network() -> Result<()> {
     let (user, group) = (geteuid(), getegid());
     if user.is_root() {

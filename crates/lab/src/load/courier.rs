@@ -27,10 +27,12 @@ const PAUSE: Duration = Duration::from_millis(50);
 
 pub struct Courier {
     lab: Arc<Lab>,
+    /// The nodes that may take transfers.
     entries: Vec<Node>,
+    /// Picks one of them, and moves on at each failure.
     turn: usize,
     waiting: BTreeMap<Serial, Transfer>,
-    /// With the head at the time.
+    /// What a node has accepted, with the newest final height at the time.
     accepted: VecDeque<(u64, Parcel)>,
     /// No transfer from this serial on has been sent.
     fresh: Serial,
@@ -60,6 +62,7 @@ impl Courier {
         }
     }
 
+    /// Queues again, for the next node, what was accepted long ago and is still not final.
     fn reclaim_overdue(&mut self) {
         let (fetched, before) = (self.lab.fetched.load(Relaxed), self.waiting.len());
         while let Some((_, mut parcel)) =

@@ -9,8 +9,8 @@ use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 
-use super::{Accounts, LANES};
 use crate::{
+    accounts::{Accounts, LANES},
     record::{Flaw, Number, Payment},
     scenario::{Load, Senders},
 };
@@ -18,6 +18,7 @@ use crate::{
 const MAX_AMOUNT: u64 = 99;
 const OVERDRAFT: u64 = 1 << 52;
 
+/// One lane's source of payments. The same seed gives the same ones.
 pub struct Mix<'a> {
     accounts: &'a Accounts,
     load: &'a Load,
@@ -88,6 +89,7 @@ impl<'a> Mix<'a> {
     }
 }
 
+/// The transfer as it is sent, with a broken signature if that is its flaw.
 pub fn sign(
     accounts: &Accounts,
     chain: &ChainId,

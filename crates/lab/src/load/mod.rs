@@ -3,7 +3,6 @@
 //! Each of a few lanes has a thread that signs ahead of time and a task that delivers. A node that
 //! is slow, full or dead makes transfers late, and their finality counts from when they were due.
 
-mod accounts;
 mod courier;
 mod mix;
 
@@ -20,19 +19,20 @@ use anyhow::{Result, anyhow};
 use kestrel_ledger::Transfer;
 use tokio::sync::mpsc;
 
-pub use self::accounts::Accounts;
 use self::{courier::Courier, mix::Mix};
 use crate::{
+    accounts::LANES,
     lab::{Lab, Pending},
     record::{Batch, Entry, Serial},
     scenario::Node,
 };
 
-const LANES: u64 = 8;
 const TICKS_A_SECOND: u64 = 10;
 
+/// Signed transfers that travel together.
 type Parcel = Vec<(Serial, Transfer)>;
 
+/// The running load.
 pub struct Generator {
     shared: Arc<Shared>,
     lanes: Vec<JoinHandle<Result<()>>>,
@@ -53,7 +53,7 @@ impl Generator {
             let first = lane as usize * entries.len().div_ceil(LANES as usize);
             tokio::spawn(Courier::new(lab.clone(), entries.to_vec(), first).run(inbox));
             let (lab, shared) = (lab.clone(), shared.clone());
-            thread::spawn(move || make(&lab, &shared, lane, &parcels))
+            thread::spawn(move || run_lane(&lab, &shared, lane, &parcels))
         };
         Self { lanes: (0..LANES).map(lane).collect(), shared }
     }
@@ -67,7 +67,8 @@ impl Generator {
     }
 }
 
-fn make(
+/// Draws and signs one lane's transfers, and hands them to its courier as they fall due.
+fn run_lane(
     lab: &Lab,
     shared: &Shared,
     lane: u64,

@@ -239,6 +239,7 @@ impl Local {
         self.home(node).join(DATA_DIR)
     }
 
+    /// The node's data, which must not be in use.
     fn idle_data(&self, node: Node) -> Result<PathBuf> {
         ensure!(!self.processes.is_running(node), "it is running: kill it first");
         Ok(self.data(node))

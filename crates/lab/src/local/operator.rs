@@ -16,7 +16,12 @@ use crate::{lab::Lab, scenario::Node};
 pub fn output(command: &mut Command) -> Result<Vec<u8>> {
     let output = command.output()?;
     let complaint = String::from_utf8_lossy(&output.stderr);
-    ensure!(output.status.success(), "kestrel failed ({}): {}", output.status, complaint.trim());
+    ensure!(
+        output.status.success(),
+        "the command failed ({}): {}",
+        output.status,
+        complaint.trim()
+    );
     Ok(output.stdout)
 }
 
@@ -25,6 +30,7 @@ impl Local {
         Ok(Secret::read(&self.home(node).join(KEY_FILE))?.node_key().mesh_key())
     }
 
+    /// `kestrel init` in place of a stopped node's home.
     pub(super) fn init(&self, node: Node, peers: &[Node]) -> Result<()> {
         self.idle_data(node)?;
         let home = self.home(node);

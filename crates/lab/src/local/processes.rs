@@ -68,6 +68,7 @@ impl Processes {
         work().and(self.signal(node, Signal::SIGCONT))
     }
 
+    /// Once a second, records each process's usage, and any that has ended by itself.
     pub async fn observe(self: Arc<Self>, lab: Arc<Lab>, data: Vec<PathBuf>) {
         let mut seconds = interval(Duration::from_secs(1));
         loop {

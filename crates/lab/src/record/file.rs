@@ -18,6 +18,7 @@ use super::{Entry, Line, Time};
 /// The most that is lost if the lab is killed.
 const FLUSH_EVERY_S: Time = 1.0;
 
+/// The lab's one clock, which counts from the run's beginning.
 #[derive(Clone, Copy)]
 pub struct Clock {
     began: Instant,
@@ -40,6 +41,7 @@ impl Clock {
     }
 }
 
+/// Takes entries from any thread, and never blocks.
 pub struct Recorder {
     pub clock: Clock,
     lines: mpsc::Sender<Line>,
@@ -91,6 +93,7 @@ impl Recorder {
     }
 }
 
+/// The lines of a record, in the order of writing.
 pub fn read(path: &Path) -> Result<impl Iterator<Item = Result<Line>> + use<>> {
     let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
     Ok(BufReader::new(GzDecoder::new(file)).lines().map(|line| Ok(serde_json::from_str(&line?)?)))

@@ -30,6 +30,7 @@ pub struct Line {
     pub entry: Entry,
 }
 
+/// One line of the record, less its time.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Entry {
@@ -86,6 +87,7 @@ pub enum Entry {
     End,
 }
 
+/// The first line: all that was known before the run began.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Run {
     pub format: u32,
@@ -136,6 +138,7 @@ pub enum Timing {
     Detected,
 }
 
+/// What a node's process has used.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Usage {
     /// Since the process started.
@@ -161,6 +164,7 @@ pub struct Batch {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Payment(pub Number, pub Number, pub u64, pub u64);
 
+/// Why a transfer is invalid.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Flaw {
@@ -228,6 +232,7 @@ pub struct Query {
     pub reply: Reply<Box<AccountAnswer>>,
 }
 
+/// Why a query was made.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Purpose {

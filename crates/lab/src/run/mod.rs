@@ -1,8 +1,8 @@
-//! `kestrel-lab run` and `kestrel-lab judge`: from a scenario to a record, and from that to a
-//! report.
+//! `kestrel-lab run`: from a scenario to a record, and from that to a report.
 
 mod attach;
 mod narrate;
+mod results;
 mod roster;
 mod timeline;
 mod wait;
@@ -13,26 +13,27 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use kestrel_ledger::Population;
 use kestrel_node::home::{GENESIS_FILE, read_json};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use parking_lot::RwLock;
-use serde_json::Value;
 
+pub use self::results::judge_again;
 use self::{
     attach::{Outside, Planned},
+    results::{RECORD_FILE, publish},
     timeline::{Director, Stage},
 };
 use crate::{
+    accounts::Accounts,
     judge::{Facts, Report},
     lab::Lab,
     local::{self, Local},
-    record::{self, Clock, Entry, FORMAT, NodeInfo, Recorder, Run},
+    open_files,
+    record::{Clock, Entry, FORMAT, NodeInfo, Recorder, Run},
     scenario::{self, Override, Scenario},
 };
 
-const RECORD_FILE: &str = "record.jsonl.gz";
 const MAX_THREADS: usize = 8;
 
 #[derive(clap::Args)]
@@ -113,8 +114,7 @@ impl Args {
         fs::create_dir_all(&self.out)
             .with_context(|| format!("cannot make {}", self.out.display()))?;
         // Probes to nodes that do not answer hold many sockets.
-        let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
-        setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
+        open_files::raise_limit()?;
 
         let (stage, folder) = match &self.attach {
             Some(folder) => (Stage::Outside(Outside::new(&scenario, &self.at)?), folder.clone()),
@@ -131,7 +131,7 @@ impl Args {
         };
         let mut run = self.describe(scenario, seed, &folder, &stage)?;
         let mut facts = Facts::new(run.clone());
-        let accounts = crate::load::Accounts::new(run.accounts.clone(), &run.scenario.load);
+        let accounts = Accounts::new(run.accounts.clone(), &run.scenario.load);
 
         // All that takes time is done, so the clock starts with the timeline.
         let clock = Clock::start();
@@ -157,6 +157,7 @@ impl Args {
         publish(&Report::of(&facts.read()), &self.out)
     }
 
+    /// The record's first line. The size of an attached network is that of its files.
     fn describe(
         &self,
         mut scenario: Scenario,
@@ -192,42 +193,5 @@ impl Args {
             accounts,
             nodes,
         })
-    }
-}
-
-/// Judges the record in `folder` again. Returns whether the run passed.
-pub fn judge(folder: &Path) -> Result<bool> {
-    let mut lines = record::read(&folder.join(RECORD_FILE))?;
-    let Entry::Run(run) = lines.next().context("the record is empty")??.entry else {
-        bail!("the record does not begin with a run");
-    };
-    let mut facts = Facts::new(*run);
-    for line in lines {
-        facts.absorb(line.context("the record is damaged or cut short")?);
-    }
-    publish(&Report::of(&facts), folder)
-}
-
-fn publish(report: &Report, folder: &Path) -> Result<bool> {
-    let (mut figures, mut series) =
-        (serde_json::to_value(report)?, serde_json::to_value(&report.series)?);
-    round(&mut figures);
-    round(&mut series);
-    fs::write(folder.join("report.json"), format!("{figures:#}\n"))?;
-    fs::write(folder.join("series.json"), format!("{series}\n"))?;
-    fs::write(folder.join("summary.txt"), format!("{report}\n"))?;
-    println!("{report}");
-    Ok(report.passed)
-}
-
-/// Cuts every fraction to four decimals.
-fn round(value: &mut Value) {
-    match value {
-        Value::Number(number) if number.is_f64() => {
-            *value = number.as_f64().map(|fraction| (fraction * 1e4).round() / 1e4).into();
-        }
-        Value::Array(items) => items.iter_mut().for_each(round),
-        Value::Object(fields) => fields.values_mut().for_each(round),
-        _ => {}
     }
 }

@@ -20,6 +20,7 @@ pub struct Roster {
     lives: Vec<Life>,
     validators: BTreeSet<Node>,
     liars: BTreeSet<Node>,
+    /// The nodes of the last step that named any.
     same: Vec<Node>,
     /// Only the network knows this, so the caller looks it up before a step that needs it.
     pub leader: Option<Node>,
@@ -108,6 +109,7 @@ impl Roster {
         self.same = nodes.to_vec();
     }
 
+    /// Notes that `action` was done to `nodes`.
     pub fn apply(&mut self, action: &Action, nodes: &[Node]) {
         for &node in nodes {
             match action {

@@ -13,16 +13,15 @@ use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, Interval, interval_at, sleep};
 
 use crate::{
+    accounts::Accounts,
+    judge::MAX_BLOCKS_BEHIND,
     lab::Lab,
-    load::Accounts,
     record::{Audit, Entry, Number, Purpose, Query, Reply},
     scenario::Node,
 };
 
 const PROBES: [Purpose; 5] =
     [Purpose::Cold, Purpose::Cold, Purpose::Cold, Purpose::Absent, Purpose::Changed];
-/// How many blocks a good answer may be behind.
-const MAX_LAG: u64 = 3;
 const AUDIT_TIMEOUT: Duration = Duration::from_secs(10);
 const AUDIT_TRIES: usize = 3;
 const AUDIT_AT_ONCE: usize = 8;
@@ -79,7 +78,8 @@ pub async fn probe(lab: Arc<Lab>, node: Node) {
             if measured || watched.up.load(Relaxed) {
                 let (lab, account) = (lab.clone(), picker.pick(purpose));
                 let proved = picker.rng.random::<f64>() < watch.proofs;
-                let min_height = proved.then(|| lab.head.load(Relaxed).saturating_sub(MAX_LAG));
+                let min_height =
+                    proved.then(|| lab.head.load(Relaxed).saturating_sub(MAX_BLOCKS_BEHIND));
                 tokio::spawn(async move {
                     ask(&lab, &lab.nodes[node].client, node, purpose, account, min_height).await
                 });

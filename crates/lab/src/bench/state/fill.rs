@@ -1,7 +1,9 @@
 //! The two ends of a join, without the network: a restarted, cold server and a blank joiner.
 
-use std::fs::{self, File};
-use std::path::Path;
+use std::{
+    fs::{self, File},
+    path::Path,
+};
 
 use anyhow::{Context, ensure};
 use kestrel_store::{Limit, Store, Version};

@@ -1,9 +1,6 @@
-//! What a piece of work costs: time, CPU, memory and disk. `benches/peers` includes this file too.
+//! What a piece of work costs: time, CPU and disk. `benches/peers` includes this file too.
 
-use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
-use std::time::Instant;
+use std::{fs, os::unix::fs::MetadataExt, path::Path, time::Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 

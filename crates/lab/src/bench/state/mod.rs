@@ -12,20 +12,23 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use kestrel_store::{Config, Store, Version};
 use kestrel_trie::{Fragment, Key, Leaf, NodeId};
+use procfs::process::Process;
 
-use self::meter::{Cost, Series, disk_bytes, timed};
-use self::workload::Workload;
+use self::{
+    meter::{Cost, Series, disk_bytes, timed},
+    workload::Workload,
+};
 
 /// Blocks that the joiner executes from witnesses before its fill.
 const JOINER_BLOCKS: usize = 20;
 
-/// The defaults are the stand-in for Kestrel.
+/// The defaults are the state and the load of `scenarios/join.toml`.
 #[derive(clap::Args)]
 pub struct Options {
     /// Accounts at genesis.
     #[arg(long, default_value_t = 20_000_000, value_parser = clap::value_parser!(u32).range(1..1 << 31))]
     accounts: u32,
-    /// Picks a block: 2% new accounts, and of the rest 90% among 5% of the accounts.
+    /// Keys picked for each block: 2% new accounts, and of the rest 90% among 5% of the accounts.
     #[arg(long, default_value_t = 6000, value_parser = clap::value_parser!(u32).range(1..))]
     keys: u32,
     /// Old versions kept.
@@ -40,7 +43,7 @@ pub struct Options {
     /// Empty the operating system's cache of the store before each measured block.
     #[arg(long)]
     cold: bool,
-    /// Picks the blocks.
+    /// Seeds the blocks.
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// Where to put the stores, which are removed afterwards. It should be a real disk.
@@ -200,7 +203,6 @@ fn keys(changes: &[Leaf]) -> Vec<Key> {
 
 /// The store maps no files, so this is the heap's peak plus a few MB of code and stack.
 fn peak_resident_bytes() -> anyhow::Result<f64> {
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-    Ok(peak.context("the kernel gives no peak of memory")?.trim().parse::<f64>()? * 1024.0)
+    let peak_kb = Process::myself()?.status()?.vmhwm;
+    Ok(peak_kb.context("the kernel gives no peak of memory")? as f64 * 1024.0)
 }

@@ -5,24 +5,29 @@ use std::ops::Range;
 
 use kestrel_ledger::Population;
 
-use super::LANES;
 use crate::{record::Number, scenario::Load};
 
+/// The load is made in so many independent streams, which share out the senders.
+pub const LANES: u64 = 8;
 const GROUND_PAIRS: usize = 2000;
 
+/// A test network's accounts, divided among their uses.
 pub struct Accounts {
     pub population: Population,
     /// Those who send valid transfers: a whole number of them for each lane.
     pub senders: Range<Number>,
-    /// Pairs of accounts outside genesis whose keys share long prefixes.
+    /// Pairs of accounts outside genesis that were *ground*: searched for, as an attacker would,
+    /// until their keys share long prefixes.
     pub ground: Vec<Number>,
     /// Those who are paid often, and those who are paid seldom.
     pub receivers: [Range<Number>; 2],
 }
 
 impl Accounts {
-    /// Outside genesis, and below 2^53 so that any JSON reader keeps them exact.
+    // These are all outside genesis, and below 2^53 so that any JSON reader keeps them exact.
+    /// Those that the load creates, each by one payment.
     pub const NEW: Range<Number> = 1 << 40..1 << 41;
+    /// Those that nobody ever pays.
     pub const ABSENT: Range<Number> = 1 << 41..1 << 42;
     const FIRST_GROUND: Number = 1 << 42;
     const FIRST_RECEIVER: Number = 1 << 43;
@@ -44,10 +49,12 @@ impl Accounts {
         self.senders.end + lane
     }
 
+    /// The first twentieth, or all who can spend if those are more.
     pub fn hot(&self) -> Range<Number> {
         0..(self.population.accounts / 20).max(self.population.spenders)
     }
 
+    /// Those between the hot and the unseen.
     pub fn cold(&self) -> Range<Number> {
         self.hot().end..self.unseen().start
     }

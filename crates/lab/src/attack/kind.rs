@@ -1,0 +1,25 @@
+//! The attacks that there are. Their comments are the text of `--help`.
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Kind {
+    /// Nothing, for comparison
+    None,
+    /// Connects and hangs up, as fast as it can
+    Churn,
+    /// Sends all but the end of the longest frame allowed, and holds the connection
+    Frames,
+    /// Sends frames that are no calls
+    Pings,
+    /// Introduces itself again and again, each time under a new address
+    Greetings,
+    /// Asks for signed statements of the head
+    Attestations,
+    /// Asks for the paths of random keys, and says that a vote waits
+    Witnesses,
+    /// Asks for blocks, and reads no reply
+    Hoard,
+    /// Begins handshakes at the mesh port, and never ends them
+    Door,
+    /// Enters the mesh with a validator's key, and sends votes as long as a block
+    Traitor,
+}
