@@ -6,25 +6,18 @@ use std::process::Command;
 use anyhow::Result;
 
 use crate::{
-    cargo,
-    tools::{install_package, run, succeeds, target_folder},
+    python::interpreter,
+    tools::{cargo, install_package, run, succeeds, target_folder},
 };
 
 pub fn check() -> Result<()> {
-    let target = target_folder()?;
-    let venv = target.join("api-venv");
+    let kestrel = target_folder()?.join("debug/kestrel");
+    let interpreter = interpreter("api-venv", "tests/api/requirements.txt")?;
     let python = |arguments: &str| {
-        let mut command = Command::new(venv.join("bin/python"));
-        command.args(arguments.split(' ')).env("KESTREL", target.join("debug/kestrel"));
+        let mut command = Command::new(&interpreter);
+        command.args(arguments.split(' ')).env("KESTREL", &kestrel);
         run(&mut command)
     };
-    if !venv.join("bin/pip").exists() {
-        if !succeeds("python3", &["-c", "import venv, ensurepip"]) {
-            install_package("python3-venv")?;
-        }
-        run(Command::new("python3").args(["-m", "venv"]).arg(&venv))?;
-    }
-    python("-m pip install --quiet --disable-pip-version-check -r tests/api/requirements.txt")?;
     if !succeeds("chromium", &["--version"]) && install_package("chromium").is_err() {
         python("-m playwright install chromium")?;
     }

@@ -1,12 +1,13 @@
-//! The Python checker and the fault scenarios, in a virtual environment under `target/`.
+//! The Python checker and the fault scenarios.
 
-use std::{fs, path::PathBuf, process::Command};
+use std::{env, process::Command};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 
-use crate::cargo;
-
-const REQUIREMENTS: &str = "checker/requirements.txt";
+use crate::{
+    python::interpreter,
+    tools::{cargo, run, target_folder},
+};
 
 /// The checker's own tests, and the short form of every fault.
 pub fn test() -> Result<()> {
@@ -14,14 +15,15 @@ pub fn test() -> Result<()> {
     python(&["-m", "ruff", "check", "checker"])?;
     python(&["-m", "pytest", "-q", "checker"])?;
     cargo("build --locked --workspace --all-features")?;
-    let lab = "--lab=target/debug/kestrel-lab";
-    python(&["-m", "faults", "--short", "--seed=ci", lab, "--out=target/tmp/faults"])
+    let (lab, out) = (in_target("--lab", "debug/kestrel-lab")?, in_target("--out", "tmp/faults")?);
+    python(&["-m", "faults", "--short", "--seed=ci", &lab, &out])
 }
 
 /// Runs fault scenarios on a release build, and judges their records.
 pub fn faults(arguments: &[&str]) -> Result<()> {
     cargo("build --locked --release --features adversary")?;
-    python(&[&["-m", "faults"], arguments].concat())
+    let lab = in_target("--lab", "release/kestrel-lab")?;
+    python(&[&["-m", "faults", &lab], arguments].concat())
 }
 
 /// Judges the record of one run.
@@ -29,27 +31,12 @@ pub fn check(arguments: &[&str]) -> Result<()> {
     python(&[&["-m", "kestrel_checker"], arguments].concat())
 }
 
+fn in_target(option: &str, path: &str) -> Result<String> {
+    Ok(format!("{option}={}", target_folder()?.join(path).display()))
+}
+
 fn python(arguments: &[&str]) -> Result<()> {
-    let modules = std::env::current_dir()?.join("checker");
-    run(Command::new(interpreter()?).args(arguments).env("PYTHONPATH", modules))
-}
-
-fn interpreter() -> Result<PathBuf> {
-    let venv = std::env::current_dir()?.join("target/checker-venv");
-    let (python, installed) = (venv.join("bin/python"), venv.join("installed.txt"));
-    if fs::read(&installed).ok() != Some(fs::read(REQUIREMENTS)?) {
-        run(Command::new("python3").args(["-m", "venv"]).arg(&venv))
-            .context("the checker needs Python 3.11 or later, with `venv`")?;
-        run(Command::new(&python).args(["-m", "pip", "install", "-q", "-r", REQUIREMENTS]))?;
-        fs::copy(REQUIREMENTS, installed)?;
-    }
-    Ok(python)
-}
-
-fn run(command: &mut Command) -> Result<()> {
-    let words: Vec<_> = command.get_args().map(|word| word.to_string_lossy()).collect();
-    let shown = format!("python {}", words.join(" "));
-    eprintln!("$ {shown}");
-    ensure!(command.status().context("cannot run Python")?.success(), "`{shown}` failed");
-    Ok(())
+    let modules = env::current_dir()?.join("checker");
+    let interpreter = interpreter("checker-venv", "checker/requirements.txt")?;
+    run(Command::new(interpreter).args(arguments).env("PYTHONPATH", modules))
 }

@@ -11,10 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 
-use crate::{
-    cargo,
-    tools::{install_package, run, succeeds, target_folder},
-};
+use crate::tools::{cargo, install_package, run, succeeds, target_folder};
 
 const USAGE: &str =
     "usage: cargo xtask fuzz [--jobs=N] [TARGET...] [-runs=N and libFuzzer's other flags]";

@@ -1,46 +1,64 @@
-//! The project's own commands: `cargo xtask test`, its parts, `demo`, `faults` and `check`.
+//! The project's own commands. Each installs what it lacks, and may be run from any folder.
 
 mod api;
 mod checker;
 mod fuzz;
+mod peers;
+mod python;
 mod tools;
 mod typescript;
 
-use std::process::Command;
+use std::{env, thread};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail};
+
+use self::tools::{cargo, succeeds};
+
+const USAGE: &str = "usage: cargo xtask COMMAND
+
+  test              everything that a change must pass
+  api               fuzz a real node's API, and try its status page
+  typescript        test the TypeScript client against a real network
+  peers             check that benches/peers still compiles
+  fuzz [--help]     fuzz the decoders
+  faults [--help]   run fault scenarios, and judge them with the checker
+  check DIR         judge one run's record with the checker
+  demo              a small network under load, and a blank validator that joins it";
 
 fn main() -> Result<()> {
-    std::env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/.."))?;
-    let words: Vec<String> = std::env::args().skip(2).collect();
-    let rest: Vec<&str> = words.iter().map(String::as_str).collect();
-    match std::env::args().nth(1).as_deref() {
-        Some("test") => test(),
-        Some("api") => api::check(),
-        Some("typescript") => typescript::check(),
-        Some("fuzz") => fuzz::fuzz(&rest),
-        Some("demo") => demo(),
-        Some("faults") => checker::faults(&rest),
-        Some("check") => checker::check(&rest),
-        _ => {
-            bail!(
-                "usage: cargo xtask test | api | typescript | fuzz | demo | faults [--help] | check DIR"
-            )
-        }
+    env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/.."))?;
+    let words: Vec<String> = env::args().skip(1).collect();
+    match words.iter().map(String::as_str).collect::<Vec<_>>().as_slice() {
+        ["test"] => test(),
+        ["api"] => api::check(),
+        ["typescript"] => typescript::check(),
+        ["peers"] => peers::check(),
+        ["fuzz", rest @ ..] => fuzz::fuzz(rest),
+        ["faults", rest @ ..] => checker::faults(rest),
+        ["check", rest @ ..] => checker::check(rest),
+        ["demo"] => demo(),
+        _ => bail!(USAGE),
     }
 }
 
 /// Everything that a change must pass.
 fn test() -> Result<()> {
     cargo("fmt --all --check")?;
-    install("deny")?;
+    if !succeeds("cargo", &["deny", "--version"]) {
+        cargo("install --locked cargo-deny")?;
+    }
     // Advisories need the network and change by the day, so they are not a test of this commit.
     cargo("deny --locked check licenses bans sources")?;
     cargo("clippy --locked --workspace --all-targets -- -D warnings")?;
     cargo("clippy --locked --workspace --all-targets --all-features -- -D warnings")?;
     cargo("test --locked --workspace --all-features")?;
-    api::check()?;
-    typescript::check()?;
+    // The two in the foreground mostly wait for blocks, which leaves the cores to the compiler.
+    thread::scope(|scope| {
+        let peers = scope.spawn(peers::check);
+        api::check()?;
+        typescript::check()?;
+        peers.join().expect("it does not panic")
+    })?;
     fuzz::test()?;
     checker::test()
 }
@@ -51,19 +69,4 @@ fn demo() -> Result<()> {
     cargo(
         "run --locked --release --quiet --bin kestrel-lab -- run scenarios/demo.toml --out out/demo",
     )
-}
-
-fn install(subcommand: &str) -> Result<()> {
-    if Command::new("cargo").args([subcommand, "--version"]).output()?.status.success() {
-        return Ok(());
-    }
-    cargo(&format!("install --locked cargo-{subcommand}"))
-}
-
-fn cargo(arguments: &str) -> Result<()> {
-    eprintln!("$ cargo {arguments}");
-    let status =
-        Command::new("cargo").args(arguments.split(' ')).status().context("cannot run cargo")?;
-    ensure!(status.success(), "`cargo {arguments}` failed");
-    Ok(())
 }

@@ -2,16 +2,20 @@
 
 use std::{
     env,
+    ffi::OsStr,
+    iter,
     path::{Path, PathBuf},
     process::Command,
 };
 
 use anyhow::{Context, Result, ensure};
 
+/// Where cargo builds, as an absolute path.
 pub fn target_folder() -> Result<PathBuf> {
     Ok(env::current_dir()?.join(env::var("CARGO_TARGET_DIR").unwrap_or("target".into())))
 }
 
+/// Installs a Debian package. Elsewhere, or without the right to, it says what to install.
 pub fn install_package(name: &str) -> Result<()> {
     let advice = || format!("install {name}, and try again");
     ensure!(Path::new("/etc/debian_version").exists(), advice());
@@ -21,12 +25,22 @@ pub fn install_package(name: &str) -> Result<()> {
         .with_context(advice)
 }
 
+/// Whether the program is there and exits with 0. Its output is dropped.
 pub fn succeeds(program: &str, arguments: &[&str]) -> bool {
     Command::new(program).args(arguments).output().is_ok_and(|output| output.status.success())
 }
 
+/// Runs cargo with arguments that hold no spaces.
+pub fn cargo(arguments: &str) -> Result<()> {
+    run(Command::new("cargo").args(arguments.split(' ')))
+}
+
+/// Shows the command, runs it, and fails if it does.
 pub fn run(command: &mut Command) -> Result<()> {
-    eprintln!("$ {command:?}");
-    ensure!(command.status().context("cannot start it")?.success(), "{command:?} failed");
+    let words = iter::once(command.get_program()).chain(command.get_args());
+    let shown = words.map(OsStr::to_string_lossy).collect::<Vec<_>>().join(" ");
+    eprintln!("$ {shown}");
+    let status = command.status().with_context(|| format!("cannot start `{shown}`"))?;
+    ensure!(status.success(), "`{shown}` failed");
     Ok(())
 }

@@ -4,10 +4,7 @@ use std::{env, path::Path, process::Command};
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{
-    cargo,
-    tools::{install_package, run, succeeds, target_folder},
-};
+use crate::tools::{cargo, install_package, run, succeeds, target_folder};
 
 const IS_NEW_ENOUGH: &str = "const [major, minor] = process.versions.node.split('.').map(Number);
     process.exit(major > 20 || (major == 20 && minor >= 19) ? 0 : 1)";

@@ -6,6 +6,7 @@
 mod commit;
 mod copy;
 
+// The lab's own files, so that both measure alike. As a dependency it would bring the whole node.
 #[path = "../../../crates/lab/src/local/child.rs"]
 mod child;
 #[allow(dead_code)]
@@ -53,9 +54,10 @@ struct Options {
     /// What to compare.
     #[arg(long, value_delimiter = ',', default_value = "copy,commit")]
     parts: Vec<Part>,
+    /// Keys in the first state.
     #[arg(long, default_value_t = 20_000_000)]
     accounts: u32,
-    /// Picks a block.
+    /// Keys picked for each block.
     #[arg(long, default_value_t = 6000)]
     keys: usize,
     /// Old versions that each can go back to.

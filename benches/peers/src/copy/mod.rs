@@ -32,7 +32,7 @@ const PORT: u16 = 9002;
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
 #[group(skip)]
 pub struct Options {
-    /// Who takes turns.
+    /// The stores to compare, which take turns.
     #[arg(long, value_delimiter = ',', default_value = "kestrel,qmdb")]
     stores: Vec<Store>,
     /// How many turns each has.
