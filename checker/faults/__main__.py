@@ -59,13 +59,18 @@ def run(name: str, arguments: list, options: argparse.Namespace) -> tuple[bool, 
     shutil.rmtree(out, ignore_errors=True)
     out.mkdir()
     lab = [options.lab, "run", *arguments, "--out", out, f"--seed={options.seed}/{name}"]
-    lab += [f"--set={setting}" for setting in LARGE] * options.large
-    lab += SHORT * options.short + ["--scratch", options.scratch] * bool(options.scratch)
+    if options.large:
+        lab += [f"--set={setting}" for setting in LARGE]
+    if options.short:
+        lab += SHORT
+    if options.scratch:
+        lab += ["--scratch", options.scratch]
     with open(out / "lab.log", "w") as log:
         ran = subprocess.run(lab, stdout=log, stderr=log).returncode == 0
     # Judging must not take cores from the runs that are still going on.
     checker = ["nice", sys.executable, "-m", "kestrel_checker", out, "--workers=2"]
-    checker += ["--untimed"] * options.short
+    if options.short:
+        checker.append("--untimed")
     judged = subprocess.run(checker, cwd=ROOT / "checker", capture_output=True, text=True)
 
     passed = ran and judged.returncode == 0

@@ -37,7 +37,7 @@ def draw(seed: str, rounds: int, base: Path) -> str:
 
 def _round(rng: random.Random) -> list[dict]:
     untouched = rng.sample(range(NODES), NODES)
-    # The first victims may be treated worst.
+    # Only these may lose their disks or lie: the first f validators to be hit, and the follower.
     frail = {*[node for node in untouched if node < VALIDATORS][:FAULTY], *range(VALIDATORS, NODES)}
     steps, ends = [{"do": "snapshot", "who": sorted(frail)}, _pause(rng)], []
 

@@ -44,19 +44,20 @@ class Evidence:
         return self._heads[known - 1] if known else 0
 
     def final_at(self, height: int) -> float:
+        """When an honest node first called that height, or a later one, final."""
         place = bisect_right(self._heads, height - 1)
         return self._final_times[place] if place < len(self._heads) else inf
 
     def vote_key(self, node: int, time: float) -> bytes | None:
-        founders, rekeyed = (
-            self.chain.genesis.validators,
-            self.timeline.at(time).nodes[node].rekeyed,
-        )
+        """The key that a node had then, unless it is new and has never been seen to vote."""
+        founders = self.chain.genesis.validators
+        rekeyed = self.timeline.at(time).nodes[node].rekeyed
         if node < len(founders) and rekeyed == -inf:
             return founders[node].vote_key
         return self._new_keys.get((node, rekeyed))
 
     def proposal(self, vote: dict) -> Proposal | None:
+        """What a vote for a block signed: from its event, or else from the final chain."""
         if vote.get("proposal"):
             return Proposal.read(Reader(bytes.fromhex(vote["proposal"])))
         return self._proposals.get((vote["epoch"], vote["view"], bytes.fromhex(vote["block"])))
@@ -83,4 +84,5 @@ class Evidence:
 
 
 def who(line: dict) -> str:
+    """How a complaint names the node and the time of a line."""
     return f"node {line['node']} at {line['t']:.2f} s"

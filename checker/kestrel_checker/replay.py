@@ -38,6 +38,7 @@ class Replay:
             self.sent.update(enumerate(map(tuple, batch["transfers"]), batch["first"]))
             self.flaws.update((batch["first"] + index, flaw) for index, flaw in batch["flaws"])
 
+        #: By height.
         self.blocks: list[list[Payment]] = [[]]
         self._past: dict[int, list[tuple[int, Account]]] = defaultdict(list)
         try:

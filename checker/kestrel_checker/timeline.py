@@ -6,6 +6,7 @@ from math import inf
 
 from .record import Record
 
+#: Steps that do nothing to a node.
 PASSIVE = {"wait", "measure", "probe", "audit", "reread", "snapshot"}
 FAULTS = {"kill", "pause", "wipe", "restore", "flip", "partition", "loss", "disk", "skew"}
 #: With these, no reply for state is of any use.
@@ -14,7 +15,7 @@ WITHHOLDING = {"corrupt", "missing", "junk"}
 
 @dataclass(frozen=True)
 class Condition:
-    """One node's."""
+    """What the steps so far have done to one node."""
 
     running: bool = False
     paused: bool = False
@@ -27,6 +28,7 @@ class Condition:
     harmed: float = -inf
     rekeyed: float = -inf
     fill: bool = True
+    #: The ways in which it was told to misbehave.
     modes: frozenset[str] = frozenset()
     #: Whether it misbehaves every time.
     always: bool = False
@@ -34,6 +36,7 @@ class Condition:
     unheard_by: frozenset[int] = frozenset()
     lossy: bool = False
     skewed: bool = False
+    #: The `disk` step in force, and `since` when.
     disk: dict | None = None
 
     @property
@@ -51,10 +54,9 @@ class Condition:
 
 @dataclass(frozen=True)
 class Period:
-    """From the start of one step that did something, which `settled` ends, to the next."""
+    """From the start of one step that did something to the start of the next."""
 
     start: float
-    settled: float
     end: float
     cause: str
     nodes: tuple[Condition, ...]
@@ -70,11 +72,13 @@ class Period:
 
 
 class Timeline:
+    """The run as periods, in each of which every node's condition stays the same."""
+
     def __init__(self, record: Record) -> None:
         network = record.run["scenario"]["network"]
         first_blank = network["validators"] - network["blank"]
         nodes = [Condition(data="blank" if n >= first_blank else "own") for n in record.nodes]
-        self.periods = [Period(-inf, -inf, inf, "nothing", tuple(nodes))]
+        self.periods = [Period(-inf, inf, "nothing", tuple(nodes))]
         self.faults = 0
         for line in record["step"]:
             step = line["step"]
@@ -84,7 +88,7 @@ class Timeline:
             if line["t"] < record.finish and (step["do"] in FAULTS or step.get("misbehave")):
                 self.faults += 1
             self.periods[-1] = replace(self.periods[-1], end=line["t"])
-            self.periods.append(Period(line["t"], line["ended"], inf, step["do"], tuple(nodes)))
+            self.periods.append(Period(line["t"], inf, step["do"], tuple(nodes)))
         self._starts = [period.start for period in self.periods]
 
     def at(self, time: float) -> Period:

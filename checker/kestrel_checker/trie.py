@@ -48,29 +48,30 @@ def shard_history(founders: list[bytes], value: bytes, changes: dict[bytes, dict
     touched = sorted(map(int.from_bytes, changes))
     newcomers = changes.keys() - founders
 
+    # These take the subtree of `keys[low:high]`, which forks at `bit`, counted from the last.
     def split(low: int, high: int, bit: int) -> int:
         return bisect_left(keys, (keys[low] >> bit | 1) << bit, low, high)
 
-    def still(low: int, high: int, bit: int) -> Node:
+    def untouched(low: int, high: int, bit: int) -> Node:
         if high - low < 2:
             return leaf(keys[low].to_bytes(32), value) if high > low else EMPTY
         middle = split(low, high, bit)
-        left, right = still(low, middle, bit - 1), still(middle, high, bit - 1)
+        left, right = untouched(low, middle, bit - 1), untouched(middle, high, bit - 1)
         return sha256(b"\1" + left[0] + right[0]).digest(), True
 
-    def moving(low: int, high: int, bit: int) -> History:
+    def history(low: int, high: int, bit: int) -> History:
         if low == high:
             return {}
         if bisect_left(touched, keys[low]) == bisect_left(touched, keys[high - 1] + 1):
-            return {0: still(low, high, bit)}
+            return {0: untouched(low, high, bit)}
         if high - low == 1:
             key = keys[low].to_bytes(32)
             values = changes[key] if key in newcomers else {0: value, **changes[key]}
             return {height: leaf(key, value) for height, value in values.items()}
         middle = split(low, high, bit)
-        return join_histories(moving(low, middle, bit - 1), moving(middle, high, bit - 1))
+        return join_histories(history(low, middle, bit - 1), history(middle, high, bit - 1))
 
-    return moving(0, len(keys), 255 - SHARD_BITS)
+    return history(0, len(keys), 255 - SHARD_BITS)
 
 
 def roots(shards: list[History], height: int) -> list[bytes]:

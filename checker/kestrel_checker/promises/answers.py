@@ -13,6 +13,7 @@ from ..wire import Invalid, require
 
 
 def answers_are_right(evidence: Evidence, verdict: Verdict) -> None:
+    """A reply is the retryable refusal, or agrees with the replay at the height that it names."""
     for query in evidence.honest("query"):
         match query["reply"]:
             case {"error": error}:
@@ -39,6 +40,7 @@ def heights_are_final(evidence: Evidence, verdict: Verdict) -> None:
 
 
 def returning_nodes_catch_up(evidence: Evidence, verdict: Verdict) -> None:
+    """After a start or a pause, a node does not answer from the time before it."""
     for query, answer in _answered_as_current(evidence):
         woken = min(evidence.timeline.of(query).woken, query["asked"])
         if answer["height"] < evidence.head_at(woken - CURRENT_S - SLACK_S):
@@ -46,6 +48,7 @@ def returning_nodes_catch_up(evidence: Evidence, verdict: Verdict) -> None:
 
 
 def answers_are_fresh(evidence: Evidence, verdict: Verdict) -> None:
+    """No answer is older than a node may believe itself current."""
     for query, answer in _answered_as_current(evidence):
         if answer["height"] < evidence.head_at(query["asked"] - CURRENT_S - SLACK_S):
             behind = evidence.head_at(query["asked"]) - answer["height"]

@@ -7,12 +7,15 @@ from ..evidence import SLACK_S, Evidence, who
 from ..timeline import Period
 from ..verdict import Verdict
 
+#: From the end of the faults until a node is on duty again.
 DUTY_S = 10.0
 #: After a halt, or among liars.
 HARD_DUTY_S = 15.0
 #: With no final block for this long, the chain has halted.
 HALT_S = 3.0
+#: For a vote or an answer.
 ON_TIME_S = 1.0
+#: Blocks that a good answer may be behind.
 MAX_LAG = 3
 GOOD_SHARE = 0.99
 #: In a larger set a validator does not lead for this long after its start (docs/consensus.md).
@@ -20,6 +23,7 @@ SMALL_SET, NEWCOMER_S = 20, 60.0
 
 
 def nothing_stops(evidence: Evidence, verdict: Verdict) -> None:
+    """No node ends by itself, the timeline runs to its end, and every fill completes."""
     record, timeline = evidence.record, evidence.timeline
     for line in record["exit"]:
         life = timeline.between(timeline.of(line).started, line["t"])
@@ -113,6 +117,7 @@ Streak = tuple[float, str, bool]
 
 
 def _voting_from(evidence: Evidence, node: int, votes: list, start: float, end: float) -> Streak:
+    """The first streak of on-time votes. A node outside the set needs none."""
     length = evidence.record.run["scenario"]["watch"]["streak"]
     cast = {vote["block"]: vote["t"] for vote in reversed(votes) if vote["step"] == "notarize"}
     key, streak, why = evidence.vote_key(node, start), [], "no block was final before"
@@ -138,6 +143,7 @@ def _voting_from(evidence: Evidence, node: int, votes: list, start: float, end: 
 
 
 def _answering_from(evidence: Evidence, queries: list, start: float, end: float) -> Streak:
+    """The first window in which enough probes got good answers."""
     length = evidence.record.run["scenario"]["watch"]["streak"]
     probes = [q for q in queries if q["purpose"] in ("cold", "absent", "changed")]
     probes = [q for q in probes if start <= q["asked"] <= end - ON_TIME_S]

@@ -27,6 +27,7 @@ def everyone_names_one_chain(evidence: Evidence, verdict: Verdict) -> None:
 
 
 def transfers_are_kept(evidence: Evidence, verdict: Verdict) -> None:
+    """No valid transfer is refused for good, and each becomes final."""
     replay = evidence.replay
     for line in evidence.honest("submission"):
         serials, reply = line["serials"], line["reply"]

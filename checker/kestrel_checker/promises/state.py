@@ -30,7 +30,7 @@ def verified_state_is_kept(evidence: Evidence, verdict: Verdict) -> None:
         wiped = evidence.timeline.of(earlier).started < condition.harmed < condition.started
         harmed = wiped or condition.harmed > earlier["t"]
         # Damage may come to light at any time, and a jump shows as a height with no event.
-        harmed = harmed or line["node"] in _ever_flipped(evidence, line)
+        harmed = harmed or _was_ever_flipped(evidence, line)
         heights = range(before["height"] + 1, now["height"] + 1)
         if harmed or not executed[line["node"], condition.harmed].issuperset(heights):
             continue
@@ -41,6 +41,7 @@ def verified_state_is_kept(evidence: Evidence, verdict: Verdict) -> None:
 
 
 def complete_is_true(evidence: Evidence, verdict: Verdict) -> None:
+    """A node that says it is complete answers every query of an audit."""
     for line in evidence.honest("status"):
         if line["status"]["complete"] and line["status"]["fill"] < 1 - FILL_NOISE:
             verdict.breaks("true-complete", f"{who(line)} said `complete` while it was filling")
@@ -60,6 +61,6 @@ def complete_is_true(evidence: Evidence, verdict: Verdict) -> None:
             verdict.breaks("true-complete", f"{who(audit)} said `complete`, and lacks accounts")
 
 
-def _ever_flipped(evidence: Evidence, line: dict) -> set[int]:
+def _was_ever_flipped(evidence: Evidence, line: dict) -> bool:
     flips = (step for step in evidence.record["step"] if step["step"]["do"] == "flip")
-    return {node for step in flips if step["t"] < line["t"] for node in step["nodes"]}
+    return any(step["t"] < line["t"] and line["node"] in step["nodes"] for step in flips)

@@ -14,6 +14,7 @@ IN_FLIGHT = 3
 
 
 def signatures_hold(evidence: Evidence, verdict: Verdict) -> None:
+    """An event must be of a real vote: by a member, for what it says, and rightly signed."""
     by_key = defaultdict(list)
     for vote in evidence.honest("vote"):
         verdict.count("votes")
@@ -42,7 +43,7 @@ def roots_are_computed(evidence: Evidence, verdict: Verdict) -> None:
                 verdict.breaks("own-root", f"{who(vote)} voted for a liar's wrong root")
         elif (vote["height"], vote["state_root"]) != (header.height, header.state_root.hex()):
             verdict.breaks("own-root", f"{who(vote)} voted for a final block with another root")
-        elif _has_no_state(evidence, vote) and any(evidence.replay.blocks[header.height :][:1]):
+        elif _has_no_state(evidence, vote) and _has_transfers(evidence, header.height):
             verdict.breaks("own-root", f"{who(vote)} voted though nobody can have sent it state")
     lies = (block for block in evidence.first_sight if _was_proposed_by_a_liar(evidence, block))
     verdict.count("wrong roots proposed", sum(1 for _ in lies))
@@ -96,6 +97,7 @@ def no_vote_contradicts_another(evidence: Evidence, verdict: Verdict) -> None:
 
 
 def old_disks_catch_up(evidence: Evidence, verdict: Verdict) -> None:
+    """A node back with an old or empty disk votes for nothing that was final before its start."""
     for vote in _for_blocks(evidence):
         condition = evidence.timeline.of(vote)
         past = evidence.head_at(condition.started - CURRENT_S - SLACK_S)
@@ -114,9 +116,8 @@ def _came_after(evidence: Evidence, vote: dict, time: float) -> bool:
         return False
     leader = evidence.chain.set_of(header.epoch).leader(header.epoch, header.view)
     is_own = leader.vote_key == evidence.vote_key(vote["node"], vote["t"])
-    return header.timestamp / 1000 - evidence.record.run["unix_s"] > time + (
-        SLACK_S if is_own else 0.1
-    )
+    stamped = header.timestamp / 1000 - evidence.record.run["unix_s"]
+    return stamped > time + (SLACK_S if is_own else 0.1)
 
 
 def _is_as_announced(evidence: Evidence, vote: dict) -> bool:
@@ -136,6 +137,11 @@ def _was_proposed_by_a_liar(evidence: Evidence, block: str) -> bool:
         and evidence.vote_key(node, sight["t"]) == leader.vote_key
         for node, condition in enumerate(evidence.timeline.at(sight["t"]).nodes)
     )
+
+
+def _has_transfers(evidence: Evidence, height: int) -> bool:
+    """An empty block's root is its parent's, so it takes no state to compute."""
+    return height <= evidence.replay.height and bool(evidence.replay.blocks[height])
 
 
 def _has_no_state(evidence: Evidence, vote: dict) -> bool:
