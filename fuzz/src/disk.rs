@@ -9,7 +9,7 @@ use kestrel_trie::{Lookup, Position};
 use crate::{
     fixture::{self, CHAIN, STATE},
     state::claimed_id,
-    target::{Seeds, Target},
+    target::Target,
 };
 
 type Files = Vec<(String, Vec<u8>)>;
@@ -44,10 +44,6 @@ fn damage(mut files: Files, harms: &[u8]) -> Files {
     files
 }
 
-fn harms() -> Seeds {
-    vec![Vec::new(), vec![0, 0, 26, 1], vec![2, 0, 9, 0x80]]
-}
-
 /// It refuses to open, or each answer is right or missing.
 fn damaged_store() -> Target {
     let disk = MemoryDisk::new();
@@ -77,7 +73,8 @@ fn damaged_archive() -> Target {
     let mut intact: Files = files.map(|(name, path)| (name, fs::read(path).unwrap())).collect();
     intact.sort();
 
-    Target::new("chain_damage", harms(), move |harms| {
+    let seeds = vec![Vec::new(), vec![0, 0, 26, 1], vec![2, 0, 9, 0x80]];
+    Target::new("chain_damage", seeds, move |harms| {
         for (name, bytes) in damage(intact.clone(), harms) {
             fs::write(folder.join(name), bytes).unwrap();
         }

@@ -1,7 +1,8 @@
 //! One libFuzzer program for every decoder that faces a peer, a client or the disk.
 //!
 //! `TARGET` names what to fuzz, and its seeds are written to the folder `CORPUS`. With neither, the
-//! names are listed. Run it through `cargo xtask fuzz`; `docs/fuzzing.md` says what is checked.
+//! names are listed. `SCRATCH` is a folder for the targets that need real files. Run it through
+//! `cargo xtask fuzz`; `docs/fuzzing.md` says what is checked.
 
 #![no_main]
 

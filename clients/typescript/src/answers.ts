@@ -28,6 +28,7 @@ export interface Account {
   nonce: bigint;
 }
 
+/** Throws unless the answer is what its proof shows. Whether it is recent is for the caller. */
 export function verifyAccount(trust: Trust, address: Hex, answer: AccountAnswer): Account {
   check(answer?.proof, "the answer has no proof");
   const { path, headers, certificate } = answer.proof;
@@ -64,6 +65,7 @@ export interface Block {
   transfers: Transfer[];
 }
 
+/** Throws unless the answer is the final block at `height`, with just its transfers. */
 export function verifyBlock(trust: Trust, height: number, answer: BlockAnswer): Block {
   check(Array.isArray(answer?.certificate?.headers) && Array.isArray(answer.transfers), "no block");
   const { encoded, headers } = answer.certificate;

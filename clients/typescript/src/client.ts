@@ -1,6 +1,6 @@
 // The client. All that it returns is proven, so a node can delay or refuse but cannot mislead it.
 
-import { type Account, type AccountAnswer, type Block, type BlockAnswer } from "./answers.js";
+import type { Account, AccountAnswer, Block, BlockAnswer } from "./answers.js";
 import { verifyAccount, verifyBlock } from "./answers.js";
 import { fromHex, type Hex, toHex } from "./bytes.js";
 import { ApiError, check, ConflictError, UnknownSetError, VerificationError } from "./errors.js";
@@ -144,6 +144,7 @@ export class Client {
     }
   }
 
+  /** Verifies an answer, first taking the handovers if it is signed by a set not yet known. */
   async #follow<T>(verify: () => T, signal: AbortSignal): Promise<T> {
     try {
       return verify();
@@ -162,6 +163,7 @@ export class Client {
     if (code && code !== "stale_nonce") throw new ApiError(code, `rejected: ${code}`, false);
   }
 
+  /** What the node says became of a transfer. One that it does not know counts as dropped. */
   async #fate(id: Hex, signal: AbortSignal) {
     type Fate = { status: "pending" | "parked" | "dropped" } | { status: "final"; height: number };
     return this.#http.request<Fate>(`/v1/transfers/${id}`, signal).catch((error): Fate => {

@@ -1,3 +1,5 @@
+// What a call can throw. Only a `ConflictError` proves that a transfer failed.
+
 /** Bytes or an answer that do not hold up. Whoever sent them is faulty or lying. */
 export class VerificationError extends Error {
   override name = "VerificationError";
@@ -30,6 +32,7 @@ export class ConflictError extends Error {
   }
 }
 
+/** Throws a `VerificationError` unless the condition holds. */
 export function check(condition: unknown, complaint: string): asserts condition {
   if (!condition) throw new VerificationError(complaint);
 }

@@ -1,3 +1,5 @@
+// The package's public names. Most callers need only `Client` and `AccountKey`.
+
 export { verifyAccount, verifyBlock } from "./answers.js";
 export type { Account, AccountAnswer, Block, BlockAnswer } from "./answers.js";
 export type { Hex } from "./bytes.js";
