@@ -2,7 +2,7 @@
 
 One entry for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
 Each says under what conditions it measured, and marks what was only reasoned. An entry tells how things came to be;
-[ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](../docs) say how they are.
+[ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](../docs) say how they are, and the second [explains the words](../docs/README.md#words).
 
 ## The state
 
@@ -60,7 +60,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [One core, in the order of urgency](one-core.md) | A runtime for each urgency, and queries in batches. Shedding them did harm |
 | [The HTTP server](http-api.md) | An accept loop of our own, with budgets in bytes |
 
-## Testing
+## Testing and operating
 
 | Entry | What was decided |
 |---|---|
