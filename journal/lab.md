@@ -101,6 +101,12 @@ and failed at 0.22 and 0.13 blocks a second, in reports that said "pinned". Each
 third of a core. Now a core must be half idle, or nothing is pinned and the report says so. The runs
 also show that a starved chain loses several views for each block that it makes.
 
+## A bug in the instrument
+
+`attack` found its victim's process by the words of its command line. With a relative `--home`, and a second test network on the
+machine, it reported a stranger's CPU and heap: 393 MB under four different attacks, where the victim had 113 to 221. The votes
+were the victim's, since they come through its API. Paths are now compared in full, and a test starts two look-alikes.
+
 ## Not done
 
 The lab has run only as root: on our machine no other user may open `/dev/net/tun`, so the path through a user

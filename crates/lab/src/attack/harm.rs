@@ -95,10 +95,13 @@ async fn events(node: &Node, span: Duration) -> Result<Vec<(Instant, Event)>> {
     Ok(events.take_until(sleep(span)).collect().await)
 }
 
+/// Paths are compared in full, since every test network on a machine has a `node0`.
 fn process_of(home: &Path) -> Result<Process> {
+    let home = home.canonicalize()?;
     let runs_it = |process: &Process| {
-        let words = process.cmdline().unwrap_or_default();
-        words.iter().any(|word| word == "run") && words.iter().any(|word| Path::new(word) == home)
+        let (Ok(words), Ok(folder)) = (process.cmdline(), process.cwd()) else { return false };
+        let is_home = |word: &String| folder.join(word).canonicalize().is_ok_and(|it| it == home);
+        words.iter().any(|word| word == "run") && words.iter().any(is_home)
     };
     procfs::process::all_processes()?.flatten().find(runs_it).context("the node is not running")
 }
@@ -106,4 +109,31 @@ fn process_of(home: &Path) -> Result<Process> {
 fn socket_pages() -> Option<u64> {
     let counts = fs::read_to_string("/proc/net/sockstat").ok()?;
     counts.lines().find(|line| line.starts_with("TCP:"))?.rsplit(' ').next()?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        io::Read,
+        process::{Command, Stdio},
+    };
+
+    use super::*;
+
+    #[test]
+    fn nodes_of_two_networks_with_one_relative_home_are_told_apart() {
+        let networks = [(); 2].map(|()| {
+            let folder = tempfile::tempdir().unwrap();
+            fs::create_dir(folder.path().join("node0")).unwrap();
+            let mut node = Command::new("sh");
+            node.args(["-c", "echo; read _", "run", "node0"]).current_dir(&folder);
+            let mut node = node.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+            node.stdout.take().unwrap().read_exact(&mut [0]).unwrap();
+            (folder, node)
+        });
+        for (folder, mut node) in networks.into_iter().rev() {
+            assert_eq!(process_of(&folder.path().join("node0")).unwrap().pid, node.id() as i32);
+            node.wait().unwrap();
+        }
+    }
 }

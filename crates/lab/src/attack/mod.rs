@@ -29,7 +29,7 @@ use crate::open_files;
 #[derive(clap::Args)]
 pub struct Args {
     kind: Kind,
-    /// The home of a running validator, as it was given to `kestrel run`
+    /// The home of a running validator
     #[arg(long)]
     home: PathBuf,
     /// The home of another running validator, whose sight of proposals is the reference
