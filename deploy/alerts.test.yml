@@ -12,6 +12,7 @@ tests:
       - {series: kestrel_voting, values: 0 1x29}
       - {series: kestrel_ready, values: 0 1x29}
       - {series: kestrel_peers, values: 0 8x29}
+      - {series: kestrel_disk_low, values: 0x30}
       - {series: kestrel_state_complete, values: 0x30}
       - {series: kestrel_state_held_ratio, values: 0+0.001x30}
       - {series: 'kestrel_votes_total{outcome="on_time"}', values: 0+60x30}
@@ -31,6 +32,7 @@ tests:
       - {series: kestrel_voting, values: 0x30}
       - {series: kestrel_ready, values: 0x30}
       - {series: kestrel_peers, values: 1x30}
+      - {series: kestrel_disk_low, values: 1x30}
       - {series: kestrel_state_complete, values: 0x30}
       - {series: kestrel_state_held_ratio, values: 0.5x30}
       - {series: 'kestrel_votes_total{outcome="on_time"}', values: 0+57x30}
@@ -39,7 +41,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{labels: "{}", value: 8}]
+        exp_samples: [{labels: "{}", value: 9}]
 
   - name: a halted chain pages once
     interval: 1m
@@ -51,3 +53,13 @@ tests:
       - expr: count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[30m]))
         eval_time: 30m
         exp_samples: [{labels: '{alertname="KestrelChainHalted"}', value: 1}]
+
+  - name: a history that outgrows its disk, and a join that only takes its share
+    interval: 10m
+    input_series:
+      - {series: 'kestrel_disk_free_bytes{instance="history"}', values: 60e9-250e6x48}
+      - {series: 'kestrel_disk_free_bytes{instance="join"}', values: 20e9 15e9x47}
+    promql_expr_test:
+      - expr: count by (instance) (max_over_time(ALERTS{alertstate="firing"}[8h]))
+        eval_time: 8h
+        exp_samples: [{labels: '{instance="history"}', value: 1}]

@@ -27,6 +27,19 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The node refuses queries. It is behind, or out of touch with its peers."}
 
+      - alert: KestrelDiskLow
+        expr: kestrel_disk_low == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The disk is nearly full, and the node stops when it is. Make room, or set history_blocks."}
+
+      - alert: KestrelDiskFilling
+        # Old versions of the state pile up for minutes after a start, so this looks at hours.
+        expr: predict_linear(kestrel_disk_free_bytes[3h], 2 * 86400) < 0
+        for: 3h
+        labels: {severity: ticket}
+        annotations: {summary: "At this rate the disk is full within two days. Make room, or set history_blocks."}
+
       - alert: KestrelVotesMissed
         expr: |
           sum without (outcome) (increase(kestrel_votes_total{outcome!="on_time"}[10m]))

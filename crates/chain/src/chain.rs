@@ -104,6 +104,8 @@ impl Chain {
             #[cfg(feature = "adversary")]
             adversary: Mutex::default(),
         });
+        // Before any write, so that keeping fewer blocks is a way out of a full disk.
+        shared.archive.drop_below(shared.floor()).map_err(disk)?;
         shared.set_lineage(lineage);
         serve::register(&shared);
         let (backfill, closed) = (Arc::new(Once::new()), CancellationToken::new());

@@ -1,5 +1,5 @@
 //! The operator's command. Results go to standard output and all else to standard error. A failure
-//! is one line and exit code 1.
+//! is one line and exit code 1, or 3 for a node that has seen a fork.
 
 /// `println!` that returns an error where that would panic, as when a pipe's reader has left.
 macro_rules! say {
@@ -22,7 +22,10 @@ mod testnet;
 mod validator;
 mod wallet;
 
-use std::{io, process::ExitCode};
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+};
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser};
@@ -70,7 +73,8 @@ const SAFETY_VIOLATION: u8 = 3;
 fn main() -> ExitCode {
     let Err(error) = dispatch(Command::parse()) else { return ExitCode::SUCCESS };
     if error.downcast_ref().is_none_or(|io: &io::Error| io.kind() != io::ErrorKind::BrokenPipe) {
-        eprintln!("error: {error:#}");
+        // The log may be on the very disk that is full, and `eprintln!` would then panic.
+        let _ = writeln!(io::stderr(), "error: {error:#}");
     }
     exit_code(&error)
 }
@@ -99,7 +103,7 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "kestrel", &mut script);
-            Ok(io::Write::write_all(&mut io::stdout(), &script)?)
+            Ok(io::stdout().write_all(&script)?)
         }
     }
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
-use kestrel_client::{Outcome, Overview, Phase, Role, Status, VoteRecord};
+use kestrel_client::{DiskSpace, Outcome, Overview, Phase, Role, Status, VoteRecord};
 
 use crate::remote::{Remote, explain};
 
@@ -72,6 +72,7 @@ fn render(Overview { status, held, votes, .. }: &Overview) -> String {
         ("peers", format!("{}, {received:.1} MB received, {sent:.1} MB sent", status.peers)),
         ("mempool", format!("{} transfers", status.pending_transfers)),
     ];
+    rows.extend(status.disk.map(|space| ("disk", disk(space))));
     let votes = if status.role == Role::Validator { &votes[..] } else { &[] };
     let votes = &votes[votes.len().saturating_sub(WIDTH)..];
     if !votes.is_empty() {
@@ -108,6 +109,11 @@ fn fill(status: &Status) -> String {
         }
         None => format!("{percent:.1}% held"),
     }
+}
+
+fn disk(DiskSpace { free_bytes, total_bytes, low }: DiskSpace) -> String {
+    let [free, total] = [free_bytes, total_bytes].map(|bytes| bytes as f64 / 1e9);
+    format!("{free:.2} of {total:.2} GB free{}", if low { ", NEARLY FULL" } else { "" })
 }
 
 /// The key space from left to right, darker where more of it is held.

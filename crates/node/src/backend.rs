@@ -12,8 +12,8 @@ use kestrel_net::Network;
 use kestrel_sync::Server;
 use kestrel_trie::Fragment;
 
-use crate::http;
 use crate::state::State;
+use crate::{Disk, http};
 
 /// The status page draws 512 parts.
 const MAP_DEPTH: usize = 9;
@@ -25,6 +25,7 @@ pub struct Backend {
     pub network: Network,
     pub server: Server,
     pub mempool: Mempool,
+    pub disk: Disk,
     /// Whether the node has started to answer queries.
     pub answers: Arc<AtomicBool>,
     /// Empty on a node that has never been a validator.
@@ -104,6 +105,7 @@ impl http::Backend for Backend {
             ready,
             lag: state.tip_height().saturating_sub(head.map_or(0, |head| head.height())),
             fill_bytes: state.syncer.stats().fill.received,
+            disk: self.disk.space(),
             epoch: turn.map(|turn| turn.epoch),
             view: turn.map(|turn| turn.view),
             leader: turn.map(|turn| turn.leader as u32),

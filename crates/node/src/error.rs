@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 /// Each prints as one line for the operator.
@@ -25,6 +26,14 @@ pub enum Error {
     /// The system is out of threads.
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
+    /// A write found no room.
+    #[error(
+        "the disk that holds {path} is full: make room and start the node again; nothing is lost"
+    )]
+    DiskFull {
+        /// The data folder.
+        path: PathBuf,
+    },
     /// The state cannot be read or written.
     #[error(transparent)]
     Store(#[from] kestrel_store::Error),

@@ -120,6 +120,11 @@ impl Home {
         Ok(Self { config, genesis, key, trust, data, _lock })
     }
 
+    /// The folder of all that the node writes.
+    pub fn data_dir(&self) -> &Path {
+        &self.data
+    }
+
     /// The store's folder.
     pub fn state_dir(&self) -> PathBuf {
         self.data.join("state")

@@ -7,6 +7,7 @@
 mod backend;
 pub mod census;
 pub mod config;
+mod disk;
 mod duty;
 mod error;
 pub mod home;
@@ -20,6 +21,7 @@ mod state_link;
 mod upstream;
 mod validator;
 
+pub use disk::Disk;
 pub use error::Error;
 #[cfg(feature = "baselines")]
 pub use options::Baseline;

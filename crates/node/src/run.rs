@@ -27,7 +27,7 @@ use crate::state::{State, blocking, upkeep};
 use crate::state_link::{self, StateLink};
 use crate::upstream::Upstream;
 use crate::validator::Validator;
-use crate::{Error, Options, census, stall};
+use crate::{Disk, Error, Options, census, stall};
 
 /// Runs a node, a validator or a follower as the chain says, until `shutdown` or a fatal error.
 ///
@@ -37,15 +37,27 @@ pub async fn run(
     options: Options,
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
+    let disk = Disk::new(home.data_dir());
+    let Err(error) = run_on(disk.clone(), home, options, shutdown).await else { return Ok(()) };
+    Err(blocking(move || disk.explain(error)).await)
+}
+
+async fn run_on(
+    disk: Disk,
+    home: Home,
+    options: Options,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), Error> {
     let pools = Pools::start().map_err(Error::Thread)?;
-    let node = Node::start(home, options, &pools).await?;
-    let Backend { state, network, consensus, .. } = &node.backend;
+    let node = Node::start(home, options, disk, &pools).await?;
+    let Backend { state, network, consensus, disk, .. } = &node.backend;
     let window = node.home.config.state.retain_blocks.get();
     let Err(stop) = tokio::select! {
         () = shutdown => Err(None),
         failed = node.take_part() => failed.map_err(Some),
         failed = state.apply_final_blocks(window, |block| node.on_final(block)) => failed.map_err(Some),
         failed = upkeep(state.store.clone()) => failed.map_err(Some),
+        full = disk.watch() => Err(Some(full)),
         conflict = state.chain.halted() => Err(Some(conflict.into())),
     };
     if let Some(consensus) = consensus.get() {
@@ -68,7 +80,7 @@ struct Node {
 }
 
 impl Node {
-    async fn start(home: Home, options: Options, pools: &Pools) -> Result<Self, Error> {
+    async fn start(home: Home, options: Options, disk: Disk, pools: &Pools) -> Result<Self, Error> {
         let (started, config) = (Instant::now(), &home.config);
         let mempool = open_mempool(&home);
         let (address, answering) = (config.listen.api, pools.answering.handle());
@@ -122,7 +134,7 @@ impl Node {
 
         let state = State::new(store, syncer, server.clone(), chain.clone(), upstream, pools);
         let (answers, consensus) = Default::default();
-        let backend = Backend { own, state, network, server, mempool, answers, consensus };
+        let backend = Backend { own, state, network, server, mempool, disk, answers, consensus };
         let entered = pools.storing.handle().enter();
         backend.mempool.start(backend.network.clone(), own, chain.tip(), backend.clone());
         drop(entered);

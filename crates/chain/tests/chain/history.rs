@@ -114,3 +114,18 @@ async fn a_pinned_node_ignores_retired_keys_and_still_serves_the_old_handovers()
     drop(honest);
     world.start(FOLLOWER + 3, via(&[&pinned])).reaches(world.height()).await;
 }
+
+#[tokio::test]
+async fn keeping_fewer_blocks_frees_room_at_the_start_before_any_write() {
+    let mut world = World::new();
+    let tips = world.grow(1100);
+    let first_and_last = [tips[0].clone(), tips[1099].clone()];
+    let node = world.start(FOLLOWER, Options::default());
+    node.add(&first_and_last).await;
+    let dir = node.stop();
+    let files = || std::fs::read_dir(dir.path()).unwrap().count();
+    let before = files();
+    let options = Options { dir: Some(dir.clone()), keep_blocks: Some(10), ..Options::default() };
+    assert_eq!(world.start(FOLLOWER, options).height(), 1100);
+    assert_eq!(files(), before - 1);
+}

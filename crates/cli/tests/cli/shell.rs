@@ -130,8 +130,13 @@ pub struct Running {
 }
 
 impl Running {
-    pub fn stop(mut self, signal: Signal) -> ExitStatus {
+    pub fn stop(self, signal: Signal) -> ExitStatus {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
+        self.wait()
+    }
+
+    /// Waits for it to end by itself.
+    pub fn wait(mut self) -> ExitStatus {
         eventually(|| self.child.try_wait().unwrap().is_some());
         self.child.wait().unwrap()
     }

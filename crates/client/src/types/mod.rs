@@ -14,6 +14,6 @@ pub use account::{AccountAnswer, AccountProof, AccountQuery};
 pub use block::{BlockAnswer, BlockCertificate};
 pub use error::{ApiError, ErrorCode};
 pub use event::{Event, Step};
-pub use status::{Outcome, Overview, Peer, Phase, Role, Status, Traffic, VoteRecord};
+pub use status::{DiskSpace, Outcome, Overview, Peer, Phase, Role, Status, Traffic, VoteRecord};
 pub use transfer::{DropReason, MAX_BATCH, RejectCode, Rejected, Submitted, TransferFate};
 pub use validators::{ChangeAccepted, Handovers, Validators};

@@ -52,6 +52,8 @@ pub struct Status {
     pub fill_seconds_left: Option<f64>,
     /// Transfers in its mempool.
     pub pending_transfers: u64,
+    /// The room on the disk that holds its data. Null until it has looked.
+    pub disk: Option<DiskSpace>,
     /// When the process started, in Unix milliseconds.
     pub started_ms: u64,
     /// The epoch that it is voting in.
@@ -60,6 +62,17 @@ pub struct Status {
     pub view: Option<u64>,
     /// The index of that view's leader.
     pub leader: Option<u32>,
+}
+
+/// A node's disk, as of a few seconds ago.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct DiskSpace {
+    /// What is left for a user other than root.
+    pub free_bytes: u64,
+    /// The size of the file system.
+    pub total_bytes: u64,
+    /// Whether so little is left that the operator should make room. A full disk ends the node.
+    pub low: bool,
 }
 
 /// Bytes exchanged with peers.

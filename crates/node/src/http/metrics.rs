@@ -125,6 +125,11 @@ fn register_status(registry: &mut Registry, api: &Api) {
     if let Some(height) = status.height {
         gauge("height", "The final height that its state has reached", height as f64);
     }
+    if let Some(disk) = status.disk {
+        gauge("disk_free_bytes", "Room on the disk that holds its data", disk.free_bytes as f64);
+        gauge("disk_size_bytes", "The size of that disk", disk.total_bytes as f64);
+        gauge("disk_low", "1 if that disk is nearly full", disk.low.into());
+    }
     if let Some(tip) = api.0.node.get().and_then(|node| node.chain.tip().borrow().clone()) {
         let (time, transfers) = (tip.block.header().timestamp, tip.block.transfers().len());
         gauge("block_time_seconds", "The newest final block's timestamp", time as f64 / 1000.0);

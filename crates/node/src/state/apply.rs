@@ -11,7 +11,7 @@ use kestrel_sync::Priority;
 use kestrel_trie::Fragment;
 use kestrel_work::finished;
 use tokio::time::{Instant, sleep, timeout};
-use tracing::{debug, info, warn};
+use tracing::{debug, info};
 
 use super::catch_up::{Situation, Step};
 use super::execute::PATIENCE;
@@ -20,7 +20,6 @@ use crate::Error;
 use crate::upstream::Source;
 
 const RETRY: Duration = Duration::from_millis(100);
-const RETRY_FULL_DISK: Duration = Duration::from_secs(1);
 /// How long a follower waits for a neighbour with a block's witness, before it asks validators.
 const AWAIT_SOURCE: Duration = Duration::from_millis(1200);
 const AWAIT_WHEN_BEHIND: Duration = Duration::from_millis(300);
@@ -60,10 +59,6 @@ impl State {
                         failures = 0;
                     }
                     sleep(RETRY).await;
-                }
-                Err(Stuck::Fatal(Error::Store(error @ kestrel_store::Error::DiskFull))) => {
-                    warn!("{error}");
-                    sleep(RETRY_FULL_DISK).await;
                 }
                 Err(Stuck::Fatal(error)) => return Err(error),
             }

@@ -40,6 +40,7 @@ pub async fn upkeep(store: Store) -> Result<Infallible, Error> {
             match store.maintain() {
                 Ok(true) => {}
                 Ok(false) => thread::sleep(REST),
+                // It is this thread that frees room. The next block that finds none ends the node.
                 Err(error @ kestrel_store::Error::DiskFull) => {
                     warn!("{error}");
                     thread::sleep(REST_FULL_DISK);

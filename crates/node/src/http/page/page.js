@@ -53,7 +53,10 @@ function drawStatus(status) {
   $("follower").hidden = status.role !== "follower" || status.phase === "starting";
   const uptime = span(Math.max(0, Date.now() - status.started_ms) / 1000);
   show("uptime", `${status.ready ? "Answering" : "Refusing"} queries, up ${uptime}`);
-  show("fill", `${(Math.floor(1000 * status.fill) / 10).toFixed(1)}%`);
+  $("disk").hidden = !status.disk?.low;
+  if (status.disk?.low) show("disk", `The disk is nearly full: ${size(status.disk.free_bytes)} left. Make room, or the node stops.`);
+  // Rounded down, so that only a complete state shows 100%.
+  show("fill", `${(status.complete ? 100 : Math.min(999, Math.floor(1000 * status.fill)) / 10).toFixed(1)}%`);
   show("rate", fillRate(status));
   $("progress").value = status.fill;
   show("received", size(status.bytes_received));

@@ -5,7 +5,7 @@ mod clients;
 mod operators;
 
 use futures::FutureExt;
-use kestrel_client::{Client, ErrorCode, Traffic};
+use kestrel_client::{Client, DiskSpace, ErrorCode, Traffic};
 use kestrel_ledger::{
     Account, Change, Transfer, execute,
     testing::{Committee, account_key, node_key},
@@ -29,6 +29,7 @@ impl Backend for State {
             height: Some(*height),
             state_root: Some(state.id().hash),
             ready: true,
+            disk: Some(DiskSpace { free_bytes: 1, total_bytes: 2, low: false }),
             // What a node counts under `blocks` can fall.
             bytes_by_purpose: [("blocks".into(), Traffic { received: 1000 - height, sent: 0 })]
                 .into(),

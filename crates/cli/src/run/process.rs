@@ -1,0 +1,24 @@
+//! Settings of the whole process, to be made before it has threads.
+
+use std::{io, os::fd::RawFd};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// The usual soft limit of 1,024 files is less than the API alone may have open.
+///
+/// Linux also doubles a process's table of files as it fills, and once there are threads, each
+/// doubling holds up whoever opens one for tens of milliseconds. So it is grown here, before any.
+pub fn allow_many_sockets() {
+    const EXPECTED_FILES: u64 = 8192;
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+    let last = limit.maximum.unwrap_or(u64::MAX).min(EXPECTED_FILES) as RawFd - 1;
+    let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), last);
+}
+
+/// Each block needs the same megabytes as the last. Were they given back to the system meanwhile,
+/// it would have to clear and map them again, on the way to a vote.
+pub fn keep_freed_memory() {
+    const MILLISECONDS: std::ffi::c_long = 10_000;
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, MILLISECONDS);
+}

@@ -1,0 +1,97 @@
+//! Nodes on a real file system that fills up.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufRead, BufReader, Read},
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+};
+
+use serde_json::Value;
+
+use crate::shell::Shell;
+
+/// A small tmpfs, mounted in a namespace of its own so that it takes no privileges.
+struct SmallDisk {
+    /// Keeps the namespace, until its input closes.
+    holder: Child,
+    /// The mount as seen from outside.
+    path: PathBuf,
+}
+
+impl SmallDisk {
+    /// `None` on a system that does not let users make namespaces.
+    fn mount(at: &Path) -> Option<Self> {
+        fs::create_dir(at).unwrap();
+        let script = r#"mount -t tmpfs -o size=128m small "$0" && echo mounted && exec cat"#;
+        let mut unshare = Command::new("unshare");
+        unshare.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(at);
+        let holder = unshare.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().ok()?;
+        let path = format!("/proc/{}/root{}", holder.id(), at.display()).into();
+        let mut disk = Self { holder, path };
+        BufReader::new(disk.holder.stdout.take()?).lines().next().map(|_| disk)
+    }
+
+    /// Takes all the room that is left but `spare` bytes.
+    fn fill_but(&self, spare: u64) {
+        let mut file = File::options().create(true).append(true).open(self.ballast()).unwrap();
+        let counts = rustix::fs::statvfs(&self.path).unwrap();
+        let bytes = (counts.f_bavail * counts.f_frsize).saturating_sub(spare);
+        // The node may take some of it first.
+        let _ = io::copy(&mut io::repeat(1).take(bytes), &mut file);
+    }
+
+    fn ballast(&self) -> PathBuf {
+        self.path.join("ballast")
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        let _ = self.holder.wait();
+    }
+}
+
+/// Of four validators the last is blank, and a follower comes after it.
+fn fills_up_and_comes_back(home: &str, is_on_duty: impl Fn(&Value) -> bool) {
+    let shell = Shell::with_testnet("--blank 1 --followers 1");
+    let Some(disk) = SmallDisk::mount(&shell.path("small")) else {
+        return eprintln!("skipped: this system does not let users mount a tmpfs");
+    };
+    symlink(&disk.path, shell.path(&format!("{home}/data"))).unwrap();
+    let _peers = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    let node = shell.start_node(home, "");
+    shell.await_status(home, |status| is_on_duty(status) && status["disk"]["low"] == false);
+
+    disk.fill_but(12 << 20);
+    shell.await_status(home, |status| status["disk"]["low"] == true);
+    assert!(shell.ok(&format!("status --home {home}")).contains("NEARLY FULL"));
+
+    let log = || shell.read(&format!("{home}.log"));
+    let says_why = || log().contains("is full: make room") && !log().contains("panicked");
+    disk.fill_but(0);
+    assert_eq!(node.wait().code(), Some(1), "{}", log());
+    assert!(says_why() && log().matches("nearly full").count() == 1, "{}", log());
+    // As systemd would, while the disk is still full.
+    disk.fill_but(0);
+    assert_eq!(shell.start_node(home, "").wait().code(), Some(1), "{}", log());
+    assert!(says_why(), "{}", log());
+
+    fs::remove_file(disk.ballast()).unwrap();
+    let _node = shell.start_node(home, "");
+    let friend = shell.ok("keygen friend.key");
+    shell.await_status(home, |status| is_on_duty(status) && status["complete"] == true);
+    shell.ok(&format!("send --home {home} --key net/spenders/0.key --to {friend} --amount 5"));
+    assert!(shell.ok(&format!("balance {friend} --home {home}")).contains("balance  5\n"));
+}
+
+#[test]
+fn a_validator_warns_stops_and_votes_again_once_there_is_room() {
+    fills_up_and_comes_back("net/node3", |status| status["voting"] == true);
+}
+
+#[test]
+fn a_follower_warns_stops_and_answers_again_once_there_is_room() {
+    fills_up_and_comes_back("net/node4", |status| status["ready"] == true);
+}

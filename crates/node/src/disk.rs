@@ -1,0 +1,120 @@
+//! Watches the room on the disk that holds `data/`, and says in the log when it runs low.
+//!
+//! Only a write that fails ends a node. The system's count of free bytes knows nothing of quotas,
+//! or of the room that is kept for root, so it only warns and says when to try such a write.
+
+use std::{
+    io::{self, ErrorKind, Read},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use kestrel_client::DiskSpace;
+use kestrel_work::blocking;
+use parking_lot::Mutex;
+use tracing::{info, warn};
+
+use crate::Error;
+
+const PERIOD: Duration = Duration::from_secs(5);
+/// Over six hours of history at 3,000 transfers a second. A small disk is low at a tenth.
+const LOW_BYTES: u64 = 10_000_000_000;
+/// Room for the largest block.
+const TRIAL_BYTES: u64 = 4 << 20;
+
+/// The disk under a node's data. Clones share it.
+#[derive(Clone, Debug)]
+pub struct Disk {
+    data: PathBuf,
+    space: Arc<Mutex<Option<DiskSpace>>>,
+}
+
+impl Disk {
+    /// The disk that holds the folder `data`.
+    pub fn new(data: &Path) -> Self {
+        Self { data: data.into(), space: Arc::default() }
+    }
+
+    /// Tries a write, and fails with [`Error::DiskFull`] if there is no room for it. Blocks.
+    pub fn check_room(&self) -> Result<(), Error> {
+        let trial = tempfile::tempfile_in(&self.data)
+            .and_then(|mut file| io::copy(&mut io::repeat(1).take(TRIAL_BYTES), &mut file));
+        match trial.map_err(|error| error.kind()) {
+            Err(ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => Err(self.full()),
+            _ => Ok(()),
+        }
+    }
+
+    /// Names a full disk as the cause of a failure where it is: the engine's errors do not. Blocks.
+    pub(crate) fn explain(&self, error: Error) -> Error {
+        match error {
+            Error::Store(kestrel_store::Error::DiskFull) => self.full(),
+            Error::Chain(_) | Error::Consensus(_) => self.check_room().err().unwrap_or(error),
+            other => other,
+        }
+    }
+
+    /// As of the last look. `None` before the first, or if the file system does not say.
+    pub(crate) fn space(&self) -> Option<DiskSpace> {
+        *self.space.lock()
+    }
+
+    /// Looks every few seconds. Returns once the disk is full.
+    pub(crate) async fn watch(&self) -> Error {
+        loop {
+            let disk = self.clone();
+            if let Err(full) = blocking(move || disk.look()).await {
+                return full;
+            }
+            tokio::time::sleep(PERIOD).await;
+        }
+    }
+
+    fn look(&self) -> Result<(), Error> {
+        let counts = rustix::fs::statvfs(&self.data).ok();
+        let Some(counts) = counts.filter(|counts| counts.f_blocks > 0) else { return Ok(()) };
+        let [free_bytes, total_bytes] =
+            [counts.f_bavail, counts.f_blocks].map(|blocks| blocks.saturating_mul(counts.f_frsize));
+        let was_low = self.space().is_some_and(|space| space.low);
+        let low = is_low(free_bytes, total_bytes, was_low);
+        *self.space.lock() = Some(DiskSpace { free_bytes, total_bytes, low });
+        let free_mb = free_bytes / 1_000_000;
+        match (was_low, low) {
+            (false, true) => {
+                warn!(free_mb, "the disk is nearly full: make room, or the node stops")
+            }
+            (true, false) => info!(free_mb, "the disk has room again"),
+            _ => {}
+        }
+        if free_bytes < TRIAL_BYTES { self.check_room() } else { Ok(()) }
+    }
+
+    fn full(&self) -> Error {
+        Error::DiskFull { path: self.data.clone() }
+    }
+}
+
+/// A low disk stays so until it has a quarter more, since pruning frees room in bursts.
+fn is_low(free_bytes: u64, total_bytes: u64, was_low: bool) -> bool {
+    let mark = LOW_BYTES.min(total_bytes / 10);
+    free_bytes < if was_low { mark + mark / 4 } else { mark }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GB: u64 = 1_000_000_000;
+
+    #[test]
+    fn a_large_disk_is_low_by_its_bytes_and_a_small_one_by_its_share() {
+        assert!(is_low(9 * GB, 4000 * GB, false) && !is_low(11 * GB, 4000 * GB, false));
+        assert!(is_low(GB, 20 * GB, false) && !is_low(3 * GB, 20 * GB, false));
+    }
+
+    #[test]
+    fn a_disk_that_hovers_at_the_mark_warns_once() {
+        assert!(is_low(11 * GB, 4000 * GB, true) && !is_low(13 * GB, 4000 * GB, true));
+    }
+}
