@@ -87,7 +87,8 @@ impl Disk {
             (true, false) => info!(free_mb, "the disk has room again"),
             _ => {}
         }
-        if free_bytes < TRIAL_BYTES { self.check_room() } else { Ok(()) }
+        // Never at the first look: a node that starts with smaller settings frees room by itself.
+        if was_low && free_bytes < TRIAL_BYTES { self.check_room() } else { Ok(()) }
     }
 
     fn full(&self) -> Error {
