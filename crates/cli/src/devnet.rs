@@ -96,8 +96,8 @@ impl Process {
         Ok(Self { node, log, child })
     }
 
-    /// If it has ended, its last words.
-    fn obituary(&mut self) -> Result<Option<String>> {
+    /// `None` while it runs.
+    fn why_stopped(&mut self) -> Result<Option<String>> {
         let Some(status) = self.child.try_wait()? else { return Ok(None) };
         let log = fs::read_to_string(&self.log).unwrap_or_default();
         let last = log.lines().last().and_then(|line| line.strip_prefix("error: "));
@@ -117,8 +117,8 @@ async fn supervise(dir: &Path, processes: &mut Vec<Process>) -> Result<()> {
     while ready < processes.len() {
         sleep(POLL).await;
         for process in processes.iter_mut() {
-            if let Some(obituary) = process.obituary()? {
-                bail!(obituary);
+            if let Some(why) = process.why_stopped()? {
+                bail!(why);
             }
         }
         while ready < processes.len() && processes[ready].has_a_block().await? {
@@ -130,8 +130,8 @@ async fn supervise(dir: &Path, processes: &mut Vec<Process>) -> Result<()> {
     while !processes.is_empty() {
         sleep(POLL).await;
         for index in (0..processes.len()).rev() {
-            if let Some(obituary) = processes[index].obituary()? {
-                eprintln!("{obituary}");
+            if let Some(why) = processes[index].why_stopped()? {
+                eprintln!("{why}");
                 processes.remove(index);
             }
         }

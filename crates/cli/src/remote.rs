@@ -62,7 +62,7 @@ impl Remote {
         let client = self.client()?;
         let status = client.status().await.map_err(|error| explain(&client, error))?;
         if let (Some(theirs), Some(genesis)) = (status.chain_id, genesis)
-            && theirs.to_string() != genesis.chain_id().to_string()
+            && theirs != *genesis.chain_id()
         {
             bail!("{} is on another chain ({theirs}): check --api and --genesis", client.url());
         }
@@ -70,6 +70,7 @@ impl Remote {
     }
 }
 
+/// Turns a failure to connect into advice.
 pub fn explain(client: &Client, error: Error) -> anyhow::Error {
     match error {
         Error::Transport(_) => {

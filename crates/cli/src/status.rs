@@ -10,9 +10,10 @@ use kestrel_client::{DiskSpace, Outcome, Overview, Phase, Role, Status, VoteReco
 
 use crate::remote::{Remote, explain};
 
+/// Of the map and the strip of votes, so that they fit 80 columns.
 const WIDTH: usize = 64;
 /// A block is due every second, and a dead leader costs a few.
-const STALLED_S: u64 = 10;
+const STALLED_SECONDS: u64 = 10;
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
@@ -93,7 +94,7 @@ fn height(status: &Status) -> String {
     let Some(height) = status.height else { return "none known yet".into() };
     match (status.lag, status.block_age_ms.map(|age| age / 1000)) {
         (lag @ 2.., _) => format!("{height}, {lag} behind the newest block"),
-        (_, Some(age @ STALLED_S..)) => format!("{height}, NO NEW BLOCK for {age} s"),
+        (_, Some(age @ STALLED_SECONDS..)) => format!("{height}, NO NEW BLOCK for {age} s"),
         _ if status.ready => format!("{height}, in step with the chain"),
         _ => format!("{height}, not in touch with the chain"),
     }

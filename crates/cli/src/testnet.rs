@@ -114,7 +114,7 @@ impl Args {
 
         for &index in &chosen {
             let config = layout.config(index, &population);
-            Home::create(&home_of(index), &config, &genesis, &secret(&population, "node", index))?;
+            Home::create(&home_of(index), &config, &genesis, &node_secret(&population, index))?;
         }
         // The store is built once. The first home takes it, after the others have copied it.
         if let Some((&first, others)) = full.split_first() {
@@ -161,11 +161,12 @@ impl Args {
 
     fn genesis(&self, root: Hash, layout: &Layout, population: &Population) -> Result<Genesis> {
         let validators = (0..self.validators).into_par_iter().map(|index| {
-            let key = secret(population, "node", index).node_key();
+            let key = node_secret(population, index).node_key();
             key.candidate(layout.mesh(index), layout.state(index))
         });
-        let keys = (0..GOVERNORS).map(|index| population.derive("governor", index));
-        let keys = keys.map(|seed| Secret::from(seed).account_key().address()).collect();
+        let keys = governor_seeds(population)
+            .map(|seed| Secret::from(seed).account_key().address())
+            .collect();
         let governance = Governance { threshold: THRESHOLD, keys };
         Ok(Genesis::new(root, validators.collect(), governance, self.shape.epoch_blocks)?)
     }
@@ -176,8 +177,7 @@ impl Args {
         population: &Population,
         genesis: &Genesis,
     ) -> Result<()> {
-        let governors = (0..GOVERNORS).map(|index| population.derive("governor", index));
-        write_keys(&self.dir.join("governance"), governors)?;
+        write_keys(&self.dir.join("governance"), governor_seeds(population))?;
         if self.accounts.is_some() {
             let spenders = (0..SAMPLE_KEYS).filter_map(|index| population.secret(index));
             write_keys(&self.dir.join("spenders"), spenders)?;
@@ -189,8 +189,12 @@ impl Args {
     }
 }
 
-fn secret(population: &Population, kind: &str, index: usize) -> Secret {
-    population.derive(kind, index as u64).into()
+fn node_secret(population: &Population, index: usize) -> Secret {
+    population.derive("node", index as u64).into()
+}
+
+fn governor_seeds(population: &Population) -> impl Iterator<Item = [u8; 32]> {
+    (0..GOVERNORS).map(|index| population.derive("governor", index))
 }
 
 /// Writes `0.key`, `1.key`, ... Another `--only` with the same seed may have done so already.

@@ -12,7 +12,7 @@ use kestrel_net::Network;
 use kestrel_sync::Server;
 use kestrel_trie::Fragment;
 
-use crate::state::State;
+use crate::state::{State, is_whole};
 use crate::{Disk, http};
 
 /// The status page draws 512 parts.
@@ -76,7 +76,7 @@ fn total(parts: &[(&str, Traffic)]) -> Traffic {
 impl http::Backend for Backend {
     fn status(&self) -> Status {
         let (state, turn) = (&self.state, self.turn());
-        let complete = state.store.is_complete() && !state.store.is_suspect();
+        let complete = is_whole(&state.store);
         let fill = state.store.progress();
         // A jump reaches the store first, and what it lost must not be told of the height before.
         let head = state.head().map(|head| match state.store.head() {

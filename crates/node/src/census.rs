@@ -27,7 +27,7 @@ pub enum Holding {
 }
 
 /// Answers for the node named `key`. `is_complete` must not block.
-pub fn serve(
+pub(crate) fn serve(
     network: &Network,
     key: MeshKey,
     is_complete: impl Fn() -> bool + Send + Sync + 'static,

@@ -101,7 +101,7 @@ impl Default for State {
 
 impl State {
     /// `cache_mb` in bytes.
-    pub fn cache_bytes(&self) -> u64 {
+    pub(crate) fn cache_bytes(&self) -> u64 {
         u64::from(self.cache_mb) << 20
     }
 }

@@ -30,7 +30,7 @@ pub struct Duty {
     syncer: Syncer,
     /// The newest proposal's epoch and view, and when it was first seen.
     proposal: Mutex<Option<((u64, u64), Instant)>>,
-    /// In a row.
+    /// How many of the latest votes in a row were not slow.
     prompt_votes: watch::Sender<u32>,
     started: Instant,
 }

@@ -1,8 +1,16 @@
 //! A Kestrel node: the state layer, the chain, consensus, the mempool and the API, put together.
 //!
-//! [`run()`] is the whole of it. `state` executes blocks and reads accounts, `validator` answers
-//! consensus with that, `backend` answers the API and the mempool, and `duty` holds background work
-//! back until the node votes and answers.
+//! [`run()`] is the whole of it. Each row uses only the rows below it.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `run` | opens the parts, joins them, and stops them |
+//! | `validator`, `backend` | answer consensus; answer the API and the mempool |
+//! | `duty` | holds background work back until the node votes and answers |
+//! | `state`, `http` | execute blocks and read accounts; serve the API, the page and the metrics |
+//! | `state_link`, `upstream`, [`census`] | what the node asks and answers on its state port |
+//! | `disk`, `stall` | tell the operator of a disk that fills, and of blocks that stop |
+//! | [`home`], [`config`], `options`, `pools`, `error` | its files, settings, threads and failures |
 
 mod backend;
 pub mod census;
@@ -11,7 +19,7 @@ mod disk;
 mod duty;
 mod error;
 pub mod home;
-pub mod http;
+mod http;
 mod options;
 mod pools;
 mod run;

@@ -1,5 +1,7 @@
 //! Ways of running that exist only for tests and comparisons. A default build has none.
 
+use kestrel_sync::ServerConfig;
+
 /// See [`run`](crate::run()).
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -52,9 +54,40 @@ pub enum Baseline {
     Stampede,
 }
 
+impl Options {
+    /// How the node serves state to others.
+    pub(crate) fn serving(&self) -> ServerConfig {
+        let config = ServerConfig {
+            #[cfg(feature = "adversary")]
+            misbehave: self.spoiled_replies(),
+            ..ServerConfig::default()
+        };
+        #[cfg(feature = "baselines")]
+        if self.stampedes() {
+            return ServerConfig { bytes_a_second: u64::MAX, cores: 1e6, ..config };
+        }
+        config
+    }
+
+    /// How it fetches state from them.
+    pub(crate) fn syncing(&self, fill: bool) -> kestrel_sync::Config {
+        kestrel_sync::Config {
+            fill,
+            #[cfg(feature = "baselines")]
+            node_by_node: self.baseline == Some(Baseline::NodeByNode),
+            ..kestrel_sync::Config::default()
+        }
+    }
+
+    #[cfg(feature = "baselines")]
+    pub(crate) fn stampedes(&self) -> bool {
+        self.baseline == Some(Baseline::Stampede)
+    }
+}
+
 #[cfg(feature = "adversary")]
 impl Options {
-    pub(crate) fn spoiled_replies(&self) -> kestrel_sync::Misbehave {
+    fn spoiled_replies(&self) -> kestrel_sync::Misbehave {
         use kestrel_sync::Spoil;
         let spoil = |mode: &Misbehave| match mode {
             Misbehave::Corrupt => Some(Spoil::Corrupt),

@@ -15,7 +15,8 @@ use kestrel_ledger::{Action, Block, Change, Endpoint, Genesis, MeshKey, Tip};
 use kestrel_mempool::Mempool;
 use kestrel_net::{Network, Peer};
 use kestrel_store::Store;
-use kestrel_sync::{Server, ServerConfig, Syncer};
+use kestrel_sync::{Server, Syncer};
+use kestrel_work::blocking;
 use tracing::info;
 
 use crate::backend::Backend;
@@ -23,7 +24,7 @@ use crate::duty::Duty;
 use crate::home::Home;
 use crate::http::{self, Api};
 use crate::pools::Pools;
-use crate::state::{State, blocking, upkeep};
+use crate::state::{State, is_whole, upkeep};
 use crate::state_link::{self, StateLink};
 use crate::upstream::Upstream;
 use crate::validator::Validator;
@@ -84,14 +85,9 @@ impl Node {
         let (started, config) = (Instant::now(), &home.config);
         let mempool = open_mempool(&home);
         let (address, answering) = (config.listen.api, pools.answering.handle());
-        let api = http::serve(
-            address,
-            &home.genesis,
-            mempool.clone(),
-            http::Limits::default(),
-            answering,
-        )
-        .map_err(|reason| Error::Listen { setting: "api", address, reason })?;
+        let limits = http::Limits::default();
+        let api = http::serve(address, &home.genesis, mempool.clone(), limits, answering)
+            .map_err(|reason| Error::Listen { setting: "api", address, reason })?;
 
         let network = open_network(&home)?;
         let chain = open_chain(&home, &network)?;
@@ -103,33 +99,16 @@ impl Node {
             chain.holds_genesis().await;
         }
 
-        let serving = ServerConfig {
-            #[cfg(feature = "adversary")]
-            misbehave: options.spoiled_replies(),
-            ..ServerConfig::default()
-        };
-        #[cfg(feature = "baselines")]
-        let stampedes = options.baseline == Some(crate::Baseline::Stampede);
-        #[cfg(feature = "baselines")]
-        let serving = match stampedes {
-            true => ServerConfig { bytes_a_second: u64::MAX, cores: 1e6, ..serving },
-            false => serving,
-        };
-        let server = Server::new(store.clone(), serving).map_err(Error::Thread)?;
+        let server = Server::new(store.clone(), options.serving()).map_err(Error::Thread)?;
         state_link::serve(&network, server.clone());
         let (own, counted) = (home.key.mesh_key(), store.clone());
-        census::serve(&network, own, move || counted.is_complete() && !counted.is_suspect());
+        census::serve(&network, own, move || is_whole(&counted));
 
-        let syncing = kestrel_sync::Config {
-            fill: config.state.fill,
-            #[cfg(feature = "baselines")]
-            node_by_node: options.baseline == Some(crate::Baseline::NodeByNode),
-            ..kestrel_sync::Config::default()
-        };
         let upstream = Upstream::serve(&network);
         let link = StateLink::new(network.clone(), upstream.clone());
         #[cfg(feature = "baselines")]
-        let link = if stampedes { link.first_few_only() } else { link };
+        let link = if options.stampedes() { link.first_few_only() } else { link };
+        let syncing = options.syncing(config.state.fill);
         let syncer = Syncer::spawn(store.clone(), link, syncing).map_err(Error::Thread)?;
 
         let state = State::new(store, syncer, server.clone(), chain.clone(), upstream, pools);

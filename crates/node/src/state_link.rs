@@ -15,10 +15,10 @@ const SHARES: u64 = 8;
 
 /// Answers other nodes' requests for state from now on.
 pub fn serve(network: &Network, server: Server) {
-    let this = network.clone();
+    let own_network = network.clone();
     network.register(STATE, move |caller: Caller, lane, request| {
-        let wait = this.bulk_wait(caller).filter(|_| lane == kestrel_net::Lane::Bulk);
-        let (server, is_validator) = (server.clone(), this.is_validator());
+        let wait = own_network.bulk_wait(caller).filter(|_| lane == kestrel_net::Lane::Bulk);
+        let (server, is_validator) = (server.clone(), own_network.is_validator());
         let stranger = (address_block(caller.ip), caller.instance % SHARES);
         async move {
             if let Some(wait) = wait {

@@ -10,11 +10,12 @@ use kestrel_mempool::Mempool;
 use kestrel_store::Version;
 use kestrel_sync::{Priority, Unavailable};
 use kestrel_trie::{Fragment, Position};
+use kestrel_work::blocking;
 use tracing::{debug, warn};
 
 use crate::duty::Duty;
 use crate::http::Api;
-use crate::state::{Failure, State, blocking};
+use crate::state::{Failure, State};
 
 /// What is kept back from a turn's deadline for executing the block.
 const BUILD_TIME: Duration = Duration::from_millis(150);

@@ -97,7 +97,7 @@ impl Delivery {
         }
         let Validators { next, .. } = wait_final(&client, change.serial).await?;
         ensure!(
-            shows(&next, &change.action),
+            has_taken_effect(&next, &change.action),
             "another change took number {}: see `kestrel validator list`, and make this one again",
             change.serial
         );
@@ -135,7 +135,8 @@ async fn wait_final(client: &Client, serial: u64) -> Result<Validators> {
     waiting.await.context("the change may still apply: see `kestrel validator list`")
 }
 
-fn shows(set: &ValidatorSet, action: &Action) -> bool {
+/// Whether `set` is as `action` would have left it.
+fn has_taken_effect(set: &ValidatorSet, action: &Action) -> bool {
     match action {
         Action::Add(candidate) => set.iter().any(|member| *member == candidate.validator),
         Action::Remove(key) => set.index_of(key).is_none(),
@@ -171,6 +172,7 @@ fn show(change: &Change, genesis: &Genesis) -> Result<()> {
     Ok(())
 }
 
+/// One line, for people.
 pub fn describe(change: &Change) -> String {
     let what = match &change.action {
         Action::Add(candidate) => {

@@ -47,7 +47,7 @@ pub(super) async fn answer_plain(api: Api, address: Address, options: AccountQue
 }
 
 /// An account, or its proven absence, at a final height.
-#[utoipa::path(get, path = "/v1/accounts/{address}",
+#[utoipa::path(get, path = ROUTE,
     params(("address" = Hex32, Path), AccountQuery),
     responses(
         (status = 200, description = "Right for the height that it names", body = AccountAnswer),

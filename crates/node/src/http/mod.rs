@@ -10,6 +10,9 @@
 mod accounts;
 mod blocks;
 mod events;
+mod fill_rate;
+mod impatient;
+mod limits;
 mod metrics;
 mod page;
 mod reply;
@@ -21,13 +24,13 @@ mod status;
 mod tests;
 mod transfers;
 mod validators;
-mod watch;
+mod votes;
 
 use std::{
     io,
     net::SocketAddr,
     sync::{Arc, OnceLock},
-    time::{Duration, Instant, SystemTime},
+    time::{Instant, SystemTime},
 };
 
 use futures::future::BoxFuture;
@@ -38,15 +41,15 @@ use kestrel_mempool::Mempool;
 use kestrel_net::Network;
 use kestrel_trie::Fragment;
 use parking_lot::Mutex;
-use rustix::process::{Resource, getrlimit};
 use tokio::{runtime::Handle, sync::Semaphore};
 
+pub use self::limits::Limits;
 use self::reply::{Refusal, Reply};
 
 /// What the API needs from the node's state.
 pub trait Backend: Send + Sync + 'static {
     /// The node's status. Called often, on async threads. The API itself fills in `chain_id`,
-    /// `started_ms`, `peers`, `pending_transfers`, `fill_rate` and `fill_seconds_left`.
+    /// `started_ms`, `peers`, `block_age_ms`, `pending_transfers` and the fill's rate and time left.
     fn status(&self) -> Status;
 
     /// The key space in equal parts, about a thousand at most, each with the share of it that is
@@ -60,43 +63,6 @@ pub trait Backend: Send + Sync + 'static {
         address: Address,
         query: AccountQuery,
     ) -> BoxFuture<'_, Result<(u64, Arc<Fragment>), ApiError>>;
-}
-
-/// What clients may hold at once, and for how long.
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    /// Open connections. Each serves one request at a time.
-    pub connections: usize,
-    /// Open streams of events.
-    pub streams: usize,
-    /// Bytes of request bodies that are being read or checked.
-    pub body_bytes: usize,
-    /// Bytes of blocks that are being sent.
-    pub block_bytes: usize,
-    /// How long a connection may wait for the head of its next request.
-    pub idle: Duration,
-    /// How long a body may take to arrive, and a client may read nothing of its reply.
-    pub stall: Duration,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self {
-            // Twice what 2,000 queries a second hold while they wait for a node that starts.
-            connections: 4096.min(most_files() / 2),
-            streams: 256,
-            body_bytes: 16 << 20,
-            block_bytes: 128 << 20,
-            idle: Duration::from_secs(30),
-            stall: Duration::from_secs(10),
-        }
-    }
-}
-
-/// The store and the peers need their share of these, whatever clients do.
-fn most_files() -> usize {
-    let limit = getrlimit(Resource::Nofile).current;
-    limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)
 }
 
 /// The node's end of its API. Clones share it.
@@ -113,8 +79,8 @@ struct Shared {
     body_bytes: Arc<Semaphore>,
     blocks: blocks::Budget,
     hub: events::Hub,
-    votes: Mutex<watch::Votes>,
-    fill_rate: Mutex<watch::FillRate>,
+    votes: Mutex<votes::Votes>,
+    fill_rate: Mutex<fill_rate::FillRate>,
     metrics: metrics::Metrics,
 }
 

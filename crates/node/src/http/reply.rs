@@ -22,7 +22,7 @@ const MAX_JSON_BYTES: usize = 16 << 10;
 pub(super) type Reply<T> = Result<T, Refusal>;
 
 /// An error on its way to a client.
-pub(super) struct Refusal(pub ApiError);
+pub(super) struct Refusal(ApiError);
 
 impl Refusal {
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {

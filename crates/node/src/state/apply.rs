@@ -9,13 +9,13 @@ use kestrel_ledger::Block;
 use kestrel_store::Version;
 use kestrel_sync::Priority;
 use kestrel_trie::Fragment;
-use kestrel_work::finished;
+use kestrel_work::{blocking, finished};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
 
 use super::catch_up::{Situation, Step};
 use super::execute::PATIENCE;
-use super::{Failure, State, blocking};
+use super::{Failure, State};
 use crate::Error;
 use crate::upstream::Source;
 

@@ -14,10 +14,11 @@ use kestrel_ledger::{Block, Digest, ExecuteError, Header};
 use kestrel_store::Version;
 use kestrel_sync::wire::Tag;
 use kestrel_trie::{Fragment, Key};
+use kestrel_work::blocking;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
-use super::{State, blocking};
+use super::State;
 
 /// Longer than a vote may take: a late block is still the next one's parent.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
@@ -105,8 +106,8 @@ impl State {
         self.runs.lock().insert(block, std::future::ready(Ok(state)).boxed().shared());
     }
 
-    /// The state after a block that this node or a quorum has found valid, executing whichever of it and its
-    /// `ancestors` are not final yet.
+    /// The state after a block that this node or a quorum has found valid, executing whichever of
+    /// it and its `ancestors` are not final yet.
     pub async fn after(
         self: &Arc<Self>,
         mut block: Arc<Block>,

@@ -25,7 +25,6 @@ use kestrel_chain::Chain;
 use kestrel_ledger::Tip;
 use kestrel_store::{Store, Version};
 use kestrel_sync::{Queries, Server, Syncer};
-pub use kestrel_work::blocking;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -36,6 +35,11 @@ use self::execute::Runs;
 pub use self::upkeep::upkeep;
 use crate::pools::Pools;
 use crate::upstream::Upstream;
+
+/// Whether the store has all of the state, and no reason to think any of it damaged.
+pub fn is_whole(store: &Store) -> bool {
+    store.is_complete() && !store.is_suspect()
+}
 
 /// Shared by consensus, the API and the task that applies final blocks.
 pub struct State {

@@ -4,6 +4,8 @@ mod answers;
 mod clients;
 mod operators;
 
+use std::time::Duration;
+
 use futures::FutureExt;
 use kestrel_client::{Client, DiskSpace, ErrorCode, Traffic};
 use kestrel_ledger::{

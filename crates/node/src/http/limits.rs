@@ -1,0 +1,42 @@
+//! The bounds on clients of the API.
+
+use std::time::Duration;
+
+use rustix::process::{Resource, getrlimit};
+
+/// What clients may hold at once, and for how long.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Open connections. Each serves one request at a time.
+    pub connections: usize,
+    /// Open streams of events.
+    pub streams: usize,
+    /// Bytes of request bodies that are being read or checked.
+    pub body_bytes: usize,
+    /// Bytes of blocks that are being sent.
+    pub block_bytes: usize,
+    /// How long a connection may wait for the head of its next request.
+    pub idle: Duration,
+    /// How long a body may take to arrive, and a client may read nothing of its reply.
+    pub stall: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            // Twice what 2,000 queries a second hold while they wait for a node that starts.
+            connections: 4096.min(most_files() / 2),
+            streams: 256,
+            body_bytes: 16 << 20,
+            block_bytes: 128 << 20,
+            idle: Duration::from_secs(30),
+            stall: Duration::from_secs(10),
+        }
+    }
+}
+
+/// The store and the peers need their share of these, whatever clients do.
+fn most_files() -> usize {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX)
+}
