@@ -1,8 +1,11 @@
-//! What a validator gives to a crowd of followers. No I/O: time is an argument.
+//! What a node gives to a crowd of followers. No I/O: time is an argument.
 //!
 //! Followers can get nearly everything from each other, so all validators together give a crowd of
 //! them a fixed rate, whatever its size. Every reply counts against it, and only bulk data waits for
 //! it. A few followers are no crowd, and have the services' own budgets to themselves.
+//!
+//! A follower gives much more, but has a rate too: one that is many others' neighbour would fill its
+//! link with chunks, and its blocks and answers would queue behind them.
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -15,6 +18,8 @@ use crate::Caller;
 
 /// Bytes a second from all validators. With 300 that is under half of what each sends for consensus.
 const IN_ALL: f64 = 75e6;
+/// Bytes a second from a follower, for each core: twice what a member of a herd takes.
+const A_CORE: f64 = 12e6;
 const CROWD: usize = 6;
 /// Longer than a follower that lacks state goes without a probe.
 const PRESENT: Duration = Duration::from_secs(6);
@@ -25,27 +30,38 @@ const BURST: Duration = Duration::from_secs(2);
 const MOST_OWED: Duration = Duration::from_secs(6);
 /// A refused caller stays away so long for each that is present, so refusals have a fixed rate too.
 const A_CALLER: Duration = Duration::from_millis(100);
+/// The same at a follower, which sends a chunk in about that time.
+const A_NEIGHBOUR: Duration = Duration::from_millis(10);
 
 pub(crate) struct Allowance {
-    /// `None` on a node that is not a validator.
-    bytes_a_second: Option<f64>,
+    cores: usize,
+    /// The size of the validator set, if this node is in it.
+    validators: Option<usize>,
     paid_at: Option<Instant>,
     seen: [Option<Instant>; BINS],
     hasher: RandomState,
 }
 
 impl Allowance {
-    pub(crate) fn new() -> Self {
-        Self { bytes_a_second: None, paid_at: None, seen: [None; BINS], hasher: RandomState::new() }
+    pub(crate) fn new(cores: usize) -> Self {
+        Self {
+            cores,
+            validators: None,
+            paid_at: None,
+            seen: [None; BINS],
+            hasher: RandomState::new(),
+        }
     }
 
-    /// The size of the validator set, if this node is in it.
     pub(crate) fn share_with(&mut self, validators: Option<usize>) {
-        self.bytes_a_second = validators.map(|count| IN_ALL / count as f64);
+        self.validators = validators;
     }
 
     pub(crate) fn sent(&mut self, caller: Caller, bytes: usize, now: Instant) {
-        let (Some(rate), None) = (self.bytes_a_second, caller.validator) else { return };
+        if caller.validator.is_some() {
+            return;
+        }
+        let rate = self.validators.map_or(A_CORE * self.cores as f64, |n| IN_ALL / n as f64);
         self.seen[self.hasher.hash_one(caller) as usize % BINS] = Some(now);
         if self.is_crowded(now) {
             let owed = self.owed(now) + Duration::from_secs_f64(bytes as f64 / rate);
@@ -60,7 +76,8 @@ impl Allowance {
     /// How long the caller should stay away with its bulk requests, if at all.
     pub(crate) fn wait(&self, caller: Caller, now: Instant) -> Option<Duration> {
         let over = self.owed(now).checked_sub(BURST).filter(|_| caller.validator.is_none())?;
-        Some(over.max(A_CALLER * self.present(now) as u32))
+        let each = if self.validators.is_some() { A_CALLER } else { A_NEIGHBOUR };
+        Some(over.max(each * self.present(now) as u32))
     }
 
     fn present(&self, now: Instant) -> usize {
@@ -76,14 +93,14 @@ impl Allowance {
 mod tests {
     use super::*;
 
-    /// The megabytes that so many callers get in 100 s from one validator of 300.
-    fn served(callers: u64, validator: Option<[u8; 32]>) -> usize {
-        let (mut allowance, start, mut bytes) = (Allowance::new(), Instant::now(), 0);
-        allowance.share_with(Some(300));
+    /// The megabytes that so many callers get in 100 s from one of so many validators, or from a follower.
+    fn served(validators: Option<usize>, callers: u64, validator: Option<[u8; 32]>) -> usize {
+        let (mut allowance, start, mut bytes) = (Allowance::new(1), Instant::now(), 0);
+        allowance.share_with(validators);
         for tick in 0..10_000 {
             let caller = Caller { ip: [10, 0, 0, 1].into(), instance: tick % callers, validator };
             let now = start + Duration::from_millis(10 * tick);
-            let reply = if allowance.wait(caller, now).is_none() { 100_000 } else { 0 };
+            let reply = if allowance.wait(caller, now).is_none() { 200_000 } else { 0 };
             allowance.sent(caller, reply, now);
             bytes += reply;
         }
@@ -92,8 +109,14 @@ mod tests {
 
     #[test]
     fn only_a_crowd_of_followers_is_held_to_the_rate() {
-        assert!((25..30).contains(&served(36, None)));
-        assert_eq!(served(2, None), 1000);
-        assert_eq!(served(36, Some([1; 32])), 1000);
+        assert!((25..30).contains(&served(Some(300), 36, None)));
+        assert_eq!(served(Some(300), 2, None), 2000);
+        assert_eq!(served(Some(300), 36, Some([1; 32])), 2000);
+    }
+
+    #[test]
+    fn a_follower_gives_a_crowd_half_of_a_modest_link() {
+        assert!((1200..1250).contains(&served(None, 36, None)));
+        assert_eq!(served(None, 2, None), 2000);
     }
 }

@@ -20,7 +20,7 @@
 //! |---|---|
 //! | `admission` | Connections, and the memory that their calls hold |
 //! | `ration`, applied by `inbound` | CPU time, by leaving a flood unread |
-//! | `allowance` | The bytes that a validator sends to a crowd of followers |
+//! | `allowance` | The bytes that a node sends to a crowd of followers |
 //! | `resolver` | The threads that wait for strangers' host names |
 
 mod admission;

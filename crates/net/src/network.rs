@@ -142,13 +142,13 @@ impl Network {
         self.discovery.directory.note(|book| book.is_validator(peer))
     }
 
-    /// Whether this node is a validator that many followers are calling.
+    /// Whether many followers are calling this node.
     pub fn is_crowded(&self) -> bool {
         self.server.allowance.lock().is_crowded(Instant::now())
     }
 
     /// For how long a service should turn down this caller's bulk requests, because a crowd of
-    /// followers has had all that this validator gives.
+    /// followers has had all that this node gives.
     pub fn bulk_wait(&self, caller: Caller) -> Option<Duration> {
         self.server.allowance.lock().wait(caller, Instant::now())
     }

@@ -45,7 +45,8 @@ impl Server {
     pub(crate) fn new(identity: Arc<Identity>, counters: Arc<Counters>) -> Self {
         let admission = Mutex::new(Admission::new(Limits::default()));
         let rations = Arc::new(Rations::new());
-        let allowance = Mutex::new(Allowance::new());
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let allowance = Mutex::new(Allowance::new(cores));
         Self { identity, counters, services: RwLock::default(), admission, rations, allowance }
     }
 
