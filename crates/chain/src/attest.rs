@@ -27,10 +27,14 @@ const SPARE: usize = 8;
 /// It is also when silent validators are passed over for others.
 const GRACE: Duration = Duration::from_millis(800);
 const DEADLINE: Duration = Duration::from_millis(2500);
-/// How long a starting node in a large set waits for a recent block before it polls. A validator
-/// waits less, since a halted chain may be waiting for it.
-const VALIDATOR_PATIENCE: Duration = Duration::from_secs(1);
-const PATIENCE: Duration = Duration::from_secs(4);
+/// How long a starting node in a large set waits to be shown a head, and then for the block of a
+/// recent one, before it polls. A halted chain may be waiting for a validator.
+const VALIDATOR_PATIENCE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
+/// Hundreds of followers that start together may take seconds to connect, and then to dial every
+/// validator is the worst that they can do.
+const FOLLOWER_PATIENCE: [Duration; 2] = [Duration::from_secs(12); 2];
+/// Followers get a block a second or so after validators, and so draw from the end of the wait.
+const FOLLOWERS_DRAW: f64 = 0.75;
 /// The pause after a poll grows while the node is not current, so that a crowd of such nodes does
 /// not bury the few validators that are up.
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -45,8 +49,10 @@ pub(crate) async fn run(shared: Arc<Shared>) {
         await_first_block(&shared).await;
     }
     // Drawn once, so that on a halted chain the polls of a crowd stay apart.
-    let draw = rand::random();
+    let draw: f64 = rand::random();
     loop {
+        let least = if shared.is_validator() { 0.0 } else { FOLLOWERS_DRAW };
+        let draw = least + (1.0 - least) * draw;
         let freshness = *shared.freshness.borrow();
         let (until, due) = (freshness.until(), freshness.poll_due(shared.is_large(), draw));
         if let Some(due) = due.filter(|due| *due > Instant::now()) {
@@ -75,10 +81,10 @@ pub(crate) async fn run(shared: Arc<Shared>) {
 /// Returns when a recent block is not to be expected, or has had its time to come.
 async fn await_first_block(shared: &Shared) {
     let started = Instant::now();
-    let patience = if shared.is_validator() { VALIDATOR_PATIENCE } else { PATIENCE };
-    if timeout_at(started + patience, shared.first_head_is_recent.wait()).await == Ok(&true) {
+    let [head, block] = if shared.is_validator() { VALIDATOR_PATIENCE } else { FOLLOWER_PATIENCE };
+    if timeout_at(started + head, shared.first_head_is_recent.wait()).await == Ok(&true) {
         let mut freshness = shared.freshness.subscribe();
-        let _ = timeout_at(started + PATIENCE, freshness.wait_for(|it| it.until().is_some())).await;
+        let _ = timeout_at(started + block, freshness.wait_for(|it| it.until().is_some())).await;
     }
 }
 
