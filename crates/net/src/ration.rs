@@ -1,7 +1,7 @@
 //! Bounds the work that callers can cause, by leaving what they send unread.
 //!
-//! To refuse a call costs nearly as much as to answer it, and HTTP/2 has frames that are no calls at
-//! all. So reads, bytes, calls and connections are all counted, in units of about 50 µs. Nobody
+//! To refuse a call costs nearly as much as to answer it, and HTTP/2 has frames that are no calls
+//! at all. So reads, bytes, calls and connections are all counted, in units of about 50 µs. Nobody
 //! waits until the total passes the rate. From then on every origin gets an equal part of it, and
 //! an origin's connections take turns. Work is paid for afterwards, so thousands of origins could
 //! each have a first helping at once: past a ceiling, all take turns.
@@ -63,7 +63,8 @@ impl Ration {
             debts.origins.retain(|_, debt| debt.paid_at > now || debt.is_queued_for());
         }
         let cost = debts.unit * units;
-        // What cannot be held back, such as connecting, must not leave a debt that outlasts a flood.
+        // What cannot be held back, such as connecting, must not leave a debt that outlasts a
+        // flood.
         debts.paid_at = (debts.paid_at.max(now) + cost).min(now + CEILING + BURST);
         if debts.paid_at > now + BURST {
             let new = || Debt { paid_at: now, queue: Arc::default() };

@@ -1,8 +1,9 @@
 //! Bounds the threads that strangers' host names can hold.
 //!
-//! The system's resolver blocks and cannot be cancelled, and it runs on the pool that also reads the
-//! disk and checks signatures. Whoever owns a domain decides how long its names take. Validators'
-//! and seeds' names are looked up outside this bound, so that nobody can crowd them out.
+//! The system's resolver blocks and cannot be cancelled, and it runs on the pool that also reads
+//! the disk and checks signatures. Whoever owns a domain decides how long its names take.
+//! Validators' and seeds' names are looked up outside this bound, so that nobody can crowd them
+//! out.
 
 use std::{io, sync::Arc};
 

@@ -70,7 +70,7 @@ impl Held {
         }
     }
 
-    /// The array knows a page only by its position and stamp.
+    /// The array knows a page only by its position and stamp, so its hash must be compared too.
     fn may_be(&self, key: &PageKey) -> bool {
         !matches!(self, Self::Page(page) if page.fragment.hash() != key.id.hash)
     }

@@ -1,8 +1,9 @@
 //! An inner page, stored as its few differences from an earlier copy.
 //!
-//! A block changes one or two of such a page's sixteen children. So a page whose fringe is all stubs
-//! may be written as the children that changed since its *base*, which is its last full copy. It is
-//! found under its own position and hash, is at most two reads away, and is hashed like any other.
+//! A block changes one or two of such a page's sixteen children. So a page whose fringe is all
+//! stubs may be written as the children that changed since its *base*, which is its last full copy.
+//! It is found under its own position and hash, is at most two reads away, and is hashed like any
+//! other.
 //!
 //! ```text
 //! 0x01 | base's hash | base's age | a bit for each changed child u16 | each: hash, link

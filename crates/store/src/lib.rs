@@ -5,8 +5,8 @@
 //! fragment with stubs where data is missing, and [`Store::import`] fills the head's holes.
 //!
 //! - Only [`Fragment`](kestrel_trie::Fragment)s go in, so all that is stored was verified or
-//!   computed here. Every node that comes out was hashed again after it left the disk, and counts as
-//!   missing if that failed.
+//!   computed here. Every node that comes out was hashed again after it left the disk, and counts
+//!   as missing if that failed. Only [`Version::export`] skips that, and it gives bytes, not nodes.
 //! - A page of nodes is stored under its top node's position and hash, and never changes. The link
 //!   from its parent says that it is *present*, and apart from that whether it is *complete* below.
 //! - Every change is atomic. After a crash the store opens at a version that it once had, in a

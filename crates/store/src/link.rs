@@ -64,7 +64,8 @@ impl Link {
         Self { stamp, oldest: stamp, bytes: (length + PAGE_OVERHEAD) as u64, missing: Share::NONE }
     }
 
-    /// Whether it is known, without reading it, to name a page with no links.
+    /// Whether the page with these bytes is a bucket, without decoding it: any other page's
+    /// subtree is larger than the page itself.
     pub fn is_bucket(&self, encoded: &[u8]) -> bool {
         self.bytes == (encoded.len() + PAGE_OVERHEAD) as u64
     }

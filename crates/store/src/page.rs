@@ -86,7 +86,7 @@ impl Page {
     }
 }
 
-/// A page's last full copy, which may be the page itself. Any other page is a [delta](crate::delta).
+/// A page's last full copy: the page itself, unless it is stored as a [delta](crate::delta).
 #[derive(Clone, Copy)]
 pub(crate) struct Base {
     pub hash: Hash,

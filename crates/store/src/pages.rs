@@ -140,7 +140,7 @@ impl Pages {
         }))
     }
 
-    /// First the pages, and then the bases of those that are deltas.
+    /// Reads the pages with `get`, and then the bases of those that are deltas, and expands those.
     fn read_with(
         &self,
         keys: &[PageKey],

@@ -115,7 +115,8 @@ impl Version {
     }
 
     /// The encoding of the subtree `id` within [`Limit::Leaves`], several times as fast as by
-    /// [`Version::subtree`]. `None` unless this version is final, has that node, and holds that much.
+    /// [`Version::subtree`]. `None` unless this version is final, has that node, and holds that
+    /// much.
     ///
     /// Only checksums vouch for these bytes. They are for a peer, who will hash them.
     pub fn export(&self, id: NodeId, most_leaves: usize) -> Result<Option<Vec<u8>>> {

@@ -8,7 +8,7 @@ use crate::wire::{self, Body, MAX_LEAVES, MAX_LEVELS, NOT_HELD, Refusal};
 
 /// Two nodes for each level that a path can have.
 const MAX_NODES_A_KEY: usize = 513;
-/// Random keys make 3 nodes a leaf, and keys ground to share 64 bits about 50.
+/// Random keys make 3 nodes a leaf, and keys made to share 64 bits about 50.
 const MAX_NODES_A_LEAF: usize = 64;
 const MAX_NODES_A_CHUNK: usize = MAX_NODES_A_LEAF * MAX_LEAVES;
 const MAX_NODES_A_PAGE: usize = 2 << MAX_LEVELS;
@@ -71,7 +71,8 @@ pub(crate) fn paths(body: Body, holes: &[Hole], bits: Option<usize>) -> Result<F
     if bytes.is_empty() { Ok(found) } else { Err(Failure::Lie) }
 }
 
-/// Whether `node` reveals the whole paths of `keys` and nothing else, as an honest reply mostly does.
+/// Whether `node` reveals the whole paths of `keys` and nothing else, as an honest reply mostly
+/// does.
 fn is_exact(node: Node<'_>, position: Position, keys: &[Key]) -> bool {
     match node.view() {
         View::Empty => true,

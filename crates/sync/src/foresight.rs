@@ -1,8 +1,8 @@
 //! Which ranges of the next block's witness to ask for by name, going by the last blocks. No I/O.
 //!
 //! By name a range comes sooner and costs no look at the store. But it comes from the root, which
-//! can be twice the bytes of its holes. So only ranges that are mostly missing are asked for, and no
-//! more of them than the link has lately carried in good time.
+//! can be twice the bytes of its holes. So only ranges that are mostly missing are asked for, and
+//! no more of them than the link has lately carried in good time.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -21,7 +21,8 @@ const FEW_KEYS: usize = 8;
 /// Who waits for a load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
-    /// A block. The caller will stage the result, so it is not stored here unless it comes too late.
+    /// A block. The caller will stage the result, so it is not stored here unless it comes too
+    /// late.
     Witness,
     /// A proposal that is soon to be built. As urgent as a witness, and stored.
     Prefetch,
@@ -149,8 +150,8 @@ impl Syncer {
         Ok(proof)
     }
 
-    /// Lets the fill begin at once, and go past its first 40 MB. Until then it is held back, so that
-    /// it cannot delay what the node starts with. Call it once the node votes and answers.
+    /// Lets the fill begin at once, and go past its first 40 MB. Until then it is held back, so
+    /// that it cannot delay what the node starts with. Call it once the node votes and answers.
     pub fn release_fill(&self) {
         let _ = self.commands.send(Command::Release);
     }

@@ -15,9 +15,9 @@ use crate::wire::{Purpose, Range, Tag, Target};
 use crate::{Priority, Syncer, Unavailable};
 
 impl Syncer {
-    /// Says that a block has been proposed, and with a `tag` asks peers for its witness. They answer
-    /// once they [offer](crate::Server::offer) it. The fill keeps off the link meanwhile, and around
-    /// the time when the next block is due. Calling it is optional.
+    /// Says that a block has been proposed, and with a `tag` asks peers for its witness. They
+    /// answer once they [offer](crate::Server::offer) it. The fill keeps off the link meanwhile,
+    /// and around the time when the next block is due. Calling it is optional.
     pub fn expect_block(&self, tag: Option<Tag>) {
         let tag = tag.filter(|_| !self.shared.store.is_complete());
         let expected = tag.and_then(|tag| self.shared.foresight.lock().expect(tag));

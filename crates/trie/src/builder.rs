@@ -86,7 +86,10 @@ impl Builder {
     #[inline]
     pub fn join_as(&mut self, branch: Node<'_>) {
         let (left, right) = self.top_two();
-        let same = matches!(branch.view(), View::Branch(l, r) if l.hash() == left.hash && r.hash() == right.hash);
+        let same = matches!(
+            branch.view(),
+            View::Branch(l, r) if l.hash() == left.hash && r.hash() == right.hash
+        );
         assert!(same, "joined subtrees that are not this branch's children");
         self.push_branch(branch.hash());
     }

@@ -76,7 +76,8 @@ impl Node<'_> {
             let before = index + 1 - slot.nodes as usize + usize::from(level);
             tags[before / 4] |= tag << shift(before);
 
-            // Every hash is written, but `end` moves only for a stub. The next node covers the rest.
+            // Every hash is written, but `end` moves only for a stub. The next node covers the
+            // rest.
             body[end - 32..end].copy_from_slice(&slot.hash.0);
             end -= 32 * usize::from(tag == STUB);
             if tag == LEAF

@@ -15,7 +15,8 @@
 //! ```
 //! use kestrel_trie::{Fragment, Key, Leaf, NodeId, Position, Value};
 //!
-//! let leaf = |n: u8, text: &str| Leaf { key: Key::of(&[n]), value: Value::new(text.as_bytes()).unwrap() };
+//! let value = |text: &str| Value::new(text.as_bytes()).unwrap();
+//! let leaf = |n: u8, text| Leaf { key: Key::of(&[n]), value: value(text) };
 //! let full = Fragment::from_leaves(Position::ROOT, &[leaf(1, "a"), leaf(2, "b"), leaf(3, "c")])?;
 //!
 //! // A receiver that knows only the root computes the next one from a witness.

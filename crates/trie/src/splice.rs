@@ -1,6 +1,7 @@
 //! Making an encoding from other encodings and from nodes, with no hashing.
 //!
-//! The result is only bytes. If some that went in were wrong, it fails to verify, as they would have.
+//! The result is only bytes, and nothing vouches for it. If its inputs were damaged, it fails to
+//! verify.
 
 use crate::codec::{BRANCH, EMPTY, LEAF, STUB, measure, shift, tag};
 use crate::{Hash, MAX_NODES, Node, Position, View};
@@ -73,10 +74,11 @@ impl Splicer {
         }
     }
 
-    /// Pushes the fragment that has these bytes. `None` if it is plain that none has.
+    /// Pushes the fragment that has these bytes. `None` if even their shape is malformed.
     pub fn push_encoded(&mut self, bytes: &[u8]) -> Option<()> {
         let (nodes, leaves) = measure(bytes, MAX_NODES).ok()?;
         let (tags, body) = bytes.split_at(nodes.div_ceil(4));
+        // If the last byte of tags is partly used, the new ones are shifted to follow on in it.
         match (2 * (self.nodes % 4), self.tags.pop_if(|_| !self.nodes.is_multiple_of(4))) {
             (used, Some(mut open)) => {
                 for byte in tags {

@@ -213,7 +213,7 @@ impl Table {
         Ok(self.search(&read, key, prefetch)? == Some(true))
     }
 
-    /// Gives `visit` the offset and length of each page that may be the one, until it is content.
+    /// Gives `visit` the offset and length of each page that may be the one, until it gives `Some`.
     fn search<T>(
         &self,
         read: &impl Read,
@@ -262,7 +262,7 @@ pub(super) fn recover(file: &dyn File, start: u64, previous: u64) -> io::Result<
     Ok(whole.then_some(Recovered { checksum, length: length.into(), note }))
 }
 
-/// Salted, so that hashes ground in advance do not crowd one slot.
+/// Salted with the stamp, so that nobody can search in advance for hashes that crowd one slot.
 fn fingerprint(id: &NodeId, stamp: Stamp) -> u32 {
     XxHash3_64::oneshot_with_seed(stamp.0, &id.hash.0) as u32
 }

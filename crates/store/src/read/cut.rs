@@ -31,6 +31,7 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
+    /// Goes down to `target` and pushes what is wanted there. False if no node is known there.
     fn seek(
         &mut self,
         cursors: &mut Cursors<'_>,
@@ -56,6 +57,7 @@ impl Reader<'_> {
         cursors.step(run, side, |cursors, run| self.seek(cursors, run, child, target, want))
     }
 
+    /// Pushes what is wanted of the subtree `id`, from whichever cursors know it.
     fn node(
         &mut self,
         cursors: &mut Cursors<'_>,

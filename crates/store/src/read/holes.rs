@@ -26,7 +26,7 @@ pub(crate) fn find(
     }
     old.sort_unstable_by_key(|(_, keys)| keys[0]);
 
-    // A key is missing only if both lack it, and then from where the deeper of them gives out.
+    // A key is missing only if both lack it, and then from where the deeper of them ends.
     let (mut holes, mut old) = (Vec::with_capacity(old.len()), &old[..]);
     newer.root().each_hole(newer.position(), keys, |stub, keys| {
         let last = &keys[keys.len() - 1];

@@ -1,4 +1,5 @@
-//! The mark pass: what is missing under a root, without walking what is complete.
+//! The *mark pass*: listing what is missing under a root. Each link says whether its subtree is
+//! complete, so what is held is not walked.
 
 use kestrel_trie::{NodeId, Position, Side};
 

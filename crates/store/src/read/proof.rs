@@ -108,6 +108,7 @@ impl<'a> Walk<'a> {
         Ok(())
     }
 
+    /// Follows the stored trie alone, below a stub of the newer one.
     fn stored(&mut self, at: Cursor<'_>, depth: usize, keys: &'a [Key]) -> Result<()> {
         match at.node.view() {
             _ if keys.is_empty() || at.links.is_empty() => {
@@ -133,7 +134,8 @@ impl<'a> Walk<'a> {
         Ok(())
     }
 
-    /// The page at `depth` that these keys pass through.
+    /// The page at `depth` that these keys pass through. A page is known by the first key that
+    /// wanted it, and those that the walk had no need to enter are passed over.
     fn enter(&mut self, depth: usize, keys: &[Key]) -> Result<Ready> {
         let level = depth / LEVELS;
         loop {

@@ -96,7 +96,8 @@ impl Store {
     }
 
     /// Writes the trie with this root from `pieces` and the pages under the roots of `note`, and
-    /// makes it the head at the note's height. It may be a staged `child` of the head, with its paths.
+    /// makes it the head at the note's height. If that is a staged child of the head, `child` is
+    /// its handle and the paths that it touched.
     fn advance(
         &self,
         writer: &mut Writer,

@@ -240,10 +240,11 @@ impl Store {
         !self.0.catalog.read().salvage.is_empty()
     }
 
-    /// The newest value held of each key below `position`, from before a jump or after it, in order.
+    /// The newest value held of each key below `position`, from before a jump or after it, in
+    /// order.
     ///
     /// These are guesses at the head's leaves, so that a peer need send only those that differ.
-    /// Each earlier head gives about `most` at most. Empty unless [`Store::has_salvage`].
+    /// Each head gives up to about `most`. Empty unless [`Store::has_salvage`].
     pub fn salvage(&self, position: Position, most: usize) -> Result<Vec<Leaf>> {
         let mut leaves = BTreeMap::new();
         for root in self.note().iter().filter(|note| !note.salvage.is_empty()).flat_map(Note::roots)

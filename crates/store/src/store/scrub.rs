@@ -34,8 +34,9 @@ impl Store {
         self.0.pages.damaged_reads.load(Relaxed) != self.0.scrub.settled.load(Relaxed)
     }
 
-    /// Reads about so many of the head's pages from the disk, starting at the key `from`, so that rot
-    /// is found where nobody else reads. Returns where to go on, which after the last page is the first.
+    /// Reads about so many of the head's pages from the disk, starting at the key `from`, so that
+    /// rot is found where nobody else reads. Returns where to go on next time, which wraps round at
+    /// the end.
     pub fn patrol(&self, from: Key, mut pages: usize) -> Result<Key> {
         let Some(note) = self.note() else { return Ok(from) };
         let read = |link| self.read_from(note.head.id(), link, from, &mut pages);
@@ -61,7 +62,8 @@ impl Store {
         Ok(true)
     }
 
-    /// Reads the pages of a subtree that hold keys from `from` on. Returns where the budget ran out.
+    /// Reads the pages of a subtree that hold keys from `from` on. Returns where the budget ran
+    /// out.
     fn read_from(
         &self,
         id: NodeId,

@@ -41,7 +41,8 @@ impl Writer {
 
 impl Store {
     /// Does a slice of syncing, pruning and repair, of a few milliseconds' CPU, and returns whether
-    /// there may be more. Call it until it says no, at least once a block, on a thread that can wait.
+    /// there may be more. Call it until it says no, at least once a block, on a thread that can
+    /// wait.
     pub fn maintain(&self) -> Result<bool> {
         {
             let mut last = self.0.checkpoint.lock();
@@ -59,7 +60,8 @@ impl Store {
     /// Has the kernel cache the newest `most` bytes of the store, and returns when it has.
     ///
     /// After a power cut every page of every block is a read of its own, for hundreds of blocks.
-    /// Read in order, the same pages take seconds. It holds no lock, and is cheap if they are cached.
+    /// Read in order, the same pages take seconds. It holds no lock, and is cheap if they are
+    /// cached.
     pub fn warm_up(&self, most: u64) -> Result<()> {
         self.0.pages.log.warm_up(most)
     }
@@ -134,7 +136,8 @@ impl Store {
         let Some(mut note) = self.note() else { return Ok(false) };
         let (tail, live) =
             (self.0.pages.log.tail().stamp, note.roots().map(Root::bytes).sum::<u64>());
-        // A joiner's head is small beside the kept versions, which hold their part of the log anyway.
+        // A joiner's head is small beside the kept versions, which hold their part of the log
+        // anyway.
         let (easy, least) = match note.head.is_complete() {
             true => (EASY_PERCENT, 0),
             false => (FILLING_PERCENT, self.window_bytes(tail)),

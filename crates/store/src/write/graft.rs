@@ -58,7 +58,8 @@ fn take_pieces_at<'a>(
 
 /// Whether anything here may know more than `best`, which has the right hash.
 ///
-/// A stored trie took in all that the earlier ones knew when it was written, but not the reverse.
+/// A stored trie took in all that the older ones knew when it was written. So of those on disk,
+/// only a newer one can have news.
 #[inline]
 fn has_news(best: &Cursor<'_>, here: &[Cursor<'_>], at: Position, pieces: Pieces<'_>) -> bool {
     let knows_more = |other: &Cursor<'_>| match other.origin {
@@ -80,6 +81,7 @@ fn link_to(
     let stored = here.iter().filter(|cursor| cursor.node.hash() == id.hash);
     let links = stored.filter_map(|cursor| Some((cursor, cursor.link(id.position)?)));
     if let Some((_, complete)) = links.clone().find(|(_, link)| link.is_complete()) {
+        // Nothing can add to a subtree that is stored whole.
         return Ok(Some(complete));
     }
     if let Some(change) = plain_change(here, id, pieces) {
@@ -93,6 +95,7 @@ fn link_to(
     if let Some(best) = best.filter(|best| best.node.node_count() <= PREFETCH_NODES) {
         best.node.prefetch();
     }
+    // The page that the new one supersedes, whatever its hash.
     let old = here.iter().find(|cursor| cursor.origin == Origin::Own).and_then(|own| {
         let link = own.link(id.position)?;
         Some((link, link.key(NodeId { hash: own.node.hash(), ..id })))
@@ -211,6 +214,7 @@ impl<'d, 'p> Maker<'d, 'p> {
         if !best.is_branch() || (settled && self.bottom.is_none()) {
             self.builder.push(best.node);
         } else if let Some(bottom) = self.bottom.filter(|_| settled && !best.links.is_empty()) {
+            // This part of an old inner page stands as it is, and its links with it.
             let first = slot(Position::of(&id.position.first_key(), bottom));
             let slots = first..first + (1 << (bottom - id.position.depth()));
             self.links[slots.clone()].copy_from_slice(&best.links[slots]);

@@ -65,7 +65,9 @@ impl<'d, 'p> Patch<'d, 'p> {
         Self { draft, splicer: Splicer::default(), builder: Builder::new(Position::ROOT), threads }
     }
 
-    /// A stride at a time and a level at a time, so that the trips to memory overlap.
+    /// Writes the pages of these changes and all below them, and returns a link for each.
+    ///
+    /// It goes a stride at a time and a level at a time, so that the trips to memory overlap.
     fn pages(&mut self, changes: &[Change<'_>]) -> Result<Vec<Link>> {
         let nodes = changes.iter().map(|change| change.node);
         nodes.filter(|node| node.node_count() <= PREFETCH_NODES).for_each(|node| node.prefetch());
@@ -133,6 +135,7 @@ impl<'d, 'p> Patch<'d, 'p> {
                     let link = self.draft.put_bucket(&change.id(), |out| splicer.encode_into(out));
                     return Ok(Step::Written(link));
                 }
+                // It has outgrown a bucket, or is not what it should be, so it must be decoded.
                 pages.verify(&key, &bytes).map(Into::into)
             }
             Some((Held::Page(page), _)) => Some(page),

@@ -10,7 +10,7 @@ use super::{
 
 /// Among billions of random keys no path is 64 levels long, so 8 bytes of a key find its leaf.
 const SHORT_PREFIX: usize = 8;
-/// A hole this deep means that someone ground keys, and whole keys are sent.
+/// A hole this deep means that someone searched for keys that are alike, and whole keys are sent.
 const SUSPECT_DEPTH: usize = 48;
 
 /// Of a usual block.
