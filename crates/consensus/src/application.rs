@@ -5,7 +5,7 @@ use std::{future::Future, sync::Arc, time::Instant};
 use kestrel_ledger::{Block, Certificate, Digest, ValidatorSet, engine::Context};
 use kestrel_trie::Hash;
 
-use crate::Ancestors;
+use crate::{Ancestors, Room};
 
 /// The node, as consensus sees it.
 ///
@@ -65,11 +65,8 @@ pub struct Slot {
     pub set: ValidatorSet,
     /// When the block is to be sent, in milliseconds since 1970.
     pub timestamp: u64,
-    /// The most transfers to put in it. Below the ledger's limit only while the chain struggles.
-    pub room: usize,
-    /// About the most that other validators have lately voted on with time to spare. Only a load
-    /// that lasts is worth going above it.
-    pub prompt_room: usize,
+    /// How large the block may be.
+    pub room: Room,
     /// After this the others may give up on the turn. A smaller block is better than a late one.
     pub deadline: Instant,
 }

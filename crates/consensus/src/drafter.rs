@@ -95,20 +95,18 @@ impl Drafter {
     }
 
     async fn build(self, context: Context, parent: Coded) -> Option<Draft> {
-        let Reviews { host, blocks, pace, timing, .. } = &*self.reviews;
+        let Reviews { host, blocks, pace, gauge, timing, .. } = &*self.reviews;
         let (asked, parent) = (Instant::now(), parent.inner_shared());
         let due = pace.lock().due(parent.height(), asked);
         let head_start = pace.lock().build_time();
         sleep_until(due.checked_sub(head_start).unwrap_or(asked).into()).await;
 
         let began = Instant::now();
-        let prompt_room = pace.lock().prompt_room();
         let slot = Slot {
             context,
             set: self.roster.set.clone(),
             timestamp: (SystemTime::now() + due.saturating_duration_since(began)).epoch_millis(),
-            room: pace.lock().room(due),
-            prompt_room,
+            room: gauge.lock().room(due),
             deadline: due.max(asked + timing.build()),
         };
         let block = host.propose(parent.clone(), blocks.ancestors_of(parent), slot).await?;

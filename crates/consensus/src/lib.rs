@@ -27,7 +27,7 @@
 //! | `blocks` | spreads, stores and fetches blocks, and hands over the final ones |
 //! | `mesh`, `outbox` | connections between validators, and what goes out on them |
 //! | `routes`, `newcomers`, `presence` | in a large set: who works for all, who is spared, who is alive though unheard |
-//! | `pace`, `clock` | the block schedule; noticing that the wall clock was set back |
+//! | `pace`, `room`, `clock` | when a block is due; how large it may be; noticing that the wall clock was set back |
 //! | `damage` | starting afresh when files are corrupt |
 
 mod application;
@@ -54,6 +54,7 @@ mod prober;
 mod progress;
 mod proposer;
 mod review;
+mod room;
 mod roster;
 mod routes;
 mod status;
@@ -65,3 +66,4 @@ pub use config::Config;
 pub use damage::{is_damage, report_damage};
 pub use error::Error;
 pub use handle::{Handle, spawn};
+pub use room::Room;

@@ -37,6 +37,7 @@ use crate::{
     outbox::Outbox,
     pace::Pace,
     progress::Progress,
+    room::Gauge,
     roster::Roster,
 };
 
@@ -56,6 +57,7 @@ pub(crate) struct Reviews {
     pub outbox: Arc<Outbox>,
     pub progress: Arc<Progress>,
     pub pace: Mutex<Pace>,
+    pub gauge: Mutex<Gauge>,
     pub epochs: Epochs,
     pub timing: Timing,
     pub open: Mutex<BTreeMap<(Round, Commitment), Arc<Review>>>,
@@ -163,7 +165,7 @@ impl Reviews {
         if let Some(review) = self.of(roster, proposal.round, proposal.payload) {
             let is_news = review.notarized.send_replace(Some(proposal.clone())).is_none();
             if let Some(block) = review.block.get().filter(|_| is_news) {
-                self.pace.lock().notarized(block.inner().transfers().len(), review.seen.elapsed());
+                self.gauge.lock().notarized(block.inner().transfers().len(), review.seen.elapsed());
             }
         }
     }
@@ -171,7 +173,7 @@ impl Reviews {
     /// Records this node's own proposal as it is sent.
     pub fn proposed(&self, round: Round, commitment: Commitment, height: u64) {
         let review = Review::new(round, commitment, Stage::Valid);
-        self.pace.lock().saw(height, review.seen);
+        self.saw(height, review.seen);
         self.open.lock().insert((round, commitment), review);
         self.announce(round, commitment, Some(height));
     }
@@ -190,6 +192,11 @@ impl Reviews {
             _ = review.verdict() => {}
             () = sleep_until((review.seen + self.timing.block).into()) => {}
         }
+    }
+
+    fn saw(&self, height: u64, at: Instant) {
+        self.pace.lock().saw(height, at);
+        self.gauge.lock().saw(height, at);
     }
 
     fn announce(&self, round: Round, commitment: Commitment, height: Option<u64>) {
@@ -288,7 +295,7 @@ impl Reviews {
             let parent = parent.ok_or(Refusal::Unknown("its parent is not a block"))?;
             check_parent(&block, &parent)?;
             if block.header().context.round == round {
-                self.pace.lock().saw(block.height(), review.seen);
+                self.saw(block.height(), review.seen);
             }
             review.waits_for("executing it took too long");
             loop {

@@ -81,9 +81,7 @@ impl Validator {
         let state = self.state.after(parent.clone(), ancestors.clone()).await?;
         let pending = self.not_yet_final(parent.clone(), ancestors).await;
         let (mempool, room) = (self.mempool.clone(), slot.room);
-        let affordable = self.state.block_size.lock().affordable(slot.prompt_room);
-        // Twice the room, since some will turn out not to apply.
-        let (most, began) = (affordable.min(2 * room), Instant::now());
+        let (most, began) = (self.state.block_size.lock().candidates(room), Instant::now());
         let (candidates, keys) = blocking(move || {
             let candidates = mempool.candidates_after(&pending, most);
             let keys = kestrel_ledger::keys(&candidates);
@@ -101,7 +99,7 @@ impl Validator {
         let before = state.clone();
         let (transfers, after) = blocking(move || {
             let mut transfers = kestrel_mempool::select(&candidates, &accounts);
-            transfers.truncate(room);
+            transfers.truncate(room.most);
             let before = least_proof(accounts, &transfers, tried);
             let update = kestrel_ledger::execute(before, &transfers).map_err(Failure::missing)?;
             Ok((transfers, store.stage(&state, update).map_err(Failure::missing)?))

@@ -90,7 +90,7 @@ impl Application for TestNode {
         }
         let lies = self.behaviour.proposes_wrong_root.load(SeqCst);
         let count = match self.behaviour.is_swamped.load(SeqCst) {
-            true => slot.room,
+            true => slot.room.most,
             false => self.behaviour.transfers.load(SeqCst),
         };
         let transfer = account_key(0).transfer(self.genesis.chain_id(), Address([0; 32]), 1, 0);

@@ -7,10 +7,8 @@
 
 use std::time::{Duration, Instant};
 
-use kestrel_ledger::MAX_TRANSFERS;
+use kestrel_consensus::Room;
 
-/// Twice a block, since some will turn out not to apply.
-const MOST: usize = 2 * MAX_TRANSFERS;
 /// Before anything is measured, since after a start the disk is cold. It is also the least to which
 /// slow voters can hold a burst: below this, their delay is mostly the network's.
 const FIRST: usize = 4000;
@@ -54,20 +52,29 @@ impl BlockSize {
         }
     }
 
+    /// How many transfers to try. Up to twice the room, since some will turn out not to apply.
+    pub fn candidates(&self, room: Room) -> usize {
+        self.affordable(room.prompt).min(2 * room.most)
+    }
+
     /// `prompt` is what the other validators can take in a burst.
-    pub fn affordable(&self, prompt: usize) -> usize {
+    fn affordable(&self, prompt: usize) -> usize {
         let (Some(cost), Some(mean)) = (self.per_transfer, self.mean) else { return FIRST };
         // Once blocks come further apart, larger ones carry no more a second, and cost votes.
         let headroom = HEADROOM / (1.0 + self.overrun.max(0.0)).powi(3);
         let lasting = LASTING_BUDGET.div_duration_f64(cost).min(headroom * mean);
         let burst = prompt.max(FIRST).min(BURST_BUDGET.div_duration_f64(cost) as usize);
-        burst.max(lasting as usize).clamp(LEAST, MOST)
+        burst.max(lasting as usize).max(LEAST)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use kestrel_ledger::MAX_TRANSFERS;
+
     use super::*;
+
+    const ANY: usize = usize::MAX;
 
     fn after(transfers: usize, millis: u64) -> BlockSize {
         let mut size = BlockSize::default();
@@ -77,9 +84,9 @@ mod tests {
 
     #[test]
     fn a_fast_machine_takes_a_burst_whole_and_a_slow_one_spreads_it() {
-        assert!(after(3000, 30).affordable(MOST) >= MAX_TRANSFERS);
-        assert_eq!(after(4000, 250).affordable(MOST), 5200);
-        assert_eq!(after(3000, 3000).affordable(MOST), LEAST);
+        assert!(after(3000, 30).affordable(ANY) >= MAX_TRANSFERS);
+        assert_eq!(after(4000, 250).affordable(ANY), 5200);
+        assert_eq!(after(3000, 3000).affordable(ANY), LEAST);
     }
 
     #[test]
@@ -112,7 +119,12 @@ mod tests {
     }
 
     #[test]
+    fn a_struggling_chain_overrules_a_fast_machine() {
+        assert_eq!(after(3000, 30).candidates(Room { most: 250, prompt: ANY }), 500);
+    }
+
+    #[test]
     fn small_blocks_say_nothing_of_the_cost() {
-        assert_eq!(after(3, 500).affordable(MOST), FIRST);
+        assert_eq!(after(3, 500).affordable(ANY), FIRST);
     }
 }
