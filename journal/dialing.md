@@ -30,6 +30,28 @@ trip, a busy shared machine, 20 joins each. Time from start to first vote:
 Letting only the lower key dial, ever, also avoids collisions (reasoned). But then a joiner waits for
 half of its peers to try again, and making that quick means hammering every absent validator.
 
+## When both sides start together
+
+**How we knew.** A fault run found a newcomer that led at 4.2 s of age. Its record showed why: it and one older validator each saw
+the other's proposal only with the certificate, so four seconds after a restart they still had no connection. We had measured
+only the first vote, which needs two thirds of the links, and never the last link. So we did.
+
+**The cause** was in the transport's debug log. A dials B, which admits it, and within that round trip dials A. A finishes the handshake, and
+B cannot take the connection. To A that was a peer just lost, to be dialed at once, which spoiled B's call in the same way. Pairs did
+this to each other for up to 22 s. And within one turn the transport dialed again after each refusal, so collisions repeated.
+
+`time_to_a_full_mesh` in `tests/cluster/figures.rs`: 14 of 22 validators restarted together, on a busy shared machine. Median and most, until the last link:
+
+| | 100 ms round trip | 150 ms |
+|---|---|---|
+| Before, 6 restarts each | 9.1, 19.1 s | 4.9, 5.8 s |
+| A turn ends with its handshake, and attempts are forgotten only after 5 s of connection. 12 restarts | 3.6, 3.9 s | 4.3, 4.3 s |
+| **And in a collision the higher key holds the incoming call until its own is refused** | **0.70, 1.56 s** | **1.12, 1.31 s** |
+
+With 40 validators at 100 ms it went from 6.1 to 1.25 s (4 restarts). A lone joiner's first vote did not suffer (median 1.56 s before, 1.45 s after),
+nor did one after a short halt (2.95, 2.94 s). To cancel our own call when the other's arrives would save half a round trip. But that call is not yet
+authenticated, so a stranger could then cancel any call. Holding it costs only a place in the lobby.
+
 ## Noticing a dead connection
 
 A peer cannot reconnect until its dead connection is noticed, by default after 60 s. We first had the transport ping

@@ -95,6 +95,11 @@ impl Handle {
         self.status.settling.load(Relaxed)
     }
 
+    /// How many other validators, present or about to join, this node has a connection to.
+    pub fn connected(&self) -> usize {
+        self.status.connected.load(Relaxed)
+    }
+
     /// The view that this node is in, or `None` while it is not a validator.
     pub fn turn(&self) -> watch::Receiver<Option<Turn>> {
         self.status.turn.subscribe()

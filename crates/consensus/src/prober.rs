@@ -124,11 +124,13 @@ impl Prober {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
+            let connected = self.connected.borrow().clone();
+            self.status.connected.store(connected.len(), Relaxed);
             let Some((roster, round)) = self.progress.current() else {
                 self.status.voting.store(false, Relaxed);
                 continue;
             };
-            let (now, connected) = (Instant::now(), self.connected.borrow().clone());
+            let now = Instant::now();
             let allowance = self.guard.allowance(round, roster.voters());
             self.publish_status(&roster, allowance, connected.len());
 

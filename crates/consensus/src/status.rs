@@ -1,6 +1,6 @@
 //! What the parts of consensus write, and its [`Handle`](crate::Handle) reads.
 
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use tokio::sync::watch;
 
@@ -11,6 +11,7 @@ use crate::Turn;
 pub(crate) struct Status {
     pub voting: AtomicBool,
     pub settling: AtomicBool,
+    pub connected: AtomicUsize,
     pub turn: watch::Sender<Option<Turn>>,
     pub bytes_sent: AtomicU64,
     pub bytes_received: AtomicU64,

@@ -4,9 +4,12 @@
 //! kept dialing, they would keep refusing each other, for longer the longer the round trip. So
 //! each side makes a few quick attempts at a peer that is new or was just lost, and after those
 //! only the side with the lower key goes on, slowly. A starting validator thus finds its peers idle.
+//!
+//! A collision can also leave one side with a connection that lasts a round trip. To take that for a
+//! lost peer, and dial at once, would spoil the other side's attempt in the same way, and so on.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
@@ -25,11 +28,13 @@ const TURN: Duration = Duration::from_millis(70);
 const TURN_PER_PEER: Duration = Duration::from_millis(2);
 /// A node that has just started is busy, and all of its dials lead to a handshake.
 const FIRST_TURN_PER_PEER: Duration = Duration::from_millis(5);
+/// A peer's attempts are forgotten once it has been there for this long.
+const STEADY: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct Dialing<P> {
     me: P,
-    absent: BTreeMap<P, Attempts>,
+    attempts: BTreeMap<P, Attempts>,
     has_dialed: bool,
 }
 
@@ -38,44 +43,48 @@ struct Attempts {
     made: u32,
     turn_ends: Instant,
     next_turn: Instant,
+    last_absent: Instant,
 }
 
 impl<P: Ord + Clone> Dialing<P> {
     pub fn new(me: P) -> Self {
-        Self { me, absent: BTreeMap::new(), has_dialed: false }
+        Self { me, attempts: BTreeMap::new(), has_dialed: false }
     }
 
-    /// Of the peers that are not connected, those to be dialed now, in order.
-    pub fn poll(
-        &mut self,
-        absent: impl IntoIterator<Item = P>,
-        now: Instant,
-        rng: &mut impl Rng,
-    ) -> Vec<P> {
-        let fresh = Attempts { made: 0, turn_ends: now, next_turn: now };
-        let carry_over = |peer| {
-            let attempts = self.absent.get(&peer).copied().unwrap_or(fresh);
-            (peer, attempts)
-        };
-        self.absent = absent.into_iter().map(carry_over).collect();
+    /// Of the peers that are neither connected nor connecting, those to be dialed now, in order.
+    pub fn poll(&mut self, absent: &BTreeSet<P>, now: Instant, rng: &mut impl Rng) -> Vec<P> {
+        self.attempts.retain(|peer, it| absent.contains(peer) || now - it.last_absent < STEADY);
+        let fresh = Attempts { made: 0, turn_ends: now, next_turn: now, last_absent: now };
+        for peer in absent {
+            self.attempts.entry(peer.clone()).or_insert(fresh).last_absent = now;
+        }
 
         let patient_pause =
-            (PATIENT_PAUSE_PER_PEER * self.absent.len() as u32).clamp(PATIENT_PAUSE, LONGEST_PAUSE);
-        let due: Vec<_> = (self.absent.iter_mut())
-            .filter(|(peer, attempts)| attempts.made < EAGER_ATTEMPTS || self.me < **peer)
-            .filter_map(|(_, attempts)| (attempts.next_turn <= now).then_some(attempts))
-            .collect();
+            (PATIENT_PAUSE_PER_PEER * absent.len() as u32).clamp(PATIENT_PAUSE, LONGEST_PAUSE);
+        let mut end_turn = |attempts: &mut Attempts, at: Instant| {
+            let pause = if attempts.made < EAGER_ATTEMPTS { EAGER_PAUSE } else { patient_pause };
+            attempts.turn_ends = at;
+            attempts.next_turn = at + pause.mul_f64(rng.random_range(0.5..1.5));
+        };
+        let mut due = Vec::new();
+        for (peer, attempts) in &mut self.attempts {
+            if !absent.contains(peer) {
+                end_turn(attempts, now);
+            } else if attempts.next_turn <= now
+                && (attempts.made < EAGER_ATTEMPTS || self.me < *peer)
+            {
+                due.push(attempts);
+            }
+        }
         let per_peer = if self.has_dialed { TURN_PER_PEER } else { FIRST_TURN_PER_PEER };
         self.has_dialed |= !due.is_empty();
         let turn_ends = now + TURN + per_peer * due.len() as u32;
         for attempts in due {
-            let made = attempts.made.saturating_add(1);
-            let pause = if made < EAGER_ATTEMPTS { EAGER_PAUSE } else { patient_pause };
-            let next_turn = turn_ends + pause.mul_f64(rng.random_range(0.5..1.5));
-            *attempts = Attempts { made, turn_ends, next_turn };
+            attempts.made = attempts.made.saturating_add(1);
+            end_turn(attempts, turn_ends);
         }
 
-        let in_turn = self.absent.iter().filter(|(_, attempts)| now < attempts.turn_ends);
+        let in_turn = self.attempts.iter().filter(|(_, attempts)| now < attempts.turn_ends);
         in_turn.map(|(peer, _)| peer.clone()).collect()
     }
 }
@@ -84,12 +93,18 @@ impl<P: Ord + Clone> Dialing<P> {
 mod tests {
     use super::*;
 
+    /// Polls as the peer with key 2, so many milliseconds after its start.
+    fn poller() -> impl FnMut(&[u8], u64) -> Vec<u8> {
+        let (start, mut dialing) = (Instant::now(), Dialing::new(2));
+        move |absent, ms| {
+            let absent = absent.iter().copied().collect();
+            dialing.poll(&absent, start + Duration::from_millis(ms), &mut rand::rng())
+        }
+    }
+
     #[test]
     fn everyone_is_dialed_at_first_and_only_higher_keys_in_the_end() {
-        let (start, mut dialing, mut rng) = (Instant::now(), Dialing::new(2), rand::rng());
-        let mut poll = |absent: &[u8], ms| {
-            dialing.poll(absent.iter().copied(), start + Duration::from_millis(ms), &mut rng)
-        };
+        let mut poll = poller();
         assert_eq!(poll(&[1, 3], 0), [1, 3]);
 
         let polls: Vec<_> = (1..400).map(|tick| poll(&[1, 3], tick * 50)).collect();
@@ -97,7 +112,19 @@ mod tests {
         assert!(late.contains(&3) && !late.contains(&1));
         assert!(late.len() < 50, "mostly idle, so that the peer's own attempt is accepted");
 
-        assert_eq!(poll(&[], 20_000), [0u8; 0]);
-        assert_eq!(poll(&[1], 20_050), [1], "a peer that was just lost is dialed at once");
+        assert_eq!(poll(&[], 30_000), [0u8; 0]);
+        assert_eq!(poll(&[1], 30_050), [1], "a peer that was just lost is dialed at once");
+    }
+
+    #[test]
+    fn a_connection_that_does_not_last_ends_the_turn_and_earns_no_more_attempts() {
+        let mut poll = poller();
+        let dials_of_round = |round: u64| {
+            let dials = poll(&[1], round * 1000).len();
+            poll(&[], round * 1000 + 20);
+            assert_eq!(poll(&[1], round * 1000 + 40), [0u8; 0]);
+            dials
+        };
+        assert_eq!((0..20).map(dials_of_round).sum::<usize>(), EAGER_ATTEMPTS as usize);
     }
 }

@@ -4,7 +4,7 @@
 //! busy or not. So [`Linked`] wraps its handshake, to see each connection open, speak and close.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     convert::Infallible,
     sync::Arc,
     time::{Duration, Instant},
@@ -28,7 +28,7 @@ use super::{
 use crate::Error;
 
 const TICK: Duration = Duration::from_millis(250);
-/// How long a handshake waits for the same peer's old connection to turn out dead.
+/// How long a handshake waits for the same peer's old connection, or our call to it, to end.
 const MAKE_WAY: Duration = Duration::from_secs(1);
 /// For the transport to let go of a connection that has closed.
 const RELEASE: Duration = Duration::from_millis(20);
@@ -41,6 +41,8 @@ pub(super) struct Links {
     doubts: Notify,
     /// When each peer last began a handshake while it seemed connected.
     returned: Mutex<HashMap<PublicKey, Instant>>,
+    /// The peers with which this node has begun a handshake.
+    calling: watch::Sender<HashSet<PublicKey>>,
 }
 
 pub(super) struct Link {
@@ -50,21 +52,22 @@ pub(super) struct Link {
 
 impl Links {
     pub fn new(me: PublicKey) -> Arc<Self> {
-        let (open, doubts, returned) = Default::default();
-        Arc::new(Self { me, open, doubts, returned })
+        let (open, doubts, returned, calling) = Default::default();
+        Arc::new(Self { me, open, doubts, returned, calling })
     }
 
     pub fn watch(&self) -> watch::Receiver<BTreeMap<PublicKey, Arc<Link>>> {
         self.open.subscribe()
     }
 
-    /// Whether `peer` is about to replace its old connection. Dialing it would spoil that.
-    pub fn is_returning(&self, peer: &PublicKey) -> bool {
+    /// Whether our handshake with `peer` is under way, or it is about to replace its old connection.
+    /// Dialing it would spoil that.
+    pub fn is_connecting(&self, peer: &PublicKey) -> bool {
         let mut returned = self.returned.lock();
         if returned.get(peer).is_some_and(|at| at.elapsed() > MAKE_WAY) {
             returned.remove(peer);
         }
-        returned.contains_key(peer)
+        returned.contains_key(peer) || self.calling.borrow().contains(peer)
     }
 
     /// Asks after quiet peers, answers theirs, and hangs up on the silent.
@@ -92,6 +95,16 @@ impl Links {
         }
     }
 
+    /// When two call each other, each transport would refuse the other. So the higher key holds the
+    /// incoming call until its own has been refused.
+    async fn give_way(&self, peer: &PublicKey) {
+        let mut calling = self.calling.subscribe();
+        if self.me > *peer && calling.borrow().contains(peer) {
+            let _ = timeout(MAKE_WAY, calling.wait_for(|calling| !calling.contains(peer))).await;
+            sleep(RELEASE).await;
+        }
+    }
+
     /// The transport refuses a peer that it takes to be connected. If that peer has restarted, a
     /// question on the old connection has its machine reset it.
     async fn make_way(&self, peer: &PublicKey) {
@@ -111,6 +124,22 @@ async fn answer(mut outlet: Outlet, mut inlet: Inlet) -> Result<Infallible, Erro
         }
     }
     Err(Error::Stopped("the mesh"))
+}
+
+/// Shows one of our own handshakes in [`Links`] until it ends or is dropped.
+struct Call(Arc<Links>, PublicKey);
+
+impl Call {
+    fn begin(links: Arc<Links>, peer: PublicKey) -> Self {
+        links.calling.send_if_modified(|calling| calling.insert(peer.clone()));
+        Self(links, peer)
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.0.calling.send_if_modified(|calling| calling.remove(&self.1));
+    }
 }
 
 /// A handshake whose connections show in [`Links`].
@@ -189,6 +218,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Linked<U> {
         sink: O,
     ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), U::Error> {
         let Self { inner, links } = self;
+        let _call = Call::begin(links.clone(), peer.clone());
         let (sender, receiver) =
             inner.dial(context, namespace, max_size, peer.clone(), stream, sink).await?;
         Ok((sender, Line { receiver, peer, links, link: None }))
@@ -212,6 +242,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Linked<U> {
     {
         let Self { inner, links } = self;
         let admits = |peer| async {
+            links.give_way(&peer).await;
             links.make_way(&peer).await;
             admits(peer).await
         };

@@ -122,10 +122,10 @@ impl Members {
                 let absent = state
                     .addresses
                     .keys()
-                    .filter(|peer| !state.is_connected(peer) && !links.is_returning(peer));
-                (state.basis, state.addresses.clone(), absent.cloned().collect::<Vec<_>>())
+                    .filter(|peer| !state.is_connected(peer) && !links.is_connecting(peer));
+                (state.basis, state.addresses.clone(), absent.cloned().collect())
             };
-            let dial = dialing.poll(absent, Instant::now(), &mut rand::rng());
+            let dial = dialing.poll(&absent, Instant::now(), &mut rand::rng());
             let is_dialing = !dial.is_empty();
             let wanted = Some((basis, dial));
             if wanted != tracked {

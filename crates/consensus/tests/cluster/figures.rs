@@ -184,3 +184,22 @@ async fn cost_of_a_block() {
     println!("each, a block: {cpu:.1} ms of CPU, {packets:.0} packets and {kb:.0} kB sent");
     print("proposal to final", network.record.lock().times_to_final.clone());
 }
+
+/// Two thirds are restarted together, while the rest are still dialing them.
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn time_to_a_full_mesh() {
+    let size = setting("VALIDATORS", 22);
+    let (mut network, mut times) = (running(size, size, 1000).await, Vec::new());
+    for _ in 0..setting("RESTARTS", 30) {
+        network.kill(size / 3 + 1..size).await;
+        let started = Instant::now();
+        network.start(size / 3 + 1..size);
+        while (0..size).any(|node| network.handle(node).connected() < size - 1) {
+            sleep(Duration::from_millis(10)).await;
+        }
+        times.push(started.elapsed());
+        network.blocks(1).await;
+    }
+    print("the last connection", times);
+}
