@@ -66,8 +66,14 @@ With it, `herd` (31 validators on six shared cores, 50,000 accounts, 500 transfe
 **Eight seconds were too few.** Among 300 on separate machines, two runs of three had a joiner or two with one vote 1.01 to 1.14 s late,
 which began its count of 30 again: duty after 17 and 28 s, where the other 97 took under 5. In one trace, four of the five blocks with a late vote
 had a joiner for their leader, and joiners led 42 of 118. Their blocks came 100 ms later, and their slowest voter was 70 ms slower. An absent leader costs almost nothing,
-so a newcomer now rests for a minute (and is no collector for 64.5 s). The one run since had its slowest on duty in 4.5 s. A better cure may be to open a review from
-relayed pieces, for the late voters first saw the proposal with its certificate. That is not built.
+so a newcomer now rests for a minute (and is no collector for 64.5 s). The one run since had its slowest on duty in 4.5 s.
+
+**A wrong guess.** The late voters had first seen the proposal with its certificate, so we meant to open a review from relayed pieces too. That
+would have needed the leader's signature on each piece, or twenty liars could have everyone execute a block of theirs. But with older leaders, only 1 of the
+15 slowest votes had seen the proposal late. The fault was in the joiners' [connections](dialing.md#when-both-sides-start-together), and we mended it there.
+
+With just f + 1 older validators, one missing connection also made a newcomer think that it was needed, and lead. Now a validator that signs
+certificates counts whether or not it is connected, and a notice given by mistake does not end the rest (`scenarios/faults/elders.toml`).
 
 ## Measured
 

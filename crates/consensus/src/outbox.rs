@@ -153,10 +153,12 @@ impl Outbox {
         presence::certified(roster, round.view(), &signers, &newcomers)
     }
 
-    /// Whether this node is a newcomer that has not said that it will lead, and so is being skipped.
+    /// Whether this node is a newcomer that rests, or has not said that it will lead. A notice from
+    /// its first moments, before it had met enough older validators, does not end the rest.
     pub fn is_skipped(&self, roster: &Roster) -> bool {
         let has_given_notice = self.sent.lock().last_notice.is_some();
-        !has_given_notice && self.is_younger(roster, self.timing.probation())
+        let until = if has_given_notice { self.timing.settling() } else { self.timing.probation() };
+        self.is_younger(roster, until)
     }
 
     /// Whether this node is too new to say so.

@@ -61,9 +61,10 @@ impl Routes {
             return Vec::new();
         }
         let (voters, me) = (roster.voters().iter().enumerate(), roster.me());
-        let live = voters.filter(|&(index, voter)| Some(index) == me || self.is_connected(voter));
-        let faulty = roster.set.len() - roster.set.quorum();
-        self.newcomers.lock().among(live, age, faulty, Instant::now())
+        // A newcomer's last connections take seconds, so signatures count as well.
+        let is_live = |voter| self.is_connected(voter) || self.is_prompt(voter);
+        let live = voters.filter(|&(index, voter)| Some(index) == me || is_live(voter));
+        self.newcomers.lock().among(live, age, roster.set.faults(), Instant::now())
     }
 
     /// Whether everyone sends to everyone in this epoch.
@@ -109,5 +110,37 @@ impl Routes {
             (newcomers.binary_search(index).is_ok(), !self.is_prompt(&voters[*index]))
         });
         drawn
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use commonware_consensus::types::Epoch;
+    use commonware_cryptography::Signer;
+    use kestrel_ledger::testing::{Committee, node_key};
+    use kestrel_trie::Hash;
+    use tokio::sync::watch;
+
+    use super::*;
+    use crate::guard::{Guard, Guarded};
+
+    #[test]
+    fn an_older_validator_counts_from_its_signature_though_it_is_not_yet_connected() {
+        let (committee, key) = (Committee::new(7, 100, Hash([0; 32])), node_key(0));
+        let guard = Arc::new(Guard::new(key.mesh().public_key(), Round::zero()));
+        let scheme = Guarded::new(committee.genesis(), committee.set(), &key, guard);
+        let roster = Roster::new(Epoch::zero(), committee.set().clone(), scheme);
+        let [young @ .., _, _, unmet] =
+            [0, 1, 2, 3, 4, 5, 6].map(|n| node_key(n).mesh().public_key());
+        let connected = roster.voters().iter().filter(|&voter| *voter != unmet).cloned().collect();
+        let timing = Timing { block: Duration::from_secs(1) };
+        let routes = Routes::new(watch::channel(connected).1, 0, timing);
+        young.into_iter().for_each(|validator| routes.started(validator, Instant::now()));
+
+        assert_eq!(routes.newcomers(&roster, timing.settling()).len(), 0);
+        routes.record([&unmet].into_iter());
+        assert_eq!(routes.newcomers(&roster, timing.settling()).len(), 4);
     }
 }
