@@ -20,6 +20,8 @@ use crate::{Step, config::Timing, mesh::Connected, newcomers::Newcomers, roster:
 const CERTIFICATES_REMEMBERED: u64 = 8;
 /// Places between the starts of two jobs. A prime, so that small sets take turns too.
 const STRIDE: u64 = 37;
+/// For a set whose size is a multiple of that, where the same few would get every job.
+const OTHER_STRIDE: u64 = 41;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Job {
@@ -97,7 +99,8 @@ impl Routes {
         let mut newcomers = self.newcomers(roster, spared_until);
         let (voters, me) = (roster.voters(), roster.me());
         let size = voters.len() as u64;
-        let start = (round.view().get() % size * 4 + place) * STRIDE;
+        let stride = if size.is_multiple_of(STRIDE) { OTHER_STRIDE } else { STRIDE };
+        let start = (round.view().get() % size * 4 + place) * stride;
         let mut drawn: Vec<_> = (start..start + size)
             .map(|place| roster.turn(place).leader)
             .filter(|&index| Some(index) == me || self.is_connected(&voters[index]))
