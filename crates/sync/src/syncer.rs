@@ -9,10 +9,10 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 
 use crate::driver::{self, Command, Delivery};
-use crate::lookup::Load;
+use crate::lookup::{Load, Need};
 use crate::proof::{self, Part};
 use crate::shared::Shared;
-use crate::wire::{Purpose, Target};
+use crate::wire::Target;
 use crate::{Config, Stats, Transport};
 
 /// Putting together the proof of so few keys takes less than handing it to a thread.
@@ -24,15 +24,16 @@ pub enum Priority {
     /// A block. The caller will stage the result, so it is not stored here unless it comes too
     /// late.
     Witness,
-    /// A proposal that is soon to be built. As urgent as a witness, and stored.
-    Prefetch,
     /// A client. Refused in a flood, and otherwise stored.
     Query,
 }
 
 impl Priority {
-    pub(crate) fn purpose(self) -> Purpose {
-        if self == Self::Query { Purpose::Query } else { Purpose::Witness }
+    fn need(self) -> Need {
+        match self {
+            Self::Witness => Need::Witness,
+            Self::Query => Need::Query,
+        }
     }
 }
 
@@ -91,7 +92,8 @@ impl Syncer {
         priority: Priority,
         deadline: impl Into<Instant>,
     ) -> Result<Fragment, Unavailable> {
-        let (started, deadline, purpose) = (Instant::now(), deadline.into(), priority.purpose());
+        let (started, deadline, purpose) =
+            (Instant::now(), deadline.into(), priority.need().purpose());
         let (workers, target) = (&self.shared.workers, Target::of(version));
         let ask = |holes| self.ask(target, priority, holes, deadline);
         if priority == Priority::Query
@@ -184,7 +186,8 @@ impl Syncer {
         deadline: Instant,
     ) -> oneshot::Receiver<Delivery> {
         let (waiter, delivery) = oneshot::channel();
-        let load = Load { waiter, target, priority, holes, deadline: deadline.into_std() };
+        let load =
+            Load { waiter, target, need: priority.need(), holes, deadline: deadline.into_std() };
         let _ = self.commands.send(Command::Load(load));
         delivery
     }

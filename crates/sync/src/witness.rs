@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use crate::driver::{self, Command, Delivery};
-use crate::lookup::Load;
+use crate::lookup::{Load, Need};
 use crate::wire::{Purpose, Range, Tag, Target};
 use crate::{Priority, Syncer, Unavailable};
 
@@ -58,15 +58,15 @@ impl Syncer {
         let holes = ranges.iter().map(|range| Hole { id, keys: range.select(keys).to_vec() });
         let holes = holes.filter(|hole| !hole.keys.is_empty()).collect();
         let (waiter, delivery) = oneshot::channel();
-        let (target, priority) = (Target::of(version), Priority::Witness);
-        let load = Load { waiter, target, priority, holes, deadline: deadline.into_std() };
+        let (target, need) = (Target::of(version), Need::Witness);
+        let load = Load { waiter, target, need, holes, deadline: deadline.into_std() };
         let _ = self.commands.send(Command::Claim(tag, load));
 
         let mut rest = keys.to_vec();
         rest.retain(|key| !ranges.contains(&Range::of(key)));
         let held = match rest.is_empty() {
             true => Fragment::stub(id),
-            false => self.load(version, &rest, priority, deadline).await.ok()?,
+            false => self.load(version, &rest, Priority::Witness, deadline).await.ok()?,
         };
         let read = started.elapsed();
         let delivery = timeout_at(deadline + driver::LAST_CALL, delivery).await;

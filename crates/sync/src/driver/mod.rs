@@ -18,11 +18,11 @@ use self::imports::Imports;
 use self::tasks::Line;
 use crate::check::{Failure, Found};
 use crate::fill::{self, Arrival, Fill, Stored, Survey};
-use crate::lookup::{self, CallId, Expected, Load, Lookups};
+use crate::lookup::{self, CallId, Expected, Load, Lookups, Need};
 use crate::peers::{PeerId, Peers, Probe};
 use crate::shared::Shared;
 use crate::wire::{Purpose, Tag, Target};
-use crate::{Config, Contact, Priority, Transport};
+use crate::{Config, Contact, Transport};
 
 /// The longest sleeps. Whatever must happen sooner has a time of its own, or follows an event.
 const INCOMPLETE_TICK: Duration = Duration::from_millis(50);
@@ -274,23 +274,22 @@ impl<T: Transport> Driver<T> {
                 self.unclaimed.insert(id, claim);
             }
             lookup::Action::Claim(id, holes) => {
-                self.unclaimed
-                    .remove(&id)
-                    .into_iter()
-                    .for_each(|claim| drop(claim.send(holes.clone())));
+                if let Some(claim) = self.unclaimed.remove(&id) {
+                    let _ = claim.send(holes);
+                }
             }
             lookup::Action::Cancel(id) => {
                 self.unclaimed.remove(&id);
                 self.calls.remove(&id).iter().for_each(AbortHandle::abort)
             }
-            lookup::Action::Deliver { waiters, priority, pieces, whole } => {
-                let (pieces, mut taken) = (Arc::new(pieces), false);
-                for waiter in waiters {
-                    taken |= waiter.send(Delivery { pieces: pieces.clone(), whole }).is_ok();
-                }
-                if priority == Priority::Query {
+            lookup::Action::Deliver { waiter, need, pieces, whole } => {
+                let pieces = Arc::new(pieces);
+                let delivery = Delivery { pieces: pieces.clone(), whole };
+                let taken = waiter.is_some_and(|waiter| waiter.send(delivery).is_ok());
+                // A whole witness that reached its caller is stored with its block.
+                if need == Need::Query {
                     self.imports.offer(now, pieces);
-                } else if !(priority == Priority::Witness && whole && taken) {
+                } else if !(need == Need::Witness && whole && taken) {
                     self.imports.push(pieces);
                 }
             }
@@ -328,7 +327,7 @@ impl<T: Transport> Driver<T> {
         if let (Some(head), Some(root)) = (head, &root) {
             let target = Target::of(&head);
             let (holes, deadline): (Vec<Hole>, _) = (root.holes(&keys), now + SIZE_DEADLINE);
-            let load = Load { waiter, target, priority: Priority::Prefetch, holes, deadline };
+            let load = Load { waiter, target, need: Need::Size, holes, deadline };
             self.lookups.on_load(now, load, &mut self.peers);
         }
         self.spawn(async move {

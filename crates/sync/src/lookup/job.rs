@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 use kestrel_trie::{Fragment, Hole};
 
 use super::ahead::Ahead;
-use super::{Action, Call, CallId, Load, stripe};
-use crate::Priority;
+use super::{Action, Call, CallId, Load, Need, stripe};
 use crate::check::{Failure, Found};
 use crate::peers::{Choice, Fault, PeerId, Peers};
 use crate::wire::{MAX_KEYS, Range, Refusal, Target};
@@ -27,12 +26,13 @@ const RETRY_SAME_PEER: Duration = Duration::from_millis(50);
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
 pub(super) struct Job<W> {
-    pub priority: Priority,
+    pub need: Need,
     pub started: Instant,
     pub keys: usize,
     id: u64,
     target: Target,
-    waiters: Vec<W>,
+    /// `None` for a trial, and once it has been told.
+    waiter: Option<W>,
     /// No call is made after this. Those in flight may still bring something worth keeping.
     deadline: Instant,
     by_hash: bool,
@@ -73,7 +73,7 @@ impl<W> Job<W> {
     pub fn start(
         id: u64,
         now: Instant,
-        mut load: Load<Vec<W>>,
+        mut load: Load<Option<W>>,
         by_hash: bool,
         peers: &mut Peers,
         actions: &mut Vec<Action<W>>,
@@ -81,7 +81,7 @@ impl<W> Job<W> {
         let holes = std::mem::take(&mut load.holes);
         let mut job = Self::new(id, now, load, &holes);
         job.by_hash = by_hash;
-        let is_witness = job.priority == Priority::Witness;
+        let is_witness = job.need == Need::Witness;
         let choices = if is_witness { peers.for_witness(now) } else { peers.for_lookup(now) };
         let chosen = stripe::choose(choices, job.keys);
         job.stripes = stripe::cut(holes, chosen.len()).into_iter().map(Stripe::new).collect();
@@ -95,12 +95,13 @@ impl<W> Job<W> {
     /// wait for the block.
     pub fn claim(
         now: Instant,
-        Load { waiter, target, priority, holes, deadline }: Load<W>,
+        Load { waiter, target, need, holes, deadline }: Load<W>,
         mut ahead: Ahead,
         actions: &mut Vec<Action<W>>,
     ) -> Self {
-        let load = Load { waiter: vec![waiter], target, priority, holes: Vec::new(), deadline };
+        let load = Load { waiter: Some(waiter), target, need, holes: Vec::new(), deadline };
         let mut job = Self::new(ahead.job, now, load, &holes);
+        // The calls that went ahead are numbered by their ranges.
         job.next_call = 1 << Range::DEPTH;
         for hole in holes {
             let fits = hole.keys.len() <= MAX_KEYS;
@@ -127,24 +128,23 @@ impl<W> Job<W> {
         suspect: Choice,
         actions: &mut Vec<Action<W>>,
     ) -> Self {
-        let (waiter, holes, priority) = (Vec::new(), Vec::new(), Priority::Query);
-        let mut job =
-            Self::new(id, now, Load { waiter, target, priority, holes, deadline: now }, &[]);
+        let (waiter, holes, need) = (None, Vec::new(), Need::Query);
+        let mut job = Self::new(id, now, Load { waiter, target, need, holes, deadline: now }, &[]);
         (job.is_trial, job.root_served) = (true, true);
         job.stripes.push(Stripe::new(vec![hole]));
         job.call(now, 0, suspect, actions);
         job
     }
 
-    fn new(id: u64, now: Instant, load: Load<Vec<W>>, holes: &[Hole]) -> Self {
+    fn new(id: u64, now: Instant, load: Load<Option<W>>, holes: &[Hole]) -> Self {
         let sample = |hole: &Hole| Hole { id: hole.id, keys: hole.keys[..1].to_vec() };
         Self {
-            priority: load.priority,
+            need: load.need,
             started: now,
             keys: stripe::count_keys(holes),
             id,
             target: load.target,
-            waiters: load.waiter,
+            waiter: load.waiter,
             deadline: load.deadline,
             by_hash: false,
             is_trial: false,
@@ -188,15 +188,15 @@ impl<W> Job<W> {
 
     fn hand_over(&mut self, actions: &mut Vec<Action<W>>) {
         actions.push(Action::Deliver {
-            waiters: std::mem::take(&mut self.waiters),
-            priority: self.priority,
+            waiter: self.waiter.take(),
+            need: self.need,
             pieces: std::mem::take(&mut self.pieces),
             whole: self.stripes.is_empty(),
         });
     }
 
     pub fn poll(&mut self, now: Instant, peers: &mut Peers, actions: &mut Vec<Action<W>>) {
-        if now >= self.deadline && !self.waiters.is_empty() {
+        if now >= self.deadline && self.waiter.is_some() {
             self.hand_over(actions);
         }
         for index in 0..self.stripes.len() {
@@ -318,6 +318,7 @@ impl<W> Job<W> {
         free.min_by_key(|choice| {
             let failures = stripe.failed.get(&choice.peer).map_or(0, |(times, _)| *times);
             let refused = u32::from(self.refusers.contains(&choice.peer));
+            // One that disowns the root can only be asked by hash, which is slow, so it comes last.
             let rank = choice.rank + 4 * failures + 16 * refused;
             (rank, !choice.delivers, choice.round_trip.mul_f64(choice.jitter))
         })
@@ -329,7 +330,7 @@ impl<W> Job<W> {
         let by_hash = self.by_hash || self.refusers.contains(&peer);
         let stripe = &mut self.stripes[index];
         let (holes, hedge) = (stripe.holes.clone(), !stripe.calls.is_empty());
-        let (purpose, target) = (self.priority.purpose(), self.target);
+        let (purpose, target) = (self.need.purpose(), self.target);
         actions.push(Action::Call(Call { id, peer, purpose, target, holes, by_hash, hedge }));
 
         let call = Pending::new(now, id, choice, stripe.holes.clone(), self.keys);

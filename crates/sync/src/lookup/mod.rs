@@ -15,7 +15,6 @@ use kestrel_trie::{Fragment, Hole};
 use self::ahead::Ahead;
 pub(crate) use self::ahead::Expected;
 use self::job::Job;
-use crate::Priority;
 use crate::check::{Failure, Found};
 use crate::peers::{Choice, PeerId, Peers};
 use crate::wire::{Purpose, Range, Tag, Target};
@@ -26,12 +25,28 @@ const KEYS_TO_HOLD_FILL: usize = 128;
 /// Proposals that may wait for their blocks at once.
 const MOST_AHEAD: usize = 4;
 
-/// One caller's wish.
+/// What the paths are needed for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Need {
+    Witness,
+    Query,
+    /// The fill's estimate of the state's size. It is as urgent as a witness, but belongs to no
+    /// block, so any peer will do and what it brings is stored.
+    Size,
+}
+
+impl Need {
+    pub fn purpose(self) -> Purpose {
+        if self == Self::Query { Purpose::Query } else { Purpose::Witness }
+    }
+}
+
+/// The holes that one caller wants filled.
 pub(crate) struct Load<W> {
     /// Comes back in [`Action::Deliver`].
     pub waiter: W,
     pub target: Target,
-    pub priority: Priority,
+    pub need: Need,
     pub holes: Vec<Hole>,
     pub deadline: Instant,
 }
@@ -66,10 +81,10 @@ pub(crate) enum Action<W> {
     Claim(CallId, Arc<[Hole]>),
     Cancel(CallId),
     /// Verified pieces, which fill all of a job's holes if `whole`. A job that misses its deadline
-    /// delivers what it has by then, and what comes later to no waiters.
+    /// delivers what it has by then, and what comes later to no waiter.
     Deliver {
-        waiters: Vec<W>,
-        priority: Priority,
+        waiter: Option<W>,
+        need: Need,
         pieces: Vec<Fragment>,
         whole: bool,
     },
@@ -102,18 +117,17 @@ impl<W> Lookups<W> {
     /// Whether a witness is about to need the link.
     pub fn holds_fill(&self, now: Instant) -> bool {
         let jobs = self.jobs.values();
-        let witnesses =
-            jobs.filter(|job| job.priority != Priority::Query && job.keys >= KEYS_TO_HOLD_FILL);
+        let witnesses = jobs.filter(|job| job.need != Need::Query && job.keys >= KEYS_TO_HOLD_FILL);
         let mut began =
             witnesses.map(|job| job.started).chain(self.ahead.iter().map(|it| it.asked));
         began.any(|began| now < began + HOLD_FILL)
     }
 
     pub fn on_load(&mut self, now: Instant, load: Load<W>, peers: &mut Peers) {
-        let Load { waiter, target, priority, holes, deadline } = load;
+        let Load { waiter, target, need, holes, deadline } = load;
         let holes = stripe::combine(holes);
         let (id, load) =
-            (self.job_id(), Load { waiter: vec![waiter], target, priority, holes, deadline });
+            (self.job_id(), Load { waiter: Some(waiter), target, need, holes, deadline });
         self.jobs.insert(id, Job::start(id, now, load, self.by_hash, peers, &mut self.actions));
     }
 
