@@ -219,9 +219,18 @@ impl Peers {
     /// Everyone who may be asked for the subtree at `position`. The fill keeps its own record of
     /// slowness, so only lies and what a peer holds count here.
     pub fn for_fill(&mut self, now: Instant, position: Position) -> Vec<Choice> {
+        self.holding(now, |held| held.holds(position))
+    }
+
+    /// The same for the top of the trie, which a node fetches before any part.
+    pub fn for_top(&mut self, now: Instant) -> Vec<Choice> {
+        self.holding(now, |held| held != HeldMap::default())
+    }
+
+    fn holding(&mut self, now: Instant, has_it: impl Fn(HeldMap) -> bool) -> Vec<Choice> {
         self.choices(|peer| {
             let shunned = peer.next_trial > Some(now) && peer.strikes >= weight(Fault::Lie);
-            let lacks = peer.partial.is_some_and(|held| !held.holds(position));
+            let lacks = peer.partial.is_some_and(|held| !has_it(held));
             (peer.link == Link::Up).then_some(2 * u32::from(shunned) + u32::from(lacks))
         })
     }

@@ -419,9 +419,10 @@ impl Fill {
         let trials = self.flights.values().filter(|flight| !flight.arrived && flight.is_trial);
         let may_try = (!front.is_awaited || origin == Origin::Forage)
             && trials.count() <= self.pace.window() / 4;
-        let choices = match origin {
-            Origin::Forage => peers.offering(now, front.id.position),
-            Origin::Lap | Origin::Retry => peers.for_fill(now, front.id.position),
+        let choices = match (origin, front.want) {
+            (Origin::Forage, _) => peers.offering(now, front.id.position),
+            (Origin::Lap, Want::Levels(_)) => peers.for_top(now),
+            (Origin::Lap | Origin::Retry, _) => peers.for_fill(now, front.id.position),
         };
         let (peer, is_trial) = self.sources.choose(now, &choices, may_try)?;
         Some((queue.pop_front()?, peer, is_trial))
