@@ -14,7 +14,7 @@ use std::{
 
 use tokio::time::Instant;
 
-use crate::Caller;
+use crate::{Caller, Lane};
 
 /// Bytes a second from all validators. With 300 that is under half of what each sends for consensus.
 const IN_ALL: f64 = 75e6;
@@ -28,6 +28,8 @@ const BINS: usize = 64;
 const BURST: Duration = Duration::from_secs(2);
 /// A crowd's first blocks and witnesses all come from validators, and must not stop its fill for long.
 const MOST_OWED: Duration = Duration::from_secs(6);
+/// Chunks are admitted before any of them is counted, and a dozen are ten seconds of a small share.
+const MOST_OWED_FOR_BULK: Duration = Duration::from_secs(60);
 /// A refused caller stays away so long for each that is present, so refusals have a fixed rate too.
 const A_CALLER: Duration = Duration::from_millis(100);
 /// The same at a follower, which sends a chunk in about that time.
@@ -57,15 +59,16 @@ impl Allowance {
         self.validators = validators;
     }
 
-    pub(crate) fn sent(&mut self, caller: Caller, bytes: usize, now: Instant) {
+    pub(crate) fn sent(&mut self, caller: Caller, lane: Lane, bytes: usize, now: Instant) {
         if caller.validator.is_some() {
             return;
         }
         let rate = self.validators.map_or(A_CORE * self.cores as f64, |n| IN_ALL / n as f64);
         self.seen[self.hasher.hash_one(caller) as usize % BINS] = Some(now);
         if self.is_crowded(now) {
+            let most = if lane == Lane::Bulk { MOST_OWED_FOR_BULK } else { MOST_OWED };
             let owed = self.owed(now) + Duration::from_secs_f64(bytes as f64 / rate);
-            self.paid_at = Some(now + owed.min(MOST_OWED));
+            self.paid_at = self.paid_at.max(Some(now + owed.min(most)));
         }
     }
 
@@ -101,7 +104,7 @@ mod tests {
             let caller = Caller { ip: [10, 0, 0, 1].into(), instance: tick % callers, validator };
             let now = start + Duration::from_millis(10 * tick);
             let reply = if allowance.wait(caller, now).is_none() { 200_000 } else { 0 };
-            allowance.sent(caller, reply, now);
+            allowance.sent(caller, Lane::Bulk, reply, now);
             bytes += reply;
         }
         bytes / 1_000_000
@@ -112,6 +115,19 @@ mod tests {
         assert!((25..30).contains(&served(Some(300), 36, None)));
         assert_eq!(served(Some(300), 2, None), 2000);
         assert_eq!(served(Some(300), 36, Some([1; 32])), 2000);
+    }
+
+    #[test]
+    fn a_burst_of_chunks_is_paid_for_in_full_and_one_of_witnesses_is_not() {
+        let caller = |instance| Caller { ip: [10, 0, 0, 1].into(), instance, validator: None };
+        for (lane, waits) in [(Lane::Bulk, true), (Lane::Urgent, false)] {
+            let (mut allowance, now) = (Allowance::new(1), Instant::now());
+            allowance.share_with(Some(300));
+            (0..100).for_each(|instance| allowance.sent(caller(instance), Lane::Urgent, 0, now));
+            (0..16).for_each(|_| allowance.sent(caller(0), lane, 180_000, now));
+            allowance.sent(caller(1), Lane::Urgent, 100, now);
+            assert_eq!(allowance.wait(caller(0), now + Duration::from_secs(9)).is_some(), waits);
+        }
     }
 
     #[test]

@@ -167,7 +167,7 @@ impl Server {
         };
         let caller = Caller { ip: visitor.ip, instance, validator };
         let reply = service.handle(caller, lane, body).await;
-        self.allowance.lock().sent(caller, reply.len(), Instant::now());
+        self.allowance.lock().sent(caller, lane, reply.len(), Instant::now());
         charge.add(reply.len())?;
         Ok(Bytes::from_owner(Unsent { reply, _charge: charge }))
     }
