@@ -47,3 +47,15 @@ stood still for 27 s and for 115 s in two runs. Hundreds of threads were waiting
 less CPU than before, so we put that down to the machine; only separate machines can show it. No answer was wrong. Those
 runs made us notice that a node that is not current asked harder the worse things got, and its polls and its replacing of
 peers now back off.
+
+## Separate machines
+
+240 followers of 60 validators, one core each, three sites, 3,000 transfers a second; one run. From a block's first sight as final to its being applied on a follower, witness included:
+
+| | Median | p99 | Worst |
+|---|---|---|---|
+| The first 12 s | 0.70 s | 1.29 s | 1.62 s |
+| Four minutes in, with most of the state | 0.55 s | 0.91 s | 1.46 s |
+
+Each follower received 0.44 MB of blocks a second, which is one copy, and all validators together sent 7 to 10. With four slots a follower, 680 need one level more than 240 (reasoned), which leaves
+room under the three blocks that an answer may be behind. [swarm.md](swarm.md) has the rest of that run.

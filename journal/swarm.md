@@ -80,7 +80,49 @@ It ran under the limits of `followers-1000.toml` and missed one: p99 finality ro
 
 Two runs with 116 processes overloaded the machine and stalled, so they show nothing. In the first 15 s of the second, with 80 followers on 4 slots, blocks were applied after 1.1 s at the median and 2.0 s at worst.
 
-680 followers have not been run.
+## 240 on separate machines, and a lap that crept
+
+240 followers of 60 validators, one core each, 20 million accounts, 3,000 transfers a second; one run, at `6d19951`. The slowest was on duty in 0.63 s, and no probe was bad. A block was applied on a follower
+0.6 s after its first sight as final, and after 1.6 s at worst. But they were complete only after 289 s, where a lone joiner takes 47.
+
+Our first guess was the followers' cores or their windows. The record said otherwise. On machines that differ twofold in speed, all held the same share at all times (37 to 45%, later 83 to 90%), so each had
+whatever there was to have. Validators sent 46 to 68 MB of chunks a second, which is about twenty parts, and one new part a second appeared.
+
+**The lap did not keep its place.** A chunk that had waited 3 s was dropped, and the cursor set back to it. But the next batch to go stale set the cursor forward again, and so did a survey that was under way. The lap
+crept on, and the few chunks that a follower won lay in different parts, none of which could be offered. The simulation above could not show it: with 2 million leaves a part is two chunks, and at full size sixteen.
+
+Now the lap goes back to the first chunk that it lacks, and begins at the start of a part.
+
+To see it we simulated with chunks of 16 leaves, so that 65,536 leaves make 4,096 chunks. Each counted as a full one on links of 6 MB a second, and servers gave them out as the allowance does, 360 a second in all.
+That was a temporary patch, since the size of a chunk is a constant. One run each:
+
+| Followers, servers | Before: slowest complete | After | Parts that anyone holds at 60 s, of 256: before, after |
+|---|---|---|---|
+| 240, 60 | 295 s (289 on real machines) | **193 s** | 78, 256 |
+| 680, 300 | stopped at 300 s, when the median held 17% | **230 s** | 2, 255 |
+| 68, 30, with a tenth of the chunks a second | stopped at 1,170 s, at 79% | **276 s** | not noted, 96 |
+
+So the time grew with the crowd, and 680 would have missed the ten minutes. Now the crowd has a whole copy within a minute, and the rest is each follower's own rate.
+
+In those runs a few followers held nothing for up to two minutes. They were waiting for the top of the trie, which was asked only of validators. Any neighbour that holds a part has it, and is now asked too.
+Blocks of 6,000 keys bring the top within seconds, so only a quiet chain needed this.
+
+Real processes, scaled the same way: 160 followers of 20 validators on 16 cores of an overloaded machine, 300 transfers a second, and for each follower the chunks that one of 680 would get. One run each. The slowest
+was complete in 224 s, and with the top from neighbours in 187 s; after 70 s the last held 12% in the first run and 21% in the second. Both missed the limit on finality, since the chain stood still for 3 to 4 s while the processes started.
+
+## What 680 of 300 would meet, and 240 of 60 did not
+
+The changes are reasoned, and covered by unit tests where they are arithmetic.
+
+| | Change |
+|---|---|
+| Followers that start first become many others' neighbours. For 6 s at a time one sent up to 33 MB a second, more than a link of 200 Mbit/s carries, and its blocks and answers would wait behind that | A follower has an allowance too: 12 MB a second for each core |
+| A validator forgave debt beyond 6 s. At 60 validators that is 7.5 MB, at 300 only 1.5, and one caller can have sixteen chunks admitted before the first is counted. At worst a validator would have given three times its share | Debt from the bulk lane is kept for up to a minute |
+| A follower that was shown no head within 4 s polled 108 validators, and 0.8 s later the rest. Where first packets take seconds, that is 200,000 connections | It waits 12 s. The price: as long before it answers, if it starts on a halted chain with the last block already there |
+| Followers get a block up to a second after validators, so a block that is 2 s late would set many polling | They wait 2.4 to 3 s past their evidence, where validators wait from 0.6 |
+
+Left as it is: until a follower has reached other followers, it takes each block and witness from validators. For 680 that is 6 MB a second from each of 300, so about eight seconds of it would double their upload over three minutes.
+In the run of 240 it lasted a block or two.
 
 ## What cannot be met
 
