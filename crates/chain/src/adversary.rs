@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_ledger::{Block, Certified, Header, Tip, Wire};
 
-use crate::{record::Record, shared::clock_ms, wire::HeadReply};
+use crate::{clock::clock_ms, record::Record, wire::HeadReply};
 
 /// Which lies a node tells. With both, it picks one at random each time.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

@@ -12,8 +12,8 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::{
-    follow::{ask, take},
     freshness::SMALL_SET,
+    head::{ask, take},
     intake::News,
     shared::Shared,
     tally::Tally,
@@ -27,12 +27,13 @@ const SPARE: usize = 8;
 /// It is also when silent validators are passed over for others.
 const GRACE: Duration = Duration::from_millis(800);
 const DEADLINE: Duration = Duration::from_millis(2500);
-/// How long a starting node in a large set waits to be shown a head, and then for the block of a
-/// recent one, before it polls. A halted chain may be waiting for a validator.
-const VALIDATOR_PATIENCE: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(4)];
+/// Short, since a halted chain may be waiting for this validator.
+const VALIDATOR_PATIENCE: Patience =
+    Patience { head: Duration::from_secs(1), block: Duration::from_secs(4) };
 /// Hundreds of followers that start together may take seconds to connect, and then to dial every
 /// validator is the worst that they can do.
-const FOLLOWER_PATIENCE: [Duration; 2] = [Duration::from_secs(12); 2];
+const FOLLOWER_PATIENCE: Patience =
+    Patience { head: Duration::from_secs(12), block: Duration::from_secs(12) };
 /// Followers get a block a second or so after validators, and so draw from the end of the wait.
 const FOLLOWERS_DRAW: f64 = 0.75;
 /// The pause after a poll grows while the node is not current, so that a crowd of such nodes does
@@ -40,6 +41,14 @@ const FOLLOWERS_DRAW: f64 = 0.75;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LAST_PAUSE: Duration = Duration::from_secs(1);
 const WARN_EVERY: Duration = Duration::from_secs(30);
+
+/// How long after its start a node in a large set puts off its first poll.
+struct Patience {
+    /// While no peer has shown it a head.
+    head: Duration,
+    /// While it waits for the block of a recent head.
+    block: Duration,
+}
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     // Those that answered last time are asked first, so that their connections are used again.
@@ -81,7 +90,8 @@ pub(crate) async fn run(shared: Arc<Shared>) {
 /// Returns when a recent block is not to be expected, or has had its time to come.
 async fn await_first_block(shared: &Shared) {
     let started = Instant::now();
-    let [head, block] = if shared.is_validator() { VALIDATOR_PATIENCE } else { FOLLOWER_PATIENCE };
+    let Patience { head, block } =
+        if shared.is_validator() { VALIDATOR_PATIENCE } else { FOLLOWER_PATIENCE };
     if timeout_at(started + head, shared.first_head_is_recent.wait()).await == Ok(&true) {
         let mut freshness = shared.freshness.subscribe();
         let _ = timeout_at(started + block, freshness.wait_for(|it| it.until().is_some())).await;

@@ -6,23 +6,22 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use kestrel_net::{Lane, Peer};
+use kestrel_net::Peer;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
+    clock::clock_ms,
     freshness::recent_age,
-    intake::{Fault, News},
-    limits::LONG_POLL,
+    head::{ask, take},
+    intake::News,
     round::{Offer, Round},
-    shared::{Shared, clock_ms},
-    wire::{HeadReply, HeadRequest, Slot, Want},
+    shared::Shared,
+    wire::{Slot, Want},
 };
 
 /// How long consensus may be silent before peers are asked.
 const CONSENSUS_PATIENCE: Duration = Duration::from_secs(2);
-/// Time for a reply to arrive, beside any wait for a new block.
-const TRANSFER: Duration = Duration::from_secs(10);
 const FAST_TICK: Duration = Duration::from_millis(25);
 const SLOW_TICK: Duration = Duration::from_millis(250);
 /// A node that is not current replaces all its peers when none has helped for this long. It does so
@@ -74,7 +73,7 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
             _ = peer_changes.changed() => continue,
             () = sleep(if round.has_offers() { FAST_TICK } else { SLOW_TICK }) => continue,
         };
-        // Said before the tip can move, since that is when it is asked.
+        // Noted before the tip can move, since the node reads it when the tip does.
         if want != Want::Announcement {
             shared.relayed.store(!shared.network.is_validator_address(&peer), Relaxed);
         }
@@ -112,36 +111,4 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
 /// Whether a reply with a newer header should have had the block too.
 fn withheld(want: Want, slot: Slot) -> bool {
     want == Want::Blocks || (want == Want::Feed && slot != Slot::Full)
-}
-
-/// One call to the head service. `None` if it fails.
-pub(crate) async fn ask(
-    shared: &Shared,
-    peer: &Peer,
-    after: u64,
-    want: Want,
-) -> Option<bytes::Bytes> {
-    let request = HeadRequest { epoch: shared.lineage().latest().first_epoch(), after, want };
-    let call = shared.network.call(peer, request.service(), Lane::Urgent, request.encode());
-    timeout(LONG_POLL + TRANSFER, call).await.ok()?.ok()
-}
-
-/// Decodes and checks a reply of the head service. `None` if it is refused.
-pub(crate) async fn take(
-    shared: &Arc<Shared>,
-    peer: &Peer,
-    reply: bytes::Bytes,
-) -> Option<(HeadReply, News)> {
-    let check = move |shared: &Shared| -> Result<_, Fault> {
-        let reply = HeadReply::decode(reply)?;
-        shared.take_head(&reply).map(|news| (reply, news))
-    };
-    let outcome = shared.blocking(check).await;
-    outcome
-        .inspect_err(|fault| {
-            if fault.is_lie() {
-                shared.distrust(peer, fault)
-            }
-        })
-        .ok()
 }

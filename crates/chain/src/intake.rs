@@ -10,13 +10,8 @@ use kestrel_net::Peer;
 use tokio::time::Instant;
 
 use crate::{
-    AddError, Conflict,
-    framing::Malformed,
-    freshness::recent_age,
-    lineage::Lineage,
-    record::Record,
-    shared::{Shared, clock_ms},
-    wire::HeadReply,
+    AddError, Conflict, clock::clock_ms, framing::Malformed, freshness::recent_age,
+    lineage::Lineage, record::Record, shared::Shared, wire::HeadReply,
 };
 
 /// Why a peer's reply was not taken.

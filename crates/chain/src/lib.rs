@@ -8,6 +8,7 @@
 //! The decisions are plain structs that are told the time: `round` (whom to ask for the next
 //! block), `freshness` and `tally` (whether the tip is current), `lineage` (who signs) and `limits`
 //! (whom to serve). `follow`, `attest`, `history` and `serve` drive them, and `archive` is the disk.
+//! Whatever they bring is checked in `intake`.
 
 #[cfg(feature = "adversary")]
 mod adversary;
@@ -15,12 +16,14 @@ mod archive;
 mod attest;
 mod blank;
 mod chain;
+mod clock;
 mod error;
 mod follow;
 mod framing;
 mod freshness;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod head;
 mod history;
 mod intake;
 mod limits;

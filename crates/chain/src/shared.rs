@@ -5,7 +5,7 @@ use std::{
     io,
     ops::RangeInclusive,
     sync::{Arc, atomic::AtomicBool},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -221,9 +221,4 @@ impl Shared {
             .inspect_err(|error| tracing::error!(%error, "cannot read the block archive"))
             .ok()?
     }
-}
-
-/// The wall clock, in milliseconds since 1970.
-pub(crate) fn clock_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }
