@@ -10,7 +10,7 @@ that failed before its fix. The rest is reasoning, and no model was checked.
    refuses older ones. A piece that came early was passed on when the review found it, by commitment alone. So a validator
    put each proposal's commitment on a piece for one of its own turns, far ahead. After four blocks every honest piece
    was "old", until an end of the epoch that would never come. A review now takes only pieces of its own round
-   (`blocks/relay_tests.rs`, as for the next two).
+   (`blocks/relay/tests.rs`, as for the next two).
 2. **The leader of a nearby view could silence honest relays.** They pass on its piece unchecked. If that bore the honest
    proposal's commitment it counted as the one piece that is heard from each peer. The same fix.
 3. **Four faulty leaders in a row** could fill those four places before the honest one ahead of them. There are now nine.

@@ -9,6 +9,8 @@
 //! or passes its turn. The other is that of a validator who is about to lead, which would otherwise
 //! be [taken for absent](crate::presence).
 
+mod sent;
+
 use std::{
     collections::BTreeSet,
     sync::Arc,
@@ -29,6 +31,7 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 
+use self::sent::Sent;
 use crate::{
     Event, Step,
     config::Timing,
@@ -41,13 +44,15 @@ use crate::{
     routes::{Job, Routes},
 };
 
+/// The validators that a vote goes to first.
 const COLLECTORS: usize = 3;
 /// The collectors and those who stand in for them.
 const MORE_COLLECTORS: usize = 10;
+/// The peers that each validator passes a certificate to.
 const CERTIFICATE_PEERS: usize = 2;
-/// While the chain is halted, one in so many repeats of a `nullify` goes to everyone.
+/// While the chain is halted, one in so many repeats of a `nullify` goes to everyone, beginning
+/// with the second.
 const REPEATS_TO_ALL: u32 = 4;
-const REMEMBERED: usize = 256;
 
 pub(crate) struct Outbox {
     pub votes: Outlet,
@@ -58,18 +63,6 @@ pub(crate) struct Outbox {
     pub timing: Timing,
     pub routes: Arc<Routes>,
     pub sent: Mutex<Sent>,
-}
-
-#[derive(Default)]
-pub(crate) struct Sent {
-    votes: BTreeSet<(Round, Step)>,
-    certificates: BTreeSet<(Round, Step)>,
-    /// Votes that the first collectors have not answered in time.
-    overdue: BTreeSet<(Round, Step)>,
-    /// Of the latest `nullify`.
-    repeats: u32,
-    last: Option<Instant>,
-    last_notice: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -92,7 +85,7 @@ impl Outbox {
             Vote::Finalize(v) => (Step::Finalize, Some(&v.proposal), &v.attestation),
             Vote::Nullify(v) => (Step::Nullify, None, &v.attestation),
         };
-        let repeats = self.sent.lock().vote(round, step);
+        let repeats = self.sent.lock().vote(round, step, Instant::now());
         // Only a `nullify` is repeated on purpose. A `notarize` may be signed both by the engine
         // and as a late vote.
         if repeats > 0 && step != Step::Nullify {
@@ -127,7 +120,7 @@ impl Outbox {
             Certificate::Nullification(it) => (Step::Nullify, &it.certificate),
         };
         let round = certificate.round();
-        let is_new = remember(&mut self.sent.lock().certificates, (round, step));
+        let is_new = self.sent.lock().certificate(round, step);
 
         // A certificate is a sign of life. If it were our only one, the few who got it would wait
         // for our turn while the rest skipped it.
@@ -156,7 +149,7 @@ impl Outbox {
     /// Whether this node is a newcomer that rests, or has not said that it will lead. A notice from
     /// its first moments, before it had met enough older validators, does not end the rest.
     pub fn is_skipped(&self, roster: &Roster) -> bool {
-        let has_given_notice = self.sent.lock().last_notice.is_some();
+        let has_given_notice = self.sent.lock().has_given_notice();
         let until = if has_given_notice { self.timing.settling() } else { self.timing.probation() };
         self.is_younger(roster, until)
     }
@@ -178,11 +171,11 @@ impl Outbox {
     }
 
     fn has_voted_within(&self, time: Duration) -> bool {
-        self.sent.lock().last.is_some_and(|last| last.elapsed() < time)
+        self.sent.lock().has_voted_within(time, Instant::now())
     }
 
     fn collects(&self, roster: &Roster, round: Round, step: Step) -> bool {
-        let is_overdue = self.sent.lock().overdue.contains(&(round, step));
+        let is_overdue = self.sent.lock().is_overdue(round, step);
         let count = if is_overdue { MORE_COLLECTORS } else { COLLECTORS };
         let is_me = |index| Some(index) == roster.me();
         !self.routes.is_direct(roster)
@@ -198,7 +191,7 @@ impl Outbox {
         let leads = |ahead| roster.me() == Some(roster.turn(round.view().get() + ahead).leader);
         let gives_notice = (1..=NOTICE).any(leads)
             && !self.is_settling(roster)
-            && self.sent.lock().give_notice(self.timing.leader());
+            && self.sent.lock().give_notice(self.timing.leader(), Instant::now());
         if self.routes.is_direct(roster)
             || (leads(0) && *step != Step::Finalize)
             || gives_notice
@@ -229,7 +222,7 @@ impl Outbox {
         let recipients = match reach {
             Reach::Collectors => self.collectors(parcel, COLLECTORS),
             Reach::MoreCollectors => {
-                remember(&mut self.sent.lock().overdue, (parcel.round, parcel.step));
+                self.sent.lock().mark_overdue(parcel.round, parcel.step);
                 self.collectors(parcel, MORE_COLLECTORS)
             }
             Reach::Everyone => Recipients::All,
@@ -256,61 +249,4 @@ struct Parcel {
     round: Round,
     step: Step,
     bytes: IoBuf,
-}
-
-impl Sent {
-    /// Records a vote, and returns how often it has been repeated.
-    fn vote(&mut self, round: Round, step: Step) -> u32 {
-        self.last = Some(Instant::now());
-        let is_new = remember(&mut self.votes, (round, step));
-        if step != Step::Nullify {
-            return u32::from(!is_new);
-        }
-        self.repeats = if is_new { 0 } else { self.repeats.saturating_add(1) };
-        self.repeats
-    }
-
-    /// Records a notice of our turn, unless there was one `within` that time.
-    fn give_notice(&mut self, within: Duration) -> bool {
-        let is_due = self.last_notice.is_none_or(|last| last.elapsed() > within);
-        self.last_notice = is_due.then(Instant::now).or(self.last_notice);
-        is_due
-    }
-
-    fn is_settled(&self, round: Round, step: Step) -> bool {
-        self.certificates.range((round, Step::Notarize)..).any(|&(certified, kind)| {
-            step == Step::Notarize
-                || kind == Step::Finalize
-                || (certified, kind) == (round, Step::Nullify)
-        })
-    }
-}
-
-/// Returns whether `item` is new.
-fn remember(set: &mut BTreeSet<(Round, Step)>, item: (Round, Step)) -> bool {
-    if set.len() >= REMEMBERED {
-        set.pop_first();
-    }
-    set.insert(item)
-}
-
-#[cfg(test)]
-mod tests {
-    use kestrel_ledger::engine::round;
-
-    use super::*;
-
-    #[test]
-    fn a_vote_is_pressed_until_a_certificate_makes_it_needless() {
-        let settles = |view, kind| {
-            let sent = Sent { certificates: [(round(1, view), kind)].into(), ..Sent::default() };
-            [Step::Notarize, Step::Finalize].map(|step| sent.is_settled(round(1, 5), step))
-        };
-        assert_eq!(settles(4, Step::Finalize), [false, false]);
-        assert_eq!(settles(5, Step::Notarize), [true, false]);
-        assert_eq!(settles(5, Step::Nullify), [true, true]);
-        // The block is still worth making final while later views fail.
-        assert_eq!(settles(6, Step::Nullify), [true, false]);
-        assert_eq!(settles(6, Step::Finalize), [true, true]);
-    }
 }

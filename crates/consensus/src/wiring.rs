@@ -10,7 +10,7 @@ use commonware_runtime::{
     tokio::Context,
 };
 use commonware_utils::NZUsize;
-use kestrel_ledger::{Genesis, NodeKey, Tip};
+use kestrel_ledger::{Block, Genesis, NodeKey, Tip};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -140,9 +140,13 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             cache,
             strategy,
         };
+        let hand_over = async |block: Arc<Block>, certificate| {
+            reviews.let_finish(block.digest()).await;
+            host.finalized(block, certificate).await;
+        };
         tokio::select! {
             failed = started.task => failed,
-            failed = started.delivery.run(&*host, &reviews) => failed,
+            failed = started.delivery.run(hand_over) => failed,
             failed = engines.run(tip) => failed,
         }
     };

@@ -11,11 +11,11 @@ use std::{
 use commonware_actor::Feedback;
 use commonware_consensus::{Reporter, marshal::Update, types::Height};
 use commonware_utils::{Acknowledgement, acknowledgement::Exact};
-use kestrel_ledger::Block;
+use kestrel_ledger::{Block, Certificate};
 use tokio::sync::mpsc;
 
 use super::Marshal;
-use crate::{Error, host::Host, review::Reviews};
+use crate::Error;
 
 /// Final blocks kept for validators that missed them.
 const KEPT: u64 = 8;
@@ -41,13 +41,16 @@ impl Delivery {
         (Self { marshal, queue, reached: reached.clone() }, Queue { blocks, reached })
     }
 
-    pub async fn run(mut self, host: &dyn Host, reviews: &Reviews) -> Result<Infallible, Error> {
+    /// `hand_over` must return only once the block is durable elsewhere.
+    pub async fn run(
+        mut self,
+        hand_over: impl AsyncFn(Arc<Block>, Option<Certificate>),
+    ) -> Result<Infallible, Error> {
         while let Some((block, acknowledgement)) = self.queue.recv().await {
             let height = block.height();
             if height > 0 {
                 let certificate = self.marshal.get_finalization(Height::new(height)).await;
-                reviews.let_finish(block.digest()).await;
-                host.finalized(block, certificate.map(Into::into)).await;
+                hand_over(block, certificate.map(Into::into)).await;
             }
             acknowledgement.acknowledge();
             if height > KEPT {

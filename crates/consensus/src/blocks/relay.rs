@@ -247,5 +247,4 @@ fn is_left_out(roster: &Roster, round: Round, index: usize) -> bool {
 }
 
 #[cfg(test)]
-#[path = "relay_tests.rs"]
 mod tests;
