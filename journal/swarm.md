@@ -108,7 +108,7 @@ In those runs a few followers held nothing for up to two minutes. They were wait
 Blocks of 6,000 keys bring the top within seconds, so only a quiet chain needed this.
 
 Real processes, scaled the same way: 160 followers of 20 validators on 16 cores of an overloaded machine, 300 transfers a second, and for each follower the chunks that one of 680 would get. One run each. The slowest
-was complete in 224 s, and with the top from neighbours in 187 s; after 70 s the last held 12% in the first run and 21% in the second. Both missed the limit on finality, since the chain stood still for 3 to 4 s while the processes started.
+was complete in 224 s, and with the top from neighbours in 187 s; after 70 s the last held 12% in the first run and 34% in the second. Both missed the limit on finality, since the chain stood still for 3 to 4 s while the processes started.
 
 ## What 680 of 300 would meet, and 240 of 60 did not
 
