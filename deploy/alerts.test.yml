@@ -12,6 +12,8 @@ tests:
       - {series: kestrel_voting, values: 0 1x29}
       - {series: kestrel_ready, values: 0 1x29}
       - {series: kestrel_peers, values: 0 8x29}
+      - {series: kestrel_connected_validators, values: 0 2x29}
+      - {series: kestrel_quorum, values: 3x30}
       - {series: kestrel_disk_low, values: 0x30}
       - {series: kestrel_state_complete, values: 0x30}
       - {series: kestrel_state_held_ratio, values: 0+0.001x30}
@@ -32,6 +34,8 @@ tests:
       - {series: kestrel_voting, values: 0x30}
       - {series: kestrel_ready, values: 0x30}
       - {series: kestrel_peers, values: 1x30}
+      - {series: kestrel_connected_validators, values: 1x30}
+      - {series: kestrel_quorum, values: 3x30}
       - {series: kestrel_disk_low, values: 1x30}
       - {series: kestrel_state_complete, values: 0x30}
       - {series: kestrel_state_held_ratio, values: 0.5x30}
@@ -41,7 +45,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{labels: "{}", value: 9}]
+        exp_samples: [{labels: "{}", value: 10}]
 
   - name: a halted chain pages once
     interval: 1m

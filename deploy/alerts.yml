@@ -21,6 +21,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: "A member of the set is not voting. Check that its mesh port reaches the others."}
 
+      - alert: KestrelBelowQuorum
+        # The node itself is one of the quorum. One of the two alerts above pages; this says why.
+        expr: kestrel_connected_validators + 1 < kestrel_quorum
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The validator is connected to too few others for a quorum. `kestrel validator list --ask` shows who is up."}
+
       - alert: KestrelNotAnswering
         expr: kestrel_ready == 0
         for: 1m

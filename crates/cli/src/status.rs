@@ -71,8 +71,11 @@ fn render(Overview { status, held, votes, .. }: &Overview) -> String {
         ("state", fill(status)),
         ("", held_map(held)),
         ("peers", format!("{}, {received:.1} MB received, {sent:.1} MB sent", status.peers)),
-        ("mempool", format!("{} transfers", status.pending_transfers)),
     ];
+    rows.extend(
+        status.connected_validators.map(|count| ("mesh", format!("{count} other validators"))),
+    );
+    rows.push(("mempool", format!("{} transfers", status.pending_transfers)));
     rows.extend(status.disk.map(|space| ("disk", disk(space))));
     let votes = if status.role == Role::Validator { &votes[..] } else { &[] };
     let votes = &votes[votes.len().saturating_sub(WIDTH)..];

@@ -86,6 +86,7 @@ impl http::Backend for Backend {
         let ready = self.answers.load(Relaxed) && state.is_ready();
         let (mesh, sockets) = (self.mesh_traffic(), self.network.traffic());
         let is_member = state.chain.validators().index_of(&self.own).is_some();
+        let member = self.consensus.get().filter(|_| is_member);
         let by_purpose = self.traffic_by_purpose().into_iter();
         Status {
             height: head.as_ref().map(|head| head.height()),
@@ -105,6 +106,7 @@ impl http::Backend for Backend {
             ready,
             lag: state.tip_height().saturating_sub(head.map_or(0, |head| head.height())),
             fill_bytes: state.syncer.stats().fill.received,
+            connected_validators: member.map(|consensus| consensus.connected() as u64),
             disk: self.disk.space(),
             epoch: turn.map(|turn| turn.epoch),
             view: turn.map(|turn| turn.view),

@@ -25,6 +25,7 @@ fn a_devnet_takes_payments_and_stops_on_ctrl_c() {
     let devnet = shell.start(&format!("devnet net {flags}"), "devnet.log");
     eventually(|| shell.read("devnet.log").contains("making blocks"));
     assert!(shell.ok("status --home net/node4").contains("follower"));
+    shell.await_status("net/node0", |status| status["connected_validators"] == 3);
 
     let friend = shell.ok("keygen friend.key");
     assert_eq!(balance(&shell, &format!("{friend} --home net/node4"))["exists"], false);

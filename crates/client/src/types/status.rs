@@ -44,6 +44,8 @@ pub struct Status {
     pub block_age_ms: Option<u64>,
     /// How many peers it is connected to for state and history.
     pub peers: u64,
+    /// How many other validators it is connected to for votes. Null unless it is a validator.
+    pub connected_validators: Option<u64>,
     /// The bytes that the fill has received since the start.
     pub fill_bytes: u64,
     /// The recent growth of `fill`, in shares of the state a second.

@@ -125,6 +125,9 @@ fn register_status(registry: &mut Registry, api: &Api) {
     if let Some(height) = status.height {
         gauge("height", "The final height that its state has reached", height as f64);
     }
+    if let Some(count) = status.connected_validators {
+        gauge("connected_validators", "Other validators connected for votes", count as f64);
+    }
     if let Some(disk) = status.disk {
         gauge("disk_free_bytes", "Room on the disk that holds its data", disk.free_bytes as f64);
         gauge("disk_size_bytes", "The size of that disk", disk.total_bytes as f64);
@@ -135,6 +138,7 @@ fn register_status(registry: &mut Registry, api: &Api) {
         gauge("block_time_seconds", "The newest final block's timestamp", time as f64 / 1000.0);
         gauge("block_transfers", "Transfers in the newest final block", transfers as f64);
         gauge("validators", "The size of the current set", tip.next_set.len() as f64);
+        gauge("quorum", "How many of that set must sign", tip.next_set.quorum() as f64);
     }
     let bytes = api.0.metrics.peer_bytes.clone();
     for (purpose, traffic) in status.bytes_by_purpose {

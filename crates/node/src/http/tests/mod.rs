@@ -31,6 +31,7 @@ impl Backend for State {
             height: Some(*height),
             state_root: Some(state.id().hash),
             ready: true,
+            connected_validators: Some(3),
             disk: Some(DiskSpace { free_bytes: 1, total_bytes: 2, low: false }),
             // What a node counts under `blocks` can fall.
             bytes_by_purpose: [("blocks".into(), Traffic { received: 1000 - height, sent: 0 })]
