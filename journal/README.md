@@ -66,5 +66,5 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 |---|---|
 | [Measuring from outside](lab.md) | Links carry packets and not streams, and one judge serves the report and the timeline |
 | [Faults on real processes](faults.md) | A checker that shares no code with the node judges each record. With the bugs that it found |
-| [Running it as an operator would](operating.md) | Under real systemd and Prometheus, a halted chain looked healthy and the unit gave up too soon |
+| [Running it as an operator would](operating.md) | Under real systemd and Prometheus, a halted chain looked healthy and the unit gave up too soon. A full disk warns, and ends in one clear line |
 | [A second reading](second-reading.md) | One validator could stop the relays, and a leader could have a made-up chain executed. With what held |
