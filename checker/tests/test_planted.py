@@ -278,6 +278,21 @@ def test_a_crash(story):
     assert story.broken() == {"no-crash"}
 
 
+@pytest.mark.parametrize(
+    ("full", "how", "broken"),
+    [
+        (True, "exit status: 1", set()),
+        (True, "signal: 6 (SIGABRT)", {"no-crash"}),
+        (False, "exit status: 1", {"no-crash"}),
+    ],
+)
+def test_only_a_full_disk_ends_a_node_and_with_an_error(story, full, how, broken):
+    story.step("disk", [JOINER], stuck=False, full=full, under=None)
+    story.block(voters=[0, 1, 2])
+    story.note("exit", node=JOINER, how=how)
+    assert story.broken() == broken
+
+
 @pytest.mark.parametrize(("missed", "broken"), [(8, set()), (11, {"duty"})])
 def test_a_slow_return_to_duty(story, missed, broken):
     restart(story, JOINER)
@@ -286,10 +301,29 @@ def test_a_slow_return_to_duty(story, missed, broken):
     assert story.broken() == broken
 
 
-@pytest.mark.parametrize(("small_set", "broken"), [(4, set()), (3, {"settles"})])
-def test_a_leader_that_has_just_started_in_a_large_set(story, monkeypatch, small_set, broken):
+def age(story: Story, until: float) -> None:
+    """Blocks in which the joiner lets its turns go, to within half a second of that time."""
+    while story.now + 0.5 < until:
+        story.view += story.leader(story.view + 1) == JOINER
+        story.block()
+
+
+@pytest.mark.parametrize(
+    ("small_set", "founders_s", "joiner_s", "broken"),
+    [
+        (3, 63, 2, {"settles"}),
+        (3, 120, 52, {"settles"}),
+        (3, 120, 58, set()),
+        (3, 56, 2, set()),
+        (4, 63, 2, set()),
+    ],
+)
+def test_a_newcomer_that_leads_in_a_large_set(monkeypatch, small_set, founders_s, joiner_s, broken):
+    """Each validator leads one of four blocks, made 1 to 4 s after they reach these ages."""
     monkeypatch.setattr(recovery, "SMALL_SET", small_set)
-    # The story is too short for anyone to be a minute old.
-    monkeypatch.setattr(recovery, "NEWCOMER_S", 8.0)
+    story = Story()
+    age(story, until=founders_s - joiner_s)
+    story.start([JOINER])
+    age(story, until=founders_s)
     story.blocks(4)
     assert story.broken() == broken

@@ -20,6 +20,8 @@ MAX_LAG = 3
 GOOD_SHARE = 0.99
 #: In a larger set a validator does not lead for this long after its start (docs/consensus.md).
 SMALL_SET, NEWCOMER_S = 20, 60.0
+#: How a node ends when its disk is full (docs/runbook.md).
+FULL_DISK_EXIT = "exit status: 1"
 
 
 def nothing_stops(evidence: Evidence, verdict: Verdict) -> None:
@@ -29,6 +31,10 @@ def nothing_stops(evidence: Evidence, verdict: Verdict) -> None:
         life = timeline.between(timeline.of(line).started, line["t"])
         if not any((period.nodes[line["node"]].disk or {}).get("full") for period in life):
             verdict.breaks("no-crash", f"{who(line)} ended: {line['how']}")
+        elif line["how"] != FULL_DISK_EXIT:
+            verdict.breaks("no-crash", f"{who(line)} ended on a full disk with {line['how']}")
+        else:
+            verdict.count("exits on a full disk")
     for line in record["failure"]:
         verdict.breaks("recovers", f"the run stopped at {line['t']:.0f} s: {line['why']}")
     if not record["end"] or evidence.chain.height == 0:
@@ -79,11 +85,21 @@ def newcomers_do_not_lead(evidence: Evidence, verdict: Verdict) -> None:
         now, nodes = sight["t"], evidence.timeline.at(sight["t"]).nodes
         ages = {evidence.vote_key(n, now): now - c.started for n, c in enumerate(nodes) if c.active}
         older = sum(ages.get(each.vote_key, 0) > NEWCOMER_S + SLACK_S for each in signers.members)
-        age = ages.get(signers.leader(header.epoch, header.view).vote_key, NEWCOMER_S)
-        if age < NEWCOMER_S - SLACK_S and 3 * older > len(signers.members):
-            periods = evidence.timeline.between(now - age, now)
-            if not any(node.troubled for period in periods for node in period.nodes):
-                verdict.breaks("settles", f"block {header.height} has a leader {age:.1f} s old")
+        if 3 * older <= len(signers.members):
+            continue
+        resting = {key for key, age in ages.items() if _should_rest(evidence, age, now)}
+        # Most runs are too short to have any such block, and then show nothing about this promise.
+        if any(each.vote_key in resting for each in signers.members):
+            verdict.count("blocks while newcomers rested")
+        if (leader := signers.leader(header.epoch, header.view).vote_key) in resting:
+            how = f"block {header.height} has a leader {ages[leader]:.1f} s old"
+            verdict.breaks("settles", how)
+
+
+def _should_rest(evidence: Evidence, age: float, now: float) -> bool:
+    life = evidence.timeline.between(now - age, now)
+    troubled = any(node.troubled for period in life for node in period.nodes)
+    return age < NEWCOMER_S - SLACK_S and not troubled
 
 
 def _starvation(evidence: Evidence, until: float) -> str:
