@@ -52,6 +52,13 @@ With 40 validators at 100 ms it went from 6.1 to 1.25 s (4 restarts). A lone joi
 nor did one after a short halt (2.95, 2.94 s). To cancel our own call when the other's arrives would save half a round trip. But that call is not yet
 authenticated, so a stranger could then cancel any call. Holding it costs only a place in the lobby.
 
+**Read as an attacker**, by someone else. A caller's name is not yet proven when its call is held. But holding changes nothing for the real peer,
+a false name keeps us from dialing for at most a second after a connection ends, and attempts are counted for each peer alone.
+The weak spot is the lobby, which has no limit for one key. A faulty validator can fill it by replaying its own signed greeting, and
+a held call, which is not yet vouched for, is then the first to be pushed out. That should cost attempts and no more, since
+the lower key's later calls are not held (reasoned). We tried it on four validators over loopback, where calls hardly ever collide: with 2,000 such
+connections at each of two, one of them restarted and had its links within 0.3 s, six times of six. It was not tried at a distance.
+
 ## Noticing a dead connection
 
 A peer cannot reconnect until its dead connection is noticed, by default after 60 s. We first had the transport ping

@@ -74,6 +74,13 @@ chain in its turn, since a leader that sees no quorum passes. It takes peers tha
 - `keeps-state` blamed seven of 100 wiped validators on separate machines. Their old processes had answered once more,
   some milliseconds after the time planned for the wipe. A wipe now counts against the process that began before it. A second
   loss is still caught (`test_a_wipe_excuses_one_loss_...`).
+- When a newcomer's rest became a minute, the test of `settles` set it back to 8 s for itself. It then passed with 8, 50, 70 or 6,000 s
+  in the checker, though with the last no run would be judged at all. Its story now lasts up to two minutes, and fails with each of those. The
+  checker also counts the blocks to which the promise applied: in `collectors`, which once caught a planted fault, there are none now.
+- `no-crash` excused any end of a node whose disk was full, also the abort that it used to be. Only exit code 1 passes now.
+- The lab's judge forgets at a start that a node's disk is still full, and so failed the first run of `still-full-disk` for two
+  exits that were right. The checker did not blame them. The scenario now repeats the `disk` step after that start, which changes
+  nothing for the nodes. The judge itself is not mended.
 
 ## A busy machine
 
