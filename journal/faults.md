@@ -78,9 +78,10 @@ chain in its turn, since a leader that sees no quorum passes. It takes peers tha
   in the checker, though with the last no run would be judged at all. Its story now lasts up to two minutes, and fails with each of those. The
   checker also counts the blocks to which the promise applied: in `collectors`, which once caught a planted fault, there are none now.
 - `no-crash` excused any end of a node whose disk was full, also the abort that it used to be. Only exit code 1 passes now.
-- The lab's judge forgets at a start that a node's disk is still full, and so failed the first run of `still-full-disk` for two
-  exits that were right. The checker did not blame them. The scenario now repeats the `disk` step after that start, which changes
-  nothing for the nodes. The judge itself is not mended.
+- The lab's judge forgot at a start that a node's disk was still full, and so failed the first run of `still-full-disk` for two
+  exits that were right. The checker did not blame them. We first had the scenario repeat the `disk` step after that start.
+  A reviewer showed that to be weaker: the checker then dated the fault anew, and forgave a planted vote for a block that the disk
+  could not have taken. So the judge was mended, and the scenario is as it was first written.
 
 ## A busy machine
 

@@ -43,6 +43,8 @@ pub struct Facts {
 pub struct NodeFacts {
     /// Whether it was last started without `--misbehave`.
     honest: bool,
+    /// Whether its disk is full now.
+    disk_full: bool,
     /// Whether its disk has been full since it was last started, so that it may stop.
     may_stop: bool,
     /// Its first-step votes: when it first voted for each block, and with which root.
@@ -97,11 +99,18 @@ impl Facts {
                     let node = &mut self.nodes[node];
                     match &done.step.action {
                         Action::Start(launch) => {
-                            (node.honest, node.may_stop) = (launch.misbehave.is_empty(), false);
+                            node.honest = launch.misbehave.is_empty();
+                            node.may_stop = node.disk_full;
                         }
-                        Action::Disk(disk) => node.may_stop |= disk.full,
+                        Action::Disk(disk) => {
+                            node.disk_full = disk.full;
+                            node.may_stop |= disk.full;
+                        }
                         _ => {}
                     }
+                }
+                if matches!(done.step.action, Action::Heal {}) {
+                    self.nodes.iter_mut().for_each(|node| node.disk_full = false);
                 }
                 self.steps.push((t, *done));
             }

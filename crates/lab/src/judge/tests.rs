@@ -317,6 +317,24 @@ fn a_false_claim_to_be_complete_breaks_a_promise() {
 }
 
 #[test]
+fn a_node_may_end_only_if_its_disk_has_been_full_since_its_start() {
+    let ends_after = |actions: &[Action]| {
+        let mut story = Story::flawless();
+        for (t, action) in (10..).zip(actions) {
+            let who = if matches!(action, Action::Heal {}) { &[][..] } else { &[2] };
+            story.step(t.into(), action.clone(), who);
+        }
+        story.add(20.0, Entry::Exit { node: 2, how: "exit status: 1".into() });
+        story.judge().failures.concat()
+    };
+    let full = || Action::Disk(Disk { full: true, ..Disk::default() });
+    let start = || Action::Start(Launch::default());
+    assert_eq!(ends_after(&[full(), Action::Kill {}, start()]), "");
+    assert!(ends_after(&[]).contains("node 2"));
+    assert!(ends_after(&[full(), Action::Kill {}, Action::Heal {}, start()]).contains("node 2"));
+}
+
+#[test]
 fn a_limit_without_a_figure_does_not_hold() {
     let mut story = Story::flawless();
     story.limits = Limits {
