@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from dataclasses import dataclass, replace
+from functools import cached_property
 from math import inf
 
 from .record import Record
@@ -60,6 +61,10 @@ class Period:
     end: float
     cause: str
     nodes: tuple[Condition, ...]
+
+    @cached_property
+    def troubled(self) -> bool:
+        return any(node.troubled for node in self.nodes)
 
     def useful_peers(self, node: int) -> list[int]:
         """Those from which the node might get state."""

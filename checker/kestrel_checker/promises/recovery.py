@@ -98,8 +98,7 @@ def newcomers_do_not_lead(evidence: Evidence, verdict: Verdict) -> None:
 
 def _should_rest(evidence: Evidence, age: float, now: float) -> bool:
     life = evidence.timeline.between(now - age, now)
-    troubled = any(node.troubled for period in life for node in period.nodes)
-    return age < NEWCOMER_S - SLACK_S and not troubled
+    return age < NEWCOMER_S - SLACK_S and not any(period.troubled for period in life)
 
 
 def _starvation(evidence: Evidence, until: float) -> str:
@@ -122,7 +121,7 @@ def _calm_periods(evidence: Evidence) -> Iterator[tuple[Period, float, float]]:
         running = [node for node, condition in enumerate(period.nodes) if condition.running]
         keys = {evidence.vote_key(node, period.start) for node in running}
         present = sum(member.vote_key in keys for member in signers.members)
-        if present >= signers.quorum and not any(node.troubled for node in period.nodes):
+        if present >= signers.quorum and not period.troubled:
             halted = head == evidence.head_at(period.start - HALT_S)
             liars = not all(period.nodes[node].honest for node in running)
             yield period, end, HARD_DUTY_S if halted or liars else DUTY_S
