@@ -52,6 +52,10 @@ With 40 validators at 100 ms it went from 6.1 to 1.25 s (4 restarts). A lone joi
 nor did one after a short halt (2.95, 2.94 s). To cancel our own call when the other's arrives would save half a round trip. But that call is not yet
 authenticated, so a stranger could then cancel any call. Holding it costs only a place in the lobby.
 
+Among 300 on separate machines, the slowest of 99 joiners was then on duty in 4.8, 4.4 and 4.0 s, and of 100 wiped in 8 s. Before, it was 4.3, 17, 28 and 4.5 s, and 23 s.
+The machines were others, and the newcomers' longer rest came between, so this is not the dialing's gain alone. Three seconds after the start, more than a dozen joiners still
+saw a proposal only with its certificate; a second later, two did. So 99 together take some 4 s to connect to all, and not the second or two that we wanted.
+
 **Read as an attacker**, by someone else. A caller's name is not yet proven when its call is held. But holding changes nothing for the real peer,
 a false name keeps us from dialing for at most a second after a connection ends, and attempts are counted for each peer alone.
 The weak spot is the lobby, which has no limit for one key. A faulty validator can fill it by replaying its own signed greeting, and

@@ -75,6 +75,15 @@ Polling only while a query waits was considered. It does nothing for followers, 
 A starting node waited a fixed second before its first poll, in case a recent block made it needless. Now the first head that it is shown decides: an old one starts the
 poll at once, and a recent one puts it off. That takes up to a second off a halted chain's restart (reasoned).
 
+## What 300 still show
+
+[Three runs](../docs/benchmarks.md#herds) at `aee5635` met every limit for the joiners. Two things are left, and neither is a joiner's.
+
+- **A full validator's late vote.** Eight times one took 1.00 to 1.16 s so soon after a start that the checker's `duty` fails. In an earlier run with older leaders, the 15 slowest
+  votes came from as many machines, and 14 of those had seen the proposal in good time. We did not find what held them up.
+- **The slow start.** For its first half minute a chain of 300 under full load builds blocks of 2,000 to 4,000 transfers, about 1.1 s apart, and so falls behind. We did not try to mend it. It also
+  spoils the lab's "before", which reaches back as far as the join lasts.
+
 ## On one machine
 
 Real processes over emulated links, not pinned, on a busy machine. One run each, and all passed.

@@ -124,6 +124,16 @@ The changes are reasoned, and covered by unit tests where they are arithmetic.
 Left as it is: until a follower has reached other followers, it takes each block and witness from validators. For 680 that is 6 MB a second from each of 300, so about eight seconds of it would double their upload over three minutes.
 In the run of 240 it lasted a block or two.
 
+## 699 on separate machines
+
+One run, at `aee5635` ([benchmarks](../docs/benchmarks.md#1000-machines)). The scaled simulation had said 230 s for 680, and the arithmetic 1.5 times the upload. They were complete after
+174 to 199 s, and validators sent 1.41 times as much. The traffic has the shape that the simulation showed: 2 MB a second for 50 s, which is little but blocks and witnesses, and then
+every follower at its own limit. So **699 took less time than 240 had**, and what is left to gain is that limit of 6 MB a second, which is there for a validator's votes and which a follower may not need.
+
+We had feared the first seconds, when every link is new, and expected duty after 2 to 5 s. The median was 0.44 s. The tail came from elsewhere: 13 s in, six followers
+fell behind for a moment and refused a query, and their 30 s began again. They did so in the same second, so we guess that one neighbour fed them all.
+The record does not say who fed whom. In its first 16 s one follower also sent 26 MB a second, since blocks and witnesses are not refused.
+
 ## What cannot be met
 
 "A validator's upload at most doubled" holds for the mean and for the busiest, by the arithmetic above. It does not hold for each validator against itself: one that is seldom among the fastest is seldom
