@@ -363,7 +363,8 @@ async fn one_key_in_two_places_proposes_two_blocks_in_a_view_and_forks_nothing()
     order.sort_by_key(|&node| kestrel_ledger::testing::node_key(node).mesh_key().0);
     let [kept, moved, late, split] = order;
     network.make_twin(4, split);
-    network.start([kept, moved, 4]);
+    network.start([kept, moved]);
+    network.start_twin(4, 2).await;
     network.all_vote([4]).await;
 
     // A peer takes one connection for a key, so each of the two now has an audience of its own.

@@ -115,6 +115,21 @@ impl Network {
         self.nodes[node].twin_of = Some(of);
     }
 
+    /// Starts a twin, and again until it has so many `peers`. With the higher key it makes only three
+    /// attempts at each, and all can be refused while that peer is dialing the twin's original.
+    pub async fn start_twin(&mut self, node: usize, peers: usize) {
+        let began = Instant::now();
+        loop {
+            self.start([node]);
+            sleep(Duration::from_secs(3)).await;
+            if self.handle(node).connected() == peers {
+                return;
+            }
+            assert!(began.elapsed() < PATIENCE, "the twin does not connect");
+            self.kill([node]).await;
+        }
+    }
+
     /// Starts a node that is sure, whatever the chain says, that it is about to be a validator.
     pub fn start_intruder(&mut self, node: usize) {
         let mut made_up = self.committee.clone();
