@@ -63,6 +63,10 @@ a held call, which is not yet vouched for, is then the first to be pushed out. T
 the lower key's later calls are not held (reasoned). We tried it on four validators over loopback, where calls hardly ever collide: with 2,000 such
 connections at each of two, one of them restarted and had its links within 0.3 s, six times of six. It was not tried at a distance.
 
+**The price** showed when a test hung. A connection that is refused after its handshake no longer earns new attempts. So a validator that *cannot be dialed*, behind a firewall or at a wrong
+address, more easily uses up its three with a peer of a lower key, and then lacks that link until one of them restarts. The test's twin is such a node, and stuck in 3 of 260 runs on an
+overloaded machine. Validators must be reachable, so we changed the test's set-up and not the dialing. `kestrel_connected_validators` shows such a gap.
+
 ## Noticing a dead connection
 
 A peer cannot reconnect until its dead connection is noticed, by default after 60 s. We first had the transport ping
