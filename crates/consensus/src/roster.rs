@@ -30,6 +30,17 @@ impl Roster {
         Self { epoch, leaders: Arc::new(set.leaders(epoch.get())), set, scheme }
     }
 
+    /// The first epoch of a test's committee, as its node 0 sees it.
+    #[cfg(test)]
+    pub fn first_of(committee: &kestrel_ledger::testing::Committee) -> Self {
+        use commonware_cryptography::Signer;
+
+        let key = kestrel_ledger::testing::node_key(0);
+        let guard = Arc::new(crate::guard::Guard::new(key.mesh().public_key(), Round::zero()));
+        let scheme = Guarded::new(committee.genesis(), committee.set(), &key, guard);
+        Self::new(Epoch::zero(), committee.set().clone(), scheme)
+    }
+
     pub fn voters(&self) -> &Voters {
         self.scheme.participants()
     }

@@ -118,23 +118,16 @@ impl Routes {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use commonware_consensus::types::Epoch;
     use commonware_cryptography::Signer;
     use kestrel_ledger::testing::{Committee, node_key};
     use kestrel_trie::Hash;
     use tokio::sync::watch;
 
     use super::*;
-    use crate::guard::{Guard, Guarded};
 
     #[test]
     fn an_older_validator_counts_from_its_signature_though_it_is_not_yet_connected() {
-        let (committee, key) = (Committee::new(7, 100, Hash([0; 32])), node_key(0));
-        let guard = Arc::new(Guard::new(key.mesh().public_key(), Round::zero()));
-        let scheme = Guarded::new(committee.genesis(), committee.set(), &key, guard);
-        let roster = Roster::new(Epoch::zero(), committee.set().clone(), scheme);
+        let roster = Roster::first_of(&Committee::new(7, 100, Hash([0; 32])));
         let [young @ .., _, _, unmet] =
             [0, 1, 2, 3, 4, 5, 6].map(|n| node_key(n).mesh().public_key());
         let connected = roster.voters().iter().filter(|&voter| *voter != unmet).cloned().collect();

@@ -2,23 +2,14 @@
 
 use std::time::Instant;
 
-use commonware_consensus::{marshal::coding::types::CodedBlock, types::Epoch};
-use commonware_cryptography::Signer;
+use commonware_consensus::marshal::coding::types::CodedBlock;
 use commonware_parallel::Sequential;
 use futures::FutureExt;
-use kestrel_ledger::{
-    engine::round,
-    testing::{Committee, node_key},
-};
+use kestrel_ledger::{engine::round, testing::Committee};
 use kestrel_trie::Hash;
 
 use super::*;
-use crate::{
-    blocks::digested,
-    config::Timing,
-    guard::{Guard, Guarded},
-    mesh::Tap,
-};
+use crate::{blocks::digested, config::Timing, mesh::Tap};
 
 const SIZE: u64 = 7;
 
@@ -33,10 +24,8 @@ impl Bench {
     /// In view 1.
     fn new() -> Self {
         let committee = Committee::new(SIZE as usize, 100, Hash([0; 32]));
-        let (genesis, set, key) = (committee.genesis(), committee.set(), node_key(0));
-        let guard = Arc::new(Guard::new(key.mesh().public_key(), Round::zero()));
-        let roster =
-            Roster::new(Epoch::zero(), set.clone(), Guarded::new(genesis, set, &key, guard));
+        let (genesis, set) = (committee.genesis(), committee.set());
+        let roster = Roster::first_of(&committee);
         let progress = Arc::new(Progress::new(Arc::default()));
         progress.begin(&roster);
         let timing = Timing { block: Duration::from_secs(1) };
