@@ -77,7 +77,7 @@ impl http::Backend for Backend {
     fn status(&self) -> Status {
         let (state, turn) = (&self.state, self.turn());
         let complete = is_whole(&state.store);
-        let fill = state.store.progress();
+        let fill = state.store.saved().share;
         // A jump reaches the store first, and what it lost must not be told of the height before.
         let head = state.head().map(|head| match state.store.head() {
             Some(jumped) if jumped.height() > head.height() + 1 => jumped,

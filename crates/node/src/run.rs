@@ -66,8 +66,8 @@ async fn run_on(
     }
     state.chain.close();
     network.close();
-    let store = state.store.clone();
-    let flushed = blocking(move || store.flush()).await;
+    let syncer = state.syncer.clone();
+    let flushed = blocking(move || syncer.flush()).await;
     stop.map_or(flushed.map_err(Error::from), Err)
 }
 

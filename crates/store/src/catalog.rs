@@ -21,30 +21,29 @@ pub(crate) struct Note {
 }
 
 impl Note {
-    /// Each earlier head costs up to a state's worth of disk.
-    const MOST_SALVAGE: usize = 2;
-
     pub fn roots(&self) -> impl Iterator<Item = &Root> {
         std::iter::once(&self.head).chain(&self.salvage)
     }
 
-    /// Makes `root` the newest of the earlier heads. Of the others, the fullest is kept.
+    /// Makes `root` the newest of the earlier heads.
     pub fn add_salvage(&mut self, root: Root) {
         if root.link().is_some() && self.salvage.iter().all(|kept| kept.link() != root.link()) {
-            self.salvage.sort_by_key(|kept| std::cmp::Reverse(kept.bytes()));
-            self.salvage.truncate(Self::MOST_SALVAGE - 1);
             self.salvage.insert(0, root);
         }
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.put_u64_le(self.height);
-        out.put_u8(self.salvage.len() as u8);
+        // The count is the sum of its bytes, and ends with the first that is not 255.
+        out.put_bytes(u8::MAX, self.salvage.len() / 255);
+        out.put_u8((self.salvage.len() % 255) as u8);
         self.roots().for_each(|root| root.encode(out));
     }
 
     pub fn decode(bytes: &mut &[u8]) -> Option<Self> {
-        let (height, count) = (bytes.try_get_u64_le().ok()?, bytes.try_get_u8().ok()?);
+        let height = bytes.try_get_u64_le().ok()?;
+        let digits = bytes.split_off(..=bytes.iter().position(|byte| *byte != u8::MAX)?)?;
+        let count: usize = digits.iter().copied().map(usize::from).sum();
         let head = Root::decode(bytes)?;
         let salvage = (0..count).map(|_| Root::decode(bytes)).collect::<Option<_>>()?;
         Some(Self { height, head, salvage })

@@ -19,7 +19,7 @@ pub(crate) enum Origin {
     /// On disk, under the version that is being read or replaced.
     Own,
     /// On disk, under a head that was left behind, so many before the last.
-    Salvage(u8),
+    Salvage(u32),
     /// In memory alone.
     Memory,
     /// In memory, and computed from the version that is being replaced. Each of its stubs is

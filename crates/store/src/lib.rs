@@ -77,6 +77,6 @@ pub use error::Error;
 #[cfg(feature = "filler")]
 pub use filler::{Filler, Recipe};
 pub use read::check::Report;
-pub use store::{Config, Missing, Stats, Store};
+pub use store::{Config, Missing, Saved, Stats, Store};
 pub use version::Version;
 pub use want::Limit;

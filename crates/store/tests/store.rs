@@ -127,7 +127,10 @@ fn lost_checkpoints_are_an_error_and_not_an_empty_store() {
     drop(store);
     fs::write(folder.path().join("checkpoint.0"), [7; 100]).unwrap();
     assert_eq!(Store::open(folder.path(), SMALL).unwrap().head().unwrap().root(), root);
-    fs::write(folder.path().join("checkpoint.1"), [7; 100]).unwrap();
+    // That start wrote the lost one again.
+    for name in ["checkpoint.0", "checkpoint.1"] {
+        fs::write(folder.path().join(name), [7; 100]).unwrap();
+    }
     assert!(matches!(Store::open(folder.path(), SMALL), Err(Error::NoCheckpoint)));
 }
 
@@ -474,20 +477,53 @@ fn a_folder_of_a_later_format_is_refused_by_name_and_left_as_it_is() {
 }
 
 #[test]
-fn a_power_cut_undoes_only_the_last_of_a_fill() {
-    let full = loaded(200_000).head().unwrap();
-    // With segments this large, nothing but the fill's progress calls for a sync.
+fn a_power_cut_keeps_all_that_was_reported_as_saved() {
+    let full = loaded(50_000).head().unwrap();
     let (disk, config) = (MemoryDisk::new(), Config::default());
     let joiner = Store::open_on(disk.clone(), config).unwrap();
     joiner.jump(0, full.root()).unwrap();
-    joiner.import(&[full.subtree(Position::ROOT, Limit::Levels(7)).unwrap().unwrap()]).unwrap();
-    for first in (0..=200).step_by(2) {
-        let chunk = full.subtree(Position::of(&Key([first; 32]), 7), ALL).unwrap().unwrap();
+    joiner.import(&[full.subtree(Position::ROOT, Limit::Levels(5)).unwrap().unwrap()]).unwrap();
+    for part in 0..32 {
+        let chunk = full.subtree(Position::of(&Key([part << 3; 32]), 5), ALL).unwrap().unwrap();
         joiner.import(&[chunk]).unwrap();
+        // No block comes, as on a halted chain. Upkeep alone must save the fill.
+        if part % 3 == 1 {
+            maintain(&joiner);
+            assert_eq!(joiner.saved().share, joiner.progress());
+        }
+        let (saved, restarted) = (joiner.saved(), disk.after_power_loss(part.into()));
+        let restarted = Store::open_on(restarted, config).unwrap().saved();
+        assert!(restarted.share >= saved.share && restarted.complete >= saved.complete);
     }
-    for seed in 0..8 {
-        let restarted = Store::open_on(disk.after_power_loss(seed), config).unwrap();
-        // A megabyte is a seventh of so small a state.
-        assert!(restarted.progress() > joiner.progress() - 0.15, "seed {seed}");
+    assert!(joiner.saved().complete);
+}
+
+#[test]
+fn any_number_of_restarts_and_jumps_keep_all_that_was_verified() {
+    let (source, disk) = (loaded(20_000), MemoryDisk::new());
+    for part in 0..8 {
+        (0..16).for_each(|_| drop(commit(&source, 1)));
+        let tip = commit(&source, 1);
+        let store = Store::open_on(disk.clone(), SMALL).unwrap();
+        store.jump(tip.height(), tip.root()).unwrap();
+        let pieces =
+            [(Position::ROOT, Limit::Levels(3)), (Position::of(&Key([part << 5; 32]), 3), ALL)];
+        store.import(&pieces.map(|(at, limit)| tip.subtree(at, limit).unwrap().unwrap())).unwrap();
+        maintain(&store);
+        store.flush().unwrap();
     }
+    // The skipped blocks changed 120 leaves, and a leaf's neighbour may come with it.
+    let store = Store::open_on(disk, SMALL).unwrap();
+    assert!(fill(&store, &source.head().unwrap()) <= 240);
+}
+
+#[test]
+fn a_flush_keeps_the_witness_of_a_block_that_is_not_final() {
+    let (full, disk) = (loaded(2000).head().unwrap(), MemoryDisk::new());
+    let joiner = Store::open_on(disk.clone(), SMALL).unwrap();
+    let (head, change) = (joiner.jump(0, full.root()).unwrap(), leaf(5, 1));
+    joiner.stage(&head, full.prove(&[change.key]).unwrap().update(&[change]).unwrap()).unwrap();
+    joiner.flush().unwrap();
+    let head = Store::open_on(disk.after_power_loss(0), SMALL).unwrap().head().unwrap();
+    assert_eq!(head.holes(&[change.key]).unwrap(), []);
 }

@@ -49,6 +49,7 @@ mod fill;
 mod foresight;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod imports;
 mod lookup;
 mod peers;
 mod proof;

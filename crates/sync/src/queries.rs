@@ -109,7 +109,8 @@ impl Batches {
         };
         let mut cold = settle(batch, &held);
         let (now, place) = (Instant::now().into_std(), self.fetches.clone().try_acquire_owned());
-        let admit = || place.is_ok() && self.syncer.shared.cold_queries.lock().take(now, 1);
+        let has_room = place.is_ok() && !self.syncer.shared.imports.is_full();
+        let admit = || has_room && self.syncer.shared.cold_queries.lock().take(now, 1);
         let refused = cold.extract_if(.., |_| !admit());
         refused.for_each(|query| query.refuse(self.syncer.overloaded()));
 

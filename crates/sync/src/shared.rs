@@ -9,12 +9,14 @@ use parking_lot::Mutex;
 use crate::config::Config;
 use crate::debt::RateLimit;
 use crate::foresight::Foresight;
+use crate::imports::Imports;
 use crate::stats::Stats;
 use crate::workers::Workers;
 
 pub(crate) struct Shared {
     pub store: Store,
     pub workers: Workers,
+    pub imports: Imports,
     pub stats: Mutex<Stats>,
     pub foresight: Mutex<Foresight>,
     /// For keys that [`Queries`](crate::Queries) must ask of peers.
@@ -29,6 +31,7 @@ impl Shared {
         Ok(Self {
             store,
             workers: Workers::start("sync", config.threads, Urgency::Answer)?,
+            imports: Imports::default(),
             stats: Mutex::default(),
             foresight: Mutex::default(),
             cold_queries: Mutex::new(RateLimit::new(config.cold_queries_a_second)),

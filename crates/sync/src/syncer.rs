@@ -98,7 +98,8 @@ impl Syncer {
         let ask = |holes| self.ask(target, priority, holes, deadline);
         if priority == Priority::Query
             && !self.shared.store.is_complete()
-            && !self.shared.cold_loads.lock().take(started.into_std(), keys.len())
+            && (self.shared.imports.is_full()
+                || !self.shared.cold_loads.lock().take(started.into_std(), keys.len()))
         {
             return Err(self.overloaded());
         }
@@ -170,6 +171,12 @@ impl Syncer {
             complete.mark_unchanged();
             while !self.shared.store.is_complete() && complete.changed().await.is_ok() {}
         }
+    }
+
+    /// Stores all that has been verified, and makes it survive a power cut. It blocks.
+    pub fn flush(&self) -> Result<(), kestrel_store::Error> {
+        while self.shared.imports.write(&self.shared.store)? {}
+        self.shared.store.flush()
     }
 
     /// Counters since the start.

@@ -36,9 +36,9 @@ pub use self::upkeep::upkeep;
 use crate::pools::Pools;
 use crate::upstream::Upstream;
 
-/// Whether the store has all of the state, and no reason to think any of it damaged.
+/// Whether the store has all of the state on its disk, and no reason to think any of it damaged.
 pub fn is_whole(store: &Store) -> bool {
-    store.is_complete() && !store.is_suspect()
+    store.saved().complete && !store.is_suspect()
 }
 
 /// Shared by consensus, the API and the task that applies final blocks.

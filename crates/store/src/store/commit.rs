@@ -88,7 +88,6 @@ impl Store {
     /// They may hang anywhere, nest, and come from any version: a node is taken only where the head
     /// names its position and hash.
     pub fn import<P: Borrow<Fragment>>(&self, pieces: &[P]) -> Result<()> {
-        self.sync_fill()?;
         let mut writer = self.begin()?;
         let Some(note) = self.note() else { return Ok(()) };
         let (root, pieces) = (note.head.id().hash, pieces.iter().map(Borrow::borrow).collect());

@@ -69,6 +69,15 @@ pub struct Stats {
     pub damaged_reads: u64,
 }
 
+/// How much of the head would still be held after a power cut.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Saved {
+    /// Like [`Store::progress`].
+    pub share: f64,
+    /// Like [`Store::is_complete`].
+    pub complete: bool,
+}
+
 /// What [`Store::missing`] found.
 #[derive(Clone, Debug)]
 pub struct Missing {
@@ -87,9 +96,8 @@ struct Shared {
     pages: Arc<Pages>,
     /// Whoever holds this may take a checkpoint, and so prune.
     checkpoint: Mutex<Option<Synced>>,
-    /// The share of the head that was held at the last checkpoint. It has a lock of its own, so
-    /// that reading it never waits for a sync.
-    synced_share: Mutex<f64>,
+    /// It has a lock of its own, so that reading it never waits for a sync.
+    saved: Mutex<Saved>,
     writer: Mutex<Writer>,
     catalog: RwLock<Catalog>,
     scrub: scrub::Scrub,
@@ -138,7 +146,7 @@ impl Store {
             config,
             pages: Arc::new(Pages::new(log, config.cache_bytes - table_bytes)),
             checkpoint: Mutex::default(),
-            synced_share: Mutex::default(),
+            saved: Mutex::default(),
             writer: Mutex::default(),
             catalog: RwLock::default(),
             scrub: scrub::Scrub::default(),
@@ -149,6 +157,12 @@ impl Store {
         while !notes.is_empty() {
             let note = Note::decode(&mut notes).ok_or(Error::NoCheckpoint)?;
             store.publish(&mut store.0.writer.lock(), note, None);
+        }
+        // A process that was killed may have left writes unsynced. Upkeep tries again if this fails.
+        if store.head().is_some()
+            && let Err(error) = store.flush()
+        {
+            tracing::warn!(%error, "cannot sync the state that was found");
         }
         Ok(store)
     }
@@ -190,7 +204,15 @@ impl Store {
         self.note().map_or(0.0, |note| note.head.missing().held())
     }
 
-    /// The same for each of the subtrees at `depth`, at most 16, from left to right. Exactly 1
+    /// The part of that which is synced. Only this may be reported to an operator as held.
+    pub fn saved(&self) -> Saved {
+        let Saved { share, complete } = *self.0.saved.lock();
+        #[cfg(feature = "filler")]
+        let complete = complete || self.0.pages.filler.get().is_some();
+        Saved { share: share.min(self.progress()), complete: complete && self.is_complete() }
+    }
+
+    /// [`Self::progress`] for each of the subtrees at `depth`, at most 16, from left to right. Exactly 1
     /// means complete.
     pub fn held_map(&self, depth: usize) -> Result<Vec<f64>> {
         let depth = depth.min(16);

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::MutexGuard;
 
-use super::{Store, Synced, Writer};
+use super::{Saved, Store, Synced, Writer};
 use crate::catalog::Note;
 use crate::error::Result;
 use crate::log::{PageKey, Stamp};
@@ -29,9 +29,6 @@ const URGENT_PERCENT: u64 = 400;
 const CHECKPOINT_BLOCKS: u64 = 2;
 /// Recovery never has to read much more than so many segments' worth.
 const UNSYNCED_SEGMENTS: u64 = 8;
-/// A power cut undoes at most about this share of a fill, or this many bytes if that is more.
-const UNSYNCED_SHARE: f64 = 0.01;
-const LEAST_SYNC_BYTES: u64 = 1 << 20;
 
 impl Writer {
     pub(super) fn earn(&mut self, written: usize) {
@@ -54,7 +51,12 @@ impl Store {
         let more = self.mend(&mut writer).and_then(|()| self.move_oldest(&mut writer));
         // A caller in a loop must not overtake a finalization that is waiting.
         MutexGuard::unlock_fair(writer);
-        Ok(more? | self.scrub()?)
+        let more = more? | self.scrub()?;
+        // Unlike blocks, what a fill brought is not durable anywhere else on this machine.
+        if !more && self.progress() > self.saved().share {
+            self.checkpoint(&mut self.0.checkpoint.lock())?;
+        }
+        Ok(more)
     }
 
     /// Has the kernel cache the newest `most` bytes of the store, and returns when it has.
@@ -68,26 +70,22 @@ impl Store {
 
     /// Makes everything so far survive a power cut.
     pub fn flush(&self) -> Result<()> {
+        let staged = self.0.catalog.read().staged.clone();
+        let witnesses: Vec<_> = staged.iter().filter_map(|it| Some(it.staged()?.before)).collect();
+        if !witnesses.is_empty() && !self.is_complete() {
+            self.import(&witnesses)?;
+        }
         self.checkpoint(&mut self.0.checkpoint.lock())
     }
 
     /// What every change starts with: bounding what is unsynced, the lock, and any repair.
     pub(super) fn begin(&self) -> Result<MutexGuard<'_, Writer>> {
         if self.is_far_from_checkpoint() {
-            self.flush()?;
+            self.checkpoint(&mut self.0.checkpoint.lock())?;
         }
         let mut writer = self.0.writer.lock();
         self.mend(&mut writer)?;
         Ok(writer)
-    }
-
-    /// Unlike blocks, what a fill brought is not durable anywhere else on this machine.
-    pub(super) fn sync_fill(&self) -> Result<()> {
-        let gained = self.progress() - *self.0.synced_share.lock();
-        if gained >= UNSYNCED_SHARE && self.0.pages.log.unsynced_bytes() >= LEAST_SYNC_BYTES {
-            self.flush()?;
-        }
-        Ok(())
     }
 
     pub(super) fn is_far_from_checkpoint(&self) -> bool {
@@ -117,10 +115,10 @@ impl Store {
         let head = self
             .note()
             .map(|note| Synced { height: note.height, complete: note.head.is_complete() });
-        let share = self.progress();
+        let saved = Saved { share: self.progress(), complete: head.is_some_and(|it| it.complete) };
         drop(writer);
         log.checkpoint(tail, notes, floor)?;
-        *self.0.synced_share.lock() = share;
+        *self.0.saved.lock() = saved;
         *last = head;
         Ok(())
     }

@@ -44,7 +44,7 @@ pub struct World {
     store: Store,
     /// Every head since the last flush, any of which a power cut may go back to.
     history: Vec<Owed>,
-    /// What was held before the last jump.
+    /// What was held before any jump since the store was last complete.
     salvage: Rc<Known>,
     forks: Vec<Fork>,
     /// Old versions that a reader holds on to.
@@ -239,7 +239,7 @@ impl World {
         self.store.jump(height, block.root)?;
         self.forks.clear();
         if block.root != old.block.root {
-            self.salvage = old.nodes;
+            self.salvage = Rc::new(self.salvage.union(&old.nodes).copied().collect());
         }
         self.learn(block, Known::new());
         Ok(())

@@ -1,7 +1,6 @@
 //! One task that feeds events to the lookups and the fill, and starts a task for each action that
 //! they ask for. It makes no protocol decisions, and never blocks.
 
-mod imports;
 mod tasks;
 
 use std::collections::BTreeMap;
@@ -14,7 +13,6 @@ use rand_chacha::ChaCha8Rng;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
-use self::imports::Imports;
 use self::tasks::Line;
 use crate::check::{Failure, Found};
 use crate::fill::{self, Arrival, Fill, Stored, Survey};
@@ -80,7 +78,7 @@ struct Driver<T: Transport> {
     peers: Peers,
     lookups: Lookups<Waiter>,
     fill: Option<Fill>,
-    imports: Imports,
+    is_importing: bool,
     rng: ChaCha8Rng,
 }
 
@@ -143,7 +141,7 @@ impl<T: Transport> Driver<T> {
             peers: Peers::new(rng.random()),
             lookups: Lookups::new(by_hash),
             fill: config.fill.then(|| Fill::new(now(), Key(rng.random()), config.fill_in_a_herd)),
-            imports: Imports::default(),
+            is_importing: false,
             rng,
         }
     }
@@ -184,7 +182,7 @@ impl<T: Transport> Driver<T> {
                 self.calls.remove(&call);
                 self.lookups.on_reply(now, call, outcome, peers);
             }
-            (Event::Imported | Event::CannotStore(None, _), _) => self.imports.written(),
+            (Event::Imported | Event::CannotStore(None, _), _) => self.is_importing = false,
             (Event::Sized(size), Some(fill)) => fill.on_size(now, size),
             (Event::Surveyed(survey), Some(fill)) => fill.on_survey(now, survey),
             (Event::Foraged(survey), Some(fill)) => fill.on_forage(now, survey),
@@ -202,7 +200,7 @@ impl<T: Transport> Driver<T> {
             self.refresh(now);
         }
         for action in self.lookups.poll(now, &mut self.peers) {
-            self.do_lookup(now, action);
+            self.do_lookup(action);
         }
         let hold = self.lookups.holds_fill(now);
         let actions = match &mut self.fill {
@@ -216,12 +214,12 @@ impl<T: Transport> Driver<T> {
         for action in actions {
             self.do_fill(now, action);
         }
-        if let Some(batches) = self.imports.take(now) {
-            self.on_worker(move |store| {
-                let pieces: Vec<_> = batches.iter().flat_map(|batch| batch.iter()).collect();
-                store
-                    .import(&pieces)
-                    .map_or_else(|e| Event::CannotStore(None, e), |_| Event::Imported)
+        if !self.is_importing && self.shared.imports.begin_write(now) {
+            self.is_importing = true;
+            let shared = self.shared.clone();
+            self.on_worker(move |store| match shared.imports.write(store) {
+                Ok(_) => Event::Imported,
+                Err(error) => Event::CannotStore(None, error),
             });
         }
         let tick = now + if is_complete { COMPLETE_TICK } else { INCOMPLETE_TICK };
@@ -257,7 +255,7 @@ impl<T: Transport> Driver<T> {
         stats.fill_window = self.fill.as_ref().map_or(0, Fill::window);
     }
 
-    fn do_lookup(&mut self, now: Instant, action: lookup::Action<Waiter>) {
+    fn do_lookup(&mut self, action: lookup::Action<Waiter>) {
         match action {
             lookup::Action::Call(call) => {
                 self.shared.stats.lock().hedges += u64::from(call.hedge);
@@ -287,10 +285,8 @@ impl<T: Transport> Driver<T> {
                 let delivery = Delivery { pieces: pieces.clone(), whole };
                 let taken = waiter.is_some_and(|waiter| waiter.send(delivery).is_ok());
                 // A whole witness that reached its caller is stored with its block.
-                if need == Need::Query {
-                    self.imports.offer(now, pieces);
-                } else if !(need == Need::Witness && whole && taken) {
-                    self.imports.push(pieces);
+                if !(need == Need::Witness && whole && taken) {
+                    self.shared.imports.push(pieces);
                 }
             }
         }

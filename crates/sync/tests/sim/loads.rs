@@ -256,6 +256,23 @@ fn a_flood_of_queries_is_refused_and_costs_no_vote() {
 }
 
 #[test]
+fn every_path_that_a_flood_of_queries_fetched_survives_a_clean_stop() {
+    simulate(async {
+        let world = world(3);
+        let joiner = join(&world).await;
+        let keys: Vec<_> = (0..3000).map(|_| world.chain.random_key()).collect();
+        for keys in keys.chunks(100) {
+            let answers =
+                futures::future::join_all(keys.iter().map(|key| joiner.query(*key))).await;
+            assert!(answers.iter().all(Result::is_ok));
+        }
+        joiner.syncer.flush().unwrap();
+        let store = crate::chain::open(joiner.disk.after_power_loss(0), 4);
+        assert_eq!(store.head().unwrap().holes(&keys).unwrap().len(), 0);
+    });
+}
+
+#[test]
 fn the_node_by_node_baseline_takes_a_round_trip_for_every_few_levels() {
     simulate(async {
         let world = world(2);
