@@ -23,6 +23,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [A witness by name](witness-by-name.md) | Ask for a block's paths at the first sight of its proposal, as far as the link affords. With the first two seconds of a join |
 | [The fill](fill.md) | The store is the only record of progress. The window follows delay, and pauses before a proposal |
 | [The refill after a jump](refill.md) | Send a digest of the old leaves, and get only those that are not in it |
+| [Keeping all that was verified](keeping-verified-state.md) | Nothing verified is dropped, and only what is synced is reported as held |
 | [Serving state](serving.md) | One budget for bytes and CPU. Refuse, do not queue |
 | [A herd of validators](herds.md) | Servers say what they send, and joiners even it out. A late block starts no poll |
 | [A crowd of followers](swarm.md) | Validators give a crowd a fixed rate. Followers pass on blocks, witnesses and the state |
