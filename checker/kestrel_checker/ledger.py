@@ -36,16 +36,17 @@ class Validator:
 @dataclass(frozen=True)
 class Change:
     serial: int
+    base: bytes
     action: bytes
     approvals: list[tuple[int, bytes]]
 
     @classmethod
     def read(cls, reader: Reader) -> "Change":
-        serial, start = reader.uint(8), reader.at
+        serial, base, start = reader.uint(8), reader.take(32), reader.at
         _read_action(reader)
         action = reader.since(start)
         approvals = [(reader.uint(1), reader.take(64)) for _ in range(reader.uint(2))]
-        return cls(serial, action, approvals)
+        return cls(serial, base, action, approvals)
 
     def apply(self, members: dict[bytes, Validator]) -> None:
         kind, mesh_key, rest = _read_action(Reader(self.action))
@@ -101,6 +102,9 @@ class ValidatorSet:
         members = {member.mesh_key: member for member in self.members}
         for place, change in enumerate(changes):
             require(change.serial == self.serial + place, "a change has the wrong serial")
+            encoded = listed([member.encode() for member in sorted(members.values())])
+            base = sha256(b"kestrel/membership/v1", encoded)
+            require(change.base == base, "a change was approved for other validators")
             change.apply(members)
         return ValidatorSet(epoch + 1, self.serial + len(changes), tuple(sorted(members.values())))
 
@@ -198,7 +202,8 @@ class Genesis:
         governors = [governor for governor, _ in change.approvals]
         enough = governors == sorted(set(governors)) and len(governors) >= self.threshold
         require(enough, "a change has too few approvals")
-        message = frame(b"kestrel/change/v1" + self.chain_id, u64(change.serial) + change.action)
+        subject = u64(change.serial) + change.base + change.action
+        message = frame(b"kestrel/change/v2" + self.chain_id, subject)
         try:
             for governor, signature in change.approvals:
                 VerifyKey(self.governors[governor]).verify(message, signature)

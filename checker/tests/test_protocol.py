@@ -2,6 +2,7 @@
 
 import json
 import random
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -48,6 +49,14 @@ def test_trust_passes_through_a_change_of_the_set():
         certificate, header = certified(forgery)
         with pytest.raises(Invalid):
             GENESIS.check_certifies(certificate, header, second if header.epoch else GENESIS.set)
+
+
+def test_an_approval_counts_only_for_the_validators_that_it_names():
+    first, second, *_ = certified(VECTORS["handover"])[1].changes
+    with pytest.raises(Invalid, match="other validators"):
+        GENESIS.set.after([replace(second, serial=0)], 0)
+    with pytest.raises(Invalid, match="forged"):
+        GENESIS.check_approved(replace(second, base=first.base))
 
 
 def test_proofs():

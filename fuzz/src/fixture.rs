@@ -66,8 +66,7 @@ pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
             state_address: "node.example.org:9002".parse().unwrap(),
         },
     ];
-    let approved = |(serial, action)| committee.approved(Change::new(serial, action));
-    let changes: Vec<_> = (0..).zip(actions).map(approved).collect();
+    let changes = committee.changes(actions);
     let tips = [
         committee.extend(STATE.hash(), transfers.clone(), Vec::new()),
         committee.extend(STATE.hash(), Vec::new(), changes.clone()),

@@ -64,7 +64,7 @@ export function nextSet(set: ValidatorSet, actions: Action[], firstEpoch: number
 
 /** Reads a change, and keeps only what it does: the quorum has checked the rest. */
 export function readChange(reader: Reader): Action {
-  reader.take(8); // the serial
+  reader.take(8 + 32); // the serial and the base
   const action = readAction(reader);
   reader.list(16, () => reader.take(1 + 64)); // the approvals
   return action;

@@ -4,8 +4,8 @@
 use std::{env, error::Error, hint::black_box, time::Instant};
 
 use kestrel_ledger::{
-    Action, Block, Change, Genesis, Handover, Population, Transfer, Trust, ValidatorSet, Wire,
-    all_signed, badly_signed, execute, keys,
+    Action, Block, Genesis, Handover, Population, Transfer, Trust, ValidatorSet, Wire, all_signed,
+    badly_signed, execute, keys,
     testing::{Committee, candidate},
 };
 use kestrel_trie::{Fragment, Hash, Position};
@@ -73,7 +73,7 @@ fn thousand_changes(mut chain: Committee, per_epoch: usize) -> Result<Vec<Vec<u8
     let mut handovers = Vec::new();
     for first in (0..1000).step_by(per_epoch) {
         let serials = first..first + per_epoch;
-        let changes = serials.map(|n| chain.approved(Change::new(n as u64, action(n)))).collect();
+        let changes = chain.changes(serials.map(action));
         let mut tip = chain.extend(Hash::EMPTY, Vec::new(), changes);
         while !chain.genesis().epochs().is_last(tip.height()) {
             tip = chain.step();

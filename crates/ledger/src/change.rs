@@ -1,15 +1,17 @@
 //! A change of the validator set, and the governors whose signatures allow it.
 //!
-//! Changes are numbered from 0 over the chain's whole life, and governors sign the number. So a
-//! change applies once, in one place, and of two with the same number only the first.
+//! Changes are numbered from 0 over the chain's whole life. Governors sign the number, so that a
+//! change applies once, and a digest of the validators that it changes, so that it applies to no
+//! others than those that the governors had in mind.
 
 use bytes::BufMut;
 use commonware_codec::{Buf, EncodeSize, FixedSize, Read, ReadExt, Write};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountKey, Address, Candidate, ChainId, DecodeError, Endpoint, Genesis, MAX_VALIDATORS,
-    MIN_VALIDATORS, MeshKey, Possession, Signature, Validator, Wire, signatures,
+    AccountKey, Address, Candidate, ChainId, DecodeError, Digest, Endpoint, Genesis,
+    MAX_VALIDATORS, MIN_VALIDATORS, MeshKey, Possession, Signature, Validator, ValidatorSet, Wire,
+    signatures,
     wire::{encode_fields, list_size, read_list, write_list},
 };
 
@@ -53,7 +55,7 @@ pub enum Action {
 pub struct Approval {
     /// The governor's place among the keys in genesis.
     pub governor: u8,
-    /// Of the chain id, the serial number and the action.
+    /// Of the chain id, the serial number, the base and the action.
     pub signature: Signature,
 }
 
@@ -65,6 +67,8 @@ encode_fields!(Approval { governor, signature });
 pub struct Change {
     /// How many changes the chain accepted before this one.
     pub serial: u64,
+    /// The [`ValidatorSet::membership`] that those changes must have led to.
+    pub base: Digest,
     /// What it does.
     pub action: Action,
     /// Ascending by governor.
@@ -79,6 +83,8 @@ pub enum ChangeError {
     Replayed { serial: u64, next: u64 },
     #[error("change number {serial} is not due yet; the next is {next}")]
     Early { serial: u64, next: u64 },
+    #[error("change number {0} was approved for other validators than those that it would change")]
+    OtherBase(u64),
     #[error("this epoch takes no more changes; the next one will")]
     EpochClosed,
     #[error("{have} of the {need} approvals that a change needs")]
@@ -111,14 +117,16 @@ impl ChangeError {
 }
 
 impl Change {
-    /// The serial number, the longest action with its tag, and the list of approvals.
+    /// The serial number, the base, the longest action with its tag, and the list of approvals.
     pub(crate) const MAX_SIZE: usize = u64::SIZE
+        + Digest::SIZE
         + (1 + Validator::MAX_SIZE + Possession::SIZE)
         + (2 + MAX_GOVERNORS * (1 + Signature::SIZE));
 
-    /// A change that nobody has approved yet.
-    pub fn new(serial: u64, action: Action) -> Self {
-        Self { serial, action, approvals: Vec::new() }
+    /// A change of `set` that nobody has approved yet. To have it follow changes that are not in
+    /// effect yet, [apply](ValidatorSet::apply) those to the set first.
+    pub fn new(set: &ValidatorSet, action: Action) -> Self {
+        Self { serial: set.serial(), base: set.membership(), action, approvals: Vec::new() }
     }
 
     /// Adds a governor's approval. Governors may sign in any order, and twice.
@@ -160,12 +168,12 @@ impl Change {
     }
 
     fn message(&self) -> Vec<u8> {
-        [self.serial.to_bytes(), self.action.to_bytes()].concat()
+        [self.serial.to_bytes(), self.base.to_bytes(), self.action.to_bytes()].concat()
     }
 }
 
 fn namespace(chain: &ChainId) -> Vec<u8> {
-    [b"kestrel/change/v1".as_slice(), &chain.0].concat()
+    [b"kestrel/change/v2".as_slice(), &chain.0].concat()
 }
 
 impl Write for Action {
@@ -216,7 +224,7 @@ impl Read for Action {
 
 impl Write for Change {
     fn write(&self, buf: &mut impl BufMut) {
-        self.serial.write(buf);
+        (self.serial, self.base).write(buf);
         self.action.write(buf);
         write_list(&self.approvals, buf);
     }
@@ -224,7 +232,9 @@ impl Write for Change {
 
 impl EncodeSize for Change {
     fn encode_size(&self) -> usize {
-        self.serial.encode_size() + self.action.encode_size() + list_size(&self.approvals)
+        (self.serial, self.base).encode_size()
+            + self.action.encode_size()
+            + list_size(&self.approvals)
     }
 }
 
@@ -234,6 +244,7 @@ impl Read for Change {
     fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
         Ok(Self {
             serial: u64::read(buf)?,
+            base: Digest::read(buf)?,
             action: Action::read(buf)?,
             approvals: read_list(buf, MAX_GOVERNORS)?,
         })

@@ -69,6 +69,12 @@ impl ValidatorSet {
         self.digest
     }
 
+    /// The digest of the validators alone, which a change names as its base. Unlike
+    /// [`Self::digest`] it does not depend on the epoch in which earlier changes were accepted.
+    pub fn membership(&self) -> Digest {
+        membership(&self.members)
+    }
+
     /// The first epoch that it signs.
     pub fn first_epoch(&self) -> u64 {
         self.first_epoch
@@ -191,6 +197,9 @@ impl ValidatorSet {
         let mut members = self.members.to_vec();
         for (place, change) in changes.into_iter().enumerate() {
             self.check_serial(place, change)?;
+            if change.base != membership(&members) {
+                return Err(ChangeError::OtherBase(change.serial));
+            }
             let index_of = |key| find(&members, key).map_err(|_| ChangeError::NotMember(*key));
             match &change.action {
                 Action::Add(candidate) => insert(&mut members, candidate.validator.clone())?,
@@ -212,6 +221,12 @@ impl ValidatorSet {
         }
         Ok(members)
     }
+}
+
+fn membership(members: &[Arc<Member>]) -> Digest {
+    let mut bytes = Vec::with_capacity(list_size(members));
+    write_list(members, &mut bytes);
+    Digest(tagged_hash("kestrel/membership/v1", &bytes))
 }
 
 fn find(members: &[Arc<Member>], key: &MeshKey) -> Result<usize, usize> {

@@ -91,10 +91,24 @@ impl Committee {
         &self.set
     }
 
-    /// An approved change with the next serial number.
+    /// An approved change that follows those in the chain.
     pub fn change(&self, action: Action) -> Change {
+        self.change_after(&[], action)
+    }
+
+    /// An approved change that follows those in the chain and then `earlier`.
+    pub fn change_after(&self, earlier: &[Change], action: Action) -> Change {
         let carried = self.head.header().carried_changes(self.genesis.epochs());
-        self.approved(Change::new(self.set.serial() + carried.len() as u64, action))
+        let set = self.set.apply(&[carried, earlier].concat(), 0).expect("earlier changes apply");
+        self.approved(Change::new(&set, action))
+    }
+
+    /// A run of approved changes, each following the one before.
+    pub fn changes(&self, actions: impl IntoIterator<Item = Action>) -> Vec<Change> {
+        actions.into_iter().fold(Vec::new(), |mut run, action| {
+            run.push(self.change_after(&run, action));
+            run
+        })
     }
 
     /// `change` with enough approvals.

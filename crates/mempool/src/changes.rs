@@ -90,5 +90,5 @@ impl Changes {
 }
 
 fn is_same(one: &Change, other: &Change) -> bool {
-    one.serial == other.serial && one.action == other.action
+    (one.serial, one.base, &one.action) == (other.serial, other.base, &other.action)
 }

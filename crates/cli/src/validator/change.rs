@@ -25,9 +25,12 @@ pub struct Signing {
     /// Write the change to this file for other governors to sign, and do not submit it
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// The change's number. With --out, no node is then asked [default: the chain's next]
-    #[arg(long, value_name = "N")]
-    serial: Option<u64>,
+    /// Ask no node for the validators to change: take those of the checkpoint, or of genesis
+    #[arg(long)]
+    offline: bool,
+    /// A change from --out that is not submitted yet and must come first. Repeat, in order
+    #[arg(long, value_name = "FILE")]
+    after: Vec<PathBuf>,
     #[command(flatten)]
     delivery: Delivery,
 }
@@ -48,11 +51,16 @@ impl Signing {
     pub async fn propose(self, action: Action) -> Result<()> {
         let remote = &self.delivery.remote;
         let genesis = remote.genesis()?;
-        let serial = match self.serial {
-            Some(serial) => serial,
-            None => validators(&remote.connect(Some(&genesis)).await?).await?.next_serial,
+        let (set, mut earlier) = if self.offline {
+            (remote.verifying_client()?.trust().latest().clone(), Vec::new())
+        } else {
+            let known = validators(&remote.connect(Some(&genesis)).await?).await?;
+            (known.next, known.pending)
         };
-        let mut change = Change::new(serial, action);
+        for file in &self.after {
+            earlier.push(home::read_json(file)?);
+        }
+        let mut change = Change::new(&set.apply(&earlier, set.first_epoch())?, action);
         approve(&mut change, &self.keys, &genesis)?;
         match self.out {
             Some(path) if path.exists() => Err(HomeError::Exists { path }.into()),
@@ -165,6 +173,7 @@ fn approve(change: &mut Change, keys: &[PathBuf], genesis: &Genesis) -> Result<(
 
 fn show(change: &Change, genesis: &Genesis) -> Result<()> {
     say!("{}", describe(change));
+    say!("applies only to membership {}", change.base);
     match change.authorize(genesis) {
         Ok(()) => say!("approved; send it with `kestrel validator submit`"),
         Err(why) => say!("not ready: {why}"),

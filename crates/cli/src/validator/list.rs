@@ -68,6 +68,7 @@ impl Args {
             let index = index.map_or_else(String::new, |index| index.to_string());
             say!("{index:>4}  {mesh_key}  {mesh_address}  {state_address}{holding}{fate}");
         }
+        say!("membership {} after {} changes", next.membership(), next.serial());
         for change in &pending {
             say!("not final yet: {}", describe(change));
         }

@@ -83,7 +83,7 @@ fn governors_sign_one_at_a_time_with_no_network() {
     shell.write("new.json", shell.ok("validator candidate --home new"));
     assert_eq!(shell.json("new.json")["mesh_address"], "new.example:9001");
 
-    shell.ok(&format!("validator add new.json --serial 0 --out change.json {chain}"));
+    shell.ok(&format!("validator add new.json --offline --out change.json {chain}"));
     let sign = |key: &str| format!("validator sign change.json {chain} --key net/{key}.key");
     shell.fails(&sign("spenders/0"), "not a governance key");
     assert!(shell.ok(&sign("governance/2")).contains("1 of the 2 approvals"));

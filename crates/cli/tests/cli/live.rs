@@ -91,9 +91,14 @@ fn a_chain_is_founded_grows_and_loses_a_founder() {
     shell.ok(&init(4, &format!("--host 127.0.0.1 {peer}")));
     let newcomer = shell.start_node("n4", "--fill off");
     shell.write("c4", shell.ok("validator candidate --home n4"));
+    // Approved to follow another first change than the one that the chain will take.
+    let elsewhere = "--mesh-address elsewhere:1 --state-address elsewhere:2";
+    shell.ok(&format!("validator move {founder} {elsewhere} {governors} --out unsent"));
+    shell.ok(&format!("{remove} --after unsent --out misplaced"));
     assert!(shell.ok(&format!("validator add c4 {governors}")).contains("in effect from epoch"));
     shell.fails(&format!("validator add c4 {governors}"), "already has");
-    shell.fails(&format!("validator add c4 {governors} --serial 0"), "already used");
+    shell.fails(&format!("validator add c4 {governors} --offline"), "already used");
+    shell.fails("validator submit misplaced --home n1 --force", "approved for other validators");
     shell.await_status("n4", |status| status["voting"] == true);
 
     shell.fails(&remove, "--force");

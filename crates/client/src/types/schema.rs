@@ -82,6 +82,7 @@ pub struct Handover {
 #[derive(ToSchema)]
 pub struct Change {
     pub serial: u64,
+    pub base: Hex32,
     pub action: Action,
     pub approvals: Vec<Approval>,
 }

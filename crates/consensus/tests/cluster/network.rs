@@ -33,7 +33,7 @@ pub struct Network {
     committee: Committee,
     nodes: Vec<Node>,
     folder: TempDir,
-    changes: u64,
+    changes: Vec<Change>,
 }
 
 struct Node {
@@ -68,7 +68,15 @@ impl Network {
         let folder = TempDir::new().expect("a temporary folder");
         // Collectors and relays, however small the set.
         let direct_up_to = std::env::var("DIRECT_UP_TO").map_or(0, |n| n.parse().expect("a size"));
-        Self { record, block_time: BLOCK_TIME, direct_up_to, committee, nodes, folder, changes: 0 }
+        Self {
+            record,
+            block_time: BLOCK_TIME,
+            direct_up_to,
+            committee,
+            nodes,
+            folder,
+            changes: Vec::new(),
+        }
     }
 
     pub fn behaviour(&self, node: usize) -> &Behaviour {
@@ -175,8 +183,8 @@ impl Network {
     }
 
     fn change(&mut self, action: Action) {
-        let change = self.committee.approved(Change::new(self.changes, action));
-        self.changes += 1;
+        let change = self.committee.change_after(&self.changes, action);
+        self.changes.push(change.clone());
         self.record.lock().changes.push(change);
     }
 

@@ -40,7 +40,7 @@ fn changes_take_effect_together_at_the_next_epoch() {
 #[test]
 fn a_change_needs_a_threshold_of_distinct_governors() {
     let chain = committee();
-    let mut change = Change::new(0, add(4));
+    let mut change = Change::new(chain.set(), add(4));
     for _ in 0..2 {
         change.approve(chain.genesis(), &governor_key(2)).unwrap();
         assert_eq!(check(&chain, &change), Err(ChangeError::TooFewApprovals { have: 1, need: 2 }));
@@ -65,7 +65,7 @@ fn approvals_count_for_one_action_number_and_chain() {
     assert_eq!(check(&chain, &Change { action: add(5), ..change.clone() }), bad);
     assert_eq!(check(&Committee::new(4, 9, ROOT), &change), bad);
 
-    let early = chain.approved(Change::new(1, add(4)));
+    let early = chain.changes([add(5), add(4)]).remove(1);
     assert_eq!(check(&chain, &early), Err(ChangeError::Early { serial: 1, next: 0 }));
 
     // Even once the set has the same members again.
@@ -75,6 +75,24 @@ fn approvals_count_for_one_action_number_and_chain() {
         assert_eq!(check(&chain, &change), Err(ChangeError::Replayed { serial: 0, next: 2 }));
         assert_eq!(check(&chain, &Change { serial: 2, ..change.clone() }), bad);
         finish_epoch(&mut chain);
+    }
+}
+
+#[test]
+fn an_approval_does_not_apply_after_another_change_than_the_governors_expected() {
+    let (mut expected, mut actual) = (committee(), committee());
+    enact(&mut expected, add(4));
+    enact(&mut actual, add(5));
+    let removal = expected.change(remove(0));
+    // In the epoch of the first change, and in the next.
+    for _ in 0..2 {
+        assert_eq!(check(&expected, &removal), Ok(()));
+        assert_eq!(check(&actual, &removal), Err(ChangeError::OtherBase(1)));
+        let rebased = Change { base: actual.change(remove(0)).base, ..removal.clone() };
+        assert_eq!(check(&actual, &rebased), Err(ChangeError::BadApproval(0)));
+        assert!(follows(&actual, |header| header.changes.push(removal.clone())).is_err());
+        finish_epoch(&mut expected);
+        finish_epoch(&mut actual);
     }
 }
 
@@ -109,8 +127,7 @@ fn a_proof_of_possession_cannot_be_borrowed() {
 #[test]
 fn an_epoch_takes_a_bounded_number_of_changes_and_none_at_its_end() {
     let mut chain = Committee::new(4, 8, ROOT);
-    let changes: Vec<Change> =
-        (0..=MAX_CHANGES).map(|i| chain.approved(Change::new(i as u64, add(4 + i)))).collect();
+    let changes = chain.changes((0..=MAX_CHANGES).map(|i| add(4 + i)));
     let overfull = follows(&chain, |header| header.changes = changes.clone());
     assert_eq!(overfull, Err(ChangeError::EpochClosed.into()));
     let tip = chain.extend(ROOT, Vec::new(), changes);
@@ -137,7 +154,8 @@ fn a_header_must_follow_its_parent() {
     assert_eq!(follows(&chain, |h| h.timestamp = time), Err(HeaderError::Timestamp));
     assert_eq!(follows(&chain, |h| h.set = junk), Err(HeaderError::Set));
     assert_eq!(follows(&chain, |h| h.changes.clear()), Err(HeaderError::LostChange));
-    let unapproved = follows(&chain, |h| h.changes.push(Change::new(1, add(5))));
+    let bare = Change { approvals: Vec::new(), ..chain.change(add(5)) };
+    let unapproved = follows(&chain, |h| h.changes.push(bare));
     assert_eq!(unapproved, Err(ChangeError::TooFewApprovals { have: 0, need: 2 }.into()));
 
     let last = finish_epoch(&mut chain);

@@ -57,7 +57,7 @@ fn the_largest_block_is_as_large_as_promised_and_nothing_larger_decodes() {
     let far = Endpoint::new(&format!("{}a", "a.".repeat(124)), 65535).unwrap();
     let action = Action::Add(kestrel_ledger::testing::node_key(4).candidate(far.clone(), far));
     let approvals = vec![Approval { governor: 0, signature: Signature([0; 64]) }; MAX_GOVERNORS];
-    let changes = vec![Change { serial: 0, action, approvals }; MAX_CHANGES];
+    let changes = vec![Change { approvals, ..Change::new(chain.set(), action) }; MAX_CHANGES];
     let mut header = Header { changes, ..chain.head().header().clone() };
     let block = Block::seal(header.clone(), vec![transfer(&chain); MAX_TRANSFERS]);
     let mut bytes = block.to_bytes();

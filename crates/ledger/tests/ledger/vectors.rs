@@ -27,7 +27,7 @@ fn framed(namespace: &[u8], message: &[u8]) -> String {
 
 fn set(set: &ValidatorSet) -> Value {
     let leaders: Vec<_> = (1..=8).map(|view| set.leaders(set.first_epoch()).of(view)).collect();
-    json!({"set": set, "bytes": bytes(set), "digest": set.digest(), "first_leaders": leaders})
+    json!({"set": set, "bytes": bytes(set), "digest": set.digest(), "membership": set.membership(), "first_leaders": leaders})
 }
 
 fn block(block: &Block) -> Value {

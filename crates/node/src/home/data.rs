@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{HomeError, read_json, write_json};
 
 /// Raised whenever a build can no longer read what earlier ones wrote under `data/`.
-pub(super) const FORMAT: u32 = 1;
+pub(super) const FORMAT: u32 = 2;
 
 #[derive(Serialize, Deserialize)]
 struct Identity {

@@ -147,10 +147,10 @@ async fn changes_are_taken_in_order_and_only_with_authority() {
         retry(PATIENCE, || rig.client.change_validators(change)).await.map_err(|it| it.code())
     };
     let add = rig.committee.change(Action::Add(candidate(4)));
-    let mut lone = Change::new(0, add.action.clone());
+    let mut lone = Change::new(rig.committee.set(), add.action.clone());
     lone.approve(rig.committee.genesis(), &governor_key(0)).unwrap();
     let shrink = rig.committee.change(Action::Remove(node_key(0).mesh_key()));
-    let twice = rig.committee.approved(Change::new(1, add.action.clone()));
+    let twice = rig.committee.change_after(std::slice::from_ref(&add), add.action.clone());
 
     assert_eq!(send(&lone).await, Err(Some(ErrorCode::InvalidChange)));
     assert_eq!(send(&shrink).await, Err(Some(ErrorCode::InvalidChange)));
