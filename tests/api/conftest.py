@@ -64,7 +64,7 @@ def network(tmp_path_factory):
             time.sleep(0.2)
         # So that some block holds a transfer, and there is an account with a known balance.
         key = network.folder / "spenders/0.key"
-        network.kestrel("send", "--key", key, "--amount", 1234567, "--to", "ab" * 32)
+        network.kestrel("send", "--key", key, "--amount", 1234567, "--to-hex", "ab" * 32)
         yield network
         assert "panicked" not in "".join(log.read_text() for log in network.folder.glob("*.log"))
     finally:

@@ -3,16 +3,18 @@
 //! The trie wants leaves in key order. Keys are hashes, so dealing them into 256 temporary files by
 //! their first byte gives equal shares, and only one share at a time is sorted in memory.
 
+mod file;
+
 use std::{
     convert::Infallible,
     fs::File,
-    io::{BufRead, BufReader, BufWriter, Read, Seek, Write},
+    io::{BufWriter, Read, Seek, Write},
     num::NonZeroUsize,
     path::Path,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_ledger::{Account, Address, Population};
+use kestrel_ledger::{Account, Population};
 use kestrel_store::Store;
 use kestrel_trie::{
     Hash, Key, Leaf,
@@ -27,23 +29,16 @@ const RECORD: usize = 40;
 /// Accounts whose supply fits 64 bits, dealt into files that vanish when closed.
 pub struct Accounts {
     shares: Vec<BufWriter<File>>,
+    count: u64,
     supply: u64,
 }
 
 impl Accounts {
-    /// Reads a file of 40-byte records in any order. `scratch` needs room for as much again.
+    /// Reads an accounts file, in any order. `scratch` needs room for 40 bytes an account.
     pub fn read(path: &Path, scratch: &Path) -> Result<Self> {
-        let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
-        let mut file = BufReader::with_capacity(1 << 20, file);
         let mut accounts = Self::new(scratch)?;
-        let mut record = [0; RECORD];
-        while !file.fill_buf()?.is_empty() {
-            file.read_exact(&mut record).with_context(|| {
-                format!("{} is not whole records of 40 bytes (address, balance)", path.display())
-            })?;
-            let (address, balance) = split(&record);
-            accounts.push(Address(address).key(), balance)?;
-        }
+        file::read(path, |address, balance| accounts.push(address.key(), balance))
+            .with_context(|| format!("cannot take the accounts from {}", path.display()))?;
         Ok(accounts)
     }
 
@@ -65,15 +60,21 @@ impl Accounts {
             .map(|_| Ok(BufWriter::with_capacity(1 << 16, tempfile::tempfile_in(scratch)?)))
             .collect::<Result<_>>()
             .with_context(|| format!("cannot write in {}", scratch.display()))?;
-        Ok(Self { shares, supply: 0 })
+        Ok(Self { shares, count: 0, supply: 0 })
     }
 
     fn push(&mut self, key: Key, balance: u64) -> Result<()> {
         self.supply =
             self.supply.checked_add(balance).context("the balances add up to more than 64 bits")?;
+        self.count += 1;
         let share = &mut self.shares[usize::from(key.0[0])];
         share.write_all(&key.0)?;
         Ok(share.write_all(&balance.to_be_bytes())?)
+    }
+
+    /// One line by which an operator can tell that the file was read as it was meant.
+    pub fn totals(&self) -> String {
+        format!("{} accounts, with a supply of {}", self.count, self.supply)
     }
 
     /// The state root. Nothing is stored.

@@ -28,11 +28,15 @@ impl Keygen {
 pub struct Address {
     /// A key file
     file: PathBuf,
+    /// Print bare hex, which has no checksum
+    #[arg(long)]
+    hex: bool,
 }
 
 impl Address {
     pub fn run(self) -> Result<()> {
-        say!("{}", Secret::read(&self.file)?.account_key().address());
+        let address = Secret::read(&self.file)?.account_key().address();
+        say!("{}", if self.hex { address.to_hex() } else { address.to_string() });
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! The flags that say which node to ask, and which chain to believe.
 
-use std::{net::Ipv4Addr, path::PathBuf};
+use std::{env, net::Ipv4Addr, path::PathBuf};
 
 use anyhow::{Result, anyhow, bail};
 use kestrel_client::{Client, Error, VerifyingClient};
@@ -11,13 +11,16 @@ use kestrel_node::{config::Listen, home};
 #[command(next_help_heading = "Node and chain")]
 pub struct Remote {
     /// Take the API's address, the genesis and the checkpoint from this node's home
-    #[arg(long, env = "KESTREL_HOME", value_name = "DIR")]
+    /// [default: $KESTREL_HOME]
+    #[arg(long, value_name = "DIR")]
     home: Option<PathBuf>,
-    /// The node to ask [default: the home's, or http://127.0.0.1:9000]
-    #[arg(long, env = "KESTREL_API", value_name = "URL")]
+    /// The node to ask [default: that of --home, $KESTREL_API, that of $KESTREL_HOME, or
+    /// http://127.0.0.1:9000]
+    #[arg(long, value_name = "URL")]
     api: Option<String>,
-    /// The chain's genesis file [default: the home's]
-    #[arg(long, env = "KESTREL_GENESIS", value_name = "FILE")]
+    /// The chain's genesis file [default: that of --home, $KESTREL_GENESIS, or that of
+    /// $KESTREL_HOME]
+    #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
     /// A validator set to trust in place of genesis's [default: the home's]
     #[arg(long, value_name = "FILE")]
@@ -25,8 +28,19 @@ pub struct Remote {
 }
 
 impl Remote {
+    /// A flag, or else its variable. Whatever was typed wins over the environment, and `--home`
+    /// stands for all the other settings, so it hides their variables too.
+    fn setting<T: Clone + From<String>>(&self, flag: &Option<T>, variable: &str) -> Option<T> {
+        let inherited = env::var(variable).ok().filter(|it| self.home.is_none() && !it.is_empty());
+        flag.clone().or(inherited.map(T::from))
+    }
+
+    fn home(&self) -> Option<PathBuf> {
+        self.setting(&self.home, "KESTREL_HOME")
+    }
+
     pub fn client(&self) -> Result<Client> {
-        let mut address = match (&self.api, &self.home) {
+        let mut address = match (&self.setting(&self.api, "KESTREL_API"), &self.home()) {
             (Some(url), _) => return Ok(Client::new(url)?),
             (None, Some(home)) => home::read_config(home)?.listen.api,
             (None, None) => Listen::default().api,
@@ -39,7 +53,7 @@ impl Remote {
 
     /// Never from the node: one that could choose the genesis could prove anything.
     pub fn genesis(&self) -> Result<Genesis> {
-        match (&self.genesis, &self.home) {
+        match (&self.setting(&self.genesis, "KESTREL_GENESIS"), &self.home()) {
             (Some(file), _) => Ok(home::read_json(file)?),
             (None, Some(home)) => Ok(home::read_json(&home.join(home::GENESIS_FILE))?),
             (None, None) => bail!("this needs the chain's genesis: pass --genesis or --home"),
@@ -48,7 +62,7 @@ impl Remote {
 
     pub fn verifying_client(&self) -> Result<VerifyingClient> {
         let genesis = self.genesis()?;
-        let trust = match (&self.checkpoint, &self.home) {
+        let trust = match (&self.checkpoint, &self.home()) {
             (Some(file), _) => Trust::pinned(&genesis, &home::read_json(file)?)?,
             (None, Some(home)) => home::read_trust(home, &home::read_config(home)?, &genesis)?,
             (None, None) => Trust::new(&genesis),

@@ -18,11 +18,13 @@ pub struct NewGenesis {
     /// The first validators: files from `kestrel validator candidate`
     #[arg(required = true, value_name = "CANDIDATE")]
     candidates: Vec<PathBuf>,
-    /// The first accounts, in 40-byte records: an address and a big-endian balance
+    /// The first accounts: `address,balance` lines under that header in a *.csv file, or else
+    /// 40-byte records of an address and a big-endian balance
     #[arg(long, value_name = "FILE")]
     accounts_file: PathBuf,
     /// The address of a governance key. Repeat for each
     #[arg(long = "governor", value_name = "ADDRESS", required = true)]
+    #[arg(value_parser = Address::from_checksummed)]
     governors: Vec<Address>,
     /// How many governors must approve a change of the validators
     #[arg(long, value_name = "N")]
@@ -36,11 +38,13 @@ impl NewGenesis {
     pub fn run(self) -> Result<()> {
         let validators = self.candidates.iter().map(|file| home::read_json(file));
         let validators = validators.collect::<Result<_, _>>()?;
-        let root = Accounts::read(&self.accounts_file, &std::env::temp_dir())?.root()?;
+        let accounts = Accounts::read(&self.accounts_file, &std::env::temp_dir())?;
+        let (totals, root) = (accounts.totals(), accounts.root()?);
         let governance = Governance { threshold: self.threshold, keys: self.governors };
         let genesis = Genesis::new(root, validators, governance, self.epoch_blocks)?;
         genesis.check_possession()?;
         say!("{}", serde_json::to_string_pretty(&genesis)?);
+        eprintln!("{totals}");
         Ok(())
     }
 }
@@ -97,9 +101,11 @@ impl Init {
         let scratch = tempfile::tempdir_in(&self.home)?;
         let state = scratch.path().join("state");
         if let Some(file) = &self.accounts_file {
-            let root = Accounts::read(file, scratch.path())?.store(&state)?;
+            let accounts = Accounts::read(file, scratch.path())?;
+            let (totals, root) = (accounts.totals(), accounts.store(&state)?);
             let file = file.display();
             ensure!(root == genesis.state_root(), "{file} does not hold this genesis's accounts");
+            say!("{totals}");
         }
 
         Home::create(&self.home, &config, &genesis, &secret)?;

@@ -41,7 +41,8 @@ pub struct Args {
     /// Make up this many accounts, and describe them in accounts.json
     #[arg(long, value_name = "N")]
     pub accounts: Option<u64>,
-    /// Take the accounts from 40-byte records: an address and a big-endian balance
+    /// Take the accounts from `address,balance` lines under that header in a *.csv file, or else
+    /// from 40-byte records of an address and a big-endian balance
     #[arg(long, value_name = "FILE")]
     pub accounts_file: Option<PathBuf>,
     /// One host a line, one line a node. Nodes then listen on all interfaces [default: loopback]
@@ -145,10 +146,13 @@ impl Args {
             Some(file) => Accounts::read(file, scratch)?,
             None => Accounts::derive(population, scratch)?,
         };
-        match state {
-            Some(state) => accounts.store(state),
-            None => accounts.root(),
-        }
+        let totals = accounts.totals();
+        let root = match state {
+            Some(state) => accounts.store(state)?,
+            None => accounts.root()?,
+        };
+        say!("{totals}");
+        Ok(root)
     }
 
     fn population(&self) -> Population {

@@ -14,7 +14,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]
 pub struct Balance {
-    /// The account, in hex
+    /// The account: an address that starts with kes1, or bare hex
     address: Address,
     /// Answer at this height or a later one
     #[arg(long, value_name = "H")]
@@ -73,9 +73,13 @@ pub struct Send {
     /// The sender's key file
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// The recipient, in hex
-    #[arg(long, value_name = "ADDRESS")]
-    to: Address,
+    /// The recipient: an address with a checksum, which starts with kes1
+    #[arg(long, value_name = "ADDRESS", value_parser = Address::from_checksummed)]
+    #[arg(required_unless_present = "to_hex")]
+    to: Option<Address>,
+    /// The recipient in bare hex, for programs. A wrong digit loses the money
+    #[arg(long, value_name = "HEX", value_parser = Address::from_hex, conflicts_with = "to")]
+    to_hex: Option<Address>,
     /// How much
     #[arg(long, value_name = "N")]
     amount: NonZeroU64,
@@ -99,7 +103,8 @@ impl Send {
 
         let sender = verifier.account(&key.address()).await?.account.unwrap_or_default();
         let nonce = self.nonce.unwrap_or(sender.nonce);
-        let transfer = key.transfer(genesis.chain_id(), self.to, self.amount.get(), nonce);
+        let to = self.to.or(self.to_hex).context("pass --to")?;
+        let transfer = key.transfer(genesis.chain_id(), to, self.amount.get(), nonce);
         if nonce <= sender.nonce {
             sender.debit(&transfer).context("nothing was sent")?;
         }

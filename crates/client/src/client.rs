@@ -62,7 +62,7 @@ impl Client {
         address: &Address,
         query: AccountQuery,
     ) -> Result<AccountAnswer, Error> {
-        self.json(self.get(&format!("/v1/accounts/{address}")).query(&query)).await
+        self.json(self.get(&format!("/v1/accounts/{}", address.to_hex())).query(&query)).await
     }
 
     /// Sends up to [`crate::MAX_BATCH`] transfers. Sending them again is harmless.

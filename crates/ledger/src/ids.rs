@@ -5,7 +5,6 @@ use std::{fmt, str::FromStr};
 
 use bytes::BufMut;
 use commonware_codec::{Buf, FixedSize, Read, ReadExt, Write};
-use kestrel_trie::Key;
 
 use crate::{DecodeError, wire::serde_as_hex};
 
@@ -68,8 +67,6 @@ macro_rules! byte_strings {
 }
 
 byte_strings! {
-    /// An Ed25519 public key that names an account or a governor. Any 32 bytes can receive.
-    Address[32];
     /// An Ed25519 signature.
     Signature[64];
     /// The hash of a transfer without its signature.
@@ -84,11 +81,4 @@ byte_strings! {
     VoteKey[96];
     /// Proof that someone holds the secret of a [`VoteKey`].
     Possession[48];
-}
-
-impl Address {
-    /// Where the account lives in the trie.
-    pub fn key(&self) -> Key {
-        Key::of(&self.0)
-    }
 }

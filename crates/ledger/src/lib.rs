@@ -6,6 +6,7 @@
 //! [`Header::check_follows`], [`all_signed`] and [`execute()`] what deserves a vote.
 
 mod account;
+mod address;
 mod block;
 mod certificate;
 mod change;
@@ -28,6 +29,7 @@ mod validator;
 mod wire;
 
 pub use account::{Account, MalformedAccount, Rejection};
+pub use address::{Address, AddressError};
 pub use block::{Block, Draft, MAX_TRANSFERS};
 pub use certificate::{
     Certificate, Certified, FinalProof, Handover, MAX_PROOF_HEADERS, ProofError,
@@ -39,7 +41,7 @@ pub use execute::{ExecuteError, execute, keys};
 pub use genesis::{Genesis, GenesisError};
 pub use header::{Header, HeaderError};
 pub use ids::{
-    Address, ChainId, Digest, MeshKey, ParseHexError, Possession, Signature, TransferId, VoteKey,
+    ChainId, Digest, MeshKey, ParseHexError, Possession, Signature, TransferId, VoteKey,
 };
 pub use population::Population;
 pub use secrets::{AccountKey, NodeKey};

@@ -39,7 +39,12 @@ pub const DATA_DIR: &str = "data";
 pub enum HomeError {
     #[error("{path} has no {CONFIG_FILE}: check --home, or make a home with `kestrel init`")]
     NotAHome { path: PathBuf },
-    #[error("{path} already exists: choose another place, or remove it first")]
+    #[error(
+        "{path} already exists as a node's home, and was left as it is: start that node with \
+         `kestrel run`, or choose another folder"
+    )]
+    AlreadyAHome { path: PathBuf },
+    #[error("{path} already exists, and was left as it is: choose another place")]
     Exists { path: PathBuf },
     #[error("cannot use {path}: {error}")]
     Io { path: PathBuf, error: io::Error },
@@ -100,6 +105,9 @@ impl Home {
     ) -> Result<(), HomeError> {
         fs::create_dir_all(path).map_err(HomeError::io(path))?;
         let files = [KEY_FILE, GENESIS_FILE, CONFIG_FILE].map(|name| path.join(name));
+        if files.iter().all(|file| file.exists()) {
+            return Err(HomeError::AlreadyAHome { path: path.into() });
+        }
         if let Some(taken) = files.iter().find(|file| file.exists()) {
             return Err(HomeError::Exists { path: taken.clone() });
         }

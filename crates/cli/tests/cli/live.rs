@@ -151,7 +151,7 @@ fn damage_is_found_offline_and_repaired_from_peers() {
 fn no_log_shows_a_secret() {
     let mut shell = Shell::with_testnet("");
     let _peers = [1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
-    shell.log_filter = Some("trace");
+    shell.variables.push(("RUST_LOG", "trace".into()));
     let node = shell.start_node("net/node0", "");
     shell.await_status("net/node0", |status| status["height"].as_u64() > Some(1));
     assert!(node.stop(Signal::TERM).success());

@@ -4,5 +4,6 @@
 mod full_disk;
 mod homes;
 mod live;
+mod mistakes;
 mod shell;
 mod testnet;

@@ -3,7 +3,8 @@
 use std::{
     env,
     fs::{self, File},
-    net::{Ipv4Addr, TcpListener},
+    io::{self, Write},
+    net::{Ipv4Addr, TcpListener, TcpStream},
     path::PathBuf,
     process::{Child, Command, ExitStatus, Output},
     thread,
@@ -21,8 +22,8 @@ const PATIENCE: Duration = Duration::from_secs(120);
 pub struct Shell {
     dir: TempDir,
     pub base_port: u16,
-    /// `RUST_LOG` for the commands.
-    pub log_filter: Option<&'static str>,
+    /// The whole environment of the commands.
+    pub variables: Vec<(&'static str, String)>,
     _claim: File,
 }
 
@@ -37,7 +38,7 @@ impl Shell {
             (base..base + PORTS).all(is_free).then_some((base, lock))
         };
         let (base_port, _claim) = (12_200..30_000).step_by(PORTS.into()).find_map(claim).unwrap();
-        Self { dir: TempDir::new().unwrap(), base_port, log_filter: None, _claim }
+        Self { dir: TempDir::new().unwrap(), base_port, variables: Vec::new(), _claim }
     }
 
     /// With a network of four validators in `net`.
@@ -65,9 +66,11 @@ impl Shell {
     }
 
     fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_kestrel"));
+        // Another build can be named, to see that a test fails on it.
+        let program = env::var("KESTREL_UNDER_TEST");
+        let mut command = Command::new(program.as_deref().unwrap_or(env!("CARGO_BIN_EXE_kestrel")));
         command.args(line.split_whitespace()).current_dir(self.dir.path()).env_clear();
-        command.envs(self.log_filter.map(|filter| ("RUST_LOG", filter)));
+        command.envs(self.variables.clone());
         command
     }
 
@@ -103,6 +106,25 @@ impl Shell {
 
     pub fn start_node(&self, home: &str, flags: &str) -> Running {
         self.start(&format!("run --home {home} {flags}"), &format!("{home}.log"))
+    }
+
+    pub fn api(&self, node: u16) -> String {
+        format!("http://127.0.0.1:{}", self.base_port + 3 * node)
+    }
+
+    pub fn get(&self, node: u16, path: &str) -> (u16, Value) {
+        self.request(node, "GET", path)
+    }
+
+    /// The status and the JSON of a node's reply to a request with no body.
+    pub fn request(&self, node: u16, method: &str, path: &str) -> (u16, Value) {
+        let mut link =
+            TcpStream::connect((Ipv4Addr::LOCALHOST, self.base_port + 3 * node)).unwrap();
+        link.set_read_timeout(Some(PATIENCE)).unwrap();
+        write!(link, "{method} {path} HTTP/1.0\r\nContent-Length: 0\r\n\r\n").unwrap();
+        let reply = io::read_to_string(link).unwrap();
+        let (head, body) = reply.split_once("\r\n\r\n").unwrap();
+        (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap_or_default())
     }
 
     /// Waits until the status of the node at `home` satisfies `wanted`.

@@ -62,7 +62,7 @@ fn machines_with_one_seed_get_one_network() {
     assert_eq!(config.listen.api.to_string(), "0.0.0.0:9003");
 
     let unseeded = |dir| shell.ok(&format!("testnet {dir} --validators 4 --accounts 1"));
-    assert_ne!(unseeded("x")[..76], unseeded("y")[..76]);
+    assert_ne!(unseeded("x").replace(" x", ""), unseeded("y").replace(" y", ""));
 }
 
 #[test]

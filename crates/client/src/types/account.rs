@@ -9,7 +9,7 @@ use super::schema::{Decimal, Hex, Hex32, Number};
 
 /// The query string of `GET /v1/accounts/ADDRESS`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, IntoParams)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct AccountQuery {
     /// Answer at this height or a later one, or refuse.

@@ -26,7 +26,9 @@ macro_rules! strings {
 }
 
 strings! {
-    Hex32: "^[0-9a-fA-F]{64}$", "32 bytes in hex: an address, a hash or a key.";
+    Address: "^([0-9a-fA-F]{64}|kes1[02-9ac-hj-np-z]{58}|KES1[02-9AC-HJ-NP-Z]{58})$",
+        "An address in hex, or in Bech32m with a checksum that holds. Answers use hex.";
+    Hex32: "^[0-9a-fA-F]{64}$", "32 bytes in hex: a hash or a key.";
     Hex64: "^[0-9a-fA-F]{128}$", "An Ed25519 signature in hex.";
     Hex: "^([0-9a-fA-F]{2})*$", "Bytes in hex, encoded as the protocol's description says.";
     Decimal: "^[0-9]+$", "An unsigned 64-bit number as a decimal string.";
@@ -47,8 +49,8 @@ impl PartialSchema for Number {
 /// A signed payment.
 #[derive(ToSchema)]
 pub struct Transfer {
-    pub from: Hex32,
-    pub to: Hex32,
+    pub from: Address,
+    pub to: Address,
     pub amount: Decimal,
     pub nonce: Decimal,
     pub signature: Hex64,

@@ -91,6 +91,7 @@ fn vectors() -> Value {
         let path = state.prove(Position::ROOT, &[address.key()]).unwrap().encode();
         json!({
             "address": address,
+            "checksummed": address.to_string(),
             "secret": people.secret(index).map(hex::encode),
             "key": hex::encode(address.key().0),
             "path_at_height_1": hex::encode(path),
@@ -142,6 +143,7 @@ fn the_protocol_document_quotes_them() {
         "/genesis/chain_id",
         "/accounts/0/secret",
         "/accounts/0/address",
+        "/accounts/0/checksummed",
         "/accounts/2/address",
         "/account_values/2/value",
         "/transfer/id",

@@ -11,9 +11,7 @@ use axum::{
     http::{HeaderValue, Method, Request, header},
     response::{IntoResponse, Response},
 };
-use kestrel_client::{
-    AccountAnswer, AccountProof, AccountQuery, ApiError, ErrorCode, schema::Hex32,
-};
+use kestrel_client::{AccountAnswer, AccountProof, AccountQuery, ApiError, ErrorCode, schema};
 use kestrel_ledger::{Account, Address};
 use kestrel_trie::{Lookup, Position};
 use tokio::time::timeout;
@@ -48,7 +46,7 @@ pub(super) async fn answer_plain(api: Api, address: Address, options: AccountQue
 
 /// An account, or its proven absence, at a final height.
 #[utoipa::path(get, path = ROUTE,
-    params(("address" = Hex32, Path), AccountQuery),
+    params(("address" = schema::Address, Path), AccountQuery),
     responses(
         (status = 200, description = "Right for the height that it names", body = AccountAnswer),
         (status = 400, description = "Not an address, or a bad query string", body = ApiError),

@@ -15,6 +15,7 @@ mod impatient;
 mod limits;
 mod metrics;
 mod page;
+mod query;
 mod reply;
 mod routes;
 mod seats;

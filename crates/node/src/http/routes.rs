@@ -1,5 +1,7 @@
 //! Every route, and the OpenAPI description that is generated from the same list.
 
+use std::sync::Arc;
+
 use axum::{Router, body::Bytes, http::header, middleware, routing::get};
 use kestrel_client::{ErrorCode, schema::Number};
 use tower_http::cors::CorsLayer;
@@ -7,7 +9,7 @@ use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
-    Api, accounts, blocks, events, metrics, page,
+    Api, accounts, blocks, events, metrics, page, query,
     reply::{JSON, Refusal},
     status, transfers, validators,
 };
@@ -39,10 +41,12 @@ pub(super) fn router(api: Api) -> Router {
         .routes(routes!(status::ready))
         .routes(routes!(metrics::metrics))
         .split_for_parts();
+    let parameters = Arc::new(query::Parameters::of(&description));
     let description = Bytes::from(description.to_json().expect("a description is plain data"));
     router
         .route("/openapi.json", get(([(header::CONTENT_TYPE, JSON)], description)))
         .merge(page::router())
+        .route_layer(middleware::from_fn_with_state(parameters, query::refuse_unknown))
         .fallback(async || Refusal::new(ErrorCode::NotFound, "no such route: see /openapi.json"))
         .method_not_allowed_fallback(async || {
             Refusal::new(ErrorCode::MethodNotAllowed, "this route does not take that method")

@@ -33,7 +33,7 @@ async fn bad_input_gets_a_stable_code_and_changes_nothing() {
     let cases = [
         (get("/v2/status"), NotFound),
         (get("/v1/blocks/0"), NotFound),
-        (get(&format!("/v1/transfers/{}", address(0))), NotFound),
+        (get(&format!("/v1/transfers/{}", rig.pay(0, 1, 0).id())), NotFound),
         (rig.request("DELETE", "/v1/status"), MethodNotAllowed),
         (get("/v1/accounts/abc"), Malformed),
         (get("/v1/accounts/%ff"), Malformed),
