@@ -51,7 +51,7 @@ pub struct Config {
 /// A node's final blocks. Clones share them, and it runs until [`Chain::close`].
 #[derive(Clone)]
 pub struct Chain {
-    shared: Arc<Shared>,
+    pub(crate) shared: Arc<Shared>,
     backfill: Arc<Once>,
     runtime: Handle,
     closed: CancellationToken,

@@ -202,12 +202,13 @@ impl Shared {
     pub(crate) async fn record(self: &Arc<Self>, height: u64) -> Result<Record, Absent> {
         match self.remembered(height).filter(|_| height >= self.floor()) {
             Some(record) => Ok(record),
-            None => {
-                let load =
-                    move |this: &Self| Record::decode(this.read(height)?).or(Err(Absent::NotYet));
-                self.blocking(load).await
-            }
+            None => self.blocking(move |this| this.read_record(height)).await,
         }
+    }
+
+    /// Blocks on the disk.
+    pub(crate) fn read_record(&self, height: u64) -> Result<Record, Absent> {
+        Record::decode(self.read(height)?).or(Err(Absent::NotYet))
     }
 
     /// The highest run of missing blocks `within`.

@@ -82,7 +82,7 @@ impl Client {
         retry(patience, || async {
             match self.transfer(id).await? {
                 TransferFate::Final { height } => Ok(height),
-                TransferFate::Dropped { reason } => Err(Error::Dropped(reason)),
+                TransferFate::Dropped { reason, .. } => Err(Error::Dropped(reason)),
                 TransferFate::Pending => Err(ApiError::not_yet("it is not final yet").into()),
                 TransferFate::Parked => {
                     Err(ApiError::not_yet("it waits for funds or for an earlier nonce").into())

@@ -64,11 +64,13 @@ pub struct State {
 }
 
 /// History and trust.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Chain {
     /// How many of the newest final blocks are kept. `None` keeps all.
     pub history_blocks: Option<NonZeroU64>,
+    /// In how many of the newest final blocks a transfer can be found by its id.
+    pub indexed_blocks: NonZeroU64,
     /// A file with a validator set to trust in place of genesis's, relative to the home.
     pub checkpoint: Option<PathBuf>,
 }
@@ -103,6 +105,13 @@ impl State {
     /// `cache_mb` in bytes.
     pub(crate) fn cache_bytes(&self) -> u64 {
         u64::from(self.cache_mb) << 20
+    }
+}
+
+impl Default for Chain {
+    fn default() -> Self {
+        let indexed_blocks = const { NonZeroU64::new(3600).unwrap() };
+        Self { history_blocks: None, indexed_blocks, checkpoint: None }
     }
 }
 
@@ -184,8 +193,8 @@ mod tests {
         assert_eq!(Config::TEMPLATE.parse(), Ok(Config::default()));
         let (shown, default) = (all_set(), Config::default());
         assert_eq!(
-            (shown.listen, shown.state, shown.mempool),
-            (default.listen, default.state, default.mempool)
+            (shown.listen, shown.state, shown.mempool, shown.chain.indexed_blocks),
+            (default.listen, default.state, default.mempool, default.chain.indexed_blocks)
         );
     }
 

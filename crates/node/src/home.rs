@@ -3,7 +3,7 @@
 //! ```text
 //! config.toml   genesis.json   node.key     the operator's; a node only reads them
 //! data/         all that a node writes; removing it is a wiped disk
-//!   lock   identity.json   state/   chain/   consensus/
+//!   lock   identity.json   state/   chain/   index/   consensus/
 //! ```
 //!
 //! An open [`Home`] holds the lock on `data/`, and has seen that the data is this chain's and in a
@@ -141,6 +141,11 @@ impl Home {
     /// The folder of final blocks, certificates and handovers.
     pub fn chain_dir(&self) -> PathBuf {
         self.data.join("chain")
+    }
+
+    /// The folder of the index of transfers, which can be made again from the blocks.
+    pub fn index_dir(&self) -> PathBuf {
+        self.data.join("index")
     }
 
     /// The folder of the engine's journals.

@@ -9,6 +9,8 @@ pub struct Pools {
     pub answering: Pool,
     /// Writing the state after final blocks, and passing transfers between mempools.
     pub storing: Pool,
+    /// Indexing the transfers of final blocks.
+    pub indexing: Pool,
 }
 
 impl Pools {
@@ -18,6 +20,7 @@ impl Pools {
         Ok(Self {
             answering: Pool::start("answering", Urgency::Answer, cores)?,
             storing: Pool::start("storing", Urgency::Soon, one)?,
+            indexing: Pool::start("indexing", Urgency::Background, one)?,
         })
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use kestrel_chain::Chain;
+use kestrel_chain::{Chain, TransferIndex};
 use kestrel_client::Event;
 use kestrel_ledger::{Action, Block, Change, Endpoint, Genesis, MeshKey, Tip};
 use kestrel_mempool::Mempool;
@@ -117,7 +117,10 @@ impl Node {
         let entered = pools.storing.handle().enter();
         backend.mempool.start(backend.network.clone(), own, chain.tip(), backend.clone());
         drop(entered);
-        api.attach(backend.clone(), chain, backend.network.clone());
+        let indexed = config.chain.indexed_blocks.get();
+        let index = TransferIndex::new(chain.clone(), home.index_dir(), indexed);
+        pools.indexing.handle().spawn(index.clone().run());
+        api.attach(backend.clone(), chain, index, backend.network.clone());
         Ok(Self { home, options, started, api, backend })
     }
 

@@ -3,4 +3,5 @@
 
 mod head;
 mod history;
+mod index;
 mod world;

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::Heights;
+
 /// Why a request was not served.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
@@ -13,12 +15,15 @@ pub struct ApiError {
     pub message: String,
     /// Whether the same request may succeed later.
     pub retryable: bool,
+    /// When a transfer was looked for: the heights in which it is not, ascending.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub searched: Option<Vec<Heights>>,
 }
 
 impl ApiError {
     /// An error that is retryable if its code is.
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string(), retryable: code.is_retryable() }
+        Self { code, message: message.to_string(), retryable: code.is_retryable(), searched: None }
     }
 
     /// The retryable refusal: the node cannot give a right answer now.
@@ -37,7 +42,7 @@ pub enum ErrorCode {
     BadSignature,
     /// 400: a change of the validator set is unauthorized, replayed or impossible.
     InvalidChange,
-    /// 404: no such route, or the node knows nothing of the thing.
+    /// 404: no such route, or a transfer is in none of the blocks that the node indexes.
     NotFound,
     /// 405: the route does not take this method.
     MethodNotAllowed,

@@ -15,5 +15,5 @@ pub use block::{BlockAnswer, BlockCertificate};
 pub use error::{ApiError, ErrorCode};
 pub use event::{Event, Step};
 pub use status::{DiskSpace, Outcome, Overview, Peer, Phase, Role, Status, Traffic, VoteRecord};
-pub use transfer::{DropReason, MAX_BATCH, RejectCode, Rejected, Submitted, TransferFate};
+pub use transfer::{DropReason, Heights, MAX_BATCH, RejectCode, Rejected, Submitted, TransferFate};
 pub use validators::{ChangeAccepted, Handovers, Validators};

@@ -1,5 +1,7 @@
 //! Sending transfers, and asking what became of them.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -36,8 +38,8 @@ pub enum RejectCode {
     StaleNonce,
 }
 
-/// What one node knows of a recent transfer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+/// What one node knows of a transfer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "status", rename_all = "snake_case")]
 pub enum TransferFate {
     /// It is on its way to a block.
@@ -53,7 +55,24 @@ pub enum TransferFate {
     Dropped {
         /// Why.
         reason: DropReason,
+        /// The heights in which it is not, ascending.
+        searched: Vec<Heights>,
     },
+}
+
+/// A run of heights, with both ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Heights {
+    /// The lowest.
+    pub from: u64,
+    /// The highest.
+    pub to: u64,
+}
+
+impl From<RangeInclusive<u64>> for Heights {
+    fn from(range: RangeInclusive<u64>) -> Self {
+        Self { from: *range.start(), to: *range.end() }
+    }
 }
 
 /// Why a node gave up a transfer that it had accepted.

@@ -35,7 +35,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use kestrel_chain::Chain;
+use kestrel_chain::{Chain, TransferIndex};
 use kestrel_client::{AccountQuery, ApiError, Event, Status};
 use kestrel_ledger::{Address, Genesis};
 use kestrel_mempool::Mempool;
@@ -88,6 +88,7 @@ struct Shared {
 struct Node {
     backend: Box<dyn Backend>,
     chain: Chain,
+    index: TransferIndex,
     network: Network,
 }
 
@@ -131,8 +132,14 @@ impl Api {
     /// # Panics
     ///
     /// If called twice.
-    pub fn attach(&self, backend: impl Backend, chain: Chain, network: Network) {
-        let node = Node { backend: Box::new(backend), chain, network };
+    pub fn attach(
+        &self,
+        backend: impl Backend,
+        chain: Chain,
+        index: TransferIndex,
+        network: Network,
+    ) {
+        let node = Node { backend: Box::new(backend), chain, index, network };
         assert!(self.0.node.set(node).is_ok(), "a node is attached once");
     }
 

@@ -1,13 +1,17 @@
 //! Taking transfers, and telling what became of them.
 
+use std::time::Duration;
+
 use axum::{
     Json,
     body::Body,
     extract::State,
     http::{HeaderMap, StatusCode},
 };
+use kestrel_chain::Search;
 use kestrel_client::{
-    ApiError, DropReason, ErrorCode, MAX_BATCH, RejectCode, Rejected, Submitted, TransferFate,
+    ApiError, DropReason, ErrorCode, Heights, MAX_BATCH, RejectCode, Rejected, Submitted,
+    TransferFate,
     schema::{self, Hex32},
 };
 use kestrel_ledger::{Transfer, TransferId, Wire};
@@ -17,6 +21,9 @@ use super::{
     Api,
     reply::{BINARY, Path, Refusal, Reply, has_type, read_body, read_json},
 };
+
+/// How long a search waits for the index to take in the blocks that the node holds.
+const INDEX_PATIENCE: Duration = Duration::from_millis(900);
 
 /// Takes one transfer as JSON, or up to 4,096 back to back in binary.
 ///
@@ -57,33 +64,70 @@ pub(super) async fn submit(
     Ok((StatusCode::ACCEPTED, Json(Submitted { accepted: sent - rejected.len(), rejected })))
 }
 
-/// What this node knows of a recent transfer.
+/// What became of a transfer.
 ///
-/// It knows those that it holds, those that it gave up, and all in the latest final blocks.
+/// The node knows those that it holds, those that it gave up, and all in the newest final blocks.
+/// Both refusals list under `searched` the heights in which the transfer is not.
 #[utoipa::path(get, path = "/v1/transfers/{id}", params(("id" = Hex32, Path)), responses(
     (status = 200, description = "Its fate", body = TransferFate),
     (status = 400, description = "Not an id", body = ApiError),
-    (status = 404, description = "Unknown here, or too long ago", body = ApiError),
+    (status = 404, description = "In none of the blocks that the node indexes", body = ApiError),
+    (status = 503, description = "The node cannot search all of those yet", body = ApiError),
 ))]
 pub(super) async fn fate(
     State(api): State<Api>,
     Path(id): Path<TransferId>,
 ) -> Reply<Json<TransferFate>> {
-    let unknown =
-        || Refusal::new(ErrorCode::NotFound, "this node knows of no such recent transfer");
-    Ok(Json(match api.0.mempool.fate(&id).ok_or_else(unknown)? {
-        Fate::Pending => TransferFate::Pending,
-        Fate::Parked => TransferFate::Parked,
-        Fate::Final { height } => TransferFate::Final { height },
-        Fate::Dropped(why) => TransferFate::Dropped {
-            reason: match why {
-                Dropped::Conflict => DropReason::Conflict,
-                Dropped::StaleNonce => DropReason::StaleNonce,
-                Dropped::Expired => DropReason::Expired,
-                Dropped::Evicted => DropReason::Evicted,
-            },
-        },
-    }))
+    // Unless the mempool saw it become final, the blocks have the last word: after a restart the
+    // mempool takes a final transfer that is sent again for a new one.
+    let (waiting, dropped) = match api.0.mempool.fate(&id) {
+        Some(Fate::Final { height }) => return Ok(Json(TransferFate::Final { height })),
+        Some(Fate::Pending) => (Some(TransferFate::Pending), None),
+        Some(Fate::Parked) => (Some(TransferFate::Parked), None),
+        Some(Fate::Dropped(why)) => (None, Some(describe_drop(why))),
+        None => (None, None),
+    };
+    let (search, is_current) = match api.0.node.get() {
+        Some(node) => {
+            let patience = if waiting.is_some() { Duration::ZERO } else { INDEX_PATIENCE };
+            (node.index.find(id, patience).await, node.chain.is_current())
+        }
+        None => (Search::NotFound { searched: Vec::new(), whole_window: false }, false),
+    };
+    let (searched, whole_window) = match search {
+        Search::Found(height) => return Ok(Json(TransferFate::Final { height })),
+        Search::NotFound { searched, whole_window } => (searched, whole_window),
+    };
+    let searched: Vec<_> = searched.into_iter().map(Heights::from).collect();
+    match (waiting, dropped) {
+        (Some(fate), _) => Ok(Json(fate)),
+        (None, Some(reason)) => Ok(Json(TransferFate::Dropped { reason, searched })),
+        (None, None) => Err(not_found(searched, whole_window && is_current)),
+    }
+}
+
+fn not_found(searched: Vec<Heights>, is_conclusive: bool) -> Refusal {
+    let runs: Vec<_> = searched.iter().map(|run| format!("{} to {}", run.from, run.to)).collect();
+    let finding = match &runs[..] {
+        [] => "no block was searched".into(),
+        runs => format!("it is in no final block of heights {}", runs.join(", ")),
+    };
+    let (code, rest) = if is_conclusive {
+        (ErrorCode::NotFound, "this node indexes no others, and does not hold it as pending")
+    } else {
+        (ErrorCode::NotYetAvailable, "this node cannot search the other recent blocks yet")
+    };
+    ApiError { searched: Some(searched), ..ApiError::new(code, format!("{finding}; {rest}")) }
+        .into()
+}
+
+fn describe_drop(why: Dropped) -> DropReason {
+    match why {
+        Dropped::Conflict => DropReason::Conflict,
+        Dropped::StaleNonce => DropReason::StaleNonce,
+        Dropped::Expired => DropReason::Expired,
+        Dropped::Evicted => DropReason::Evicted,
+    }
 }
 
 fn describe_rejection((index, why): (usize, Rejection)) -> Rejected {

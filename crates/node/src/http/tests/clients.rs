@@ -18,6 +18,7 @@ use crate::http::reply::{BINARY, JSON};
 #[tokio::test]
 async fn bad_input_gets_a_stable_code_and_changes_nothing() {
     let rig = Rig::running();
+    rig.chains[0].0.caught_up().await;
     let get = |path: &str| rig.request("GET", path);
     let post = |media_type, body: Vec<u8>| {
         rig.request("POST", "/v1/transfers").header("content-type", media_type).body(body)

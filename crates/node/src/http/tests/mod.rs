@@ -61,7 +61,7 @@ struct Rig {
     committee: Committee,
     state: State,
     chains: Vec<(Chain, Network)>,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 impl Rig {
@@ -107,13 +107,15 @@ impl Rig {
         let api = serve(listen, committee.genesis(), mempool, limits, answering).unwrap();
         let client = Client::new(&format!("http://{}", api.address())).unwrap();
         let (client, state) = (client.with_timeout(PATIENCE), State(Arc::new((0, state).into())));
-        Self { api, client, committee, state, chains, _folder: folder }
+        Self { api, client, committee, state, chains, folder }
     }
 
     fn running() -> Self {
         let rig = Self::starting(Limits::default());
         let (chain, network) = rig.chains[0].clone();
-        rig.api.attach(rig.state.clone(), chain, network);
+        let index = TransferIndex::new(chain.clone(), rig.folder.path().join("index"), 100);
+        tokio::spawn(index.clone().run());
+        rig.api.attach(rig.state.clone(), chain, index, network);
         rig
     }
 

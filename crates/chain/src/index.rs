@@ -1,0 +1,227 @@
+//! Finds the final block that holds a transfer, among the newest blocks.
+//!
+//! The index is a cache of the archive, filled in the background and in any order. So it is never
+//! synced and has no recovery: what a crash loses, or a checksum rejects, is indexed again. It only
+//! suggests heights, and the block itself is read before one is reported. A search that finds
+//! nothing says exactly which heights it covered.
+
+mod table;
+
+use std::{
+    fs,
+    io::{self, ErrorKind},
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use kestrel_ledger::TransferId;
+use kestrel_work::blocking;
+use rangemap::RangeInclusiveSet;
+use table::{Draft, Table};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::timeout,
+};
+
+use crate::Chain;
+
+/// How often the archive is looked at for older blocks that have arrived.
+const RESCAN: Duration = Duration::from_secs(1);
+
+/// The index of a chain's newest blocks. Clones share it. It fills while [`Self::run`] runs.
+#[derive(Clone)]
+pub struct TransferIndex {
+    chain: Chain,
+    dir: PathBuf,
+    blocks: u64,
+    contents: watch::Sender<Contents>,
+    /// One search at a time, so that a flood of them takes at most one thread.
+    turn: Arc<Semaphore>,
+}
+
+/// The result of looking for a transfer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Search {
+    /// It is in the final block at this height.
+    Found(u64),
+    /// It is in none of the blocks that were searched.
+    NotFound {
+        /// Their heights, ascending.
+        searched: Vec<RangeInclusive<u64>>,
+        /// Whether those are all that the index is meant to cover.
+        whole_window: bool,
+    },
+}
+
+#[derive(Clone, Default)]
+struct Contents {
+    tables: Vec<Arc<Table>>,
+    draft: Draft,
+    /// The heights in the tables and the draft.
+    covered: RangeInclusiveSet<u64>,
+    /// The tip when the archive last had nothing to add.
+    caught_up_at: Option<u64>,
+}
+
+impl TransferIndex {
+    /// An index of the newest `blocks` blocks, kept in `dir`. Nothing is read yet.
+    pub fn new(chain: Chain, dir: PathBuf, blocks: u64) -> Self {
+        let turn = Arc::new(Semaphore::new(1));
+        Self { chain, dir, blocks, contents: watch::Sender::default(), turn }
+    }
+
+    /// Keeps the index up to date for good. Call it once, on threads that may fall behind.
+    pub async fn run(self) {
+        let dir = self.dir.clone();
+        let tables = blocking(move || open_tables(&dir)).await;
+        self.contents.send_modify(|contents| tables.into_iter().for_each(|it| contents.add(it)));
+        let mut tips = self.chain.tip();
+        loop {
+            tips.mark_unchanged();
+            match self.step().await {
+                Ok(true) => continue,
+                Ok(false) => {}
+                Err(error) => tracing::error!(%error, "cannot write the index of transfers"),
+            }
+            let _ = timeout(RESCAN, tips.changed()).await;
+        }
+    }
+
+    /// Looks for a transfer, after waiting up to `patience` for the index to catch up.
+    pub async fn find(&self, id: TransferId, patience: Duration) -> Search {
+        let (window, mut changes) = (self.window(), self.contents.subscribe());
+        let caught_up = changes.wait_for(|it| it.caught_up_at >= Some(*window.end()));
+        drop(timeout(patience, caught_up).await);
+
+        // The search keeps its turn to the end, even if the caller gives up.
+        let (turn, this) = (self.turn.clone().acquire_owned().await, self.clone());
+        blocking(move || {
+            let _turn = turn;
+            this.search(&id, window)
+        })
+        .await
+    }
+
+    /// The heights to cover. Empty at genesis.
+    fn window(&self) -> RangeInclusive<u64> {
+        let tip = self.chain.shared.height();
+        self.chain.shared.floor().max(tip.saturating_sub(self.blocks) + 1)..=tip
+    }
+
+    /// Blocks on the disk.
+    fn search(&self, id: &TransferId, window: RangeInclusive<u64>) -> Search {
+        let Contents { tables, draft, mut covered, .. } = self.contents.borrow().clone();
+        let mut candidates = draft.candidates(id);
+        for table in tables {
+            match table.candidates(id) {
+                Ok(heights) => candidates.extend(heights),
+                Err(error) => {
+                    table.heights().iter().for_each(|&height| covered.remove(height..=height));
+                    if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) {
+                        self.discard(&table);
+                    }
+                }
+            }
+        }
+        for height in candidates.into_iter().filter(|height| window.contains(height)) {
+            match self.chain.shared.read_record(height) {
+                Ok(record) if record.block.transfers().iter().any(|it| it.id() == *id) => {
+                    return Search::Found(height);
+                }
+                Ok(_) => {}
+                Err(_) => covered.remove(height..=height),
+            }
+        }
+        if window.is_empty() {
+            return Search::NotFound { searched: Vec::new(), whole_window: true };
+        }
+        let clip = |run: &RangeInclusive<u64>| {
+            *run.start().max(window.start())..=*run.end().min(window.end())
+        };
+        let searched: Vec<_> = covered.overlapping(&window).map(clip).collect();
+        Search::NotFound { whole_window: searched == [window], searched }
+    }
+
+    /// Indexes one block. False if there is none to index now.
+    async fn step(&self) -> io::Result<bool> {
+        let (window, this) = (self.window(), self.clone());
+        let (lowest, tip) = (*window.start(), *window.end());
+        blocking(move || this.write_and_prune(lowest)).await?;
+        let Some(height) = self.newest_missing(window).await else {
+            self.contents.send_modify(|contents| contents.caught_up_at = Some(tip));
+            return Ok(false);
+        };
+        let Ok(block) = self.chain.block(height).await else { return Ok(false) };
+        let mut draft = self.contents.borrow().draft.clone();
+        let draft = blocking(move || {
+            draft.push(height, block.transfers().iter().map(|transfer| transfer.id()));
+            draft
+        });
+        let draft = draft.await;
+        self.contents.send_modify(|contents| {
+            contents.draft = draft;
+            contents.covered.insert(height..=height);
+        });
+        Ok(true)
+    }
+
+    /// The highest block `within` that the archive holds and the index lacks.
+    async fn newest_missing(&self, within: RangeInclusive<u64>) -> Option<u64> {
+        let within = Some(within).filter(|heights| !heights.is_empty())?;
+        let gaps: Vec<_> = self.contents.borrow().covered.gaps(&within).collect();
+        for (bottom, mut top) in gaps.into_iter().rev().map(RangeInclusive::into_inner) {
+            while top >= bottom {
+                match self.chain.shared.newest_gap(bottom..=top).await {
+                    Some(absent) if *absent.end() == top => top = absent.start() - 1,
+                    _ => return Some(top),
+                }
+            }
+        }
+        None
+    }
+
+    /// Turns a full draft into a table, and deletes the tables below `lowest`. Blocks on the disk.
+    fn write_and_prune(&self, lowest: u64) -> io::Result<()> {
+        let Contents { tables, draft, .. } = self.contents.borrow().clone();
+        let expired = tables.iter().filter(|it| it.heights().iter().all(|&height| height < lowest));
+        expired.for_each(|table| self.discard(table));
+        if draft.is_full() {
+            let table = draft.write(&self.dir)?;
+            self.contents.send_modify(|contents| {
+                contents.draft = Draft::default();
+                contents.add(table);
+            });
+        }
+        Ok(())
+    }
+
+    /// Forgets a table. Whichever of its blocks are in the window are then indexed again.
+    fn discard(&self, table: &Arc<Table>) {
+        self.contents.send_modify(|contents| {
+            let Some(place) = contents.tables.iter().position(|it| Arc::ptr_eq(it, table)) else {
+                return;
+            };
+            contents.tables.swap_remove(place);
+            table.heights().iter().for_each(|&height| contents.covered.remove(height..=height));
+            contents.caught_up_at = None;
+        });
+        let _ = fs::remove_file(table.path());
+    }
+}
+
+impl Contents {
+    fn add(&mut self, table: Table) {
+        self.covered.extend(table.heights().iter().map(|&height| height..=height));
+        self.tables.push(Arc::new(table));
+    }
+}
+
+/// The tables in `dir`. Files that cannot be read are deleted.
+fn open_tables(dir: &Path) -> Vec<Table> {
+    let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
+    paths
+        .filter_map(|path| Table::open(&path).inspect_err(|_| drop(fs::remove_file(&path))).ok())
+        .collect()
+}

@@ -1,0 +1,162 @@
+//! The index of up to 64 blocks: a draft in memory, and then a file that never changes.
+//!
+//! A transfer takes one 8-byte entry: 58 bits of a hash of its id, then its block's place in the
+//! table's list of heights. The hash has a random seed, so no sender can crowd one bucket.
+//!
+//! A file is a header, a directory of buckets, and the entries in ascending order. A lookup is two
+//! small reads. All numbers are big-endian `u64`s.
+//!
+//! ```text
+//! header    seed, the number of buckets, 64 heights, checksum
+//! bucket    the place of its first entry, how many it has, checksum of those entries
+//! ```
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use kestrel_ledger::{MAX_TRANSFERS, TransferId};
+use twox_hash::XxHash3_64;
+
+const BLOCKS: usize = 64;
+/// The bits of an entry that name its block.
+const PLACE: u64 = BLOCKS as u64 - 1;
+const ENTRIES_PER_BUCKET: usize = 256;
+const HEADER_WORDS: u64 = 2 + BLOCKS as u64 + 1;
+const BUCKET_WORDS: u64 = 3;
+/// Carries the format's version.
+const EXTENSION: &str = "ids-v1";
+
+/// Blocks that are not in a file yet. Cheap to clone.
+#[derive(Clone)]
+pub(super) struct Draft {
+    seed: u64,
+    /// Each height with its entries, ascending.
+    blocks: Vec<(u64, Arc<[u64]>)>,
+}
+
+impl Default for Draft {
+    fn default() -> Self {
+        Self { seed: rand::random(), blocks: Vec::new() }
+    }
+}
+
+impl Draft {
+    pub fn is_full(&self) -> bool {
+        self.blocks.len() == BLOCKS
+    }
+
+    pub fn push(&mut self, height: u64, ids: impl Iterator<Item = TransferId>) {
+        assert!(!self.is_full(), "a full draft is written before it grows");
+        let place = self.blocks.len() as u64;
+        let mut entries: Vec<_> = ids.map(|id| fingerprint(self.seed, &id) | place).collect();
+        entries.sort_unstable();
+        self.blocks.push((height, entries.into()));
+    }
+
+    /// The heights that may hold `id`.
+    pub fn candidates(&self, id: &TransferId) -> Vec<u64> {
+        let wanted = fingerprint(self.seed, id);
+        let holds = |entries: &[u64]| entries.binary_search_by_key(&wanted, |e| e & !PLACE).is_ok();
+        self.blocks.iter().filter(|(_, it)| holds(it)).map(|(height, _)| *height).collect()
+    }
+
+    /// Writes a full draft, without syncing it.
+    pub fn write(&self, dir: &Path) -> io::Result<Table> {
+        let mut entries: Vec<_> = self.blocks.iter().flat_map(|it| it.1.iter().copied()).collect();
+        entries.sort_unstable();
+        let table = Table {
+            path: dir.join(format!("{:016x}.{EXTENSION}", self.seed)),
+            seed: self.seed,
+            buckets: (entries.len() / ENTRIES_PER_BUCKET + 1) as u64,
+            heights: self.blocks.iter().map(|(height, _)| *height).collect(),
+        };
+        let mut words = [&[table.seed, table.buckets], &table.heights[..]].concat();
+        words.push(checksum(0, &words));
+        let mut first = 0;
+        for bucket in 0..table.buckets {
+            let count = entries[first..].partition_point(|&it| table.bucket_of(it) == bucket);
+            let sum = checksum(table.seed ^ bucket, &entries[first..][..count]);
+            words.extend([first as u64, count as u64, sum]);
+            first += count;
+        }
+        fs::create_dir_all(dir)?;
+        fs::write(&table.path, to_bytes(words.iter().chain(&entries)))?;
+        Ok(table)
+    }
+}
+
+/// A file, of which only the header is in memory. Damage reads as [`ErrorKind::InvalidData`].
+pub(super) struct Table {
+    path: PathBuf,
+    seed: u64,
+    buckets: u64,
+    heights: Vec<u64>,
+}
+
+impl Table {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let header = read(&File::open(path)?, 0, HEADER_WORDS)?;
+        let [seed, buckets, ref heights @ .., sum] = header[..] else { unreachable!("67 words") };
+        intact(path.extension().is_some_and(|extension| extension == EXTENSION))?;
+        intact(sum == checksum(0, &header[..header.len() - 1]))?;
+        Ok(Self { path: path.into(), seed, buckets, heights: heights.into() })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn heights(&self) -> &[u64] {
+        &self.heights
+    }
+
+    /// The heights that may hold `id`.
+    pub fn candidates(&self, id: &TransferId) -> io::Result<Vec<u64>> {
+        const MOST: u64 = (BLOCKS * MAX_TRANSFERS) as u64;
+        let (file, wanted) = (File::open(&self.path)?, fingerprint(self.seed, id));
+        let bucket = self.bucket_of(wanted);
+        let listing = read(&file, HEADER_WORDS + bucket * BUCKET_WORDS, BUCKET_WORDS)?;
+        let [first, count, sum] = listing[..] else { unreachable!("three words") };
+        intact(first <= MOST && count <= MOST)?;
+        let entries = read(&file, HEADER_WORDS + self.buckets * BUCKET_WORDS + first, count)?;
+        intact(sum == checksum(self.seed ^ bucket, &entries))?;
+        let matching = entries.into_iter().filter(|entry| entry & !PLACE == wanted);
+        Ok(matching.map(|entry| self.heights[(entry & PLACE) as usize]).collect())
+    }
+
+    /// Buckets divide the range of fingerprints evenly and in order.
+    fn bucket_of(&self, entry: u64) -> u64 {
+        ((u128::from(entry & !PLACE) * u128::from(self.buckets)) >> 64) as u64
+    }
+}
+
+fn fingerprint(seed: u64, id: &TransferId) -> u64 {
+    XxHash3_64::oneshot_with_seed(seed, &id.0) & !PLACE
+}
+
+fn checksum(seed: u64, words: &[u64]) -> u64 {
+    XxHash3_64::oneshot_with_seed(seed, &to_bytes(words.iter()))
+}
+
+fn to_bytes<'a>(words: impl Iterator<Item = &'a u64>) -> Vec<u8> {
+    words.map(|word| word.to_be_bytes()).collect::<Vec<_>>().into_flattened()
+}
+
+/// `count` words from the word at `first` on.
+fn read(file: &File, first: u64, count: u64) -> io::Result<Vec<u64>> {
+    let mut words = vec![[0; 8]; count as usize];
+    match file.read_exact_at(words.as_flattened_mut(), 8 * first) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => intact(false),
+        result => result,
+    }?;
+    Ok(words.into_iter().map(u64::from_be_bytes).collect())
+}
+
+fn intact(holds: bool) -> io::Result<()> {
+    if holds { Ok(()) } else { Err(ErrorKind::InvalidData.into()) }
+}

@@ -1,0 +1,119 @@
+//! Finding transfers by id: across restarts, gaps, damage and the edge of the window.
+
+use std::{fs, ops::RangeInclusive, path::PathBuf, time::Duration};
+
+use kestrel_chain::{Search, TransferIndex};
+use kestrel_ledger::{Address, Signature, Transfer};
+use kestrel_trie::Hash;
+use tokio::task::JoinHandle;
+
+use crate::world::{FOLLOWER, Node, Options, World};
+
+/// Enough for a table to have several buckets.
+const PER_BLOCK: u64 = 20;
+
+fn transfer(height: u64, nonce: u64) -> Transfer {
+    let (from, to) = (Address([1; 32]), Address([2; 32]));
+    Transfer { from, to, amount: height, nonce, signature: Signature([0; 64]) }
+}
+
+fn world(blocks: u64) -> World {
+    let mut world = World::new();
+    for height in 1..=blocks {
+        let transfers = (0..PER_BLOCK).map(|nonce| transfer(height, nonce)).collect();
+        world.tips.push(world.committee.extend(Hash([1; 32]), transfers, Vec::new()));
+    }
+    world
+}
+
+struct Running(TransferIndex, JoinHandle<()>);
+
+impl Running {
+    fn start(node: &Node, window: u64) -> Self {
+        let index = TransferIndex::new(node.chain.clone(), node.dir.path().join("index"), window);
+        Self(index.clone(), tokio::spawn(index.run()))
+    }
+
+    async fn find(&self, height: u64, nonce: u64) -> Search {
+        self.0.find(transfer(height, nonce).id(), Duration::from_secs(90)).await
+    }
+
+    async fn finds_all(&self, heights: RangeInclusive<u64>) {
+        for (height, nonce) in heights.flat_map(|h| (0..PER_BLOCK).map(move |nonce| (h, nonce))) {
+            assert_eq!(self.find(height, nonce).await, Search::Found(height));
+        }
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.1.abort();
+    }
+}
+
+fn not_found<const N: usize>(searched: [(u64, u64); N], whole_window: bool) -> Search {
+    Search::NotFound { searched: searched.map(|(from, to)| from..=to).into(), whole_window }
+}
+
+fn tables(node: &Node) -> Vec<PathBuf> {
+    fs::read_dir(node.dir.path().join("index")).unwrap().map(|it| it.unwrap().path()).collect()
+}
+
+#[tokio::test]
+async fn the_window_survives_a_restart_and_can_shrink_and_grow() {
+    let mut world = world(200);
+    let node = world.start_full(FOLLOWER).await;
+    Running::start(&node, 150).finds_all(51..=200).await;
+    let written = tables(&node);
+
+    let node = world.start(FOLLOWER, Options { dir: Some(node.stop()), ..Options::default() });
+    let index = Running::start(&node, 150);
+    index.finds_all(51..=200).await;
+    assert_eq!(index.find(50, 0).await, not_found([(51, 200)], true));
+    assert_eq!(tables(&node), written);
+    drop(index);
+
+    assert_eq!(Running::start(&node, 10).find(190, 0).await, not_found([(191, 200)], true));
+    assert_eq!(tables(&node).len(), 1);
+    Running::start(&node, 1000).finds_all(1..=200).await;
+}
+
+#[tokio::test]
+async fn a_search_names_the_gaps_in_a_joiners_history_until_they_are_filled() {
+    let mut world = world(90);
+    let node = world.start(FOLLOWER, Options::default());
+    node.add(&world.tips[10..20]).await;
+    node.add(&world.tips[80..]).await;
+    let index = Running::start(&node, 1000);
+    assert_eq!(index.find(15, 0).await, Search::Found(15));
+    assert_eq!(index.find(50, 0).await, not_found([(11, 20), (81, 90)], false));
+
+    node.add(&world.tips).await;
+    crate::world::eventually(async || index.find(0, 0).await == not_found([(1, 90)], true)).await;
+    index.finds_all(1..=90).await;
+}
+
+#[tokio::test]
+async fn a_damaged_table_is_never_reported_as_searched_and_is_made_again() {
+    let mut world = world(64);
+    let node = world.start_full(FOLLOWER).await;
+    let damages: [fn(&mut Vec<u8>); 4] = [
+        |bytes| bytes[20] ^= 1,
+        |bytes| bytes[540..].fill(0),
+        |bytes| bytes.truncate(5000),
+        |bytes| bytes[5000] ^= 1,
+    ];
+    Running::start(&node, 64).finds_all(1..=64).await;
+    for damage in damages {
+        let [table] = &tables(&node)[..] else { panic!("64 blocks make one table") };
+        let mut bytes = fs::read(table).unwrap();
+        damage(&mut bytes);
+        fs::write(table, bytes).unwrap();
+        let index = Running::start(&node, 64);
+        for (height, nonce) in (1..=64).flat_map(|h| (0..PER_BLOCK).map(move |nonce| (h, nonce))) {
+            let found = index.find(height, nonce).await;
+            assert!(found == Search::Found(height) || found == not_found([], false), "{found:?}");
+        }
+        index.finds_all(1..=64).await;
+    }
+}

@@ -1,0 +1,53 @@
+//! What a node says of a transfer after a restart.
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::shell::{Shell, eventually};
+
+#[test]
+fn a_final_transfer_is_found_after_a_stop_a_kill_and_a_join() {
+    let shell = Shell::with_testnet("--followers 1");
+    let _peers = [1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    let mut node = shell.start_node("net/node0", "");
+    shell.await_status("net/node0", |status| status["ready"] == true);
+    let friend = shell.ok("keygen friend.key");
+    let pay = format!("send --home net/node0 --key net/spenders/0.key --to {friend} --amount 5");
+    let printed = shell.ok(&pay);
+    let words: Vec<_> = printed.split_whitespace().collect();
+    let (path, height) = (format!("/v1/transfers/{}", words[1]), words.last().unwrap());
+    let height: u64 = height.parse().unwrap();
+    // Until it has an answer, a node may only ask for patience.
+    let answer = |node| {
+        shell.await_status(&format!("net/node{node}"), |_| true);
+        let mut reply = (503, Value::Null);
+        eventually(|| {
+            reply = shell.get(node, &path);
+            assert!(reply.0 != 503 || reply.1["searched"].is_array(), "{reply:?}");
+            reply.0 != 503
+        });
+        reply
+    };
+
+    let is_final = (200, json!({"status": "final", "height": height}));
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(height + 2));
+    for signal in [Signal::TERM, Signal::KILL] {
+        node.stop(signal);
+        node = shell.start_node("net/node0", "");
+        assert_eq!(answer(0), is_final);
+    }
+    let _joiner = shell.start_node("net/node4", "");
+    assert_eq!(answer(4), is_final);
+
+    node.stop(Signal::TERM);
+    let config = shell.read("net/node0/config.toml");
+    shell.write(
+        "net/node0/config.toml",
+        config.replace("#indexed_blocks = 3600", "indexed_blocks = 2"),
+    );
+    let _node = shell.start_node("net/node0", "");
+    let (status, error) = answer(0);
+    let from = error["searched"][0]["from"].as_u64().unwrap();
+    assert_eq!((status, &error["searched"]), (404, &json!([{"from": from, "to": from + 1}])));
+    assert!(from > height);
+}
