@@ -1,10 +1,11 @@
 // Turns the API's answers into proven facts, or throws. No I/O.
 
 import { sha256 } from "@noble/hashes/sha2.js";
+import { type Address, addressToHex } from "./address.js";
 import { decode, fromHex, hash, type Hex, text, toHex } from "./bytes.js";
 import { check } from "./errors.js";
 import type { Header } from "./header.js";
-import { encodeTransfer, type Transfer } from "./transfer.js";
+import { encodeTransfer, readTransfer, type Transfer } from "./transfer.js";
 import { lookUp } from "./trie.js";
 import type { Trust } from "./trust.js";
 
@@ -29,7 +30,7 @@ export interface Account {
 }
 
 /** Throws unless the answer is what its proof shows. Whether it is recent is for the caller. */
-export function verifyAccount(trust: Trust, address: Hex, answer: AccountAnswer): Account {
+export function verifyAccount(trust: Trust, address: Address, answer: AccountAnswer): Account {
   check(answer?.proof, "the answer has no proof");
   const { path, headers, certificate } = answer.proof;
   const { height, timestamp, stateRoot } = certificate
@@ -40,7 +41,7 @@ export function verifyAccount(trust: Trust, address: Hex, answer: AccountAnswer)
     "the proof is of another block",
   );
 
-  const value = lookUp(stateRoot, fromHex(path), hash(fromHex(address, 32)));
+  const value = lookUp(stateRoot, fromHex(path), hash(fromHex(addressToHex(address))));
   const { balance, nonce } = value
     ? decode(value, (reader) => ({ balance: reader.varint(), nonce: reader.varint() }))
     : { balance: 0n, nonce: 0n };
@@ -72,20 +73,9 @@ export function verifyBlock(trust: Trust, height: number, answer: BlockAnswer): 
   const header = trust.verifyFinal([answer.header, ...headers], encoded);
   check(header.height === height, "the block is of another height");
 
-  const transfers = answer.transfers.map((it) => ({
-    from: toHex(fromHex(it?.from)),
-    to: toHex(fromHex(it.to)),
-    amount: decimal(it.amount),
-    nonce: decimal(it.nonce),
-    signature: toHex(fromHex(it.signature)),
-  }));
+  const transfers = answer.transfers.map(readTransfer);
   const body = sha256.create().update(text("kestrel/body/v1"));
   for (const transfer of transfers) body.update(encodeTransfer(transfer));
   check(toHex(body.digest()) === header.body, "the transfers are not the block's");
   return { header, transfers };
-}
-
-function decimal(digits: string): bigint {
-  check(/^\d{1,20}$/.test(digits) && BigInt(digits) < 1n << 64n, "not a u64");
-  return BigInt(digits);
 }

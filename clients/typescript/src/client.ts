@@ -1,13 +1,20 @@
 // The client. All that it returns is proven, so a node can delay or refuse but cannot mislead it.
 
+import { type Address, addressToHex } from "./address.js";
 import type { Account, AccountAnswer, Block, BlockAnswer } from "./answers.js";
 import { verifyAccount, verifyBlock } from "./answers.js";
-import { fromHex, type Hex, toHex } from "./bytes.js";
+import { type Hex, toHex } from "./bytes.js";
 import { ApiError, check, ConflictError, UnknownSetError, VerificationError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import { decodeHeader } from "./header.js";
 import { Http, sleep } from "./http.js";
-import { type AccountKey, encodeTransfer, type Transfer, transferId } from "./transfer.js";
+import {
+  type AccountKey,
+  encodeTransfer,
+  type Payment,
+  type Transfer,
+  transferId,
+} from "./transfer.js";
 import { type Checkpoint, type Handover, Trust } from "./trust.js";
 
 const POLL_MS = 200;
@@ -55,13 +62,13 @@ export class Client {
 
   /** An account or its absence, at a height no lower than any that this client has seen. */
   async account(
-    address: Hex,
+    address: Address,
     options: CallOptions & { minHeight?: number } = {},
   ): Promise<Account> {
     const signal = this.#signal(options);
     // A retired set could still sign a false block for one of its own heights.
     const floor = Math.max(options.minHeight ?? 0, this.#height, this.#trust.firstHeight);
-    const path = `/v1/accounts/${toHex(fromHex(address, 32))}?proof=true&min_height=${floor}`;
+    const path = `/v1/accounts/${addressToHex(address)}?proof=true&min_height=${floor}`;
     const answer = await this.#http.request<AccountAnswer>(path, signal);
     const account = await this.#follow(() => verifyAccount(this.#trust, address, answer), signal);
     check(account.height >= floor, "the answer is older than was asked for");
@@ -78,28 +85,34 @@ export class Client {
     return block;
   }
 
-  /** Signs a payment with the account's next nonce. Keep it until `send` has settled it. */
+  /**
+   * Signs a payment with the account's next nonce. Save it with `savePayment` before it is sent.
+   * Payments that are prepared at the same time share a nonce, so `send` pays only one of them.
+   */
   async prepare(
     key: AccountKey,
-    to: Hex,
+    to: Address,
     amount: bigint,
     options: CallOptions = {},
-  ): Promise<Transfer> {
-    const { balance, nonce } = await this.account(key.address, options);
+  ): Promise<Payment> {
+    const { balance, nonce, height } = await this.account(key.address, options);
     if (amount > balance) throw new RangeError(`the account holds only ${balance}`);
-    return key.sign(this.#trust.genesis.chain_id, { to, amount, nonce });
+    const transfer = key.signUnique(this.#trust.genesis.chain_id, { to, amount, nonce });
+    return { ...transfer, unusedAt: height };
   }
 
   /**
-   * Sends a transfer, again if a node forgets it, and waits until it is proven final.
+   * Sends a transfer, again if a node forgets it, and waits until a final block holds its very bytes.
    *
    * Only a `ConflictError` proves that it failed. After any other error it may be final or may yet
    * become so: send the same transfer again, and never a new one for the same payment.
    */
-  async send(transfer: Transfer, options: CallOptions = {}): Promise<Receipt> {
+  async send(transfer: Transfer | Payment, options: CallOptions = {}): Promise<Receipt> {
     const call = { signal: this.#signal(options) };
     const id = transferId(transfer);
     const before = await this.account(transfer.from, call);
+    let unusedAt = "unusedAt" in transfer ? transfer.unusedAt : undefined;
+    if (before.nonce <= transfer.nonce) unusedAt = before.height;
     for (let known = false; ; await sleep(POLL_MS, call.signal)) {
       if (!known) await this.#submit(transfer, call.signal);
       const fate = await this.#fate(id, call.signal);
@@ -113,12 +126,12 @@ export class Client {
         return receipt;
       }
       // The node has forgotten or dropped it. Only the chain can tell whether that is the end.
-      if (before.nonce > transfer.nonce) {
+      if (unusedAt === undefined) {
         throw new ApiError("stale_nonce", "its nonce was used earlier, perhaps by itself", false);
       }
       const now = await this.account(transfer.from, call);
       if (now.nonce <= transfer.nonce) continue;
-      for (let height = before.height + 1; height <= now.height; height++) {
+      for (let height = unusedAt + 1; height <= now.height; height++) {
         const receipt = await this.#find(transfer, height, call);
         if (receipt) return receipt;
       }
@@ -167,7 +180,8 @@ export class Client {
   async #fate(id: Hex, signal: AbortSignal) {
     type Fate = { status: "pending" | "parked" | "dropped" } | { status: "final"; height: number };
     return this.#http.request<Fate>(`/v1/transfers/${id}`, signal).catch((error): Fate => {
-      if (error instanceof ApiError && error.code === "not_found") return { status: "dropped" };
+      const isUnknown = error instanceof ApiError && (error.code === "not_found" || error.searched);
+      if (isUnknown) return { status: "dropped" };
       throw error;
     });
   }
@@ -178,7 +192,9 @@ export class Client {
     const from = transfer.from.toLowerCase();
     const found = transfers.find((it) => it.from === from && it.nonce === transfer.nonce);
     if (!found) return undefined;
-    if (transferId(found) !== transferId(transfer)) throw new ConflictError(height);
+    // An equal id is not enough: another payment of the same amount to the same address has it too.
+    const isOwn = toHex(encodeTransfer(found)) === toHex(encodeTransfer(transfer));
+    if (!isOwn) throw new ConflictError(height);
     return { id: transferId(found), height };
   }
 

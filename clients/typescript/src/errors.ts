@@ -18,6 +18,8 @@ export class ApiError extends Error {
     readonly code: string,
     message: string,
     readonly retryable: boolean,
+    /** When a transfer was looked for: the heights in which it is not. */
+    readonly searched?: { from: number; to: number }[],
   ) {
     super(message);
   }

@@ -25,7 +25,8 @@ export class Http {
       try {
         return await this.#attempt(path, signal, body);
       } catch (error) {
-        const refused = error instanceof ApiError && !error.retryable;
+        // A search for a transfer that names its heights is an answer, however few they are.
+        const refused = error instanceof ApiError && (!error.retryable || error.searched);
         if (refused || error instanceof VerificationError) throw error;
         if (!signal.aborted) cause = error;
       }
@@ -52,7 +53,12 @@ export class Http {
       }
       // A proxy's errors are not in the API's shape.
       const { code = "internal", message = `status ${response.status}` } = answer ?? {};
-      throw new ApiError(code, message, answer?.retryable ?? response.status > 500);
+      throw new ApiError(
+        code,
+        message,
+        answer?.retryable ?? response.status > 500,
+        answer?.searched,
+      );
     } finally {
       abort();
       clearTimeout(timer);

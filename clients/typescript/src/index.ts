@@ -1,5 +1,6 @@
 // The package's public names. Most callers need only `Client` and `AccountKey`.
 
+export { type Address, addressToHex, formatAddress, parseAddress } from "./address.js";
 export { verifyAccount, verifyBlock } from "./answers.js";
 export type { Account, AccountAnswer, Block, BlockAnswer } from "./answers.js";
 export type { Hex } from "./bytes.js";
@@ -7,6 +8,7 @@ export { type CallOptions, Client, type ClientOptions, type Receipt } from "./cl
 export { ApiError, ConflictError, UnknownSetError, VerificationError } from "./errors.js";
 export type { Genesis } from "./genesis.js";
 export type { Header } from "./header.js";
-export { AccountKey, encodeTransfer, type Transfer, transferId } from "./transfer.js";
+export { AccountKey, encodeTransfer, loadPayment, savePayment, transferId } from "./transfer.js";
+export type { Payment, Transfer } from "./transfer.js";
 export { type Checkpoint, type Handover, Trust } from "./trust.js";
 export type { Action, Validator, ValidatorSet } from "./validators.js";

@@ -1,7 +1,12 @@
 // Keys and the transfers that they sign.
 
 import { ed25519 } from "@noble/curves/ed25519.js";
+import { bytesToNumberLE } from "@noble/curves/utils.js";
+import { sha512 } from "@noble/hashes/sha2.js";
+import { randomBytes } from "@noble/hashes/utils.js";
+import { type Address, addressToHex, formatAddress } from "./address.js";
 import { frame, fromHex, hash, type Hex, join, text, toHex, uint } from "./bytes.js";
+import { check } from "./errors.js";
 
 export interface Transfer {
   from: Hex;
@@ -11,24 +16,85 @@ export interface Transfer {
   signature: Hex;
 }
 
+/** A transfer from `Client.prepare`. It holds no secret. */
+export interface Payment extends Transfer {
+  /** A height at which its nonce was unused, so that only later blocks can hold it. */
+  unusedAt: number;
+}
+
+type Terms = { to: Address; amount: bigint; nonce: bigint };
+
 /** An account's secret. It is a private field, so that no log or JSON shows it. */
 export class AccountKey {
-  readonly address: Hex;
+  /** With a checksum. */
+  readonly address: Address;
   readonly #secret: Uint8Array;
 
   /** From the 32 bytes of a key file. */
   constructor(secret: Uint8Array | Hex) {
     this.#secret = typeof secret === "string" ? fromHex(secret.trim(), 32) : secret.slice();
-    this.address = toHex(ed25519.getPublicKey(this.#secret));
+    this.address = formatAddress(toHex(ed25519.getPublicKey(this.#secret)));
   }
 
-  sign(chainId: Hex, payment: Pick<Transfer, "to" | "amount" | "nonce">): Transfer {
-    const { to, amount, nonce } = payment;
-    if (amount < 1n) throw new RangeError("an amount is at least 1");
-    const unsigned = { from: this.address, to: to.toLowerCase(), amount, nonce };
-    const message = frame([text("kestrel/transfer/v1"), fromHex(chainId, 32)], payload(unsigned));
-    return { ...unsigned, signature: toHex(ed25519.sign(message, this.#secret)) };
+  /** The same terms give the same bytes, and so one payment. */
+  sign(chainId: Hex, terms: Terms): Transfer {
+    return this.#sign(chainId, terms, ed25519.sign);
   }
+
+  /** With a signature that no other call gives, so that a block shows which call was paid. */
+  signUnique(chainId: Hex, terms: Terms): Transfer {
+    return this.#sign(chainId, terms, signHedged);
+  }
+
+  #sign(chainId: Hex, { to, amount, nonce }: Terms, sign: typeof signHedged): Transfer {
+    if (amount < 1n) throw new RangeError("an amount is at least 1");
+    const unsigned = { from: addressToHex(this.address), to: addressToHex(to), amount, nonce };
+    const message = frame([text("kestrel/transfer/v1"), fromHex(chainId, 32)], payload(unsigned));
+    return { ...unsigned, signature: toHex(sign(message, this.#secret)) };
+  }
+}
+
+/**
+ * RFC 8032's signature, with random bytes added to the secret prefix and the message from which it
+ * derives its nonce. Verifiers see no difference, and weak randomness cannot reveal the key.
+ */
+function signHedged(message: Uint8Array, secret: Uint8Array): Uint8Array {
+  const { BASE, Fn } = ed25519.Point;
+  const { prefix, scalar, pointBytes } = ed25519.utils.getExtendedPublicKey(secret);
+  const toScalar = (...parts: Uint8Array[]) => Fn.create(bytesToNumberLE(sha512(join(...parts))));
+  const hedged = fromHex(hash(text("kestrel/hedge/v1"), prefix, randomBytes(32)));
+  const r = toScalar(hedged, message);
+  const commitment = BASE.multiply(r).toBytes();
+  const s = Fn.add(r, Fn.mul(toScalar(commitment, pointBytes, message), scalar));
+  return join(commitment, Fn.toBytes(s));
+}
+
+/** A payment as JSON, in the form that the Rust client reads and writes too. */
+export function savePayment({ from, to, amount, nonce, signature, unusedAt }: Payment): string {
+  const transfer = { from, to, amount: `${amount}`, nonce: `${nonce}`, signature };
+  return JSON.stringify({ transfer, unused_at: unusedAt });
+}
+
+export function loadPayment(saved: string): Payment {
+  const { transfer, unused_at: unusedAt } = JSON.parse(saved);
+  check(Number.isSafeInteger(unusedAt) && unusedAt >= 0, "not a saved payment");
+  return { ...readTransfer(transfer), unusedAt };
+}
+
+/** From the API's JSON. */
+export function readTransfer(json: Record<keyof Transfer, string>): Transfer {
+  return {
+    from: toHex(fromHex(json?.from, 32)),
+    to: toHex(fromHex(json.to, 32)),
+    amount: decimal(json.amount),
+    nonce: decimal(json.nonce),
+    signature: toHex(fromHex(json.signature, 64)),
+  };
+}
+
+function decimal(digits: string): bigint {
+  check(/^\d{1,20}$/.test(digits) && BigInt(digits) < 1n << 64n, "not a u64");
+  return BigInt(digits);
 }
 
 export function transferId(transfer: Transfer): Hex {

@@ -12,6 +12,7 @@ import { derive, Network } from "./network.js";
 const imports = {
   "@noble/curves/": "/node_modules/@noble/curves/",
   "@noble/hashes/": "/node_modules/@noble/hashes/",
+  "@scure/base": "/node_modules/@scure/base/index.js",
 };
 const PAGE = `<!doctype html><script type="importmap">${JSON.stringify({ imports })}</script>`;
 

@@ -4,13 +4,14 @@ import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { hash, toHex, uint, fromHex } from "../src/bytes.js";
 import { AccountKey, type AccountAnswer, ConflictError } from "../src/index.js";
+import { addressToHex, formatAddress, loadPayment, savePayment } from "../src/index.js";
 import { forge } from "./forge.js";
 import { derive, Network } from "./network.js";
 
 const network = new Network();
 const spender = (index: number) => new AccountKey(derive("account", index));
 const stranger = (index: number) => derive("address", 1_000_000 + index);
-const { address } = spender(0);
+const address = addressToHex(spender(0).address);
 
 /** A way to the nodes that rewrites the good answers of one route. */
 function lying(route: string, lie: (answer: any) => unknown): typeof fetch {
@@ -48,7 +49,7 @@ describe("a real network", () => {
   test("a payment becomes final, and turns an absence into a balance", async () => {
     const client = network.client({ url: network.url(4) });
     assert.equal((await client.account(stranger(0))).exists, false);
-    const transfer = await client.prepare(spender(1), stranger(0), 300n);
+    const transfer = await client.prepare(spender(1), formatAddress(stranger(0)), 300n);
     const receipt = await client.send(transfer);
     assert.equal((await client.account(stranger(0))).balance, 300n);
     const { balance, nonce } = await client.account(transfer.from);
@@ -73,6 +74,28 @@ describe("a real network", () => {
     assert.equal(outcomes.filter((it) => it instanceof ConflictError).length, 1);
     assert.equal(outcomes.filter((it) => it.id).length, 1);
     assert.equal(outcomes[0].height, outcomes[1].height);
+  });
+
+  test("equal payments made at once get as many receipts as are paid", async () => {
+    const clients = [network.client(), network.client({ url: network.url(2) })];
+    const twins = await Promise.all(
+      [0, 0, 1].map((it) => clients[it]!.prepare(spender(5), stranger(5), 1n)),
+    );
+    const outcomes = await Promise.all(
+      twins.map((it, index) => clients[index >> 1]!.send(it).catch((error) => error)),
+    );
+    assert.equal(outcomes.filter((it) => it.id).length, 1);
+    assert.equal(outcomes.filter((it) => it instanceof ConflictError).length, 2);
+    assert.equal((await clients[0]!.account(stranger(5))).balance, 1n);
+  });
+
+  test("a saved payment is paid once, also where no node recalls its id", async () => {
+    const saved = savePayment(await network.client().prepare(spender(6), stranger(6), 1n));
+    const receipt = await network.client().send(loadPayment(saved));
+    const forgetful = lying("/transfers/", () => ({ status: "dropped" }));
+    const client = network.client({ fetch: forgetful });
+    assert.deepEqual(await client.send(loadPayment(saved)), receipt);
+    assert.equal((await client.account(stranger(6))).balance, 1n);
   });
 
   test("it believes neither a false loss nor a false finality", async () => {

@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { decode, fromHex, toHex } from "../src/bytes.js";
 import { AccountKey, encodeTransfer, transferId, Trust, VerificationError } from "../src/index.js";
+import { formatAddress, parseAddress } from "../src/index.js";
 import { lookUp } from "../src/trie.js";
 
 const file = new URL("../../../../docs/ledger-vectors.json", import.meta.url);
@@ -18,7 +19,22 @@ test("a transfer is signed to the very bytes", () => {
   assert.equal(toHex(encodeTransfer(transfer)), vectors.transfer.bytes);
   assert.equal(transferId(transfer), vectors.transfer.id);
   assert.throws(() => key.sign(genesis.chain_id, { ...payment, amount: 1n << 64n }), RangeError);
-  assert.deepEqual(JSON.parse(JSON.stringify(key)), { address: vectors.accounts[0].address });
+  assert.deepEqual(JSON.parse(JSON.stringify(key)), { address: vectors.accounts[0].checksummed });
+});
+
+test("an address has the node's checksum, which no wrong character passes", () => {
+  for (const { address, checksummed } of vectors.accounts) {
+    assert.equal(formatAddress(address), checksummed);
+    assert.equal(parseAddress(checksummed.toUpperCase()), address);
+    assert.throws(() => parseAddress(address), RangeError);
+  }
+  const [{ secret, checksummed }] = vectors.accounts;
+  const key = new AccountKey(secret);
+  for (let place = 0; place < checksummed.length; place++) {
+    const wrong = checksummed[place] === "q" ? "p" : "q";
+    const to = checksummed.slice(0, place) + wrong + checksummed.slice(place + 1);
+    assert.throws(() => key.sign(genesis.chain_id, { to, amount: 1n, nonce: 0n }), RangeError);
+  }
 });
 
 test("a varint has one form", () => {

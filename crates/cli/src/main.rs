@@ -10,17 +10,18 @@ macro_rules! say {
 }
 
 mod accounts;
+mod balance;
 mod db;
 mod devnet;
 mod keys;
 mod remote;
 mod run;
+mod send;
 mod setup;
 mod signals;
 mod status;
 mod testnet;
 mod validator;
-mod wallet;
 
 use std::{
     io::{self, Write},
@@ -44,9 +45,9 @@ enum Command {
     /// Show what a node is doing
     Status(status::Args),
     /// Look up an account, and check the answer against the validators' signatures
-    Balance(wallet::Balance),
+    Balance(balance::Balance),
     /// Make a payment and wait until it is final
-    Send(wallet::Send),
+    Send(send::Send),
     /// Make a key for an account, a governor or a node
     Keygen(keys::Keygen),
     /// Print the address of an account's or a governor's key

@@ -72,24 +72,9 @@ impl Client {
         self.json(request.body(body)).await
     }
 
-    /// What became of a recent transfer.
+    /// What became of a transfer. To pay and know the outcome, use [`crate::VerifyingClient::send`].
     pub async fn transfer(&self, id: &TransferId) -> Result<TransferFate, Error> {
         self.json(self.get(&format!("/v1/transfers/{id}"))).await
-    }
-
-    /// Waits until a transfer that this node accepted is final, and returns its height.
-    pub async fn wait_final(&self, id: &TransferId, patience: Duration) -> Result<u64, Error> {
-        retry(patience, || async {
-            match self.transfer(id).await? {
-                TransferFate::Final { height } => Ok(height),
-                TransferFate::Dropped { reason, .. } => Err(Error::Dropped(reason)),
-                TransferFate::Pending => Err(ApiError::not_yet("it is not final yet").into()),
-                TransferFate::Parked => {
-                    Err(ApiError::not_yet("it waits for funds or for an earlier nonce").into())
-                }
-            }
-        })
-        .await
     }
 
     /// A final block with its certificate.

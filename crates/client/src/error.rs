@@ -1,6 +1,8 @@
 //! Why a call to a node brought no answer.
 
-use crate::{ApiError, DropReason, ErrorCode, VerifyError};
+use kestrel_ledger::Rejection;
+
+use crate::{ApiError, ErrorCode, RejectCode, VerifyError};
 
 /// Why a call failed.
 #[derive(Debug, thiserror::Error)]
@@ -17,9 +19,18 @@ pub enum Error {
     /// The answer's proof does not hold.
     #[error("the node's answer does not verify: {0}")]
     Verify(#[from] VerifyError),
-    /// The node gave up a transfer that was being waited for.
-    #[error("the node dropped the transfer ({0:?})")]
-    Dropped(DropReason),
+    /// A payment would not apply to the sender's account, so none was signed.
+    #[error(transparent)]
+    Unpayable(#[from] Rejection),
+    /// The node says that a payment can never apply.
+    #[error("the node rejected the transfer ({0:?})")]
+    Rejected(RejectCode),
+    /// Proven: another transfer has the payment's nonce, so this payment will never be paid.
+    #[error("another transfer with this key took its nonce, in block {height}")]
+    Conflict {
+        /// The block that holds the other transfer.
+        height: u64,
+    },
     /// The node's address is not one.
     #[error("`{0}` is not an address such as http://127.0.0.1:9000")]
     BadUrl(String),

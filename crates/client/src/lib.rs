@@ -16,6 +16,7 @@
 mod client;
 mod error;
 mod events;
+mod payment;
 mod types;
 mod verify;
 mod verifying;
@@ -23,6 +24,7 @@ mod verifying;
 pub use client::{Client, retry};
 pub use error::Error;
 pub use events::Events;
+pub use payment::{Payment, Receipt};
 pub use types::*;
-pub use verify::{Verified, VerifyError, verify_account};
+pub use verify::{Verified, VerifyError, verify_account, verify_block};
 pub use verifying::VerifyingClient;

@@ -3,10 +3,12 @@
 //! A verified answer is right for the height that it names. That it is recent is a separate
 //! matter: a node can always show an old truth, so look at the height or the timestamp.
 
-use kestrel_ledger::{Account, Address, FinalProof, MalformedAccount, ProofError, Trust};
+use kestrel_ledger::{
+    Account, Address, Block, FinalProof, MAX_TRANSFERS, MalformedAccount, ProofError, Trust,
+};
 use kestrel_trie::{Fragment, Hash, Lookup, NodeId};
 
-use crate::{AccountAnswer, AccountProof};
+use crate::{AccountAnswer, AccountProof, BlockAnswer};
 
 /// An account, or its absence, that a quorum of validators vouches for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +40,8 @@ pub enum VerifyError {
     Malformed(#[from] MalformedAccount),
     #[error("it says something other than its proof")]
     Contradiction,
+    #[error("it holds another block than was asked for, or other transfers than that block's")]
+    OtherBlock,
     #[error("it is for height {height}, and at least {least} was asked for")]
     TooOld { height: u64, least: u64 },
 }
@@ -66,4 +70,17 @@ pub fn verify_account(
         return Err(VerifyError::Contradiction);
     }
     Ok(Verified { height, timestamp, state_root, account })
+}
+
+/// Checks that an answer holds the final block at `height`, with just its transfers.
+pub fn verify_block(
+    trust: &Trust,
+    height: u64,
+    answer: &BlockAnswer,
+) -> Result<Block, VerifyError> {
+    let proof = answer.proof();
+    let header = trust.verify_final(&proof)?;
+    let fits = header.height == height && answer.transfers.len() <= MAX_TRANSFERS;
+    let block = fits.then(|| Block::seal(header.clone(), answer.transfers.clone()));
+    block.filter(|block| block.header() == header).ok_or(VerifyError::OtherBlock)
 }

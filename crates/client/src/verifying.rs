@@ -5,16 +5,18 @@
 
 use std::time::Duration;
 
-use kestrel_ledger::{Address, Checkpoint, Genesis, ProofError, Trust};
+use kestrel_ledger::{Address, Block, Checkpoint, Genesis, ProofError, Trust};
 
-use crate::{AccountQuery, Client, Error, Verified, VerifyError, retry, verify_account};
+use crate::{
+    AccountQuery, Client, Error, Verified, VerifyError, retry, verify_account, verify_block,
+};
 
 /// Asks one node, and checks all that it says.
 #[derive(Clone, Debug)]
 pub struct VerifyingClient {
-    client: Client,
+    pub(crate) client: Client,
     trust: Trust,
-    patience: Duration,
+    pub(crate) patience: Duration,
     /// The highest height verified so far.
     height: u64,
 }
@@ -65,18 +67,32 @@ impl VerifyingClient {
         let least = self.height.max(set_begins).max(query.min_height.unwrap_or(0));
         let query = AccountQuery { min_height: Some(least), proof: true, ..query };
         let answer = retry(self.patience, || self.client.account(address, query)).await?;
-        let verified = match verify_account(&self.trust, address, &answer) {
-            Err(VerifyError::Finality(ProofError::UnknownSet)) => {
-                self.follow_sets().await?;
-                verify_account(&self.trust, address, &answer)
-            }
-            known => known,
-        }?;
+        let verified = self.verify(|trust| verify_account(trust, address, &answer)).await?;
         if verified.height < least {
             return Err(VerifyError::TooOld { height: verified.height, least }.into());
         }
         self.height = verified.height;
         Ok(verified)
+    }
+
+    /// A final block.
+    pub async fn block(&mut self, height: u64) -> Result<Block, Error> {
+        let answer = retry(self.patience, || self.client.block(height)).await?;
+        let block = self.verify(|trust| verify_block(trust, height, &answer)).await?;
+        self.height = self.height.max(height);
+        Ok(block)
+    }
+
+    /// Runs a check, after learning the newer validator sets if it needs them.
+    async fn verify<T>(
+        &mut self,
+        check: impl Fn(&Trust) -> Result<T, VerifyError>,
+    ) -> Result<T, Error> {
+        match check(&self.trust) {
+            Err(VerifyError::Finality(ProofError::UnknownSet)) => self.follow_sets().await?,
+            verdict => return Ok(verdict?),
+        }
+        Ok(check(&self.trust)?)
     }
 
     /// Learns every change of the validator set that the node knows of.

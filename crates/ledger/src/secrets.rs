@@ -12,6 +12,8 @@ use commonware_cryptography::{
     ed25519,
 };
 use commonware_cryptography_curve25519::signing::SigningKey;
+use ed25519_dalek::{VerifyingKey, hazmat};
+use sha2::Sha512;
 
 use crate::{
     Address, Candidate, ChainId, Endpoint, MeshKey, Possession, Signature, Transfer, Validator,
@@ -39,7 +41,7 @@ impl AccountKey {
         self.address
     }
 
-    /// Signs a payment from this account.
+    /// Signs a payment from this account. The same arguments give the same bytes.
     pub fn transfer(&self, chain: &ChainId, to: Address, amount: u64, nonce: u64) -> Transfer {
         let unsigned =
             Transfer { from: self.address, to, amount, nonce, signature: Signature([0; 64]) };
@@ -47,6 +49,29 @@ impl AccountKey {
             signature: self.sign(&transfer::namespace(chain), &unsigned.payload()),
             ..unsigned
         }
+    }
+
+    /// Signs a payment with a signature that no other call gives. Two payments that agree in all
+    /// their fields share an id, so only the signature in the block tells which one was paid.
+    ///
+    /// This is hedged Ed25519: random bytes are mixed into the secret from which RFC 8032 derives a
+    /// signature's nonce. Verifiers see no difference, and weak randomness cannot reveal the key.
+    pub fn unique_transfer(
+        &self,
+        chain: &ChainId,
+        to: Address,
+        amount: u64,
+        nonce: u64,
+    ) -> Transfer {
+        let unsigned =
+            Transfer { from: self.address, to, amount, nonce, signature: Signature([0; 64]) };
+        let mut secret = hazmat::ExpandedSecretKey::from(&array::<32>(&self.key.to_bytes()));
+        let hedged = [secret.hash_prefix, rand::random()];
+        secret.hash_prefix = tagged_hash("kestrel/hedge/v1", hedged.as_flattened());
+        let message =
+            commonware_utils::union_unique(&transfer::namespace(chain), &unsigned.payload());
+        let signature = hazmat::raw_sign::<Sha512>(&secret, &message, &VerifyingKey::from(&secret));
+        Transfer { signature: Signature(signature.to_bytes()), ..unsigned }
     }
 
     pub(crate) fn sign(&self, namespace: &[u8], message: &[u8]) -> Signature {

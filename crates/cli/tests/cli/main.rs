@@ -6,5 +6,6 @@ mod full_disk;
 mod homes;
 mod live;
 mod mistakes;
+mod payments;
 mod shell;
 mod testnet;

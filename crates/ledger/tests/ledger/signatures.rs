@@ -74,3 +74,10 @@ fn a_sender_that_is_no_curve_point_fails() {
     from.0[0] = 2;
     assert!(!verdict(Transfer { from, ..signed(1)[0] }));
 }
+
+#[test]
+fn unique_transfers_share_an_id_and_differ_in_signatures_that_both_hold() {
+    let twins = [(); 2].map(|()| account_key(0).unique_transfer(&CHAIN, Address([2; 32]), 1, 0));
+    assert!(twins[0].id() == twins[1].id() && twins[0] != twins[1]);
+    assert!(badly_signed(&CHAIN, &twins).is_empty());
+}

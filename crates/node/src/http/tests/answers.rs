@@ -1,8 +1,8 @@
 //! What the routes say, and that a client can check it.
 
 use kestrel_client::{
-    AccountAnswer, RejectCode, Rejected, Submitted, TransferFate, VerifyError, VerifyingClient,
-    retry, verify_account,
+    AccountAnswer, Error, Payment, Receipt, RejectCode, Rejected, Submitted, TransferFate,
+    VerifyError, VerifyingClient, retry, verify_account, verify_block,
 };
 use kestrel_ledger::{
     Action, ProofError, Trust,
@@ -53,9 +53,33 @@ async fn a_batch_lists_what_can_never_apply_and_the_rest_is_followed_to_its_bloc
     assert_eq!(rig.client.transfer(&good.id()).await.unwrap(), TransferFate::Pending);
 
     rig.finalize(vec![good], Vec::new(), true).await;
-    assert_eq!(rig.client.wait_final(&good.id(), PATIENCE).await.unwrap(), 1);
+    assert_eq!(rig.client.transfer(&good.id()).await.unwrap(), TransferFate::Final { height: 1 });
     let again = rig.client.submit(&[good, rig.pay(0, 6, 0)]).await.unwrap();
     assert_eq!(again.rejected, [Rejected { index: 1, code: RejectCode::StaleNonce }]);
+}
+
+#[tokio::test]
+async fn of_two_equal_payments_only_the_one_in_the_block_gets_a_receipt_also_after_loading() {
+    let mut rig = Rig::running();
+    let client = VerifyingClient::new(rig.client.clone(), rig.committee.genesis());
+    let prepare = async || client.clone().prepare(&account_key(0), address(9), 5).await.unwrap();
+    let (paid, lost) = tokio::join!(prepare(), prepare());
+    assert_eq!(paid.transfer.id(), lost.transfer.id());
+    let saved = serde_json::to_string(&paid).unwrap();
+    rig.finalize(Vec::new(), Vec::new(), true).await;
+    rig.finalize(vec![paid.transfer], Vec::new(), true).await;
+    rig.finalize(Vec::new(), Vec::new(), true).await;
+
+    let send = async |payment: Payment| client.clone().send(&payment).await;
+    assert!(matches!(send(lost).await, Err(Error::Conflict { height: 2 })));
+    for payment in [paid, serde_json::from_str(&saved).unwrap()] {
+        assert_eq!(send(payment).await.unwrap(), Receipt { id: paid.transfer.id(), height: 2 });
+    }
+
+    let mut forged = rig.client.block(2).await.unwrap();
+    assert_eq!(verify_block(client.trust(), 1, &forged), Err(VerifyError::OtherBlock));
+    forged.transfers = vec![lost.transfer];
+    assert_eq!(verify_block(client.trust(), 2, &forged), Err(VerifyError::OtherBlock));
 }
 
 #[tokio::test]

@@ -1,0 +1,31 @@
+// An address's two forms in text. People get Bech32m behind the prefix `kes`, whose checksum catches
+// typing mistakes. The API answers in bare hex.
+
+import { bech32m } from "@scure/base";
+import { fromHex, type Hex, toHex } from "./bytes.js";
+
+const PREFIX = "kes";
+
+/** An address with a checksum, or in bare hex. */
+export type Address = string;
+
+/** The form to show to people. */
+export function formatAddress(address: Address): string {
+  return bech32m.encode(PREFIX, bech32m.toWords(fromHex(addressToHex(address))));
+}
+
+/** Reads what a person typed, and throws a `RangeError` unless it has a checksum that holds. */
+export function parseAddress(typed: string): Hex {
+  const decoded = bech32m.decodeUnsafe(typed);
+  const bytes =
+    decoded && decoded.prefix === PREFIX ? bech32m.fromWordsUnsafe(decoded.words) : undefined;
+  if (!bytes || bytes.length !== 32) {
+    throw new RangeError(`${typed} is not an address with a checksum that holds`);
+  }
+  return toHex(bytes);
+}
+
+/** Reads either form. Bare hex is for programs: any mistake in it is another address. */
+export function addressToHex(address: Address): Hex {
+  return /^[0-9a-f]{64}$/i.test(address) ? address.toLowerCase() : parseAddress(address);
+}

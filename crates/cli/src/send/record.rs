@@ -1,0 +1,76 @@
+//! The file that holds a key's last payment, and the lock under which one command at a time pays.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::Write,
+    path::{self, Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use kestrel_client::Payment;
+use kestrel_ledger::ChainId;
+use kestrel_node::home;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+use super::Outcome;
+
+/// How far a payment has come.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// It may have been sent, and its command has reported no success.
+    Signed,
+    /// Its command reported success without waiting for a block.
+    Accepted,
+    Settled(Outcome),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    payment: Payment,
+    stage: Stage,
+}
+
+pub struct Record {
+    path: PathBuf,
+    /// The key file itself, which is never replaced. The kernel unlocks it when the process ends.
+    _lock: File,
+}
+
+impl Record {
+    /// Waits until no other command pays with this key file. By default the record is beside it,
+    /// under a name for each chain.
+    pub fn lock(key: &Path, path: Option<PathBuf>, chain: &ChainId) -> Result<Self> {
+        let lock = File::open(key)?;
+        if let Err(TryLockError::WouldBlock) = lock.try_lock() {
+            eprintln!("Waiting for another payment with this key.");
+        }
+        lock.lock().with_context(|| format!("cannot lock {}", key.display()))?;
+        let extension = format!("{}.last-payment", hex::encode(&chain.0[..4]));
+        let beside = fs::canonicalize(key)?.with_added_extension(extension);
+        Ok(Self { path: path::absolute(path.unwrap_or(beside))?, _lock: lock })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn load(&self) -> Result<Option<(Payment, Stage)>> {
+        let contents = self.path.try_exists()?.then(|| home::read_json(&self.path)).transpose()?;
+        Ok(contents.map(|Contents { payment, stage }| (payment, stage)))
+    }
+
+    /// Replaces the record, atomically and durably.
+    pub fn save(&self, payment: &Payment, stage: Stage) -> Result<()> {
+        let replace = || -> Result<()> {
+            let folder = self.path.parent().context("it is not a file")?;
+            let mut draft = NamedTempFile::new_in(folder)?;
+            writeln!(draft, "{}", serde_json::to_string(&Contents { payment: *payment, stage })?)?;
+            draft.as_file().sync_all()?;
+            draft.persist(&self.path)?;
+            Ok(File::open(folder)?.sync_all()?)
+        };
+        replace().with_context(|| format!("cannot write {} (see --record)", self.path.display()))
+    }
+}

@@ -1,0 +1,98 @@
+//! Every `kestrel send` that reports success is one payment.
+
+use std::{fs, process::Output, thread};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::shell::{Running, Shell, eventually};
+
+const KEY: &str = "net/spenders/0.key";
+
+/// A chain of three running validators, and a friend who has nothing yet.
+struct Chain {
+    nodes: Vec<Running>,
+    shell: Shell,
+    friend: String,
+}
+
+impl Chain {
+    fn start() -> Self {
+        let shell = Shell::with_testnet("");
+        let homes = [0, 1, 2].map(|node| format!("net/node{node}"));
+        let nodes = homes.iter().map(|home| shell.start_node(home, "")).collect();
+        for home in &homes {
+            shell.await_status(home, |status| status["height"].as_u64() > Some(0));
+        }
+        Self { nodes, friend: shell.ok("keygen friend.key"), shell }
+    }
+
+    fn pay(&self, node: usize, key: &str) -> String {
+        format!("send --home net/node{node} --key {key} --to {} --amount 5", self.friend)
+    }
+
+    fn at_once(&self, lines: &[String]) -> Vec<Output> {
+        thread::scope(|scope| {
+            let running: Vec<_> =
+                lines.iter().map(|it| scope.spawn(|| self.shell.output(it))).collect();
+            running.into_iter().map(|thread| thread.join().unwrap()).collect()
+        })
+    }
+
+    /// How many payments the friend has had, once all that were on their way have had time.
+    fn payments(&self) -> usize {
+        let balance = |flags: &str| -> Value {
+            let line = format!("balance {} --json --home net/node0 {flags}", self.friend);
+            serde_json::from_str(&self.shell.ok(&line)).unwrap()
+        };
+        let later = balance("")["height"].as_u64().unwrap() + 4;
+        let answer = balance(&format!("--min-height {later}"));
+        answer["balance"].as_str().unwrap().parse::<usize>().unwrap() / 5
+    }
+}
+
+#[test]
+fn equal_sends_with_one_key_file_are_all_paid() {
+    let chain = Chain::start();
+    let no_wait = |node| chain.pay(node, KEY) + " --no-wait";
+    chain.shell.ok(&no_wait(0));
+    chain.shell.ok(&chain.pay(0, KEY));
+    let outputs = chain.at_once(&[no_wait(0), no_wait(1), chain.pay(2, KEY)]);
+    assert!(outputs.iter().all(|output| output.status.success()), "{outputs:?}");
+    assert_eq!(chain.payments(), 5);
+}
+
+#[test]
+fn equal_sends_with_copies_of_a_key_are_paid_or_say_why_not() {
+    let chain = Chain::start();
+    let lines = [0, 0, 1, 2].into_iter().enumerate().map(|(copy, node)| {
+        fs::copy(chain.shell.path(KEY), chain.shell.path(&format!("copy{copy}"))).unwrap();
+        chain.pay(node, &format!("copy{copy}"))
+    });
+    let mut outputs = chain.at_once(&lines.collect::<Vec<_>>());
+    for failed in outputs.extract_if(.., |output| !output.status.success()) {
+        assert!(String::from_utf8_lossy(&failed.stderr).contains("took its nonce"), "{failed:?}");
+    }
+    assert_eq!(chain.payments(), outputs.len());
+    assert!(!outputs.is_empty());
+}
+
+#[test]
+fn a_send_that_was_killed_is_finished_and_not_repeated() {
+    let mut chain = Chain::start();
+    // Without a third validator no block becomes final, and without node 0 none holds the transfer.
+    chain.nodes.pop().unwrap().stop(Signal::KILL);
+    let sending = chain.shell.start(&chain.pay(0, KEY), "send.log");
+    eventually(|| chain.shell.read("send.log").contains("nonce"));
+    sending.stop(Signal::KILL);
+    chain.nodes.remove(0).stop(Signal::KILL);
+    for home in ["net/node0", "net/node2"] {
+        chain.nodes.push(chain.shell.start_node(home, ""));
+    }
+    chain.shell.await_status("net/node0", |status| status["ready"] == true);
+
+    chain.shell.fails(&chain.pay(0, KEY), "did not finish, is paid");
+    let resume = format!("send --home net/node1 --key {KEY} --resume");
+    assert!(chain.shell.ok(&resume).contains("final at"));
+    assert_eq!(chain.payments(), 1);
+}

@@ -1,0 +1,100 @@
+//! Paying, so that each receipt stands for exactly one payment.
+//!
+//! Payments that are prepared at the same time get the same nonce, and if they agree in receiver and
+//! amount, the same id. Each has a signature of its own, though, and a block holds only one. So a
+//! payment is paid if and only if the final block that uses its nonce holds its very bytes. That
+//! needs no coordination between tasks, processes or machines that share a key.
+
+use kestrel_ledger::{AccountKey, Address, Transfer, TransferId};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::{
+    AccountQuery, ApiError, Error, RejectCode, TransferFate, VerifyError, VerifyingClient, retry,
+};
+
+/// A signed payment. It holds no secret. Save it before it is first sent, and after a crash or an
+/// error send that again: however often it is sent, it is paid at most once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Payment {
+    /// What goes into a block.
+    pub transfer: Transfer,
+    /// A height at which its nonce was unused, so that only later blocks can hold it.
+    pub unused_at: u64,
+}
+
+/// Proven: the payment is in a final block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// The transfer's id.
+    pub id: TransferId,
+    /// The block's height.
+    pub height: u64,
+}
+
+impl VerifyingClient {
+    /// Signs a payment with the sender's next nonce. Nothing is sent.
+    pub async fn prepare(
+        &mut self,
+        key: &AccountKey,
+        to: Address,
+        amount: u64,
+    ) -> Result<Payment, Error> {
+        let verified = self.account(&key.address()).await?;
+        let (sender, chain) =
+            (verified.account.unwrap_or_default(), self.trust().genesis().chain_id());
+        let transfer = key.unique_transfer(chain, to, amount, sender.nonce);
+        sender.debit(&transfer)?;
+        Ok(Payment { transfer, unused_at: verified.height })
+    }
+
+    /// Hands a payment to the node, which proves nothing. Only [`Self::send`] tells if it is paid.
+    pub async fn submit(&self, payment: &Payment) -> Result<(), Error> {
+        let batch = [payment.transfer];
+        let submitted = retry(self.patience, || self.client.submit(&batch)).await?;
+        submitted.rejected.first().map_or(Ok(()), |it| Err(Error::Rejected(it.code)))
+    }
+
+    /// Sends a payment, again with each block, until the chain has settled it.
+    ///
+    /// Only [`Error::Conflict`] proves that it is not paid and never will be. After any other error,
+    /// send the same payment again, and never prepare a new one in its place.
+    pub async fn send(&mut self, payment: &Payment) -> Result<Receipt, Error> {
+        let Payment { transfer, mut unused_at } = *payment;
+        let deadline = Instant::now() + self.patience;
+        let used_at = loop {
+            match self.submit(payment).await {
+                Ok(()) | Err(Error::Rejected(RejectCode::StaleNonce)) => {}
+                Err(error) => return Err(error),
+            }
+            let min_height = Some(unused_at.saturating_add(1));
+            let query = AccountQuery { min_height, ..AccountQuery::default() };
+            let sender = self.account_with(&transfer.from, query).await?;
+            if sender.account.unwrap_or_default().nonce > transfer.nonce {
+                break sender.height;
+            }
+            if Instant::now() > deadline {
+                return Err(ApiError::not_yet("the payment is not final yet").into());
+            }
+            unused_at = sender.height;
+        };
+
+        // One of these blocks used the nonce. The node's word only decides which is read first.
+        let heights = unused_at + 1..=used_at;
+        let hint = match self.client.transfer(&transfer.id()).await {
+            Ok(TransferFate::Final { height }) if heights.contains(&height) => Some(height),
+            _ => None,
+        };
+        for height in hint.into_iter().chain(heights) {
+            let block = self.block(height).await?;
+            let has_nonce = |it: &&Transfer| (it.from, it.nonce) == (transfer.from, transfer.nonce);
+            match block.transfers().iter().find(has_nonce) {
+                Some(found) if *found == transfer => return Ok(Receipt { id: found.id(), height }),
+                Some(_) => return Err(Error::Conflict { height }),
+                None => {}
+            }
+        }
+        Err(VerifyError::Contradiction.into())
+    }
+}
