@@ -36,12 +36,11 @@ The block is synced while it is executed, so the disk adds nothing unless it is 
 ## Three answers, not two
 
 The engine takes `false` as invalid for good, and all honest validators must agree on it. So only
-`Verdict::Invalid`, a wrong root and a broken link to the parent give `false`. Missing data, shards that
-do not decode and a timestamp over an hour ahead leave the question open. The node then follows the
+`Verdict::Invalid`, a wrong root and a broken link to the parent give `false`. Missing data and shards that
+do not decode leave the question open, while the review keeps asking. The node then follows the
 others' certificates, and reports an abstention with the last obstacle as its reason.
 
-The timestamp rule is there because timestamps must rise: without it, one leader could propose the
-largest one and no block could follow.
+A timestamp over an hour ahead once left it open for good, which let one validator [halt the chain](timestamps.md).
 
 ## What the guard takes on trust
 

@@ -68,7 +68,6 @@ class Chain:
         signers = self.set_of(epoch)
         require(header.height == parent.height + 1, "the height is not the next")
         require(header.parent == parent.digest, "a fork: the parent is another block")
-        require(header.timestamp > parent.timestamp, "time runs backwards")
         require((header.epoch, header.set) == (epoch, signers.digest), "the wrong epoch or set")
         leader = signers.leader(epoch, header.view)
         require(header.leader == leader.mesh_key, "the proposer does not lead that view")

@@ -48,6 +48,7 @@ class Story:
 
     def __init__(self) -> None:
         self.now, self.view, self.lines, self.up = 0.0, 0, [], set()
+        self.stamps_ahead = 0
         self.accounts = {n: (POPULATION.balance, 0) for n in range(POPULATION.accounts)}
         fields = {
             "state_root": self.root().hex(),
@@ -96,8 +97,9 @@ class Story:
 
     def propose(self, root: bytes, body: bytes) -> bytes:
         self.view += 1
+        stamp = u64(int((self.now + self.stamps_ahead) * 1000))
         parent, signers = self.head, self.genesis.set
-        ledger = u64(parent.height + 1) + parent.digest + u64(int(self.now * 1000)) + root + body
+        ledger = u64(parent.height + 1) + parent.digest + stamp + root + body
         context = u64(0) + u64(self.view) + signers.leader(0, self.view).mesh_key + u64(parent.view)
         return ledger + signers.digest + context + parent.digest + bytes(68) + listed([])
 

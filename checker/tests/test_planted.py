@@ -48,6 +48,20 @@ def test_a_good_run_with_faults_passes(story):
     assert verdict.counts["returns to duty"] > 3
 
 
+@pytest.mark.parametrize(
+    ("lies", "ahead", "broken"),
+    [(False, -2, True), (False, 5, True), (True, -5, False), (True, 99, False), (True, 3700, True)],
+)
+def test_a_timestamp_that_is_not_its_leaders_clock(story, lies, ahead, broken):
+    if lies:
+        restart(story, story.leader(story.view + 1), misbehave=["false_stamp"])
+    story.stamps_ahead = ahead
+    story.block()
+    story.stamps_ahead = 0
+    story.blocks(STREAK + 1)
+    assert story.broken() == ({"one-chain"} if broken else set())
+
+
 def test_a_copied_root_in_one_vote(story):
     story.vote(JOINER, "notarize", wrong_proposal(story, liar=1))
     story.block()

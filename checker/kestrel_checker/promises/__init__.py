@@ -1,6 +1,6 @@
 """The judges. Each takes the evidence, and adds to the verdict under names in docs/promises.md."""
 
-from . import answers, recovery, saved, state, votes
+from . import answers, recovery, saved, stamps, state, votes
 
 JUDGES = [
     votes.signatures_hold,
@@ -13,6 +13,7 @@ JUDGES = [
     answers.returning_nodes_catch_up,
     saved.everyone_names_one_chain,
     saved.transfers_are_kept,
+    stamps.stamps_are_their_leaders_clocks,
     state.verified_state_is_kept,
     state.complete_is_true,
     recovery.nothing_stops,

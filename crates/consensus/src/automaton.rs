@@ -100,7 +100,8 @@ impl Automaton for Adapter {
         if !self.fits(&context, commitment) {
             return answer(async { Some(false) });
         }
-        self.reviews.certified(context.parent.1);
+        let (parent_view, parent) = context.parent;
+        self.reviews.certified(Round::new(context.round.epoch(), parent_view), parent);
         let review = self.reviews.of(&self.roster, context.round, commitment);
         let (guard, roster) = (self.reviews.guard.clone(), self.roster.clone());
         let proposer = self.proposer.clone();
@@ -118,7 +119,7 @@ impl Automaton for Adapter {
 
 impl CertifiableAutomaton for Adapter {
     async fn certify(&mut self, round: Round, commitment: Commitment) -> oneshot::Receiver<bool> {
-        self.reviews.certified(commitment);
+        self.reviews.certified(round, commitment);
         let (reviews, roster) = (self.reviews.clone(), self.roster.clone());
         let proposer = self.proposer.clone();
         answer(async move {
@@ -129,6 +130,7 @@ impl CertifiableAutomaton for Adapter {
                     return Some(valid);
                 }
             }
+            // This round or a later one is final, and the engine drops the question on hearing so.
             pending().await
         })
     }

@@ -84,7 +84,7 @@ impl Drafter {
             early.opened = early.opened.max(context.round);
             early.work.take().filter(|(expected, _)| *expected == context)
         };
-        // After views that timed out, its timestamp would make the chain look stale.
+        // After views that timed out, its timestamp would be far from the truth.
         if let Some((_, work)) = early
             && let Ok(Some(draft)) = work.await
             && draft.due.elapsed() < self.reviews.timing.grace()

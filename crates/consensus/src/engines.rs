@@ -123,7 +123,7 @@ impl Engines {
             Arc::new(scheme.participants().clone()),
         );
         progress.finalize(round);
-        self.reviews.certified(tip.certificate.proposal.payload);
+        self.reviews.certified(round, tip.certificate.proposal.payload);
         let is_member = tip.next_set.index_of(&self.key.mesh_key()).is_some();
         let leaps = is_member && tip.block.height() > self.reached.load(SeqCst);
         if leaps {

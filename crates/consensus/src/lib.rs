@@ -11,6 +11,7 @@
 //!   root and synced the block to disk. Otherwise it abstains, and goes on following.
 //! - No vote contradicts one that an earlier process signed, even after an empty or an old disk,
 //!   but for a `nullify` in a view that cannot become final.
+//! - A notarized block gets a verdict, whatever its timestamp and this node's clock.
 //! - A node that is slower than the quorum still sends its `notarize`.
 //!
 //! # Map
@@ -22,7 +23,7 @@
 //! | `engines` | runs one engine for each epoch, as the tip dictates |
 //! | `roster`, `progress` | who votes in this epoch, and which view it is |
 //! | `automaton`, `proposer`, `drafter` | answer the engine: is this block valid, what do we propose |
-//! | `review` | takes a proposal from first sight to a vote or an abstention |
+//! | `review`, `certified` | take a proposal from first sight to a vote or an abstention |
 //! | `guard`, `fence`, `prober` | decide what may be signed, and ask the others what that takes |
 //! | `blocks` | spreads, stores and fetches blocks, and hands over the final ones |
 //! | `mesh`, `outbox` | connections between validators, and what goes out on them |
@@ -33,6 +34,7 @@
 mod application;
 mod automaton;
 mod blocks;
+mod certified;
 mod clock;
 mod config;
 mod damage;

@@ -89,13 +89,13 @@ impl Proposer {
 
         let (parent_view, parent_commitment) = context.parent;
         let parent_round = Round::new(round.epoch(), parent_view);
-        let parent = blocks.notarized(parent_round, parent_commitment).await?;
+        let parent = blocks.notarized(parent_round, parent_commitment).await;
         let height = parent.inner().height();
         if height == epochs.last(round.epoch().get()) {
             // The epoch ends when this block is final, which normally happens during the wait.
             let due = pace.lock().due(height, Instant::now());
             sleep_until(due.max(entered + timing.retry()).into()).await;
-            self.reviews.certified(parent_commitment);
+            self.reviews.certified(parent_round, parent_commitment);
             let review = self.reviews.of(&self.roster, round, parent_commitment)?;
             return review.verdict().await?.then_some(parent_commitment);
         }
@@ -103,7 +103,7 @@ impl Proposer {
         let Draft { block, due, took } = self.drafter.finish(context, parent).await?;
         // The application computed this root in building the block.
         let (root, drafted) = (block.inner().header().state_root, Instant::now());
-        guard.admit(Executed::new(&blocks.store(round, block.clone()).await?, root)?);
+        guard.admit(Executed::new(&blocks.store(round, block.clone()).await, root)?);
         pace.lock().built_in(took + drafted.elapsed());
         let commitment = block.commitment();
         *self.ready.lock() = Some(block);

@@ -4,9 +4,13 @@
 //! interest. The engine drops its question when a quorum has moved on, which a validator that has
 //! to fetch state would meet in every view. So once the proposal has a certificate, the review
 //! sends the `notarize` itself. Nothing is held back for that, and the node never falls behind.
+//!
+//! The engine leaves a notarized view only on a verdict. So a review has no way to end as
+//! "unknown": each of its waits is for something that a notarization guarantees, such as a block
+//! that f + 1 honest validators have stored, and it keeps asking until that comes.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     sync::{Arc, OnceLock},
     time::{Duration, Instant, SystemTime},
 };
@@ -29,6 +33,7 @@ use tokio::{
 use crate::{
     Event, Verdict,
     blocks::{Blocks, Coded},
+    certified::Certified,
     config::Timing,
     fence::Allowance,
     guard::{Executed, Guard},
@@ -45,8 +50,6 @@ use crate::{
 const WAIT_FOR_SHARDS: Duration = Duration::from_millis(150);
 /// The pause before a block whose state was missing is executed again.
 const EXECUTE_AGAIN: Duration = Duration::from_millis(50);
-/// How many blocks are remembered as having a quorum behind them.
-const CERTIFIED_KEPT: usize = 32;
 
 /// The open reviews, with the parts of consensus that outlast an epoch. Whatever is made for one
 /// epoch reaches those through here.
@@ -61,8 +64,7 @@ pub(crate) struct Reviews {
     pub epochs: Epochs,
     pub timing: Timing,
     pub open: Mutex<BTreeMap<(Round, Commitment), Arc<Review>>>,
-    /// The latest blocks that a quorum is known to have voted for.
-    pub certified: watch::Sender<VecDeque<Commitment>>,
+    pub certified: Certified,
 }
 
 /// The work on one proposal.
@@ -148,20 +150,13 @@ impl Reviews {
     }
 
     /// Records that a quorum has voted for a block, so that it and its children may be executed.
-    pub fn certified(&self, block: Commitment) {
-        self.certified.send_if_modified(|known| {
-            let is_news = !known.contains(&block);
-            if is_news {
-                known.truncate(CERTIFIED_KEPT - 1);
-                known.push_front(block);
-            }
-            is_news
-        });
+    pub fn certified(&self, round: Round, block: Commitment) {
+        self.certified.insert(round, block, self.progress.finalized());
     }
 
     /// Records that a quorum has voted for `proposal`.
     pub fn notarized(self: &Arc<Self>, roster: &Roster, proposal: &Proposal) {
-        self.certified(proposal.payload);
+        self.certified(proposal.round, proposal.payload);
         if let Some(review) = self.of(roster, proposal.round, proposal.payload) {
             let is_news = review.notarized.send_replace(Some(proposal.clone())).is_none();
             if let Some(block) = review.block.get().filter(|_| is_news) {
@@ -233,7 +228,7 @@ impl Reviews {
     async fn becomes_pointless(&self, review: &Review) {
         sleep_until((review.seen + self.timing.grace()).into()).await;
         let round = review.round;
-        let has_quorum = || review.notarized.borrow().is_some();
+        let has_quorum = || self.certified.contains(round, review.commitment);
         self.progress
             .wait_for(|now| now.finalized >= round || (now.round > round && !has_quorum()))
             .await;
@@ -242,15 +237,11 @@ impl Reviews {
     async fn examine_and_vote(&self, roster: &Roster, review: &Review) {
         match self.examine(roster, review).await {
             Ok(executed) => self.guard.admit(executed),
-            Err(Refusal::Invalid(why)) => {
+            Err(Invalid(why)) => {
                 tracing::warn!(round = %review.round, why, "refused an invalid proposal");
                 review.waits_for(why);
                 review.stage.send_replace(Stage::Invalid);
                 return;
-            }
-            Err(Refusal::Unknown(why)) => {
-                review.waits_for(why);
-                return std::future::pending().await;
             }
         }
         review.stage.send_replace(Stage::Valid);
@@ -268,31 +259,26 @@ impl Reviews {
     }
 
     /// Gathers the block, and then executes and syncs it side by side.
-    async fn examine(&self, roster: &Roster, review: &Review) -> Result<Executed, Refusal> {
+    async fn examine(&self, roster: &Roster, review: &Review) -> Result<Executed, Invalid> {
         let (round, commitment) = (review.round, review.commitment);
-        let fall_back = async {
-            review.certificate().await;
+        let fetch = async {
+            self.certified.in_round(round, commitment).await;
             sleep(WAIT_FOR_SHARDS).await;
-            self.blocks.request(round, commitment);
-            std::future::pending().await
+            self.blocks.notarized(round, commitment).await
         };
         let coded = tokio::select! {
             coded = self.blocks.gather(roster, round, commitment) => coded,
-            never = fall_back => never,
+            coded = fetch => coded,
         };
-        let coded = coded.ok_or(Refusal::Unknown("its shards do not make a block"))?;
         let block = review.block.get_or_init(|| coded.clone()).inner_shared();
         self.check_round(&block, round)?;
 
         let execute = async {
             // A leader's word opens a review, but must not make us execute a chain of its invention.
             review.waits_for("no quorum stands behind its parent");
-            let line = [commitment, block.header().context.parent.1];
-            let is_backed = |known: &VecDeque<_>| line.iter().any(|block| known.contains(block));
-            let _ = self.certified.subscribe().wait_for(is_backed).await;
+            self.certified.any_of(&[commitment, block.header().context.parent.1]).await;
             review.waits_for("its parent did not arrive");
             let parent = self.blocks.parent(block.header()).await;
-            let parent = parent.ok_or(Refusal::Unknown("its parent is not a block"))?;
             check_parent(&block, &parent)?;
             if block.header().context.round == round {
                 self.saw(block.height(), review.seen);
@@ -302,21 +288,27 @@ impl Reviews {
                 let ancestors = self.blocks.starting_with(parent.clone());
                 match self.host.execute(block.clone(), roster.set.clone(), ancestors).await {
                     Verdict::Valid { root } => break Ok(root),
-                    Verdict::Invalid(why) => break Err(Refusal::Invalid(why)),
+                    Verdict::Invalid(why) => break Err(Invalid(why)),
                     Verdict::Missing(why) => review.waits_for(why),
                 }
                 sleep(EXECUTE_AGAIN).await;
             }
         };
-        let store = async {
-            self.blocks.store(round, coded.clone()).await.ok_or(Refusal::Unknown("shutting down"))
-        };
+        let store = async { Ok(self.blocks.store(round, coded.clone()).await) };
         let (root, synced) = futures::try_join!(execute, store)?;
-        Executed::new(&synced, root).ok_or_else(|| invalid("it names a wrong state root"))
+        let executed = Executed::new(&synced, root);
+        let executed = executed.ok_or_else(|| invalid("it names a wrong state root"))?;
+
+        // Clocks differ, so ours may hold back our part in a notarization and nothing after it.
+        if block.header().timestamp > (SystemTime::now() + MAX_CLOCK_SKEW).epoch_millis() {
+            review.waits_for("its timestamp is far ahead of this clock");
+            self.certified.any_of(&[commitment]).await;
+        }
+        Ok(executed)
     }
 
     /// Only an epoch's last block may appear in another round than the one it was made for.
-    fn check_round(&self, block: &Block, round: Round) -> Result<(), Refusal> {
+    fn check_round(&self, block: &Block, round: Round) -> Result<(), Invalid> {
         if self.epochs.of(block.height()) != round.epoch().get() || block.height() == 0 {
             return Err(invalid("its height is not in this epoch"));
         }
@@ -327,26 +319,16 @@ impl Reviews {
     }
 }
 
-/// Why a proposal gets no vote.
-enum Refusal {
-    /// Every honest validator will say the same.
-    Invalid(String),
-    /// Others may know better.
-    Unknown(&'static str),
+/// Why a proposal gets no vote. Every honest validator will say the same.
+struct Invalid(String);
+
+fn invalid(why: &str) -> Invalid {
+    Invalid(why.into())
 }
 
-fn invalid(why: &str) -> Refusal {
-    Refusal::Invalid(why.into())
-}
-
-fn check_parent(block: &Block, parent: &Block) -> Result<(), Refusal> {
+fn check_parent(block: &Block, parent: &Block) -> Result<(), Invalid> {
     if block.header().parent != parent.digest() || block.height() != parent.height() + 1 {
         return Err(invalid("it does not follow the parent that consensus chose"));
-    }
-    // Timestamps must rise, so one leader could otherwise use them all up and halt the chain.
-    let latest = (SystemTime::now() + MAX_CLOCK_SKEW).epoch_millis();
-    if block.header().timestamp > latest.max(parent.header().timestamp.saturating_add(1)) {
-        return Err(Refusal::Unknown("its timestamp is far ahead of this clock"));
     }
     Ok(())
 }

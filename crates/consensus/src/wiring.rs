@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use crate::{
     Config, Error,
     blocks::{self, Relay},
+    certified::Certified,
     config::Timing,
     damage,
     engines::{Engines, Sorters},
@@ -122,7 +123,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             epochs: genesis.epochs(),
             timing,
             open: Mutex::default(),
-            certified: watch::Sender::default(),
+            certified: Certified::default(),
         });
         let engines = Engines {
             context: context.child("epochs"),

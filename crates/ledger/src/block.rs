@@ -30,7 +30,7 @@ pub struct Block {
 pub struct Draft {
     /// As the engine gave it.
     pub context: Context,
-    /// The proposer's clock in milliseconds. Raised if it is not after the parent's.
+    /// The proposer's clock in milliseconds.
     pub timestamp: u64,
     /// The state after the transfers.
     pub state_root: Hash,
@@ -69,7 +69,7 @@ impl Block {
         let header = Header {
             height,
             parent: parent.digest(),
-            timestamp: draft.timestamp.max(parent.timestamp.saturating_add(1)),
+            timestamp: draft.timestamp,
             state_root: draft.state_root,
             body: Digest([0; 32]),
             set: set.digest(),

@@ -22,7 +22,7 @@ pub struct Header {
     pub height: u64,
     /// The digest of the header before.
     pub parent: Digest,
-    /// The proposer's clock, in milliseconds since 1970.
+    /// The proposer's clock, in milliseconds since 1970. It may be before the parent's.
     pub timestamp: u64,
     /// The state after this block.
     pub state_root: Hash,
@@ -44,8 +44,6 @@ pub enum HeaderError {
     Height,
     #[error("it names another parent")]
     Parent,
-    #[error("its timestamp is not after its parent's")]
-    Timestamp,
     #[error("it was proposed in an epoch that does not hold its height")]
     Epoch,
     #[error("it names another validator set")]
@@ -94,7 +92,6 @@ impl Header {
         let require = |holds: bool, error| if holds { Ok(()) } else { Err(error) };
         require(parent.height.checked_add(1) == Some(self.height), HeaderError::Height)?;
         require(self.parent == parent.digest(), HeaderError::Parent)?;
-        require(self.timestamp > parent.timestamp, HeaderError::Timestamp)?;
         require(self.epoch() == epochs.of(self.height), HeaderError::Epoch)?;
 
         let set_follows = if epochs.is_last(parent.height) && !parent.changes.is_empty() {

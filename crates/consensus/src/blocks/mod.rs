@@ -10,7 +10,7 @@ mod recent;
 mod relay;
 mod start;
 
-use std::{sync::Arc, time::Duration};
+use std::{future::pending, sync::Arc, time::Duration};
 
 use commonware_consensus::{
     Reporter,
@@ -30,7 +30,7 @@ use kestrel_ledger::{
     Block, Header, Tip, ValidatorSet,
     engine::{self, Commitment},
 };
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::recent::Recent;
 pub(crate) use self::{
@@ -42,6 +42,9 @@ use crate::{guard::Guarded, roster::Roster};
 
 /// How long [`Ancestors::next`] waits for peers.
 const ANCESTOR_TIMEOUT: Duration = Duration::from_secs(1);
+/// When a block that is still wanted is asked for anew. Each further wait is longer by as much, so
+/// that a slow disk gets to answer.
+const ASK_AGAIN: Duration = Duration::from_secs(2);
 
 /// A block with the commitment to its shards.
 pub(crate) type Coded = Arc<CodedBlock<Block, engine::Coding, Sha256>>;
@@ -99,44 +102,50 @@ impl Blocks {
         self.recent.keep(block.clone());
     }
 
-    /// Waits for a proposal's block. `None` if its shards are not one.
-    pub async fn gather(
-        &self,
-        roster: &Roster,
-        round: Round,
-        commitment: Commitment,
-    ) -> Option<Coded> {
-        let held = self.marshal.subscribe_by_commitment(commitment, CommitmentFallback::Wait);
+    /// Waits for a proposal's block. If its shards are not one, it may still come whole.
+    pub async fn gather(&self, roster: &Roster, round: Round, commitment: Commitment) -> Coded {
         tokio::select! {
-            block = held => block.ok(),
-            block = self.relay.gather(roster, round, commitment, &self.strategy) => {
-                block.inspect(|block| self.recent.keep(block.clone()))
+            block = self.wait_for(commitment, CommitmentFallback::Wait) => block,
+            Some(block) = self.relay.gather(roster, round, commitment, &self.strategy) => {
+                self.recent.keep(block.clone());
+                block
             }
         }
     }
 
-    /// Asks a peer for a whole notarized block, unless it is here.
-    pub fn request(&self, round: Round, commitment: Commitment) {
-        self.marshal.hint_notarized(round, commitment);
-    }
-
     /// The block that was notarized in `round`, from peers if need be.
-    pub async fn notarized(&self, round: Round, commitment: Commitment) -> Option<Coded> {
-        let fallback = CommitmentFallback::FetchByRound { round };
-        self.marshal.subscribe_by_commitment(commitment, fallback).await.ok()
+    pub async fn notarized(&self, round: Round, commitment: Commitment) -> Coded {
+        self.wait_for(commitment, CommitmentFallback::FetchByRound { round }).await
     }
 
-    /// The parent that `child` names, from peers if need be.
-    pub async fn parent(&self, child: &Header) -> Option<Arc<Block>> {
-        let height = Height::new(child.height.checked_sub(1)?);
+    /// The parent that `child` names, from peers if need be. For genesis this never returns.
+    pub async fn parent(&self, child: &Header) -> Arc<Block> {
+        let height = Height::new(child.height.saturating_sub(1));
         let fallback = CommitmentFallback::FetchByCommitment { height };
-        let parent = self.marshal.subscribe_by_commitment(child.context.parent.1, fallback);
-        Some(parent.await.ok()?.inner_shared())
+        self.wait_for(child.context.parent.1, fallback).await.inner_shared()
     }
 
-    /// Writes and syncs a block. `None` only when shutting down.
-    pub async fn store(&self, round: Round, block: Coded) -> Option<Synced> {
-        self.marshal.verified(round, block.clone()).await.then_some(Synced { round, block })
+    /// Marshal may close a subscription or drop a fetch without a word, so both are renewed.
+    async fn wait_for(&self, commitment: Commitment, fallback: CommitmentFallback) -> Coded {
+        let mut patience = ASK_AGAIN;
+        loop {
+            tokio::select! {
+                biased;
+                Ok(block) = self.marshal.subscribe_by_commitment(commitment, fallback) => {
+                    return block;
+                }
+                () = sleep(patience) => patience += ASK_AGAIN,
+            }
+        }
+    }
+
+    /// Writes and syncs a block.
+    pub async fn store(&self, round: Round, block: Coded) -> Synced {
+        if !self.marshal.verified(round, block.clone()).await {
+            // Marshal has stopped, and all of consensus ends with it.
+            return pending().await;
+        }
+        Synced { round, block }
     }
 
     /// Goes on from `tip`, leaving out any blocks between. Its epoch's scheme must be known.
@@ -176,7 +185,7 @@ impl Ancestors {
     pub async fn next(&mut self) -> Option<Arc<Block>> {
         if !std::mem::take(&mut self.unread) {
             self.last =
-                timeout(ANCESTOR_TIMEOUT, self.blocks.parent(self.last.header())).await.ok()??;
+                timeout(ANCESTOR_TIMEOUT, self.blocks.parent(self.last.header())).await.ok()?;
         }
         Some(self.last.clone())
     }
