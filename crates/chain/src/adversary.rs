@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use kestrel_ledger::{Block, Certified, Header, Tip, Wire};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{clock::clock_ms, record::Record, wire::HeadReply};
 
@@ -15,26 +16,35 @@ pub struct Misbehave {
     pub forge_head: bool,
     /// The share of its replies that are lies, from 0 to 1.
     pub share: f64,
+    /// Decides which replies those are.
+    pub seed: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Adversary {
     pub(crate) modes: Misbehave,
+    dice: Option<StdRng>,
     first_tip: Option<Tip>,
+    /// The height at which a lie was last logged.
+    logged: Option<u64>,
 }
 
 impl Adversary {
     pub(crate) fn spoil(&mut self, reply: &mut HeadReply, tip: Option<Tip>, with_blocks: bool) {
-        let Misbehave { stale_head, forge_head, share } = self.modes;
-        let Some(tip) = tip.filter(|_| (stale_head || forge_head) && rand::random::<f64>() < share)
-        else {
+        let Misbehave { stale_head, forge_head, share, seed } = self.modes;
+        if !(stale_head || forge_head) {
+            return;
+        }
+        let dice = self.dice.get_or_insert_with(|| StdRng::seed_from_u64(seed));
+        let Some(tip) = tip.filter(|_| dice.random_bool(share)) else {
             return;
         };
-        let lie = if stale_head && (!forge_head || rand::random()) {
-            self.first_tip.get_or_insert(tip).clone()
-        } else {
-            forge(tip)
-        };
+        let is_stale = stale_head && (!forge_head || dice.random());
+        let behaviour = if is_stale { "stale_head" } else { "forge_head" };
+        if self.logged.replace(tip.height()) != Some(tip.height()) {
+            tracing::info!(behaviour, height = tip.height(), "misbehaved");
+        }
+        let lie = if is_stale { self.first_tip.get_or_insert(tip).clone() } else { forge(tip) };
         reply.handovers.retain(|handover| handover.0.header.height <= lie.height());
         reply.head = Some(Certified {
             header: lie.block.header().clone(),

@@ -22,14 +22,9 @@ pub struct Args {
     /// Log one JSON object a line
     #[arg(long)]
     log_json: bool,
-    /// Attack the other nodes in these ways
     #[cfg(feature = "adversary")]
-    #[arg(long, value_name = "MODE,...", value_delimiter = ',')]
-    misbehave: Vec<kestrel_node::Misbehave>,
-    /// The share of chances to misbehave that it takes, from 0 to 1
-    #[cfg(feature = "adversary")]
-    #[arg(long, value_name = "X", default_value_t = 1.0, value_parser = parse_share)]
-    misbehave_share: f64,
+    #[command(flatten)]
+    adversary: kestrel_node::Adversary,
     /// Join in a simpler way, for comparison
     #[cfg(feature = "baselines")]
     #[arg(long)]
@@ -67,18 +62,10 @@ impl Args {
         panics::install_hook(&home);
         let options = kestrel_node::Options {
             #[cfg(feature = "adversary")]
-            misbehave: self.misbehave,
-            #[cfg(feature = "adversary")]
-            misbehave_share: self.misbehave_share,
+            adversary: self.adversary,
             #[cfg(feature = "baselines")]
             baseline: self.baseline,
         };
         Ok(kestrel_node::run(home, options, stop).await?)
     }
-}
-
-#[cfg(feature = "adversary")]
-fn parse_share(text: &str) -> Result<f64, &'static str> {
-    let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
-    share.ok_or("expected a number from 0 to 1")
 }

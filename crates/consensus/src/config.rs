@@ -27,13 +27,24 @@ pub struct Config {
     /// In a set of up to this size everyone sends to everyone, which is two hops quicker. In a
     /// larger one a few validators collect the votes. All validators must agree on it.
     pub direct_up_to: usize,
+    /// Makes this validator Byzantine.
+    #[cfg(feature = "adversary")]
+    pub adversary: Option<crate::adversary::Plan>,
 }
 
 impl Config {
     /// A block a second, started now.
     pub fn new(directory: PathBuf, listen: SocketAddr) -> Self {
         let block_time = Duration::from_secs(1);
-        Self { directory, listen, block_time, started: Instant::now(), direct_up_to: 20 }
+        Self {
+            directory,
+            listen,
+            block_time,
+            started: Instant::now(),
+            direct_up_to: 20,
+            #[cfg(feature = "adversary")]
+            adversary: None,
+        }
     }
 }
 

@@ -30,7 +30,10 @@
 //! | `routes`, `newcomers`, `presence` | in a large set: who works for all, who is spared, who is alive though unheard |
 //! | `pace`, `room`, `clock` | when a block is due; how large it may be; noticing that the wall clock was set back |
 //! | `damage` | starting afresh when files are corrupt |
+//! | `adversary` | a Byzantine validator, only in builds with that feature |
 
+#[cfg(feature = "adversary")]
+pub mod adversary;
 mod application;
 mod automaton;
 mod blocks;

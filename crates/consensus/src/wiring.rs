@@ -60,6 +60,8 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
 
     let mesh =
         mesh::start(context.child("mesh"), config.listen, &key, &genesis, members.clone(), &status);
+    #[cfg(feature = "adversary")]
+    let (mesh, host) = crate::adversary::take_over(&config, &key, &genesis, &progress, mesh, host);
     let timing = Timing { block: config.block_time };
     let routes = Arc::new(Routes::new(mesh.connected.clone(), config.direct_up_to, timing));
     routes.started(me.clone(), config.started);

@@ -12,6 +12,8 @@
 //! | `disk`, `stall` | tell the operator of a disk that fills, and of blocks that stop |
 //! | [`home`], [`config`], `options`, `pools`, `error` | its files, settings, threads and failures |
 
+#[cfg(feature = "adversary")]
+mod adversary;
 mod backend;
 pub mod census;
 pub mod config;
@@ -29,11 +31,11 @@ mod state_link;
 mod upstream;
 mod validator;
 
+#[cfg(feature = "adversary")]
+pub use adversary::Adversary;
 pub use disk::Disk;
 pub use error::Error;
 #[cfg(feature = "baselines")]
 pub use options::Baseline;
-#[cfg(feature = "adversary")]
-pub use options::Misbehave;
 pub use options::Options;
 pub use run::run;

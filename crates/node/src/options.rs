@@ -5,40 +5,12 @@ use kestrel_sync::ServerConfig;
 /// See [`run`](crate::run()).
 #[derive(Clone, Debug, Default)]
 pub struct Options {
-    /// The ways in which to attack other nodes.
+    /// How to attack other nodes.
     #[cfg(feature = "adversary")]
-    pub misbehave: Vec<Misbehave>,
-    /// The share of chances to do so that are taken, from 0 to 1.
-    #[cfg(feature = "adversary")]
-    pub misbehave_share: f64,
+    pub adversary: crate::Adversary,
     /// A simpler way to join.
     #[cfg(feature = "baselines")]
     pub baseline: Option<Baseline>,
-}
-
-/// One way to attack.
-#[cfg(feature = "adversary")]
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-#[value(rename_all = "snake_case")]
-pub enum Misbehave {
-    /// Flip a bit in a reply
-    Corrupt,
-    /// Leave a needed node out of a reply
-    Omit,
-    /// Claim that the state was pruned
-    Missing,
-    /// Never reply
-    Stall,
-    /// Reply truly, but very slowly
-    Drip,
-    /// Reply with well-formed nodes under no root
-    Junk,
-    /// Offer an old head
-    StaleHead,
-    /// Offer a head that no quorum signed
-    ForgeHead,
-    /// Propose a wrong state root
-    BadRoot,
 }
 
 /// A way to join that Kestrel's is measured against.
@@ -59,7 +31,7 @@ impl Options {
     pub(crate) fn serving(&self) -> ServerConfig {
         let config = ServerConfig {
             #[cfg(feature = "adversary")]
-            misbehave: self.spoiled_replies(),
+            misbehave: self.adversary.spoiled_replies(),
             ..ServerConfig::default()
         };
         #[cfg(feature = "baselines")]
@@ -82,35 +54,5 @@ impl Options {
     #[cfg(feature = "baselines")]
     pub(crate) fn stampedes(&self) -> bool {
         self.baseline == Some(Baseline::Stampede)
-    }
-}
-
-#[cfg(feature = "adversary")]
-impl Options {
-    fn spoiled_replies(&self) -> kestrel_sync::Misbehave {
-        use kestrel_sync::Spoil;
-        let spoil = |mode: &Misbehave| match mode {
-            Misbehave::Corrupt => Some(Spoil::Corrupt),
-            Misbehave::Omit => Some(Spoil::Omit),
-            Misbehave::Missing => Some(Spoil::Missing),
-            Misbehave::Stall => Some(Spoil::Stall),
-            Misbehave::Drip => Some(Spoil::Drip),
-            Misbehave::Junk => Some(Spoil::Junk),
-            Misbehave::StaleHead | Misbehave::ForgeHead | Misbehave::BadRoot => None,
-        };
-        let modes = self.misbehave.iter().filter_map(spoil).collect();
-        kestrel_sync::Misbehave { modes, share: self.misbehave_share, seed: rand::random() }
-    }
-
-    pub(crate) fn false_heads(&self) -> kestrel_chain::Misbehave {
-        kestrel_chain::Misbehave {
-            stale_head: self.misbehave.contains(&Misbehave::StaleHead),
-            forge_head: self.misbehave.contains(&Misbehave::ForgeHead),
-            share: self.misbehave_share,
-        }
-    }
-
-    pub(crate) fn bad_roots(&self) -> f64 {
-        if self.misbehave.contains(&Misbehave::BadRoot) { self.misbehave_share } else { 0.0 }
     }
 }

@@ -92,7 +92,7 @@ impl Node {
         let network = open_network(&home)?;
         let chain = open_chain(&home, &network)?;
         #[cfg(feature = "adversary")]
-        chain.misbehave(options.false_heads());
+        chain.misbehave(options.adversary.false_heads());
         tokio::spawn(stall::report(chain.tip()));
         let store = open_store(&home).await?;
         if store.head().is_some_and(|head| head.height() == 0) {
@@ -155,12 +155,13 @@ impl Node {
             mempool: mempool.clone(),
             api: self.api.clone(),
             duty: duty.clone(),
-            #[cfg(feature = "adversary")]
-            bad_roots: self.options.bad_roots(),
         };
         let mut config =
             kestrel_consensus::Config::new(home.consensus_dir(), home.config.listen.mesh);
         config.started = self.started;
+        #[cfg(feature = "adversary")]
+        let config =
+            kestrel_consensus::Config { adversary: self.options.adversary.plan(), ..config };
         let (key, genesis, tip) = (home.key.clone(), home.genesis.clone(), state.chain.tip());
         let consensus = kestrel_consensus::spawn(config, key, genesis, tip, validator)?;
         let consensus = self.backend.consensus.get_or_init(|| consensus);

@@ -29,9 +29,6 @@ pub struct Validator {
     pub mempool: Mempool,
     pub api: Api,
     pub duty: Arc<Duty>,
-    /// The share of proposals that get a wrong root.
-    #[cfg(feature = "adversary")]
-    pub bad_roots: f64,
 }
 
 impl Validator {
@@ -110,11 +107,6 @@ impl Validator {
 
         let (context, timestamp, changes) = (slot.context, slot.timestamp, self.mempool.changes());
         let draft = Draft { context, timestamp, state_root: after.root(), transfers, changes };
-        #[cfg(feature = "adversary")]
-        if rand::random_bool(self.bad_roots) {
-            let draft = Draft { state_root: kestrel_trie::Hash(rand::random()), ..draft };
-            return Ok(Block::child(parent.header(), &slot.set, &self.genesis, draft));
-        }
         let block = Block::child(parent.header(), &slot.set, &self.genesis, draft);
         self.state.built(&block, before, after);
         Ok(block)

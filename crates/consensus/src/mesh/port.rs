@@ -21,7 +21,10 @@ use crate::status::Status;
 /// More than the four blocks that a validator asks for at once, unless they are very full.
 const REPLIES_A_PEER: usize = 2 * super::MAX_MESSAGE;
 
+#[cfg(not(feature = "adversary"))]
 type RawSender = lookup::Sender<PublicKey, Context>;
+#[cfg(feature = "adversary")]
+type RawSender = crate::adversary::Divertible<lookup::Sender<PublicKey, Context>>;
 
 #[derive(Clone)]
 pub(crate) struct Outlet {
@@ -45,9 +48,11 @@ pub(crate) struct Inlet {
 }
 
 pub(super) fn ends(
-    (sender, receiver): (RawSender, lookup::Receiver<PublicKey>),
+    (sender, receiver): (lookup::Sender<PublicKey, Context>, lookup::Receiver<PublicKey>),
     status: &Arc<Status>,
 ) -> (Outlet, Inlet) {
+    #[cfg(feature = "adversary")]
+    let sender = RawSender::new(sender);
     let outlet = Outlet { sender, epoch: None, backlogs: None, status: status.clone() };
     (outlet, Inlet { receiver, status: status.clone() })
 }
@@ -56,6 +61,12 @@ impl Outlet {
     /// An outlet for long replies, which holds only so many for a peer that does not read them.
     pub(super) fn bounded(self) -> Self {
         Self { backlogs: Some(Arc::default()), ..self }
+    }
+
+    /// Hands all that is sent from now on to `diversion`. Earlier clones still send.
+    #[cfg(feature = "adversary")]
+    pub fn divert(&mut self, diversion: crate::adversary::Diversion) {
+        self.sender.divert(diversion);
     }
 
     /// An outlet that puts `epoch` before each message, for the peer's [`Sorter`](super::Sorter).

@@ -13,7 +13,7 @@ use commonware_cryptography::{Committable, Digested, Sha256};
 use commonware_parallel::Sequential;
 use kestrel_consensus::{Ancestors, Application, Event, Slot, Step, Verdict};
 use kestrel_ledger::{
-    Address, Block, Certificate, Draft, Genesis, MAX_TRANSFERS, Tip, ValidatorSet,
+    Address, Block, Certificate, Digest, Draft, Genesis, MAX_TRANSFERS, Tip, ValidatorSet,
     engine::{Coding, Commitment},
     testing::account_key,
 };
@@ -50,8 +50,8 @@ pub struct TestNode {
     pub tip: watch::Sender<Option<Tip>>,
 }
 
-fn root_after(parent: &Block) -> Hash {
-    Hash(Key::of(&parent.digest().0).0)
+pub fn root_after(parent: Digest) -> Hash {
+    Hash(Key::of(&parent.0).0)
 }
 
 async fn commitment(block: Arc<Block>, set: &ValidatorSet) -> Commitment {
@@ -97,7 +97,7 @@ impl Application for TestNode {
         let draft = Draft {
             context: slot.context,
             timestamp: slot.timestamp,
-            state_root: if lies { Hash([0xbd; 32]) } else { root_after(&parent) },
+            state_root: if lies { Hash([0xbd; 32]) } else { root_after(parent.digest()) },
             transfers: vec![transfer; count],
             changes: self.record.lock().changes.clone(),
         };
@@ -126,7 +126,7 @@ impl Application for TestNode {
             sleep(BLOCK_TIME * 6 * block.transfers().len() as u32 / MAX_TRANSFERS as u32).await;
         }
         self.record.lock().executed.insert((self.index, block.digest()));
-        Verdict::Valid { root: root_after(&parent) }
+        Verdict::Valid { root: root_after(parent.digest()) }
     }
 
     async fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) {

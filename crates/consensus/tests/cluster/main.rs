@@ -4,6 +4,7 @@
 //! nobody votes for a block that it did not execute, and that nobody signs twice in a view.
 
 mod application;
+mod byzantine;
 mod figures;
 mod network;
 mod record;

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_consensus::{Config, Handle};
+use kestrel_consensus::{Config, Handle, adversary::Plan};
 use kestrel_ledger::{
     Action, Candidate, Change, Endpoint, Tip,
     testing::{Committee, node_key},
@@ -40,6 +40,7 @@ struct Node {
     address: SocketAddr,
     /// The node whose key this one has.
     twin_of: Option<usize>,
+    adversary: Option<Plan>,
     behaviour: Arc<Behaviour>,
     tip: watch::Sender<Option<Tip>>,
     running: Option<(Handle, JoinHandle<()>)>,
@@ -94,8 +95,9 @@ impl Network {
     pub fn start(&mut self, nodes: impl IntoIterator<Item = usize>) {
         for index in nodes {
             let config = Config::new(self.directory(index), self.nodes[index].address);
-            let config =
-                Config { block_time: self.block_time, direct_up_to: self.direct_up_to, ..config };
+            let (block_time, direct_up_to) = (self.block_time, self.direct_up_to);
+            let adversary = self.nodes[index].adversary.clone();
+            let config = Config { block_time, direct_up_to, adversary, ..config };
             let (node, genesis) = (&mut self.nodes[index], self.committee.genesis().clone());
             let application = TestNode {
                 index,
@@ -116,6 +118,12 @@ impl Network {
                 tokio::spawn(follow(record, behaviour, node.tip.clone(), self.block_time));
             node.running = Some((handle.expect("consensus starts"), follower));
         }
+    }
+
+    /// Makes a node Byzantine from its next start.
+    pub fn corrupt(&mut self, node: usize, plan: &Plan) {
+        self.nodes[node].adversary = Some(plan.clone());
+        self.record.lock().byzantine.insert(node);
     }
 
     /// Gives a spare node the key of a validator. Nobody dials it, but it dials the others.
@@ -239,6 +247,7 @@ impl Node {
         Self {
             address,
             twin_of: None,
+            adversary: None,
             behaviour: Arc::default(),
             tip: watch::Sender::new(None),
             running: None,

@@ -10,6 +10,8 @@ use kestrel_consensus::{Event, Step};
 use kestrel_ledger::{Block, Certificate, Change, Digest, Genesis, Tip, Trust};
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::application::root_after;
+
 pub struct Record(Mutex<Log>);
 
 pub struct Log {
@@ -39,6 +41,8 @@ pub struct Log {
     pub wrong: HashSet<Digest>,
     /// Changes of the set for leaders to include.
     pub changes: Vec<Change>,
+    /// Their votes are not judged.
+    pub byzantine: HashSet<usize>,
     pub broken: Vec<String>,
     /// Whether each node's certificate is verified. That would be much of a large measurement.
     pub checks_all: bool,
@@ -63,6 +67,7 @@ impl Record {
             abstentions: Vec::new(),
             wrong: HashSet::new(),
             changes: Vec::new(),
+            byzantine: HashSet::new(),
             broken: Vec::new(),
             checks_all: true,
         }))
@@ -76,6 +81,7 @@ impl Record {
         tracing::debug!(node, ?event);
         let mut log = self.lock();
         match event {
+            Event::Vote { .. } if log.byzantine.contains(&node) => {}
             Event::Vote { step, epoch, view, voted, .. } => {
                 let finalized = voted.filter(|_| step == Step::Finalize);
                 log.finalize_sent.extend(finalized.map(|voted| (node, voted.height)));
@@ -110,7 +116,9 @@ impl Record {
     ) -> Option<Tip> {
         let (mut log, height) = (self.lock(), block.height());
         let first = log.finals.entry(height).or_insert_with(|| (block.clone(), Instant::now()));
-        if first.0.digest() != block.digest() || log.wrong.contains(&block.digest()) {
+        if first.0.digest() != block.digest()
+            || block.header().state_root != root_after(block.header().parent)
+        {
             log.broken.push(format!("a second or a wrong block is final at height {height}"));
         }
         log.delivered.insert(node, height);

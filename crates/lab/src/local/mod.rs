@@ -56,6 +56,7 @@ pub struct Local {
     kestrel_full: PathBuf,
     first_blank: Node,
     logs: PathBuf,
+    seed: String,
     scratch: Scratch,
     _claims: Claims,
 }
@@ -106,6 +107,7 @@ impl Local {
             kestrel_full,
             first_blank: network.validators - network.blank,
             logs: logs.to_owned(),
+            seed: seed.to_owned(),
             scratch,
             _claims: claims,
         };
@@ -223,6 +225,11 @@ impl Local {
         let kestrel = if node < self.first_blank { &self.kestrel_full } else { &self.kestrel };
         let mut command = Confine::command(kestrel, &self.cores[node], network);
         command.args(["run", "--home"]).arg(self.home(node)).args(launch.arguments());
+        if !launch.misbehave.is_empty() {
+            let drawn = kestrel_trie::Key::of(format!("{}/misbehave/{node}", self.seed).as_bytes());
+            let seed = drawn.0.first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
+            command.arg(format!("--misbehave-seed={seed}"));
+        }
         self.shim.iter().for_each(|shim| shim.preload(node, &mut command));
         self.processes.spawn(node, command.stdout(log.try_clone()?).stderr(log))
     }

@@ -1,0 +1,150 @@
+//! The adversary's turns to lead: it chooses its block's timestamp and root, and may make a second block.
+
+use std::{sync::Arc, time::Duration};
+
+use commonware_consensus::{marshal::coding::types::CodedBlock, types::Round};
+use commonware_cryptography::Digested;
+use commonware_parallel::Sequential;
+use futures::{FutureExt, future::BoxFuture};
+use kestrel_ledger::{Block, Certificate, Header, ValidatorSet};
+use kestrel_trie::Hash;
+use rand::RngExt;
+
+use super::{Adversary, Behaviour};
+use crate::{
+    Ancestors, Event, Slot, Verdict,
+    blocks::{Coded, shard_counts},
+    host::Host,
+    mesh::MAX_CLOCK_SKEW,
+};
+
+/// Those who see an edge stamp last see it so much later than the first.
+pub(super) const EDGE_DELAY: Duration = Duration::from_millis(300);
+
+pub(super) struct Leader {
+    pub adversary: Arc<Adversary>,
+    pub host: Arc<dyn Host>,
+}
+
+/// How the adversary departed from the protocol in building a block.
+#[derive(Clone)]
+pub(super) struct Turn {
+    round: Round,
+    /// The behaviour that chose the timestamp.
+    pub stamp: Option<Behaviour>,
+    pub second: Option<Coded>,
+}
+
+impl Adversary {
+    pub(super) fn turn(&self, round: Round) -> Option<Turn> {
+        self.turn.lock().clone().filter(|turn| turn.round == round)
+    }
+
+    /// After an edge stamp, any word from the adversary could help those that it has split. So it
+    /// says nothing of that round and later ones, until the others have made one of those final.
+    pub(super) fn keeps_silent(&self, round: Round) -> bool {
+        self.is_silent(round, self.progress.finalized())
+    }
+
+    fn is_silent(&self, round: Round, finalized: Round) -> bool {
+        self.turn.lock().as_ref().is_some_and(|turn| {
+            turn.stamp == Some(Behaviour::EdgeStamp) && (finalized..=round).contains(&turn.round)
+        })
+    }
+
+    /// The timestamp to use instead of the true one, `now`. Both are in milliseconds.
+    fn stamp(&self, round: Round, now: u64) -> Option<(Behaviour, u64)> {
+        let bound = MAX_CLOCK_SKEW.as_millis() as u64;
+        if self.plan.has(Behaviour::EdgeStamp, round) {
+            return Some((Behaviour::EdgeStamp, now + bound + EDGE_DELAY.as_millis() as u64 / 2));
+        }
+        let mut dice = self.plan.dice(Some(Behaviour::FalseStamp), round);
+        let stamp = match dice.random_range(0..6) {
+            0 => 0,
+            1 => u64::MAX,
+            2 => now + dice.random_range(0..bound),
+            // Looks new at some later moment of the same test.
+            _ => now + dice.random_range(4_000..60_000),
+        };
+        self.plan.has(Behaviour::FalseStamp, round).then_some((Behaviour::FalseStamp, stamp))
+    }
+}
+
+/// A block as valid as `block`, with another digest.
+async fn sibling(block: &Block, set: &ValidatorSet) -> Coded {
+    let header = Header { timestamp: block.header().timestamp ^ 1, ..block.header().clone() };
+    let sibling = Arc::new(Block::seal(header, block.transfers().to_vec()));
+    let digest = Block::digest(&sibling).into();
+    let sibling = Digested::precomputed(sibling, digest);
+    Arc::new(CodedBlock::encode(sibling, shard_counts(set), &Sequential).await)
+}
+
+impl Host for Leader {
+    fn propose(
+        &self,
+        parent: Arc<Block>,
+        ancestors: Ancestors,
+        mut slot: Slot,
+    ) -> BoxFuture<'static, Option<Block>> {
+        let (adversary, round, set) =
+            (self.adversary.clone(), slot.context.round, slot.set.clone());
+        let stamp = adversary.stamp(round, slot.timestamp);
+        slot.timestamp = stamp.map_or(slot.timestamp, |(_, stamp)| stamp);
+        let built = self.host.propose(parent, ancestors, slot);
+        async move {
+            let mut block = built.await?;
+            if adversary.plan.has(Behaviour::BadRoot, round) {
+                let state_root =
+                    Hash(adversary.plan.dice(Some(Behaviour::BadRoot), round).random());
+                block = Block::seal(
+                    Header { state_root, ..block.header().clone() },
+                    block.transfers().to_vec(),
+                );
+                adversary.plan.did(Behaviour::BadRoot, round);
+            }
+            let second = match adversary.plan.has(Behaviour::TwoBlocks, round) {
+                true => Some(sibling(&block, &set).await),
+                false => None,
+            };
+            *adversary.turn.lock() = Some(Turn { round, stamp: stamp.map(|it| it.0), second });
+            Some(block)
+        }
+        .boxed()
+    }
+
+    fn caught_up(&self) -> BoxFuture<'static, ()> {
+        self.host.caught_up()
+    }
+
+    fn execute(
+        &self,
+        block: Arc<Block>,
+        set: ValidatorSet,
+        line: Ancestors,
+    ) -> BoxFuture<'static, Verdict> {
+        // An unsent vote would still count in the certificates that it makes itself.
+        if self.adversary.keeps_silent(block.header().context.round) {
+            return std::future::ready(Verdict::Missing("it keeps silent".into())).boxed();
+        }
+        self.host.execute(block, set, line)
+    }
+
+    fn finalized(&self, block: Arc<Block>, proof: Option<Certificate>) -> BoxFuture<'static, ()> {
+        let (adversary, host) = (self.adversary.clone(), self.host.clone());
+        async move {
+            // Its own unsent vote may have completed the certificate, which its node would serve.
+            let round = block.header().context.round;
+            let is_last = adversary.genesis.epochs().is_last(block.height());
+            adversary
+                .progress
+                .wait_for(|now| is_last || !adversary.is_silent(round, now.finalized))
+                .await;
+            host.finalized(block, proof).await;
+        }
+        .boxed()
+    }
+
+    fn observe(&self, event: Event) {
+        self.host.observe(event);
+    }
+}

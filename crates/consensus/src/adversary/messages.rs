@@ -1,0 +1,209 @@
+//! What the adversary does to each kind of message that the honest code inside it sends.
+
+use commonware_codec::{Decode, DecodeExt, Encode, ReadExt};
+use commonware_consensus::{
+    Roundable,
+    simplex::types::{Finalize, Notarize, Nullify, Vote},
+    types::{Epoch, Round, View},
+};
+use commonware_cryptography::{Committable, sha256};
+use commonware_p2p::{Recipients, Sender};
+use commonware_parallel::Sequential;
+use commonware_runtime::IoBuf;
+use kestrel_ledger::engine::{self, Commitment, Proposal, Scheme};
+use rand::RngExt;
+
+use super::{
+    Behaviour::{
+        BadCollector, BadRelay, ConflictingVotes, EdgeStamp, FalseAge, FalseClaims, TwoBlocks,
+        WithholdPieces, WithholdVotes,
+    },
+    Letter, Scene,
+    leader::EDGE_DELAY,
+};
+use crate::{
+    blocks::pieces::{self, Piece},
+    fence::Claim,
+    prober,
+    progress::Entry,
+};
+
+/// A vote that did not pass the guard.
+type Unguarded = Vote<Scheme, Commitment>;
+
+pub(super) fn vote(scene: &Scene<'_>, mut bytes: IoBuf, letters: &mut Vec<Letter>) -> Option<()> {
+    let epoch = Epoch::read(&mut bytes).ok().filter(|epoch| *epoch == scene.roster.epoch)?;
+    let vote = Unguarded::decode(bytes).ok()?;
+    let (round, plan) = (vote.round(), &scene.adversary.plan);
+    scene.rank(round, letters);
+    scene.lie_about_age(letters);
+    let replace = |behaviour, letters: &mut [Letter], other: Unguarded| {
+        let (split, other) = (scene.split(behaviour, round), IoBuf::from((epoch, other).encode()));
+        scene.alter(
+            (behaviour, round),
+            letters,
+            |rank| rank >= split,
+            |it| it.bytes = other.clone(),
+        );
+    };
+
+    let turn = scene.adversary.turn(round);
+    if let Some(second) = turn.as_ref().and_then(|turn| turn.second.as_ref()) {
+        replace(TwoBlocks, letters, scene.vote_for(&vote, second.commitment())?);
+    } else if plan.has(ConflictingVotes, round) {
+        replace(ConflictingVotes, letters, scene.contradict(&vote)?);
+    }
+    let (step, is_first) = match vote {
+        Vote::Notarize(_) => (0, true),
+        Vote::Finalize(_) => (1, false),
+        Vote::Nullify(_) => (2, false),
+    };
+    if step == plan.dice(Some(WithholdVotes), round).random_range(0..3) {
+        scene.withhold((WithholdVotes, round), letters, 0);
+    }
+    match turn.and_then(|turn| turn.stamp).filter(|_| is_first && !letters.is_empty()) {
+        Some(EdgeStamp) => {
+            let is_late = |rank| rank >= scene.roster.set.faults();
+            scene.alter((EdgeStamp, round), letters, is_late, |it| it.delay += EDGE_DELAY);
+        }
+        Some(stamp) => plan.did(stamp, round),
+        None if scene.adversary.keeps_silent(round) => letters.clear(),
+        None => {}
+    }
+    Some(())
+}
+
+pub(super) fn certificate(
+    scene: &Scene<'_>,
+    bytes: IoBuf,
+    letters: &mut Vec<Letter>,
+) -> Option<()> {
+    let mut rest = bytes.clone();
+    Epoch::read(&mut rest).ok()?;
+    let round = Entry::decode_cfg(rest, &scene.roster.set.len()).ok()?.round();
+    scene.rank(round, letters);
+    if scene.adversary.keeps_silent(round) {
+        letters.clear();
+    }
+    // A forgery gets its sender blocked for a while, and then it can do little else.
+    if scene.adversary.plan.dice(Some(BadCollector), round).random_ratio(1, 8) {
+        let mut forged = bytes.as_ref().to_vec();
+        *forged.last_mut()? ^= 1;
+        let forge = |it: &mut Letter| it.bytes = forged.clone().into();
+        scene.alter((BadCollector, round), letters, |rank| rank % 3 == 0, forge);
+    } else {
+        scene.withhold((BadCollector, round), letters, scene.roster.set.faults());
+    }
+    Some(())
+}
+
+pub(super) fn piece(scene: &Scene<'_>, bytes: IoBuf, letters: &mut Vec<Letter>) -> Option<()> {
+    let message = pieces::Message::decode(bytes, scene.roster.set.len())?;
+    let pieces::Message::Piece(piece, audience) = message else { return None };
+    let round = piece.round;
+    scene.rank(round, letters);
+    let replace = |behaviour, letters: &mut [Letter], from, other| {
+        let other = pieces::Message::Piece(other, audience).encode();
+        scene.alter(
+            (behaviour, round),
+            letters,
+            |rank| rank >= from,
+            |it| it.bytes = other.clone(),
+        );
+    };
+    // Only a leader names an audience.
+    if audience.is_some() {
+        if let Some(second) = scene.adversary.turn(round).and_then(|turn| turn.second) {
+            let shards =
+                second.shards(&Sequential)[piece.first.into()..][..piece.shards.len()].into();
+            let other = Piece { commitment: second.commitment(), shards, ..piece };
+            replace(TwoBlocks, letters, scene.split(TwoBlocks, round), other);
+        }
+        scene.withhold((WithholdPieces, round), letters, scene.split(WithholdPieces, round));
+    } else if scene.adversary.plan.dice(Some(BadRelay), round).random() {
+        replace(BadRelay, letters, 0, Piece { first: piece.first ^ 1, ..piece });
+    } else {
+        scene.withhold((BadRelay, round), letters, 0);
+    }
+    Some(())
+}
+
+/// Requests for missed blocks and certificates, and the replies to them.
+pub(super) fn repair(scene: &Scene<'_>, _: IoBuf, letters: &mut Vec<Letter>) -> Option<()> {
+    if scene.adversary.keeps_silent(scene.now) {
+        letters.clear();
+    }
+    scene.withhold((WithholdPieces, scene.now), letters, 0);
+    Some(())
+}
+
+#[expect(clippy::ptr_arg, reason = "every kind of message has the same signature")]
+pub(super) fn probe(scene: &Scene<'_>, bytes: IoBuf, letters: &mut Vec<Letter>) -> Option<()> {
+    let prober::Message::Answer { nonce, .. } = prober::Message::decode(bytes)? else {
+        return None;
+    };
+    // Too low would let a forgetful validator sign again, and too high would keep it from signing.
+    // A false timeout would let it nullify a view that it voted to finalize.
+    let never = Round::new(Epoch::new(u64::MAX), View::new(u64::MAX));
+    let is_low = scene.adversary.plan.dice(Some(FalseClaims), scene.now).random_ratio(3, 4);
+    let claim = Claim { signed: if is_low { Round::zero() } else { never }, timed_out: scene.now };
+    let lie = prober::Message::Answer { nonce, claim }.encode();
+    scene.alter((FalseClaims, scene.now), letters, |_| true, |it| it.bytes = lie.clone());
+    Some(())
+}
+
+impl Scene<'_> {
+    /// Validators learn each other's age from the fence's questions.
+    fn lie_about_age(&self, letters: &mut [Letter]) {
+        let split = self.split(FalseAge, self.now);
+        let ask = |it: &mut Letter| {
+            let age_ms = if it.rank < split { 0 } else { [86_400_000, u64::MAX][it.rank % 2] };
+            let ask = prober::Message::Ask { nonce: 0, age_ms }.encode();
+            self.adversary.probes.clone().send(Recipients::One(it.to.clone()), ask, true);
+        };
+        self.alter((FalseAge, self.now), letters, |_| true, ask);
+    }
+
+    fn signer(&self) -> Option<Scheme> {
+        let namespace = engine::namespace(self.adversary.genesis.chain_id());
+        Scheme::signer(
+            &namespace,
+            self.roster.set.participants(),
+            self.adversary.key.vote().clone(),
+        )
+    }
+
+    /// The same kind of vote, for another block.
+    fn vote_for(&self, vote: &Unguarded, payload: Commitment) -> Option<Unguarded> {
+        let other = |proposal: &Proposal| Proposal { payload, ..proposal.clone() };
+        Some(match vote {
+            Vote::Notarize(it) => {
+                Vote::Notarize(Notarize::sign(&self.signer()?, other(&it.proposal))?)
+            }
+            Vote::Finalize(it) => {
+                Vote::Finalize(Finalize::sign(&self.signer()?, other(&it.proposal))?)
+            }
+            Vote::Nullify(_) => vote.clone(),
+        })
+    }
+
+    /// A vote that no honest validator signs along with `vote`.
+    fn contradict(&self, vote: &Unguarded) -> Option<Unguarded> {
+        let (round, junk) = (vote.round(), sha256::Digest([0xbd; 32]));
+        let counts = crate::blocks::shard_counts(&self.roster.set);
+        match vote {
+            Vote::Notarize(it) => {
+                let real = it.proposal.payload;
+                self.vote_for(vote, (junk, real.root(), real.context(), counts).into())
+            }
+            Vote::Finalize(_) => {
+                Nullify::sign::<Commitment>(&self.signer()?, round).map(Vote::Nullify)
+            }
+            Vote::Nullify(_) => {
+                let payload = (junk, junk, junk, counts).into();
+                let proposal = Proposal::new(round, round.view().previous()?, payload);
+                Finalize::sign(&self.signer()?, proposal).map(Vote::Finalize)
+            }
+        }
+    }
+}

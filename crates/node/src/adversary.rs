@@ -1,0 +1,115 @@
+//! The options by which a node attacks the others, and what they mean for each of its parts.
+
+use std::sync::LazyLock;
+
+use clap::{ValueEnum, builder::PossibleValue};
+use kestrel_consensus::adversary::{Behaviour, Plan};
+use kestrel_sync::Spoil;
+
+/// The share of a Byzantine validator's replies about the head that are lies.
+const FALSE_HEADS: f64 = 0.5;
+
+/// How to attack other nodes. By default, not at all.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct Adversary {
+    /// Attack the other nodes in these ways
+    #[arg(long = "misbehave", value_name = "MODE,...", value_delimiter = ',')]
+    modes: Vec<Mode>,
+    /// The share of chances to misbehave that it takes, from 0 to 1
+    #[arg(long = "misbehave-share", value_name = "X", default_value_t = 1.0, value_parser = parse_share)]
+    share: f64,
+    /// Decides which chances it takes, and how
+    #[arg(long = "misbehave-seed", value_name = "N", default_value_t = 0)]
+    seed: u64,
+}
+
+/// One way to attack.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Mode {
+    Node(Lie),
+    Consensus(Behaviour),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+#[value(rename_all = "snake_case")]
+enum Lie {
+    /// Flip a bit in a reply
+    Corrupt,
+    /// Leave a needed node out of a reply
+    Omit,
+    /// Claim that the state was pruned
+    Missing,
+    /// Never reply
+    Stall,
+    /// Reply truly, but very slowly
+    Drip,
+    /// Reply with well-formed nodes under no root
+    Junk,
+    /// Offer an old head, and sign in polls that it is the newest
+    StaleHead,
+    /// Offer a head that no quorum signed, and sign for it in polls
+    ForgeHead,
+    /// Lie about the head, and use a changing mix of all the modes below, whatever the share
+    Byzantine,
+}
+
+impl ValueEnum for Mode {
+    fn value_variants<'a>() -> &'a [Self] {
+        static ALL: LazyLock<Vec<Mode>> = LazyLock::new(|| {
+            let lies = Lie::value_variants().iter().copied().map(Mode::Node);
+            lies.chain(Behaviour::value_variants().iter().copied().map(Mode::Consensus)).collect()
+        });
+        &ALL
+    }
+
+    fn to_possible_value(&self) -> Option<PossibleValue> {
+        match self {
+            Self::Node(lie) => lie.to_possible_value(),
+            Self::Consensus(behaviour) => behaviour.to_possible_value(),
+        }
+    }
+}
+
+impl Adversary {
+    fn tells(&self, lie: Lie) -> bool {
+        self.modes.contains(&Mode::Node(lie))
+    }
+
+    pub(crate) fn spoiled_replies(&self) -> kestrel_sync::Misbehave {
+        let spoils = [
+            (Lie::Corrupt, Spoil::Corrupt),
+            (Lie::Omit, Spoil::Omit),
+            (Lie::Missing, Spoil::Missing),
+            (Lie::Stall, Spoil::Stall),
+            (Lie::Drip, Spoil::Drip),
+            (Lie::Junk, Spoil::Junk),
+        ];
+        let modes =
+            spoils.into_iter().filter(|(lie, _)| self.tells(*lie)).map(|(_, it)| it).collect();
+        kestrel_sync::Misbehave { modes, share: self.share, seed: self.seed }
+    }
+
+    pub(crate) fn false_heads(&self) -> kestrel_chain::Misbehave {
+        let is_byzantine = self.tells(Lie::Byzantine);
+        kestrel_chain::Misbehave {
+            stale_head: is_byzantine || self.tells(Lie::StaleHead),
+            forge_head: is_byzantine || self.tells(Lie::ForgeHead),
+            share: if is_byzantine { FALSE_HEADS } else { self.share },
+            seed: self.seed,
+        }
+    }
+
+    pub(crate) fn plan(&self) -> Option<Plan> {
+        if self.tells(Lie::Byzantine) {
+            return Some(Plan::mixed(self.seed));
+        }
+        let is_named = |it: &Behaviour| self.modes.contains(&Mode::Consensus(*it));
+        let named: Vec<_> = Behaviour::value_variants().iter().copied().filter(is_named).collect();
+        (!named.is_empty()).then(|| Plan::fixed(self.seed, named, self.share))
+    }
+}
+
+fn parse_share(text: &str) -> Result<f64, &'static str> {
+    let share = text.parse().ok().filter(|share| (0.0..=1.0).contains(share));
+    share.ok_or("expected a number from 0 to 1")
+}
