@@ -1,6 +1,9 @@
 //! The attacks that there are. Their comments are the text of `--help`.
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
 pub enum Kind {
     /// Nothing, for comparison
     None,
@@ -16,6 +19,10 @@ pub enum Kind {
     Attestations,
     /// Asks for the paths of random keys, and says that a vote waits
     Witnesses,
+    /// Asks by hash for 4,096 nodes that no version has
+    ByHash,
+    /// The same, and hangs up after 400 ms
+    HangUp,
     /// Asks for blocks, and reads no reply
     Hoard,
     /// Begins handshakes at the mesh port, and never ends them

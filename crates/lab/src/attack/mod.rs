@@ -10,21 +10,26 @@ mod state_port;
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
-    path::PathBuf,
+    path::{Path, PathBuf},
     thread,
     time::Duration,
 };
 
 use anyhow::Result;
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use tokio::{
     net::{TcpSocket, TcpStream},
     runtime::{Builder, Runtime},
+    sync::oneshot,
     time::sleep,
 };
 
-use self::{harm::Harm, kind::Kind, node::Node};
+pub use self::kind::Kind;
+use self::{harm::Harm, node::Node};
 use crate::open_files;
+
+/// How many addresses an attack usually comes from. Off loopback it has only one.
+pub const ADDRESSES: u32 = 16;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,14 +40,14 @@ pub struct Args {
     /// The home of another running validator, whose sight of proposals is the reference
     #[arg(long)]
     witness: PathBuf,
-    /// For `traitor`: the home of a validator that is not running
+    /// The home of a validator whose key the attacker has. For `traitor` it must not be running
     #[arg(long)]
     traitor: Option<PathBuf>,
     /// How many connections [default: what suits the attack]
     #[arg(long)]
     connections: Option<u32>,
     /// How many loopback addresses they come from
-    #[arg(long, default_value_t = 16)]
+    #[arg(long, default_value_t = ADDRESSES)]
     addresses: u32,
     /// How long it lasts
     #[arg(long, default_value_t = 20)]
@@ -53,22 +58,46 @@ impl Args {
     /// Attacks for the time given, and prints one line of figures.
     pub fn run(self) -> Result<()> {
         open_files::raise_limit()?;
-        let (victim, witness) = (Node::at(&self.home)?, Node::at(&self.witness)?);
+        let (victim, witness) = (Node::at(&self.home, None)?, Node::at(&self.witness, None)?);
         let Self { kind, home, traitor, connections, addresses, seconds, .. } = self;
-        // With its own thread and client, so that it cannot delay the watching. It ends with the
-        // process.
-        let target = Node::at(&home)?;
-        thread::spawn(move || {
-            let outcome = match kind {
-                Kind::Traitor => mesh::betray(&target, traitor.as_deref()),
-                _ => runtime().map(|it| it.block_on(swarm(kind, &target, connections, addresses))),
-            };
-            outcome.unwrap_or_else(|error| eprintln!("the attack failed: {error:#}"));
-        });
+        let _attack = Attack { kind, connections, addresses, traitor }.start(&home, None)?;
         let span = Duration::from_secs(seconds);
         let harm = runtime()?.block_on(Harm::watch(&home, &victim, &witness, span))?;
         println!("{kind:?}: {harm}");
         Ok(())
+    }
+}
+
+/// How one node is attacked.
+pub struct Attack {
+    pub kind: Kind,
+    pub connections: Option<u32>,
+    pub addresses: u32,
+    /// The home of a validator whose key the attacker has.
+    pub traitor: Option<PathBuf>,
+}
+
+/// An attack that is under way. Dropping this ends it, but for a traitor's in the mesh.
+pub struct Running {
+    _stop: oneshot::Sender<()>,
+}
+
+impl Attack {
+    /// Attacks the node that runs from `home`, on loopback or at `host`. It has its own thread and
+    /// client, so that it cannot delay any watching.
+    pub fn start(self, home: &Path, host: Option<Ipv4Addr>) -> Result<Running> {
+        let (mut victim, (_stop, stopped)) = (Node::at(home, host)?, oneshot::channel());
+        let Self { kind, connections, addresses, traitor } = self;
+        traitor.iter().try_for_each(|traitor| victim.call_as(traitor))?;
+        thread::spawn(move || {
+            let swarm = select(Box::pin(swarm(kind, &victim, connections, addresses)), stopped);
+            let outcome = match kind {
+                Kind::Traitor => mesh::betray(&victim, traitor.as_deref()),
+                _ => runtime().map(|it| drop(it.block_on(swarm))),
+            };
+            outcome.unwrap_or_else(|error| eprintln!("the attack failed: {error:#}"));
+        });
+        Ok(Running { _stop })
     }
 }
 
@@ -108,6 +137,8 @@ async fn connect(from: Ipv4Addr, to: SocketAddr) -> Result<TcpStream> {
     socket.set_send_buffer_size(16 << 10)?;
     socket.set_zero_linger()?;
     socket.set_nodelay(true)?;
-    socket.bind((from, 0).into())?;
+    if to.ip().is_loopback() {
+        socket.bind((from, 0).into())?;
+    }
     Ok(socket.connect(to).await?)
 }

@@ -18,11 +18,13 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_node::home::DATA_DIR;
 use nix::sys::signal::Signal;
+use parking_lot::Mutex;
 use rand::Rng;
 
 pub use self::child::Confine;
 use self::{child::Scratch, claim::Claims, processes::Processes, shim::Shim};
 use crate::{
+    attack::{self, Attack, Kind},
     lab::Lab,
     links::{self, Switch},
     scenario::{Action, Launch, Node, Scenario},
@@ -50,6 +52,7 @@ pub struct Local {
     processes: Arc<Processes>,
     switch: Option<Arc<Switch>>,
     shim: Option<Shim>,
+    attacks: Mutex<Vec<attack::Running>>,
     pub cores: Vec<Vec<usize>>,
     kestrel: PathBuf,
     /// The binary of the nodes that start with state.
@@ -102,6 +105,7 @@ impl Local {
             processes,
             switch,
             shim,
+            attacks: Mutex::default(),
             cores,
             kestrel,
             kestrel_full,
@@ -198,7 +202,11 @@ impl Local {
             }
             Action::Disk(disk) => each(&mut |node| shim()?.spoil(node, &self.data(node), disk))?,
             Action::Skew { seconds } => each(&mut |node| shim()?.skew(node, *seconds))?,
+            Action::Attack { kind, traitor } => {
+                each(&mut |node| self.attack(node, *kind, *traitor))?
+            }
             Action::Heal {} => {
+                self.attacks.lock().clear();
                 paths().into_iter().for_each(|mut paths| paths.heal());
                 self.shim.iter().try_for_each(Shim::heal)?;
             }
@@ -232,6 +240,15 @@ impl Local {
         }
         self.shim.iter().for_each(|shim| shim.preload(node, &mut command));
         self.processes.spawn(node, command.stdout(log.try_clone()?).stderr(log))
+    }
+
+    fn attack(&self, node: Node, kind: Kind, traitor: Option<Node>) -> Result<()> {
+        ensure!(kind != Kind::Traitor, "that attack cannot be ended: use `kestrel-lab attack`");
+        let traitor = traitor.map(|traitor| self.home(traitor));
+        let attack = Attack { kind, connections: None, addresses: attack::ADDRESSES, traitor };
+        let host = self.has_links().then(|| links::address(node));
+        self.attacks.lock().push(attack.start(&self.home(node), host)?);
+        Ok(())
     }
 
     fn command(&self) -> std::process::Command {

@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Group, Node, Target};
+use crate::attack::Kind;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Step {
@@ -68,7 +69,12 @@ pub enum Action {
     Skew {
         seconds: f64,
     },
-    /// Ends all partitions and loss, and all faults of disks and clocks.
+    /// Attacks each of the nodes as `kestrel-lab attack` does, with the key of `traitor` if given.
+    Attack {
+        kind: Kind,
+        traitor: Option<Node>,
+    },
+    /// Ends all partitions, loss and attacks, and all faults of disks and clocks.
     Heal {},
     /// Gives a stopped node a new home with new keys, that knows only genesis and these peers.
     Init {
