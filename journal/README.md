@@ -25,6 +25,8 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [The refill after a jump](refill.md) | Send a digest of the old leaves, and get only those that are not in it |
 | [Keeping all that was verified](keeping-verified-state.md) | Nothing verified is dropped, and only what is synced is reported as held |
 | [Serving state](serving.md) | One budget for bytes and CPU. Refuse, do not queue |
+| [Paying for work as it is done](paying-for-work.md) | Requests are charged in steps and stopped between them. Strangers have accounts and threads of their own |
+| [Peers that lure](luring-peers.md) | A claim of being idle draws no requests, and a slow witness is raced one stripe at a time |
 | [A herd of validators](herds.md) | Servers say what they send, and joiners even it out. A late block starts no poll |
 | [A crowd of followers](swarm.md) | Validators give a crowd a fixed rate. Followers pass on blocks, witnesses and the state |
 | [Kestrel's own size](kestrel-scale.md) | 1.5 billion accounts, mostly computed from a seed. The target at 15,000 transfers a second is missed |

@@ -1,6 +1,6 @@
 # Serving state
 
-**Problem.** A validator serves strangers with the core that its own vote needs, and a hundred may come at once. Most of this page is reasoned and checked in simulation. [herds.md](herds.md) and [swarm.md](swarm.md) say what large herds added.
+**Problem.** A validator serves strangers with the core that its own vote needs, and a hundred may come at once. Most of this page is reasoned and checked in simulation. [herds.md](herds.md) and [swarm.md](swarm.md) say what large herds added, and [paying-for-work.md](paying-for-work.md) how the rule for sharing and the billing below were replaced.
 
 ## Refuse, do not queue
 
@@ -39,5 +39,5 @@ A request for a version just ahead of the server waits up to 300 ms, since a ref
 ## Known weaknesses
 
 - Callers are not authenticated, and say for themselves what a request is for. One address gets at most eight shares, but many addresses can crowd out honest joiners. They cannot take more than the budget from the validator.
-- A request by hash makes the store look under every kept version. It is billed afterwards, so one of 4,096 unknown nodes can overdraw the budget once.
+- A request by hash makes the store look under every kept version. It is billed afterwards, so one of 4,096 unknown nodes can overdraw the budget once. This proved far worse than it sounds, and [has been mended](paying-for-work.md).
 - The `drip` mode of the test adversary delays a whole reply; it does not trickle bytes on the socket. The asker's timers cover whole calls, so it cannot tell the difference.

@@ -45,6 +45,8 @@ enum Lie {
     Drip,
     /// Reply with well-formed nodes under no root
     Junk,
+    /// Claim to be idle, and keep each witness back until just before another peer is asked
+    Lure,
     /// Offer an old head, and sign in polls that it is the newest
     StaleHead,
     /// Offer a head that no quorum signed, and sign for it in polls
@@ -83,6 +85,7 @@ impl Adversary {
             (Lie::Stall, Spoil::Stall),
             (Lie::Drip, Spoil::Drip),
             (Lie::Junk, Spoil::Junk),
+            (Lie::Lure, Spoil::Lure),
         ];
         let modes =
             spoils.into_iter().filter(|(lie, _)| self.tells(*lie)).map(|(_, it)| it).collect();

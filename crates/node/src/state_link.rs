@@ -27,8 +27,10 @@ pub fn serve(network: &Network, server: Server) {
             match caller.validator {
                 Some(key) => server.handle(key, request).await,
                 // What a validator keeps for witnesses is for those that a vote waits for.
-                None if is_validator => server.handle_as(Purpose::Query, stranger, request).await,
-                None => server.handle(stranger, request).await,
+                None => {
+                    let at_most = if is_validator { Purpose::Query } else { Purpose::Witness };
+                    server.handle_stranger(at_most, stranger, request).await
+                }
             }
         }
     });

@@ -4,13 +4,17 @@ use kestrel_store::Store;
 use kestrel_trie::{Fragment, Hole, Leaf};
 
 use crate::check;
-use crate::serve::answer;
+use crate::serve::answer::Draft;
 use crate::wire::{Body, Refusal, Request};
 
 /// What a server answers from the head of its store.
 pub fn answer(store: &Store, request: &Request) -> Body {
-    let head = store.head().ok_or(Refusal::NotHeld);
-    answer::answer(store, request, head).expect("a sound store answers")
+    let mut draft = Draft::new(request.clone(), store.head().ok_or(Refusal::NotHeld));
+    loop {
+        if let Some(body) = draft.step(store).expect("a sound store answers") {
+            return body;
+        }
+    }
 }
 
 /// All that an asker would believe of `body`, whichever way it had asked for `hole`.

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use kestrel_trie::Position;
+use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -115,6 +116,7 @@ pub(crate) struct Choice {
     pub spared: bool,
     pub round_trip: Duration,
     /// The megabytes a second that it says it serves, or 0 while this node has its peers to itself.
+    /// It counts as no less than the median, so a peer can turn requests away but not draw them.
     pub crowding: f64,
     /// Between 1 and 1.25, and new each time, to share the load between peers that are alike.
     pub jitter: f64,
@@ -253,7 +255,9 @@ impl Peers {
 
     fn choices(&mut self, rank: impl Fn(&Peer) -> Option<u32>) -> Vec<Choice> {
         let unit = if self.in_herd() { Demand::UNIT / 1e6 } else { 0.0 };
+        let usual = [false, true].map(|partial| self.median_demand(partial));
         let choices = self.all.iter().filter_map(|(&id, peer)| {
+            let demand = peer.demand.rate.max(usual[usize::from(peer.partial.is_some())]);
             Some(Choice {
                 peer: id,
                 rank: rank(peer)?,
@@ -261,11 +265,19 @@ impl Peers {
                 partial: peer.partial.is_some(),
                 spared: peer.spared,
                 round_trip: peer.round_trip.or(peer.probe_took).unwrap_or(UNKNOWN_ROUND_TRIP),
-                crowding: unit * f64::from(peer.demand.rate),
+                crowding: unit * f64::from(demand),
                 jitter: self.rng.random_range(1.0..1.25),
             })
         });
         choices.collect()
+    }
+
+    /// Of the peers that are complete, or of those that are not.
+    fn median_demand(&self, partial: bool) -> u16 {
+        let alike = |peer: &&Peer| peer.link == Link::Up && peer.partial.is_some() == partial;
+        let mut rates: Vec<_> = self.all.values().filter(alike).map(|it| it.demand.rate).collect();
+        rates.sort_unstable();
+        rates.get(rates.len().saturating_sub(1) / 2).copied().unwrap_or(0)
     }
 
     /// A suspect whose trial is due. It is not offered again while that trial may be running.
@@ -336,6 +348,11 @@ impl Peers {
     pub fn rest(&mut self, retry_after: Duration) -> Duration {
         let rest = retry_after.clamp(Duration::from_millis(10), MAX_REST_FOR_FILL);
         rest.mul_f64(self.rng.random_range(1.0..1.5))
+    }
+
+    /// One of `items`, and no peer can foresee which.
+    pub fn draw<T>(&mut self, items: impl Iterator<Item = T>) -> Option<T> {
+        items.choose(&mut self.rng)
     }
 
     pub fn unreachable(&mut self, now: Instant, id: PeerId) {

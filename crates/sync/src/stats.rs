@@ -78,17 +78,9 @@ pub struct ServerStats {
 }
 
 impl ServerStats {
-    /// `cpu` is `None` for a reply that did not have to be built.
-    pub(crate) fn count(
-        &mut self,
-        purpose: Purpose,
-        asked: usize,
-        body: &Body,
-        cpu: Option<Duration>,
-    ) {
+    pub(crate) fn count(&mut self, purpose: Purpose, asked: usize, body: &Body, shared: bool) {
         let traffic = purpose.pick([&mut self.witness, &mut self.query, &mut self.fill]);
         traffic.add(1, body.data().len(), asked);
-        self.shared += u64::from(cpu.is_none());
-        self.cpu += cpu.unwrap_or_default();
+        self.shared += u64::from(shared);
     }
 }

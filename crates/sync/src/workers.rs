@@ -83,22 +83,11 @@ impl Workers {
         result.await.expect("a worker panicked")
     }
 
-    /// The same, with the CPU time that it took. Inline work takes none, as in simulated time.
-    pub async fn run_metered<T: Send + 'static>(
-        &self,
-        purpose: Purpose,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> (T, Duration) {
-        if self.pools.is_none() {
-            return (work(), Duration::ZERO);
-        }
-        let clock =
-            || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        let metered = move || {
-            let before = clock();
-            (work(), clock().saturating_sub(before))
-        };
-        self.run(purpose, metered).await
+    /// A clock that runs while the calling thread does. Inline work takes no time, as in a
+    /// simulation.
+    pub fn cpu_time(&self) -> Duration {
+        let read = |_| Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).ok();
+        self.pools.as_ref().and_then(read).unwrap_or_default()
     }
 }
 

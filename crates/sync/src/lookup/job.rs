@@ -2,6 +2,7 @@
 //! when one fails, until the deadline.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,12 @@ use crate::wire::{MAX_KEYS, Range, Refusal, Target};
 /// its stripes share our link and our cores.
 const PATIENCE: Duration = Duration::from_millis(50);
 const PATIENCE_A_KEY: Duration = Duration::from_micros(30);
+/// For a witness of many keys that patience is more than a vote can spare, but to hedge every stripe
+/// sooner would choke a slow link. So after this long, and then at intervals, one stripe is raced
+/// against a fresh peer. If that takes less than the other's head start, the link is not to blame,
+/// and all calls as old are late.
+const RACE_AFTER: Duration = Duration::from_millis(250);
+const RACE_EVERY: Duration = Duration::from_millis(125);
 const MAX_CALLS_A_STRIPE: usize = 3;
 /// A call that takes this much longer than it should is given up, to make room for another.
 const GIVE_UP: Duration = Duration::from_secs(1);
@@ -35,6 +42,8 @@ pub(super) struct Job<W> {
     waiter: Option<W>,
     /// No call is made after this. Those in flight may still bring something worth keeping.
     deadline: Instant,
+    /// When to race the next stripe.
+    race_at: Option<Instant>,
     by_hash: bool,
     is_trial: bool,
     /// One key of it, for a suspect's trial.
@@ -138,10 +147,13 @@ impl<W> Job<W> {
 
     fn new(id: u64, now: Instant, load: Load<Option<W>>, holes: &[Hole]) -> Self {
         let sample = |hole: &Hole| Hole { id: hole.id, keys: hole.keys[..1].to_vec() };
+        let keys = stripe::count_keys(holes);
+        let is_raced = load.need == Need::Witness && keys > stripe::MANY_KEYS;
         Self {
             need: load.need,
             started: now,
-            keys: stripe::count_keys(holes),
+            keys,
+            race_at: is_raced.then_some(now + RACE_AFTER),
             id,
             target: load.target,
             waiter: load.waiter,
@@ -174,7 +186,8 @@ impl<W> Job<W> {
         let on_time = calls.filter_map(|call| call.due.filter(|_| !call.late));
         let troubled = self.stripes.iter().any(|it| it.calls.iter().all(|call| call.late));
         let again = (troubled || self.stripes.is_empty()).then_some(now + LOOK_AGAIN);
-        on_time.chain(again).chain((now < self.deadline).then_some(self.deadline)).min()
+        let deadline = (now < self.deadline).then_some(self.deadline);
+        on_time.chain(again).chain(deadline).chain(self.race_at).min()
     }
 
     pub fn finish(mut self, now: Instant, peers: &mut Peers, actions: &mut Vec<Action<W>>) {
@@ -206,10 +219,26 @@ impl<W> Job<W> {
                 && stripe.calls.len() < MAX_CALLS_A_STRIPE;
             if wanted
                 && now < self.deadline
-                && let Some(choice) = self.next_peer(now, &self.stripes[index], peers)
+                && let Some(choice) = self.next_peer(now, index, index..index + 1, peers)
             {
                 self.call(now, index, choice, actions);
             }
+        }
+        if self.race_at.take_if(|at| now >= *at).is_some() && now < self.deadline {
+            self.race(now, peers, actions);
+        }
+    }
+
+    fn race(&mut self, now: Instant, peers: &mut Peers, actions: &mut Vec<Action<W>>) {
+        self.race_at = Some(now + RACE_EVERY);
+        let all = 0..self.stripes.len();
+        let is_awaited = |index: &usize| {
+            matches!(self.stripes[*index].calls[..], [Pending { due: Some(_), .. }])
+        };
+        if let Some(index) = peers.draw(all.clone().filter(is_awaited))
+            && let Some(choice) = self.next_peer(now, index, all, peers)
+        {
+            self.call(now, index, choice, actions);
         }
     }
 
@@ -258,7 +287,7 @@ impl<W> Job<W> {
             peers.delivered(now, peer);
         }
         if found.rest.is_empty() {
-            self.deliver(now, index, peers, actions);
+            self.deliver(now, index, call.sent, peers, actions);
         } else if Arc::ptr_eq(&call.holes, &stripe.holes) {
             stripe.holes = found.rest.into();
         }
@@ -290,13 +319,21 @@ impl<W> Job<W> {
         &mut self,
         now: Instant,
         index: usize,
+        sent: Instant,
         peers: &mut Peers,
         actions: &mut Vec<Action<W>>,
     ) {
         for loser in self.stripes.remove(index).calls {
             actions.push(Action::Cancel(loser.id));
-            if loser.late {
+            let is_outrun = loser.due.is_some() && sent >= loser.sent + RACE_AFTER.max(now - sent);
+            if loser.late || is_outrun {
                 peers.blame(now, loser.choice.peer, Fault::Miss);
+            }
+            if is_outrun && !loser.late {
+                let calls = self.stripes.iter_mut().flat_map(|stripe| &mut stripe.calls);
+                for call in calls.filter(|call| call.sent <= loser.sent) {
+                    call.due = call.due.min(Some(now));
+                }
             }
         }
         // Half the stripes are in, and show better than any estimate how long one should take.
@@ -309,10 +346,19 @@ impl<W> Job<W> {
         }
     }
 
-    /// With time lost already, a peer that is known to deliver beats one that is only nearer.
-    fn next_peer(&self, now: Instant, stripe: &Stripe, peers: &mut Peers) -> Option<Choice> {
+    /// A peer for one stripe that has no call open for any of the stripes `besides`. With time lost
+    /// already, one that is known to deliver beats one that is only nearer.
+    fn next_peer(
+        &self,
+        now: Instant,
+        index: usize,
+        besides: ops::Range<usize>,
+        peers: &mut Peers,
+    ) -> Option<Choice> {
+        let stripe = &self.stripes[index];
+        let open = || self.stripes[besides.clone()].iter().flat_map(|stripe| &stripe.calls);
         let free = peers.for_lookup(now).into_iter().filter(|choice| {
-            stripe.calls.iter().all(|call| call.choice.peer != choice.peer)
+            open().all(|call| call.choice.peer != choice.peer)
                 && stripe.failed.get(&choice.peer).is_none_or(|(_, until)| *until <= now)
         });
         free.min_by_key(|choice| {

@@ -8,6 +8,10 @@ use crate::peers::Choice;
 use crate::wire::MAX_KEYS;
 
 const MAX_STRIPES: usize = 12;
+/// The wait for a batch with more keys is long enough to cost a vote.
+pub(super) const MANY_KEYS: usize = 8192;
+/// No peer gets over a third of such a batch, so the others show how long its part should take.
+const MIN_STRIPES_FOR_MANY: usize = 3;
 /// Less than this is not worth a message of its own.
 const MIN_KEYS: usize = 128;
 /// About how many keys' paths a connection that has been idle carries in its first round trip.
@@ -62,7 +66,8 @@ pub(super) fn choose(mut choices: Vec<Choice>, keys: usize) -> Vec<Choice> {
         farthest.unwrap_or_default().mul_f64(rounds)
             + Duration::from_secs_f64(share * SERVER_SECONDS_A_KEY)
     };
-    let stripes = (1..=choices.len()).min_by_key(expected);
+    let fewest = if keys > MANY_KEYS { MIN_STRIPES_FOR_MANY } else { 1 };
+    let stripes = (fewest.min(choices.len())..=choices.len()).min_by_key(expected);
     choices.truncate(stripes.unwrap_or(0));
     choices
 }

@@ -8,10 +8,12 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::wire::{Body, Refusal, Request, Shape};
+use crate::wire::{Body, Demand, Purpose, Refusal, Request, Shape};
 
 /// A dripped reply is whole only after this long, and a second for each of these many bytes.
 const DRIP: (Duration, u32) = (Duration::from_millis(800), 20_000);
+/// An asker's patience grows by just over this with each key of a witness.
+const LURE_A_KEY: Duration = Duration::from_micros(29);
 
 /// One way to spoil a reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,10 +30,13 @@ pub enum Spoil {
     Drip,
     /// The nodes are well formed, and under no root.
     Junk,
+    /// The reply is true. It claims that the server is idle, to draw requests, and a witness is
+    /// kept back until just before its asker would turn to another peer.
+    Lure,
 }
 
 impl Spoil {
-    /// Every way.
+    /// Every way in which a reply fails to bring its data in time.
     pub const ALL: [Self; 6] =
         [Self::Corrupt, Self::Omit, Self::Missing, Self::Stall, Self::Drip, Self::Junk];
 }
@@ -63,11 +68,17 @@ impl Adversary {
         self.config.modes.choose(&mut *rng).copied().filter(|_| spoiled)
     }
 
-    /// `honest` answers the request that it is given.
+    /// What to claim in place of the true `demand`.
+    pub fn claim(&self, demand: Demand) -> Demand {
+        if self.config.modes.contains(&Spoil::Lure) { Demand::default() } else { demand }
+    }
+
+    /// `honest` answers the request that it is given. The newest block has `block_keys` keys.
     pub async fn answer(
         &self,
         spoil: Spoil,
         mut request: Request,
+        block_keys: usize,
         honest: impl AsyncFnOnce(Request) -> Body,
     ) -> Body {
         match spoil {
@@ -88,6 +99,11 @@ impl Adversary {
                 let length = Duration::from_secs(body.data().len() as u64) / DRIP.1;
                 tokio::time::sleep(DRIP.0 + length).await;
                 body
+            }
+            Spoil::Lure => {
+                let is_witness = request.purpose() == Some(Purpose::Witness);
+                let wait = LURE_A_KEY * if is_witness { block_keys as u32 } else { 0 };
+                tokio::join!(honest(request), tokio::time::sleep(wait)).0
             }
         }
     }

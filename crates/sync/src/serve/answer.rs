@@ -1,4 +1,6 @@
-//! Builds the answer to one request from the store. It blocks.
+//! Builds the answer to one request from the store, in short steps. Each step blocks.
+
+use std::time::{Duration, Instant};
 
 use kestrel_store::{Error, Limit, Store, Version};
 use kestrel_trie::{Fragment, Key, NodeId};
@@ -12,23 +14,52 @@ const LEVELS_BY_HASH: usize = 4;
 /// The store may overshoot a limit by the rest of a page.
 const CHUNK: usize = MAX_LEAVES - 512;
 const HEADER_BYTES: usize = 64;
+/// How long a step goes on taking up further nodes.
+const STEP: Duration = Duration::from_millis(1);
 
-/// `version` is the one that the request names, or else why this node does not have that.
-pub(crate) fn answer(
-    store: &Store,
-    request: &Request,
+/// An answer that is being built.
+///
+/// Paths and subtrees take one step, whose work is bounded by the size of its reply. To look for a
+/// node by hash can take long and yield nothing, so those take as many steps as they need.
+pub(crate) struct Draft {
+    request: Request,
+    /// The one that the request names, or else why this node does not have that.
     version: Result<Version, Refusal>,
-) -> Result<Body, Error> {
-    Ok(match (request, version) {
-        (Request::Status | Request::Named { .. }, _) => Body::Refused(Refusal::NotUnderstood),
-        (Request::Paths { holes, .. }, Ok(version)) => paths(&version, holes)?,
-        (Request::Paths { .. }, Err(refusal)) => Body::Refused(refusal),
-        (Request::Nodes { ids, .. }, _) => {
-            let pages = ids.iter().map(|id| store.node(*id, Limit::Levels(LEVELS_BY_HASH)));
-            fragments(pages.collect::<Result<Vec<_>, _>>()?.into_iter())
-        }
-        (Request::Subtree { id, shape, .. }, version) => subtree(store, version, *id, shape)?,
-    })
+    /// For each of the first nodes that were asked for by hash, what was found.
+    pages: Vec<Option<Fragment>>,
+}
+
+impl Draft {
+    pub fn new(request: Request, version: Result<Version, Refusal>) -> Self {
+        Self { request, version, pages: Vec::new() }
+    }
+
+    /// Does the next step, and returns the answer if that was the last.
+    pub fn step(&mut self, store: &Store) -> Result<Option<Body>, Error> {
+        Ok(Some(match (&self.request, self.version.clone()) {
+            (Request::Status | Request::Named { .. }, _) => Body::Refused(Refusal::NotUnderstood),
+            (Request::Paths { holes, .. }, Ok(version)) => paths(&version, holes)?,
+            (Request::Paths { .. }, Err(refusal)) => Body::Refused(refusal),
+            (Request::Subtree { id, shape, .. }, version) => subtree(store, version, *id, shape)?,
+            (Request::Nodes { ids, .. }, _) => {
+                let began = Instant::now();
+                for id in &ids[self.pages.len()..] {
+                    self.pages.push(store.node(*id, Limit::Levels(LEVELS_BY_HASH))?);
+                    if began.elapsed() >= STEP && self.pages.len() < ids.len() {
+                        return Ok(None);
+                    }
+                }
+                fragments(self.pages.drain(..))
+            }
+        }))
+    }
+
+    /// What has been found so far, if anything. The rest is left for the asker to ask again.
+    pub fn cut_short(&mut self) -> Option<Body> {
+        self.pages.iter().flatten().next()?;
+        self.pages.resize_with(self.request.items(), || None);
+        Some(fragments(self.pages.drain(..)))
+    }
 }
 
 fn paths(version: &Version, holes: &[Asked]) -> Result<Body, Error> {

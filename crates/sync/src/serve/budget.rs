@@ -1,9 +1,16 @@
 //! Who may be served now. Told the time; does no I/O.
 //!
-//! Bytes and CPU time are spent from one budget. What a purpose spends also counts against every
-//! less urgent one, so the fill gets what queries leave, and queries what witnesses leave. Anyone is
-//! served while the budget is far from spent. Near its end only callers that have had no more than
-//! their share are, so a greedy one cannot shut the others out.
+//! Bytes and CPU time are spent from one budget, with an account for each class of caller and each
+//! purpose. What one account spends also counts against the less urgent ones, up to three quarters
+//! of their rate. So the fill gets what witnesses and queries leave, but never nothing, and
+//! strangers take nothing from members.
+//!
+//! Anyone is served while an account is far from spent. After that each caller gets an equal part
+//! of its rate, so a greedy one cannot shut the others out. A request pays a deposit, is charged
+//! for each step of its work, and is stopped when its caller can pay no more.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -12,23 +19,31 @@ use crate::debt::Debt;
 use crate::wire::Purpose;
 
 /// How many seconds of the budget may be spent at once: all of a block's witnesses come together,
-/// and the fill can always wait.
+/// and the fill can always wait. The first half is open to anyone, and the second is shared out.
 const BURST: [Duration; 3] =
     [Duration::from_secs(2), Duration::from_secs(1), Duration::from_millis(600)];
 /// The least share of each budget that is left while this node's own votes are late. Witnesses keep
 /// most of theirs, since other validators' votes wait for them.
 const LEAST_SHARE: [f64; 3] = [0.5, 0.125, 0.0625];
-/// A long rush of witnesses must not leave queries and the fill in debt for long after.
-const MOST_PASSED_ON: Duration = Duration::from_secs(2);
+/// The most of an account's rate that more urgent ones can take, and for how long in advance: a
+/// block's witnesses come together.
+const MOST_PASSED_ON: (f64, Duration) = (0.75, Duration::from_secs(1));
 const REGAINED_A_SECOND: f64 = 0.1;
-/// Requests being served or parked, for each purpose.
+/// Requests being served or parked, for each account.
 const MAX_OPEN: usize = 512;
 const MAX_OPEN_A_CALLER: usize = 32;
 /// The same once half of the places are taken, or sixteen callers could hold them all.
 const MAX_OPEN_IN_A_CROWD: usize = 2;
 const MAX_CALLERS: usize = 2048;
-/// How long it takes for what a caller has had to fade to a third.
-const MEMORY_SECONDS: f64 = 1.0;
+const SWEEP_EVERY: Duration = Duration::from_millis(100);
+const LEAST_WAIT: Duration = Duration::from_millis(20);
+
+/// Whether a caller has shown who it is. Anyone can be many strangers at once.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Class {
+    Member,
+    Stranger,
+}
 
 /// What serving a request takes.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,27 +52,43 @@ pub(super) struct Cost {
     pub cpu: Duration,
 }
 
-/// An admitted request, to be handed back to [`Budget::settle`].
+/// Whom a request is charged to.
 #[derive(Clone, Copy, Debug)]
+pub(super) struct Payer {
+    pub class: Class,
+    pub caller: u64,
+    pub purpose: Purpose,
+}
+
+/// An admitted request, to be handed back to [`Budget::close`].
+#[derive(Debug)]
 pub(super) struct Ticket {
-    caller: u64,
-    purpose: Purpose,
-    /// Its estimated cost, charged in advance so that a burst cannot slip in before the first bill.
+    payer: Payer,
+    /// What is left of its estimated cost. That was charged in advance, so that a burst cannot slip
+    /// in before the first bill.
     deposit: Duration,
+    spent: Cost,
+    /// Into how many parts the account's rate was divided when it was admitted.
+    parts: u32,
 }
 
 #[derive(Default)]
 struct Account {
     debt: Debt,
+    /// Holds more urgent accounts to [`MOST_PASSED_ON`].
+    passed_on: Debt,
+    /// All the time that they have taken, during which no caller here pays anything off.
+    lost: Duration,
     open: usize,
+    /// Those that have a request open, or owe something.
     callers: BTreeMap<u64, Caller>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Caller {
     open: usize,
-    /// Seconds of the budget, fading.
-    had: f64,
+    /// In seconds of its own part of the rate.
+    debt: Debt,
 }
 
 pub(super) struct Budget {
@@ -66,7 +97,8 @@ pub(super) struct Budget {
     /// Halved by a late vote, and regained with time.
     share: f64,
     updated: Option<Instant>,
-    accounts: [Account; 3],
+    /// By class, and then by purpose.
+    accounts: [[Account; 3]; 2],
 }
 
 impl Budget {
@@ -84,149 +116,126 @@ impl Budget {
     pub fn admit(
         &mut self,
         now: Instant,
-        caller: u64,
-        purpose: Purpose,
+        payer: Payer,
         estimate: Cost,
     ) -> Result<Ticket, Duration> {
         self.age(now);
-        let (account, burst) = (&self.accounts[purpose as usize], BURST[purpose as usize]);
-        let owed = account.debt.owed(now);
-        let (open, had) = account.callers.get(&caller).map_or((0, 0.0), |own| (own.open, own.had));
-        let within_share = || {
-            let all: f64 = account.callers.values().map(|caller| caller.had).sum();
-            had * (account.callers.len() as f64) < all
-        };
+        let (deposit, burst) = (self.seconds(estimate, payer.purpose), payer.purpose.pick(BURST));
+        let account = self.account(payer);
+        let (owed, own_now) = (account.debt.owed(now), now - account.lost);
+        let known = account.callers.get(&payer.caller).copied();
+        let own = known.unwrap_or_default();
         let most =
             if account.open < MAX_OPEN / 2 { MAX_OPEN_A_CALLER } else { MAX_OPEN_IN_A_CROWD };
         let crowded = account.open >= MAX_OPEN
-            || open >= most
-            || (account.callers.len() >= MAX_CALLERS && had == 0.0);
-        if crowded || owed > burst || (owed > burst / 2 && !within_share()) {
-            return Err(owed.saturating_sub(burst / 2).max(Duration::from_millis(20)));
+            || own.open >= most
+            || (account.callers.len() >= MAX_CALLERS && known.is_none());
+        // A large request must fit whole, so it cannot take the room that small ones need.
+        let excess = own.debt.owed(own_now).saturating_sub(burst / 2);
+        let within_share = excess.is_zero() && owed + deposit <= burst;
+        if crowded || (owed > burst / 2 && !within_share) {
+            return Err(retry_after(owed, burst));
         }
-        let ticket = Ticket { caller, purpose, deposit: self.seconds(estimate, purpose as usize) };
-        let account = &mut self.accounts[purpose as usize];
-        account.debt.add(now, ticket.deposit);
-        let own = account.callers.entry(caller).or_default();
-        own.had += ticket.deposit.as_secs_f64();
-        own.open += 1;
         account.open += 1;
+        let own = account.callers.entry(payer.caller).or_default();
+        own.open += 1;
+        // What it had beyond its part, nobody else wanted.
+        own.debt.refund(own_now, excess);
+        // One part is left over, so that the account's debt falls however much its callers want.
+        let parts = account.callers.len() as u32 + 1;
+        let ticket = Ticket { payer, deposit, spent: Cost::default(), parts };
+        account.add(now, &ticket, deposit);
         Ok(ticket)
     }
 
-    /// The request is over, and this is what it really took.
-    pub fn settle(&mut self, now: Instant, ticket: Ticket, cost: Cost) {
-        for lesser in ticket.purpose as usize + 1..self.accounts.len() {
-            let (spent, debt) = (self.seconds(cost, lesser), &mut self.accounts[lesser].debt);
-            debt.add(now, spent.min(MOST_PASSED_ON.saturating_sub(debt.owed(now))));
-        }
-        let spent = self.seconds(cost, ticket.purpose as usize);
-        let account = &mut self.accounts[ticket.purpose as usize];
-        account.debt.add(now, spent);
-        account.debt.refund(now, ticket.deposit);
-        let own = account.callers.entry(ticket.caller).or_default();
-        own.had = (own.had + spent.as_secs_f64() - ticket.deposit.as_secs_f64()).max(0.0);
-        own.open -= 1;
+    /// Whether the next step of a request's work may be done, or else when to come back. This is
+    /// what bounds a caller whose requests cost more than their deposits.
+    pub fn may_go_on(&mut self, now: Instant, ticket: &Ticket) -> Result<(), Duration> {
+        let (account, burst) = (self.account(ticket.payer), ticket.payer.purpose.pick(BURST));
+        let owed = account.debt.owed(now);
+        let own = account.callers[&ticket.payer.caller].debt.owed(now - account.lost);
+        let has_room = owed.saturating_sub(ticket.deposit) <= burst * 3 / 4;
+        if has_room || own <= burst / 2 { Ok(()) } else { Err(retry_after(owed, burst)) }
+    }
+
+    /// The request has taken so much more.
+    pub fn charge(&mut self, now: Instant, ticket: &mut Ticket, more: Cost) {
+        let (before, Payer { class, purpose, .. }) = (ticket.spent, ticket.payer);
+        ticket.spent = Cost { bytes: before.bytes + more.bytes, cpu: before.cpu + more.cpu };
+        let seconds = [Purpose::Witness, Purpose::Query, Purpose::Fill].map(|purpose| {
+            self.seconds(ticket.spent, purpose).saturating_sub(self.seconds(before, purpose))
+        });
+        let lesser = self.accounts[class as usize..].iter_mut();
+        let lesser = lesser.flat_map(|all| all.iter_mut().zip(seconds).skip(purpose as usize));
+        lesser.skip(1).for_each(|(account, seconds)| account.give_way(now, seconds));
+
+        let due = purpose.pick(seconds);
+        let covered = due.min(ticket.deposit);
+        ticket.deposit -= covered;
+        self.account(ticket.payer).add(now, ticket, due - covered);
+    }
+
+    /// The request has been answered, and gets back what is left of its deposit.
+    pub fn refund(&mut self, now: Instant, ticket: &mut Ticket) {
+        let (account, left) = (self.account(ticket.payer), std::mem::take(&mut ticket.deposit));
+        account.debt.refund(now, left);
+        let own = account.callers.entry(ticket.payer.caller).or_default();
+        own.debt.refund(now - account.lost, left * ticket.parts);
+    }
+
+    /// No more is done for the request.
+    pub fn close(&mut self, ticket: &Ticket) {
+        let account = self.account(ticket.payer);
         account.open -= 1;
+        account.callers.entry(ticket.payer.caller).or_default().open -= 1;
     }
 
     pub fn back_off(&mut self, now: Instant) {
         self.age(now);
-        self.share = (self.share / 2.0).max(LEAST_SHARE[Purpose::Fill as usize]);
+        self.share = (self.share / 2.0).max(Purpose::Fill.pick(LEAST_SHARE));
     }
 
-    /// How many seconds of an account's budget `cost` is.
-    fn seconds(&self, cost: Cost, account: usize) -> Duration {
+    fn account(&mut self, payer: Payer) -> &mut Account {
+        &mut self.accounts[payer.class as usize][payer.purpose as usize]
+    }
+
+    /// How many seconds of a purpose's budget `cost` is.
+    fn seconds(&self, cost: Cost, purpose: Purpose) -> Duration {
         let for_bytes = Duration::from_secs_f64(cost.bytes as f64 / self.bytes_a_second);
-        for_bytes.max(cost.cpu.div_f64(self.cores)).div_f64(self.share.max(LEAST_SHARE[account]))
+        let share = self.share.max(purpose.pick(LEAST_SHARE));
+        for_bytes.max(cost.cpu.div_f64(self.cores)).div_f64(share)
     }
 
     fn age(&mut self, now: Instant) {
-        let seconds = (now - *self.updated.get_or_insert(now)).as_secs_f64();
-        if seconds < MEMORY_SECONDS / 10.0 {
+        let since = now.saturating_duration_since(*self.updated.get_or_insert(now));
+        if since < SWEEP_EVERY {
             return;
         }
         self.updated = Some(now);
-        self.share = (self.share + REGAINED_A_SECOND * seconds).min(1.0);
-        let kept = (-seconds / MEMORY_SECONDS).exp();
-        for account in &mut self.accounts {
-            account.callers.retain(|_, caller| {
-                caller.had *= kept;
-                caller.open > 0 || caller.had > 1e-4
-            });
+        self.share = (self.share + REGAINED_A_SECOND * since.as_secs_f64()).min(1.0);
+        for Account { callers, lost, .. } in self.accounts.as_flattened_mut() {
+            callers.retain(|_, own| own.open > 0 || !own.debt.owed(now - *lost).is_zero());
         }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const RATE: u64 = 10_000_000;
-    const REPLY: Cost = Cost { bytes: 50_000, cpu: Duration::ZERO };
-
-    /// The bytes that each (caller, purpose) gets in 10 s, asking once in so many milliseconds.
-    fn serve(budget: &mut Budget, cost: Cost, askers: &[(Purpose, u64)]) -> Vec<u64> {
-        let (start, mut got) = (Instant::now(), vec![0; askers.len()]);
-        for tick in 0..10_000 {
-            let now = start + Duration::from_millis(tick);
-            for (caller, &(purpose, every)) in askers.iter().enumerate() {
-                if tick % every == 0
-                    && let Ok(ticket) = budget.admit(now, caller as u64, purpose, REPLY)
-                {
-                    budget.settle(now, ticket, cost);
-                    got[caller] += cost.bytes as u64;
-                }
-            }
-        }
-        got
+impl Account {
+    fn add(&mut self, now: Instant, ticket: &Ticket, seconds: Duration) {
+        self.debt.add(now, seconds);
+        let own = self.callers.entry(ticket.payer.caller).or_default();
+        own.debt.add(now - self.lost, seconds * ticket.parts);
     }
 
-    #[test]
-    fn a_greedy_caller_gets_only_what_modest_ones_leave() {
-        let askers = [(Purpose::Fill, 1), (Purpose::Fill, 25), (Purpose::Fill, 50)];
-        let got = serve(&mut Budget::new(RATE, 1.0), REPLY, &askers);
-        assert_eq!(got[1..], [20_000_000, 10_000_000]);
-        assert!((70_000_000..77_000_000).contains(&got[0]), "{got:?}");
+    /// A more urgent account has spent so much.
+    fn give_way(&mut self, now: Instant, seconds: Duration) {
+        let (rate, ahead) = MOST_PASSED_ON;
+        let seconds = seconds.min(ahead.saturating_sub(self.passed_on.owed(now)).mul_f64(rate));
+        self.passed_on.add(now, seconds.div_f64(rate));
+        self.debt.add(now, seconds);
+        self.lost += seconds;
     }
+}
 
-    #[test]
-    fn the_fill_gets_only_what_witnesses_and_queries_leave() {
-        let askers = [(Purpose::Fill, 1), (Purpose::Witness, 10), (Purpose::Query, 20)];
-        let got = serve(&mut Budget::new(RATE, 1.0), REPLY, &askers);
-        assert_eq!(got[1..], [50_000_000, 25_000_000]);
-        assert!(got[0] < 30_000_000, "{got:?}");
-    }
-
-    #[test]
-    fn cpu_time_is_charged_when_it_is_the_dearer() {
-        let slow = Cost { cpu: Duration::from_millis(10), ..REPLY };
-        let got = serve(&mut Budget::new(RATE, 0.25), slow, &[(Purpose::Fill, 1)]);
-        assert!((250..270).contains(&(got[0] / REPLY.bytes as u64)), "{got:?}");
-    }
-
-    #[test]
-    fn late_votes_shrink_the_budget_for_a_while() {
-        let mut budget = Budget::new(RATE, 1.0);
-        (0..4).for_each(|_| budget.back_off(Instant::now()));
-        let got = serve(&mut budget, REPLY, &[(Purpose::Fill, 1)]);
-        assert!((40_000_000..65_000_000).contains(&got[0]), "{got:?}");
-    }
-
-    #[test]
-    fn a_third_of_300_validators_cannot_hold_every_place() {
-        let (mut budget, now) = (Budget::new(RATE, 1.0), Instant::now());
-        let mut admit =
-            |caller| budget.admit(now, caller, Purpose::Witness, Cost::default()).is_ok();
-        (0..99).for_each(|caller| while admit(caller) {});
-        assert!(admit(99));
-    }
-
-    #[test]
-    fn open_requests_and_made_up_callers_are_bounded() {
-        let (mut budget, now) = (Budget::new(RATE, 1.0), Instant::now());
-        let mut admit = |caller| budget.admit(now, caller, Purpose::Query, Cost::default()).is_ok();
-        assert_eq!((0..1000).filter(|_| admit(0)).count(), MAX_OPEN_A_CALLER);
-        assert_eq!((1..9999).filter(|&caller| admit(caller)).count(), MAX_OPEN - MAX_OPEN_A_CALLER);
-    }
+fn retry_after(owed: Duration, burst: Duration) -> Duration {
+    owed.saturating_sub(burst / 2).max(LEAST_WAIT)
 }

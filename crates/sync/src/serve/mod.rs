@@ -2,7 +2,8 @@
 //!
 //! Every request gets data or a typed refusal. One that names a version this node is about to have
 //! waits for it a moment. What callers can make it hold or spend is bounded, and nothing that they
-//! send is stored.
+//! send is stored. Work is charged on the thread that does it, step by step, so a caller that hangs
+//! up pays for the step under way, and no other is begun.
 
 #[cfg(feature = "adversary")]
 mod adversary;
@@ -26,7 +27,8 @@ use tokio::time::{Instant, sleep};
 
 #[cfg(feature = "adversary")]
 pub use self::adversary::{Misbehave, Spoil};
-use self::budget::{Budget, Cost, Ticket};
+use self::answer::Draft;
+use self::budget::{Budget, Class, Cost, Payer, Ticket};
 use self::cache::{Cache, Question};
 use self::meter::Meter;
 use self::offers::Offers;
@@ -38,7 +40,9 @@ use crate::workers::{Threads, Workers};
 const PARK_BLOCKS: u64 = 4;
 const PARK_FOR: Duration = Duration::from_millis(300);
 const PARK_POLL: Duration = Duration::from_millis(4);
-/// The deposits. The real cost is charged afterwards.
+/// What it costs to wake and look for a version again.
+const A_POLL: Cost = Cost { bytes: 0, cpu: Duration::from_micros(10) };
+/// The deposits. The real cost is charged as it arises.
 const A_KEY: Cost = Cost { bytes: 400, cpu: Duration::from_micros(10) };
 const A_CHUNK: Cost = Cost { bytes: 200_000, cpu: Duration::from_millis(2) };
 
@@ -76,9 +80,9 @@ pub struct Server(Arc<Inner>);
 
 struct Inner {
     store: Store,
-    workers: Workers,
     budget: Mutex<Budget>,
-    cache: Mutex<Cache>,
+    /// One for each class, so that a member never waits for work that a stranger asked for.
+    builders: [Builder; 2],
     meter: Mutex<Meter>,
     offers: Offers,
     stats: Mutex<ServerStats>,
@@ -86,14 +90,22 @@ struct Inner {
     adversary: adversary::Adversary,
 }
 
+struct Builder {
+    workers: Workers,
+    cache: Mutex<Cache>,
+}
+
 impl Server {
     /// Fails only if it cannot start its threads.
     pub fn new(store: Store, config: ServerConfig) -> io::Result<Self> {
+        let builder = |name| {
+            let workers = Workers::start(name, config.threads, Urgency::Soon)?;
+            io::Result::Ok(Builder { workers, cache: Mutex::default() })
+        };
         Ok(Self(Arc::new(Inner {
             store,
-            workers: Workers::start("serve", config.threads, Urgency::Soon)?,
             budget: Mutex::new(Budget::new(config.bytes_a_second, config.cores)),
-            cache: Mutex::default(),
+            builders: [builder("serve")?, builder("guest")?],
             meter: Mutex::default(),
             offers: Offers::default(),
             stats: Mutex::default(),
@@ -102,24 +114,21 @@ impl Server {
         })))
     }
 
-    /// Answers one request. The budget is shared fairly between different `caller`s.
+    /// Answers one request of a `caller` that has shown who it is. The budget is shared fairly
+    /// between different ones.
     pub async fn handle(&self, caller: impl Hash, request: Bytes) -> Bytes {
-        self.handle_as(Purpose::Witness, caller, request).await
+        self.0.reply(payer(Class::Member, caller, Purpose::Witness), request).await
     }
 
-    /// The same, but as no more urgent than `at_most`, whatever the request says.
-    pub async fn handle_as(&self, at_most: Purpose, caller: impl Hash, request: Bytes) -> Bytes {
-        let started = Instant::now();
-        let mut hasher = DefaultHasher::new();
-        caller.hash(&mut hasher);
-        let caller = hasher.finish();
-        let body = match Request::decode(&request) {
-            Ok(decoded) => self.0.respond(caller, at_most, decoded, &request).await,
-            Err(_) => Body::Refused(Refusal::NotUnderstood),
-        };
-        let demand = self.0.meter.lock().sent(Instant::now().into_std(), caller, body.data().len());
-        Reply { complete: self.0.store.is_complete(), took: started.elapsed(), demand, body }
-            .encode()
+    /// The same for a caller that could be anyone, which takes nothing from those. Its request is
+    /// no more urgent than `at_most`, whatever it says.
+    pub async fn handle_stranger(
+        &self,
+        at_most: Purpose,
+        caller: impl Hash,
+        request: Bytes,
+    ) -> Bytes {
+        self.0.reply(payer(Class::Stranger, caller, at_most), request).await
     }
 
     /// Says that `tag` names these sorted keys under `version`. Call it as soon as a block is here:
@@ -130,16 +139,14 @@ impl Server {
 
     /// The reply to a request that its transport has no room for.
     pub fn busy(&self, retry_after: Duration) -> Bytes {
-        self.0.stats.lock().busy += 1;
-        let (complete, body) = (self.0.store.is_complete(), Refusal::Busy { retry_after });
-        let (took, demand) = Default::default();
-        Reply { complete, took, demand, body: Body::Refused(body) }.encode()
+        let (complete, (took, demand)) = (self.0.store.is_complete(), Default::default());
+        Reply { complete, took, demand, body: self.0.refuse(retry_after) }.encode()
     }
 
     /// Tells the server that this node's own vote was late. The budget is halved, and grows back
     /// over some seconds.
     pub fn back_off(&self) {
-        self.0.budget.lock().back_off(Instant::now().into_std());
+        self.0.budget.lock().back_off(now());
     }
 
     /// Counters since the start.
@@ -148,22 +155,38 @@ impl Server {
     }
 }
 
+fn payer(class: Class, caller: impl Hash, purpose: Purpose) -> Payer {
+    let mut hasher = DefaultHasher::new();
+    caller.hash(&mut hasher);
+    Payer { class, caller: hasher.finish(), purpose }
+}
+
 impl Inner {
-    async fn respond(&self, caller: u64, at_most: Purpose, request: Request, raw: &[u8]) -> Body {
-        let Some(purpose) = request.purpose() else { return self.status().await };
-        let purpose = purpose.max(at_most);
+    /// The payer's purpose is the most urgent that it may have.
+    async fn reply(self: &Arc<Self>, payer: Payer, raw: Bytes) -> Bytes {
+        let started = Instant::now();
+        let body = match Request::decode(&raw).map(|request| (request.purpose(), request)) {
+            Ok((None, _)) => self.status(payer.class).await,
+            Ok((Some(purpose), request)) => {
+                let payer = Payer { purpose: purpose.max(payer.purpose), ..payer };
+                self.respond(payer, request, &raw).await
+            }
+            Err(_) => Body::Refused(Refusal::NotUnderstood),
+        };
+        let demand = self.meter.lock().sent(now(), payer.caller, body.data().len());
+        #[cfg(feature = "adversary")]
+        let demand = self.adversary.claim(demand);
+        Reply { complete: self.store.is_complete(), took: started.elapsed(), demand, body }.encode()
+    }
+
+    async fn respond(self: &Arc<Self>, payer: Payer, request: Request, raw: &[u8]) -> Body {
         let unit = if matches!(request, Request::Subtree { .. }) { A_CHUNK } else { A_KEY };
         let items = request.items().max(1);
         let estimate = Cost { bytes: unit.bytes * items, cpu: unit.cpu * items as u32 };
-        let now = Instant::now().into_std();
-        let admitted = self.budget.lock().admit(now, caller, purpose, estimate);
-        let mut bill = match admitted {
-            // A caller that hangs up pays the estimate, or hanging up would be free.
-            Ok(ticket) => Bill { budget: &self.budget, ticket, cost: estimate },
-            Err(retry_after) => {
-                self.stats.lock().busy += 1;
-                return Body::Refused(Refusal::Busy { retry_after });
-            }
+        let admitted = self.budget.lock().admit(now(), payer, estimate);
+        let bill = match admitted {
+            Ok(ticket) => Arc::new(Bill { server: self.clone(), payer, ticket: ticket.into() }),
+            Err(retry_after) => return self.refuse(retry_after),
         };
 
         let request = match request {
@@ -176,40 +199,51 @@ impl Inner {
 
         #[cfg(feature = "adversary")]
         if let Some(spoil) = self.adversary.draw() {
-            let honest = async |request| self.build(purpose, request).await.0;
-            return self.adversary.answer(spoil, request, honest).await;
+            let honest = async |request| self.build(&bill, request).await.unwrap_or_else(|it| it);
+            return self.adversary.answer(spoil, request, self.offers.newest_keys(), honest).await;
         }
 
-        let slot = self.cache.lock().slot(now, Question::of(&request, raw), estimate.bytes);
-        let mut cpu = None;
+        let cache = &self.builders[payer.class as usize].cache;
+        let slot = cache.lock().slot(now(), Question::of(&request, raw), estimate.bytes);
+        let mut shared = true;
         let built = slot.get_or_try_init(async || {
-            let (body, spent) = self.build(purpose, request).await;
-            cpu = Some(spent);
+            shared = false;
+            let body = self.build(&bill, request).await?;
             // A refusal, or an incomplete store's answer, may be better a moment later.
             let lasts = !matches!(body, Body::Refused(_)) && self.store.is_complete();
             if lasts && body.data().len() <= 4 * estimate.bytes { Ok(body) } else { Err(body) }
         });
         let body = built.await.cloned().unwrap_or_else(|body| body);
-        bill.cost = Cost { bytes: body.data().len(), cpu: cpu.unwrap_or_default() };
-        self.stats.lock().count(purpose, raw.len(), &body, cpu);
+        bill.settle(body.data().len());
+        self.stats.lock().count(payer.purpose, raw.len(), &body, shared);
         body
     }
 
-    async fn build(&self, purpose: Purpose, request: Request) -> (Body, Duration) {
+    /// The answer, or as an error, what there is to send when the work had to stop.
+    async fn build(&self, bill: &Arc<Bill>, request: Request) -> Result<Body, Body> {
         let version = match &request {
             Request::Paths { target, .. } | Request::Subtree { target, .. } => {
-                self.await_version(*target).await
+                self.await_version(bill, *target).await
             }
             _ => Err(Refusal::NotHeld),
         };
-        let store = self.store.clone();
-        let work = move || answer::answer(&store, &request, version);
-        let (body, cpu) = self.workers.run_metered(purpose, work).await;
-        let body = body.inspect_err(|error| tracing::warn!(%error, "cannot serve state"));
-        (body.unwrap_or(Body::Refused(Refusal::NotHeld)), cpu)
+        let (workers, mut draft) = (bill.workers(), Draft::new(request, version));
+        loop {
+            // Each step goes to the back of the queue, so a long request holds up no short one.
+            let (purpose, bill) = (bill.payer.purpose, bill.clone());
+            match workers.run(purpose, move || (bill.step(&mut draft), draft)).await {
+                (Some(outcome), _) => return outcome,
+                (None, unfinished) => draft = unfinished,
+            }
+        }
     }
 
-    async fn await_version(&self, target: Target) -> Result<Version, Refusal> {
+    fn refuse(&self, retry_after: Duration) -> Body {
+        self.stats.lock().busy += 1;
+        Body::Refused(Refusal::Busy { retry_after })
+    }
+
+    async fn await_version(&self, bill: &Bill, target: Target) -> Result<Version, Refusal> {
         let give_up = Instant::now() + PARK_FOR;
         loop {
             // Read first, so that a version that becomes final meanwhile is not taken for lost.
@@ -225,35 +259,73 @@ impl Inner {
             if !is_next || Instant::now() >= give_up {
                 return Err(Refusal::NotHeld);
             }
+            bill.charge(A_POLL);
             sleep(PARK_POLL).await;
         }
     }
 
-    async fn status(&self) -> Body {
+    async fn status(&self, class: Class) -> Body {
         if self.store.is_complete() {
             return Body::Status(HeldMap([0xff; 32]));
         }
         // Probes cost their callers nothing, so the store is read at most once for a second's worth.
-        let slot = self.cache.lock().slot(Instant::now().into_std(), Question::Status, 0);
+        let Builder { workers, cache } = &self.builders[class as usize];
+        let slot = cache.lock().slot(now(), Question::Status, 0);
         let read = async || {
             let store = self.store.clone();
-            let shares =
-                self.workers.run(Purpose::Query, move || store.held_map(HeldMap::DEPTH)).await;
+            let shares = workers.run(Purpose::Query, move || store.held_map(HeldMap::DEPTH)).await;
             Body::Status(HeldMap::new(shares.unwrap_or_default().iter().map(|held| *held >= 1.0)))
         };
         slot.get_or_init(read).await.clone()
     }
 }
 
-/// Settles a ticket however its request ends.
-struct Bill<'a> {
-    budget: &'a Mutex<Budget>,
-    ticket: Ticket,
-    cost: Cost,
+fn now() -> std::time::Instant {
+    Instant::now().into_std()
 }
 
-impl Drop for Bill<'_> {
+/// An open request. Its task and the thread that works on it both hold this, and the last of them
+/// closes it. One that ends unsettled loses its deposit, or hanging up would be free.
+struct Bill {
+    server: Arc<Inner>,
+    payer: Payer,
+    ticket: Mutex<Ticket>,
+}
+
+impl Bill {
+    fn workers(&self) -> &Workers {
+        &self.server.builders[self.payer.class as usize].workers
+    }
+
+    /// Does a step of the work, if the caller can pay. Returns as [`Inner::build`], unless more
+    /// steps are needed.
+    fn step(&self, draft: &mut Draft) -> Option<Result<Body, Body>> {
+        let Inner { store, budget, stats, .. } = &*self.server;
+        let allowed = budget.lock().may_go_on(now(), &self.ticket.lock());
+        if let Err(wait) = allowed {
+            return Some(Err(draft.cut_short().unwrap_or_else(|| self.server.refuse(wait))));
+        }
+        let began = self.workers().cpu_time();
+        let body = draft.step(store).inspect_err(|error| tracing::warn!(%error, "cannot serve"));
+        let cpu = self.workers().cpu_time().saturating_sub(began);
+        self.charge(Cost { bytes: 0, cpu });
+        stats.lock().cpu += cpu;
+        body.or(Err(Body::Refused(Refusal::NotHeld))).transpose()
+    }
+
+    fn charge(&self, cost: Cost) {
+        self.server.budget.lock().charge(now(), &mut self.ticket.lock(), cost);
+    }
+
+    /// The reply has so many bytes.
+    fn settle(&self, bytes: usize) {
+        self.charge(Cost { bytes, cpu: Duration::ZERO });
+        self.server.budget.lock().refund(now(), &mut self.ticket.lock());
+    }
+}
+
+impl Drop for Bill {
     fn drop(&mut self) {
-        self.budget.lock().settle(Instant::now().into_std(), self.ticket, self.cost);
+        self.server.budget.lock().close(self.ticket.get_mut());
     }
 }

@@ -36,6 +36,12 @@ impl Offers {
         });
     }
 
+    /// How many keys the newest block has.
+    #[cfg(feature = "adversary")]
+    pub fn newest_keys(&self) -> usize {
+        self.0.borrow().back().map_or(0, |offer| offer.keys.len())
+    }
+
     /// The request that the caller would have made, had it known the keys.
     pub async fn spell_out(&self, tag: Tag, range: Range) -> Result<Request, Refusal> {
         let mut changes = self.0.subscribe();

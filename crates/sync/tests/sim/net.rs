@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kestrel_sync::wire::{Demand, Reply};
 use kestrel_sync::{Contact, Lane, Server, Transport, Unreachable};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -32,6 +33,8 @@ pub struct Host {
     pub peers: Option<Vec<Contact<usize>>>,
     /// Between two hosts of one site there is no delay.
     pub site: Option<usize>,
+    /// What its replies say that it serves, which stands for a herd that is not simulated.
+    pub demand: Option<Demand>,
 }
 
 struct State {
@@ -111,7 +114,10 @@ impl Transport for Link {
     ) -> Result<Bytes, Unreachable> {
         self.net.carry(self.from, to, &request).await?;
         let server = self.net.host(to, |host| host.server.clone()).ok_or(Unreachable)?;
-        let reply = server.handle(self.from, request).await;
+        let mut reply = server.handle(self.from, request).await;
+        if let Some(demand) = self.net.host(to, |host| host.demand) {
+            reply = Reply { demand, ..Reply::decode(reply).unwrap() }.encode();
+        }
         assert!(reply.len() <= max_reply, "a reply is longer than its asker allows");
         self.net.host(to, |host| host.served += reply.len() as u64);
         self.net.carry(to, self.from, &reply).await?;

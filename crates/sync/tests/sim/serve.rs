@@ -107,7 +107,7 @@ fn a_stranger_that_claims_to_be_urgent_spends_nothing_of_what_witnesses_have() {
         let small = ServerConfig { bytes_a_second: 100_000, ..server_config() };
         let server = Server::new(chain.store.clone(), small).unwrap();
         let (head, keys) = (Target::of(&chain.store.head().unwrap()), chain.keys());
-        server.handle_as(Purpose::Query, 0, paths(head, &keys[..4000]).encode()).await;
+        server.handle_stranger(Purpose::Query, 0, paths(head, &keys[..4000]).encode()).await;
         assert!(matches!(ask(&server, 1, &paths(head, &keys[..1])).await, Body::Fragments(_)));
     });
 }

@@ -1,0 +1,99 @@
+//! Budgets under steady demand, in simulated time.
+
+use super::*;
+
+const RATE: u64 = 10_000_000;
+const REPLY: Cost = Cost { bytes: 50_000, cpu: Duration::ZERO };
+
+fn member(caller: u64, purpose: Purpose) -> Payer {
+    Payer { class: Class::Member, caller, purpose }
+}
+
+/// The bytes that each (caller, purpose) gets in 10 s, asking once in so many milliseconds.
+fn serve(budget: &mut Budget, cost: Cost, askers: &[(Purpose, u64)]) -> Vec<u64> {
+    let (start, mut got) = (Instant::now(), vec![0; askers.len()]);
+    for tick in 0..10_000 {
+        let now = start + Duration::from_millis(tick);
+        for (caller, &(purpose, every)) in askers.iter().enumerate() {
+            if tick % every == 0
+                && let Ok(mut ticket) = budget.admit(now, member(caller as u64, purpose), REPLY)
+            {
+                budget.charge(now, &mut ticket, cost);
+                budget.refund(now, &mut ticket);
+                budget.close(&ticket);
+                got[caller] += cost.bytes as u64;
+            }
+        }
+    }
+    got
+}
+
+#[test]
+fn a_greedy_caller_gets_only_what_modest_ones_leave() {
+    let askers = [(Purpose::Fill, 1), (Purpose::Fill, 25), (Purpose::Fill, 50)];
+    let got = serve(&mut Budget::new(RATE, 1.0), REPLY, &askers);
+    assert_eq!(got[1..], [20_000_000, 10_000_000]);
+    assert!((70_000_000..77_000_000).contains(&got[0]), "{got:?}");
+}
+
+#[test]
+fn the_fill_gets_only_what_witnesses_and_queries_leave() {
+    let askers = [(Purpose::Fill, 1), (Purpose::Witness, 10), (Purpose::Query, 20)];
+    let got = serve(&mut Budget::new(RATE, 1.0), REPLY, &askers);
+    assert_eq!(got[1..], [50_000_000, 25_000_000]);
+    assert!(got[0] < 30_000_000, "{got:?}");
+}
+
+#[test]
+fn a_modest_fill_goes_on_beside_a_flood_of_witnesses_and_one_of_chunks() {
+    let askers = [(Purpose::Witness, 1), (Purpose::Fill, 1), (Purpose::Fill, 200)];
+    let got = serve(&mut Budget::new(RATE, 1.0), REPLY, &askers);
+    assert!(got[2] >= 2_000_000 && got[1] + got[2] < 30_000_000, "{got:?}");
+}
+
+#[test]
+fn requests_that_cost_more_than_their_deposits_are_stopped_and_others_are_not() {
+    let (mut budget, now) = (Budget::new(RATE, 1.0), Instant::now());
+    let mut admit = |caller| budget.admit(now, member(caller, Purpose::Query), REPLY).unwrap();
+    let (mut greedy, modest) = ([0; MAX_OPEN_A_CALLER].map(&mut admit), admit(1));
+    for ticket in &mut greedy {
+        while budget.may_go_on(now, ticket).is_ok() {
+            budget.charge(now, ticket, REPLY);
+        }
+    }
+    assert!(budget.may_go_on(now, &modest).is_ok());
+    assert!(budget.admit(now, member(2, Purpose::Query), REPLY).is_ok());
+}
+
+#[test]
+fn cpu_time_is_charged_when_it_is_the_dearer() {
+    let slow = Cost { cpu: Duration::from_millis(10), ..REPLY };
+    let got = serve(&mut Budget::new(RATE, 0.25), slow, &[(Purpose::Fill, 1)]);
+    assert!((250..270).contains(&(got[0] / REPLY.bytes as u64)), "{got:?}");
+}
+
+#[test]
+fn late_votes_shrink_the_budget_for_a_while() {
+    let mut budget = Budget::new(RATE, 1.0);
+    (0..4).for_each(|_| budget.back_off(Instant::now()));
+    let got = serve(&mut budget, REPLY, &[(Purpose::Fill, 1)]);
+    assert!((40_000_000..65_000_000).contains(&got[0]), "{got:?}");
+}
+
+#[test]
+fn a_third_of_300_validators_cannot_hold_every_place() {
+    let (mut budget, now) = (Budget::new(RATE, 1.0), Instant::now());
+    let mut admit =
+        |caller| budget.admit(now, member(caller, Purpose::Witness), Cost::default()).is_ok();
+    (0..99).for_each(|caller| while admit(caller) {});
+    assert!(admit(99));
+}
+
+#[test]
+fn open_requests_and_made_up_callers_are_bounded() {
+    let (mut budget, now) = (Budget::new(RATE, 1.0), Instant::now());
+    let mut admit =
+        |caller| budget.admit(now, member(caller, Purpose::Query), Cost::default()).is_ok();
+    assert_eq!((0..1000).filter(|_| admit(0)).count(), MAX_OPEN_A_CALLER);
+    assert_eq!((1..9999).filter(|&caller| admit(caller)).count(), MAX_OPEN - MAX_OPEN_A_CALLER);
+}

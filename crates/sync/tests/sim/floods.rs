@@ -1,0 +1,113 @@
+//! Callers that ask a server for all that they can get, beside one that is modest.
+
+use bytes::Bytes;
+use futures::poll;
+use kestrel_sync::wire::{Body, MAX_KEYS, Purpose, Reply, Request, Shape, Target};
+use kestrel_sync::{Server, ServerConfig, Threads};
+use kestrel_trie::{Fragment, Hash, Key, NodeId, Position};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::chain::Chain;
+use crate::world::{SECOND, millis, server_config, simulate};
+
+fn paths(chain: &Chain, purpose: Purpose, keys: usize) -> Bytes {
+    let target = Target::of(&chain.store.head().unwrap());
+    let keys: Vec<_> = (0..keys).map(|_| chain.random_key()).collect();
+    Request::paths(purpose, target, &Fragment::stub(NodeId::root(target.root)).holes(&keys))
+        .encode()
+}
+
+fn is_served(reply: Bytes) -> bool {
+    matches!(Reply::decode(reply).unwrap().body, Body::Fragments(_))
+}
+
+/// A server on real threads, whose CPU time counts, with a long window of versions. And the
+/// dearest request by hash: for nodes that are in none of them.
+fn unknown_nodes() -> (Chain, Server, Bytes) {
+    let chain = Chain::new(3, 20_000, 120, 0.0);
+    (0..120).for_each(|_| drop(chain.grow(20)));
+    let config = ServerConfig { threads: Threads::Dedicated, cores: 0.05, ..server_config() };
+    let server = Server::new(chain.store.clone(), config).unwrap();
+    let id = |index: usize| {
+        let key = Key::of(&index.to_le_bytes());
+        NodeId { position: Position::of(&key, 40), hash: Hash(key.0) }
+    };
+    let ids = (0..MAX_KEYS).map(id).collect();
+    (chain, server, Request::Nodes { purpose: Purpose::Witness, ids }.encode())
+}
+
+#[tokio::test]
+async fn one_request_for_unknown_nodes_does_not_shut_others_out() {
+    let (chain, server, dearest) = unknown_nodes();
+    server.handle("attacker", dearest).await;
+    assert!(is_served(server.handle("honest", paths(&chain, Purpose::Witness, 1)).await));
+}
+
+#[tokio::test]
+async fn a_caller_that_hangs_up_pays_for_what_was_done_and_no_more_is() {
+    let (_chain, server, dearest) = unknown_nodes();
+    let mut call = Box::pin(server.handle("attacker", dearest));
+    let _ = poll!(&mut call);
+    // From here on nobody attends to the call. The bill must come all the same.
+    let billed = async {
+        while server.stats().cpu.is_zero() {
+            sleep(millis(5)).await;
+        }
+    };
+    timeout(20 * SECOND, billed).await.expect("the work was not billed");
+    drop(call);
+    let spent = server.stats().cpu;
+    sleep(millis(100)).await;
+    assert_eq!(server.stats().cpu, spent);
+}
+
+/// Whether a validator is always served, for each purpose, while so many others flood the server.
+fn validator_is_served(flooders: u64, are_validators: bool) -> [bool; 3] {
+    simulate(async {
+        let chain = Chain::new(3, 5000, 4, 0.0);
+        let config = ServerConfig { bytes_a_second: 2_000_000, ..server_config() };
+        let server = Server::new(chain.store.clone(), config).unwrap();
+        for caller in 1..=flooders {
+            let (server, request) = (server.clone(), paths(&chain, Purpose::Witness, 500));
+            tokio::spawn(async move {
+                loop {
+                    match are_validators {
+                        true => server.handle(caller, request.clone()).await,
+                        false => {
+                            server.handle_stranger(Purpose::Query, caller, request.clone()).await
+                        }
+                    };
+                    sleep(millis(10)).await;
+                }
+            });
+        }
+        let target = Target::of(&chain.store.head().unwrap());
+        let top =
+            Request::Subtree { target, id: NodeId::root(target.root), shape: Shape::Levels(4) };
+        sleep(5 * SECOND).await;
+        let (mut always, end) = ([true; 3], Instant::now() + 5 * SECOND);
+        while Instant::now() < end {
+            let asked = [
+                paths(&chain, Purpose::Witness, 10),
+                paths(&chain, Purpose::Query, 1),
+                top.encode(),
+            ];
+            for (always, request) in always.iter_mut().zip(asked) {
+                *always &= is_served(server.handle(0u64, request).await);
+            }
+            sleep(millis(233)).await;
+        }
+        always
+    })
+}
+
+#[test]
+fn strangers_take_nothing_from_a_validator() {
+    assert_eq!(validator_is_served(128, false), [true; 3]);
+}
+
+#[test]
+fn validators_that_flood_with_witnesses_leave_room_for_the_others() {
+    assert_eq!(validator_is_served(1, true), [true; 3]);
+    assert_eq!(validator_is_served(20, true), [true; 3]);
+}

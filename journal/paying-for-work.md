@@ -1,0 +1,62 @@
+# Paying for work as it is done
+
+A request for state is charged step by step, on the thread that does the work, and is stopped between steps when its
+caller has gone or is over its share. Strangers have accounts, threads and a cache apart from validators. Before, one
+anonymous request of 156 KB cost a server 16 s of CPU, and one to each of three servers put a joiner's time to duty at 50 s.
+
+## How it came about
+
+A request may name 4,096 nodes by position and hash, and the store looked for each under all of its 121 versions. The
+request paid a deposit of 10 µs a node, and the real cost, about 4 ms for a node that is nowhere, was billed when the work
+was over. Three things followed, all seen at `487d791` with 5 million accounts:
+
+- The work could not be stopped, and held the only thread for queries of a server with one core.
+- The bill was written by the task that waited for the reply. If the caller hung up, that task was gone, the thread
+  worked on, and only the deposit was paid.
+- The debt was the account's and not the caller's. After one such request from a validator, the server refused everybody's
+  witnesses for 38 s.
+
+[serving.md](serving.md) listed this as a known weakness: "can overdraw the budget once". Nobody multiplied it out.
+
+**Why the tests missed it.** The simulator does work inline, where it takes no time, so CPU time was never billed there,
+and its stores keep 4 or 8 versions. The attacks on real processes asked only for paths. They judged the victim's own votes, which
+were on time, and never whether anybody else was still served.
+
+## Two more defects, found by the new tests
+
+With the dear request out of the way, a flood of ordinary ones still did harm. Both were seen in the simulator, at `487d791`:
+
+- **128 strangers shut a validator's queries and its fill out.** Strangers' requests were served as queries, from the same
+  account as a joining validator's. Near the end of the budget, callers that had had less than the average were admitted.
+  Of many equal attackers about half always have, so the debt rose to the limit at which everybody is refused.
+- **Whoever kept a more urgent account full stopped the fill for good**, since all that it spent was passed on.
+
+## The options
+
+Only the chosen one was built. The others were rejected by reasoning.
+
+| | |
+|---|---|
+| Allow fewer nodes in a request, or ask a larger deposit | 4 ms a node would price honest requests out, and the next dear request would need its own number |
+| Make the store's lookup cheap | Worth doing, but the server would still trust every estimate |
+| A fair queue in place of refusals | A caller has other peers, and one that waits in a queue is only late |
+| **Steps, charged by the thread that does them** | Chosen. It needs no estimate to be right |
+
+A search by hash runs for 1 ms and then goes to the back of its queue. Paths and subtrees remain one step, because their work is
+bounded by their replies, and cutting a witness into steps would cost each honest one a merge. The task and the thread both hold
+the request's bill, and whichever ends last closes it.
+
+Sharing now works as in the state port's ration. Each caller has a debt of its own, which grows by its cost times the number of callers
+plus one, and counts only once half of the burst is owed. The spare part makes the account's debt fall, so it does not rest at the
+limit. A request must also fit whole under that limit, so that a large one cannot take the room that small ones need.
+
+More urgent work takes at most three quarters of an account's rate. The price is that the budget is no longer one strict sum: with
+every account full, each lesser one keeps a quarter. A flood of strangers at a validator can take 1.25 budgets, which is half of a core, on threads that give way to votes.
+
+**A wrong guess.** At first more urgent work could be passed on two seconds in advance, as before. The fill then repaid that at a quarter
+of its rate, and got 13 MB of the 25 MB that it was due in the first 10 s of a flood. One second in advance is enough for a block's witnesses.
+
+## What remains
+
+- Strangers are told apart by address, with eight shares each. Sixteen addresses leave an honest follower a 130th of the budget.
+- Time spent waiting for the disk is not billed. The bytes of the replies bound it only loosely.
