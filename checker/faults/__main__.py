@@ -31,6 +31,7 @@ def parse() -> argparse.Namespace:
     add("--large", action="store_true", help="22 validators, so collectors and relays")
     add("--seed", default=secrets.token_hex(4), help="of the load, the targets and `random-N`")
     add("--random", type=int, default=1, metavar="N", help="scenarios to draw [default: 1]")
+    add("--no-byzantine", action="store_false", dest="byzantine", help="for a build without it")
     add("--jobs", type=int, default=max(1, cores // CORES_A_RUN), help="runs at once")
     add("--lab", type=Path, default=ROOT / "target/release/kestrel-lab")
     add("--out", type=Path, default=ROOT / "out/faults")
@@ -42,10 +43,11 @@ def plan(options: argparse.Namespace) -> dict[str, list]:
     """The lab's arguments for each run."""
     files = sorted(path for path in SCENARIOS.glob("*.toml") if not path.stem.startswith("base"))
     runs = {}
+    rounds, sizes = (2, range(8)) if options.short else (3, range(23))
+    sizes = range(22, 23) if options.large else sizes
     for number in range(options.random):
-        path = options.out / f"random-{number}.toml"
-        rounds = 2 if options.short else 5
-        path.write_text(draw(f"{options.seed}/{number}", rounds, SCENARIOS / "base.toml"))
+        path, seed = options.out / f"random-{number}.toml", f"{options.seed}/{number}"
+        path.write_text(draw(seed, rounds, SCENARIOS / "base.toml", sizes, options.byzantine))
         runs[path.stem] = [path]
     runs |= {path.stem: [path] for path in files}
     for mode in [] if options.short else LIES:

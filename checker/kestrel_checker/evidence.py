@@ -7,7 +7,7 @@ from math import inf
 
 from . import bls
 from .chain import Chain
-from .ledger import Proposal
+from .ledger import Header, Proposal
 from .record import Record
 from .replay import Replay
 from .timeline import Timeline
@@ -55,6 +55,21 @@ class Evidence:
         if node < len(founders) and rekeyed == -inf:
             return founders[node].vote_key
         return self._new_keys.get((node, rekeyed))
+
+    def byzantine_keys(self, start: float, end: float) -> set[bytes | None]:
+        """The vote keys of the validators that were Byzantine at any time in that span."""
+        return {
+            self.vote_key(node, period.start)
+            for period in self.timeline.between(start, end)
+            for node, condition in enumerate(period.nodes)
+            if condition.byzantine and condition.running
+        }
+
+    def has_byzantine_leader(self, header: Header) -> bool:
+        """Such a leader may show its block to whom it likes, and when it likes."""
+        leader = self.chain.set_of(header.epoch).leader(header.epoch, header.view)
+        sight = self.first_sight.get(header.digest.hex(), {"t": self.final_at(header.height)})
+        return leader.vote_key in self.byzantine_keys(sight["t"] - SLACK_S, sight["t"])
 
     def proposal(self, vote: dict) -> Proposal | None:
         """What a vote for a block signed: from its event, or else from the final chain."""

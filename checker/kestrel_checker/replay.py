@@ -30,10 +30,10 @@ class Replay:
 
     def __init__(self, record: Record, chain: Chain, verdict: Verdict, workers: int) -> None:
         self.population = Population.from_json(record.run["accounts"])
-        #: By serial: all that the clients made, the flaws of the invalid, and what became final.
+        #: By serial: all that the clients made, the flaws of the invalid, and each final height.
         self.sent: dict[int, Payment] = {}
         self.flaws: dict[int, str] = {}
-        self.final: set[int] = set()
+        self.final: dict[int, int] = {}
         for batch in record["batch"]:
             self.sent.update(enumerate(map(tuple, batch["transfers"]), batch["first"]))
             self.flaws.update((batch["first"] + index, flaw) for index, flaw in batch["flaws"])
@@ -63,6 +63,16 @@ class Replay:
     def height(self) -> int:
         return len(self.blocks) - 1
 
+    @property
+    def accounts(self) -> int:
+        """How many there are in the end."""
+        founders = self.population.accounts
+        return founders + sum(number >= founders for number in self._past)
+
+    def changed_in(self, heights: list[int]) -> set[int]:
+        blocks = (self.blocks[height] for height in heights if height <= self.height)
+        return {number for block in blocks for payment in block for number in payment[:2]}
+
     def account(self, number: int, height: int) -> Account | None:
         past = self._past.get(number, ())
         if place := bisect_right(past, height, key=lambda change: change[0]):
@@ -84,7 +94,7 @@ class Replay:
             changed[sender] = balance - amount, nonce + 1
             balance, nonce = read(receiver)
             changed[receiver] = balance + amount, nonce
-        self.final.update(serials)
+        self.final.update(dict.fromkeys(serials, self.height + 1))
         self.blocks.append([self.sent[serial] for serial in serials])
         for number, account in changed.items():
             self._past[number].append((self.height, account))

@@ -20,6 +20,8 @@ class Condition:
 
     running: bool = False
     paused: bool = False
+    #: Whether it is down, and was given no time to save anything.
+    crashed: bool = False
     #: When its process was launched, and when it was launched or last resumed.
     started: float = -inf
     woken: float = -inf
@@ -47,6 +49,11 @@ class Condition:
     @property
     def honest(self) -> bool:
         return not self.modes
+
+    @property
+    def byzantine(self) -> bool:
+        """Whether it may sign, stamp, send and withhold anything, and report none of it."""
+        return "byzantine" in self.modes
 
     @property
     def troubled(self) -> bool:
@@ -122,10 +129,10 @@ def _apply(line: dict, nodes: list[Condition]) -> None:
             change([n for n in who if nodes[n].harmed < nodes[n].started], data="own")
             modes = frozenset(step["misbehave"])
             always = bool(modes) and step.get("misbehave_share") in (None, 1)
-            change(who, running=True, paused=False, started=now, woken=now)
+            change(who, running=True, paused=False, crashed=False, started=now, woken=now)
             change(who, fill=step["fill"], modes=modes, always=always)
         case "kill":
-            change(who, running=False, paused=False)
+            change(who, running=False, paused=False, crashed=step.get("how") != "clean")
         case "pause":
             change(who, paused=True)
         case "resume":

@@ -15,6 +15,7 @@ JUDGES = [
     saved.transfers_are_kept,
     stamps.stamps_are_their_leaders_clocks,
     state.verified_state_is_kept,
+    state.nothing_is_fetched_twice,
     state.complete_is_true,
     recovery.nothing_stops,
 ]

@@ -122,7 +122,9 @@ def _unwatched(evidence: Evidence) -> dict[int, list[tuple[float, float]]]:
         changes = [(-inf, False), *((line["t"], line["open"]) for line in streams), (inf, True)]
         closed = [(a, b) for (a, is_open), (b, _) in zip(changes, changes[1:]) if not is_open]
         for period in evidence.timeline.periods:
-            if period.nodes[node].active:
+            if period.nodes[node].active and period.nodes[node].byzantine:
+                spans[node].append((period.start, period.end))
+            elif period.nodes[node].active:
                 both = ((max(a, period.start), min(b, period.end)) for a, b in closed)
                 spans[node] += [(a, b) for a, b in both if a < b]
                 # A kill or a pause can fall between a vote and its event.

@@ -83,7 +83,9 @@ def newcomers_do_not_lead(evidence: Evidence, verdict: Verdict) -> None:
         if len(signers.members) <= SMALL_SET or sight is None:
             continue
         now, nodes = sight["t"], evidence.timeline.at(sight["t"]).nodes
-        ages = {evidence.vote_key(n, now): now - c.started for n, c in enumerate(nodes) if c.active}
+        # A Byzantine validator may claim any age, so it counts as neither old nor new.
+        truthful = (n for n, c in enumerate(nodes) if c.active and not c.byzantine)
+        ages = {evidence.vote_key(n, now): now - nodes[n].started for n in truthful}
         older = sum(ages.get(each.vote_key, 0) > NEWCOMER_S + SLACK_S for each in signers.members)
         if 3 * older <= len(signers.members):
             continue
@@ -120,6 +122,7 @@ def _calm_periods(evidence: Evidence) -> Iterator[tuple[Period, float, float]]:
         signers = evidence.chain.set_of((head + 1) // evidence.chain.genesis.epoch_blocks)
         running = [node for node, condition in enumerate(period.nodes) if condition.running]
         keys = {evidence.vote_key(node, period.start) for node in running}
+        keys -= evidence.byzantine_keys(period.start, period.start)
         present = sum(member.vote_key in keys for member in signers.members)
         if present >= signers.quorum and not period.troubled:
             halted = head == evidence.head_at(period.start - HALT_S)
@@ -132,7 +135,7 @@ Streak = tuple[float, str, bool]
 
 
 def _voting_from(evidence: Evidence, node: int, votes: list, start: float, end: float) -> Streak:
-    """The first streak of on-time votes. A node outside the set needs none."""
+    """The first streak of on-time votes. None is due outside the set, or to a Byzantine leader."""
     length = evidence.record.run["scenario"]["watch"]["streak"]
     cast = {vote["block"]: vote["t"] for vote in reversed(votes) if vote["step"] == "notarize"}
     key, streak, why = evidence.vote_key(node, start), [], "no block was final before"
@@ -145,6 +148,8 @@ def _voting_from(evidence: Evidence, node: int, votes: list, start: float, end: 
         return start, "", True
 
     for header in headers:
+        if evidence.has_byzantine_leader(header):
+            continue
         block = header.digest.hex()
         proposed = evidence.first_sight.get(block, {"t": start})["t"]
         if proposed + ON_TIME_S > end or len(streak) == length:

@@ -41,6 +41,6 @@ def transfers_are_kept(evidence: Evidence, verdict: Verdict) -> None:
             used = not first_time and rejected["code"] == "stale_nonce" and serial in replay.final
             if serial not in replay.flaws and not used:
                 verdict.breaks("transfers", f"{who(line)} rejected valid transfer {serial}")
-    lost = replay.sent.keys() - replay.flaws.keys() - replay.final
+    lost = replay.sent.keys() - replay.flaws.keys() - replay.final.keys()
     if lost and not evidence.record["failure"]:
         verdict.breaks("transfers", f"{len(lost)} valid transfers never became final")

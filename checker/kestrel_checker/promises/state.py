@@ -1,49 +1,80 @@
 """What a node keeps of the state, and what it may claim to hold."""
 
 from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
 
-from ..evidence import Evidence, who
+from ..evidence import SLACK_S, Evidence, who
 from ..verdict import Verdict
 
-#: `fill` is an estimate.
-FILL_NOISE = 0.02
+#: `fill` is a sum of floating-point numbers.
+ROUNDING = 1e-9
+#: The most that an account of a test network takes in a fragment (docs/protocol.md).
+ACCOUNT_BYTES = 40
+#: A part of the trie in which over three quarters has changed is sent whole (docs/sync.md).
+CHANGED_ACCOUNT_BYTES = ACCOUNT_BYTES * 4 / 3
+#: The share of the state that each jump may cost, for the top of the trie and for false matches.
+JUMP_SHARE = 0.005
+#: What a whole fill may cost beyond that, for requests that were sent twice.
+SPARE_BYTES = 1_000_000
+
+
+@dataclass(frozen=True)
+class Change:
+    """Two statuses in a row of one node, and what happened between them."""
+
+    earlier: dict
+    line: dict
+    restarted: bool
+    harmed: bool
+    #: The heights that it passed without executing their blocks.
+    skipped: list[int]
 
 
 def verified_state_is_kept(evidence: Evidence, verdict: Verdict) -> None:
-    """Only skipped blocks or a harmed disk may cost state: not a restart, and not pruning."""
-    # By disk, because an old one must execute again what the one that it replaced had.
-    executed = defaultdict(set)
-    for event in evidence.record["final"]:
-        executed[event["node"], evidence.timeline.of(event).harmed].add(event["height"])
-
-    last: dict[int, dict] = {}
-    for line in evidence.honest("status"):
-        now = line["status"]
-        if now["height"] is None:
+    """Only skipped blocks or a harmed disk may lower `fill`: no restart, power cut or pruning."""
+    for change in _changes(evidence):
+        if change.harmed or change.skipped:
             continue
-        earlier, last[line["node"]] = last.get(line["node"]), line
-        if earlier is None:
-            continue
-        before, condition = earlier["status"], evidence.timeline.of(line)
-        restarted = earlier["t"] < condition.started
-        # A process that is killed from outside may answer just after the time planned for its wipe.
-        wiped = evidence.timeline.of(earlier).started < condition.harmed < condition.started
-        harmed = wiped or condition.harmed > earlier["t"]
-        # Damage may come to light at any time, and a jump shows as a height with no event.
-        harmed = harmed or _was_ever_flipped(evidence, line)
-        heights = range(before["height"] + 1, now["height"] + 1)
-        if harmed or not executed[line["node"], condition.harmed].issuperset(heights):
-            continue
-        verdict.count("restarts compared", restarted)
-        if now["fill"] < before["fill"] - FILL_NOISE or before["complete"] > now["complete"]:
+        before, now = change.earlier["status"], change.line["status"]
+        verdict.count("restarts compared", change.restarted)
+        if now["fill"] < before["fill"] - ROUNDING or before["complete"] > now["complete"]:
             lost = f"went from holding {before['fill']:.4f} to {now['fill']:.4f}"
-            verdict.breaks("keeps-state", f"{who(line)} {lost}" + " by a restart" * restarted)
+            how = f"{who(change.line)} {lost}" + " by a restart" * change.restarted
+            verdict.breaks("keeps-state", how)
+
+
+def nothing_is_fetched_twice(evidence: Evidence, verdict: Verdict) -> None:
+    """A jump hides what a node still holds, but what it has lost shows in what it fetches again.
+
+    Until it is complete, the fill of one disk may receive the state once, and what the skipped
+    blocks changed. A disk that was complete may receive only the latter.
+    """
+    whole = ACCOUNT_BYTES * evidence.replay.accounts
+    received, allowed = defaultdict(float), defaultdict(lambda: whole)
+    for change in _changes(evidence):
+        node, before, now = change.line["node"], change.earlier["status"], change.line["status"]
+        if change.harmed:
+            received[node], allowed[node] = 0, whole
+            continue
+        if change.skipped:
+            changed = CHANGED_ACCOUNT_BYTES * len(evidence.replay.changed_in(change.skipped))
+            allowed[node] += changed + JUMP_SHARE * whole
+        if not change.restarted and _is_undisturbed(evidence, change):
+            received[node] += now["fill_bytes"] - before["fill_bytes"]
+        if not now["complete"]:
+            continue
+        verdict.count("fills weighed", received[node] > 0)
+        if received[node] > (most := allowed[node] + SPARE_BYTES):
+            how = f"had fetched {received[node] / 1e6:.1f} MB, where {most / 1e6:.1f} were enough"
+            verdict.breaks("keeps-state", f"{who(change.line)} {how}")
+        received[node] = allowed[node] = 0
 
 
 def complete_is_true(evidence: Evidence, verdict: Verdict) -> None:
     """A node that says it is complete answers every query of an audit."""
     for line in evidence.honest("status"):
-        if line["status"]["complete"] and line["status"]["fill"] < 1 - FILL_NOISE:
+        if line["status"]["complete"] and line["status"]["fill"] < 1 - ROUNDING:
             verdict.breaks("true-complete", f"{who(line)} said `complete` while it was filling")
     queries = evidence.record.by_node("query")
     for audit in evidence.honest("audit"):
@@ -59,6 +90,38 @@ def complete_is_true(evidence: Evidence, verdict: Verdict) -> None:
         refused = {query["account"] for query in asked if "error" in query["reply"]} - answered
         if refused or not answered or not audit["answered_all"]:
             verdict.breaks("true-complete", f"{who(audit)} said `complete`, and lacks accounts")
+
+
+def _changes(evidence: Evidence) -> Iterator[Change]:
+    # By disk, because an old one must execute again what the one that it replaced had.
+    executed = defaultdict(set)
+    for event in evidence.record["final"]:
+        executed[event["node"], evidence.timeline.of(event).harmed].add(event["height"])
+
+    last: dict[int, dict] = {}
+    for line in evidence.honest("status"):
+        if line["status"]["height"] is None:
+            continue
+        earlier, last[line["node"]] = last.get(line["node"]), line
+        if earlier is None:
+            continue
+        condition = evidence.timeline.of(line)
+        # A process that is killed from outside may answer just after the time planned for its wipe.
+        wiped = evidence.timeline.of(earlier).started < condition.harmed < condition.started
+        # Damage may come to light at any time, and a jump shows as a height with no event.
+        harmed = wiped or condition.harmed > earlier["t"] or _was_ever_flipped(evidence, line)
+        heights = range(earlier["status"]["height"] + 1, line["status"]["height"] + 1)
+        skipped = [at for at in heights if at not in executed[line["node"], condition.harmed]]
+        yield Change(earlier, line, earlier["t"] < condition.started, harmed, skipped)
+
+
+def _is_undisturbed(evidence: Evidence, change: Change) -> bool:
+    """Whether all that came meanwhile can have been true, asked for once, and stored in time."""
+    node = change.line["node"]
+    periods = evidence.timeline.between(change.earlier["t"] - SLACK_S, change.line["t"] + SLACK_S)
+    lies = any(other.active and not other.honest for p in periods for other in p.nodes)
+    crashes = any(p.nodes[node].crashed for p in periods if p.start > change.earlier["t"])
+    return not (lies or crashes or any(period.troubled for period in periods))
 
 
 def _was_ever_flipped(evidence: Evidence, line: dict) -> bool:

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::Result;
 use kestrel_client::Client;
-use kestrel_ledger::{ChainId, Genesis, Transfer};
+use kestrel_ledger::{ChainId, Genesis, Transfer, TransferId};
 use parking_lot::{Mutex, RwLock};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -45,6 +45,8 @@ pub struct Lab {
     pub pending: Mutex<HashMap<Transfer, Pending>>,
     /// Who was paid in the newest block that had transfers.
     pub changed: Mutex<Vec<Number>>,
+    /// One transfer of each fetched block that had any.
+    pub final_samples: Mutex<Vec<(Serial, TransferId)>>,
     seed: String,
 }
 
@@ -95,6 +97,7 @@ impl Lab {
             fetched: AtomicU64::new(0),
             pending: Mutex::default(),
             changed: Mutex::default(),
+            final_samples: Mutex::default(),
             seed: run.seed,
         }))
     }

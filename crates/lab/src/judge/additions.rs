@@ -19,7 +19,10 @@ pub struct Addition {
 
 /// One for each node of each `add_validator` step.
 pub fn additions(facts: &Facts) -> Vec<Addition> {
-    let steps = facts.steps.iter().filter(|(_, done)| done.step.action == Action::AddValidator {});
+    let steps = facts
+        .steps
+        .iter()
+        .filter(|(_, done)| matches!(done.step.action, Action::AddValidator { .. }));
     let added = steps.flat_map(|(t, done)| done.nodes.iter().map(move |node| (*t, *node)));
     let addition = |(t, node): (Time, Node)| {
         let waits = facts.nodes[node].votes.values().map(|(voted, _)| voted - t);

@@ -86,7 +86,7 @@ pub fn stints(facts: &Facts) -> Vec<Stint> {
                 }
                 Action::Heal {} => Some(Cause::Heal),
                 Action::Probe {} => Some(Cause::Probe),
-                Action::Kill {} => {
+                Action::Kill { .. } => {
                     state.running = false;
                     None
                 }
@@ -102,7 +102,7 @@ pub fn stints(facts: &Facts) -> Vec<Stint> {
                     state.validator = false;
                     None
                 }
-                Action::AddValidator {} => {
+                Action::AddValidator { .. } => {
                     state.validator = true;
                     continue;
                 }

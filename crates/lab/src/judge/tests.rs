@@ -8,6 +8,7 @@ use super::{Facts, Report, join::Join, stint::Cause};
 use crate::{record::*, scenario::*};
 
 const JOINER: Node = 3;
+const KILL: Action = Action::Kill { how: Ending::Crash };
 const JOINS_AT: Time = 50.0;
 const ENDS_AT: u64 = 150;
 const BALANCE: u64 = 1_000_000_000;
@@ -329,9 +330,9 @@ fn a_node_may_end_only_if_its_disk_has_been_full_since_its_start() {
     };
     let full = || Action::Disk(Disk { full: true, ..Disk::default() });
     let start = || Action::Start(Launch::default());
-    assert_eq!(ends_after(&[full(), Action::Kill {}, start()]), "");
+    assert_eq!(ends_after(&[full(), KILL, start()]), "");
     assert!(ends_after(&[]).contains("node 2"));
-    assert!(ends_after(&[full(), Action::Kill {}, Action::Heal {}, start()]).contains("node 2"));
+    assert!(ends_after(&[full(), KILL, Action::Heal {}, start()]).contains("node 2"));
 }
 
 #[test]
@@ -352,7 +353,7 @@ fn a_limit_without_a_figure_does_not_hold() {
 fn each_fault_ends_a_stint_and_each_return_opens_one() {
     let mut story = Story::flawless();
     story.step(60.0, Action::Partition { from: None, one_way: false }, &[JOINER]);
-    story.step(61.0, Action::Kill {}, &[JOINER]);
+    story.step(61.0, KILL, &[JOINER]);
     story.step(62.0, Action::Start(Launch::default()), &[JOINER]);
     story.step(70.0, Action::Heal {}, &[]);
     story.step(
@@ -372,11 +373,11 @@ fn each_fault_ends_a_stint_and_each_return_opens_one() {
 fn an_interrupted_fill_is_set_against_the_undisturbed_one() {
     let mut story = Story::flawless();
     story.lines.retain(|line| line.t < 110.0 || !matches!(line.entry, Entry::Status { .. }));
-    story.step(110.0, Action::Kill {}, &[JOINER]);
+    story.step(110.0, KILL, &[JOINER]);
     story.step(111.0, Action::Wipe {}, &[JOINER]);
     story.step(112.0, Action::Start(Launch::default()), &[JOINER]);
     story.status(119.0, 250, false);
-    story.step(120.0, Action::Kill {}, &[JOINER]);
+    story.step(120.0, KILL, &[JOINER]);
     story.step(121.0, Action::Start(Launch::default()), &[JOINER]);
     story.status(130.0, 275, true);
     assert_near(story.judge().joins[2].fetched_twice, 0.05);

@@ -70,7 +70,7 @@ pub fn flip(folder: &Path, count: usize, rng: &mut impl Rng) -> Result<()> {
     Ok(())
 }
 
-fn files(folder: &Path) -> impl Iterator<Item = (PathBuf, fs::Metadata)> {
+pub fn files(folder: &Path) -> impl Iterator<Item = (PathBuf, fs::Metadata)> {
     let entries = WalkDir::new(folder).sort_by_file_name().into_iter().flatten();
     let files = entries.filter(|entry| entry.file_type().is_file());
     files.filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?)))

@@ -6,6 +6,7 @@ mod child;
 mod claim;
 mod disk;
 mod operator;
+mod power;
 mod processes;
 mod shim;
 
@@ -27,7 +28,7 @@ use crate::{
     attack::{self, Attack, Kind},
     lab::Lab,
     links::{self, Switch},
-    scenario::{Action, Launch, Node, Scenario},
+    scenario::{Action, Ending, Launch, Node, Scenario},
 };
 
 /// Where a local network's things are.
@@ -99,7 +100,9 @@ impl Local {
         let switch =
             scenario.links_needed().map(|links| Switch::start(&links, network)).transpose()?;
         let shimmed = scenario.timeline.iter().any(|step| step.action.needs_shim());
-        let shim = shimmed.then(|| Shim::build(&scratch.path, network.nodes())).transpose()?;
+        let cuts_power = scenario.timeline.iter().any(|step| step.action.cuts_power());
+        let shim =
+            shimmed.then(|| Shim::build(&scratch.path, network.nodes(), cuts_power)).transpose()?;
         let processes = Arc::new(Processes::new(network.nodes()));
         let local = Self {
             processes,
@@ -176,15 +179,20 @@ impl Local {
         let shim = || self.shim.as_ref().context("the nodes run without the shim");
         match action {
             Action::Start(launch) => each(&mut |node| self.start(node, launch))?,
-            Action::Kill {} => self.processes.kill(nodes),
+            Action::Kill { how: Ending::Crash } => self.processes.kill(nodes),
+            Action::Kill { how: Ending::Clean } => self.processes.stop(nodes)?,
+            Action::Kill { how: Ending::PowerCut } => {
+                self.processes.kill(nodes);
+                each(&mut |node| power::cut(&self.data(node), &shim()?.sync_log(node)))?;
+            }
             Action::Pause {} => each(&mut |node| self.processes.signal(node, Signal::SIGSTOP))?,
             Action::Resume {} => each(&mut |node| self.processes.signal(node, Signal::SIGCONT))?,
-            Action::Wipe {} => each(&mut |node| disk::remove(&self.idle_data(node)?))?,
+            Action::Wipe {} => each(&mut |node| disk::remove(&self.data_to_replace(node)?))?,
             Action::Snapshot {} => each(&mut |node| {
                 self.processes.frozen(node, || disk::copy(&self.data(node), &self.snapshot(node)))
             })?,
             Action::Restore {} => {
-                each(&mut |node| disk::copy(&self.snapshot(node), &self.idle_data(node)?))?;
+                each(&mut |node| disk::copy(&self.snapshot(node), &self.data_to_replace(node)?))?;
             }
             Action::Flip { bytes, under } => {
                 each(&mut |node| disk::flip(&self.data(node).join(under), *bytes, rng))?;
@@ -211,9 +219,9 @@ impl Local {
                 self.shim.iter().try_for_each(Shim::heal)?;
             }
             Action::Init { peers } => each(&mut |node| self.init(node, peers))?,
-            Action::AddValidator {} => each(&mut |node| self.add_validator(lab, node))?,
-            Action::RemoveValidator { force } => {
-                each(&mut |node| self.remove_validator(lab, node, *force))?;
+            Action::AddValidator { via } => each(&mut |node| self.add_validator(lab, node, *via))?,
+            Action::RemoveValidator { via, force } => {
+                each(&mut |node| self.remove_validator(lab, node, *via, *force))?;
             }
             Action::Wait(_)
             | Action::Measure {}
@@ -263,9 +271,10 @@ impl Local {
         self.home(node).join(DATA_DIR)
     }
 
-    /// The node's data, which must not be in use.
-    fn idle_data(&self, node: Node) -> Result<PathBuf> {
+    /// The node's data, which must not be in use. What was unsynced in it is forgotten.
+    fn data_to_replace(&self, node: Node) -> Result<PathBuf> {
         ensure!(!self.processes.is_running(node), "it is running: kill it first");
+        self.shim.iter().try_for_each(|shim| fs::write(shim.sync_log(node), ""))?;
         Ok(self.data(node))
     }
 

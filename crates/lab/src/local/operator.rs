@@ -32,7 +32,7 @@ impl Local {
 
     /// `kestrel init` in place of a stopped node's home.
     pub(super) fn init(&self, node: Node, peers: &[Node]) -> Result<()> {
-        self.idle_data(node)?;
+        self.data_to_replace(node)?;
         let home = self.home(node);
         let (old, host) = (home::read_config(&home)?, self.state_address(node)?);
         disk::remove(&home)?;
@@ -49,24 +49,31 @@ impl Local {
         Ok(fs::write(home.join(CONFIG_FILE), config.to_toml())?)
     }
 
-    pub(super) fn add_validator(&self, lab: &Lab, node: Node) -> Result<()> {
+    pub(super) fn add_validator(&self, lab: &Lab, node: Node, via: Option<Node>) -> Result<()> {
         let candidate = self.scratch.path.join("candidate.json");
         let mut describe = self.command();
         describe.args(["validator", "candidate", "--home"]).arg(self.home(node));
         fs::write(&candidate, output(&mut describe)?)?;
-        self.govern(lab, self.command().args(["validator", "add"]).arg(candidate))
+        self.govern(lab, via, self.command().args(["validator", "add"]).arg(candidate))
     }
 
-    pub(super) fn remove_validator(&self, lab: &Lab, node: Node, force: bool) -> Result<()> {
+    pub(super) fn remove_validator(
+        &self,
+        lab: &Lab,
+        node: Node,
+        via: Option<Node>,
+        force: bool,
+    ) -> Result<()> {
         let mut remove = self.command();
         remove.args(["validator", "remove", &self.mesh_key(node)?.to_string()]);
-        self.govern(lab, remove.args(force.then_some("--force")))
+        self.govern(lab, via, remove.args(force.then_some("--force")))
     }
 
     /// Signs a change with two of the test network's governors, and waits until it is final.
-    fn govern(&self, lab: &Lab, command: &mut Command) -> Result<()> {
+    fn govern(&self, lab: &Lab, via: Option<Node>, command: &mut Command) -> Result<()> {
         // A node that was killed a moment ago can still count as up.
         let running = (0..lab.nodes.len()).rev().filter(|node| self.processes.is_running(*node));
+        let running = running.filter(|node| via.is_none_or(|via| via == *node));
         let up = running.map(|node| &lab.nodes[node]).filter(|watched| watched.up.load(Relaxed));
         let newest =
             up.max_by_key(|watched| watched.height.load(Relaxed)).context("no node is up")?;

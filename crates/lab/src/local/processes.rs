@@ -1,10 +1,11 @@
 //! The nodes' processes: starting and signalling them, and what they use.
 
 use std::{
+    os::unix::process::ExitStatusExt,
     path::{Path, PathBuf},
     process::{Child, Command},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -22,6 +23,8 @@ use crate::{
     record::{Entry, Usage},
     scenario::Node,
 };
+
+const STOP_PATIENCE: Duration = Duration::from_secs(30);
 
 /// A child stays in its slot until it is reaped, so a signal can never reach a stranger.
 pub struct Processes(Vec<Mutex<Option<Child>>>);
@@ -48,6 +51,29 @@ impl Processes {
             nodes.iter().filter_map(|node| self.0[*node].lock().take()).collect();
         children.iter_mut().for_each(|child| drop(child.kill()));
         children.iter_mut().for_each(|child| drop(child.wait()));
+    }
+
+    /// Asks all to stop, and waits until they have done so without an error.
+    pub fn stop(&self, nodes: &[Node]) -> Result<()> {
+        // Held, so that `observe` does not take these ends for crashes.
+        let mut slots: Vec<_> = nodes.iter().map(|node| (node, self.0[*node].lock())).collect();
+        for child in slots.iter().filter_map(|(_, slot)| slot.as_ref()) {
+            kill(Pid::from_raw(child.id() as i32), Signal::SIGTERM)?;
+        }
+        let deadline = Instant::now() + STOP_PATIENCE;
+        for (node, slot) in &mut slots {
+            let Some(child) = slot.as_mut() else { continue };
+            while child.try_wait()?.is_none() {
+                ensure!(Instant::now() < deadline, "node {node} does not stop");
+                std::thread::sleep(Duration::from_millis(5));
+            }
+            // A process that has only just been launched does not catch the signal yet.
+            let status = child.wait()?;
+            let clean = status.success() || status.signal() == Some(Signal::SIGTERM as i32);
+            ensure!(clean, "node {node} stopped with {status}");
+            **slot = None;
+        }
+        Ok(())
     }
 
     pub fn signal(&self, node: Node, signal: Signal) -> Result<()> {

@@ -1,17 +1,20 @@
 // Preloaded into a node, so that the lab can spoil its disk and its clock while it runs.
 //
 // The lab writes `struct faults` into the file that KESTREL_LAB_FAULTS names, and every call here
-// reads it afresh. See shim.rs for the other end.
+// reads it afresh. See shim.rs for the other end. Writes and syncs are logged to the file that
+// KESTREL_LAB_SYNC_LOG names, if any, for power.rs to read.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
+#include <pthread.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
@@ -25,6 +28,8 @@ struct faults {
 
 static const struct faults none;
 static const volatile struct faults *faults = &none;
+static int sync_log = -1;
+static pthread_mutex_t sync_log_lock = PTHREAD_MUTEX_INITIALIZER;
 
 __attribute__((constructor)) static void attach(void) {
     const char *path = getenv("KESTREL_LAB_FAULTS");
@@ -33,6 +38,8 @@ __attribute__((constructor)) static void attach(void) {
     if (shared == MAP_FAILED) abort(); // A fault that is silently not made would pass its test.
     faults = shared;
     close(file);
+    path = getenv("KESTREL_LAB_SYNC_LOG");
+    if (path && (sync_log = open(path, O_WRONLY | O_APPEND | O_CREAT, 0600)) < 0) abort();
 }
 
 #define REAL(name)                                                                                 \
@@ -60,24 +67,70 @@ static int is_full(int file) {
     return 1;
 }
 
-int fsync(int file) { return delay_sync(file), REAL(fsync)(file); }
-int fdatasync(int file) { return delay_sync(file), REAL(fdatasync)(file); }
+// Whether this is a file whose writes and syncs are logged.
+static int is_logged(int file, struct stat *now) {
+    return sync_log >= 0 && file > STDERR_FILENO && !fstat(file, now) && S_ISREG(now->st_mode);
+}
+
+static void log_length(const char *what, const struct stat *file) {
+    char line[64];
+    uintmax_t inode = file->st_ino, size = file->st_size;
+    int length = snprintf(line, sizeof line, "%s %ju %ju\n", what, inode, size);
+    if (REAL(write)(sync_log, line, length) != length) abort();
+}
+
+static void log_write(int file) {
+    struct stat before;
+    if (!is_logged(file, &before)) return;
+    // Measured again under the lock, so that no sync of a longer file is logged in between.
+    pthread_mutex_lock(&sync_log_lock);
+    if (is_logged(file, &before)) log_length("write", &before);
+    pthread_mutex_unlock(&sync_log_lock);
+}
+
+static void log_sync(const struct stat *synced) {
+    pthread_mutex_lock(&sync_log_lock);
+    log_length("sync", synced);
+    pthread_mutex_unlock(&sync_log_lock);
+}
+
+static int sync_with(int (*call)(int), int file) {
+    struct stat before;
+    delay_sync(file);
+    int logged = is_logged(file, &before), failed = call(file);
+    if (logged && !failed) log_sync(&before);
+    return failed;
+}
+
+// A write that syncs its own bytes counts as a sync of the whole file.
+static ssize_t after_write(int file, int syncs, ssize_t written) {
+    struct stat now;
+    if (written >= 0 && is_logged(file, &now) && (syncs || fcntl(file, F_GETFL) & O_DSYNC))
+        log_sync(&now);
+    return written;
+}
+
+#define WRITE(syncs, call) (is_full(file) ? -1 : (log_write(file), after_write(file, syncs, call)))
+
+int fsync(int file) { return sync_with(REAL(fsync), file); }
+int fdatasync(int file) { return sync_with(REAL(fdatasync), file); }
 
 ssize_t write(int file, const void *bytes, size_t count) {
-    return is_full(file) ? -1 : REAL(write)(file, bytes, count);
+    return WRITE(0, REAL(write)(file, bytes, count));
 }
 
 ssize_t writev(int file, const struct iovec *parts, int count) {
-    return is_full(file) ? -1 : REAL(writev)(file, parts, count);
+    return WRITE(0, REAL(writev)(file, parts, count));
 }
 
 ssize_t pwrite64(int file, const void *bytes, size_t count, off64_t offset) {
-    return is_full(file) ? -1 : REAL(pwrite64)(file, bytes, count, offset);
+    return WRITE(0, REAL(pwrite64)(file, bytes, count, offset));
 }
 
 ssize_t pwritev2(int file, const struct iovec *parts, int count, off_t offset, int flags) {
-    if (flags & (RWF_SYNC | RWF_DSYNC)) delay_sync(file);
-    return is_full(file) ? -1 : REAL(pwritev2)(file, parts, count, offset, flags);
+    int syncs = flags & (RWF_SYNC | RWF_DSYNC);
+    if (syncs) delay_sync(file);
+    return WRITE(syncs, REAL(pwritev2)(file, parts, count, offset, flags));
 }
 
 int clock_gettime(clockid_t clock, struct timespec *now) {

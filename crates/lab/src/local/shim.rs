@@ -24,11 +24,13 @@ const FOREVER: i64 = -1;
 pub struct Shim {
     library: PathBuf,
     faults: Vec<(PathBuf, File)>,
+    /// Whether the nodes log their writes and syncs, as a power cut needs.
+    logs_syncs: bool,
 }
 
 impl Shim {
     /// Compiles the library into `folder`, with the C compiler that Rust links with.
-    pub fn build(folder: &Path, nodes: usize) -> Result<Self> {
+    pub fn build(folder: &Path, nodes: usize, logs_syncs: bool) -> Result<Self> {
         let (source, library) = (folder.join("shim.c"), folder.join("shim.so"));
         fs::write(&source, include_str!("shim.c"))?;
         let mut cc = Command::new("cc");
@@ -40,11 +42,17 @@ impl Shim {
             file.set_len(SIZE)?;
             Ok((path, file))
         };
-        Ok(Self { library, faults: (0..nodes).map(create).collect::<Result<_>>()? })
+        Ok(Self { library, faults: (0..nodes).map(create).collect::<Result<_>>()?, logs_syncs })
     }
 
     pub fn preload(&self, node: Node, command: &mut Command) {
         command.env("LD_PRELOAD", &self.library).env("KESTREL_LAB_FAULTS", &self.faults[node].0);
+        command.envs(self.logs_syncs.then(|| ("KESTREL_LAB_SYNC_LOG", self.sync_log(node))));
+    }
+
+    /// Where the node logs its writes and syncs. See [`super::power`].
+    pub fn sync_log(&self, node: Node) -> PathBuf {
+        self.faults[node].0.with_extension("syncs")
     }
 
     pub fn skew(&self, node: Node, seconds: f64) -> Result<()> {

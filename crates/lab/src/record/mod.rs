@@ -5,7 +5,7 @@
 
 mod file;
 
-use kestrel_client::{AccountAnswer, ApiError, Event, Status, Submitted};
+use kestrel_client::{AccountAnswer, ApiError, Event, Status, Submitted, TransferFate};
 use kestrel_ledger::{Digest, Population, Transfer};
 use kestrel_trie::Hash;
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,13 @@ pub enum Entry {
         hash: Digest,
     },
     Query(Query),
+    /// What a node said had become of a transfer that is in a final block.
+    Fate {
+        node: Node,
+        asked: Time,
+        serial: Serial,
+        reply: Reply<TransferFate>,
+    },
     Audit(Audit),
     /// The timeline could not go on.
     Failure {

@@ -51,7 +51,7 @@ impl Outside {
                     | Action::Partition { .. }
                     | Action::Loss { .. }
                     | Action::Heal {}
-                    | Action::AddValidator {}
+                    | Action::AddValidator { .. }
                     | Action::RemoveValidator { .. }
             );
             if invisible && outside.unix_time(step).is_none() {
@@ -87,7 +87,7 @@ impl Outside {
         match (self.time(lab, step), &step.action) {
             (Some(time), Action::Start(_)) => each(&|node| start(lab, node, time).boxed_local()),
             (None, Action::Start(_)) => each(&|node| detect(lab, node, true).boxed_local()),
-            (None, Action::Kill {}) => each(&|node| detect(lab, node, false).boxed_local()),
+            (None, Action::Kill { .. }) => each(&|node| detect(lab, node, false).boxed_local()),
             // What is done to a stopped node's disk needs no exact time.
             (time, _) => {
                 let time = time.unwrap_or(lab.now());

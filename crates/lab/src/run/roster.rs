@@ -120,8 +120,8 @@ impl Roster {
                 }
                 Action::Resume {} => self.lives[node] = Life::Running,
                 Action::Pause {} => self.lives[node] = Life::Paused,
-                Action::Kill {} => self.lives[node] = Life::Killed,
-                Action::AddValidator {} => drop(self.validators.insert(node)),
+                Action::Kill { .. } => self.lives[node] = Life::Killed,
+                Action::AddValidator { .. } => drop(self.validators.insert(node)),
                 Action::RemoveValidator { .. } => drop(self.validators.remove(&node)),
                 _ => {}
             }
@@ -134,7 +134,7 @@ mod tests {
     use serde::Deserialize;
 
     use super::*;
-    use crate::scenario::Launch;
+    use crate::scenario::{Ending, Launch};
 
     fn resolve(roster: &Roster, target: &str) -> Result<Vec<Node>> {
         let target = Target::deserialize(target.parse::<toml::Value>()?)?;
@@ -146,14 +146,14 @@ mod tests {
         let mut roster =
             Roster::new(&Network { validators: 7, blank: 1, followers: 1, ..Network::default() });
         roster.apply(&Action::Start(Launch::default()), &[0, 1, 2, 6, 7]);
-        roster.apply(&Action::Kill {}, &[1]);
+        roster.apply(&Action::Kill { how: Ending::Crash }, &[1]);
         assert_eq!(resolve(&roster, "'joiners'").unwrap(), [6, 7]);
         assert_eq!(resolve(&roster, "['killed', 0, 1]").unwrap(), [0, 1]);
         assert_eq!(resolve(&roster, "'third'").unwrap(), [0, 2]);
         assert_eq!(resolve(&roster, "{ of = 'full', except = 5, count = 2 }").unwrap(), [3, 4]);
         assert!(resolve(&roster, "{ of = 'killed', count = 2 }").is_err());
         assert!(resolve(&roster, "8").is_err());
-        roster.apply(&Action::AddValidator {}, &[7]);
+        roster.apply(&Action::AddValidator { via: None }, &[7]);
         assert!(resolve(&roster, "'followers'").unwrap().is_empty());
     }
 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     file::{Override, read},
-    step::{Action, Disk, Launch, Milestone, Step, Wait},
+    step::{Action, Disk, Ending, Launch, Milestone, Step, Wait},
     target::{Group, Target},
 };
 
@@ -178,6 +178,8 @@ pub struct Watch {
     pub probes: f64,
     /// Further cold queries a second to each of them.
     pub cold_queries: f64,
+    /// Questions a second, to each node, about what became of a transfer that is final.
+    pub fates: f64,
     /// Probes a second to each other node.
     pub background_probes: f64,
     /// Between statuses of a measured node. The others are asked a fifth as often.
@@ -197,6 +199,7 @@ impl Default for Watch {
         Self {
             probes: 50.0,
             cold_queries: 0.0,
+            fates: 0.0,
             background_probes: 2.0,
             status_ms: 200,
             audit: 3000,

@@ -36,8 +36,11 @@ pub enum Action {
     /// Reads the whole history of blocks from each node.
     Reread {},
     Start(Launch),
-    /// SIGKILL.
-    Kill {},
+    /// Ends the process.
+    Kill {
+        #[serde(default)]
+        how: Ending,
+    },
     /// SIGSTOP.
     Pause {},
     Resume {},
@@ -80,11 +83,28 @@ pub enum Action {
     Init {
         peers: Vec<Node>,
     },
-    AddValidator {},
+    /// The change is sent to the node `via`, or else to the one that is furthest ahead.
+    AddValidator {
+        via: Option<Node>,
+    },
     RemoveValidator {
+        via: Option<Node>,
         #[serde(default)]
         force: bool,
     },
+}
+
+/// How a process is ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    /// SIGKILL, which loses no write.
+    #[default]
+    Crash,
+    /// SIGTERM, and a wait until the node has stopped by itself.
+    Clean,
+    /// SIGKILL, and every file loses what was appended to it since its last sync.
+    PowerCut,
 }
 
 /// What is wrong with a node's disk.
@@ -191,7 +211,11 @@ impl Action {
     }
 
     pub fn needs_shim(&self) -> bool {
-        matches!(self, Self::Disk(_) | Self::Skew { .. })
+        matches!(self, Self::Disk(_) | Self::Skew { .. }) || self.cuts_power()
+    }
+
+    pub fn cuts_power(&self) -> bool {
+        *self == Self::Kill { how: Ending::PowerCut }
     }
 
     /// Whether the step makes no sense without `who`.

@@ -71,6 +71,8 @@ fn source(lab: &Lab, height: u64, tries: usize) -> Option<Node> {
 fn record(lab: &Lab, node: Node, mut answer: BlockAnswer) {
     let mut paid = Vec::new();
     let mut pending = lab.pending.lock();
+    let middle = answer.transfers.get(answer.transfers.len() / 2);
+    let sample = middle.and_then(|transfer| Some((pending.get(transfer)?.serial, transfer.id())));
     let recognize = |transfer| match pending.remove(&transfer) {
         Some(sent) => {
             paid.push(sent.to);
@@ -93,4 +95,5 @@ fn record(lab: &Lab, node: Node, mut answer: BlockAnswer) {
     let BlockAnswer { height, hash, parent, state_root, .. } = answer;
     let block = Block { height, hash, parent, state_root, rest };
     lab.recorder.note(Entry::Block { node, block, transfers });
+    lab.final_samples.lock().extend(sample);
 }

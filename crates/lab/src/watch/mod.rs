@@ -29,6 +29,7 @@ pub fn start(lab: &Arc<Lab>) -> JoinSet<()> {
     for node in 0..lab.nodes.len() {
         tokio::spawn(listen(lab.clone(), node));
         probes.spawn(queries::probe(lab.clone(), node));
+        probes.spawn(queries::ask_fates(lab.clone(), node));
     }
     tokio::spawn(blocks::fetch(lab.clone()));
     probes

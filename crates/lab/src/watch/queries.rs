@@ -1,4 +1,4 @@
-//! Probes, floods of cold queries, and audits.
+//! Probes, floods of cold queries, questions about transfers, and audits.
 
 use std::{
     future::pending,
@@ -84,6 +84,24 @@ pub async fn probe(lab: Arc<Lab>, node: Node) {
                     ask(&lab, &lab.nodes[node].client, node, purpose, account, min_height).await
                 });
             }
+        }
+    }
+}
+
+/// Asks what became of transfers from all over the chain.
+pub async fn ask_fates(lab: Arc<Lab>, node: Node) {
+    let (watched, mut rng) = (&lab.nodes[node], lab.rng("fates", node));
+    let mut questions = schedule(lab.scenario.watch.fates);
+    loop {
+        tick(&mut questions).await;
+        let sample = lab.final_samples.lock().choose(&mut rng).copied();
+        if let Some((serial, id)) = sample.filter(|_| watched.up.load(Relaxed)) {
+            let lab = lab.clone();
+            tokio::spawn(async move {
+                let asked = lab.now();
+                let reply = Reply::from(lab.nodes[node].client.transfer(&id).await);
+                lab.recorder.note(Entry::Fate { node, asked, serial, reply });
+            });
         }
     }
 }
