@@ -192,5 +192,7 @@ class Faults:
         outsiders = sorted(set(plan.nodes) - plan.members)
         one = rng.sample(outsiders, min(1, len(outsiders)))
         leaver = rng.sample(sorted(plan.members), 1)
-        for node in rng.choice([outsiders or leaver, outsiders or leaver, one, leaver, one + leaver]):
+        for node in rng.choice(
+            [outsiders or leaver, outsiders or leaver, one, leaver, one + leaver]
+        ):
             plan.change_set(node)

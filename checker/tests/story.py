@@ -84,8 +84,8 @@ class Story:
         for node in nodes:
             self.note("stream", node=node, open=True)
 
-    def kill(self, node: int) -> None:
-        self.step("kill", [node])
+    def kill(self, node: int, how: str = "crash") -> None:
+        self.step("kill", [node], how=how)
         self.up.remove(node)
         self.note("stream", node=node, open=False)
 
@@ -151,9 +151,10 @@ class Story:
         encoded = subject + u64(4) + bytes([sum(1 << index for index in signers)]) + signature
         return {"signers": signers, "headers": [], "encoded": encoded.hex()}
 
-    def status(self, node: int, fill: float = 1.0) -> None:
+    def status(self, node: int, fill: float = 1.0, fetched: int = 0) -> None:
         said = {"height": self.head.height, "state_root": self.head.state_root.hex()}
-        self.note("status", node=node, status={**said, "fill": fill, "complete": fill == 1})
+        said |= {"fill": fill, "complete": fill == 1, "fill_bytes": fetched}
+        self.note("status", node=node, status=said)
 
     def ask(self, node: int, account: int, purpose="cold", header=None, reply=None) -> dict:
         header, held = header or self.head, self.accounts.get(account)

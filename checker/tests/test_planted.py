@@ -4,7 +4,7 @@ import pytest
 from story import ABSENT, JOINER, STREAK, Story
 
 from kestrel_checker.ledger import Header, body_digest
-from kestrel_checker.promises import recovery
+from kestrel_checker.promises import recovery, state
 
 REFUSAL = {"error": {"code": "not_yet_available", "retryable": True}}
 WRONG_ROOT = b"\x66" * 32
@@ -198,6 +198,35 @@ def test_a_restart_that_loses_state(story, harm, broken):
     assert story.broken() == broken
 
 
+@pytest.mark.parametrize(("fill", "broken"), [(0.5, set()), (0.499, {"keeps-state"})])
+def test_a_power_cut_that_undoes_a_little_of_a_fill(story, fill, broken):
+    restart(story, JOINER, "wipe")
+    story.status(JOINER, fill=0.5)
+    story.kill(JOINER, "power_cut")
+    story.start([JOINER])
+    story.status(JOINER, fill=fill)
+    story.block()
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("last_fetch", "broken"), [(0.25, set()), (0.75, {"keeps-state"})])
+def test_state_that_is_lost_under_cover_of_jumps(story, monkeypatch, last_fetch, broken):
+    """Three processes fetch a quarter of the state each, and the fourth should need no more."""
+    monkeypatch.setattr(state, "SPARE_BYTES", 0)
+    story.kill(JOINER)
+    story.step("wipe", [JOINER])
+    for share in (0.25, 0.25, 0.25, last_fetch):
+        story.block()
+        story.start([JOINER])
+        story.status(JOINER, fill=0.0)
+        story.now += 3
+        story.status(JOINER, fill=share, fetched=int(share * 56 * state.ACCOUNT_BYTES))
+        story.kill(JOINER, "clean")
+    story.start([JOINER])
+    story.block()
+    assert story.broken() - {"duty"} == broken
+
+
 def test_a_wipe_excuses_one_loss_also_if_the_old_process_answered_after_it(story):
     story.kill(JOINER)
     story.step("wipe", [JOINER])
@@ -313,6 +342,35 @@ def test_a_slow_return_to_duty(story, missed, broken):
     story.blocks(missed, voters=[0, 1, 2])
     story.blocks(STREAK + 3)
     assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("lie", "broken"), [("byzantine", set()), ("stall", {"duty"})])
+def test_no_vote_is_due_for_the_blocks_of_a_byzantine_leader(story, lie, broken):
+    restart(story, 1, misbehave=[lie])
+    for _ in range(24):
+        story.block(voters=[0, 1, 2] if story.leader(story.view + 1) == 1 else None)
+    assert story.broken() == broken
+
+
+def test_a_byzantine_validator_excuses_no_late_vote_for_an_honest_leader(story):
+    restart(story, 1, misbehave=["byzantine"])
+    for _ in range(24):
+        story.block(voters=[0, 1, 2] if story.leader(story.view + 1) == 2 else None)
+    assert story.broken() == {"duty"}
+
+
+def test_a_byzantine_validator_may_sign_twice_and_report_nothing(story):
+    restart(story, 1, misbehave=["byzantine"])
+    story.block(voters=[0, 1, 2])
+    story.lines.remove(next(line for line in reversed(story.lines) if is_finalize(line, node=1)))
+    story.vote(1, "nullify", story.head)
+    story.now += 3
+    story.block()
+    assert not story.broken()
+
+
+def is_finalize(line: dict, node: int) -> bool:
+    return line.get("node") == node and line.get("event", {}).get("step") == "finalize"
 
 
 def age(story: Story, until: float) -> None:

@@ -1,0 +1,66 @@
+"""Drawn scenarios combine faults, and stay within what the promises assume."""
+
+import tomllib
+from collections import defaultdict
+from pathlib import Path
+
+from faults.draw import draw
+from faults.plan import Plan
+
+SCENARIOS = [tomllib.loads(draw(str(seed), 3, Path("base"), range(23))) for seed in range(200)]
+
+
+def running(validators: int, followers: int) -> Plan:
+    plan = Plan(validators, followers)
+    plan.start(plan.nodes)
+    return plan
+
+
+def test_liars_and_lost_disks_share_one_bound_until_all_have_recovered():
+    plan = running(7, 1)
+    plan.kill([0])
+    plan.start([0], ["byzantine"])
+    assert plan.harm("wipe", [1, 2, 7]) == {1, 7}
+    plan.end_faults()
+    assert not plan.harm("wipe", [2])
+    plan.recover()
+    assert plan.harm("wipe", [2, 3, 4]) == {2, 3}
+
+
+def test_a_quorum_of_founders_is_wiped_only_once_their_set_is_retired_and_none_lies():
+    plan = running(4, 4)
+    for node in range(4, 8):
+        plan.change_set(node)
+    assert plan.harm("wipe", [0, 1, 2]) == {0}
+    plan.await_new_set()
+    assert plan.harm("wipe", [0, 1, 2]) == {0, 1, 2}
+    plan.start([0], ["byzantine"])
+    assert not plan.lying
+
+
+def test_the_set_is_changed_only_on_a_live_chain():
+    plan = running(4, 1)
+    plan.pause([0, 1])
+    plan.change_set(4)
+    assert 4 not in plan.members
+
+
+def test_clocks_differ_by_less_than_an_hour():
+    for scenario in SCENARIOS:
+        skews = [0] + [step["seconds"] for step in scenario["timeline"] if step["do"] == "skew"]
+        assert max(skews) - min(skews) < 3600
+
+
+def test_some_node_suffers_three_kinds_of_fault_at_once_in_most_scenarios():
+    def most_kinds(timeline: list[dict]) -> int:
+        kinds, most = defaultdict(set), 0
+        for step in timeline:
+            if step["do"] == "recover":
+                kinds.clear()
+            elif step["do"] in ("skew", "wipe", "restore", "partition", "disk", "pause", "kill"):
+                for node in step["who"]:
+                    kinds[node].add(step["do"])
+                    most = max(most, len(kinds[node]))
+        return most
+
+    assert sum(most_kinds(scenario["timeline"]) >= 3 for scenario in SCENARIOS) > 150
