@@ -31,7 +31,6 @@ def parse() -> argparse.Namespace:
     add("--large", action="store_true", help="22 validators, so collectors and relays")
     add("--seed", default=secrets.token_hex(4), help="of the load, the targets and `random-N`")
     add("--random", type=int, default=1, metavar="N", help="scenarios to draw [default: 1]")
-    add("--no-byzantine", action="store_false", dest="byzantine", help="for a build without it")
     add("--jobs", type=int, default=max(1, cores // CORES_A_RUN), help="runs at once")
     add("--lab", type=Path, default=ROOT / "target/release/kestrel-lab")
     add("--out", type=Path, default=ROOT / "out/faults")
@@ -47,7 +46,7 @@ def plan(options: argparse.Namespace) -> dict[str, list]:
     sizes = range(22, 23) if options.large else sizes
     for number in range(options.random):
         path, seed = options.out / f"random-{number}.toml", f"{options.seed}/{number}"
-        path.write_text(draw(seed, rounds, SCENARIOS / "base.toml", sizes, options.byzantine))
+        path.write_text(draw(seed, rounds, SCENARIOS / "base.toml", sizes))
         runs[path.stem] = [path]
     runs |= {path.stem: [path] for path in files}
     for mode in [] if options.short else LIES:

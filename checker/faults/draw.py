@@ -19,7 +19,7 @@ LIGHTER = {"load": {"rate": 500}, "watch": {"probes": 10, "background_probes": 4
 CLOCK_SPREAD_S = 3590
 
 
-def draw(seed: str, rounds: int, base: Path, sizes: range, byzantine: bool = True) -> str:
+def draw(seed: str, rounds: int, base: Path, sizes: range) -> str:
     """The scenario, as TOML. It begins with a number of validators that is in `sizes`."""
     rng = random.Random(seed)
     networks = {network: weight for network, weight in NETWORKS.items() if network[0] in sizes}
@@ -27,7 +27,7 @@ def draw(seed: str, rounds: int, base: Path, sizes: range, byzantine: bool = Tru
     plan = Plan(validators, followers)
     plan.start(plan.nodes)
     plan.wait(height=5)
-    faults = Faults(rng, plan, byzantine)
+    faults = Faults(rng, plan)
     for _ in range(rounds):
         faults.round()
     plan.steps.append({"do": "reread", "who": "everyone"})
@@ -51,7 +51,7 @@ def _pairs(table: dict) -> list[str]:
 class Faults:
     """Draws rounds of faults into a plan."""
 
-    def __init__(self, rng: random.Random, plan: Plan, byzantine: bool) -> None:
+    def __init__(self, rng: random.Random, plan: Plan) -> None:
         self.rng, self.plan = rng, plan
         self.slowest_clock = rng.choice([0, -CLOCK_SPREAD_S // 2, -CLOCK_SPREAD_S])
         self.victims: list[int] = []
@@ -66,12 +66,11 @@ class Faults:
             self.skew: 4,
             self.lose_disk: 5,
             self.lie: 2,
-            self.turn_byzantine: 4 * byzantine,
+            self.turn_byzantine: 4,
             self.change_set: 3,
             self.blackout: 1,
             plan.heal: 2,
         }
-        self.byzantine = byzantine
 
     def round(self) -> None:
         rng, plan = self.rng, self.plan
@@ -79,7 +78,7 @@ class Faults:
         self.victims = rng.sample(sorted(plan.members), faulty(plan.members) + 1)
         self.victims += rng.sample(outsiders, min(1, len(outsiders)))
         plan.snapshot([node for node in self.victims if rng.random() < 0.8])
-        if self.byzantine and rng.random() < 0.3:
+        if rng.random() < 0.3:
             self.turn_byzantine(self.victims[: faulty(plan.members)])
         if rng.random() < 0.4:
             self.leave_behind()

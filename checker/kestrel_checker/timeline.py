@@ -30,6 +30,8 @@ class Condition:
     #: When it last lost or harmed its data, or got new keys.
     harmed: float = -inf
     rekeyed: float = -inf
+    #: Whether bytes were ever flipped in its data. A copy of that data may come back at any time.
+    flipped: bool = False
     fill: bool = True
     #: The ways in which it was told to misbehave.
     modes: frozenset[str] = frozenset()
@@ -144,7 +146,7 @@ def _apply(line: dict, nodes: list[Condition]) -> None:
         case "restore":
             change(who, data="old", harmed=now)
         case "flip":
-            change(who, data="flipped", harmed=now)
+            change(who, data="flipped", harmed=now, flipped=True)
         case "partition":
             cut(who, line.get("others", []))
             cut([] if step["one_way"] else line.get("others", []), who)

@@ -273,6 +273,56 @@ def test_an_old_disk_that_answers_before_it_has_caught_up(story):
     assert story.broken() == {"catch-up", "fresh"}
 
 
+def test_a_wrong_clock_excuses_no_old_answer(story):
+    old = story.head
+    story.step("skew", [JOINER], seconds=-10)
+    story.blocks(10)
+    story.ask(JOINER, 7, header=old)
+    assert story.broken() == {"fresh"}
+
+
+@pytest.mark.parametrize(("cut_off", "broken"), [([JOINER], {"fresh"}), ([1, JOINER], set())])
+def test_an_old_answer_is_excused_only_if_more_than_f_back_it(story, cut_off, broken):
+    old = story.head
+    restart(story, 1, misbehave=["byzantine"])
+    story.step("partition", cut_off, others=[0, 1, 2][:: len(cut_off)], one_way=False)
+    story.up.remove(JOINER)
+    story.blocks(10)
+    story.ask(JOINER, 7, header=old)
+    story.status(JOINER)
+    assert story.broken() == broken
+
+
+def ask_fate(story: Story, serial: int, reply: dict) -> None:
+    """The transfer with this serial is in the block one higher."""
+    story.note("fate", node=JOINER, asked=story.now, serial=serial, reply=reply)
+
+
+@pytest.mark.parametrize(
+    ("reply", "broken"),
+    [
+        ({"ok": {"status": "final", "height": 4}}, set()),
+        ({"ok": {"status": "final", "height": 5}}, {"fates"}),
+        ({"ok": {"status": "dropped", "reason": "conflict", "searched": []}}, {"fates"}),
+        ({"error": {"code": "not_yet_available", "searched": [{"from": 11, "to": 12}]}}, set()),
+        ({"error": {"code": "not_found", "searched": [{"from": 1, "to": 12}]}}, {"fates"}),
+        ({"error": {"code": "not_found"}}, {"fates"}),
+    ],
+)
+def test_the_fate_of_a_transfer_from_before_a_join(story, reply, broken):
+    ask_fate(story, 3, reply)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("harm", "broken"), [("wipe", set()), (None, {"fates"})])
+def test_a_fate_that_a_restart_forgets(story, harm, broken):
+    story.blocks(3)
+    restart(story, JOINER, harm)
+    story.blocks(6)
+    ask_fate(story, 11, {"error": {"code": "not_yet_available", "searched": []}})
+    assert story.broken() == broken
+
+
 def test_a_final_block_that_is_lost(story):
     lost = Header(story.propose(story.root(), body_digest([])))
     said = {"height": lost.height, "block": lost.digest.hex(), "state_root": lost.state_root.hex()}

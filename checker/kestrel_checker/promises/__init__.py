@@ -1,6 +1,6 @@
 """The judges. Each takes the evidence, and adds to the verdict under names in docs/promises.md."""
 
-from . import answers, recovery, saved, stamps, state, votes
+from . import answers, fates, recovery, saved, stamps, state, votes
 
 JUDGES = [
     votes.signatures_hold,
@@ -14,6 +14,8 @@ JUDGES = [
     saved.everyone_names_one_chain,
     saved.transfers_are_kept,
     stamps.stamps_are_their_leaders_clocks,
+    fates.fates_are_true,
+    fates.fates_survive_restarts,
     state.verified_state_is_kept,
     state.nothing_is_fetched_twice,
     state.complete_is_true,

@@ -50,7 +50,10 @@ def returning_nodes_catch_up(evidence: Evidence, verdict: Verdict) -> None:
 def answers_are_fresh(evidence: Evidence, verdict: Verdict) -> None:
     """No answer is older than a node may believe itself current."""
     for query, answer in _answered_as_current(evidence):
-        if answer["height"] < evidence.head_at(query["asked"] - CURRENT_S - SLACK_S):
+        is_old = answer["height"] < evidence.head_at(query["asked"] - CURRENT_S - SLACK_S)
+        if is_old and _is_misled(evidence, query, answer["height"]):
+            verdict.count("old answers that f + 1 validators backed")
+        elif is_old:
             behind = evidence.head_at(query["asked"]) - answer["height"]
             verdict.breaks("fresh", f"{who(query)} answered from {behind} blocks ago")
 
@@ -83,13 +86,38 @@ def _answered(evidence: Evidence) -> Iterator[tuple[dict, dict]]:
 
 
 def _answered_as_current(evidence: Evidence) -> Iterator[tuple[dict, dict]]:
-    """Less those that docs/network.md excuses: `stale`, a wrong clock, and f + 1 liars."""
+    """Less those that docs/network.md excuses: `stale`, and f + 1 liars."""
     faulty = evidence.chain.genesis.set.faulty
     for query, answer in _answered(evidence):
         nodes = evidence.timeline.at(query["asked"]).nodes
         outvoted = sum(other.active and "stale_head" in other.modes for other in nodes) > faulty
-        if query["purpose"] != "audit" and not nodes[query["node"]].skewed and not outvoted:
+        if query["purpose"] != "audit" and not outvoted:
             yield query, answer
+
+
+def _is_misled(evidence: Evidence, query: dict, height: int) -> bool:
+    """Whether f + 1 validators lied or were cut off with the node, as docs/network.md excuses."""
+    signers = evidence.chain.set_of((height + 1) // evidence.chain.genesis.epoch_blocks)
+    members = {member.vote_key for member in signers.members}
+    node, since = query["node"], query["asked"] - CURRENT_S - SLACK_S
+    ahead = [event for event in evidence.record["final"] if event["height"] > height]
+    for period in evidence.timeline.between(since, query["asked"]):
+        # Those whose present process had not called any later block final by then.
+        knowing = {
+            event["node"]
+            for event in ahead
+            if period.nodes[event["node"]].started < event["t"] < since
+        }
+        backers = {
+            evidence.vote_key(other, period.start)
+            for other, condition in enumerate(period.nodes)
+            if condition.active
+            and node not in condition.unheard_by
+            and (other not in knowing or not condition.honest)
+        }
+        if period.nodes[node].unheard_by and len(backers & members) > signers.faulty:
+            return True
+    return False
 
 
 def _earliest_finality(evidence: Evidence) -> list[float]:

@@ -109,7 +109,7 @@ def _changes(evidence: Evidence) -> Iterator[Change]:
         # A process that is killed from outside may answer just after the time planned for its wipe.
         wiped = evidence.timeline.of(earlier).started < condition.harmed < condition.started
         # Damage may come to light at any time, and a jump shows as a height with no event.
-        harmed = wiped or condition.harmed > earlier["t"] or _was_ever_flipped(evidence, line)
+        harmed = wiped or condition.harmed > earlier["t"] or condition.flipped
         heights = range(earlier["status"]["height"] + 1, line["status"]["height"] + 1)
         skipped = [at for at in heights if at not in executed[line["node"], condition.harmed]]
         yield Change(earlier, line, earlier["t"] < condition.started, harmed, skipped)
@@ -122,8 +122,3 @@ def _is_undisturbed(evidence: Evidence, change: Change) -> bool:
     lies = any(other.active and not other.honest for p in periods for other in p.nodes)
     crashes = any(p.nodes[node].crashed for p in periods if p.start > change.earlier["t"])
     return not (lies or crashes or any(period.troubled for period in periods))
-
-
-def _was_ever_flipped(evidence: Evidence, line: dict) -> bool:
-    flips = (step for step in evidence.record["step"] if step["step"]["do"] == "flip")
-    return any(step["t"] < line["t"] and line["node"] in step["nodes"] for step in flips)
