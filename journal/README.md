@@ -27,10 +27,11 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Serving state](serving.md) | One budget for bytes and CPU. Refuse, do not queue |
 | [Paying for work as it is done](paying-for-work.md) | Requests are charged in steps and stopped between them. Strangers have accounts and threads of their own |
 | [Peers that lure](luring-peers.md) | A claim of being idle draws no requests, and a slow witness is raced one stripe at a time |
-| [A herd of validators](herds.md) | Servers say what they send, and joiners even it out. A late block starts no poll |
+| [A herd of validators](herds.md) | Servers say what they send, and joiners even it out |
 | [A crowd of followers](swarm.md) | Validators give a crowd a fixed rate. Followers pass on blocks, witnesses and the state |
 | [Kestrel's own size](kestrel-scale.md) | 1.5 billion accounts, mostly computed from a seed. The target at 15,000 transfers a second is missed |
-| [Finding the head](finding-the-head.md) | A node is current by a recent final block, or else on the word of f + 1 validators |
+| [Finding the head](finding-the-head.md) | The head is verified two round trips after the start |
+| [Current without a clock](current-without-a-clock.md) | Only a poll with a nonce makes a node current. Sixteen validators poll on behalf of all |
 | [Bounds](bounds.md) | Leave a flood unread, share by origin only what has run out, and let each message carry its own charge |
 | [Sockets for state traffic](state-sockets.md) | Plain HTTP/2 apart from the mesh, with a connection for each lane, and BBR |
 

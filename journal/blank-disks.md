@@ -13,7 +13,7 @@ how to produce without a liar.
 ## The rule
 
 A node is **blank** if it started with neither blocks nor the state of genesis. It stays so until it has been current, and
-signs its word on the head under another namespace. To believe a head that is not recent, a node needs f + 1 others'
+signs its word on the head under another namespace. To believe a head, a node needs f + 1 others'
 answers as before, and now also **f + 1 members that are not blank**, itself included.
 
 - *Safe.* A set ends by a handover that a quorum signed, and any f + 1 members include one of those. So wiped disks, in
@@ -69,7 +69,6 @@ in both. The clock is no help, because a halt may last any time, and nothing out
    behind its end; a liar can stand in for any of them.
 2. **Birth.** World one: a new network, one founder with the state and all others blank, which must start. World two: every
    founder but one was wiped, and that one lies, never ran, or was given the genesis state again.
-3. **A clock put back with the disk**, as in a virtual machine's snapshot, takes a block of that moment for recent.
 
 One message from any node that knows better ends each of these, if it comes before they have voted. So does a pinned
 checkpoint (`[chain] checkpoint`), which lies outside `data/`: no set before it is believed, whatever the disks say.

@@ -163,9 +163,8 @@ the first on a whole network, where it did fork the chain, and the others on the
    before a newer tip arrives, they agree on M = 0, sign in epoch 0 again, and make a second block 1 final.
    The argument said "the epoch's validators" and never asked which epoch. The same claims, with one old
    block, could also open *every* later epoch without a fence. Now nothing opens until the node has caught
-   up, and older sets have no say (`wiped_founders_do_not_begin_the_chain_again`). On a moving chain
-   the first recent block is enough. On a halted one the node waits for a poll, which above 32 validators
-   begins a second after the start. The table above is from before this change.
+   up, and older sets have no say (`wiped_founders_do_not_begin_the_chain_again`). At first a block with a recent
+   timestamp counted as having caught up, which [forked the chain again](current-without-a-clock.md). Now only a poll does. The table above is from before this change.
 2. **A timeout outlived its validator's forgetfulness.** P signs `finalize(V)`, is put back to a disk from
    just before V, times out there, catches up and votes. It is now sound, and still claimed V. After two of
    four have done that, one after the other, the third finds V dead and nullifies a view that is final.

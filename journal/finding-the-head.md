@@ -22,6 +22,8 @@ blank nodes gave their first answers after 0.55 s, and no answer was stale (one 
 
 ## Knowing that it is current
 
+This is the first design. Its use of timestamps could fork the chain, and [polls alone have replaced it](current-without-a-clock.md).
+
 | Evidence | Fails when |
 |---|---|
 | The highest head among a few peers | they are cut off together with us, or all lie |

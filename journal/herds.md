@@ -61,6 +61,8 @@ Servers do not stop. At this rate each sends 3 MB a second, which we put at a tw
 
 ## One late block set off 32,000 connections
 
+The hesitation that is described here is gone: [polls now run on a timer, through a few aggregators](current-without-a-clock.md).
+
 A node is current for 3.5 s after a block's timestamp, and used to poll f + 1 validators from 0.9 s before that ran out. With a block final about 0.8 s after its
 timestamp, one that was 0.8 s late had each of 300 validators dial 108 others. We put that at a quarter of a second of each core (reasoned, from the cost of a packet),
 which makes the next block late as well. With 680 followers it is three times as much. The chain of 160 that made 0.56 blocks a second was

@@ -2,7 +2,7 @@
 //!
 //! A node that starts without blocks is *blank*, for all it can tell after a wipe. Blocks from peers
 //! do not change that, as they may be old, and neither does a restart: a file says so until the
-//! node has been current. Nobody takes the chain to end where blank nodes say that it does.
+//! node has been current, which takes a poll. Nobody takes the chain to end where blank nodes say that it does.
 
 use std::{
     fs::{self, File},

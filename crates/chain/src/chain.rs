@@ -22,13 +22,12 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Absent, AddError, Conflict, OpenError,
     archive::Archive,
-    attest,
     blank::Blank,
     follow,
     freshness::Freshness,
     history,
     lineage::Lineage,
-    serve,
+    poll, serve,
     shared::{Shared, WRITES},
 };
 
@@ -95,7 +94,6 @@ impl Chain {
             ),
             freshness: watch::Sender::new(Freshness::new(tip.as_ref().map_or(0, Tip::height))),
             tip: watch::Sender::new(tip),
-            first_head_is_recent: Default::default(),
             consensus_heard: Mutex::default(),
             relayed: Default::default(),
             avoided: Mutex::default(),
@@ -111,7 +109,7 @@ impl Chain {
         let (backfill, closed) = (Arc::new(Once::new()), CancellationToken::new());
         let chain = Self { shared, backfill, runtime: Handle::current(), closed };
         chain.spawn(follow::run(chain.shared.clone()));
-        chain.spawn(attest::run(chain.shared.clone()));
+        chain.spawn(poll::start(chain.shared.clone()));
         let this = chain.clone();
         chain.spawn(async move {
             this.caught_up().await;
@@ -198,8 +196,8 @@ impl Chain {
         self.shared.lineage().latest().clone()
     }
 
-    /// Whether there is evidence from the last few seconds that nothing much newer than the tip is
-    /// final. False after a restart until peers have been heard, and soon after losing touch.
+    /// Whether validators that were asked in the last few seconds knew of nothing final above the
+    /// tip. False after a restart until peers have been heard, and soon after losing touch.
     pub fn is_current(&self) -> bool {
         self.shared.is_current()
     }

@@ -11,8 +11,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
-    clock::clock_ms,
-    freshness::recent_age,
+    clock::looks_recent,
     head::{ask, take},
     intake::News,
     round::{Offer, Round},
@@ -92,8 +91,7 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
                 round.brought_nothing(peer, Slot::Full, now);
             }
             Some((reply, News::Header { timestamp })) => {
-                let recent = recent_age(timestamp, clock_ms()).is_some();
-                let _ = shared.first_head_is_recent.set(recent);
+                let recent = looks_recent(timestamp);
                 round.offered(
                     peer,
                     Offer { height: reply.height(), slot: reply.slot, recent },

@@ -1,39 +1,25 @@
-//! Whether the tip is current. No I/O: time is an argument.
+//! Whether the tip is current. No I/O: time is an argument, and only its monotonic spans are used.
 //!
-//! A certificate proves that a block is final, not that it is the newest. Evidence of that says
-//! "at this moment nothing above height H was final". It counts once the tip has reached H, and for
-//! [`LEASE`] from that moment. Nothing on disk is evidence. There are two kinds:
-//!
-//! - a block just received whose timestamp is about now, which costs nothing and needs one honest
-//!   peer, but also a live chain and a good clock;
-//! - signed answers to a fresh nonce from f + 1 validators, which need neither.
+//! A certificate proves that a block is final, not that it is the newest. The only evidence of that
+//! is a poll: enough validators, asked with a fresh nonce, knew of nothing final above some height.
+//! It counts once the tip has reached that height, and for [`LEASE`] from the moment of asking.
+//! Nothing on disk, no timestamp and no reading of the wall clock is evidence.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// Three blocks, and the time that one takes to become final.
+/// How long a poll counts. Two more are due within that time, so one may fail unnoticed.
 pub(crate) const LEASE: Duration = Duration::from_millis(3500);
 /// A verified header this far above the tip overrules any evidence.
 const MAX_LAG: u64 = 3;
 
-/// A set this small is asked whole, and at the first doubt. In a larger one a poll means many new
-/// connections, so a recent block is given every chance to make it needless.
-pub(crate) const SMALL_SET: usize = 32;
-/// A poll starts this long before the evidence runs out, when a block is already overdue.
-const LEAD: Duration = Duration::from_millis(900);
-/// In a large set it waits up to this long after, if the evidence was a block. Otherwise one late
-/// block has everybody dial a third of the validators, which makes the next one later.
-const HESITATION: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Freshness {
     tip: u64,
     until: Option<Instant>,
-    /// When the last evidence from a poll runs out.
-    attested_until: Option<Instant>,
-    /// Evidence for a height that the tip has yet to reach.
-    pending: Option<(u64, Instant)>,
+    /// Evidence for heights that the tip has yet to reach, with the end of each lease.
+    pending: Vec<(u64, Instant)>,
     /// The highest verified header.
     known: u64,
     floor: u64,
@@ -45,25 +31,22 @@ impl Freshness {
     }
 
     pub(crate) fn is_current(&self, now: Instant) -> bool {
-        self.until.is_some_and(|until| now < until) && self.known <= self.tip + MAX_LAG
+        self.was_current_within(Duration::ZERO, now)
     }
 
-    /// Whether it is current, or in a large set has not yet asked whether it still is.
-    pub(crate) fn is_in_touch(&self, is_large: bool, now: Instant) -> bool {
-        let grace = if is_large { HESITATION + LEAD } else { Duration::ZERO };
+    /// Whether it is current, or its lease ran out less than `grace` ago.
+    pub(crate) fn was_current_within(&self, grace: Duration, now: Instant) -> bool {
         self.until.is_some_and(|until| now < until + grace) && self.known <= self.tip + MAX_LAG
     }
 
-    /// When to ask the validators, unless that is at once. `draw` is from 0 to 1.
-    pub(crate) fn poll_due(&self, is_large: bool, draw: f64) -> Option<Instant> {
-        let until = self.until?;
-        let hesitates = is_large && self.attested_until < Some(until);
-        Some(if hesitates { until + HESITATION.mul_f64(0.2 + 0.8 * draw) } else { until - LEAD })
+    /// Whether there ever was evidence in this process.
+    pub(crate) fn has_been_current(&self) -> bool {
+        self.until.is_some()
     }
 
-    /// When the evidence runs out, or ran out. `None` if there never was any.
-    pub(crate) fn until(&self) -> Option<Instant> {
-        self.until
+    /// The height of the highest verified header.
+    pub(crate) fn known(&self) -> u64 {
+        self.known
     }
 
     /// The tip at the moment when evidence last came after there had been none.
@@ -76,42 +59,29 @@ impl Freshness {
         self.known = self.known.max(height);
     }
 
-    /// The tip has moved to a block of this `age`, if its timestamp is plausibly recent.
-    pub(crate) fn advanced(&mut self, height: u64, age: Option<Duration>, now: Instant) {
+    /// The tip has moved.
+    pub(crate) fn advanced(&mut self, height: u64, now: Instant) {
         self.tip = height;
         self.saw_header(height);
-        if let Some((height, until)) = self.pending.take() {
-            self.grant(height, until, now);
-        }
-        if let Some(age) = age {
-            self.grant(self.known, now + LEASE - age, now);
-        }
+        self.grant(now);
     }
 
     /// Enough validators, asked at `asked`, knew of nothing above `height`.
     pub(crate) fn attested(&mut self, height: u64, asked: Instant, now: Instant) {
-        self.attested_until = Some(asked + LEASE);
-        self.grant(height, asked + LEASE, now);
+        self.pending.push((height, asked + LEASE));
+        self.grant(now);
     }
 
-    /// Takes evidence that nothing above `height` is final, which counts `until` then.
-    fn grant(&mut self, height: u64, until: Instant, now: Instant) {
-        if height <= self.tip {
-            if !self.is_current(now) {
-                self.floor = self.tip;
-            }
-            self.until = self.until.max(Some(until));
-        } else {
-            self.pending = Some((height, until));
+    /// Takes the evidence that has not run out, for the heights that the tip has reached.
+    fn grant(&mut self, now: Instant) {
+        self.pending.retain(|(_, until)| now < *until);
+        let reached = self.pending.extract_if(.., |(height, _)| *height <= self.tip);
+        let Some(until) = reached.map(|(_, until)| until).max() else { return };
+        if !self.is_current(now) {
+            self.floor = self.tip;
         }
+        self.until = self.until.max(Some(until));
     }
-}
-
-/// How old a block is by our clock, if that is within the lease. One from far in the future shows
-/// a wrong clock, and so says nothing.
-pub(crate) fn recent_age(timestamp_ms: u64, clock_ms: u64) -> Option<Duration> {
-    (Duration::from_millis(timestamp_ms.abs_diff(clock_ms)) < LEASE)
-        .then(|| Duration::from_millis(clock_ms.saturating_sub(timestamp_ms)))
 }
 
 #[cfg(test)]
@@ -121,32 +91,11 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     #[test]
-    fn a_recent_block_counts_for_the_rest_of_its_lease() {
+    fn neither_the_disk_nor_a_new_block_is_evidence() {
         let (mut freshness, now) = (Freshness::new(5), Instant::now());
-        assert!(!freshness.is_current(now), "the disk is no evidence");
-        freshness.advanced(6, recent_age(10_000, 11_000), now);
-        assert!(freshness.is_current(now + 2 * SECOND));
-        assert!(!freshness.is_current(now + 3 * SECOND));
-    }
-
-    #[test]
-    fn in_a_large_set_a_late_block_starts_no_poll_and_a_halt_does() {
-        let (mut freshness, now) = (Freshness::new(5), Instant::now());
-        freshness.advanced(6, Some(Duration::ZERO), now);
-        assert!(freshness.poll_due(false, 0.0) < Some(now + LEASE));
-        assert!(freshness.poll_due(true, 0.0) > Some(now + 4 * SECOND));
-        let last = freshness.poll_due(true, 1.0).unwrap();
-        assert!(!freshness.is_current(last) && freshness.is_in_touch(true, last));
-
-        freshness.attested(6, last, last);
-        assert!(freshness.is_current(freshness.poll_due(true, 1.0).unwrap()));
-    }
-
-    #[test]
-    fn a_block_from_long_ago_or_far_ahead_is_no_evidence() {
-        assert_eq!(recent_age(10_000, 20_000), None);
-        assert_eq!(recent_age(20_000, 10_000), None);
-        assert_eq!(recent_age(10_500, 10_000), Some(Duration::ZERO));
+        assert!(!freshness.is_current(now));
+        freshness.advanced(6, now);
+        assert!(!freshness.is_current(now));
     }
 
     #[test]
@@ -154,29 +103,37 @@ mod tests {
         let (mut freshness, now) = (Freshness::new(5), Instant::now());
         freshness.attested(6, now, now);
         assert!(!freshness.is_current(now));
-        freshness.advanced(6, None, now);
+        freshness.advanced(6, now);
         assert!(freshness.is_current(now));
         assert!(!freshness.is_current(now + LEASE));
     }
 
     #[test]
-    fn the_floor_is_where_the_node_came_back_in_touch() {
-        let (mut freshness, now) = (Freshness::new(8), Instant::now());
-        freshness.attested(14, now, now);
-        freshness.advanced(14, None, now);
-        assert_eq!(freshness.floor(), 14);
-        freshness.advanced(15, Some(Duration::ZERO), now + SECOND);
-        assert_eq!(freshness.floor(), 14);
-        freshness.advanced(30, Some(Duration::ZERO), now + 20 * SECOND);
-        assert_eq!(freshness.floor(), 30);
+    fn a_tip_that_is_always_one_poll_behind_is_current() {
+        let (mut freshness, now) = (Freshness::new(5), Instant::now());
+        freshness.attested(6, now, now);
+        freshness.attested(7, now + SECOND, now + SECOND);
+        freshness.advanced(6, now + SECOND);
+        assert!(freshness.is_current(now + SECOND));
     }
 
     #[test]
-    fn a_recent_block_is_not_enough_while_a_newer_one_is_known() {
-        let (mut freshness, now) = (Freshness::new(0), Instant::now());
-        freshness.saw_header(8);
-        freshness.advanced(6, Some(3 * SECOND), now);
-        assert!(!freshness.is_current(now));
+    fn evidence_that_ran_out_while_it_waited_never_counts() {
+        let (mut freshness, now) = (Freshness::new(5), Instant::now());
+        freshness.attested(6, now, now);
+        freshness.advanced(6, now + LEASE);
+        assert!(!freshness.has_been_current());
+    }
+
+    #[test]
+    fn the_floor_is_where_the_node_came_back_in_touch() {
+        let (mut freshness, start) = (Freshness::new(8), Instant::now());
+        for (height, seconds, floor) in [(14, 0, 14), (15, 1, 14), (30, 20, 30)] {
+            let now = start + seconds * SECOND;
+            freshness.attested(height, now, now);
+            freshness.advanced(height, now);
+            assert_eq!(freshness.floor(), floor);
+        }
     }
 
     #[test]

@@ -8,6 +8,7 @@ use kestrel_ledger::{Tip, Wire};
 use crate::{
     archive::{Archive, Lookup},
     framing::{decode_list, encode_list},
+    poll::Answers,
     record::Record,
     wire::{BlocksRequest, HeadReply, HeadRequest, MAX_BLOCKS, Slot, Want},
 };
@@ -26,12 +27,13 @@ pub fn requests() -> Vec<Vec<u8>> {
     [&heads[..], &[BlocksRequest { top: 9, bottom: 1 }.encode().into()]].concat()
 }
 
-/// A reply of either service. Its records stay bytes.
+/// A reply of any service. Its records stay bytes.
 pub fn reply(bytes: &[u8]) -> Option<Vec<u8>> {
     let bytes = Bytes::copy_from_slice(bytes);
     let head = HeadReply::decode(bytes.clone()).map(|reply| reply.encode());
+    let poll = Answers::decode(bytes.clone()).map(|answers| answers.encode());
     let blocks = decode_list(bytes, MAX_BLOCKS).map(|list| encode_list(list.iter()));
-    head.or(blocks).ok().map(Vec::from)
+    head.or(poll).or(blocks).ok().map(Vec::from)
 }
 
 /// The replies of a node at this tip.

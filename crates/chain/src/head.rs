@@ -30,10 +30,19 @@ pub(crate) async fn take(
     peer: &Peer,
     reply: Bytes,
 ) -> Option<(HeadReply, News)> {
-    let check = move |shared: &Shared| -> Result<_, Fault> {
+    let decode_and_take = move |shared: &Shared| {
         let reply = HeadReply::decode(reply)?;
         shared.take_head(&reply).map(|news| (reply, news))
     };
+    check(shared, peer, decode_and_take).await
+}
+
+/// Runs a check of what `peer` sent, off the async threads. `None` if it fails.
+pub(crate) async fn check<T: Send + 'static>(
+    shared: &Arc<Shared>,
+    peer: &Peer,
+    check: impl FnOnce(&Shared) -> Result<T, Fault> + Send + 'static,
+) -> Option<T> {
     let outcome = shared.blocking(check).await;
     outcome
         .inspect_err(|fault| {

@@ -10,8 +10,8 @@ use kestrel_net::Peer;
 use tokio::time::Instant;
 
 use crate::{
-    AddError, Conflict, clock::clock_ms, framing::Malformed, freshness::recent_age,
-    lineage::Lineage, record::Record, shared::Shared, wire::HeadReply,
+    AddError, Conflict, framing::Malformed, lineage::Lineage, record::Record, shared::Shared,
+    wire::HeadReply,
 };
 
 /// Why a peer's reply was not taken.
@@ -186,7 +186,9 @@ impl Shared {
         });
         self.network.set_keys(self.key.mesh(), members.clone().collect());
         self.network.set_validators(members.map(|(_, address)| address));
+        let handover = lineage.since(0).last().map_or(0, |handover| handover.0.header.height);
         self.lineage.send_replace(Arc::new(lineage));
+        self.freshness.send_modify(|freshness| freshness.saw_header(handover));
     }
 
     /// Remembers a verified block, and makes it the tip if it is certified and higher.
@@ -211,11 +213,7 @@ impl Shared {
                 set,
                 next_set,
             }));
-            freshness.advanced(
-                header.height,
-                recent_age(header.timestamp, clock_ms()),
-                Instant::now(),
-            );
+            freshness.advanced(header.height, Instant::now());
             if header.height > before + 1 {
                 self.gaps.notify_one();
             }

@@ -7,13 +7,12 @@
 //!
 //! The decisions are plain structs that are told the time: `round` (whom to ask for the next
 //! block), `freshness` and `tally` (whether the tip is current), `lineage` (who signs) and `limits`
-//! (whom to serve). `follow`, `attest`, `history` and `serve` drive them, and `archive` is the disk.
+//! (whom to serve). `follow`, `poll`, `history` and `serve` drive them, and `archive` is the disk.
 //! Whatever they bring is checked in `intake`.
 
 #[cfg(feature = "adversary")]
 mod adversary;
 mod archive;
-mod attest;
 mod blank;
 mod chain;
 mod clock;
@@ -29,13 +28,13 @@ mod index;
 mod intake;
 mod limits;
 mod lineage;
+mod poll;
 mod record;
 mod round;
 mod serve;
 mod shared;
 mod tally;
 mod wire;
-mod word;
 
 #[cfg(feature = "adversary")]
 pub use adversary::Misbehave;

@@ -11,12 +11,13 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::{
     framing::encode_list,
     limits::{LONG_POLL, Pacer, Relay, slots_for_a_crowd},
+    poll::word_signature,
     shared::Shared,
+    tally::Word,
     wire::{
         BLOCK_BYTES, BLOCKS, BlocksRequest, HANDOVER_BYTES, HEAD, HeadReply, HeadRequest,
         MAX_BLOCKS, MAX_HANDOVERS, Slot, Want,
     },
-    word::Word,
 };
 
 /// Three copies of a block are about what a validator uploads for consensus.
@@ -93,8 +94,7 @@ impl Server {
 
     fn head_now(&self, request: HeadRequest, slot: Slot, with_blocks: bool) -> HeadReply {
         let (shared, HeadRequest { epoch, after, want }) = (&self.shared, request);
-        // Read before the tip, so that it never vouches for an earlier one.
-        let blank = shared.blank.is_set();
+        let blank = shared.word().blank;
         let tip = shared.tip.borrow().clone();
         let mut reply = HeadReply {
             slot,
@@ -112,8 +112,10 @@ impl Server {
         #[cfg(feature = "adversary")]
         shared.adversary.lock().spoil(&mut reply, tip, with_blocks);
         if let Want::Attestation(nonce) = want {
-            let (chain, word) = (shared.genesis.chain_id(), Word { height: reply.height(), blank });
-            reply.signature = Some(word.sign(&shared.key, chain, &nonce));
+            reply.head.take_if(|head| head.header.height <= after);
+            let (chain, height) = (shared.genesis.chain_id(), reply.height().max(after));
+            let word = Word { height, blank };
+            reply.signature = Some(word_signature(word, &shared.key, chain, &nonce));
         }
         reply
     }

@@ -22,10 +22,12 @@ use crate::{
     Absent, Conflict,
     archive::{Archive, Lookup},
     blank::Blank,
-    freshness::{Freshness, SMALL_SET},
+    freshness::Freshness,
     limits::Avoided,
     lineage::Lineage,
+    poll::SMALL_SET,
     record::Record,
+    tally::Word,
 };
 
 /// The newest blocks stay in memory, to be relayed, compared, and read before they are written.
@@ -35,6 +37,9 @@ const RECENT: usize = 12;
 pub(crate) const WRITES: usize = 8;
 /// How long a peer that lied is not asked.
 const DISTRUST: Duration = Duration::from_secs(10);
+/// How long after its lease a node of a large network goes on relaying blocks, so that the tree of
+/// followers does not fall apart when polls are late.
+const RELAY_GRACE: Duration = Duration::from_secs(4);
 
 pub(crate) struct Shared {
     pub(crate) genesis: Genesis,
@@ -53,9 +58,6 @@ pub(crate) struct Shared {
     pub(crate) recent: Mutex<BTreeMap<u64, Record>>,
     pub(crate) tip: watch::Sender<Option<Tip>>,
     pub(crate) freshness: watch::Sender<Freshness>,
-    /// Whether the first header that a peer showed above the tip was stamped about now. If not, the
-    /// chain may be halted.
-    pub(crate) first_head_is_recent: SetOnce<bool>,
     /// When consensus last delivered a block at the tip.
     pub(crate) consensus_heard: Mutex<Option<Instant>>,
     /// Whether the peer that last answered a request for a block is a follower.
@@ -105,17 +107,17 @@ impl Shared {
 
     /// Whether to go on following and relaying as if current.
     pub(crate) fn is_in_touch(&self) -> bool {
-        let is_large = self.is_large();
-        self.freshness.borrow().is_in_touch(is_large, Instant::now())
+        let is_large = self.lineage().latest().len() > SMALL_SET;
+        let grace = if is_large { RELAY_GRACE } else { Duration::ZERO };
+        self.freshness.borrow().was_current_within(grace, Instant::now())
             && !self.conflict.initialized()
     }
 
-    pub(crate) fn is_large(&self) -> bool {
-        self.lineage().latest().len() > SMALL_SET
-    }
-
-    pub(crate) fn is_validator(&self) -> bool {
-        self.lineage().latest().index_of(&self.key.mesh_key()).is_some()
+    /// Where this node believes the chain to end.
+    pub(crate) fn word(&self) -> Word {
+        // Read before the tip, so that it never vouches for an earlier one.
+        let blank = self.blank.is_set();
+        Word { height: self.height(), blank }
     }
 
     pub(crate) fn distrust(&self, peer: &Peer, why: &dyn std::fmt::Display) {

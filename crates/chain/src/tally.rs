@@ -1,6 +1,6 @@
 //! When the validators' word is enough to believe that the chain ends at a height. No I/O.
 //!
-//! Two counts must each reach f + 1:
+//! Among the words for that height or a lower one, two counts must each reach f + 1:
 //!
 //! - those that answered, so that one of them is honest. This node is among them only once it has
 //!   been current, or f liars and its own ignorance would do;
@@ -12,60 +12,64 @@
 
 use kestrel_ledger::{Epochs, ValidatorSet};
 
-use crate::word::Word;
+/// One validator's statement that it knows of nothing final above `height`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Word {
+    pub(crate) height: u64,
+    /// Whether it [may have forgotten](crate::blank) a longer chain.
+    pub(crate) blank: bool,
+}
 
 pub(crate) struct Tally {
     members: usize,
     needed: usize,
     /// Of the first block that this set signs.
     first_height: u64,
-    heard: usize,
-    /// 1 while this node's own word is in `heard`, and does not count as honest.
-    unproven: usize,
-    not_blank: usize,
-    highest: u64,
+    /// Each with whether it may count as the honest one.
+    words: Vec<(Word, bool)>,
 }
 
 impl Tally {
-    pub(crate) fn new(set: &ValidatorSet, epochs: Epochs, tip: u64) -> Self {
+    pub(crate) fn new(set: &ValidatorSet, epochs: Epochs) -> Self {
         Self {
             members: set.len(),
             needed: set.faults() + 1,
             first_height: epochs.first(set.first_epoch()).max(1),
-            heard: 0,
-            unproven: 0,
-            not_blank: 0,
-            highest: tip,
+            words: Vec::new(),
         }
     }
 
-    pub(crate) fn hear_self(&mut self, blank: bool, has_been_current: bool) {
-        self.hear(Word { height: self.highest, blank });
-        self.unproven = usize::from(!has_been_current);
+    pub(crate) fn hear_self(&mut self, word: Word, has_been_current: bool) {
+        self.words.push((word, has_been_current));
     }
 
-    /// At most once for each member.
+    /// At most once for each other member.
     pub(crate) fn hear(&mut self, word: Word) {
-        self.heard += 1;
-        self.not_blank += usize::from(!word.blank);
-        self.highest = self.highest.max(word.height);
+        self.words.push((word, true));
     }
 
-    /// How many more answers are wanted, if none of them is blank.
-    pub(crate) fn lacking(&self) -> usize {
-        let is_new_set =
-            self.highest < self.first_height && self.heard == self.members && self.not_blank > 0;
-        let answered = self.heard - self.unproven;
-        self.needed.saturating_sub(if is_new_set { answered } else { answered.min(self.not_blank) })
+    /// How many more words, none of them blank, would show that the chain ends at `height`.
+    pub(crate) fn lacking(&self, height: u64) -> usize {
+        // The handover to this set is a final block, whatever its members know.
+        if height < self.first_height - 1 {
+            return self.needed;
+        }
+        let heard = self.words.iter().filter(|(word, _)| word.height <= height);
+        let answered = heard.clone().filter(|(_, counts)| *counts).count();
+        let not_blank = heard.clone().filter(|(word, _)| !word.blank).count();
+        let is_new_set = height < self.first_height && heard.count() == self.members;
+        let enough = if is_new_set && not_blank > 0 { answered } else { answered.min(not_blank) };
+        self.needed.saturating_sub(enough)
+    }
+
+    /// Whether the words suffice for `known`, or would for a higher header, should one be verified.
+    pub(crate) fn may_suffice(&self, known: u64) -> bool {
+        [known.max(self.first_height - 1), u64::MAX].iter().any(|height| self.lacking(*height) == 0)
     }
 
     /// Whether a quorum is up, and only lost disks stand in the way.
-    pub(crate) fn is_too_blank(&self) -> bool {
-        self.lacking() > 0 && self.heard > self.members - self.needed
-    }
-
-    pub(crate) fn height(&self) -> Option<u64> {
-        (self.lacking() == 0).then_some(self.highest)
+    pub(crate) fn is_too_blank(&self, known: u64) -> bool {
+        !self.may_suffice(known) && self.words.len() > self.members - self.needed
     }
 }
 
@@ -78,10 +82,10 @@ mod tests {
     /// What a blank member makes of so many others' words, which are all for `height`.
     fn believes(members: usize, height: u64, blank: usize, not_blank: usize) -> bool {
         let committee = Committee::new(members, 10, kestrel_trie::Hash([1; 32]));
-        let mut tally = Tally::new(committee.set(), committee.genesis().epochs(), 0);
-        tally.hear_self(true, false);
+        let mut tally = Tally::new(committee.set(), committee.genesis().epochs());
+        tally.hear_self(Word { height: 0, blank: true }, false);
         (0..blank + not_blank).for_each(|index| tally.hear(Word { height, blank: index < blank }));
-        tally.height() == Some(height)
+        tally.lacking(height) == 0
     }
 
     #[test]

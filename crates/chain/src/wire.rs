@@ -8,8 +8,8 @@ use kestrel_net::ServiceId;
 
 use crate::{
     framing::{Malformed, Reader, Writer, parse},
+    poll::Nonce,
     record::Record,
-    word::Nonce,
 };
 
 /// The most handovers in a reply, and the size after which no more are added.
@@ -45,7 +45,8 @@ pub(crate) enum Want {
     Feed,
     /// The header and the blocks at once, slot or not.
     Blocks,
-    /// The header at once, with the peer's signature that it knows none newer.
+    /// At once, the header if it is above `after`, and the peer's signature that it knows of none
+    /// above both.
     Attestation(Nonce),
     /// Only the handovers, at once.
     Handovers,

@@ -59,6 +59,22 @@ async fn wiped_founders_do_not_take_a_sleepers_head_for_the_newest_even_after_a_
 }
 
 #[tokio::test]
+async fn an_old_block_that_is_stamped_now_makes_nobody_current() {
+    let mut world = World::new();
+    world.live(Vec::new());
+    let sleeper = world.start_full(3).await;
+    let wiped = [0, 1, 2].map(|index| world.start(index, Options::default()));
+    for _ in 0..100 {
+        assert!(wiped.iter().chain([&sleeper]).all(|node| !node.chain.is_current()));
+        sleep(Duration::from_millis(20)).await;
+    }
+    for node in &wiped {
+        node.reaches(1).await;
+        assert!(!node.chain.is_current());
+    }
+}
+
+#[tokio::test]
 async fn an_old_disk_is_current_only_once_it_has_reached_a_halted_head() {
     let mut world = World::new();
     world.grow(5);
@@ -138,7 +154,9 @@ async fn followers_relay_so_that_a_validator_sends_few_copies() {
     const FOLLOWERS: usize = 24;
     const BLOCKS: u64 = 8;
     let mut world = World::new();
-    let validator = world.start(0, Options::default());
+    let validator = world.start_founder(0).await;
+    // They answer polls, which makes the others current, and are followers as far as blocks go.
+    let _others = [world.start_founder(1).await, world.start_founder(2).await];
     let followers: Vec<_> = (0..FOLLOWERS).map(|i| world.start(FOLLOWER + i, via(&[]))).collect();
     let key = testing::account_key(0);
     let transfers = vec![key.transfer(world.genesis().chain_id(), key.address(), 1, 0); 1000];

@@ -4,4 +4,5 @@
 mod head;
 mod history;
 mod index;
+mod polls;
 mod world;

@@ -76,13 +76,18 @@ pub struct World {
 
 impl World {
     pub fn new() -> Self {
-        let ports = [(); 4].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        Self::of(4)
+    }
+
+    pub fn of(validators: usize) -> Self {
+        let bind = |_| std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let ports: Vec<_> = (0..validators).map(bind).collect();
         let validators = ports.iter().enumerate().map(|(index, port)| {
             let address = || port.local_addr().unwrap().to_string().parse().unwrap();
             testing::node_key(index).candidate(address(), address())
         });
         let committee = Committee::of(validators.collect(), EPOCH, Hash([1; 32]));
-        Self { committee, tips: Vec::new(), ports: ports.map(Some).into() }
+        Self { committee, tips: Vec::new(), ports: ports.into_iter().map(Some).collect() }
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -93,7 +98,7 @@ impl World {
         self.tips.len() as u64
     }
 
-    /// Starts the node with test key `index`. The first four listen where genesis says.
+    /// Starts the node with test key `index`. The founders listen where genesis says.
     pub fn start(&mut self, index: usize, options: Options) -> Node {
         let reserved = self.ports.get_mut(index).and_then(Option::take);
         let listen = reserved.map_or(([127, 0, 0, 1], 0).into(), |port| port.local_addr().unwrap());

@@ -1,0 +1,80 @@
+//! Staying current in a set that is too large for every node to ask directly.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, interval, sleep};
+
+use crate::world::{FOLLOWER, Node, Options, World, eventually};
+
+/// The validators with the indices that `runs`, in the order of the set.
+async fn start_validators(world: &mut World, runs: impl Fn(usize) -> bool) -> Vec<Node> {
+    let set = world.committee.set().clone();
+    let index_of = |key| set.index_of(&kestrel_ledger::testing::node_key(key).mesh_key()).unwrap();
+    let mut keys: Vec<_> = (0..set.len()).filter(|key| runs(index_of(*key))).collect();
+    keys.sort_by_key(|key| index_of(*key));
+    let mut nodes = Vec::new();
+    for key in keys {
+        nodes.push(world.start_founder(key).await);
+    }
+    nodes
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_set_becomes_current_although_every_aggregator_is_down() {
+    let mut world = World::of(48);
+    let mut nodes = start_validators(&mut world, |index| index % 3 != 0).await;
+    nodes.push(world.start(FOLLOWER, Options::default()));
+    eventually(async || nodes.iter().all(|node| node.chain.is_current())).await;
+}
+
+/// A measurement that the journal quotes. It asserts nothing, and needs 20,000 open files.
+///
+///     cargo test --release -p kestrel-chain --test chain -- --ignored --nocapture cost
+#[tokio::test(flavor = "multi_thread", worker_threads = 6)]
+#[ignore = "a measurement"]
+async fn cost_of_being_current() {
+    const SECONDS: u64 = 20;
+    let mut world = World::of(100);
+    let mut nodes = start_validators(&mut world, |_| true).await;
+    nodes.extend((0..150).map(|index| world.start(FOLLOWER + index, Options::default())));
+    for (phase, blocks) in [("starting", true), ("running", true), ("halted", false)] {
+        let sent = || nodes.iter().map(|node| node.network.traffic().sent).collect::<Vec<_>>();
+        let (before, cpu_before, started) = (sent(), cpu_ms(), Instant::now());
+        let (mut ticks, mut refusing) = (interval(Duration::from_secs(1)), 0);
+        for _ in 0..SECONDS {
+            ticks.tick().await;
+            if blocks {
+                let tip = [world.live(Vec::new())];
+                join_all(nodes[..100].iter().map(|node| node.add(&tip))).await;
+            }
+            for _ in 0..5 {
+                sleep(Duration::from_millis(150)).await;
+                refusing += nodes.iter().filter(|node| !node.chain.is_current()).count();
+            }
+        }
+        let seconds = started.elapsed().as_secs_f64();
+        let rates: Vec<_> = sent()
+            .iter()
+            .zip(before)
+            .map(|(to, from)| (to - from) as f64 / seconds / 1e3)
+            .collect();
+        let (validators, followers) = rates.split_at(100);
+        println!(
+            "{phase}: {:.1} ms of CPU a node a second; KB a second sent by a validator {:.1}, the \
+             busiest {:.1}, a follower {:.1}; not current in {refusing} of {} samples",
+            (cpu_ms() - cpu_before) / seconds / nodes.len() as f64,
+            validators.iter().sum::<f64>() / validators.len() as f64,
+            validators.iter().copied().fold(0.0, f64::max),
+            followers.iter().sum::<f64>() / followers.len() as f64,
+            5 * SECONDS as usize * nodes.len(),
+        );
+    }
+}
+
+/// The user and system time of this process, from Linux's counts of 10 ms.
+fn cpu_ms() -> f64 {
+    let stat = std::fs::read_to_string("/proc/self/stat").unwrap();
+    let fields = stat.rsplit(')').next().unwrap().split_whitespace().skip(11).take(2);
+    fields.map(|ticks| 10.0 * ticks.parse::<f64>().unwrap()).sum()
+}
