@@ -55,12 +55,15 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | Entry | What was decided |
 |---|---|
 | [Headers and set changes](headers-and-set-changes.md) | Every header repeats its epoch's changes, so that a handover stands alone |
+| [What an approval binds to](approvals.md) | Governors sign the digest of the validators that a change applies to, and not only its number |
 | [Replacing every first validator](growth.md) | Every node keeps all handovers and dials its seeds, so genesis outlives its validators |
 | [The block archive](archive.md) | A file for each 1,024 heights, and no recovery: damage is a gap to fetch again |
+| [Finding a transfer after a restart](transfer-index.md) | A sorted file for each 64 blocks, as a cache of the archive. A miss lists the heights that were searched |
 | [Followers relay blocks](follower-relay.md) | One peer feeds a follower and two announce, which forms a tree by itself |
 | [Checking transfers](signatures.md) | Batches under ZIP 215. A failed one is searched in groups of 24 |
 | [Getting transfers to the leaders](mempool-forwarding.md) | The node that accepted a transfer sends it to the next two live leaders, until it is final |
 | [Transfers that never apply](mempool-junk.md) | Review what lingers, and under a flood review before passing on |
+| [Paid once](paid-once.md) | Each payment has a signature of its own, and a receipt needs those bytes in a final block |
 | [One core, in the order of urgency](one-core.md) | A runtime for each urgency, and queries in batches. Shedding them did harm |
 | [The HTTP server](http-api.md) | An accept loop of our own, with budgets in bytes |
 
@@ -71,4 +74,5 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Measuring from outside](lab.md) | Links carry packets and not streams, and one judge serves the report and the timeline |
 | [Faults on real processes](faults.md) | A checker that shares no code with the node judges each record. With the bugs that it found |
 | [Running it as an operator would](operating.md) | Under real systemd and Prometheus, a halted chain looked healthy and the unit gave up too soon. A full disk warns, and ends in one clear line |
+| [Mistakes that cannot be undone](irreversible-mistakes.md) | Addresses have a checksum, and input that is well formed but probably wrong is refused |
 | [A second reading](second-reading.md) | One validator could stop the relays, and a leader could have a made-up chain executed. With what held |

@@ -78,6 +78,21 @@ fn equal_sends_with_copies_of_a_key_are_paid_or_say_why_not() {
 }
 
 #[test]
+fn a_payment_that_was_not_waited_for_and_lost_to_a_copy_of_the_key_is_reported() {
+    let mut chain = Chain::start();
+    fs::copy(chain.shell.path(KEY), chain.shell.path("copy")).unwrap();
+    // On a halted chain both take the same nonce.
+    chain.nodes.pop().unwrap().stop(Signal::KILL);
+    let lines = [chain.pay(0, KEY), chain.pay(1, "copy")];
+    lines.iter().for_each(|line| drop(chain.shell.ok(&format!("{line} --no-wait"))));
+    chain.nodes.push(chain.shell.start_node("net/node2", ""));
+
+    let said = lines.map(|line| String::from_utf8(chain.shell.output(&line).stderr).unwrap());
+    assert_eq!(said.iter().filter(|it| it.contains("was not paid")).count(), 1, "{said:?}");
+    assert_eq!(chain.payments(), 2);
+}
+
+#[test]
 fn a_send_that_was_killed_is_finished_and_not_repeated() {
     let mut chain = Chain::start();
     // Without a third validator no block becomes final, and without node 0 none holds the transfer.

@@ -19,7 +19,8 @@ use super::{
     components(schemas(Number)),
     info(
         title = "Kestrel",
-        description = "Bytes are hex. Balances, amounts and nonces are decimal strings."
+        description = "Bytes are hex. Balances, amounts and nonces are decimal strings. Every route \
+                       answers an unknown query parameter with 400."
     )
 )]
 struct Description;

@@ -1,0 +1,44 @@
+# Refusing mistakes that cannot be undone
+
+**Decision.** Input that a person types is refused unless it is plainly what was meant. Addresses carry a Bech32m checksum, and
+`send --to` takes no other form. Before, an address with one wrong digit was paid; now all of the roughly 2,200 ways to replace or
+drop one character of a test address are refused.
+
+## How the defects came about
+
+Each parser accepted whatever it could read, and each test gave it either right input or input that could not be read. Nobody had
+tried input that is well formed and wrong. Six tests in `crates/cli/tests/cli/mistakes.rs` now do, and all fail at `487d791`.
+
+| At `487d791` | Cause | Now |
+|---|---|---|
+| An address with one wrong digit was paid | Any 32 bytes can receive, and addresses were bare hex | A checksum |
+| A line of CSV became a genesis made of its ASCII bytes | Any multiple of 40 bytes is a list of records | `*.csv` is read as CSV, other text is refused, and the count and supply are printed |
+| `?minheight=99999999` was answered at height 165 | Serde ignores unknown fields, and most routes never read their query | A 400 on every route |
+| A second `init` advised removing `node.key` | One message served for every file that exists | No message about an existing file advises removing it |
+| `KESTREL_API` overrode a typed `--home` | The argument parser fills a flag from its variable, so the code could not tell which was typed | Flags, then `--home`, then variables |
+
+## The checksum
+
+The options were only reasoned.
+
+| Form | Length | Catches |
+|---|---|---|
+| Hex with a checksum in its case, as in EIP-55 | 64 | Most mistakes, but lower case passes as "no checksum" |
+| Base58Check | about 50 | All but one mistake in 2^32, with no guarantee. It mixes cases |
+| **Bech32m** | 62 | Any four wrong characters, and all but about one in 2^30 of the rest. Its prefix tells it from an id or a key |
+
+The libraries are `bech32` (rust-bitcoin) and `@scure/base`, from the author of the client's other two dependencies. The vectors
+hold them to each other.
+
+A checksum protects nobody while the bare form is accepted in the same place, since people paste whatever they have. So `--to` and
+`--governor`, where a mistake is permanent, refuse hex, and programs say `--to-hex`. `balance`, the API, CSV files and the client
+libraries take both forms, because programs feed them.
+
+## Two details
+
+The parameters that a route takes are read from the OpenAPI description, so a new route is strict with no code of its own. The fast
+path for account queries bypasses the router, and would have kept the very defect that was reported. It now hands any query that it
+does not fully understand to the router.
+
+Text is recognised by its first 4,000 bytes: no control characters, and over four fifths ASCII, in UTF-8 or in UTF-16 with a byte
+order mark. A real record has a zero byte unless its balance is at least 2^56, and even then its address would have to be printable.
