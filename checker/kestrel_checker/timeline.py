@@ -8,7 +8,7 @@ from math import inf
 from .record import Record
 
 #: Steps that do nothing to a node.
-PASSIVE = {"wait", "measure", "probe", "audit", "reread", "snapshot"}
+PASSIVE = {"wait", "measure", "probe", "audit", "reread", "snapshot", "junk"}
 FAULTS = {"kill", "pause", "wipe", "restore", "flip", "partition", "loss", "disk", "skew"}
 #: With these, no reply for state is of any use.
 WITHHOLDING = {"corrupt", "missing", "junk"}

@@ -29,4 +29,10 @@ pub enum Kind {
     Door,
     /// Enters the mesh with a validator's key, and sends votes as long as a block
     Traitor,
+    /// The same, and sends small votes that are well formed
+    Votes,
+    /// The same, and sends certificates whose signatures do not hold
+    Forgeries,
+    /// The same, and asks for the newest block again and again
+    Fetches,
 }

@@ -3,6 +3,7 @@
 //! The attacks speak the protocols by hand, as a stranger's program would.
 
 mod harm;
+mod junk;
 mod kind;
 mod mesh;
 mod node;
@@ -24,8 +25,8 @@ use tokio::{
     time::sleep,
 };
 
-pub use self::kind::Kind;
 use self::{harm::Harm, node::Node};
+pub use self::{junk::Flood, kind::Kind};
 use crate::open_files;
 
 /// How many addresses an attack usually comes from. Off loopback it has only one.
@@ -40,9 +41,10 @@ pub struct Args {
     /// The home of another running validator, whose sight of proposals is the reference
     #[arg(long)]
     witness: PathBuf,
-    /// The home of a validator whose key the attacker has. For `traitor` it must not be running
+    /// The home of a validator whose key the attacker has. In the mesh it must not be running.
+    /// If this is repeated, each attacks
     #[arg(long)]
-    traitor: Option<PathBuf>,
+    traitor: Vec<PathBuf>,
     /// How many connections [default: what suits the attack]
     #[arg(long)]
     connections: Option<u32>,
@@ -60,7 +62,10 @@ impl Args {
         open_files::raise_limit()?;
         let (victim, witness) = (Node::at(&self.home, None)?, Node::at(&self.witness, None)?);
         let Self { kind, home, traitor, connections, addresses, seconds, .. } = self;
-        let _attack = Attack { kind, connections, addresses, traitor }.start(&home, None)?;
+        let start = |traitor| Attack { kind, connections, addresses, traitor }.start(&home, None);
+        let mut traitors = traitor.into_iter();
+        let _first = start(traitors.next())?;
+        let _others: Vec<_> = traitors.map(Some).map(start).collect::<Result<_>>()?;
         let span = Duration::from_secs(seconds);
         let harm = runtime()?.block_on(Harm::watch(&home, &victim, &witness, span))?;
         println!("{kind:?}: {harm}");
@@ -77,7 +82,7 @@ pub struct Attack {
     pub traitor: Option<PathBuf>,
 }
 
-/// An attack that is under way. Dropping this ends it, but for a traitor's in the mesh.
+/// An attack that is under way. Dropping this ends it.
 pub struct Running {
     _stop: oneshot::Sender<()>,
 }
@@ -90,10 +95,14 @@ impl Attack {
         let Self { kind, connections, addresses, traitor } = self;
         traitor.iter().try_for_each(|traitor| victim.call_as(traitor))?;
         thread::spawn(move || {
-            let swarm = select(Box::pin(swarm(kind, &victim, connections, addresses)), stopped);
             let outcome = match kind {
-                Kind::Traitor => mesh::betray(&victim, traitor.as_deref()),
-                _ => runtime().map(|it| drop(it.block_on(swarm))),
+                Kind::Traitor | Kind::Votes | Kind::Forgeries | Kind::Fetches => {
+                    mesh::betray(kind, &victim, traitor.as_deref(), stopped)
+                }
+                _ => {
+                    let swarm = Box::pin(swarm(kind, &victim, connections, addresses));
+                    runtime().map(|it| drop(it.block_on(select(swarm, stopped))))
+                }
             };
             outcome.unwrap_or_else(|error| eprintln!("the attack failed: {error:#}"));
         });
@@ -101,21 +110,20 @@ impl Attack {
     }
 }
 
-fn runtime() -> Result<Runtime> {
+pub fn runtime() -> Result<Runtime> {
     Ok(Builder::new_current_thread().enable_all().build()?)
 }
 
 /// Keeps so many connections attacking, each starting again when it ends.
 async fn swarm(kind: Kind, victim: &Node, connections: Option<u32>, addresses: u32) {
     let (usual, to) = match kind {
-        Kind::None | Kind::Traitor => (0, victim.state),
+        Kind::None => (0, victim.state),
         Kind::Door => (2000, victim.mesh),
         Kind::Frames | Kind::Hoard => (4000, victim.state),
         _ => (64, victim.state),
     };
     let attacker = async |index: u32| {
-        // A /24 each, since the mesh counts by those.
-        let from = Ipv4Addr::from_bits(0x7f01_0001 + (index % addresses.max(1)) * 256);
+        let from = own_address(index % addresses.max(1));
         loop {
             let outcome = match (connect(from, to).await, kind) {
                 (Ok(stream), Kind::Door) => mesh::loiter(stream).await,
@@ -128,6 +136,11 @@ async fn swarm(kind: Kind, victim: &Node, connections: Option<u32>, addresses: u
         }
     };
     join_all((0..connections.unwrap_or(usual)).map(attacker)).await;
+}
+
+/// One of the attacker's loopback addresses. A /24 each, since the mesh counts by those.
+fn own_address(index: u32) -> Ipv4Addr {
+    Ipv4Addr::from_bits(0x7f01_0001 + index * 256)
 }
 
 async fn connect(from: Ipv4Addr, to: SocketAddr) -> Result<TcpStream> {

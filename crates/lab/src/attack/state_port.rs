@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use h2::client::SendRequest;
+use kestrel_ledger::ChainId;
 use kestrel_sync::wire::{MAX_KEYS, Purpose, Request, Target};
 use kestrel_trie::{Fragment, Hash, Key, NodeId, Position};
 use tokio::{
@@ -73,11 +74,7 @@ async fn leave_a_frame_open(mut stream: TcpStream) -> Result<()> {
 async fn keep_calling(kind: Kind, victim: &Node, sender: SendRequest<Bytes>) -> Result<()> {
     loop {
         let (service, body) = call_for(kind, victim).await?;
-        let head = http::Request::post(format!("http://kestrel/{service}"))
-            .header("kestrel-version", "1")
-            .header("kestrel-network", victim.genesis.chain_id().to_string())
-            .header("kestrel-instance", rand::random::<u64>())
-            .header("kestrel-lane", "urgent");
+        let head = request(victim.genesis.chain_id(), service);
         let head = victim.pass.iter().fold(head, |head, pass| head.header("kestrel-pass", pass));
         let (reply, mut out) = sender.clone().ready().await?.send_request(head.body(())?, false)?;
         out.send_data(body, true)?;
@@ -93,6 +90,15 @@ async fn keep_calling(kind: Kind, victim: &Node, sender: SendRequest<Bytes>) -> 
             reply.flow_control().release_capacity(piece?.len())?;
         }
     }
+}
+
+/// The head of a stranger's call.
+pub(super) fn request(chain: &ChainId, service: &str) -> http::request::Builder {
+    http::Request::post(format!("http://kestrel/{service}"))
+        .header("kestrel-version", "1")
+        .header("kestrel-network", chain.to_string())
+        .header("kestrel-instance", rand::random::<u64>())
+        .header("kestrel-lane", "urgent")
 }
 
 /// The service and the body of the next call, as `docs/network.md` gives them.

@@ -12,12 +12,13 @@ mod shim;
 
 use std::{
     fs::{self, File},
+    net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_node::home::DATA_DIR;
+use kestrel_node::home::{DATA_DIR, read_config};
 use nix::sys::signal::Signal;
 use parking_lot::Mutex;
 use rand::Rng;
@@ -28,7 +29,7 @@ use crate::{
     attack::{self, Attack, Kind},
     lab::Lab,
     links::{self, Switch},
-    scenario::{Action, Ending, Launch, Node, Scenario},
+    scenario::{Action, Ending, Launch, Node, Port, Scenario},
 };
 
 /// Where a local network's things are.
@@ -228,6 +229,7 @@ impl Local {
             | Action::Probe {}
             | Action::Audit {}
             | Action::Reread {}
+            | Action::Junk(_)
             | Action::Recover {} => {
                 bail!("this step does nothing to nodes")
             }
@@ -251,12 +253,21 @@ impl Local {
     }
 
     fn attack(&self, node: Node, kind: Kind, traitor: Option<Node>) -> Result<()> {
-        ensure!(kind != Kind::Traitor, "that attack cannot be ended: use `kestrel-lab attack`");
         let traitor = traitor.map(|traitor| self.home(traitor));
         let attack = Attack { kind, connections: None, addresses: attack::ADDRESSES, traitor };
         let host = self.has_links().then(|| links::address(node));
         self.attacks.lock().push(attack.start(&self.home(node), host)?);
         Ok(())
+    }
+
+    /// Where one of a node's ports is reached from the lab.
+    pub fn address(&self, node: Node, port: Port) -> Result<SocketAddr> {
+        let listen = read_config(&self.home(node))?.listen;
+        let mut address = if port == Port::Api { listen.api } else { listen.state };
+        if self.has_links() {
+            address.set_ip(links::address(node).into());
+        }
+        Ok(address)
     }
 
     fn command(&self) -> std::process::Command {

@@ -7,22 +7,24 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::{StreamExt, future::try_join_all, stream};
 use rand_chacha::ChaCha8Rng;
 use tokio::{
     signal::unix::{SignalKind, signal},
-    time::sleep,
+    task::spawn_blocking,
+    time::{sleep, timeout},
 };
 
 use super::{attach::Outside, narrate, roster::Roster, wait};
 use crate::{
+    attack::{self, Flood},
     judge::{Progress, stints},
     lab::{Lab, eventually},
     load::Generator,
     local::Local,
     record::{Done, Entry, Time, Timing},
-    scenario::{Action, Group, Node, Step, Target},
+    scenario::{Action, Group, Junk, Node, Step, Target},
     watch,
 };
 
@@ -118,11 +120,29 @@ impl<'a> Director<'a> {
             Action::Reread {} => {
                 try_join_all(nodes.iter().map(|node| watch::reread(&self.lab, *node))).await?;
             }
+            Action::Junk(junk) => self.flood(*junk, &nodes).await?,
             Action::Measure {} | Action::Probe {} => {}
             _ => return self.act(step, nodes).await,
         }
         self.record(began, Timing::Own, step, nodes, Vec::new());
         self.follow_stints().await
+    }
+
+    async fn flood(&self, junk: Junk, nodes: &[Node]) -> Result<()> {
+        let Stage::Local(local) = self.stage else { bail!("only local nodes can be flooded") };
+        let targets: Vec<_> =
+            nodes.iter().map(|node| local.address(*node, junk.port)).collect::<Result<_>>()?;
+        let lab = self.lab.clone();
+        // On a thread of its own, so that it cannot delay the load or the watching.
+        spawn_blocking(move || {
+            let flood = Flood::new(junk, lab.chain_id, &lab.accounts.population);
+            let span = Duration::from_secs_f64(junk.seconds);
+            let _ = attack::runtime()?.block_on(async { timeout(span, flood.run(&targets)).await });
+            let rate = flood.sent_mb() / junk.seconds;
+            narrate::say(&lab, format_args!("sent {rate:.2} MB of junk a second"));
+            Ok(())
+        })
+        .await?
     }
 
     /// Has something done to the nodes.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     file::{Override, read},
-    step::{Action, Disk, Ending, Launch, Milestone, Step, Wait},
+    step::{Action, Disk, Ending, Junk, JunkKind, Launch, Milestone, Port, Step, Wait},
     target::{Group, Target},
 };
 

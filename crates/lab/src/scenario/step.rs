@@ -72,6 +72,8 @@ pub enum Action {
     Skew {
         seconds: f64,
     },
+    /// Floods the nodes with transfers that can never apply, and ends when the flood does.
+    Junk(Junk),
     /// Attacks each of the nodes as `kestrel-lab attack` does, with the key of `traitor` if given.
     Attack {
         kind: Kind,
@@ -119,6 +121,43 @@ pub struct Disk {
     pub stuck: bool,
     /// Only the files whose path in the node's data begins with this.
     pub under: String,
+}
+
+/// A flood from a stranger who has no funds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Junk {
+    pub port: Port,
+    pub kind: JunkKind,
+    /// How many addresses it comes from. Over emulated links the lab has only one.
+    pub addresses: u32,
+    /// To all the nodes together, unless they answer too slowly for that.
+    pub mb_per_s: f64,
+    /// Transfers in each request.
+    pub batch: usize,
+    /// At the state port: the addresses take turns, and each sends ever larger batches, up to
+    /// `batch`, until the node has no more room for it.
+    #[serde(default)]
+    pub greedy: bool,
+    pub seconds: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Port {
+    State,
+    Api,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JunkKind {
+    /// Well signed by four keys that have no funds, with thousands of nonces each.
+    FewKeys,
+    /// Well signed, each by another key that has no funds.
+    NewKeys,
+    /// In the names of accounts that have funds, and badly signed.
+    Forged,
 }
 
 /// How a node is started.
