@@ -42,14 +42,12 @@ impl Changes {
         Ok(())
     }
 
-    /// Keeps a peer's change, unless its number is below `next_serial` and so used.
-    pub fn add_relayed(&mut self, change: Change, height: u64, next_serial: u64) {
-        if change.serial >= next_serial {
-            self.relayed.retain(|(_, held)| !is_same(held, &change));
-            self.relayed.push_back((height, change));
-            if self.relayed.len() > MAX_RELAYED {
-                self.relayed.pop_front();
-            }
+    /// Keeps a peer's change, which came at this height.
+    pub fn add_relayed(&mut self, change: Change, height: u64) {
+        self.relayed.retain(|(_, held)| !is_same(held, &change));
+        self.relayed.push_back((height, change));
+        if self.relayed.len() > MAX_RELAYED {
+            self.relayed.pop_front();
         }
     }
 
@@ -67,8 +65,10 @@ impl Changes {
         });
     }
 
-    pub fn holds(&self, change: &Change) -> bool {
-        self.own.contains(change) || self.relayed.iter().any(|(_, held)| held == change)
+    /// The same change as it is held, whoever approved this copy.
+    pub fn held(&self, change: &Change) -> Option<&Change> {
+        let relayed = self.relayed.iter().map(|(_, held)| held);
+        self.own.iter().chain(relayed).find(|held| is_same(held, change))
     }
 
     pub fn own(&self) -> &[Change] {

@@ -6,13 +6,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use kestrel_ledger::{Address, MeshKey, Tip};
-use kestrel_net::{Caller, Lane, Network, address_block};
+use kestrel_net::{Caller, Lane, Network};
 use kestrel_trie::Fragment;
 use tokio::{
     runtime::Handle,
     sync::watch,
+    task::JoinSet,
     time::{sleep, timeout},
 };
 
@@ -26,7 +27,7 @@ use crate::{
 /// How often the router is asked while anything waits.
 const TICK: Duration = Duration::from_millis(20);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// The most accounts asked for at once, and how often unless the pool is wary.
+/// The most accounts asked for at once, and how often.
 const REVIEW_BATCH: usize = 2048;
 const REVIEW_EVERY: Duration = Duration::from_millis(250);
 
@@ -38,10 +39,7 @@ pub trait Host: Send + Sync + 'static {
 
     /// A final height that [`Mempool::on_final`] has been told of, the newer the better, and a
     /// proof of as many of these accounts there as can be had without costing a vote.
-    fn accounts(
-        &self,
-        addresses: &[Address],
-    ) -> impl Future<Output = Option<(u64, Fragment)>> + Send;
+    fn accounts<'a>(&'a self, addresses: &'a [Address]) -> BoxFuture<'a, Option<(u64, Fragment)>>;
 }
 
 impl Mempool {
@@ -54,7 +52,8 @@ impl Mempool {
         tip: watch::Receiver<Option<Tip>>,
         host: impl Host,
     ) {
-        let host = Arc::new(host);
+        let host: Arc<dyn Host> = Arc::new(host);
+        let _ = self.0.host.set(Arc::downgrade(&host));
         let (mempool, serving) = (self.clone(), host.clone());
         let runtime = Handle::current();
         network.register(SERVICE, move |caller, _, request| {
@@ -82,14 +81,17 @@ impl Mempool {
         let receipt = match voting_in {
             None => declined(Standing::Absent),
             Some(round) if round > forwarded.round => declined(Standing::Over),
-            // This thread serves votes too, so the pool is locked only on a blocking one.
+            // This thread serves votes too, so the pool is locked only on others.
             Some(_) => {
-                let relay = move |mempool: Self| Receipt {
-                    standing: Standing::Coming,
-                    taken: mempool.relay(address_block(caller.ip), forwarded),
-                    pause: pause_for(mempool.0.pool.lock().origins()),
+                // A set, so that the work ends when the caller has gone.
+                let mut work = JoinSet::new();
+                let relay = async move {
+                    let taken = self.relay(caller, forwarded).await;
+                    let pause = pause_for(self.0.pool.lock().origins());
+                    Receipt { standing: Standing::Coming, taken, pause }
                 };
-                self.checking(&self.0.peer_checks, &runtime, relay).await
+                work.spawn_on(relay, &runtime);
+                work.join_next().await.and_then(Result::ok).unwrap_or(declined(Standing::Absent))
             }
         };
         receipt.encode()
@@ -100,7 +102,7 @@ impl Mempool {
         network: &Network,
         me: MeshKey,
         mut tip: watch::Receiver<Option<Tip>>,
-        host: &impl Host,
+        host: &dyn Host,
     ) {
         let (mut router, mut calls) = (Router::default(), FuturesUnordered::new());
         let (mut legs, mut planned_for) = (Vec::new(), None);
@@ -166,10 +168,9 @@ impl Mempool {
         (turn, receipt)
     }
 
-    async fn review(&self, host: &impl Host) {
+    async fn review(&self, host: &dyn Host) {
         loop {
-            let wary = self.0.pool.lock().is_wary();
-            sleep(if wary { TICK } else { REVIEW_EVERY }).await;
+            sleep(REVIEW_EVERY).await;
             let senders = self.0.pool.lock().due_for_review(REVIEW_BATCH);
             if senders.is_empty() {
                 continue;

@@ -3,12 +3,13 @@
 //! The node that accepts a transfer answers for it. It sends it to the next two leaders that will
 //! really propose, and to each later one until the transfer is final or proven not to apply.
 //! Leaders never pass anything on, so a transfer crosses the network a few times however many
-//! validators there are. No account is needed to accept or to forward.
+//! validators there are. To accept and to forward, a node reads only a sample of the senders' accounts.
 //!
 //! Nothing here is durable: an accepted transfer is lost with its node, unless a leader has it.
 //!
 //! `pool` (what is held), `route` (who gets it, and when), `changes` and `select` are plain logic.
-//! `mempool` puts them behind a lock, and `driver` connects them to the network.
+//! `mempool` puts them behind a lock, `intake` and `screen` decide what gets in, and `driver`
+//! connects them to the network.
 
 mod changes;
 mod config;
@@ -16,11 +17,13 @@ mod counters;
 mod driver;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod intake;
 mod mempool;
 mod outcome;
 mod pool;
 mod recent;
 mod route;
+mod screen;
 mod select;
 #[cfg(test)]
 mod simulation;

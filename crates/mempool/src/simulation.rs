@@ -164,7 +164,7 @@ fn run(case: Case) -> Figures {
             let sender = (SENDERS as f64).powf(random.random()) as u64 - 1;
             let transfer = pay(sender, random.random_range(0..SENDERS), 1, nonces[sender as usize]);
             nonces[sender as usize] += 1;
-            nodes[random.random_range(entries.clone())].pool.add_own(&[transfer]).unwrap();
+            nodes[random.random_range(entries.clone())].pool.submit(&[transfer]).unwrap();
             sent.insert(transfer.0, ms);
         }
         for from in entries.clone() {

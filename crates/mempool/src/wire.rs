@@ -14,7 +14,7 @@ const MAX_CALL_SIZE: usize = Header::MAX_SIZE + BATCH * Transfer::SIZE;
 const RECEIPT_SIZE: usize = u8::SIZE + 2 * u16::SIZE;
 
 pub(crate) const SERVICE: ServiceId =
-    ServiceId::new("mempool").max_request(MAX_CALL_SIZE).max_reply(RECEIPT_SIZE);
+    ServiceId::new("mempool").max_request(MAX_CALL_SIZE).max_reply(RECEIPT_SIZE).cost_us(100);
 
 /// What a node sends a leader for its turn. Nothing in it is checked yet.
 pub(crate) struct Forwarded {

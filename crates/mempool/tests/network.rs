@@ -2,22 +2,23 @@
 
 #![allow(clippy::unwrap_used, reason = "a test")]
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
-use bytes::Bytes;
+use commonware_codec::Encode;
+use futures::future::BoxFuture;
 use kestrel_ledger::{
-    Action, Address, Tip, Transfer, Wire,
+    Account, Action, Address, Change, Tip, Transfer,
     testing::{Committee, account_key, candidate, node_key},
 };
-use kestrel_mempool::{Config, Fate, Host, Mempool, Round};
+use kestrel_mempool::{Config, Fate, Full, Host, Mempool, Round};
 use kestrel_net::{Lane, Network, ServiceId};
-use kestrel_trie::{Fragment, Hash, Position};
+use kestrel_trie::{Fragment, Hash, Leaf, Position};
 use tokio::{sync::watch, time::sleep};
 
 const VALIDATORS: usize = 7;
 const FOLLOWER: usize = VALIDATORS;
 
-/// A node whose state has no accounts.
+/// A node in whose state only account 0 has funds.
 struct Node {
     tip: watch::Receiver<Option<Tip>>,
     voting: bool,
@@ -34,8 +35,11 @@ impl Host for Node {
         self.voting.then(|| Round { epoch: 0, view: self.height() + 1 })
     }
 
-    async fn accounts(&self, _: &[Address]) -> Option<(u64, Fragment)> {
-        Some((self.height(), Fragment::from_leaves(Position::ROOT, &[]).ok()?))
+    fn accounts(&self, _: &[Address]) -> BoxFuture<'_, Option<(u64, Fragment)>> {
+        let value = Account { balance: 1_000_000, nonce: 0 }.to_value();
+        let funded = Leaf { key: account_key(0).address().key(), value };
+        let state = Fragment::from_leaves(Position::ROOT, &[funded]).unwrap();
+        Box::pin(async { Some((self.height(), state)) })
     }
 }
 
@@ -73,7 +77,19 @@ impl Cluster {
     }
 
     fn pay(&self) -> Transfer {
-        account_key(0).transfer(self.committee.genesis().chain_id(), Address([1; 32]), 1, 0)
+        self.payments(0, 0..1)[0]
+    }
+
+    fn payments(&self, from: usize, nonces: Range<u64>) -> Vec<Transfer> {
+        let (key, chain) = (account_key(from), self.committee.genesis().chain_id());
+        nonces.map(|nonce| key.transfer(chain, Address([1; 32]), 1, nonce)).collect()
+    }
+
+    /// Calls node 0 as a forwarding peer would, for view 9 of epoch 0.
+    async fn forward(&self, changes: &[Change], transfers: &[Transfer]) {
+        let (from, to) = (&self.networks[FOLLOWER], self.networks[0].address());
+        let request = (0u64, 9u64, changes.to_vec(), transfers.to_vec()).encode();
+        from.call(to, ServiceId::new("mempool"), Lane::Urgent, request).await.unwrap();
     }
 
     fn announce(&self, tip: Tip) {
@@ -116,7 +132,7 @@ async fn a_followers_transfer_and_change_get_past_dead_leaders() {
 #[tokio::test]
 async fn an_unfunded_transfer_ends_up_parked() {
     let mut cluster = Cluster::new();
-    let (transfer, follower) = (cluster.pay(), cluster.mempools[FOLLOWER].clone());
+    let (transfer, follower) = (cluster.payments(1, 0..1)[0], cluster.mempools[FOLLOWER].clone());
     follower.submit(vec![transfer]).await.unwrap();
     for _ in 0..5 {
         let tip = cluster.committee.step();
@@ -128,20 +144,71 @@ async fn an_unfunded_transfer_ends_up_parked() {
 #[tokio::test]
 async fn a_leader_keeps_nothing_that_a_peer_forged() {
     let cluster = Cluster::new();
-    let (leader, address) = (&cluster.mempools[0], cluster.networks[0].address());
-    let send = async |request: Vec<u8>| {
-        let (network, service) = (&cluster.networks[FOLLOWER], ServiceId::new("mempool"));
-        network.call(address, service, Lane::Urgent, Bytes::from(request)).await.unwrap()
-    };
-    // Epoch 0, view 9, no changes, one transfer.
-    let call = |transfer: Transfer| {
-        [0u64.to_bytes(), 9u64.to_bytes(), vec![0, 1], transfer.to_bytes()].concat()
-    };
-    let forged = Transfer { amount: 2, ..cluster.pay() };
-    send(vec![0xff; 100]).await;
-    send(call(forged)).await;
+    let (leader, forged) = (&cluster.mempools[0], Transfer { amount: 2, ..cluster.pay() });
+    let (from, to) = (&cluster.networks[FOLLOWER], cluster.networks[0].address());
+    from.call(to, ServiceId::new("mempool"), Lane::Urgent, vec![0xff; 100].into()).await.unwrap();
+    cluster.forward(&[], &[forged]).await;
     assert_eq!(leader.candidates(9), []);
-    send(call(cluster.pay())).await;
+    cluster.forward(&[], &[cluster.pay()]).await;
     assert_eq!(leader.candidates(9), [cluster.pay()]);
     assert!(leader.all_signed(&[cluster.pay()]) && !leader.all_signed(&[cluster.pay(), forged]));
+}
+
+#[tokio::test]
+async fn a_peer_with_no_funds_takes_no_room_at_a_leader() {
+    let cluster = Cluster::new();
+    for (sender, count) in (1..).zip([1, 3, 4096, 4096, 4096, 5, 1]) {
+        cluster.forward(&[], &cluster.payments(sender, 0..count)).await;
+    }
+    let honest = cluster.payments(0, 0..100);
+    cluster.forward(&[], &honest).await;
+    assert_eq!(cluster.mempools[0].counts().relayed, honest.len());
+    assert_eq!(cluster.mempools[0].candidates(100), honest);
+}
+
+#[tokio::test]
+async fn a_funded_transfer_among_unfunded_ones_is_kept_while_there_is_no_flood() {
+    let cluster = Cluster::new();
+    let mixed = [cluster.payments(1, 0..50), vec![cluster.pay()]].concat();
+    cluster.forward(&[], &mixed).await;
+    cluster.mempools[1].submit(mixed).await.unwrap();
+    assert_eq!([0, 1].map(|node| cluster.mempools[node].candidates(99).len()), [1, 1]);
+}
+
+#[tokio::test]
+async fn a_client_with_no_funds_has_nothing_forwarded_and_keeps_nobody_out() {
+    let mut cluster = Cluster::new();
+    let (follower, junk) = (cluster.mempools[FOLLOWER].clone(), cluster.payments(1, 0..600));
+    for _ in 0..2 {
+        assert_eq!(follower.submit(junk.clone()).await, Ok(Vec::new()));
+        assert_eq!(follower.counts().outbox, 0);
+    }
+    let forge = |transfer| Transfer { amount: 2, ..transfer };
+    let forged = cluster.payments(0, 0..600).into_iter().map(forge).collect();
+    assert_eq!(follower.submit(forged).await, Err(Full::Pool));
+    assert_eq!(follower.submit(junk.clone()).await, Err(Full::Pool));
+    assert_eq!(follower.submit(cluster.payments(0, 0..100)).await, Ok(Vec::new()));
+    assert_eq!(follower.counts().outbox, 100);
+
+    let tip = cluster.committee.step();
+    cluster.announce(tip);
+    assert_eq!(follower.submit(junk).await, Ok(Vec::new()));
+}
+
+#[tokio::test]
+async fn a_change_that_is_used_or_held_is_passed_over_without_a_look_at_its_signatures() {
+    let mut cluster = Cluster::new();
+    let used = cluster.committee.change(Action::Add(candidate(9)));
+    let tip = cluster.committee.extend(Hash::EMPTY, Vec::new(), vec![used.clone()]);
+    cluster.announce(tip);
+    let held = cluster.committee.change(Action::Add(candidate(10)));
+    // The tip reaches the mempool through a task of its own.
+    sleep(Duration::from_millis(200)).await;
+    cluster.forward(std::slice::from_ref(&held), &[]).await;
+
+    // Were either checked, it would fail, and the transfer behind it would be refused.
+    let unsigned = [used, held.clone()].map(|change| Change { approvals: Vec::new(), ..change });
+    cluster.forward(&unsigned, &[cluster.pay()]).await;
+    assert_eq!(cluster.mempools[0].candidates(9), [cluster.pay()]);
+    assert_eq!(cluster.mempools[0].changes(), [held]);
 }

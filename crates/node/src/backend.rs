@@ -142,8 +142,8 @@ impl Host for Backend {
         self.turn().filter(|_| leads).map(|Turn { epoch, view, .. }| Round { epoch, view })
     }
 
-    async fn accounts(&self, addresses: &[Address]) -> Option<(u64, Fragment)> {
+    fn accounts<'a>(&'a self, addresses: &'a [Address]) -> BoxFuture<'a, Option<(u64, Fragment)>> {
         let keys: Vec<_> = addresses.iter().map(Address::key).collect();
-        self.state.read_some(&keys).await
+        Box::pin(async move { self.state.read_some(&keys).await })
     }
 }

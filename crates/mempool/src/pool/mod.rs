@@ -1,6 +1,6 @@
 //! The transfers that a node holds. No I/O, and its only clock is the count of final blocks.
 //!
-//! The pool admits a transfer without knowing any account, and finds out later what is wrong with
+//! The pool admits most transfers without knowing their accounts, and finds out later what is wrong with
 //! those that linger (see [`review`]). A transfer from our own client leaves only when it is
 //! final, when its nonce is used, or while it is parked, that is, proven not to apply. So a flood
 //! can have new transfers refused, but cannot push out a valid one that was accepted.
@@ -12,16 +12,13 @@ mod shelves;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, HashMap, HashSet, VecDeque},
-};
+use std::collections::{HashMap, VecDeque};
 
-use kestrel_ledger::{Address, Transfer, TransferId};
+use kestrel_ledger::{Address, MAX_TRANSFERS, Transfer, TransferId};
 
 pub(crate) use self::shelves::Origin;
 use self::shelves::{Entry, Shelf, Shelves};
-use crate::{Config, Counts, Dropped, Fate, Full, Rejection, recent::Recent};
+use crate::{Config, Counts, Dropped, Fate, Full, Rejection, recent::Recent, screen::Accounts};
 
 /// Blocks for which a leader keeps what a peer sent ahead of its turn.
 const RELAYED_BLOCKS: u64 = 8;
@@ -31,6 +28,9 @@ const RELAYED_BLOCKS: u64 = 8;
 const BLOCKS_TAKEN: usize = 6;
 /// What counts as a block's worth however small the recent ones were.
 const LEAST_BLOCK: usize = 3000;
+/// For so many blocks the pool remembers who was paid, since the accounts that it is shown may be
+/// that much older than its newest block.
+const PAID_BLOCKS: usize = 2;
 
 /// A transfer with its id, which is hashed once and outside the lock.
 pub(crate) type Identified = (TransferId, Transfer);
@@ -43,6 +43,9 @@ pub(crate) struct Pool {
     dropped: Recent<TransferId, Dropped>,
     /// Lower bounds on the nonces of recent senders.
     nonces: Recent<Address, u64>,
+    /// The height at which each account was last paid. Complete for the blocks above `paid_since`.
+    paid: Recent<Address, u64>,
+    paid_since: u64,
     /// The newest final height seen.
     height: u64,
     /// Final blocks seen. Unlike the height, it does not leap when the node jumps to the head.
@@ -59,6 +62,8 @@ impl Pool {
             finals: Recent::new(config.remembered),
             dropped: Recent::new(config.remembered / 4),
             nonces: Recent::new(config.remembered / 2),
+            paid: Recent::new(PAID_BLOCKS * MAX_TRANSFERS),
+            paid_since: 0,
             height: 0,
             clock: 0,
             block_size: LEAST_BLOCK,
@@ -80,13 +85,23 @@ impl Pool {
         self.shelves.get(id).is_some_and(|entry| entry.transfer == *transfer)
     }
 
+    /// Whether these very bytes are being forwarded already.
+    pub fn forwards(&self, transfer: &Identified) -> bool {
+        self.holds(transfer) && self.shelves.indexed(&transfer.0).shelf == Shelf::Outbox
+    }
+
+    /// Whether no later block can hold the transfer, as far as that is plain without its account.
+    pub fn is_void(&self, transfer: &Transfer) -> bool {
+        transfer.amount == 0 || self.is_used(transfer)
+    }
+
     /// Whether the transfer's nonce is known to be used, by itself or by another.
-    pub fn is_used(&self, transfer: &Transfer) -> bool {
+    fn is_used(&self, transfer: &Transfer) -> bool {
         self.nonces.get(&transfer.from).is_some_and(|next| transfer.nonce < next)
     }
 
-    /// Takes on a client's batch: all of it, or nothing.
-    pub fn add_own(&mut self, batch: &[Identified]) -> Result<(), Full> {
+    /// Takes on a client's batch: all of it, or nothing. Those that `accounts` refute are parked.
+    pub fn add_own(&mut self, batch: &[Identified], accounts: &Accounts) -> Result<(), Full> {
         let batch: Vec<_> = batch
             .iter()
             .filter(|(id, transfer)| !self.is_used(transfer) && self.finals.get(id).is_none())
@@ -108,12 +123,15 @@ impl Pool {
             }
         }
         for (id, transfer) in batch {
-            self.put(*id, *transfer, Shelf::Outbox, self.clock);
-            self.wake(&transfer.from, transfer.nonce.saturating_add(1));
+            if accounts.refutes(transfer) {
+                self.put(*id, *transfer, Shelf::Parked, self.clock);
+            } else {
+                self.put(*id, *transfer, Shelf::Outbox, self.clock);
+                self.wake(&transfer.from, transfer.nonce.saturating_add(1));
+            }
         }
         growth.keys().for_each(|address| self.trim_sender(address));
         self.trim();
-        self.watch_for_flood();
         Ok(())
     }
 
@@ -123,12 +141,12 @@ impl Pool {
             match self.shelves.get(id).map(|entry| entry.shelf) {
                 Some(Shelf::Outbox | Shelf::Parked) => continue,
                 // Sent again, so for a later turn: it starts its time afresh.
-                Some(shelf) => self.put(*id, *transfer, shelf, self.clock),
+                Some(Shelf::Relayed(_)) => self.shelves.renew(id, self.clock),
                 None if self.relay_room(origin) == 0 => return done,
                 None => {
                     let sender = self.shelves.senders.get(&transfer.from);
                     let fits = sender.is_none_or(|sender| sender.relayed < self.config.per_sender);
-                    if fits && transfer.amount > 0 && !self.is_used(transfer) {
+                    if fits && !self.is_void(transfer) {
                         self.put(*id, *transfer, Shelf::Relayed(origin), self.clock);
                     }
                 }
@@ -152,6 +170,8 @@ impl Pool {
         let skipped = height > self.height + 1;
         self.height = height;
         self.clock += 1;
+        let remembered = self.paid_since.max(height.saturating_sub(PAID_BLOCKS as u64));
+        self.paid_since = if skipped { height } else { remembered };
         self.block_size = transfers.len().max(self.block_size * 7 / 8).max(LEAST_BLOCK);
         for (id, _) in transfers {
             self.finals.insert(*id, height);
@@ -162,26 +182,25 @@ impl Pool {
             self.use_nonces(&transfer.from, next, Dropped::Conflict);
             self.account_changed(&transfer.from);
             self.account_changed(&transfer.to);
+            self.paid.insert(transfer.to, height);
         }
         // The blocks that were skipped may have changed any account.
         if skipped {
             let senders: Vec<_> = self.shelves.senders.keys().copied().collect();
             senders.iter().for_each(|address| self.account_changed(address));
         }
-        while let Some((_, &id)) = self.shelves.relayed.first_key_value()
-            && self.shelves.indexed(&id).since + RELAYED_BLOCKS <= self.clock
-        {
+        let is_old =
+            |id: &TransferId| self.shelves.indexed(id).since + RELAYED_BLOCKS <= self.clock;
+        let old: Vec<_> = self.shelves.relayed.values().copied().filter(is_old).collect();
+        for id in old {
             self.shelves.take(&id);
         }
-        self.watch_for_flood();
-        self.review.parked_since_block = 0;
         self.expire_parked();
     }
 
     /// The outbox after a place in it, oldest first, with each entry's place.
     pub fn outbox_after(&self, place: u64) -> impl Iterator<Item = (u64, &Transfer)> {
-        let end = self.cleared_up_to();
-        let rest = self.shelves.outbox.range(place + 1..).take_while(move |(at, _)| **at <= end);
+        let rest = self.shelves.outbox.range(place + 1..);
         rest.map(|(place, id)| (*place, &self.shelves.indexed(id).transfer))
     }
 
@@ -192,7 +211,7 @@ impl Pool {
         // A line of senders for each peer, and one for our own clients.
         let mut lines = Vec::<VecDeque<Address>>::new();
         let mut line_of = HashMap::new();
-        let own = self.shelves.outbox.range(..=self.cleared_up_to()).map(|(_, id)| id);
+        let own = self.shelves.outbox.values();
         for id in own.take(limit).chain(self.shelves.relayed.values()) {
             let entry = self.shelves.indexed(id);
             let line = *line_of.entry(entry.shelf).or_insert_with(|| {
@@ -201,18 +220,18 @@ impl Pool {
             });
             lines[line].push_back(entry.transfer.from);
         }
-        // The line that has had the least goes next, with all that its next sender has here.
-        let mut served: BinaryHeap<_> = (0..lines.len()).map(|line| Reverse((0, line))).collect();
-        let (mut chosen, mut senders) = (Vec::new(), HashSet::new());
+        // The lines take turns. A sender's place in one goes to the lowest nonce that it has left.
+        let (mut lines, mut queues, mut chosen) =
+            (VecDeque::from(lines), HashMap::new(), Vec::new());
         while chosen.len() < limit
-            && let Some(Reverse((share, line))) = served.pop()
+            && let Some(mut line) = lines.pop_front()
         {
-            let mut waiting = std::iter::from_fn(|| lines[line].pop_front());
-            let Some(address) = waiting.find(|address| senders.insert(*address)) else { continue };
-            let queue = &self.shelves.senders[&address].active;
-            let fitting = queue.iter().take(limit - chosen.len());
-            chosen.extend(fitting.map(|(_, id)| self.shelves.indexed(id).transfer));
-            served.push(Reverse((share + queue.len(), line)));
+            let Some(address) = line.pop_front() else { continue };
+            let queue = queues
+                .entry(address)
+                .or_insert_with(|| self.shelves.senders[&address].active.iter());
+            chosen.extend(queue.next().map(|(_, id)| self.shelves.indexed(id).transfer));
+            lines.push_back(line);
         }
         chosen
     }

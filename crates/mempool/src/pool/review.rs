@@ -1,6 +1,6 @@
 //! What becomes of transfers that linger.
 //!
-//! A valid transfer is final within two or three blocks, and its account is never read. For one
+//! A valid transfer is final within two or three blocks, and its account is seldom read. For one
 //! that is not, the pool asks for the sender's account, and then drops it (its nonce is used),
 //! keeps forwarding it (it would apply), or parks it (a nonce is missing, or funds are). A parked
 //! transfer costs only memory, which it gives up to any newcomer. It wakes when a final block
@@ -8,27 +8,16 @@
 //!
 //! Behind a backlog every transfer lingers, and to read them all again and again would take the time
 //! that the chain needs to catch up. So a pass ends at a batch in which little is wrong.
-//!
-//! Unfunded keys cost nothing, so a flood of them could fill every leader's share before any of it
-//! lingers. At the signs of one the pool turns *wary*: it reviews each transfer as it arrives, and
-//! passes on only what has been through that. A node that cannot get the accounts passes it on
-//! all the same.
 
 use std::collections::HashSet;
 
-use kestrel_ledger::{Account, Address, MAX_TRANSFERS, TransferId};
+use kestrel_ledger::{Account, Address, TransferId};
 
-use super::{Pool, Shelf};
-use crate::Dropped;
+use super::{Entry, Pool, Shelf};
+use crate::{Dropped, screen::Accounts};
 
 /// Blocks after which a transfer lingers.
 pub(super) const LINGER_BLOCKS: u64 = 4;
-
-/// Blocks for which the pool stays wary after the last sign of a flood.
-const WARY_BLOCKS: u64 = 16;
-
-/// The most transfers that wait for a wary pool's review: a fraction of a second's work.
-pub(super) const UNREVIEWED: usize = 4096;
 
 /// A pass goes on while it gets rid of at least one transfer for so many senders.
 const WORTHWHILE: usize = 16;
@@ -43,77 +32,47 @@ pub(super) struct Progress {
     /// The senders in that pass's last batch, and the transfers that it has got rid of.
     batch: usize,
     removed: usize,
-    /// The furthest whose account has been asked for.
-    asked: u64,
-    /// The furthest whose review has ended, with or without its account.
-    reviewed: u64,
-    pub(super) parked_since_block: usize,
-    wary_until: u64,
 }
 
 impl Pool {
     /// Up to `limit` senders whose accounts the pool wants to see. Pass those that can be had to
     /// [`Pool::review`] before asking again.
     pub fn due_for_review(&mut self, limit: usize) -> Vec<Address> {
-        self.review.reviewed = self.review.asked;
         let mut senders = HashSet::new();
         let is_fruitless = self.review.removed < self.review.batch / WORTHWHILE;
         let mut is_over = is_fruitless || !self.lingers_after(self.review.place);
         if is_over && self.review.began + LINGER_BLOCKS <= self.clock {
             (self.review.place, is_over) = (0, false);
         }
-        if self.is_wary() {
-            self.review.asked = self.gather(self.review.asked, 0, limit, &mut senders);
-        }
         if !is_over {
             if self.review.place == 0 {
                 self.review.began = self.clock;
             }
-            let new = senders.len();
-            self.review.place = self.gather(self.review.place, LINGER_BLOCKS, limit, &mut senders);
-            (self.review.batch, self.review.removed) = (senders.len() - new, 0);
+            self.review.place = self.gather(self.review.place, limit, &mut senders);
+            (self.review.batch, self.review.removed) = (senders.len(), 0);
         }
-        self.review.asked = self.review.asked.max(self.review.place);
         senders.into_iter().collect()
     }
 
-    /// Whether each transfer is reviewed before it is forwarded or proposed.
-    pub fn is_wary(&self) -> bool {
-        self.clock < self.review.wary_until
-    }
-
-    /// Whether transfers arrive faster than a wary pool can review them. Taking more would only
-    /// make all of them late.
-    pub fn is_swamped(&self) -> bool {
-        let mut unreviewed = self.shelves.outbox.range(self.review.asked + 1..);
-        self.is_wary() && unreviewed.nth(UNREVIEWED).is_some()
-    }
-
-    /// The place in the outbox up to which transfers may be passed on.
-    pub(super) fn cleared_up_to(&self) -> u64 {
-        if self.is_wary() { self.review.reviewed } else { u64::MAX }
-    }
-
-    /// A flood shows as more than a block's worth waiting, or as many transfers parked at once.
-    pub(super) fn watch_for_flood(&mut self) {
-        let crowd = MAX_TRANSFERS.min(self.config.capacity / 2);
-        if self.shelves.outbox.len() > crowd || self.review.parked_since_block > crowd / 10 {
-            self.review.wary_until = self.clock + WARY_BLOCKS;
+    /// Notes the nonces in accounts that were read for a new batch, and returns the accounts that
+    /// no final block has paid since. A transfer parked by any other might never be woken.
+    pub fn learn(&mut self, mut accounts: Accounts) -> Accounts {
+        let Accounts { height, known } = &mut accounts;
+        if *height <= self.height {
+            for (address, account) in known.iter().filter(|(_, account)| account.nonce > 0) {
+                self.use_nonces(address, account.nonce, Dropped::StaleNonce);
+            }
         }
+        let is_unpaid = |address: &Address| self.paid.get(address).is_none_or(|at| at <= *height);
+        known.retain(|address, _| *height >= self.paid_since && is_unpaid(address));
+        accounts
     }
 
-    /// Adds the senders of the entries after `place` that are `age` blocks old, and returns the
-    /// last one's place.
-    fn gather(
-        &self,
-        mut place: u64,
-        age: u64,
-        limit: usize,
-        senders: &mut HashSet<Address>,
-    ) -> u64 {
+    /// Adds the senders of the lingering entries after `place`, and returns the last one's place.
+    fn gather(&self, mut place: u64, limit: usize, senders: &mut HashSet<Address>) -> u64 {
         for (next, id) in self.shelves.outbox.range(place + 1..) {
             let entry = self.shelves.indexed(id);
-            if entry.since + age > self.clock || senders.len() == limit {
+            if !self.lingers(entry) || senders.len() == limit {
                 break;
             }
             senders.insert(entry.transfer.from);
@@ -123,7 +82,11 @@ impl Pool {
     }
 
     fn lingers_after(&self, place: u64) -> bool {
-        self.gather(place, LINGER_BLOCKS, 1, &mut HashSet::new()) > place
+        self.gather(place, 1, &mut HashSet::new()) > place
+    }
+
+    fn lingers(&self, entry: &Entry) -> bool {
+        entry.since + LINGER_BLOCKS <= self.clock
     }
 
     /// Judges a sender's transfers by its account at a final height.
@@ -145,11 +108,11 @@ impl Pool {
             if nonce == next && entry.transfer.amount <= balance {
                 balance -= if entry.transfer.to == *address { 0 } else { entry.transfer.amount };
                 next = next.saturating_add(1);
-            } else if entry.shelf == Shelf::Outbox && self.is_overdue(&id, next == account.nonce) {
+            } else if entry.shelf == Shelf::Outbox && self.lingers(entry) {
+                // A young one behind a gap may only be waiting for one that went to another node.
                 blocked.push(id);
             }
         }
-        self.review.parked_since_block += blocked.len();
         self.review.removed += blocked.len();
         for id in blocked {
             let born = self.shelves.indexed(&id).born;
@@ -159,12 +122,6 @@ impl Pool {
                 self.move_to(id, Shelf::Parked);
             }
         }
-    }
-
-    /// A young transfer behind a gap may only be waiting for one that went to another node. A wary
-    /// pool gives it no time if the sender is `stuck`: none of its transfers here applies.
-    fn is_overdue(&self, id: &TransferId, stuck: bool) -> bool {
-        (self.is_wary() && stuck) || self.shelves.indexed(id).since + LINGER_BLOCKS <= self.clock
     }
 
     /// A final block has changed this account, so what was known of it is void.

@@ -24,7 +24,7 @@ pub(super) enum Shelf {
 pub(super) struct Entry {
     pub transfer: Transfer,
     pub shelf: Shelf,
-    /// The pool's clock when it was put on this shelf.
+    /// The pool's clock when it was put on this shelf, or when a peer last sent it.
     pub since: u64,
     /// The pool's clock when a client last sent it.
     pub born: u64,
@@ -67,8 +67,19 @@ impl Shelves {
         &self.entries[id].1
     }
 
-    /// Puts an entry at the end of its shelf, in place of any with the same id.
+    /// Gives a held entry more time, and leaves it in its place.
+    pub fn renew(&mut self, id: &TransferId, since: u64) {
+        self.entries.entry(*id).and_modify(|(_, entry)| entry.since = since);
+    }
+
+    /// Puts an entry on its shelf, in place of any with the same id. It goes to the end, unless it
+    /// was in line already as a peer's.
     pub fn put(&mut self, id: TransferId, entry: Entry, height: u64) {
+        self.last_place += 1;
+        let place = match (self.entries.get(&id), entry.shelf) {
+            (Some((place, Entry { shelf: Shelf::Relayed(_), .. })), Shelf::Outbox) => *place,
+            _ => self.last_place,
+        };
         self.take(&id);
         let sender = self.senders.entry(entry.transfer.from);
         let sender = sender.or_insert_with(|| Sender { changed_at: height, ..Sender::default() });
@@ -81,10 +92,9 @@ impl Shelves {
                 (&mut sender.active, &mut self.relayed)
             }
         };
-        self.last_place += 1;
         queue.insert((entry.transfer.nonce, id));
-        shelf.insert(self.last_place, id);
-        self.entries.insert(id, (self.last_place, entry));
+        shelf.insert(place, id);
+        self.entries.insert(id, (place, entry));
     }
 
     pub fn take(&mut self, id: &TransferId) -> Option<Entry> {

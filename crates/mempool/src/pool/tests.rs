@@ -1,9 +1,6 @@
-use kestrel_ledger::{Account, MAX_TRANSFERS};
+use kestrel_ledger::Account;
 
-use super::{
-    review::{LINGER_BLOCKS, UNREVIEWED},
-    *,
-};
+use super::{review::LINGER_BLOCKS, *};
 use crate::testing::{address, pay};
 
 const CONFIG: Config = Config { capacity: 40, per_sender: 10, parked_blocks: 20, remembered: 100 };
@@ -13,6 +10,10 @@ fn peer(index: u8) -> Origin {
 }
 
 impl Pool {
+    pub fn submit(&mut self, batch: &[Identified]) -> Result<(), Full> {
+        self.add_own(batch, &Accounts::default())
+    }
+
     fn finalize(&mut self, transfers: &[Identified]) {
         self.on_final(self.height + 1, transfers);
     }
@@ -36,7 +37,7 @@ impl Pool {
 #[test]
 fn nonces_from_different_places_come_out_in_order() {
     let mut pool = Pool::new(CONFIG);
-    pool.add_own(&[pay(1, 9, 1, 2)]).unwrap();
+    pool.submit(&[pay(1, 9, 1, 2)]).unwrap();
     pool.add_relayed(peer(1), &[pay(1, 9, 1, 3), pay(1, 9, 1, 0)]);
     pool.add_relayed(peer(2), &[pay(1, 9, 1, 1), pay(1, 9, 1, 2)]);
     let nonces: Vec<_> = pool.candidates(100).iter().map(|transfer| transfer.nonce).collect();
@@ -47,25 +48,25 @@ fn nonces_from_different_places_come_out_in_order() {
 fn a_batch_that_does_not_fit_changes_nothing() {
     let mut pool = Pool::new(CONFIG);
     let from_one: Vec<_> = (0..11).map(|nonce| pay(1, 9, 1, nonce)).collect();
-    assert_eq!(pool.add_own(&from_one), Err(Full::Sender(address(1))));
+    assert_eq!(pool.submit(&from_one), Err(Full::Sender(address(1))));
     let from_many: Vec<_> = (0..41).map(|from| pay(from, 9, 1, 0)).collect();
-    assert_eq!(pool.add_own(&from_many), Err(Full::Pool));
+    assert_eq!(pool.submit(&from_many), Err(Full::Pool));
     assert_eq!(pool.counts(), Counts::default());
-    pool.add_own(&from_many[..40]).unwrap();
-    pool.add_own(&from_many[..40]).expect("sending again takes no room");
+    pool.submit(&from_many[..40]).unwrap();
+    pool.submit(&from_many[..40]).expect("sending again takes no room");
 }
 
 #[test]
 fn a_final_block_settles_a_nonce_for_all_its_rivals() {
     let mut pool = Pool::new(CONFIG);
     let sent = [pay(1, 9, 1, 0), pay(1, 9, 2, 0), pay(1, 9, 1, 1)];
-    pool.add_own(&sent).unwrap();
+    pool.submit(&sent).unwrap();
     pool.finalize(&sent[..1]);
     let conflict = Fate::Dropped(Dropped::Conflict);
     assert_eq!(pool.fates(&sent), [Fate::Final { height: 1 }, conflict, Fate::Pending]);
     assert_eq!(pool.rejection(&sent[0]), None);
     assert_eq!(pool.rejection(&sent[1]), Some(Rejection::StaleNonce));
-    pool.add_own(&sent[..1]).unwrap();
+    pool.submit(&sent[..1]).unwrap();
     assert_eq!(pool.add_relayed(peer(1), &sent[..2]), 2);
     assert_eq!(pool.candidates(100), [sent[2].1]);
 }
@@ -73,7 +74,7 @@ fn a_final_block_settles_a_nonce_for_all_its_rivals() {
 #[test]
 fn only_lingering_transfers_cost_a_look_at_the_state() {
     let mut pool = Pool::new(CONFIG);
-    pool.add_own(&[pay(1, 9, 1, 0)]).unwrap();
+    pool.submit(&[pay(1, 9, 1, 0)]).unwrap();
     pool.pass(LINGER_BLOCKS - 1);
     assert_eq!(pool.due_for_review(10), []);
     pool.pass(1);
@@ -87,7 +88,7 @@ fn only_lingering_transfers_cost_a_look_at_the_state() {
 fn a_backlog_of_valid_transfers_is_not_read_to_its_end_but_one_of_junk_is() {
     for (balance, expected) in [(1, 100), (0, 1000)] {
         let mut pool = Pool::new(Config::default());
-        pool.add_own(&(0..1000).map(|from| pay(from, 9, 1, 0)).collect::<Vec<_>>()).unwrap();
+        pool.submit(&(0..1000).map(|from| pay(from, 9, 1, 0)).collect::<Vec<_>>()).unwrap();
         pool.pass(LINGER_BLOCKS);
         let mut read = 0;
         for _ in 0..20 {
@@ -104,7 +105,7 @@ fn a_backlog_of_valid_transfers_is_not_read_to_its_end_but_one_of_junk_is() {
 fn a_review_sorts_the_stale_the_valid_and_the_blocked() {
     let mut pool = Pool::new(CONFIG);
     let sent = [pay(1, 9, 5, 4), pay(1, 9, 60, 5), pay(1, 9, 60, 6), pay(1, 9, 1, 8)];
-    pool.add_own(&sent).unwrap();
+    pool.submit(&sent).unwrap();
     pool.pass(LINGER_BLOCKS);
     pool.review_all(100, 5);
     let stale = Fate::Dropped(Dropped::StaleNonce);
@@ -117,9 +118,9 @@ fn a_review_sorts_the_stale_the_valid_and_the_blocked() {
 fn a_valid_transfer_is_never_given_up() {
     let mut pool = Pool::new(CONFIG);
     let sent = [pay(1, 9, 5, 0)];
-    pool.add_own(&sent).unwrap();
+    pool.submit(&sent).unwrap();
     for round in 0..5 * CONFIG.parked_blocks {
-        let _ = pool.add_own(&[pay(100 + round, 9, 1000, 0)]);
+        let _ = pool.submit(&[pay(100 + round, 9, 1000, 0)]);
         pool.pass(1);
         pool.review_all(100, 0);
         assert_eq!(pool.fates(&sent), [Fate::Pending]);
@@ -131,13 +132,13 @@ fn whatever_may_unblock_a_parked_transfer_wakes_it() {
     let wakers: [fn(&mut Pool); 4] = [
         |pool| pool.finalize(&[pay(2, 1, 50, 0)]),
         |pool| pool.finalize(&[pay(1, 9, 1, 0)]),
-        |pool| pool.add_own(&[pay(1, 9, 1, 0)]).unwrap(),
+        |pool| pool.submit(&[pay(1, 9, 1, 0)]).unwrap(),
         |pool| pool.on_final(1000, &[]),
     ];
     for wake in wakers {
         let mut pool = Pool::new(CONFIG);
         let sent = [pay(1, 9, 5, 1), pay(1, 9, 5, 2)];
-        pool.add_own(&sent).unwrap();
+        pool.submit(&sent).unwrap();
         pool.pass(LINGER_BLOCKS);
         pool.review_all(0, 0);
         assert_eq!(pool.fates(&sent), [Fate::Parked; 2]);
@@ -150,7 +151,7 @@ fn whatever_may_unblock_a_parked_transfer_wakes_it() {
 fn an_account_from_before_a_payment_parks_nothing() {
     let mut pool = Pool::new(CONFIG);
     let sent = [pay(1, 9, 5, 0)];
-    pool.add_own(&sent).unwrap();
+    pool.submit(&sent).unwrap();
     pool.pass(LINGER_BLOCKS);
     pool.finalize(&[pay(2, 1, 50, 0)]);
     pool.review(&address(1), Account::default(), LINGER_BLOCKS);
@@ -161,10 +162,11 @@ fn an_account_from_before_a_payment_parks_nothing() {
 fn parked_transfers_give_way_and_expire() {
     let mut pool = Pool::new(CONFIG);
     let junk: Vec<_> = (100..140).map(|from| pay(from, 9, 1, 0)).collect();
-    pool.add_own(&junk).unwrap();
-    assert_eq!(pool.add_own(&[pay(1, 9, 1, 0)]), Err(Full::Pool));
+    pool.submit(&junk).unwrap();
+    assert_eq!(pool.submit(&[pay(1, 9, 1, 0)]), Err(Full::Pool));
+    pool.pass(LINGER_BLOCKS);
     pool.review_all(0, 0);
-    pool.add_own(&[pay(1, 9, 1, 0)]).unwrap();
+    pool.submit(&[pay(1, 9, 1, 0)]).unwrap();
     pool.pass(LINGER_BLOCKS);
     (0..2).for_each(|_| pool.review_all(0, 0));
     assert_eq!(pool.counts(), Counts { outbox: 0, parked: CONFIG.capacity, relayed: 0 });
@@ -176,19 +178,19 @@ fn parked_transfers_give_way_and_expire() {
 fn a_queue_full_of_later_nonces_lets_the_missing_one_in() {
     let mut pool = Pool::new(CONFIG);
     let later: Vec<_> = (1..=10).map(|nonce| pay(1, 9, 1, nonce)).collect();
-    pool.add_own(&later).unwrap();
+    pool.submit(&later).unwrap();
     pool.pass(LINGER_BLOCKS);
     pool.review_all(100, 0);
-    pool.add_own(&[pay(1, 9, 1, 0)]).unwrap();
+    pool.submit(&[pay(1, 9, 1, 0)]).unwrap();
     assert_eq!(pool.fates(&later), [Fate::Pending; 10]);
-    assert_eq!(pool.add_own(&[pay(1, 9, 1, 11)]), Err(Full::Sender(address(1))));
+    assert_eq!(pool.submit(&[pay(1, 9, 1, 11)]), Err(Full::Sender(address(1))));
 }
 
 #[test]
 fn waking_junk_again_and_again_does_not_keep_it() {
     let mut pool = Pool::new(CONFIG);
     let junk = [pay(1, 9, 1_000_000, 0)];
-    pool.add_own(&junk).unwrap();
+    pool.submit(&junk).unwrap();
     for nonce in 0..CONFIG.parked_blocks + 2 * LINGER_BLOCKS {
         pool.finalize(&[pay(2, 1, 1, nonce)]);
         pool.review_all(nonce, 0);
@@ -224,45 +226,52 @@ fn a_leader_takes_a_few_blocks_worth_of_a_backlog() {
 fn another_signature_on_a_held_transfer_is_not_vouched_for() {
     let mut pool = Pool::new(CONFIG);
     let mut sent = pay(1, 9, 1, 0);
-    pool.add_own(&[sent]).unwrap();
+    pool.submit(&[sent]).unwrap();
     assert!(pool.holds(&sent));
     sent.1.signature.0[0] = 1;
     assert!(!pool.holds(&sent));
 }
 
 #[test]
-fn under_a_flood_only_what_has_been_reviewed_is_passed_on() {
-    let mut pool = Pool::new(CONFIG);
-    let review = |pool: &mut Pool| {
-        for sender in pool.due_for_review(usize::MAX) {
-            let balance = u64::from(sender == address(1));
-            // The account of sender 2 cannot be had.
-            if sender != address(2) {
-                pool.review(&sender, Account { balance, nonce: 0 }, pool.height);
-            }
-        }
+fn a_new_transfer_is_parked_only_by_an_account_that_nobody_has_paid_since() {
+    let (sent, payment) = ([pay(1, 9, 5, 0)], [pay(2, 1, 50, 0)]);
+    let fate_after = |blocks: &dyn Fn(&mut Pool)| {
+        let mut pool = Pool::new(CONFIG);
+        blocks(&mut pool);
+        let empty = Accounts { height: 0, known: [(address(1), Account::default())].into() };
+        let accounts = pool.learn(empty);
+        pool.add_own(&sent, &accounts).unwrap();
+        pool.fates(&sent)[0]
     };
-    let passed_on = |pool: &Pool| pool.outbox_after(0).map(|(_, it)| *it).collect::<Vec<_>>();
-    let sent: Vec<_> = (1..=30).map(|from| pay(from, 0, 1, 0)).collect();
-    pool.add_own(&sent).unwrap();
-    assert!(passed_on(&pool).is_empty() && pool.candidates(100).is_empty());
-    (0..2).for_each(|_| review(&mut pool));
-    assert_eq!(passed_on(&pool), [sent[0].1, sent[1].1]);
-    assert_eq!(pool.candidates(100), passed_on(&pool));
-
-    pool.pass(100);
-    pool.add_own(&[pay(50, 0, 1, 0)]).unwrap();
-    assert_eq!(passed_on(&pool).len(), 3);
+    assert_eq!(fate_after(&|pool| pool.pass(1)), Fate::Parked);
+    assert_eq!(fate_after(&|pool| pool.finalize(&payment)), Fate::Pending);
+    assert_eq!(fate_after(&|pool| pool.on_final(2, &[])), Fate::Pending, "one was skipped");
+    assert_eq!(fate_after(&|pool| pool.pass(3)), Fate::Pending, "too long ago to know");
 }
 
 #[test]
-fn a_pool_is_swamped_only_until_its_reviews_catch_up() {
-    let mut pool = Pool::new(Config::default());
-    let sent: Vec<_> = (0..=MAX_TRANSFERS as u64).map(|from| pay(from, 0, 1, 0)).collect();
-    pool.add_own(&sent[1..]).unwrap();
-    assert!(!pool.is_swamped());
-    pool.add_own(&sent[..1]).unwrap();
-    assert!(pool.is_swamped());
-    pool.due_for_review(sent.len() - UNREVIEWED);
-    assert!(!pool.is_swamped());
+fn a_transfer_that_is_sent_again_keeps_its_place() {
+    let mut pool = Pool::new(CONFIG);
+    let sent: Vec<_> = (1..9).map(|from| pay(from, 99, 1, 0)).collect();
+    pool.add_relayed(peer(1), &sent);
+    pool.pass(RELAYED_BLOCKS - 1);
+    pool.add_relayed(peer(2), &sent[..1]);
+    assert_eq!(pool.candidates(1), [sent[0].1]);
+    pool.pass(1);
+    assert_eq!(pool.candidates(100), [sent[0].1], "only the one sent again has more time");
+
+    let later = pay(20, 99, 1, 0);
+    for batch in [[later], [sent[0]], [later]] {
+        pool.submit(&batch).unwrap();
+    }
+    assert_eq!(pool.candidates(100), [sent[0].1, later.1]);
+}
+
+#[test]
+fn one_senders_long_queue_does_not_take_another_peers_share_of_a_block() {
+    let mut pool = Pool::new(CONFIG);
+    pool.add_relayed(peer(1), &Vec::from_iter((100..110).map(|nonce| pay(1, 9, 1, nonce))));
+    pool.add_relayed(peer(2), &[pay(2, 9, 1, 0), pay(3, 9, 1, 0)]);
+    let senders: Vec<_> = pool.candidates(4).iter().map(|transfer| transfer.from).collect();
+    assert_eq!(senders, [1, 2, 1, 3].map(address));
 }

@@ -24,7 +24,7 @@ impl Bench {
             leader: Some(SocketAddr::from(([10, 0, 0, view as u8], 1)).into()),
         };
         let mut pool = Pool::new(Config::default());
-        pool.add_own(&(0..transfers).map(|from| pay(from, 0, 1, 0)).collect::<Vec<_>>()).unwrap();
+        pool.submit(&(0..transfers).map(|from| pay(from, 0, 1, 0)).collect::<Vec<_>>()).unwrap();
         let turns = (1..=10).map(turn).collect();
         Self { router: Router::default(), pool, turns, now: Instant::now() }
     }
@@ -55,7 +55,7 @@ const COMING: fn(u64) -> Option<Standing> = |_| Some(Standing::Coming);
 fn two_leaders_get_each_transfer_once_and_the_next_gets_what_is_left() {
     let mut bench = Bench::new(5);
     assert_eq!(bench.run(2000, COMING), [(1, 5), (2, 5)]);
-    bench.pool.add_own(&[pay(0, 0, 1, 1)]).unwrap();
+    bench.pool.submit(&[pay(0, 0, 1, 1)]).unwrap();
     assert_eq!(bench.run(2000, COMING), [(1, 1), (2, 1)]);
     bench.pool.on_final(1, &[pay(0, 0, 1, 0), pay(1, 0, 1, 0)]);
     bench.turns.remove(0);
@@ -67,7 +67,7 @@ fn the_second_leader_is_called_seldom_and_catches_up_once_it_is_the_first() {
     let mut bench = Bench::new(1);
     let mut sent = bench.run(50, COMING);
     for from in 1..=2 {
-        bench.pool.add_own(&[pay(from, 0, 1, 0)]).unwrap();
+        bench.pool.submit(&[pay(from, 0, 1, 0)]).unwrap();
         sent.extend(bench.run(50, COMING));
     }
     assert_eq!(sent, [(1, 1), (2, 1), (1, 1), (1, 1)]);
