@@ -59,7 +59,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
     let strategy = context.strategy(cores.min(NZUsize!(2)));
 
     let mesh =
-        mesh::start(context.child("mesh"), config.listen, &key, &genesis, members.clone(), &status);
+        mesh::start(context.child("mesh"), &config, &key, &genesis, members.clone(), &status);
     #[cfg(feature = "adversary")]
     let (mesh, host) = crate::adversary::take_over(&config, &key, &genesis, &progress, mesh, host);
     let timing = Timing { block: config.block_time };

@@ -3,7 +3,8 @@
 //! The transport refuses a peer's connection while it is dialing that peer itself. If both sides
 //! kept dialing, they would keep refusing each other, for longer the longer the round trip. So
 //! each side makes a few quick attempts at a peer that is new or was just lost, and after those
-//! only the side with the lower key goes on, slowly. A starting validator thus finds its peers idle.
+//! both go on slowly, the higher key slowest. A starting validator thus finds its peers idle, and one
+//! that cannot be dialed still gets every link.
 //!
 //! A collision can also leave one side with a connection that lasts a round trip. To take that for a
 //! lost peer, and dial at once, would spoil the other side's attempt in the same way, and so on.
@@ -23,6 +24,8 @@ const PATIENT_PAUSE: Duration = Duration::from_millis(1200);
 /// With many absent each waits longer, so that dialing them all costs no more.
 const PATIENT_PAUSE_PER_PEER: Duration = Duration::from_millis(40);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// The higher key pauses so many times longer. Its attempts are needed only if the other's all fail.
+const DEFERENCE: u32 = 3;
 /// A turn lasts long enough for the transport to notice it and to work through its queue.
 const TURN: Duration = Duration::from_millis(70);
 const TURN_PER_PEER: Duration = Duration::from_millis(2);
@@ -61,27 +64,29 @@ impl<P: Ord + Clone> Dialing<P> {
 
         let patient_pause =
             (PATIENT_PAUSE_PER_PEER * absent.len() as u32).clamp(PATIENT_PAUSE, LONGEST_PAUSE);
-        let mut end_turn = |attempts: &mut Attempts, at: Instant| {
-            let pause = if attempts.made < EAGER_ATTEMPTS { EAGER_PAUSE } else { patient_pause };
+        let mut end_turn = |peer: &P, attempts: &mut Attempts, at: Instant| {
+            let pause = match attempts.made {
+                ..EAGER_ATTEMPTS => EAGER_PAUSE,
+                _ if self.me < *peer => patient_pause,
+                _ => patient_pause * DEFERENCE,
+            };
             attempts.turn_ends = at;
             attempts.next_turn = at + pause.mul_f64(rng.random_range(0.5..1.5));
         };
         let mut due = Vec::new();
         for (peer, attempts) in &mut self.attempts {
             if !absent.contains(peer) {
-                end_turn(attempts, now);
-            } else if attempts.next_turn <= now
-                && (attempts.made < EAGER_ATTEMPTS || self.me < *peer)
-            {
-                due.push(attempts);
+                end_turn(peer, attempts, now);
+            } else if attempts.next_turn <= now {
+                due.push((peer, attempts));
             }
         }
         let per_peer = if self.has_dialed { TURN_PER_PEER } else { FIRST_TURN_PER_PEER };
         self.has_dialed |= !due.is_empty();
         let turn_ends = now + TURN + per_peer * due.len() as u32;
-        for attempts in due {
+        for (peer, attempts) in due {
             attempts.made = attempts.made.saturating_add(1);
-            end_turn(attempts, turn_ends);
+            end_turn(peer, attempts, turn_ends);
         }
 
         let in_turn = self.attempts.iter().filter(|(_, attempts)| now < attempts.turn_ends);
@@ -103,17 +108,18 @@ mod tests {
     }
 
     #[test]
-    fn everyone_is_dialed_at_first_and_only_higher_keys_in_the_end() {
+    fn everyone_is_dialed_at_first_and_for_ever_but_lower_keys_seldom() {
         let mut poll = poller();
         assert_eq!(poll(&[1, 3], 0), [1, 3]);
 
-        let polls: Vec<_> = (1..400).map(|tick| poll(&[1, 3], tick * 50)).collect();
+        let polls: Vec<_> = (1..2200).map(|tick| poll(&[1, 3], tick * 50)).collect();
         let late = polls[200..].concat();
-        assert!(late.contains(&3) && !late.contains(&1));
-        assert!(late.len() < 50, "mostly idle, so that the peer's own attempt is accepted");
+        let dials = |peer| late.iter().filter(|dialed| **dialed == peer).count();
+        assert!(0 < dials(1) && dials(1) < dials(3));
+        assert!(late.len() < 400, "mostly idle, so that the peer's own attempt is accepted");
 
-        assert_eq!(poll(&[], 30_000), [0u8; 0]);
-        assert_eq!(poll(&[1], 30_050), [1], "a peer that was just lost is dialed at once");
+        assert_eq!(poll(&[], 120_000), [0u8; 0]);
+        assert_eq!(poll(&[1], 120_050), [1], "a peer that was just lost is dialed at once");
     }
 
     #[test]

@@ -1,5 +1,5 @@
 //! Stands between the transport and its encrypted streams, to add the bounds that it lacks: a
-//! [`Lobby`] for handshakes, and for each peer a [`Backlog`] and a rate in bytes.
+//! [`Lobby`] for handshakes, and for each peer a [`Backlog`].
 
 use std::{sync::Arc, time::Duration};
 
@@ -8,26 +8,19 @@ use commonware_runtime::{Clock, IoBufs, Sink, Stream};
 use commonware_stream::{Receiver, Upgrader};
 use parking_lot::Mutex;
 use rand::CryptoRng;
-use tokio::{
-    sync::oneshot,
-    time::{Instant, sleep_until},
-};
+use tokio::{sync::oneshot, time::sleep_until};
 
 use super::{
-    backlog::{Backlog, Backlogs, SHORT},
+    backlog::{Backlog, Backlogs},
     lobby::{Lobby, Ticket},
 };
-
-/// A peer may send its share of the backlog at once, and again in this time.
-const REFILL: Duration = Duration::from_secs(2);
-/// In a small set a share is far more than anyone need send.
-const MOST_AT_ONCE: usize = 32 << 20;
 
 #[derive(Clone)]
 pub(super) struct Gate<U> {
     inner: U,
     lobby: Arc<Mutex<Lobby<oneshot::Sender<()>>>>,
     backlogs: Arc<Backlogs>,
+    message_cost: Duration,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -39,9 +32,9 @@ pub(super) enum Refusal<E> {
 }
 
 impl<U> Gate<U> {
-    /// `room` is for so many handshakes at once.
-    pub fn new(inner: U, room: usize) -> Self {
-        Self { inner, lobby: Arc::new(Mutex::new(Lobby::new(room))), backlogs: Arc::default() }
+    /// `room` is for so many handshakes at once. A peer may send one message each `message_cost`.
+    pub fn new(inner: U, room: usize, backlogs: Arc<Backlogs>, message_cost: Duration) -> Self {
+        Self { inner, lobby: Arc::new(Mutex::new(Lobby::new(room))), backlogs, message_cost }
     }
 }
 
@@ -69,7 +62,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
         let sink = Watched { sink, place: None };
         let dialing = self.inner.dial(context, namespace, max_size, peer.clone(), stream, sink);
         let (sender, receiver) = dialing.await.map_err(Refusal::Handshake)?;
-        Ok((sender, Bounded::new(receiver, &peer, self.backlogs)))
+        Ok((sender, Bounded::new(receiver, &peer, self.backlogs, self.message_cost)))
     }
 
     async fn listen<C: Clock + CryptoRng, I: Stream, O: Sink, B, F>(
@@ -96,7 +89,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
             done = listening => done.map_err(Refusal::Handshake)?,
             _ = pushed_out => return Err(Refusal::Crowded),
         };
-        let receiver = Bounded::new(receiver, &peer, self.backlogs);
+        let receiver = Bounded::new(receiver, &peer, self.backlogs, self.message_cost);
         Ok((peer, sender, receiver))
     }
 }
@@ -136,18 +129,17 @@ impl<O: Sink> Sink for Watched<O> {
     }
 }
 
-/// Holds a peer's long messages to its rate, and charges them to its backlog.
+/// Holds a peer to its rate, and charges its long messages to its backlog.
 pub(super) struct Bounded<R> {
     receiver: R,
     backlog: Backlog,
     backlogs: Arc<Backlogs>,
-    /// When the bytes received so far will have been paid for.
-    paid_at: Instant,
+    message_cost: Duration,
 }
 
 impl<R> Bounded<R> {
-    fn new(receiver: R, peer: &PublicKey, backlogs: Arc<Backlogs>) -> Self {
-        Self { receiver, backlog: backlogs.of(peer), backlogs, paid_at: Instant::now() }
+    fn new(receiver: R, peer: &PublicKey, backlogs: Arc<Backlogs>, message_cost: Duration) -> Self {
+        Self { receiver, backlog: backlogs.of(peer), backlogs, message_cost }
     }
 }
 
@@ -157,16 +149,12 @@ impl<R: Receiver> Receiver for Bounded<R> {
     async fn recv(&mut self) -> Result<IoBufs, R::Error> {
         loop {
             let message = self.receiver.recv().await?;
-            if message.len() <= SHORT {
-                return Ok(message);
+            let cost = self.message_cost + self.backlogs.cost_of(message.len());
+            if let Some(turn) = self.backlog.spend(cost) {
+                tracing::debug!("a validator is over its rate, and is not read for a while");
+                sleep_until(turn).await;
             }
-            let (now, share) = (Instant::now(), self.backlogs.share());
-            let cost = REFILL.mul_f64(message.len() as f64 / share.min(MOST_AT_ONCE) as f64);
-            self.paid_at = self.paid_at.max(now) + cost;
-            if self.paid_at > now + REFILL {
-                sleep_until(self.paid_at - REFILL).await;
-            }
-            if let Some(message) = self.backlog.charge(message, share) {
+            if let Some(message) = self.backlog.charge(message, self.backlogs.share()) {
                 return Ok(message);
             }
         }

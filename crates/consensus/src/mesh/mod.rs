@@ -1,7 +1,7 @@
 //! The authenticated, encrypted connections between validators, one to each.
 //!
 //! Only the current set, and validators about to enter it, are let in. A message to a peer that is
-//! not connected is lost. A peer that exceeds a channel's rate, or its rate in bytes, is paused.
+//! not connected is lost. A peer that exceeds its rate, in messages or in bytes, is paused.
 
 mod backlog;
 mod dialing;
@@ -13,7 +13,7 @@ mod port;
 mod pulse;
 mod sorter;
 
-use std::{convert::Infallible, net::SocketAddr, num::NonZeroU32, sync::Arc, time::Duration};
+use std::{convert::Infallible, num::NonZeroU32, sync::Arc, time::Duration};
 
 use commonware_cryptography::{ChaCha20Poly1305, Signer, ed25519::PublicKey};
 use commonware_p2p::authenticated::lookup::{self, Network, Oracle};
@@ -27,13 +27,17 @@ use futures::{FutureExt, future::BoxFuture};
 use kestrel_ledger::{Block, Genesis, MAX_CHANGES, MAX_VALIDATORS, NodeKey, engine};
 use tokio::sync::watch;
 
-use self::links::{Linked, Links};
+use self::{
+    backlog::Backlogs,
+    gate::Gate,
+    links::{Linked, Links},
+};
 pub(crate) use self::{
     members::{Connected, Members},
     port::{Inlet, Outlet, Tap},
     sorter::Sorter,
 };
-use crate::{Error, status::Status};
+use crate::{Config, Error, status::Status};
 
 /// Shorter than the kernel's first retransmission would make it, so a healed link is found soon.
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -49,6 +53,9 @@ const LOBBY: usize = MAX_VALIDATORS;
 pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_hours(1);
 /// A whole block with its certificate and framing.
 const MAX_MESSAGE: usize = Block::MAX_SIZE + 4096;
+/// What one peer may send in a block's time, on all channels together. An honest one sends at most
+/// three votes and three certificates a view, a piece or two, and a few repeats while a view fails.
+const MESSAGES_A_BLOCK: u32 = 32;
 
 pub(crate) struct Mesh {
     pub votes: (Outlet, Inlet),
@@ -65,7 +72,7 @@ pub(crate) struct Mesh {
 
 pub(crate) fn start(
     context: Context,
-    listen: SocketAddr,
+    config: &Config,
     key: &NodeKey,
     genesis: &Genesis,
     members: Members,
@@ -80,12 +87,16 @@ pub(crate) fn start(
     let handshake = Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1);
     let me = key.mesh().public_key();
     let links = Links::new(me.clone());
+    // Probes are repeated by the second, however long a block takes.
+    let message_cost = config.block_time.min(Duration::from_secs(1)) / MESSAGES_A_BLOCK;
+    let backlogs = Arc::<Backlogs>::default();
+    let gate = Gate::new(handshake, LOBBY, backlogs.clone(), message_cost);
     // Every validator may be behind one address.
     let handshakes = Quota::per_second(NZU32!(2048));
     let config = lookup::Config {
-        handshake: Linked { inner: gate::Gate::new(handshake, LOBBY), links: links.clone() },
+        handshake: Linked { inner: gate, links: links.clone() },
         namespace: [engine::namespace(genesis.chain_id()).as_slice(), b"_MESH"].concat(),
-        listen,
+        listen: config.listen,
         allow_private_ips: true,
         allow_dns: true,
         bypass_ip_check: true,
@@ -109,7 +120,8 @@ pub(crate) fn start(
     };
     let (mut network, oracle) = Network::new(context, config);
 
-    // A burst costs memory for every possible peer, so bursts are small and rates high.
+    // A burst costs memory for every possible peer, so bursts are small. These rates only
+    // smooth a burst: a sender drops what exceeds them, so the real limit is the gate's.
     let mut register = |id, per_second: NonZeroU32, burst| {
         port::ends(network.register(id, Quota::per_second(per_second).allow_burst(burst)), status)
     };
@@ -118,7 +130,7 @@ pub(crate) fn start(
     let certificate_requests = register(2, NZU32!(100), NZU32!(4));
     let pieces = register(3, NZU32!(100), NZU32!(8));
     let (block_replies, block_requests) = register(4, NZU32!(50), NZU32!(4));
-    let block_requests = (block_replies.bounded(), block_requests);
+    let block_requests = (block_replies.bounded(backlogs), block_requests);
     let probes = register(5, NZU32!(200), NZU32!(4));
     let pulses = register(6, NZU32!(20), NZU32!(2));
 

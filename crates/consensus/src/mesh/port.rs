@@ -30,14 +30,21 @@ type RawSender = crate::adversary::Divertible<lookup::Sender<PublicKey, Context>
 pub(crate) struct Outlet {
     sender: RawSender,
     epoch: Option<Epoch>,
-    backlogs: Option<Arc<Backlogs>>,
+    replies: Option<Arc<Replies>>,
     status: Arc<Status>,
+}
+
+/// Where long replies are counted.
+struct Replies {
+    unsent: Backlogs,
+    /// Those of what the peers send, where each pays for what it asks for.
+    askers: Arc<Backlogs>,
 }
 
 pub(crate) struct Checked<'a> {
     sender: <RawSender as LimitedSender>::Checked<'a>,
     epoch: Option<Epoch>,
-    backlogs: Option<&'a Backlogs>,
+    replies: Option<&'a Replies>,
     status: &'a Status,
 }
 
@@ -53,14 +60,15 @@ pub(super) fn ends(
 ) -> (Outlet, Inlet) {
     #[cfg(feature = "adversary")]
     let sender = RawSender::new(sender);
-    let outlet = Outlet { sender, epoch: None, backlogs: None, status: status.clone() };
+    let outlet = Outlet { sender, epoch: None, replies: None, status: status.clone() };
     (outlet, Inlet { receiver, status: status.clone() })
 }
 
 impl Outlet {
     /// An outlet for long replies, which holds only so many for a peer that does not read them.
-    pub(super) fn bounded(self) -> Self {
-        Self { backlogs: Some(Arc::default()), ..self }
+    /// Their bytes count against the peer's rate in `askers`.
+    pub(super) fn bounded(self, askers: Arc<Backlogs>) -> Self {
+        Self { replies: Some(Arc::new(Replies { unsent: Backlogs::default(), askers })), ..self }
     }
 
     /// Hands all that is sent from now on to `diversion`. Earlier clones still send.
@@ -84,7 +92,7 @@ impl LimitedSender for Outlet {
         Ok(Checked {
             sender,
             epoch: self.epoch,
-            backlogs: self.backlogs.as_deref(),
+            replies: self.replies.as_deref(),
             status: &self.status,
         })
     }
@@ -102,10 +110,11 @@ impl CheckedSender for Checked<'_> {
         if let Some(epoch) = self.epoch {
             message.prepend(epoch.encode().into());
         }
-        if let Some(backlogs) = self.backlogs
+        if let Some(Replies { unsent, askers }) = self.replies
             && let [peer] = &self.recipients()[..]
         {
-            let Some(charged) = backlogs.of(peer).charge(message, REPLIES_A_PEER) else {
+            askers.of(peer).spend(askers.cost_of(message.len()));
+            let Some(charged) = unsent.of(peer).charge(message, REPLIES_A_PEER) else {
                 return Unreliable::Rejected;
             };
             message = charged;

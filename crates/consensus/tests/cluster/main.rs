@@ -6,6 +6,7 @@
 mod application;
 mod byzantine;
 mod figures;
+mod mesh;
 mod network;
 mod record;
 
@@ -365,7 +366,8 @@ async fn one_key_in_two_places_proposes_two_blocks_in_a_view_and_forks_nothing()
     let [kept, moved, late, split] = order;
     network.make_twin(4, split);
     network.start([kept, moved]);
-    network.start_twin(4, 2).await;
+    network.start([4]);
+    network.until("the twin's links", |_| network.handle(4).connected() == 2).await;
     network.all_vote([4]).await;
 
     // A peer takes one connection for a key, so each of the two now has an audience of its own.

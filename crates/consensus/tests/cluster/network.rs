@@ -10,7 +10,7 @@ use std::{
 
 use kestrel_consensus::{Config, Handle, adversary::Plan};
 use kestrel_ledger::{
-    Action, Candidate, Change, Endpoint, Tip,
+    Action, Candidate, Change, Endpoint, Genesis, Tip,
     testing::{Committee, node_key},
 };
 use kestrel_trie::Hash;
@@ -88,6 +88,14 @@ impl Network {
         &self.nodes[node].running.as_ref().expect("a running node").0
     }
 
+    pub fn genesis(&self) -> &Genesis {
+        self.committee.genesis()
+    }
+
+    pub fn address(&self, node: usize) -> SocketAddr {
+        self.nodes[node].address
+    }
+
     pub fn directory(&self, node: usize) -> PathBuf {
         self.folder.path().join(node.to_string())
     }
@@ -129,21 +137,6 @@ impl Network {
     /// Gives a spare node the key of a validator. Nobody dials it, but it dials the others.
     pub fn make_twin(&mut self, node: usize, of: usize) {
         self.nodes[node].twin_of = Some(of);
-    }
-
-    /// Starts a twin, and again until it has so many `peers`. With the higher key it makes only three
-    /// attempts at each, and all can be refused while that peer is dialing the twin's original.
-    pub async fn start_twin(&mut self, node: usize, peers: usize) {
-        let began = Instant::now();
-        loop {
-            self.start([node]);
-            sleep(Duration::from_secs(3)).await;
-            if self.handle(node).connected() == peers {
-                return;
-            }
-            assert!(began.elapsed() < PATIENCE, "the twin does not connect");
-            self.kill([node]).await;
-        }
     }
 
     /// Starts a node that is sure, whatever the chain says, that it is about to be a validator.

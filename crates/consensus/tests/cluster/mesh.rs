@@ -1,0 +1,67 @@
+//! The connections between validators, and what one of them may send.
+
+use std::time::{Duration, Instant};
+
+use commonware_codec::Encode;
+use commonware_cryptography::{ChaCha20Poly1305, Signer};
+use commonware_runtime::{Clock, Network as _, Runner as _, Supervisor, tokio::Runner};
+use commonware_stream::{
+    Upgrader,
+    cups::{self, Cups},
+    sake::{self, Sake},
+};
+use kestrel_ledger::{engine, testing::node_key};
+use tokio::{task::spawn_blocking, time::sleep};
+
+use crate::network::{BLOCK_TIME, Network};
+
+#[tokio::test]
+async fn a_validator_that_cannot_be_dialed_connects_to_all_who_start_later() {
+    let mut network = Network::new(4, 1, 100);
+    let highest = (0..4).max_by_key(|&node| node_key(node).mesh_key().0).expect("four keys");
+    network.make_twin(4, highest);
+    network.start([4]);
+    // Long enough for the attempts that every node makes at its start.
+    sleep(Duration::from_secs(4)).await;
+    network.start((0..4).filter(|&node| node != highest));
+    network.until("all three links", |_| network.handle(4).connected() == 3).await;
+    network.all_vote([4]).await;
+}
+
+#[tokio::test]
+async fn a_validator_that_floods_is_read_no_faster_for_connecting_again() {
+    const LENGTH: usize = 50;
+    let mut network = Network::new(4, 0, 100);
+    let (began, address) = (Instant::now(), network.address(0));
+    let namespace =
+        [&engine::namespace(network.genesis().chain_id())[..], b"_MESH_STREAM"].concat();
+    network.start([0]);
+    let skew = Duration::from_mins(1);
+    let signer = node_key(1).mesh().clone();
+    let sake =
+        Sake { signer, synchrony_bound: skew, max_handshake_age: skew, version: sake::Version::V1 };
+    let upgrader = Cups::<_, ChaCha20Poly1305>::new(sake, cups::Version::V1);
+    // Data on the channel of votes, for a later epoch.
+    let vote = (0u8, 0u8, vec![9u8; LENGTH]).encode();
+
+    let flood = move || {
+        Runner::default().start(|context| async move {
+            let mut floods = 0;
+            while floods < 20 {
+                context.sleep(Duration::from_millis(100)).await;
+                let Ok((sink, stream)) = context.dial(address).await else { continue };
+                let (clock, peer) = (context.child("handshake"), node_key(0).mesh().public_key());
+                let dialing = upgrader.clone().dial(clock, &namespace, 1024, peer, stream, sink);
+                let Ok((mut sender, _unread)) = dialing.await else { continue };
+                let _ = sender.send_many(vec![vote.clone(); 60]).await;
+                context.sleep(Duration::from_millis(70)).await;
+                floods += 1;
+            }
+        });
+    };
+    spawn_blocking(flood).await.expect("the flood ends");
+
+    let read = network.handle(0).bytes_received() as usize / LENGTH;
+    let blocks = (began.elapsed() + Duration::from_secs(2)).div_duration_f64(BLOCK_TIME);
+    assert!(read > 0 && read as f64 <= 32.0 * blocks, "{read} messages in {blocks} block times");
+}
