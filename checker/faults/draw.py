@@ -8,9 +8,11 @@ import json
 import random
 from pathlib import Path
 
+from kestrel_checker.timeline import BEHAVIOURS
+
 from .plan import EPOCH_BLOCKS, Plan, faulty
 
-LIES = ["corrupt", "omit", "missing", "stall", "drip", "junk", "stale_head", "forge_head"]
+LIES = ["corrupt", "omit", "missing", "stall", "drip", "junk", "lure", "stale_head", "forge_head"]
 #: Validators and followers at the start, and how often each network is drawn.
 NETWORKS = {(4, 4): 5, (4, 1): 2, (5, 3): 2, (6, 1): 1, (7, 3): 5, (10, 2): 3, (22, 1): 2}
 #: The load and the probes of `collectors.toml`, for a set of over 20.
@@ -178,7 +180,9 @@ class Faults:
         self._misbehave(self.some(), self.rng.sample([*LIES, "bad_root"], 2))
 
     def turn_byzantine(self, who: list[int] | None = None) -> None:
-        self._misbehave(sorted(self.plan.members.intersection(who or self.some())), ["byzantine"])
+        """With a changing mix of all behaviours, or with three at every chance."""
+        modes = self.rng.choice([["byzantine"], ["byzantine"], self.rng.sample(BEHAVIOURS, 3)])
+        self._misbehave(sorted(self.plan.members.intersection(who or self.some())), modes)
 
     def _misbehave(self, who: list[int], modes: list[str]) -> None:
         self.plan.kill(who)

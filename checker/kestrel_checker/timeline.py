@@ -12,6 +12,11 @@ PASSIVE = {"wait", "measure", "probe", "audit", "reread", "snapshot", "junk"}
 FAULTS = {"kill", "pause", "wipe", "restore", "flip", "partition", "loss", "disk", "skew"}
 #: With these, no reply for state is of any use.
 WITHHOLDING = {"corrupt", "missing", "junk"}
+#: The ways to break the rules of consensus. The mode `byzantine` is a changing mix of them.
+BEHAVIOURS = (
+    *("selective", "delay", "withhold_votes", "withhold_pieces", "two_blocks", "conflicting_votes"),
+    *("edge_stamp", "false_stamp", "false_claims", "false_age", "bad_collector", "bad_relay"),
+)
 
 
 @dataclass(frozen=True)
@@ -55,7 +60,7 @@ class Condition:
     @property
     def byzantine(self) -> bool:
         """Whether it may sign, stamp, send and withhold anything, and report none of it."""
-        return "byzantine" in self.modes
+        return not self.modes.isdisjoint(["byzantine", *BEHAVIOURS])
 
     @property
     def troubled(self) -> bool:
