@@ -293,6 +293,22 @@ def test_an_old_answer_is_excused_only_if_more_than_f_back_it(story, cut_off, br
     assert story.broken() == broken
 
 
+@pytest.mark.parametrize(("knowing", "broken"), [({0}, set()), ({0, 1}, {"catch-up"})])
+def test_a_restarted_node_may_miss_a_block_only_if_a_quorum_does(story, knowing, broken):
+    old, before = story.head, len(story.lines)
+    story.block()
+    story.lines[before:] = [
+        line
+        for line in story.lines[before:]
+        if line.get("node", 0) in knowing or line.get("event", {}).get("type") == "vote"
+    ]
+    story.step("partition", [0, 1], others=[2, JOINER], one_way=False)
+    story.now += 8
+    restart(story, JOINER)
+    story.ask(JOINER, 7, header=old)
+    assert story.broken() - {"completes"} == broken
+
+
 def ask_fate(story: Story, serial: int, reply: dict) -> None:
     """The transfer with this serial is in the block one higher."""
     story.note("fate", node=JOINER, asked=story.now, serial=serial, reply=reply)

@@ -43,7 +43,12 @@ def returning_nodes_catch_up(evidence: Evidence, verdict: Verdict) -> None:
     """After a start or a pause, a node does not answer from the time before it."""
     for query, answer in _answered_as_current(evidence):
         woken = min(evidence.timeline.of(query).woken, query["asked"])
-        if answer["height"] < evidence.head_at(woken - CURRENT_S - SLACK_S):
+        height, known_by = answer["height"], woken - CURRENT_S - SLACK_S
+        if height >= evidence.head_at(known_by):
+            continue
+        if _is_hidden(evidence, height + 1, known_by) and _is_misled(evidence, query, height):
+            verdict.count("answers from before a block that at most f knew to be final")
+        else:
             verdict.breaks("catch-up", f"{who(query)} answered from before its return")
 
 
@@ -93,6 +98,14 @@ def _answered_as_current(evidence: Evidence) -> Iterator[tuple[dict, dict]]:
         outvoted = sum(other.active and "stale_head" in other.modes for other in nodes) > faulty
         if query["purpose"] != "audit" and not outvoted:
             yield query, answer
+
+
+def _is_hidden(evidence: Evidence, height: int, time: float) -> bool:
+    """Whether so few validators had called that height final that a quorum may not know of it."""
+    signers = evidence.chain.set_of(height // evidence.chain.genesis.epoch_blocks)
+    finals = (e for e in evidence.record["final"] if e["height"] >= height and e["t"] < time)
+    knowing = {evidence.vote_key(event["node"], event["t"]) for event in finals}
+    return sum(member.vote_key in knowing for member in signers.members) <= signers.faulty
 
 
 def _is_misled(evidence: Evidence, query: dict, height: int) -> bool:

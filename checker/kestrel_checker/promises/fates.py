@@ -35,8 +35,10 @@ def fates_survive_restarts(evidence: Evidence, verdict: Verdict) -> None:
         storing = evidence.timeline.between(final["t"] - SLACK_S, final["t"] + SLACK_S)
         stored = not any(p.nodes[node].crashed or p.nodes[node].disk for p in storing)
         ready = max(final["t"] + SLACK_S, condition.woken + STARTING_S) < line["asked"]
+        lately = evidence.timeline.between(line["asked"] - SLACK_S, line["t"])
+        ready = ready and not any(period.nodes[node].disk for period in lately)
         recent = evidence.head_at(line["t"]) - height < INDEXED_BLOCKS
-        if stored and ready and recent and not condition.disk:
+        if stored and ready and recent:
             verdict.count("fates after a restart", final["t"] < condition.started)
             if line["reply"].get("ok", {}).get("status") != "final":
                 verdict.breaks("fates", f"{who(line)} did not find a transfer of block {height}")
