@@ -8,6 +8,7 @@ from math import inf
 from .. import trie
 from ..evidence import CURRENT_S, SLACK_S, Evidence, who
 from ..replay import encode
+from ..timeline import Period
 from ..verdict import Verdict
 from ..wire import Invalid, require
 
@@ -92,12 +93,20 @@ def _answered(evidence: Evidence) -> Iterator[tuple[dict, dict]]:
 
 def _answered_as_current(evidence: Evidence) -> Iterator[tuple[dict, dict]]:
     """Less those that docs/network.md excuses: `stale`, and f + 1 liars."""
-    faulty = evidence.chain.genesis.set.faulty
+    outvoted = {
+        period.start: _is_outvoted(evidence, period) for period in evidence.timeline.periods
+    }
     for query, answer in _answered(evidence):
-        nodes = evidence.timeline.at(query["asked"]).nodes
-        outvoted = sum(other.active and "stale_head" in other.modes for other in nodes) > faulty
-        if query["purpose"] != "audit" and not outvoted:
+        if query["purpose"] != "audit" and not outvoted[evidence.timeline.at(query["asked"]).start]:
             yield query, answer
+
+
+def _is_outvoted(evidence: Evidence, period: Period) -> bool:
+    """Whether more than f members of some set attest to an old head."""
+    lying = (n for n, node in enumerate(period.nodes) if node.active and "stale_head" in node.modes)
+    keys = {evidence.vote_key(node, period.start) for node in lying}
+    sets = (evidence.chain.set_of(epoch) for epoch in range(evidence.chain.headers[-1].epoch + 1))
+    return any(sum(m.vote_key in keys for m in each.members) > each.faulty for each in sets)
 
 
 def _is_hidden(evidence: Evidence, height: int, time: float) -> bool:
