@@ -166,7 +166,7 @@ impl Engines {
         let config = simplex::Config {
             scheme: roster.scheme.clone(),
             elector: roster.clone(),
-            blocker: self.blocker.clone(),
+            blocker: self.sorters.certificates.purging(self.blocker.clone()),
             automaton: adapter.clone(),
             relay: adapter.clone(),
             reporter: adapter,

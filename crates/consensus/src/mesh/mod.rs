@@ -53,6 +53,9 @@ const LOBBY: usize = MAX_VALIDATORS;
 pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_hours(1);
 /// A whole block with its certificate and framing.
 const MAX_MESSAGE: usize = Block::MAX_SIZE + 4096;
+/// How long a peer that sent something invalid is shut out. Short, since the fence's exception can
+/// make an honest validator look faulty.
+const BLOCKED_FOR: Duration = Duration::from_secs(10);
 /// What one peer may send in a block's time, on all channels together. An honest one sends at most
 /// three votes and three certificates a view, a piece or two, and a few repeats while a view fails.
 const MESSAGES_A_BLOCK: u32 = 32;
@@ -115,8 +118,7 @@ pub(crate) fn start(
         allowed_handshake_rate_per_ip: handshakes,
         allowed_handshake_rate_per_subnet: handshakes,
         ping_frequency: PING,
-        // Short, since the fence's exception can make an honest validator look faulty.
-        block_duration: Duration::from_secs(10),
+        block_duration: BLOCKED_FOR,
     };
     let (mut network, oracle) = Network::new(context, config);
 

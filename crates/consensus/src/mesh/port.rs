@@ -20,6 +20,8 @@ use crate::status::Status;
 
 /// More than the four blocks that a validator asks for at once, unless they are very full.
 const REPLIES_A_PEER: usize = 2 * super::MAX_MESSAGE;
+/// To find, encode and send a block takes about so many times the CPU of receiving its bytes.
+const REPLY_WEIGHT: usize = 4;
 
 #[cfg(not(feature = "adversary"))]
 type RawSender = lookup::Sender<PublicKey, Context>;
@@ -113,7 +115,7 @@ impl CheckedSender for Checked<'_> {
         if let Some(Replies { unsent, askers }) = self.replies
             && let [peer] = &self.recipients()[..]
         {
-            askers.of(peer).spend(askers.cost_of(message.len()));
+            askers.of(peer).spend(askers.cost_of(REPLY_WEIGHT * message.len()));
             let Some(charged) = unsent.of(peer).charge(message, REPLIES_A_PEER) else {
                 return Unreliable::Rejected;
             };

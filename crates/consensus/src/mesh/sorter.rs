@@ -2,26 +2,29 @@
 //!
 //! Validators cross a boundary at slightly different times, and a vote is sent only once. So the
 //! last few messages that each peer sent for a later epoch are kept until that epoch opens here.
-//! Messages for earlier epochs are dropped.
+//! Messages for earlier epochs are dropped, and so are those of a peer that the engine has blocked.
 
 use std::{
     collections::{HashMap, VecDeque},
     convert::Infallible,
     io,
     num::NonZeroUsize,
+    sync::Arc,
+    time::Instant,
 };
 
+use commonware_actor::Feedback;
 use commonware_codec::ReadExt;
 use commonware_consensus::types::Epoch;
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_p2p::{Message, Receiver};
+use commonware_p2p::{BlockedSubscription, Blocker, Message, Receiver};
 use commonware_runtime::IoBuf;
 use commonware_utils::NZUsize;
 use kestrel_ledger::MAX_VALIDATORS;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
-use super::Inlet;
+use super::{BLOCKED_FOR, Inlet};
 use crate::Error;
 
 /// Messages for later epochs that are kept from each peer.
@@ -32,7 +35,13 @@ const MAX_MESSAGE: usize = 1024;
 const QUEUE: NonZeroUsize = NZUsize!(2 * EARLY_PER_PEER * MAX_VALIDATORS);
 
 #[derive(Default)]
-pub(crate) struct Sorter(Mutex<State>);
+pub(crate) struct Sorter {
+    state: Mutex<State>,
+    blocked: Blocked,
+}
+
+/// When each peer was last blocked.
+type Blocked = Arc<Mutex<HashMap<PublicKey, Instant>>>;
 
 #[derive(Default)]
 struct State {
@@ -42,7 +51,18 @@ struct State {
 
 /// One epoch's messages.
 #[derive(Debug)]
-pub(crate) struct Feed(mpsc::Receiver<Message<PublicKey>>);
+pub(crate) struct Feed {
+    queue: mpsc::Receiver<Message<PublicKey>>,
+    blocked: Blocked,
+}
+
+/// Blocks a peer in the transport, and drops what it has already queued in one [`Sorter`]. Each of
+/// its forged certificates there would otherwise cost a pairing.
+#[derive(Clone)]
+pub(crate) struct Purging<B> {
+    blocker: B,
+    blocked: Blocked,
+}
 
 impl Sorter {
     pub async fn run(&self, mut inlet: Inlet) -> Result<Infallible, Error> {
@@ -57,20 +77,39 @@ impl Sorter {
     }
 
     pub fn deliver(&self, peer: PublicKey, epoch: Epoch, bytes: IoBuf) {
-        self.0.lock().deliver(peer, epoch, bytes);
+        self.state.lock().deliver(peer, epoch, bytes);
     }
 
     /// Ends the epoch before.
     pub fn open(&self, epoch: Epoch) -> Feed {
         let (sender, receiver) = mpsc::channel(QUEUE.get());
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.open = Some((epoch, sender));
         for (peer, messages) in std::mem::take(&mut state.early) {
             for (epoch, bytes) in messages {
                 state.deliver(peer.clone(), epoch, bytes);
             }
         }
-        Feed(receiver)
+        Feed { queue: receiver, blocked: self.blocked.clone() }
+    }
+
+    pub fn purging<B>(&self, blocker: B) -> Purging<B> {
+        Purging { blocker, blocked: self.blocked.clone() }
+    }
+}
+
+impl<B: Blocker<PublicKey = PublicKey>> Blocker for Purging<B> {
+    type PublicKey = PublicKey;
+
+    fn block(&mut self, peer: PublicKey) -> Feedback {
+        let mut blocked = self.blocked.lock();
+        blocked.retain(|_, since| since.elapsed() < BLOCKED_FOR);
+        blocked.insert(peer.clone(), Instant::now());
+        self.blocker.block(peer)
+    }
+
+    fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
+        self.blocker.blocked()
     }
 }
 
@@ -96,10 +135,51 @@ impl Receiver for Feed {
     type PublicKey = PublicKey;
 
     async fn recv(&mut self) -> io::Result<Message<PublicKey>> {
-        self.0.recv().await.ok_or_else(|| io::Error::other("the epoch is over"))
+        while let Some((peer, bytes)) = self.queue.recv().await {
+            if self.blocked.lock().get(&peer).is_none_or(|since| since.elapsed() >= BLOCKED_FOR) {
+                return Ok((peer, bytes));
+            }
+        }
+        Err(io::Error::other("the epoch is over"))
     }
 
     fn capacity(&self) -> NonZeroUsize {
         QUEUE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_cryptography::Signer;
+    use kestrel_ledger::testing::node_key;
+
+    use super::*;
+
+    #[derive(Clone)]
+    struct Transport;
+
+    impl Blocker for Transport {
+        type PublicKey = PublicKey;
+
+        fn block(&mut self, _: PublicKey) -> Feedback {
+            Feedback::Ok
+        }
+
+        fn blocked(&mut self) -> BlockedSubscription<PublicKey> {
+            unreachable!("the test does not subscribe")
+        }
+    }
+
+    #[tokio::test]
+    async fn what_a_peer_had_queued_is_dropped_once_it_is_blocked() {
+        let [forger, honest] = [0, 1].map(|node| node_key(node).mesh().public_key());
+        let (sorter, epoch) = (Sorter::default(), Epoch::new(0));
+        let mut feed = sorter.open(epoch);
+        for peer in [&forger, &forger, &forger, &honest] {
+            sorter.deliver(peer.clone(), epoch, IoBuf::default());
+        }
+        assert_eq!(feed.recv().await.unwrap().0, forger);
+        sorter.purging(Transport).block(forger);
+        assert_eq!(feed.recv().await.unwrap().0, honest);
     }
 }

@@ -9,7 +9,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::time::sleep;
+use futures::future::join_all;
+use kestrel_ledger::testing::node_key;
+use tokio::{
+    net::{TcpSocket, TcpStream},
+    time::sleep,
+};
 
 use crate::network::Network;
 
@@ -202,4 +207,29 @@ async fn time_to_a_full_mesh() {
         network.blocks(1).await;
     }
     print("the last connection", times);
+}
+
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn all_links_of_a_validator_that_cannot_be_dialed() {
+    let highest = (0..4).max_by_key(|&node| node_key(node).mesh_key().0).expect("four keys");
+    let join = async |is_filtered: bool| {
+        let mut network = Network::new(4, 1, 60);
+        // A port whose queue is full drops every further attempt, as a firewall would.
+        let (port, mut queue) = (TcpSocket::new_v4().expect("a socket"), Vec::new());
+        port.bind(network.address(highest)).expect("the validator's address");
+        let listener = is_filtered.then(|| port.listen(0).expect("a listener"));
+        if listener.is_some() {
+            queue.push(TcpStream::connect(network.address(highest)).await);
+        }
+        network.make_twin(4, highest);
+        network.start([4]);
+        sleep(Duration::from_secs(4)).await;
+        let started = Instant::now();
+        network.start((0..4).filter(|&node| node != highest));
+        network.until("all three links", |_| network.handle(4).connected() == 3).await;
+        started.elapsed()
+    };
+    print("refused", join_all([false; 8].map(join)).await);
+    print("dropped", join_all([true; 8].map(join)).await);
 }

@@ -114,7 +114,7 @@ impl Flood {
                     size = self.junk.batch.min(8 * size);
                 }
                 drop(cursor);
-                sleep(Duration::from_millis(20)).await;
+                sleep(Duration::from_millis(40)).await;
             }
         };
         tokio::select! {

@@ -129,7 +129,7 @@ pub struct Disk {
 pub struct Junk {
     pub port: Port,
     pub kind: JunkKind,
-    /// How many addresses it comes from. Over emulated links the lab has only one.
+    /// Connections to each node, each from its own address. Over emulated links they share one.
     pub addresses: u32,
     /// To all the nodes together, unless they answer too slowly for that.
     pub mb_per_s: f64,
