@@ -121,7 +121,9 @@ export class Client {
 
       if (fate.status === "final") {
         check(Number.isSafeInteger(fate.height), "not a height");
-        const receipt = await this.#find(transfer, fate.height, call);
+        // A retired set could still sign a false block for one of its own heights.
+        const isPossible = fate.height > (unusedAt ?? 0);
+        const receipt = isPossible && (await this.#find(transfer, fate.height, call));
         check(receipt, "the transfer is not in the block that the node named");
         return receipt;
       }

@@ -4,7 +4,8 @@ import { hash_to_field } from "@noble/curves/abstract/hash-to-curve.js";
 import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { frame, fromHex, hash, join, text, toHex, uint } from "../src/bytes.js";
-import type { AccountAnswer, Genesis, ValidatorSet } from "../src/index.js";
+import type { AccountAnswer, BlockAnswer, Genesis, Transfer, ValidatorSet } from "../src/index.js";
+import { encodeTransfer } from "../src/transfer.js";
 import { setDigest } from "../src/validators.js";
 import { derive } from "./network.js";
 
@@ -22,18 +23,32 @@ const secrets = new Map(
   }),
 );
 
-/** An answer that `address` holds 127, in a made-up block that the first `signers` of `set` sign. */
-export function forge(
-  genesis: Genesis,
-  address: string,
-  { height, set, signers }: { height: number; set: ValidatorSet; signers: number },
-): AccountAnswer {
+/** A made-up block at `height`, which the first `signers` of `set` sign. */
+type Forgery = { height: number; set: ValidatorSet; signers: number };
+
+/** An answer that `address` holds 127. */
+export function forge(genesis: Genesis, address: string, forgery: Forgery): AccountAnswer {
   const [key, value] = [hash(fromHex(address)), "7f00"];
   const root = hash(fromHex(`00${key}${value}`));
+  const { header, certificate } = certify(genesis, forgery, root, hash());
+  const proof = { path: `40${key}02${value}`, headers: [header], certificate };
+  const { height } = forgery;
+  return { height, state_root: root, exists: true, balance: "127", nonce: "0", proof };
+}
+
+/** A block that holds `transfer`. */
+export function forgeBlock(genesis: Genesis, transfer: Transfer, forgery: Forgery): BlockAnswer {
+  const body = hash(text("kestrel/body/v1"), encodeTransfer(transfer));
+  const { header, certificate } = certify(genesis, forgery, hash(), body);
+  const transfers = [{ ...transfer, amount: `${transfer.amount}`, nonce: `${transfer.nonce}` }];
+  return { header, certificate: { encoded: certificate, headers: [] }, transfers };
+}
+
+function certify(genesis: Genesis, { height, set, signers }: Forgery, root: string, body: string) {
   const epoch = Math.floor(height / genesis.epoch_blocks);
   const zeros = (length: number) => new Uint8Array(length);
   const header = join(
-    ...[uint(8, height), zeros(32), uint(8, Date.now()), fromHex(root), zeros(32)],
+    ...[uint(8, height), zeros(32), uint(8, Date.now()), fromHex(root), fromHex(body)],
     ...[fromHex(setDigest(set)), uint(8, epoch), zeros(150)],
   );
 
@@ -48,7 +63,5 @@ export function forge(
     .map((signer) => scheme.sign(message, secrets.get(signer.vote_key)!));
   const bitmap = join(uint(8, set.validators.length), uint(1, 2 ** signers - 1));
   const certificate = toHex(join(proposal, bitmap, scheme.aggregateSignatures(votes).toBytes()));
-
-  const proof = { path: `40${key}02${value}`, headers: [toHex(header)], certificate };
-  return { height, state_root: root, exists: true, balance: "127", nonce: "0", proof };
+  return { header: toHex(header), certificate };
 }

@@ -5,7 +5,7 @@ import { after, before, describe, test } from "node:test";
 import { hash, toHex, uint, fromHex } from "../src/bytes.js";
 import { AccountKey, type AccountAnswer, ConflictError } from "../src/index.js";
 import { addressToHex, formatAddress, loadPayment, savePayment } from "../src/index.js";
-import { forge } from "./forge.js";
+import { forge, forgeBlock } from "./forge.js";
 import { derive, Network } from "./network.js";
 
 const network = new Network();
@@ -202,5 +202,23 @@ describe("a real network", () => {
     height = 2;
     await assert.rejects(client.account(address), /older than was asked for/);
     await assert.rejects(pinned.account(address), /older than the checkpoint/);
+  });
+
+  test("a retired set can forge neither a receipt nor a conflict", async () => {
+    const { set } = network.client().checkpoint;
+    const payment = await network.client().prepare(spender(7), stranger(7), 1n);
+    const rival = spender(7).sign(network.genesis.chain_id, { ...payment, amount: 2n });
+    for (const shown of [payment, rival]) {
+      const liar: typeof fetch = async (url, init) => {
+        if (init?.body) return Response.json({ accepted: 1, rejected: [] });
+        if (`${url}`.includes("/transfers/")) return Response.json({ status: "final", height: 2 });
+        if (!`${url}`.includes("/blocks/")) return fetch(url, init);
+        return Response.json(forgeBlock(network.genesis, shown, { height: 2, set, signers: 4 }));
+      };
+      const client = network.client({ fetch: liar });
+      await client.sync();
+      assert.equal((await client.block(2)).transfers.length, 1, "the forger must be sound");
+      await assert.rejects(client.send(payment), /not in the block/);
+    }
   });
 });
