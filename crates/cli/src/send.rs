@@ -1,17 +1,19 @@
 //! `kestrel send`.
 //!
 //! Commands that share a key file take turns, and each first settles the payment of the one before.
-//! So none signs a nonce that is spoken for, and running a command again after a crash or a timeout
-//! finishes its payment and does not make a second.
+//! So none signs a nonce that is spoken for. A command that is run again cannot know whether its
+//! first run was seen to succeed, so it finishes a payment for certain only if it names one: by its
+//! id, or by a file of its own.
 
 mod record;
 
-use std::{num::NonZeroU64, path::PathBuf, time::Duration};
+use std::{fs, num::NonZeroU64, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_client::{AccountQuery, Error, Payment, VerifyingClient};
-use kestrel_ledger::{Address, Transfer};
+use kestrel_ledger::{AccountKey, Address, Transfer, TransferId};
 use kestrel_node::home::Secret;
+use tempfile::NamedTempFile;
 
 use self::record::{Record, Stage};
 use crate::remote::Remote;
@@ -40,9 +42,13 @@ pub struct Send {
     /// with this key file sees it through
     #[arg(long)]
     no_wait: bool,
-    /// Make no new payment: see the last one through, and succeed only if it is paid
-    #[arg(long, conflicts_with_all = ["amount", "nonce", "no_wait"])]
-    resume: bool,
+    /// A file for this payment alone, such as invoice-17.json. However often the command is run,
+    /// and wherever it is killed, it pays once and succeeds only if that is done
+    #[arg(long, value_name = "FILE", conflicts_with = "no_wait")]
+    once: Option<PathBuf>,
+    /// Make no new payment: see the last one through, and succeed only if it has this id and is paid
+    #[arg(long, value_name = "ID", conflicts_with_all = ["amount", "nonce", "no_wait", "once"])]
+    resume: Option<TransferId>,
     /// Where the key's last payment is kept. Use one file for all payments of a key
     /// [default: beside the key file]
     #[arg(long, value_name = "FILE")]
@@ -57,15 +63,17 @@ impl Send {
         let mut client = self.remote.verifying_client()?.with_patience(PATIENCE);
         let genesis = client.trust().genesis().clone();
         self.remote.connect(Some(&genesis)).await?;
-        let record = Record::lock(&self.key, self.record, genesis.chain_id())?;
+        let record = Record::lock(&self.key, self.record.clone(), genesis.chain_id())?;
         let last = record.load()?;
         let is_foreign = last.is_some_and(|(last, _)| last.transfer.from != key.address());
         ensure!(!is_foreign, "{} holds another key's payment", record.path().display());
 
         let Some((to, amount)) = self.to.or(self.to_hex).zip(self.amount) else {
-            let (payment, stage) = last.context("no payment of this key is on record")?;
+            let (payment, stage) = last
+                .filter(|(last, _)| Some(last.transfer.id()) == self.resume)
+                .context("that is not this key's last payment: ask a node at /v1/transfers/ID")?;
             show(&payment)?;
-            return report(settle(&mut client, &record, &payment, stage).await?);
+            return self.finish(&mut client, &record, &payment, stage).await;
         };
         if let Some((last, stage)) = last {
             let height = clear(&mut client, &record, &last, stage).await?;
@@ -74,18 +82,64 @@ impl Send {
             client.account_with(&key.address(), query).await.context("nothing was sent")?;
         }
 
-        let payment = client.prepare(&key, to, amount.get()).await.context("nothing was sent")?;
-        let next = payment.transfer.nonce;
-        let is_due = self.nonce.is_none_or(|nonce| nonce == next);
-        ensure!(is_due, "nothing was sent: the sender's next nonce is {next}");
-        record.save(&payment, Stage::Signed).context("nothing was sent")?;
+        let signed = self.sign_or_load(&mut client, &key, to, amount.get()).await;
+        let payment = signed.context("nothing was sent")?;
+        let stage = if self.once.is_some() { Stage::Named } else { Stage::Signed };
+        record.save(&payment, stage).context("nothing was sent")?;
         show(&payment)?;
         if !self.no_wait {
-            return report(settle(&mut client, &record, &payment, Stage::Signed).await?);
+            return self.finish(&mut client, &record, &payment, stage).await;
         }
-        client.submit(&payment).await.with_context(|| unsettled(&record, &payment))?;
-        record.save(&payment, Stage::Accepted)?;
-        eprintln!("Accepted, and not paid yet. `kestrel send --resume` waits until it is.");
+        client.submit(&payment).await.with_context(|| unsettled(&payment))?;
+        let id = payment.transfer.id();
+        eprintln!("Accepted, and not paid yet. `kestrel send --resume {id}` waits until it is.");
+        record.save(&payment, Stage::Accepted)
+    }
+
+    /// The payment in the file of `--once`, or else a new one, which is then put there.
+    async fn sign_or_load(
+        &self,
+        client: &mut VerifyingClient,
+        key: &AccountKey,
+        to: Address,
+        amount: u64,
+    ) -> Result<Payment> {
+        if let Some(file) = &self.once
+            && let Some(saved @ Payment { transfer, .. }) = record::read(file)?
+        {
+            let is_same = (transfer.from, transfer.to, transfer.amount)
+                == (key.address(), to, amount)
+                && transfer.is_signed(client.trust().genesis().chain_id());
+            ensure!(is_same, "{} holds another payment", file.display());
+            return Ok(saved);
+        }
+        let payment = client.prepare(key, to, amount).await?;
+        let next = payment.transfer.nonce;
+        ensure!(self.nonce.is_none_or(|it| it == next), "the sender's next nonce is {next}");
+        if let Some(file) = &self.once {
+            // A copy of the key has another lock, and may have been given the same file.
+            record::write(file, &payment, NamedTempFile::persist_noclobber)?;
+        }
+        Ok(payment)
+    }
+
+    /// Settles this command's payment, and succeeds only if it is paid.
+    async fn finish(
+        &self,
+        client: &mut VerifyingClient,
+        record: &Record,
+        payment: &Payment,
+        stage: Stage,
+    ) -> Result<()> {
+        let outcome @ Outcome { paid, height } = settle(client, payment, stage).await?;
+        if paid {
+            // Said first, since the next command takes a settled payment for one that was reported.
+            say!("final at {height}");
+        } else if let Some(file) = &self.once {
+            fs::remove_file(file).with_context(|| format!("cannot remove {}", file.display()))?;
+        }
+        record.save(payment, Stage::Settled(outcome))?;
+        ensure!(paid, "not paid, and safe to make again: {}", Error::Conflict { height });
         Ok(())
     }
 }
@@ -100,22 +154,15 @@ pub struct Outcome {
 }
 
 /// Sends a payment until the chain has settled it, unless that is on record.
-async fn settle(
-    client: &mut VerifyingClient,
-    record: &Record,
-    payment: &Payment,
-    stage: Stage,
-) -> Result<Outcome> {
+async fn settle(client: &mut VerifyingClient, payment: &Payment, stage: Stage) -> Result<Outcome> {
     if let Stage::Settled(outcome) = stage {
         return Ok(outcome);
     }
-    let outcome = match client.send(payment).await {
-        Ok(receipt) => Outcome { paid: true, height: receipt.height },
-        Err(Error::Conflict { height }) => Outcome { paid: false, height },
-        Err(error) => return Err(error).with_context(|| unsettled(record, payment)),
-    };
-    record.save(payment, Stage::Settled(outcome)).with_context(|| unsettled(record, payment))?;
-    Ok(outcome)
+    match client.send(payment).await {
+        Ok(receipt) => Ok(Outcome { paid: true, height: receipt.height }),
+        Err(Error::Conflict { height }) => Ok(Outcome { paid: false, height }),
+        Err(error) => Err(error).with_context(|| unsettled(payment)),
+    }
 }
 
 /// Settles the previous command's payment, and returns the height at which its nonce was used.
@@ -126,8 +173,9 @@ async fn clear(
     last: &Payment,
     stage: Stage,
 ) -> Result<u64> {
-    let settled = settle(client, record, last, stage).await;
-    let Outcome { paid, height } = settled.context("nothing new was sent")?;
+    let settled = settle(client, last, stage).await;
+    let outcome @ Outcome { paid, height } = settled.context("nothing new was sent")?;
+    record.save(last, Stage::Settled(outcome)).context("nothing new was sent")?;
     match (stage, paid) {
         (Stage::Signed, true) => bail!(
             "nothing new was sent: {}, whose command did not finish, is paid in block {height}; \
@@ -149,20 +197,14 @@ fn show(payment: &Payment) -> Result<()> {
     Ok(())
 }
 
-fn report(Outcome { paid, height }: Outcome) -> Result<()> {
-    ensure!(paid, "not paid, and safe to make again: {}", Error::Conflict { height });
-    say!("final at {height}");
-    Ok(())
-}
-
 fn describe(Payment { transfer: Transfer { amount, to, .. }, .. }: &Payment) -> String {
     format!("the payment of {amount} to {to}")
 }
 
-fn unsettled(record: &Record, payment: &Payment) -> String {
+fn unsettled(payment: &Payment) -> String {
     format!(
-        "{} may or may not be paid; it is kept in {}, and `kestrel send --resume` finds out safely",
+        "{} may or may not be paid, and `kestrel send --resume {}` finds out safely",
         describe(payment),
-        record.path().display()
+        payment.transfer.id()
     )
 }

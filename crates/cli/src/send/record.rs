@@ -10,8 +10,8 @@ use anyhow::{Context, Result};
 use kestrel_client::Payment;
 use kestrel_ledger::ChainId;
 use kestrel_node::home;
-use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tempfile::{NamedTempFile, PersistError};
 
 use super::Outcome;
 
@@ -21,6 +21,8 @@ use super::Outcome;
 pub enum Stage {
     /// It may have been sent, and its command has reported no success.
     Signed,
+    /// The same, but it has a file of its own, by which its command will find out.
+    Named,
     /// Its command reported success without waiting for a block.
     Accepted,
     Settled(Outcome),
@@ -57,20 +59,40 @@ impl Record {
     }
 
     pub fn load(&self) -> Result<Option<(Payment, Stage)>> {
-        let contents = self.path.try_exists()?.then(|| home::read_json(&self.path)).transpose()?;
-        Ok(contents.map(|Contents { payment, stage }| (payment, stage)))
+        Ok(read(&self.path)?.map(|Contents { payment, stage }| (payment, stage)))
     }
 
-    /// Replaces the record, atomically and durably.
+    /// Replaces the record. A settled payment gives way only to one with a later nonce.
     pub fn save(&self, payment: &Payment, stage: Stage) -> Result<()> {
-        let replace = || -> Result<()> {
-            let folder = self.path.parent().context("it is not a file")?;
-            let mut draft = NamedTempFile::new_in(folder)?;
-            writeln!(draft, "{}", serde_json::to_string(&Contents { payment: *payment, stage })?)?;
-            draft.as_file().sync_all()?;
-            draft.persist(&self.path)?;
-            Ok(File::open(folder)?.sync_all()?)
-        };
-        replace().with_context(|| format!("cannot write {} (see --record)", self.path.display()))
+        match self.load()? {
+            Some((last, Stage::Settled(_))) if last.transfer.nonce >= payment.transfer.nonce => {
+                Ok(())
+            }
+            _ => write(&self.path, &Contents { payment: *payment, stage }, NamedTempFile::persist)
+                .context("see --record"),
+        }
     }
+}
+
+/// The JSON in a file, if there is such a file.
+pub fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    Ok(path.try_exists()?.then(|| home::read_json(path)).transpose()?)
+}
+
+/// Writes JSON atomically and durably. `persist` decides whether a file may be replaced.
+pub fn write(
+    path: &Path,
+    contents: &impl Serialize,
+    persist: fn(NamedTempFile, PathBuf) -> Result<File, PersistError>,
+) -> Result<()> {
+    let write = || -> Result<()> {
+        let path = path::absolute(path)?;
+        let folder = path.parent().context("it is not a file")?;
+        let mut draft = NamedTempFile::new_in(folder)?;
+        writeln!(draft, "{}", serde_json::to_string(contents)?)?;
+        draft.as_file().sync_all()?;
+        persist(draft, path.clone())?;
+        Ok(File::open(folder)?.sync_all()?)
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -107,7 +107,42 @@ fn a_send_that_was_killed_is_finished_and_not_repeated() {
     chain.shell.await_status("net/node0", |status| status["ready"] == true);
 
     chain.shell.fails(&chain.pay(0, KEY), "did not finish, is paid");
-    let resume = format!("send --home net/node1 --key {KEY} --resume");
-    assert!(chain.shell.ok(&resume).contains("final at"));
+    assert!(chain.shell.ok(&resume(&chain.shell.read("send.log"))).contains("final at"));
     assert_eq!(chain.payments(), 1);
+}
+
+#[test]
+fn resuming_never_reports_the_success_of_another_payment() {
+    let chain = Chain::start();
+    let [first, second] = [0, 1].map(|node| chain.shell.ok(&chain.pay(node, KEY)));
+    // After a command that died before it signed, this would find the payment before.
+    let unnamed = chain.shell.output(&format!("send --home net/node0 --key {KEY} --resume"));
+    assert!(!unnamed.status.success());
+    chain.shell.fails(&resume(&first), "not this key's last payment");
+    assert_eq!(chain.shell.ok(&resume(&second)), second);
+}
+
+#[test]
+fn a_payment_with_a_file_of_its_own_is_paid_once_however_often_it_is_run() {
+    let mut chain = Chain::start();
+    let once = chain.pay(0, KEY) + " --once invoice";
+    chain.nodes.pop().unwrap().stop(Signal::KILL);
+    let sending = chain.shell.start(&once, "send.log");
+    eventually(|| chain.shell.read("send.log").contains("nonce"));
+    sending.stop(Signal::KILL);
+    chain.nodes.push(chain.shell.start_node("net/node2", ""));
+
+    let outputs = chain.at_once(&[once.clone(), chain.pay(1, KEY), once.clone()]);
+    assert!(outputs.iter().all(|output| output.status.success()), "{outputs:?}");
+    let last = chain.shell.ok(&chain.pay(0, KEY));
+    assert!(chain.shell.ok(&once).starts_with(&chain.shell.read("send.log")));
+    assert_eq!(chain.shell.ok(&resume(&last)), last);
+    chain.shell.fails(&once.replace("--amount 5", "--amount 10"), "holds another payment");
+    assert_eq!(chain.payments(), 3);
+}
+
+/// The command that resumes the payment of a command that printed this.
+fn resume(printed: &str) -> String {
+    let id = printed.split_whitespace().nth(1).unwrap();
+    format!("send --home net/node1 --key {KEY} --resume {id}")
 }
