@@ -40,5 +40,5 @@ The parameters that a route takes are read from the OpenAPI description, so a ne
 path for account queries bypasses the router, and would have kept the very defect that was reported. It now hands any query that it
 does not fully understand to the router.
 
-Text is recognised by its first 4,000 bytes: no control characters, and over four fifths ASCII, in UTF-8 or in UTF-16 with a byte
+Text is recognised by its first 4,000 bytes: no zero byte, and over four fifths printable ASCII, in UTF-8 or in UTF-16 with a byte
 order mark. A real record has a zero byte unless its balance is at least 2^56, and even then its address would have to be printable.

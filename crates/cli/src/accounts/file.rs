@@ -57,7 +57,7 @@ fn read_binary(
 /// Whether the bytes are printable UTF-8, or UTF-16 as spreadsheets write it. Records are not: any
 /// balance below 2^56 has a zero byte, and an address has many bytes that are not text.
 fn is_text(bytes: &[u8]) -> bool {
-    let is_printable = |it: char| !it.is_control() || it.is_ascii_whitespace();
+    let is_printable = |it: &char| it.is_ascii_graphic() || it.is_ascii_whitespace();
     let utf16 = |units: &[u8], unit: fn([u8; 2]) -> u16| {
         String::from_utf16_lossy(&Vec::from_iter(units.as_chunks().0.iter().copied().map(unit)))
     };
@@ -66,8 +66,6 @@ fn is_text(bytes: &[u8]) -> bool {
         [0xfe, 0xff, units @ ..] => utf16(units, u16::from_be_bytes),
         _ => String::from_utf8_lossy(bytes).into_owned(),
     };
-    // A few letters may be in an older encoding, or cut short.
-    let is_mostly_ascii =
-        text.chars().filter(char::is_ascii).count() * 5 > text.chars().count() * 4;
-    is_mostly_ascii && text.chars().all(is_printable)
+    // A few characters may be control codes, in an older encoding, or cut short.
+    !text.contains('\0') && text.chars().filter(is_printable).count() * 5 > text.chars().count() * 4
 }

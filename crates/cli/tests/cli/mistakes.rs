@@ -33,7 +33,8 @@ fn text_is_not_taken_for_binary_accounts() {
     let shell = Shell::new();
     let line = format!("{},10000000000000\n", "ab".repeat(32));
     let wide = "\u{feff}address,balance\r\na,".encode_utf16().flat_map(u16::to_le_bytes);
-    for text in [line.into_bytes(), wide.collect()] {
+    let with_end_mark = line.replace('\n', "\x1a");
+    for text in [line.into_bytes(), with_end_mark.into_bytes(), wide.collect()] {
         assert_eq!(text.len() % 40, 0);
         shell.write("accounts", text);
         shell.fails("testnet net --validators 4 --accounts-file accounts", "*.csv");
