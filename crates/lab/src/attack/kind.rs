@@ -23,6 +23,18 @@ pub enum Kind {
     ByHash,
     /// The same, and hangs up after 400 ms
     HangUp,
+    /// Asks for the paths of 4,096 random keys, each from the root
+    Paths,
+    /// Asks for the changes in a large subtree, under a version that the node does not have
+    Chunks,
+    /// Asks about a version that is not made yet, which the node waits for
+    Parked,
+    /// Asks for the head with its blocks
+    Heads,
+    /// Asks for old blocks
+    History,
+    /// Asks the API for `--path`
+    Get,
     /// Asks for blocks, and reads no reply
     Hoard,
     /// Begins handshakes at the mesh port, and never ends them

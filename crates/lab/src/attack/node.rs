@@ -3,6 +3,11 @@
 use std::{
     net::{Ipv4Addr, SocketAddr},
     path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Instant,
 };
 
 use anyhow::Result;
@@ -11,7 +16,7 @@ use commonware_cryptography::Signer;
 use kestrel_client::{Client, Status};
 use kestrel_ledger::Genesis;
 use kestrel_node::home::{self, KEY_FILE, Secret};
-use tokio::sync::OnceCell;
+use tokio::sync::Mutex;
 
 pub struct Node {
     pub genesis: Genesis,
@@ -20,7 +25,12 @@ pub struct Node {
     pub state: SocketAddr,
     /// What a caller shows at the state port, if it is a validator.
     pub pass: Option<String>,
-    first_status: OnceCell<Status>,
+    /// What to ask the API for.
+    pub path: String,
+    pub api_port: SocketAddr,
+    /// How many calls it has answered with data.
+    pub served: Arc<AtomicU64>,
+    pub status: Mutex<Option<(Instant, Status)>>,
 }
 
 impl Node {
@@ -34,7 +44,10 @@ impl Node {
             mesh: reach(listen.mesh),
             state: reach(listen.state),
             pass: None,
-            first_status: OnceCell::new(),
+            path: String::new(),
+            api_port: reach(listen.api),
+            served: Arc::default(),
+            status: Mutex::default(),
         })
     }
 
@@ -47,8 +60,19 @@ impl Node {
         Ok(())
     }
 
-    /// Asked for only once, so that an attack on another port does not load the API too.
-    pub async fn first_status(&self) -> Result<&Status> {
-        Ok(self.first_status.get_or_try_init(|| self.api.status()).await?)
+    /// Asked for only once a second, so that an attack on another port does not load the API too.
+    pub async fn recent_status(&self) -> Result<Status> {
+        let mut known = self.status.lock().await;
+        if let Some((_, status)) = known.as_ref().filter(|(at, _)| at.elapsed().as_secs() < 1) {
+            return Ok(status.clone());
+        }
+        let status = self.api.status().await?;
+        Ok(known.insert((Instant::now(), status)).1.clone())
+    }
+
+    /// Counts a call if it was `served`, and returns that.
+    pub fn count(&self, served: bool) -> bool {
+        self.served.fetch_add(served.into(), Relaxed);
+        served
     }
 }

@@ -7,21 +7,22 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use h2::client::SendRequest;
 use kestrel_ledger::ChainId;
-use kestrel_sync::wire::{MAX_KEYS, Purpose, Request, Target};
-use kestrel_trie::{Fragment, Hash, Key, NodeId, Position};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy, sink},
     net::TcpStream,
     time::{sleep, timeout},
 };
 
-use super::{kind::Kind, node::Node};
+use super::{kind::Kind, node::Node, requests::next_call};
 
 /// How an HTTP/2 client opens a connection, with empty settings.
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
 const PING: &[u8] = b"\0\0\x08\x06\0\0\0\0\0pingping";
 const MAX_FRAME_SETTING: [u8; 2] = [0, 5];
 const CALLS_AT_ONCE: usize = 100;
+/// Longer requests go one at a time on a connection, or none would ever arrive whole.
+const SHORT_REQUEST: usize = 16 << 10;
+const LONGEST_REFUSAL: usize = 23;
 const HANG_UP_AFTER: Duration = Duration::from_millis(400);
 
 pub(super) async fn attack(kind: Kind, victim: &Node, mut stream: TcpStream) -> Result<()> {
@@ -31,7 +32,9 @@ pub(super) async fn attack(kind: Kind, victim: &Node, mut stream: TcpStream) -> 
         Kind::Pings => flood_with_pings(stream).await,
         _ => {
             let (sender, connection) = h2::client::handshake(stream).await?;
-            let callers = (0..CALLS_AT_ONCE).map(|_| keep_calling(kind, victim, sender.clone()));
+            let is_short = next_call(kind, victim).await?.1.len() <= SHORT_REQUEST;
+            let callers = (0..if is_short { CALLS_AT_ONCE } else { 1 })
+                .map(|_| keep_calling(kind, victim, sender.clone()));
             tokio::select! {
                 ended = connection => Ok(ended?),
                 ended = try_join_all(callers) => ended.map(drop),
@@ -73,21 +76,11 @@ async fn leave_a_frame_open(mut stream: TcpStream) -> Result<()> {
 
 async fn keep_calling(kind: Kind, victim: &Node, sender: SendRequest<Bytes>) -> Result<()> {
     loop {
-        let (service, body) = call_for(kind, victim).await?;
-        let head = request(victim.genesis.chain_id(), service);
-        let head = victim.pass.iter().fold(head, |head, pass| head.header("kestrel-pass", pass));
-        let (reply, mut out) = sender.clone().ready().await?.send_request(head.body(())?, false)?;
-        out.send_data(body, true)?;
+        let call = call(victim, &sender, next_call(kind, victim).await?, kind == Kind::Hoard);
         if kind == Kind::HangUp {
-            let _ = timeout(HANG_UP_AFTER, reply).await;
-            continue;
-        }
-        let mut reply = reply.await?.into_body();
-        if matches!(kind, Kind::Hoard) {
-            pending::<()>().await;
-        }
-        while let Some(piece) = reply.data().await {
-            reply.flow_control().release_capacity(piece?.len())?;
+            timeout(HANG_UP_AFTER, call).await.ok().transpose()?;
+        } else {
+            call.await?;
         }
     }
 }
@@ -101,25 +94,32 @@ pub(super) fn request(chain: &ChainId, service: &str) -> http::request::Builder 
         .header("kestrel-lane", "urgent")
 }
 
-/// The service and the body of the next call, as `docs/network.md` gives them.
-async fn call_for(kind: Kind, victim: &Node) -> Result<(&'static str, Bytes)> {
-    let head = |want: &[u8]| ("head", [&[0; 16], want].concat().into());
-    Ok(match kind {
-        Kind::Greetings => ("peers", format!("127.2.0.1:{}", rand::random::<u16>()).into()),
-        Kind::Attestations => head(&[3; 33]),
-        Kind::Witnesses => {
-            let status = victim.first_status().await?;
-            let (height, root) = status.height.zip(status.state_root).context("no block yet")?;
-            let mut keys: Vec<_> = (0..500).map(|_| Key(rand::random())).collect();
-            keys.sort();
-            let holes = Fragment::stub(NodeId::root(root)).holes(&keys);
-            ("state", Request::paths(Purpose::Witness, Target { height, root }, &holes).encode())
-        }
-        Kind::ByHash | Kind::HangUp => {
-            let unknown = |key| NodeId { position: Position::of(&Key(key), 40), hash: Hash(key) };
-            let ids = rand::random_iter().map(unknown).take(MAX_KEYS).collect();
-            ("state", Request::Nodes { purpose: Purpose::Witness, ids }.encode())
-        }
-        _ => head(&[2]),
-    })
+/// One call on a connection of its own, as `kind` makes them. Returns whether it brought data.
+pub(super) async fn call_once(kind: Kind, victim: &Node, stream: TcpStream) -> Result<bool> {
+    let (sender, connection) = h2::client::handshake(stream).await?;
+    tokio::select! {
+        ended = connection => Ok(ended.map(|()| false)?),
+        served = call(victim, &sender, next_call(kind, victim).await?, false) => served,
+    }
+}
+
+async fn call(
+    victim: &Node,
+    sender: &SendRequest<Bytes>,
+    (service, body): (&str, Bytes),
+    hoard: bool,
+) -> Result<bool> {
+    let head = request(victim.genesis.chain_id(), service);
+    let head = victim.pass.iter().fold(head, |head, pass| head.header("kestrel-pass", pass));
+    let (reply, mut out) = sender.clone().ready().await?.send_request(head.body(())?, false)?;
+    out.send_data(body, true)?;
+    let (mut reply, mut length) = (reply.await?.into_body(), 0);
+    if hoard {
+        pending::<()>().await;
+    }
+    while let Some(piece) = reply.data().await.transpose()? {
+        reply.flow_control().release_capacity(piece.len())?;
+        length += piece.len();
+    }
+    Ok(victim.count(length > LONGEST_REFUSAL))
 }

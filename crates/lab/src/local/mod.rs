@@ -254,7 +254,8 @@ impl Local {
 
     fn attack(&self, node: Node, kind: Kind, traitor: Option<Node>) -> Result<()> {
         let traitor = traitor.map(|traitor| self.home(traitor));
-        let attack = Attack { kind, connections: None, addresses: attack::ADDRESSES, traitor };
+        let (addresses, path) = (attack::ADDRESSES, attack::PATH.into());
+        let attack = Attack { kind, connections: None, addresses, traitor, path };
         let host = self.has_links().then(|| links::address(node));
         self.attacks.lock().push(attack.start(&self.home(node), host)?);
         Ok(())
