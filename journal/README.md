@@ -33,6 +33,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Finding the head](finding-the-head.md) | The head is verified two round trips after the start |
 | [Current without a clock](current-without-a-clock.md) | Only a poll with a nonce makes a node current. Sixteen validators poll on behalf of all |
 | [Bounds](bounds.md) | Leave a flood unread, share by origin only what has run out, and let each message carry its own charge |
+| [The dearest form of every request](dearest-requests.md) | Blocks and the API are paid for from one kind of ration, by origin. CPU time is measured, not estimated |
 | [Sockets for state traffic](state-sockets.md) | Plain HTTP/2 apart from the mesh, with a connection for each lane, and BBR |
 
 ## Consensus

@@ -48,12 +48,15 @@ the request's bill, and whichever ends last closes it.
 
 Sharing now works as in the state port's ration. Each caller has a debt of its own, which grows by its cost times the number of callers
 plus one, and counts only once half of the burst is owed. The spare part makes the account's debt fall, so it does not rest at the
-limit. A request must also fit whole under that limit, so that a large one cannot take the room that small ones need.
+limit. The larger a request is beside its caller's part, the sooner it is refused, and the smallest get in until twice the burst is owed.
 
 More urgent work takes at most three quarters of an account's rate. The price is that the budget is no longer one strict sum: with
 every account full, each lesser one keeps a quarter. A flood of strangers at a validator can take 1.25 budgets, which is half of a core, on threads that give way to votes.
 
-**A wrong guess.** At first more urgent work could be passed on two seconds in advance, as before. The fill then repaid that at a quarter
+**Two wrong guesses.** At first nobody was admitted beyond the burst. But each of 128 callers is within its share until it has had a step, and together those
+steps pass the burst. A bystander was refused 2 times of 11 under the attack on real processes.
+
+And at first more urgent work could be passed on two seconds in advance, as before. The fill then repaid that at a quarter
 of its rate, and got 13 MB of the 25 MB that it was due in the first 10 s of a flood. One second in advance is enough for a block's witnesses.
 
 ## What remains

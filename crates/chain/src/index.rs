@@ -89,12 +89,15 @@ impl TransferIndex {
         }
     }
 
-    /// Looks for a transfer, after waiting up to `patience` for the index to catch up.
-    pub async fn find(&self, id: TransferId, patience: Duration) -> Search {
-        let (window, mut changes) = (self.window(), self.contents.subscribe());
-        let caught_up = changes.wait_for(|it| it.caught_up_at >= Some(*window.end()));
-        drop(timeout(patience, caught_up).await);
+    /// Waits up to `patience` for the index to take in the blocks that the node holds.
+    pub async fn catch_up(&self, patience: Duration) {
+        let (tip, mut changes) = (*self.window().end(), self.contents.subscribe());
+        drop(timeout(patience, changes.wait_for(|it| it.caught_up_at >= Some(tip))).await);
+    }
 
+    /// Looks for a transfer in what has been indexed so far.
+    pub async fn find(&self, id: TransferId) -> Search {
+        let window = self.window();
         // The search keeps its turn to the end, even if the caller gives up.
         let (turn, this) = (self.turn.clone().acquire_owned().await, self.clone());
         blocking(move || {

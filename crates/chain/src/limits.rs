@@ -61,28 +61,6 @@ impl Relay {
     }
 }
 
-/// Spaces out work to a rate in bytes.
-pub(crate) struct Pacer {
-    bytes_per_second: f64,
-    free_at: Instant,
-}
-
-impl Pacer {
-    pub(crate) fn new(bytes_per_second: usize, now: Instant) -> Self {
-        Self { bytes_per_second: bytes_per_second as f64, free_at: now }
-    }
-
-    /// When the work done so far will have been paid for.
-    pub(crate) fn free_at(&self) -> Instant {
-        self.free_at
-    }
-
-    pub(crate) fn spend(&mut self, bytes: usize, now: Instant) {
-        let cost = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second);
-        self.free_at = self.free_at.max(now) + cost;
-    }
-}
-
 /// Peers that lately lied, stalled or had nothing to offer.
 #[derive(Default)]
 pub(crate) struct Avoided {

@@ -4,13 +4,16 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kestrel_ledger::{Handover, Tip, Wire};
-use kestrel_net::{Caller, Lane};
+use kestrel_net::{Caller, Lane, Origin, Rations};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
 
 use crate::{
     framing::encode_list,
-    limits::{LONG_POLL, Pacer, Relay, slots_for_a_crowd},
+    limits::{LONG_POLL, Relay, slots_for_a_crowd},
     poll::word_signature,
     shared::Shared,
     tally::Word,
@@ -25,30 +28,33 @@ const VALIDATOR_SLOTS: usize = 3;
 const FOLLOWER_SLOTS: usize = 4;
 /// A caller this close behind gets the blocks in between with the head.
 const SHORT_GAP: u64 = 4;
-/// A head reply with more handovers, or with a block that no slot pays for, waits its turn.
-const FEW_HANDOVERS: usize = 4;
-/// Bytes served a second, to all callers together.
-const URGENT_RATE: usize = 32 << 20;
-const BULK_RATE: usize = 4 << 20;
+/// KiB served a second, to all strangers together, and as many to all validators.
+const URGENT_RATE: u32 = 32 << 10;
+const BULK_RATE: u32 = 4 << 10;
+/// What a request for old blocks costs beside its reply, in KiB.
+const A_READ: u32 = 64;
+/// Reads of the archive at once, for strangers and for validators.
+const READERS: usize = 2;
 /// A caller that would wait longer for its turn is sent elsewhere.
 const QUEUE_TIME: Duration = Duration::from_secs(1);
 
 struct Server {
     shared: Arc<Shared>,
     relay: Mutex<Relay>,
-    /// Callers take turns in order of arrival.
-    heads: tokio::sync::Mutex<Pacer>,
-    urgent: tokio::sync::Mutex<Pacer>,
-    bulk: tokio::sync::Mutex<Pacer>,
+    urgent: Rations,
+    bulk: Rations,
+    strangers_reading: Arc<Semaphore>,
+    validators_reading: Arc<Semaphore>,
 }
 
 pub(crate) fn register(shared: &Arc<Shared>) {
     let server = Arc::new(Server {
         shared: shared.clone(),
         relay: Mutex::default(),
-        heads: Pacer::new(URGENT_RATE, Instant::now()).into(),
-        urgent: Pacer::new(URGENT_RATE, Instant::now()).into(),
-        bulk: Pacer::new(BULK_RATE, Instant::now()).into(),
+        urgent: Rations::new("the service of new blocks", URGENT_RATE, URGENT_RATE),
+        bulk: Rations::new("the service of history", BULK_RATE, BULK_RATE),
+        strangers_reading: Arc::new(Semaphore::new(READERS)),
+        validators_reading: Arc::new(Semaphore::new(READERS)),
     });
     let heads = server.clone();
     shared.network.register(HEAD, move |caller, _, request| {
@@ -82,13 +88,14 @@ impl Server {
         let (with_blocks, height) = (fed || want == Want::Blocks, shared.height());
         let extra_copy = with_blocks && height > after && !self.relay.lock().covers(caller, height);
         let slot = claimed.unwrap_or_else(|| self.slot(caller, Relay::peek));
-        if !extra_copy && shared.lineage().since(epoch).len() <= FEW_HANDOVERS {
+        if !extra_copy && shared.lineage().since(epoch).is_empty() {
             return self.head_now(request, slot, with_blocks).encode();
         }
-        let mut pacer = self.heads.lock().await;
-        paid(&pacer).await;
+        // Handovers, and blocks that no slot pays for, wait their turn.
+        let (origin, ration) = (caller.origin(), self.urgent.of(caller.origin()));
+        let _turn = ration.begin(origin, 1.0).await;
         let reply = self.head_now(request, slot, with_blocks).encode();
-        pacer.spend(reply.len(), Instant::now());
+        ration.spend(origin, kibibytes(reply.len()));
         reply
     }
 
@@ -138,23 +145,29 @@ impl Server {
         if lane == Lane::Bulk && self.shared.network.bulk_wait(caller).is_some() {
             return Vec::new();
         }
-        let queue = if lane == Lane::Urgent { &self.urgent } else { &self.bulk };
-        let Ok(mut pacer) = timeout(QUEUE_TIME, queue.lock()).await else { return Vec::new() };
-        paid(&pacer).await;
-        // Paid ahead, or a caller could have the disk read for nothing by hanging up.
-        pacer.spend(BLOCK_BYTES / MAX_BLOCKS, Instant::now());
-        let read = move |shared: &Shared| collect_records(request, |h| shared.read(h).ok());
-        let records = self.shared.blocking(read).await;
-        pacer.spend(records.iter().map(Bytes::len).sum(), Instant::now());
-        records
+        let origin = caller.origin();
+        let ration =
+            if lane == Lane::Urgent { &self.urgent } else { &self.bulk }.of(origin).clone();
+        let readers = match origin {
+            Origin::Stranger(_) => self.strangers_reading.clone(),
+            Origin::Validator(_) => self.validators_reading.clone(),
+        };
+        let turn = async { (ration.begin(origin, 1.0).await, readers.acquire_owned().await) };
+        let Ok(turn) = timeout(QUEUE_TIME, turn).await else { return Vec::new() };
+        // The reader keeps the turn and pays, or a caller could have the disk read for nothing by
+        // hanging up.
+        let read = move |shared: &Shared| {
+            let records = collect_records(request, |height| shared.read(height).ok());
+            ration.spend(origin, A_READ + kibibytes(records.iter().map(Bytes::len).sum()));
+            drop(turn);
+            records
+        };
+        self.shared.blocking(read).await
     }
 }
 
-async fn paid(pacer: &Pacer) {
-    // Even a timer that is due waits for the next millisecond.
-    if pacer.free_at() > Instant::now() {
-        sleep_until(pacer.free_at()).await;
-    }
+fn kibibytes(bytes: usize) -> u32 {
+    bytes.div_ceil(1 << 10) as u32
 }
 
 /// The records asked for, highest first, until one is missing or the reply is full.

@@ -1,4 +1,8 @@
-//! An accepted connection: whose it is, and a stream that is read only as its [`Ration`] allows.
+//! An accepted connection: whose it is, and a stream that is read only as its ration allows.
+//!
+//! To refuse a call costs nearly as much as to answer it, and HTTP/2 has frames that are no calls
+//! at all. So reads, bytes, calls and connections are all counted, in units of about 50 µs, and a
+//! flood is left unread.
 
 use std::{
     io::{self, IoSlice},
@@ -17,8 +21,8 @@ use tokio::{
 };
 
 use crate::{
-    origin::{Origin, address_block},
-    ration::Ration,
+    origin::Origin,
+    ration::Rations,
     socket::{self, Metered, ReceiveBuffer},
 };
 
@@ -31,25 +35,9 @@ const INTRODUCTION: usize = 512;
 /// By then the caller has given the connection up, and the kernel should have its buffer back.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
-pub(crate) struct Rations {
-    strangers: Arc<Ration>,
-    validators: Arc<Ration>,
-}
-
-impl Rations {
-    pub(crate) fn new() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from).min(8) as u32;
-        let [strangers, validators] =
-            [STRANGERS, VALIDATORS].map(|rate| Arc::new(Ration::new(rate * cores)));
-        Self { strangers, validators }
-    }
-
-    pub(crate) fn of(&self, origin: Origin) -> &Arc<Ration> {
-        match origin {
-            Origin::Stranger(_) => &self.strangers,
-            Origin::Validator(_) => &self.validators,
-        }
-    }
+pub(crate) fn rations() -> Rations {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from).min(8) as u32;
+    Rations::new("the state port", STRANGERS * cores, VALIDATORS * cores)
 }
 
 /// Who is at the other end.
@@ -63,7 +51,7 @@ pub(crate) struct Visitor {
 
 impl Visitor {
     pub(crate) fn new(ip: IpAddr, rations: Arc<Rations>) -> Self {
-        let origin = Mutex::new(Origin::Stranger(address_block(ip)));
+        let origin = Mutex::new(Origin::stranger(ip));
         Self { ip: ip.to_canonical(), key: OnceLock::new(), origin, rations }
     }
 

@@ -19,7 +19,7 @@
 //! | Module | Bounds |
 //! |---|---|
 //! | `admission` | Connections, and the memory that their calls hold |
-//! | `ration`, applied by `inbound` | CPU time, by leaving a flood unread |
+//! | `ration`, applied by `inbound` | CPU time, by leaving a flood unread. Services can have a [`Ration`] of their own |
 //! | `allowance` | The bytes that a node sends to a crowd of followers |
 //! | `resolver` | The threads that wait for strangers' host names |
 
@@ -44,7 +44,8 @@ mod socket;
 mod wire;
 
 pub use network::{Config, Network};
-pub use origin::address_block;
+pub use origin::{Origin, address_block};
 pub use peer::{InvalidPeer, Peer, PeerInfo};
+pub use ration::{Ration, Rations, UnderWay};
 pub use service::{CallError, Caller, Lane, Service, ServiceId};
 pub use socket::Traffic;

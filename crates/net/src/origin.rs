@@ -15,11 +15,18 @@ pub fn address_block(ip: IpAddr) -> IpAddr {
 
 /// Whom a connection's costs are counted against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Origin {
+pub enum Origin {
     /// An [`address_block`].
     Stranger(IpAddr),
-    /// A validator that has shown its [pass](crate::pass).
+    /// A validator that has shown its pass.
     Validator([u8; 32]),
+}
+
+impl Origin {
+    /// Of a caller that is known only by its address.
+    pub fn stranger(ip: IpAddr) -> Self {
+        Self::Stranger(address_block(ip))
+    }
 }
 
 impl fmt::Display for Origin {

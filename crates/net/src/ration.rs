@@ -1,16 +1,18 @@
-//! Bounds the work that callers can cause, by leaving what they send unread.
+//! A rate of work, shared between origins only once it has run out.
 //!
-//! To refuse a call costs nearly as much as to answer it, and HTTP/2 has frames that are no calls
-//! at all. So reads, bytes, calls and connections are all counted, in units of about 50 µs. Nobody
-//! waits until the total passes the rate. From then on every origin gets an equal part of it, and
-//! an origin's connections take turns. Work is paid for afterwards, so thousands of origins could
-//! each have a first helping at once: past a ceiling, all take turns.
+//! Nobody waits until the total passes the rate. From then on every origin gets an equal part of it,
+//! and an origin's connections take turns. Work is paid for afterwards, so thousands of origins could
+//! each have a first helping at once: past a ceiling, all take turns. For the same reason one origin
+//! may have only so much long work under way.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, sleep_until},
+};
 
 use crate::origin::Origin;
 
@@ -23,13 +25,30 @@ const CEILING: Duration = Duration::from_millis(1500);
 const SHUT_OUT: Duration = Duration::from_secs(1);
 const WARN_EVERY: Duration = Duration::from_secs(60);
 
-pub(crate) struct Ration(Mutex<Debts>);
+/// The finest division of what one origin may have under way.
+const PARTS: u32 = 1024;
+
+/// One rate for any number of origins.
+pub struct Ration(Mutex<Debts>);
+
+/// One ration for strangers and one for validators, so that neither can use up the other's.
+pub struct Rations {
+    strangers: Arc<Ration>,
+    validators: Arc<Ration>,
+}
+
+/// Work that is under way, until this is dropped.
+pub struct UnderWay {
+    _parts: OwnedSemaphorePermit,
+}
 
 struct Debts {
+    /// For the log.
+    name: &'static str,
     unit: Duration,
     /// When all that was spent will have been paid for.
     paid_at: Instant,
-    /// Those that have lately spent while the rate was passed.
+    /// Those that have lately spent while the rate was passed, or have work under way.
     origins: HashMap<Origin, Debt>,
     /// Where all wait, past the ceiling.
     queue: Arc<tokio::sync::Mutex<()>>,
@@ -40,13 +59,33 @@ struct Debts {
 struct Debt {
     paid_at: Instant,
     queue: Arc<tokio::sync::Mutex<()>>,
+    under_way: Arc<Semaphore>,
+}
+
+impl Rations {
+    /// The rates are in units a second.
+    pub fn new(name: &'static str, strangers: u32, validators: u32) -> Self {
+        let [strangers, validators] =
+            [strangers, validators].map(|rate| Arc::new(Ration::new(name, rate)));
+        Self { strangers, validators }
+    }
+
+    /// The one that an origin spends from.
+    pub fn of(&self, origin: Origin) -> &Arc<Ration> {
+        match origin {
+            Origin::Stranger(_) => &self.strangers,
+            Origin::Validator(_) => &self.validators,
+        }
+    }
 }
 
 impl Ration {
-    pub(crate) fn new(units_a_second: u32) -> Self {
+    /// `name` is what the log says is flooded.
+    pub fn new(name: &'static str, units_a_second: u32) -> Self {
         let (now, unit) = (Instant::now(), Duration::from_secs(1) / units_a_second);
         let (origins, queue) = Default::default();
         Self(Mutex::new(Debts {
+            name,
             unit,
             paid_at: now,
             origins,
@@ -56,24 +95,24 @@ impl Ration {
         }))
     }
 
-    pub(crate) fn spend(&self, origin: Origin, units: u32) {
+    /// Counts work that has been done.
+    pub fn spend(&self, origin: Origin, units: u32) {
         let (debts, now) = (&mut *self.0.lock(), Instant::now());
         if now >= debts.next_sweep {
             debts.next_sweep = now + OWN_BURST;
-            debts.origins.retain(|_, debt| debt.paid_at > now || debt.is_queued_for());
+            debts.origins.retain(|_, debt| debt.paid_at > now || debt.is_in_use());
         }
         let cost = debts.unit * units;
         // What cannot be held back, such as connecting, must not leave a debt that outlasts a
         // flood.
         debts.paid_at = (debts.paid_at.max(now) + cost).min(now + CEILING + BURST);
         if debts.paid_at > now + BURST {
-            let new = || Debt { paid_at: now, queue: Arc::default() };
             let others = debts.origins.len() - usize::from(debts.origins.contains_key(&origin));
-            let debt = debts.origins.entry(origin).or_insert_with(new);
+            let debt = debts.origins.entry(origin).or_insert_with(|| Debt::new(now));
             debt.paid_at = debt.paid_at.max(now) + cost * (others as u32 + 1);
             if debt.paid_at > now + OWN_BURST && now >= debts.next_warning {
                 debts.next_warning = now + WARN_EVERY;
-                tracing::warn!(%origin, "the state port is flooded; heavy callers must wait");
+                tracing::warn!(%origin, "{} is flooded; heavy callers must wait", debts.name);
             }
         }
     }
@@ -82,8 +121,19 @@ impl Ration {
         self.paid_at(origin).is_some_and(|at| at > Instant::now() + SHUT_OUT)
     }
 
-    /// What to wait for before the origin's next read, if anything.
-    pub(crate) fn turn(
+    /// Waits until the origin may begin work that takes long. `share`, from 0 to 1, is how much it
+    /// is of all that one origin may have under way.
+    pub async fn begin(self: &Arc<Self>, origin: Origin, share: f64) -> UnderWay {
+        let new = || Debt::new(Instant::now());
+        let under_way = self.0.lock().origins.entry(origin).or_insert_with(new).under_way.clone();
+        let parts = ((share * f64::from(PARTS)).ceil() as u32).clamp(1, PARTS);
+        let _parts = under_way.acquire_many_owned(parts).await.expect("it is never closed");
+        OptionFuture::from(self.turn(origin)).await;
+        UnderWay { _parts }
+    }
+
+    /// What to wait for before the origin's next short piece of work, if anything.
+    pub fn turn(
         self: &Arc<Self>,
         origin: Origin,
     ) -> Option<impl Future<Output = ()> + Send + use<>> {
@@ -116,6 +166,15 @@ async fn owe_no_more_than(most: Duration, paid_at: Option<Instant>) {
 }
 
 impl Debt {
+    fn new(now: Instant) -> Self {
+        let under_way = Arc::new(Semaphore::new(PARTS as usize));
+        Self { paid_at: now, queue: Arc::default(), under_way }
+    }
+
+    fn is_in_use(&self) -> bool {
+        self.is_queued_for() || Arc::strong_count(&self.under_way) > 1
+    }
+
     fn is_queued_for(&self) -> bool {
         Arc::strong_count(&self.queue) > 1
     }
@@ -123,14 +182,14 @@ impl Debt {
 
 #[cfg(test)]
 mod tests {
-    use futures::future::join_all;
+    use futures::{FutureExt, future::join_all};
     use tokio::time::sleep;
 
     use super::*;
 
     /// The units that each origin gets in 20 s, with so many connections that rest so many ms.
     async fn spent(origins: &[(usize, u64)]) -> Vec<u32> {
-        let (ration, end) = (&Arc::new(Ration::new(1000)), Instant::now() + 20 * BURST);
+        let (ration, end) = (&Arc::new(Ration::new("test", 1000)), Instant::now() + 20 * BURST);
         let connection = async |origin, rest| {
             let mut spent = 0;
             loop {
@@ -161,6 +220,17 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn thousands_of_addresses_get_no_more_than_one() {
         assert!(spent(&[(1, 1); 4000]).await.iter().sum::<u32>() < 22_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_origin_has_only_so_much_under_way_and_holds_up_no_other() {
+        let ration = Arc::new(Ration::new("test", 1000));
+        let begin = |last, share| ration.begin(Origin::stranger([10, 0, 0, last].into()), share);
+        let (first, _second) = (begin(1, 0.5).await, begin(1, 0.5).await);
+        assert!(begin(1, 0.0).now_or_never().is_none());
+        assert!(begin(2, 1.0).now_or_never().is_some());
+        drop(first);
+        assert!(begin(1, 0.5).now_or_never().is_some());
     }
 
     #[tokio::test(start_paused = true)]

@@ -16,8 +16,9 @@ use crate::{
     CallError, Caller, Service, ServiceId,
     admission::{Admission, ConnectionId, Limits},
     allowance::Allowance,
-    inbound::{Rationed, Rations, Visitor},
-    origin::{Origin, address_block},
+    inbound::{self, Rationed, Visitor},
+    origin::Origin,
+    ration::Rations,
     socket::{Activity, Counters, Metered},
     wire::{self, Identity},
 };
@@ -44,7 +45,7 @@ pub(crate) struct Server {
 impl Server {
     pub(crate) fn new(identity: Arc<Identity>, counters: Arc<Counters>) -> Self {
         let admission = Mutex::new(Admission::new(Limits::default()));
-        let rations = Arc::new(Rations::new());
+        let rations = Arc::new(inbound::rations());
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let allowance = Mutex::new(Allowance::new(cores));
         Self { identity, counters, services: RwLock::default(), admission, rations, allowance }
@@ -120,7 +121,7 @@ impl Server {
             });
         }
         let Some(key) = visitor.key.get() else { return };
-        let stranger = Origin::Stranger(address_block(visitor.ip));
+        let stranger = Origin::stranger(visitor.ip);
         let origin = key.filter(|key| passes.is_validator(key)).map_or(stranger, Origin::Validator);
         if std::mem::replace(&mut *visitor.origin.lock(), origin) != origin {
             self.admission.lock().assign(id, origin);

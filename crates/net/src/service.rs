@@ -5,6 +5,8 @@ use std::net::IpAddr;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
+use crate::Origin;
+
 /// Which of a peer's two connections carries a call, so that bulk data never queues ahead of
 /// something a vote waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -67,6 +69,13 @@ pub struct Caller {
     /// The key of a current validator, if the caller has shown that it has one. That is good enough
     /// for precedence, and not for trust: whoever can read the traffic can show the same.
     pub validator: Option<[u8; 32]>,
+}
+
+impl Caller {
+    /// Whom its costs are counted against.
+    pub fn origin(&self) -> Origin {
+        self.validator.map_or(Origin::stranger(self.ip), Origin::Validator)
+    }
 }
 
 /// Answers calls. Any `Fn(Caller, Lane, Bytes) -> impl Future<Output = Bytes>` is one.

@@ -7,7 +7,6 @@ use std::time::Duration;
 use std::{io, thread};
 
 use kestrel_work::Urgency;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::oneshot;
 
 use crate::wire::Purpose;
@@ -86,8 +85,7 @@ impl Workers {
     /// A clock that runs while the calling thread does. Inline work takes no time, as in a
     /// simulation.
     pub fn cpu_time(&self) -> Duration {
-        let read = |_| Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).ok();
-        self.pools.as_ref().and_then(read).unwrap_or_default()
+        if self.pools.is_some() { kestrel_work::cpu_time() } else { Duration::ZERO }
     }
 }
 

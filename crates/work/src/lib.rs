@@ -7,10 +7,15 @@
 //! release it, and no flood starves anything. Only Linux has a priority for each thread: elsewhere
 //! all are equal.
 
+mod meter;
+
 use std::{io, num::NonZero};
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::{runtime, task::JoinHandle};
+
+use self::meter::on_this_meter;
+pub use self::meter::{cpu_time, metered};
 
 /// Who waits for a piece of work. The shares are those of a core that one voting thread wants too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,7 +84,7 @@ impl Drop for Pool {
 
 /// Runs disk or CPU work off the async threads, with the urgency of the caller's runtime.
 pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    finished(tokio::task::spawn_blocking(work)).await
+    finished(tokio::task::spawn_blocking(on_this_meter(work))).await
 }
 
 /// The result of a task that nobody aborts. Its panic becomes the caller's, and if its runtime is

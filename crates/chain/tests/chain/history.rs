@@ -5,7 +5,8 @@ use std::{fs, os::unix::fs::FileExt};
 use bytes::Bytes;
 use kestrel_chain::Absent;
 use kestrel_ledger::{Action, Block, Checkpoint, Header, Trust, testing};
-use kestrel_net::{Lane, ServiceId};
+use kestrel_net::{Lane, Network, ServiceId};
+use tokio::task::JoinSet;
 
 use crate::world::{FOLLOWER, Node, Options, World, eventually, via};
 
@@ -128,4 +129,27 @@ async fn keeping_fewer_blocks_frees_room_at_the_start_before_any_write() {
     let options = Options { dir: Some(dir.clone()), keep_blocks: Some(10), ..Options::default() };
     assert_eq!(world.start(FOLLOWER, options).height(), 1100);
     assert_eq!(files(), before - 1);
+}
+
+#[tokio::test]
+async fn strangers_who_ask_for_history_without_end_do_not_keep_it_from_a_validator() {
+    let mut world = World::new();
+    world.grow(20);
+    let (server, validator) = (world.start_full(0).await, world.start_full(1).await);
+    let ask = |network: &Network| {
+        let (network, peer) = (network.clone(), server.network.address().clone());
+        let request = Bytes::from([5u64.to_be_bytes(), 1u64.to_be_bytes()].concat());
+        async move { network.call(&peer, ServiceId::new("blocks"), Lane::Bulk, request).await }
+    };
+    let brings_blocks = |reply: Result<Bytes, _>| reply.is_ok_and(|reply| reply.len() > 4);
+    eventually(async || validator.network.is_validator()).await;
+
+    let strangers = [0, 1, 2].map(|index| world.start(FOLLOWER + index, Options::default()));
+    let mut flood = JoinSet::new();
+    for stranger in strangers.iter().cycle().take(360) {
+        flood.spawn(ask(&stranger.network));
+    }
+    flood.join_next().await;
+    assert!(brings_blocks(ask(&validator.network).await));
+    assert!(!flood.join_all().await.into_iter().all(brings_blocks), "the flood was too small");
 }

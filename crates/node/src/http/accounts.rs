@@ -19,6 +19,7 @@ use tokio::time::timeout;
 use super::{
     Api,
     reply::{Path, Query, Refusal, Reply},
+    sender::{A_QUERY, Sender},
 };
 
 /// The backend has its own, shorter deadline. This one frees the connection if that fails.
@@ -34,9 +35,15 @@ pub(super) fn plain_query<B>(request: &Request<B>) -> Option<(Address, AccountQu
 }
 
 /// Answers a [`plain_query`] as the router would, without the CPU that its layers take.
-pub(super) async fn answer_plain(api: Api, address: Address, options: AccountQuery) -> Response {
+pub(super) async fn answer_plain(
+    api: Api,
+    sender: &Sender,
+    address: Address,
+    options: AccountQuery,
+) -> Response {
     let (began, options) = (Instant::now(), Query(options));
-    let mut response = account(State(api.clone()), Path(address), options).await.into_response();
+    let mut response =
+        account(State(api.clone()), sender.clone(), Path(address), options).await.into_response();
     for name in [header::ACCESS_CONTROL_ALLOW_ORIGIN, header::ACCESS_CONTROL_EXPOSE_HEADERS] {
         response.headers_mut().insert(name, HeaderValue::from_static("*"));
     }
@@ -55,10 +62,12 @@ pub(super) async fn answer_plain(api: Api, address: Address, options: AccountQue
 )]
 pub(super) async fn account(
     State(api): State<Api>,
+    sender: Sender,
     Path(address): Path<Address>,
     Query(query): Query<AccountQuery>,
 ) -> Reply<Json<AccountAnswer>> {
     let node = api.node()?;
+    sender.pay(A_QUERY);
     let not_held = || Refusal::not_yet("the account has not arrived yet");
     let found = timeout(PATIENCE, node.backend.account(address, query)).await;
     let (height, state) = found.map_err(|_| not_held())??;

@@ -20,6 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::{
     Api,
     reply::{BINARY, JSON, Path, Refusal, Reply},
+    sender::Sender,
 };
 
 /// Blocks that are read and written out at once.
@@ -47,8 +48,12 @@ impl Budget {
     (status = 410, description = "The operator had it dropped", body = ApiError),
     (status = 503, description = "The node does not have it yet", body = ApiError),
 ))]
-pub(super) async fn block(State(api): State<Api>, Path(height): Path<u64>) -> Reply<Response> {
-    let body = write(&api, height, JSON_TRANSFER_BYTES, |block, proof, size| {
+pub(super) async fn block(
+    State(api): State<Api>,
+    sender: Sender,
+    Path(height): Path<u64>,
+) -> Reply<Response> {
+    let body = write(&api, &sender, height, JSON_TRANSFER_BYTES, |block, proof, size| {
         let mut json = Vec::with_capacity(size);
         serde_json::to_writer(&mut json, &BlockAnswer::new(block, proof)).expect("plain data");
         json
@@ -64,13 +69,18 @@ pub(super) async fn block(State(api): State<Api>, Path(height): Path<u64>) -> Re
     (status = 410, description = "The operator had it dropped", body = ApiError),
     (status = 503, description = "The node does not have it yet", body = ApiError),
 ))]
-pub(super) async fn raw_block(State(api): State<Api>, Path(height): Path<u64>) -> Reply<Response> {
-    let body = write(&api, height, Transfer::SIZE, |block, _, _| block.to_bytes());
+pub(super) async fn raw_block(
+    State(api): State<Api>,
+    sender: Sender,
+    Path(height): Path<u64>,
+) -> Reply<Response> {
+    let body = write(&api, &sender, height, Transfer::SIZE, |block, _, _| block.to_bytes());
     Ok(([(CONTENT_TYPE, BINARY)], body.await?).into_response())
 }
 
 async fn write(
     api: &Api,
+    sender: &Sender,
     height: u64,
     transfer_bytes: usize,
     encode: fn(&Block, FinalProof, usize) -> Vec<u8>,
@@ -79,6 +89,7 @@ async fn write(
         return Err(Refusal::new(ErrorCode::NotFound, "height 0 is the genesis file"));
     }
     let (chain, budget) = (&api.node()?.chain, &api.0.blocks);
+    let _turn = sender.begin(1.0 / WRITERS as f64).await;
     let writer = budget.writers.clone().acquire_owned().await;
     let (block, proof) = (chain.block(height).await?, chain.proof(height).await?);
     let size = HEADER_BYTES + block.transfers().len() * transfer_bytes;

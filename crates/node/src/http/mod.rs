@@ -19,6 +19,7 @@ mod query;
 mod reply;
 mod routes;
 mod seats;
+mod sender;
 mod server;
 mod status;
 #[cfg(test)]

@@ -2,22 +2,25 @@
 
 use axum::{
     Json,
-    body::Body,
+    body::{Body, HttpBody},
     extract::{self, FromRequestParts},
     http::{HeaderMap, HeaderValue, StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
 };
 use http_body_util::BodyExt;
-use kestrel_client::{ApiError, ErrorCode};
+use kestrel_client::{ApiError, ErrorCode, MAX_BATCH};
+use kestrel_ledger::Transfer;
+use kestrel_net::UnderWay;
 use serde::de::DeserializeOwned;
-use tokio::{sync::OwnedSemaphorePermit as Charge, time::timeout};
+use tokio::{sync::OwnedSemaphorePermit, time::timeout};
 
-use super::Api;
+use super::{Api, sender::Sender};
 
 pub(super) const JSON: &str = "application/json";
 pub(super) const BINARY: &str = "application/octet-stream";
 
 const MAX_JSON_BYTES: usize = 16 << 10;
+pub(super) const MAX_BATCH_BYTES: usize = MAX_BATCH * Transfer::SIZE;
 
 pub(super) type Reply<T> = Result<T, Refusal>;
 
@@ -89,9 +92,20 @@ pub(super) fn has_type(headers: &HeaderMap, media_type: &str) -> bool {
     essence.is_some_and(|essence| essence.trim().eq_ignore_ascii_case(media_type))
 }
 
+/// A body's place in the budget for all bodies, and in what its sender may have under way.
+pub(super) type Charge = (OwnedSemaphorePermit, UnderWay);
+
 /// Reads a whole body of at most `limit` bytes, which count against the budget for bodies until
-/// the charge is dropped. Only bytes that have arrived count, so a slow client holds little.
-pub(super) async fn read_body(api: &Api, mut body: Body, limit: usize) -> Reply<(Vec<u8>, Charge)> {
+/// the charge is dropped. Only bytes that have arrived count, so a slow client holds little. One
+/// address may have as many bytes under way as a full batch has.
+pub(super) async fn read_body(
+    api: &Api,
+    sender: &Sender,
+    mut body: Body,
+    limit: usize,
+) -> Reply<(Vec<u8>, Charge)> {
+    let length = body.size_hint().upper().unwrap_or(u64::MAX).min(limit as u64);
+    let turn = sender.begin(length as f64 / MAX_BATCH_BYTES as f64).await;
     let charge_for = |bytes: usize| {
         let charge = api.0.body_bytes.clone().try_acquire_many_owned(bytes as u32);
         charge.map_err(|_| Refusal::new(ErrorCode::Busy, "too many requests are being read"))
@@ -107,7 +121,7 @@ pub(super) async fn read_body(api: &Api, mut body: Body, limit: usize) -> Reply<
             charge.merge(charge_for(data.len())?);
             bytes.extend_from_slice(&data);
         }
-        Ok((bytes, charge))
+        Ok((bytes, (charge, turn)))
     };
     let late = |_| Refusal::new(ErrorCode::Timeout, "the body came too slowly");
     timeout(api.0.limits.stall, reading).await.map_err(late)?
@@ -116,6 +130,7 @@ pub(super) async fn read_body(api: &Api, mut body: Body, limit: usize) -> Reply<
 /// Reads a small body that must be JSON.
 pub(super) async fn read_json<T: DeserializeOwned>(
     api: &Api,
+    sender: &Sender,
     headers: &HeaderMap,
     body: Body,
 ) -> Reply<(T, Charge)> {
@@ -123,7 +138,7 @@ pub(super) async fn read_json<T: DeserializeOwned>(
         let why = format!("set Content-Type to {JSON}, or for a batch of transfers to {BINARY}");
         return Err(Refusal::new(ErrorCode::UnsupportedMediaType, why));
     }
-    let (bytes, charge) = read_body(api, body, MAX_JSON_BYTES).await?;
+    let (bytes, charge) = read_body(api, sender, body, MAX_JSON_BYTES).await?;
     // Serde would also take a struct's fields as an array.
     if !bytes.trim_ascii_start().starts_with(b"{") {
         return Err(Refusal::malformed("expected a JSON object"));

@@ -2,7 +2,8 @@
 //!
 //! The number of connections is bounded, and at the bound the address with most of them gives way.
 //! One is closed when its request's head does not arrive in time (which also ends an idle one), or
-//! when its client stops reading. Bodies are bounded in size and time where they are read.
+//! when its client stops reading. Bodies are bounded in size and time where they are read. Its CPU
+//! time is counted against its [`Sender`].
 
 use std::{
     future::poll_fn,
@@ -27,6 +28,7 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use kestrel_net::address_block;
+use kestrel_work::metered;
 use tokio::{
     net::{TcpListener, TcpSocket},
     runtime::Handle,
@@ -34,7 +36,13 @@ use tokio::{
     time::sleep,
 };
 
-use super::{Api, accounts, impatient::Impatient, routes, seats::Seats};
+use super::{
+    Api, accounts,
+    impatient::Impatient,
+    routes,
+    seats::Seats,
+    sender::{self, Sender},
+};
 
 /// The longest head of a request, and the most of a reply that is gathered for one write.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -57,6 +65,7 @@ pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(limits.idle).max_buf_size(BUFFER_BYTES);
     let (mut open, mut seats) = (JoinSet::new(), Seats::<AbortHandle>::new(limits.connections));
+    let ration = sender::ration(limits.cores);
     for number in 0.. {
         let (stream, client) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -79,20 +88,24 @@ pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
         }
         let stream = Impatient::new(stream, limits.stall);
         let is_prompt = Arc::<AtomicBool>::default();
-        let shared = Arc::new((api.clone(), router.clone(), is_prompt.clone()));
-        let service = service_fn(move |request| {
+        let sender = Sender::new(client.ip(), ration.clone());
+        let shared = Arc::new((api.clone(), router.clone(), is_prompt.clone(), sender.clone()));
+        let service = service_fn(move |mut request: hyper::Request<_>| {
             let shared = shared.clone();
             async move {
-                let (api, router, is_prompt) = &*shared;
+                let (api, router, is_prompt, sender) = &*shared;
+                sender.turn().await;
                 if let Some((address, options)) = accounts::plain_query(&request) {
-                    return Ok(accounts::answer_plain(api.clone(), address, options).await);
+                    return Ok(accounts::answer_plain(api.clone(), sender, address, options).await);
                 }
+                request.extensions_mut().insert(sender.clone());
                 router.call(request).await.inspect(|response| {
                     is_prompt.store(response.extensions().get::<Prompt>().is_some(), Relaxed);
                 })
             }
         });
-        let connection = Box::pin(http.serve_connection(TokioIo::new(stream), service));
+        let connection = http.serve_connection(TokioIo::new(stream), service);
+        let connection = Box::pin(metered(connection, move |time| sender.pay(time)));
         let served = drive(connection, is_prompt, prompt.clone());
         seats.take(seat, open.spawn(served.map(move |()| seat)));
     }

@@ -9,6 +9,7 @@ use kestrel_work::blocking;
 use super::{
     Api,
     reply::{Refusal, Reply},
+    sender::Sender,
 };
 
 impl Api {
@@ -49,7 +50,8 @@ pub(super) async fn status(State(api): State<Api>) -> Json<Status> {
 #[utoipa::path(get, path = "/v1/overview", responses(
     (status = 200, description = "All that the status page draws", body = Overview),
 ))]
-pub(super) async fn overview(State(api): State<Api>) -> Json<Overview> {
+pub(super) async fn overview(State(api): State<Api>, sender: Sender) -> Json<Overview> {
+    let _turn = sender.begin(0.25).await;
     blocking(move || {
         let node = api.0.node.get();
         let peers = node.iter().flat_map(|node| node.network.peers()).map(|info| Peer {

@@ -10,8 +10,7 @@ use axum::{
 };
 use kestrel_chain::Search;
 use kestrel_client::{
-    ApiError, DropReason, ErrorCode, Heights, MAX_BATCH, RejectCode, Rejected, Submitted,
-    TransferFate,
+    ApiError, DropReason, ErrorCode, Heights, RejectCode, Rejected, Submitted, TransferFate,
     schema::{self, Hex32},
 };
 use kestrel_ledger::{Transfer, TransferId, Wire};
@@ -19,7 +18,8 @@ use kestrel_mempool::{Dropped, Fate, Full, Rejection};
 
 use super::{
     Api,
-    reply::{BINARY, Path, Refusal, Reply, has_type, read_body, read_json},
+    reply::{BINARY, MAX_BATCH_BYTES, Path, Refusal, Reply, has_type, read_body, read_json},
+    sender::Sender,
 };
 
 /// How long a search waits for the index to take in the blocks that the node holds.
@@ -42,17 +42,18 @@ const INDEX_PATIENCE: Duration = Duration::from_millis(900);
 )]
 pub(super) async fn submit(
     State(api): State<Api>,
+    sender: Sender,
     headers: HeaderMap,
     body: Body,
 ) -> Reply<(StatusCode, Json<Submitted>)> {
     let is_batch = has_type(&headers, BINARY);
     let (transfers, _charge) = if is_batch {
-        let (bytes, charge) = read_body(&api, body, MAX_BATCH * Transfer::SIZE).await?;
+        let (bytes, charge) = read_body(&api, &sender, body, MAX_BATCH_BYTES).await?;
         let transfers = bytes.chunks(Transfer::SIZE).map(Transfer::from_bytes);
         let ragged = |_| Refusal::malformed("a batch is a whole number of 144-byte transfers");
         (transfers.collect::<Result<_, _>>().map_err(ragged)?, charge)
     } else {
-        let (transfer, charge) = read_json(&api, &headers, body).await?;
+        let (transfer, charge) = read_json(&api, &sender, &headers, body).await?;
         (vec![transfer], charge)
     };
     let sent = transfers.len();
@@ -76,6 +77,7 @@ pub(super) async fn submit(
 ))]
 pub(super) async fn fate(
     State(api): State<Api>,
+    sender: Sender,
     Path(id): Path<TransferId>,
 ) -> Reply<Json<TransferFate>> {
     // Unless the mempool saw it become final, the blocks have the last word: after a restart the
@@ -89,8 +91,11 @@ pub(super) async fn fate(
     };
     let (search, is_current) = match api.0.node.get() {
         Some(node) => {
-            let patience = if waiting.is_some() { Duration::ZERO } else { INDEX_PATIENCE };
-            (node.index.find(id, patience).await, node.chain.is_current())
+            if waiting.is_none() {
+                node.index.catch_up(INDEX_PATIENCE).await;
+            }
+            let _turn = sender.begin(0.25).await;
+            (node.index.find(id).await, node.chain.is_current())
         }
         None => (Search::NotFound { searched: Vec::new(), whole_window: false }, false),
     };

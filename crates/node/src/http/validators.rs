@@ -15,6 +15,7 @@ use utoipa::IntoParams;
 use super::{
     Api,
     reply::{Query, Refusal, Reply, read_json},
+    sender::Sender,
 };
 
 /// A handover is about a kilobyte, and at most 60.
@@ -51,10 +52,11 @@ pub(super) async fn validators(State(api): State<Api>) -> Reply<Json<Validators>
 ))]
 pub(super) async fn change(
     State(api): State<Api>,
+    sender: Sender,
     headers: HeaderMap,
     body: Body,
 ) -> Reply<(StatusCode, Json<ChangeAccepted>)> {
-    let (change, _charge) = read_json::<Change>(&api, &headers, body).await?;
+    let (change, _charge) = read_json::<Change>(&api, &sender, &headers, body).await?;
     current_chain(&api)?;
     let serial = change.serial;
     match api.0.mempool.submit_change(change).await {

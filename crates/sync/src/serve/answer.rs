@@ -15,7 +15,7 @@ const LEVELS_BY_HASH: usize = 4;
 const CHUNK: usize = MAX_LEAVES - 512;
 const HEADER_BYTES: usize = 64;
 /// How long a step goes on taking up further nodes.
-const STEP: Duration = Duration::from_millis(1);
+pub(super) const STEP: Duration = Duration::from_millis(1);
 
 /// An answer that is being built.
 ///

@@ -19,7 +19,7 @@ use crate::debt::Debt;
 use crate::wire::Purpose;
 
 /// How many seconds of the budget may be spent at once: all of a block's witnesses come together,
-/// and the fill can always wait. The first half is open to anyone, and the second is shared out.
+/// and the fill can always wait. The first half is open to anyone, and the rest is shared out.
 const BURST: [Duration; 3] =
     [Duration::from_secs(2), Duration::from_secs(1), Duration::from_millis(600)];
 /// The least share of each budget that is left while this node's own votes are late. Witnesses keep
@@ -68,7 +68,7 @@ pub(super) struct Ticket {
     /// in before the first bill.
     deposit: Duration,
     spent: Cost,
-    /// Into how many parts the account's rate was divided when it was admitted.
+    /// How many times the deposit counted in its caller's own debt.
     parts: u32,
 }
 
@@ -130,9 +130,11 @@ impl Budget {
         let crowded = account.open >= MAX_OPEN
             || own.open >= most
             || (account.callers.len() >= MAX_CALLERS && known.is_none());
-        // A large request must fit whole, so it cannot take the room that small ones need.
+        let parts = account.parts() + u32::from(known.is_none());
         let excess = own.debt.owed(own_now).saturating_sub(burst / 2);
-        let within_share = excess.is_zero() && owed + deposit <= burst;
+        // The larger a request is beside its caller's part, the sooner it is refused. That leaves
+        // room for small ones, also when every caller has just had a first step.
+        let within_share = excess.is_zero() && owed + deposit * parts <= 2 * burst;
         if crowded || (owed > burst / 2 && !within_share) {
             return Err(retry_after(owed, burst));
         }
@@ -141,11 +143,8 @@ impl Budget {
         own.open += 1;
         // What it had beyond its part, nobody else wanted.
         own.debt.refund(own_now, excess);
-        // One part is left over, so that the account's debt falls however much its callers want.
-        let parts = account.callers.len() as u32 + 1;
-        let ticket = Ticket { payer, deposit, spent: Cost::default(), parts };
-        account.add(now, &ticket, deposit);
-        Ok(ticket)
+        account.add(now, payer.caller, deposit);
+        Ok(Ticket { payer, deposit, spent: Cost::default(), parts })
     }
 
     /// Whether the next step of a request's work may be done, or else when to come back. This is
@@ -172,7 +171,7 @@ impl Budget {
         let due = purpose.pick(seconds);
         let covered = due.min(ticket.deposit);
         ticket.deposit -= covered;
-        self.account(ticket.payer).add(now, ticket, due - covered);
+        self.account(ticket.payer).add(now, ticket.payer.caller, due - covered);
     }
 
     /// The request has been answered, and gets back what is left of its deposit.
@@ -220,10 +219,16 @@ impl Budget {
 }
 
 impl Account {
-    fn add(&mut self, now: Instant, ticket: &Ticket, seconds: Duration) {
+    /// Into how many parts the rate is divided. One is left over, so that the account's debt falls
+    /// however much its callers want.
+    fn parts(&self) -> u32 {
+        self.callers.len() as u32 + 1
+    }
+
+    fn add(&mut self, now: Instant, caller: u64, seconds: Duration) {
         self.debt.add(now, seconds);
-        let own = self.callers.entry(ticket.payer.caller).or_default();
-        own.debt.add(now - self.lost, seconds * ticket.parts);
+        let of_its_part = seconds * self.parts();
+        self.callers.entry(caller).or_default().debt.add(now - self.lost, of_its_part);
     }
 
     /// A more urgent account has spent so much.

@@ -7,9 +7,9 @@ use kestrel_work::{Pool, Urgency};
 use serde_json::json;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream},
     sync::oneshot,
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use super::*;
@@ -76,6 +76,29 @@ async fn a_client_that_stops_sending_is_cut_off() {
     let reply = heard_after(&format!("{head}Content-Length: 144\r\n\r\nonly this")).await;
     assert!(reply.starts_with("HTTP/1.1 408") && reply.contains(r#""code":"timeout""#), "{reply}");
     assert_eq!(rig.api.0.body_bytes.available_permits(), rig.api.0.limits.body_bytes);
+}
+
+#[tokio::test]
+async fn one_address_cannot_take_all_the_room_for_bodies() {
+    let full = MAX_BATCH * Transfer::SIZE;
+    let rig = Rig::starting(Limits { body_bytes: 2 * full, stall: PATIENCE, ..Limits::default() });
+    let head = "POST /v1/transfers HTTP/1.1\r\nContent-Type: application/octet-stream\r\n";
+    let unfinished = [format!("{head}Content-Length: {full}\r\n\r\n").into(), vec![0; full - 1]];
+    for _ in 0..2 {
+        let (socket, unfinished) = (TcpSocket::new_v4().unwrap(), unfinished.concat());
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        let mut stream = socket.connect(rig.api.address()).await.unwrap();
+        tokio::spawn(async move {
+            stream.write_all(&unfinished).await.unwrap();
+            stream.read_u8().await
+        });
+    }
+    while rig.api.0.body_bytes.available_permits() > full + 1 {
+        sleep(Duration::from_millis(10)).await;
+    }
+    // Time for the second body to be read too, if it were allowed to be.
+    sleep(Duration::from_millis(200)).await;
+    assert_eq!(rig.client.submit(&[rig.pay(0, 1, 0)]).await.unwrap().accepted, 1);
 }
 
 #[tokio::test]

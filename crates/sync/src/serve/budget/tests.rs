@@ -66,6 +66,21 @@ fn requests_that_cost_more_than_their_deposits_are_stopped_and_others_are_not() 
 }
 
 #[test]
+fn a_small_request_gets_in_after_many_callers_have_each_overrun_a_first_one() {
+    let (mut budget, now) = (Budget::new(RATE, 1.0), Instant::now());
+    // A search by hash, in its deposit and in its worst step.
+    let [small, deposit, step] = [400, 25_000, 100_000].map(|bytes| Cost { bytes, ..REPLY });
+    let admit = |caller| budget.admit(now, member(caller, Purpose::Query), deposit).unwrap();
+    for mut ticket in (0..128).map(admit).collect::<Vec<_>>() {
+        while budget.may_go_on(now, &ticket).is_ok() {
+            budget.charge(now, &mut ticket, step);
+        }
+    }
+    let ticket = budget.admit(now, member(128, Purpose::Query), small).unwrap();
+    assert!(budget.may_go_on(now, &ticket).is_ok());
+}
+
+#[test]
 fn cpu_time_is_charged_when_it_is_the_dearer() {
     let slow = Cost { cpu: Duration::from_millis(10), ..REPLY };
     let got = serve(&mut Budget::new(RATE, 0.25), slow, &[(Purpose::Fill, 1)]);
