@@ -73,7 +73,7 @@ impl Send {
                 .filter(|(last, _)| Some(last.transfer.id()) == self.resume)
                 .context("that is not this key's last payment: ask a node at /v1/transfers/ID")?;
             show(&payment)?;
-            return self.finish(&mut client, &record, &payment, stage).await;
+            return report(finish(&mut client, &record, &payment, stage).await?);
         };
         if let Some((last, stage)) = last {
             let height = clear(&mut client, &record, &last, stage).await?;
@@ -82,14 +82,21 @@ impl Send {
             client.account_with(&key.address(), query).await.context("nothing was sent")?;
         }
 
-        let signed = self.sign_or_load(&mut client, &key, to, amount.get()).await;
-        let payment = signed.context("nothing was sent")?;
         let stage = if self.once.is_some() { Stage::Named } else { Stage::Signed };
-        record.save(&payment, stage).context("nothing was sent")?;
-        show(&payment)?;
-        if !self.no_wait {
-            return self.finish(&mut client, &record, &payment, stage).await;
-        }
+        let payment = loop {
+            let signed = self.sign_or_load(&mut client, &key, to, amount.get()).await;
+            let payment = signed.context("nothing was sent")?;
+            record.save(&payment, stage).context("nothing was sent")?;
+            show(&payment)?;
+            if self.no_wait {
+                break payment;
+            }
+            match (finish(&mut client, &record, &payment, stage).await?, &self.once) {
+                // It is proven that these bytes will never be paid, so others take their place.
+                (Outcome { paid: false, .. }, Some(file)) => fs::remove_file(file)?,
+                (outcome, _) => return report(outcome),
+            }
+        };
         client.submit(&payment).await.with_context(|| unsettled(&payment))?;
         let id = payment.transfer.id();
         eprintln!("Accepted, and not paid yet. `kestrel send --resume {id}` waits until it is.");
@@ -122,26 +129,6 @@ impl Send {
         }
         Ok(payment)
     }
-
-    /// Settles this command's payment, and succeeds only if it is paid.
-    async fn finish(
-        &self,
-        client: &mut VerifyingClient,
-        record: &Record,
-        payment: &Payment,
-        stage: Stage,
-    ) -> Result<()> {
-        let outcome @ Outcome { paid, height } = settle(client, payment, stage).await?;
-        if paid {
-            // Said first, since the next command takes a settled payment for one that was reported.
-            say!("final at {height}");
-        } else if let Some(file) = &self.once {
-            fs::remove_file(file).with_context(|| format!("cannot remove {}", file.display()))?;
-        }
-        record.save(payment, Stage::Settled(outcome))?;
-        ensure!(paid, "not paid, and safe to make again: {}", Error::Conflict { height });
-        Ok(())
-    }
 }
 
 /// How the chain settled a payment.
@@ -163,6 +150,22 @@ async fn settle(client: &mut VerifyingClient, payment: &Payment, stage: Stage) -
         Err(Error::Conflict { height }) => Ok(Outcome { paid: false, height }),
         Err(error) => Err(error).with_context(|| unsettled(payment)),
     }
+}
+
+/// Settles this command's payment.
+async fn finish(
+    client: &mut VerifyingClient,
+    record: &Record,
+    payment: &Payment,
+    stage: Stage,
+) -> Result<Outcome> {
+    let outcome = settle(client, payment, stage).await?;
+    if outcome.paid {
+        // Said first, since the next command takes a settled payment for one that was reported.
+        say!("final at {}", outcome.height);
+    }
+    record.save(payment, Stage::Settled(outcome))?;
+    Ok(outcome)
 }
 
 /// Settles the previous command's payment, and returns the height at which its nonce was used.
@@ -194,6 +197,11 @@ async fn clear(
 fn show(payment: &Payment) -> Result<()> {
     say!("transfer {}", payment.transfer.id());
     say!("nonce    {}", payment.transfer.nonce);
+    Ok(())
+}
+
+fn report(Outcome { paid, height }: Outcome) -> Result<()> {
+    ensure!(paid, "not paid, and safe to make again: {}", Error::Conflict { height });
     Ok(())
 }
 

@@ -141,6 +141,20 @@ fn a_payment_with_a_file_of_its_own_is_paid_once_however_often_it_is_run() {
     assert_eq!(chain.payments(), 3);
 }
 
+#[test]
+fn payments_with_files_of_their_own_are_signed_again_when_they_lose_their_nonce() {
+    let chain = Chain::start();
+    let lines = [0, 1, 2].map(|node| {
+        fs::copy(chain.shell.path(KEY), chain.shell.path(&format!("copy{node}"))).unwrap();
+        chain.pay(node, &format!("copy{node} --once invoice{node}"))
+    });
+    for _ in 0..2 {
+        let outputs = chain.at_once(&lines);
+        assert!(outputs.iter().all(|output| output.status.success()), "{outputs:?}");
+    }
+    assert_eq!(chain.payments(), 3);
+}
+
 /// The command that resumes the payment of a command that printed this.
 fn resume(printed: &str) -> String {
     let id = printed.split_whitespace().nth(1).unwrap();
