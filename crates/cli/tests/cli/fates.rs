@@ -1,5 +1,7 @@
 //! What a node says of a transfer after a restart.
 
+use std::{fs, net::TcpStream, thread};
+
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -50,4 +52,30 @@ fn a_final_transfer_is_found_after_a_stop_a_kill_and_a_join() {
     let from = error["searched"][0]["from"].as_u64().unwrap();
     assert_eq!((status, &error["searched"]), (404, &json!([{"from": from, "to": from + 1}])));
     assert!(from > height);
+}
+
+#[test]
+fn a_node_that_catches_up_during_a_search_does_not_deny_a_final_transfer() {
+    let shell = Shell::with_testnet("--followers 1");
+    let _peers = [0, 1, 2, 3].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status("net/node0", |status| status["ready"] == true);
+    let friend = shell.ok("keygen friend.key");
+    let pay = format!("send --home net/node0 --key net/spenders/0.key --to {friend} --amount 5");
+    let path = format!("/v1/transfers/{}", shell.ok(&pay).split_whitespace().nth(1).unwrap());
+
+    // The moment is short, so many ask without a pause, at each of several joins.
+    let ask = || {
+        let mut replies = std::iter::repeat_with(|| shell.get(4, &path));
+        let reply = replies.find(|(status, _)| *status != 503).unwrap();
+        assert_eq!(reply.1["status"], "final", "{reply:?}");
+    };
+    for _ in 0..5 {
+        let joiner = shell.start_node("net/node4", "");
+        while TcpStream::connect(shell.api(4).trim_start_matches("http://")).is_err() {
+            assert!(!shell.read("net/node4.log").contains("error:"));
+        }
+        thread::scope(|scope| (0..32).for_each(|_| drop(scope.spawn(ask))));
+        joiner.stop(Signal::KILL);
+        fs::remove_dir_all(shell.path("net/node4/data")).unwrap();
+    }
 }

@@ -95,7 +95,9 @@ pub(super) async fn fate(
                 node.index.catch_up(INDEX_PATIENCE).await;
             }
             let _turn = sender.begin(0.25).await;
-            (node.index.find(id).await, node.chain.is_current())
+            // Read first: a node that catches up during the search has searched an old window.
+            let is_current = node.chain.is_current();
+            (node.index.find(id).await, is_current)
         }
         None => (Search::NotFound { searched: Vec::new(), whole_window: false }, false),
     };
