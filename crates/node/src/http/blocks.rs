@@ -6,19 +6,19 @@
 use std::sync::Arc;
 
 use axum::{
-    body::Bytes,
     extract::State,
-    http::header::CONTENT_TYPE,
+    http::header::{CONTENT_LENGTH, CONTENT_TYPE},
     response::{IntoResponse, Response},
 };
 use kestrel_chain::Absent;
 use kestrel_client::{ApiError, BlockAnswer, ErrorCode, schema::Number};
 use kestrel_ledger::{Block, FinalProof, Transfer, Wire};
 use kestrel_work::blocking;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 
 use super::{
     Api,
+    downloads::Downloads,
     reply::{BINARY, JSON, Path, Refusal, Reply},
     sender::Sender,
 };
@@ -31,12 +31,12 @@ const HEADER_BYTES: usize = 4096;
 
 pub(super) struct Budget {
     writers: Arc<Semaphore>,
-    bytes: Arc<Semaphore>,
+    downloads: Downloads,
 }
 
 impl Budget {
     pub fn new(bytes: usize) -> Self {
-        Self { writers: Arc::new(Semaphore::new(WRITERS)), bytes: Arc::new(Semaphore::new(bytes)) }
+        Self { writers: Arc::new(Semaphore::new(WRITERS)), downloads: Downloads::new(bytes) }
     }
 }
 
@@ -84,7 +84,7 @@ async fn write(
     height: u64,
     transfer_bytes: usize,
     encode: fn(&Block, FinalProof, usize) -> Vec<u8>,
-) -> Reply<Bytes> {
+) -> Reply<Response> {
     if height == 0 {
         return Err(Refusal::new(ErrorCode::NotFound, "height 0 is the genesis file"));
     }
@@ -93,25 +93,16 @@ async fn write(
     let writer = budget.writers.clone().acquire_owned().await;
     let (block, proof) = (chain.block(height).await?, chain.proof(height).await?);
     let size = HEADER_BYTES + block.transfers().len() * transfer_bytes;
-    let charge = budget.bytes.clone().try_acquire_many_owned(size as u32);
-    let _charge =
-        charge.map_err(|_| Refusal::new(ErrorCode::Busy, "too many blocks are being sent"))?;
     let write = move || {
         let _writer = writer;
-        Bytes::from_owner(Charged { bytes: encode(&block, proof, size), _charge })
+        encode(&block, proof, size)
     };
-    Ok(blocking(write).await)
-}
-
-struct Charged {
-    bytes: Vec<u8>,
-    _charge: OwnedSemaphorePermit,
-}
-
-impl AsRef<[u8]> for Charged {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
+    let reply = blocking(write).await;
+    let length = [(CONTENT_LENGTH, reply.len())];
+    let body = budget.downloads.begin(sender.address, reply);
+    let body =
+        body.ok_or_else(|| Refusal::new(ErrorCode::Busy, "too many blocks are being sent"))?;
+    Ok((length, body).into_response())
 }
 
 impl From<Absent> for Refusal {

@@ -9,6 +9,7 @@
 
 mod accounts;
 mod blocks;
+mod downloads;
 mod events;
 mod fill_rate;
 mod impatient;
@@ -113,7 +114,7 @@ pub fn serve(
         limits,
         body_bytes: Arc::new(Semaphore::new(limits.body_bytes)),
         blocks: blocks::Budget::new(limits.block_bytes),
-        hub: events::Hub::new(),
+        hub: events::Hub::new(limits.streams),
         votes: Mutex::default(),
         fill_rate: Mutex::default(),
         metrics: metrics::Metrics::new(),

@@ -8,14 +8,15 @@ use std::{convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
 
 use axum::{extract::FromRequestParts, http::request::Parts};
 use futures::future::OptionFuture;
-use kestrel_net::{Origin, Ration, UnderWay};
+use kestrel_net::{Origin, Ration, UnderWay, address_block};
 
 /// What an account query costs on the threads that read the store for many at once.
 pub(super) const A_QUERY: Duration = Duration::from_micros(15);
 
 #[derive(Clone)]
 pub(super) struct Sender {
-    origin: Origin,
+    /// Its [`address_block`].
+    pub address: IpAddr,
     /// In microseconds.
     ration: Arc<Ration>,
 }
@@ -27,21 +28,25 @@ pub(super) fn ration(cores: f64) -> Arc<Ration> {
 
 impl Sender {
     pub fn new(address: IpAddr, ration: Arc<Ration>) -> Self {
-        Self { origin: Origin::stranger(address), ration }
+        Self { address: address_block(address), ration }
+    }
+
+    fn origin(&self) -> Origin {
+        Origin::Stranger(self.address)
     }
 
     pub fn pay(&self, time: Duration) {
-        self.ration.spend(self.origin, time.as_micros().try_into().unwrap_or(u32::MAX));
+        self.ration.spend(self.origin(), time.as_micros().try_into().unwrap_or(u32::MAX));
     }
 
     /// Waits until any request may begin.
     pub async fn turn(&self) {
-        OptionFuture::from(self.ration.turn(self.origin)).await;
+        OptionFuture::from(self.ration.turn(self.origin())).await;
     }
 
     /// Waits until long work may begin, which is this share of what one address may have under way.
     pub async fn begin(&self, share: f64) -> UnderWay {
-        self.ration.begin(self.origin, share).await
+        self.ration.begin(self.origin(), share).await
     }
 }
 

@@ -117,6 +117,16 @@ async fn a_reader_that_stops_loses_its_stream_and_holds_nobody_up() {
 }
 
 #[tokio::test]
+async fn one_address_cannot_take_all_the_streams() {
+    let rig = Rig::starting(Limits { streams: 2, ..Limits::default() });
+    let (_kept, mut newest) = (rig.client.events().await, rig.client.events().await.unwrap());
+    let other = reqwest::Client::builder().no_proxy().local_address(Some([127, 0, 0, 2].into()));
+    let request = other.build().unwrap().get(format!("{}/v1/events", rig.client.url()));
+    assert_eq!(request.send().await.unwrap().status(), 200);
+    assert_eq!(newest.next().await.unwrap(), None);
+}
+
+#[tokio::test]
 async fn connections_are_bounded_and_their_places_come_back() {
     let rig = Rig::starting(Limits { connections: 2, ..Limits::default() });
     let held = [rig.client.events().await.unwrap(), rig.client.events().await.unwrap()];
