@@ -45,6 +45,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [One guard for every signature](signing-guard.md) | The rule sits where the key is: no vote for a block that was not executed and synced |
 | [Blank disks](blank-disks.md) | A wiped validator's word on where the chain ends does not count. With what no rule can close |
 | [Never signing twice](double-signing.md) | Every start asks a quorum what had been signed, and stays above that. With the argument and its one exception |
+| [A model check](model-check.md) | The real fence, tally and freshness under `stateright`. It found five more ways to sign twice |
 | [A slower validator still votes](slow-votes.md) | The engine runs on, and the review sends the late `notarize` itself |
 | [One block a second](pacing.md) | Each validator keeps a schedule of its own, and blocks shrink when the chain stalls |
 | [Epochs](epochs.md) | The verified tip is the one input for a boundary, a blank start and a return |

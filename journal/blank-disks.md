@@ -1,6 +1,6 @@
 # A quorum that has forgotten is no evidence
 
-Code: `crates/chain/src/blank.rs` and `tally.rs`.
+Code: `crates/chain/src/blank.rs` and `crates/safety/src/tally.rs`.
 
 ## The problem
 
@@ -43,6 +43,8 @@ The tests `wiped_founders_do_not_...` in `crates/chain/tests/chain/head.rs` stag
 - A blank node on a halted chain asks half as many again (158 of 300, not 108), as a third of the answers may not count.
 
 ## What is still open, and could be closed
+
+[The model check](model-check.md#the-case-that-was-left-open) has since shown this case to be real, and it is closed. This is how it looked before.
 
 The fence counts a wiped validator's claim like any other. Suppose that n - 2f or more of one set are wiped, that f + 1
 others know of no end to that set, and that one of those went down between its `finalize` for the last block and the

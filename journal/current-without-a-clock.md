@@ -53,7 +53,9 @@ One run of 20 s for each row, on a machine with a load of 16 to 37 on 32 cores. 
 | Halted, before | ran out of open files | | |
 | Halted, now | 4.9 | 12.6; 76.0 | 0 |
 
-With `cargo xtask faults --seed 168afb1e fast-clock`, the seed of the run that forked, every promise holds.
+With `cargo xtask faults --seed 168afb1e fast-clock`, the seed of the run that forked, every promise holds. So it does in `skew`, `founders`,
+`founders-alone`, `wiped-disk`, `wiped-leader`, `old-disk`, `everyone`, `one-peer`, `liars`, `liars-forge_head` and `crowd`, all unchanged.
+[The model check](model-check.md) finds the defect in the old rule.
 
 ## The price
 

@@ -1,6 +1,7 @@
 # Never signing twice after an empty or an old disk
 
-Code: `crates/consensus/src/fence/` (the rule is `rule.rs`), `prober.rs` and `guard/`.
+Code: `crates/safety/src/fence.rs` is the rule. `crates/consensus/src/fence/`, `prober.rs` and `guard/` feed it.
+[The model check](model-check.md#what-it-found) later added to the rule below, in five places.
 
 ## The problem
 
@@ -36,7 +37,7 @@ earlier epoch, it counts as view 0 of this one.
 | M and below | nothing, but for **the exception**: `nullify` in a view that q claims name as `timed_out` |
 
 Once a block first proposed above M is final, all later epochs are open from their first view. A block
-from before the node caught up counts only if it is of the current epoch or the one before.
+from before the node caught up counts only if it is of the current epoch.
 
 ## What it assumes
 
@@ -153,7 +154,7 @@ wiping nodes at random moments does not find this.
 ## Attacked
 
 Someone who wrote none of this read it against the code and the engine's source, looking for schedules.
-That was on paper, and no model was checked. Findings 1, 2, 3 and 5 have tests that fail without their fix:
+That was on paper, before [a model was checked](model-check.md). Findings 1, 2, 3 and 5 have tests that fail without their fix:
 the first on a whole network, where it did fork the chain, and the others on the rule and the guard alone.
 
 **What did not hold:**

@@ -11,6 +11,7 @@ use kestrel_ledger::{
     ProofError, Tip, ValidatorSet,
 };
 use kestrel_net::Network;
+use kestrel_safety::Freshness;
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -23,9 +24,7 @@ use crate::{
     Absent, AddError, Conflict, OpenError,
     archive::Archive,
     blank::Blank,
-    follow,
-    freshness::Freshness,
-    history,
+    follow, history,
     lineage::Lineage,
     poll, serve,
     shared::{Shared, WRITES},

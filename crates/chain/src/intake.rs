@@ -2,12 +2,11 @@
 //!
 //! Everything here checks signatures or hashes blocks, and so runs off the async threads.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use kestrel_ledger::{Block, Certificate, Certified, Digest, Handover, Header, ProofError, Tip};
 use kestrel_net::Peer;
-use tokio::time::Instant;
 
 use crate::{
     AddError, Conflict, framing::Malformed, lineage::Lineage, record::Record, shared::Shared,

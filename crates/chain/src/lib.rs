@@ -6,8 +6,8 @@
 //! else. `docs/network.md` describes the protocol.
 //!
 //! The decisions are plain structs that are told the time: `round` (whom to ask for the next
-//! block), `freshness` and `tally` (whether the tip is current), `lineage` (who signs) and `limits`
-//! (whom to serve). `follow`, `poll`, `history` and `serve` drive them, and `archive` is the disk.
+//! block), `lineage` (who signs), `limits` (whom to serve) and, in `kestrel-safety`, whether the
+//! tip is current. `follow`, `poll`, `history` and `serve` drive them, and `archive` is the disk.
 //! Whatever they bring is checked in `intake`.
 
 #[cfg(feature = "adversary")]
@@ -19,7 +19,6 @@ mod clock;
 mod error;
 mod follow;
 mod framing;
-mod freshness;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod head;
@@ -33,7 +32,6 @@ mod record;
 mod round;
 mod serve;
 mod shared;
-mod tally;
 mod wire;
 
 #[cfg(feature = "adversary")]

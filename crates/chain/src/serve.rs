@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use kestrel_ledger::{Handover, Tip, Wire};
 use kestrel_net::{Caller, Lane, Origin, Rations};
+use kestrel_safety::Word;
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
@@ -16,7 +17,6 @@ use crate::{
     limits::{LONG_POLL, Relay, slots_for_a_crowd},
     poll::word_signature,
     shared::Shared,
-    tally::Word,
     wire::{
         BLOCK_BYTES, BLOCKS, BlocksRequest, HANDOVER_BYTES, HEAD, HeadReply, HeadRequest,
         MAX_BLOCKS, MAX_HANDOVERS, Slot, Want,

@@ -11,6 +11,7 @@ use std::{
 use bytes::Bytes;
 use kestrel_ledger::{Certified, Genesis, NodeKey, Tip};
 use kestrel_net::{Network, Peer};
+use kestrel_safety::{Freshness, Word};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, Semaphore, SetOnce, oneshot, watch},
@@ -22,12 +23,10 @@ use crate::{
     Absent, Conflict,
     archive::{Archive, Lookup},
     blank::Blank,
-    freshness::Freshness,
     limits::Avoided,
     lineage::Lineage,
     poll::SMALL_SET,
     record::Record,
-    tally::Word,
 };
 
 /// The newest blocks stay in memory, to be relayed, compared, and read before they are written.
@@ -102,14 +101,14 @@ impl Shared {
     }
 
     pub(crate) fn is_current(&self) -> bool {
-        self.freshness.borrow().is_current(Instant::now()) && !self.conflict.initialized()
+        self.freshness.borrow().is_current(Instant::now().into()) && !self.conflict.initialized()
     }
 
     /// Whether to go on following and relaying as if current.
     pub(crate) fn is_in_touch(&self) -> bool {
         let is_large = self.lineage().latest().len() > SMALL_SET;
         let grace = if is_large { RELAY_GRACE } else { Duration::ZERO };
-        self.freshness.borrow().was_current_within(grace, Instant::now())
+        self.freshness.borrow().was_current_within(grace, Instant::now().into())
             && !self.conflict.initialized()
     }
 

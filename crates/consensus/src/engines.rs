@@ -118,10 +118,7 @@ impl Engines {
         let Reviews { guard, progress, blocks, .. } = &*self.reviews;
         let round = tip.certificate.proposal.round;
         let scheme = self.scheme(round.epoch(), &tip.set);
-        guard.observe_final(
-            tip.block.header().context.round,
-            Arc::new(scheme.participants().clone()),
-        );
+        guard.observe_final(tip.block.header().context.round, scheme.participants());
         progress.finalize(round);
         self.reviews.certified(round, tip.certificate.proposal.payload);
         let is_member = tip.next_set.index_of(&self.key.mesh_key()).is_some();
@@ -141,6 +138,7 @@ impl Engines {
     async fn begin(&self, epoch: Epoch, tip: Option<&Tip>) -> Result<Option<Handle<()>>, Error> {
         let set = tip.map_or(self.genesis.validators(), |tip| &tip.next_set);
         let roster = Roster::new(epoch, set.clone(), self.scheme(epoch, set));
+        self.reviews.guard.begin_epoch(epoch);
         self.reviews.progress.begin(&roster);
         if roster.me().is_none() {
             return Ok(None);

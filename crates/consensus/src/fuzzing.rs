@@ -18,7 +18,8 @@ pub fn probe(bytes: &[u8]) -> Option<Vec<u8>> {
 
 /// One of each kind.
 pub fn probes() -> Vec<Vec<u8>> {
-    let claim = Claim { signed: round(3, 200), timed_out: round(3, 1) };
+    let signed = round(3, 200);
+    let claim = Claim { signed, ever_signed: Some(signed), timed_out: round(3, 1) };
     let messages = [Message::Ask { nonce: 7, age_ms: 900 }, Message::Answer { nonce: 7, claim }];
     messages.map(|message| message.encode().as_ref().to_vec()).into()
 }

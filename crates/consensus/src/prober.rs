@@ -48,7 +48,9 @@ impl Message {
     pub fn encode(self) -> IoBuf {
         match self {
             Self::Ask { nonce, age_ms } => (0u8, nonce, age_ms).encode(),
-            Self::Answer { nonce, claim } => (1u8, nonce, claim.signed, claim.timed_out).encode(),
+            Self::Answer { nonce, claim } => {
+                (1u8, nonce, claim.signed, claim.ever_signed, claim.timed_out).encode()
+            }
         }
         .into()
     }
@@ -60,9 +62,9 @@ impl Message {
                 Some(Self::Ask { nonce, age_ms })
             }
             1 => {
-                let (_, nonce, signed, timed_out) =
-                    <(u8, u128, Round, Round)>::decode(bytes).ok()?;
-                Some(Self::Answer { nonce, claim: Claim { signed, timed_out } })
+                let (_, nonce, signed, ever_signed, timed_out) =
+                    <(u8, u128, Round, Option<Round>, Round)>::decode(bytes).ok()?;
+                Some(Self::Answer { nonce, claim: Claim { signed, ever_signed, timed_out } })
             }
             _ => None,
         }
@@ -71,6 +73,8 @@ impl Message {
 
 pub(crate) struct Prober {
     pub started: Instant,
+    /// Whether the disk was blank at the start.
+    pub is_blank: bool,
     pub guard: Arc<Guard>,
     pub marks: Arc<Marks>,
     pub progress: Arc<Progress>,
@@ -119,11 +123,15 @@ impl Prober {
 
     async fn ask(&self, nonce: u128, mut outlet: Outlet) -> Result<Infallible, Error> {
         let mut asked: HashMap<PublicKey, Instant> = HashMap::new();
-        let mut next_spread = Instant::now();
+        let (mut next_spread, mut is_marked_blank) = (Instant::now(), self.is_blank);
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
+            if is_marked_blank && !self.guard.is_blank() {
+                self.marks.clear_blank().await?;
+                is_marked_blank = false;
+            }
             let connected = self.connected.borrow().clone();
             self.status.connected.store(connected.len(), Relaxed);
             let Some((roster, round)) = self.progress.current() else {

@@ -36,7 +36,8 @@ impl Roster {
         use commonware_cryptography::Signer;
 
         let key = kestrel_ledger::testing::node_key(0);
-        let guard = Arc::new(crate::guard::Guard::new(key.mesh().public_key(), Round::zero()));
+        let guard =
+            Arc::new(crate::guard::Guard::new(key.mesh().public_key(), Round::zero(), false));
         let scheme = Guarded::new(committee.genesis(), committee.set(), &key, guard);
         Self::new(Epoch::zero(), committee.set().clone(), scheme)
     }

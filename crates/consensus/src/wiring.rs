@@ -50,8 +50,9 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
     let Setup { config, key, genesis, tip, host, status } = setup;
     let me = key.mesh().public_key();
     let marks = Arc::new(Marks::new(context.child("marks")));
+    let is_blank = marks.is_blank().await?;
     damage::set_aside(&config.directory, &marks).await?;
-    let guard = Arc::new(Guard::new(me.clone(), marks.highest().await?));
+    let guard = Arc::new(Guard::new(me.clone(), marks.highest().await?, is_blank));
     let progress = Arc::new(Progress::new(status.clone()));
     let (members, schemes) = (Members::default(), Schemes::default());
     let cache = CacheRef::new(page_size(4096), NZUsize!(256));
@@ -79,6 +80,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
     });
     let prober = Prober {
         started: config.started,
+        is_blank,
         guard: guard.clone(),
         marks: marks.clone(),
         progress: progress.clone(),
@@ -94,8 +96,13 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         let epochs = genesis.epochs();
         async move {
             host.caught_up().await;
-            let height = tip.borrow().as_ref().map_or(0, |tip| tip.block.height());
-            guard.catch_up(Epoch::new(epochs.of(height + 1)));
+            let tip = tip.borrow().clone();
+            let epoch = Epoch::new(epochs.of(tip.as_ref().map_or(0, Tip::height) + 1));
+            let established = tip.filter(|tip| tip.set == tip.next_set);
+            guard.catch_up(
+                epoch,
+                established.map(|tip| tip.set.participants().into_keys()).as_ref(),
+            );
             std::future::pending().await
         }
     };

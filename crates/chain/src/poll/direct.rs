@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_ledger::Validator;
+use kestrel_safety::Tally;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
 
@@ -14,7 +15,6 @@ use super::{
 };
 use crate::{
     head::{ask, check},
-    tally::Tally,
     wire::{HeadReply, Want},
 };
 

@@ -17,6 +17,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_ledger::{MeshKey, ValidatorSet};
 use kestrel_net::Peer;
+use kestrel_safety::{LEASE, Tally};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -28,7 +29,7 @@ use self::{
     relay::{Batch, Queue},
     schedule::{Role, Schedule, Source, aggregators},
 };
-use crate::{freshness::LEASE, shared::Shared, tally::Tally};
+use crate::shared::Shared;
 
 /// A set this small is asked whole by a node that is not current.
 pub(crate) const SMALL_SET: usize = 32;
@@ -109,7 +110,7 @@ impl Poller {
         if let Some((height, answers)) = evidence {
             self.shared
                 .freshness
-                .send_modify(|it| it.attested(height, batch.asked, Instant::now()));
+                .send_modify(|it| it.attested(height, batch.asked.into(), Instant::now().into()));
             batch.answer(answers);
         }
         (source, batch.asked, succeeded)
@@ -118,7 +119,8 @@ impl Poller {
     /// A tally that holds this node's own word, if it is a member.
     fn tally(&self) -> Tally {
         let shared = &self.shared;
-        let mut tally = Tally::new(&self.set, shared.genesis.epochs());
+        let first_height = shared.genesis.epochs().first(self.set.first_epoch());
+        let mut tally = Tally::new(self.set.len(), first_height);
         if self.set.index_of(&shared.key.mesh_key()).is_some() {
             let has_been_current = shared.freshness.borrow().has_been_current();
             tally.hear_self(shared.word(), has_been_current);

@@ -10,6 +10,7 @@ use bytes::{Buf, BufMut, Bytes};
 use commonware_cryptography::{Hasher, Sha256};
 use kestrel_ledger::MAX_VALIDATORS;
 use kestrel_net::{Caller, Lane, Network, Peer, ServiceId};
+use kestrel_safety::{Tally, Word};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -19,7 +20,7 @@ use tokio::{
 use super::{Nonce, Poller, word::SignedWord};
 use crate::{
     framing::{Malformed, Reader, Writer, parse},
-    tally::{Tally, Word},
+    shared::Shared,
 };
 
 /// The most callers in one level that are not validators. Each validator has one place more.
@@ -134,7 +135,7 @@ pub(super) async fn ask(
     let reply = shared.network.call(peer, POLL, Lane::Urgent, nonce.to_vec().into()).await.ok()?;
     let answers = Answers::decode(reply).ok()?;
     let signed = answers.signed_nonce(nonce)?;
-    let verify = move |shared: &crate::shared::Shared| {
+    let verify = move |shared: &Shared| {
         let (chain, mut signers) = (shared.genesis.chain_id(), HashSet::new());
         let holds = |it: &SignedWord| signers.insert(it.signer) && it.holds(&set, chain, &signed);
         answers.words.iter().all(holds).then_some(answers)

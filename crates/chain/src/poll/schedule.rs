@@ -160,8 +160,9 @@ impl Schedule {
 
 #[cfg(test)]
 mod tests {
+    use kestrel_safety::LEASE;
+
     use super::*;
-    use crate::freshness::LEASE;
 
     fn relay() -> Source {
         Source::Relay("127.0.0.1:1".parse().unwrap())

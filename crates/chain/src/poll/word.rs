@@ -7,8 +7,7 @@ use commonware_cryptography::{
     ed25519::{PublicKey, Signature},
 };
 use kestrel_ledger::{ChainId, NodeKey, ValidatorSet, Wire};
-
-use crate::tally::Word;
+use kestrel_safety::Word;
 
 pub(crate) type Nonce = [u8; 32];
 

@@ -146,7 +146,8 @@ pub(super) fn probe(scene: &Scene<'_>, bytes: IoBuf, letters: &mut Vec<Letter>) 
     // A false timeout would let it nullify a view that it voted to finalize.
     let never = Round::new(Epoch::new(u64::MAX), View::new(u64::MAX));
     let is_low = scene.adversary.plan.dice(Some(FalseClaims), scene.now).random_ratio(3, 4);
-    let claim = Claim { signed: if is_low { Round::zero() } else { never }, timed_out: scene.now };
+    let signed = if is_low { Round::zero() } else { never };
+    let claim = Claim { signed, ever_signed: Some(signed), timed_out: scene.now };
     let lie = prober::Message::Answer { nonce, claim }.encode();
     scene.alter((FalseClaims, scene.now), letters, |_| true, |it| it.bytes = lie.clone());
     Some(())

@@ -4,12 +4,15 @@
 //! it. A *mark* is an empty file named after a round. One is made before an epoch's journal is
 //! opened, so that the journal can be found again, and one for a vote that the engine would not
 //! journal. So no vote lies above both the highest mark and its epoch's highest journal file.
+//!
+//! One more file says that the disk is blank: it began empty, and has not voted since.
 
 use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_runtime::{Error, Storage, tokio::Context};
 
 pub(crate) const PARTITION: &str = "marks";
+const BLANK: &[u8] = b"blank";
 
 pub(crate) fn journal_partition(epoch: Epoch) -> String {
     format!("votes-{epoch}")
@@ -34,6 +37,20 @@ impl Marks {
         let sections = self.names(&journal_partition(mark.epoch())).await?;
         let views = sections.into_iter().filter_map(|name| u64::decode(name).ok());
         Ok(mark.max(Round::new(mark.epoch(), View::new(views.max().unwrap_or(0)))))
+    }
+
+    /// Whether the disk is blank. One without any mark is, from now on.
+    pub async fn is_blank(&self) -> Result<bool, Error> {
+        let names = self.names(PARTITION).await?;
+        if names.is_empty() {
+            self.context.open(PARTITION, BLANK).await?;
+        }
+        Ok(names.is_empty() || names.iter().any(|name| name == BLANK))
+    }
+
+    /// Records that a blank disk has voted.
+    pub async fn clear_blank(&self) -> Result<(), Error> {
+        self.context.remove(PARTITION, Some(BLANK)).await
     }
 
     /// Durable on return.
@@ -93,9 +110,13 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         Runner::new(Config::new().with_storage_directory(folder.path())).start(async |context| {
             let marks = Marks::new(context.child("marks"));
+            assert!(marks.is_blank().await.unwrap());
             assert_eq!(marks.highest().await.unwrap(), Round::zero());
 
             marks.mark(round(200, 0)).await.unwrap();
+            assert!(marks.is_blank().await.unwrap());
+            marks.clear_blank().await.unwrap();
+            assert!(!marks.is_blank().await.unwrap());
             let config = variable::Config {
                 partition: journal_partition(Epoch::new(200)),
                 compression: None,

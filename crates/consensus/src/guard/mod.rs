@@ -8,7 +8,7 @@ mod scheme;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use commonware_consensus::{
     simplex::types::Subject,
@@ -52,7 +52,6 @@ impl Executed {
 
 #[derive(Debug)]
 pub(crate) struct Guard {
-    me: PublicKey,
     state: Mutex<State>,
     /// Signalled when the fence may have moved, and when the engine times out.
     changed: watch::Sender<()>,
@@ -60,14 +59,11 @@ pub(crate) struct Guard {
 
 #[derive(Debug)]
 struct State {
-    fence: Fence,
+    fence: Fence<PublicKey>,
     history: History,
     rounds: BTreeMap<Round, Signable>,
     /// Everything up to here has been dropped from `rounds`.
     forgotten: Round,
-    /// The latest round in which the engine asked for a `nullify`, until we sign in a later one.
-    /// We may have forgotten a `finalize` there, and must not vouch for it once we count as sound.
-    timed_out: Round,
     /// The engine journals only its first attempt at a `nullify`. If that was refused, the round
     /// must be marked on disk before a later attempt is signed.
     unmarked: Option<Round>,
@@ -85,18 +81,15 @@ struct Signable {
 
 impl Guard {
     /// `on_disk` is a round above which this disk holds no vote.
-    pub fn new(me: PublicKey, on_disk: Round) -> Self {
-        let mut fence = Fence::default();
-        fence.hear(me.clone(), Claim { signed: on_disk, timed_out: Round::zero() });
+    pub fn new(me: PublicKey, on_disk: Round, is_blank: bool) -> Self {
         let state = State {
-            fence,
+            fence: Fence::new(me, on_disk, is_blank),
             history: History::new(on_disk),
             rounds: BTreeMap::new(),
             forgotten: Round::zero(),
-            timed_out: Round::zero(),
             unmarked: None,
         };
-        Self { me, state: Mutex::new(state), changed: watch::Sender::default() }
+        Self { state: Mutex::new(state), changed: watch::Sender::default() }
     }
 
     /// Lets this block be voted for, in its round.
@@ -122,7 +115,7 @@ impl Guard {
     }
 
     pub fn allowance(&self, round: Round, voters: &Voters) -> Allowance {
-        self.state.lock().fence.allowance(round, voters)
+        self.state.lock().fence.allowance(round, voters.as_ref())
     }
 
     /// Waits for an allowance that is `wanted`.
@@ -149,13 +142,27 @@ impl Guard {
     /// Our answer to a validator that started `age` ago.
     pub fn claim(&self, age: Duration) -> Claim {
         let state = self.state.lock();
-        Claim { signed: state.history.signed_by(age, Moment::now()), timed_out: state.timed_out }
+        state.fence.claim(state.history.signed_by(age, Moment::now()))
     }
 
-    /// Records that the node has caught up, and found the chain in `epoch`.
-    pub fn catch_up(&self, epoch: Epoch) {
-        self.state.lock().fence.catch_up(epoch);
+    /// See [`Fence::is_blank`].
+    pub fn is_blank(&self) -> bool {
+        self.state.lock().fence.is_blank()
+    }
+
+    /// See [`Fence::catch_up`].
+    pub fn catch_up(&self, epoch: Epoch, established: Option<&Voters>) {
+        self.state
+            .lock()
+            .fence
+            .catch_up(epoch, established.map(|voters| voters.iter().cloned().collect()));
         self.changed.send_replace(());
+    }
+
+    /// Records that the tip has entered `epoch`. Claims then show that the earlier ones are over,
+    /// even if this validator missed their last views.
+    pub fn begin_epoch(&self, epoch: Epoch) {
+        self.state.lock().history.record(Round::new(epoch, View::zero()), Moment::now());
     }
 
     /// Records a validator's answer to this process.
@@ -168,12 +175,12 @@ impl Guard {
     pub fn wants_answer(&self, validator: &PublicKey, round: Round) -> bool {
         let state = self.state.lock();
         !state.fence.is_clear(round.epoch())
-            && (state.unmarked == Some(round) || !state.fence.has_heard(validator))
+            && (state.unmarked == Some(round) || state.fence.lacks_answer(validator))
     }
 
     /// Records that a block first proposed in `round` is final.
-    pub fn observe_final(&self, round: Round, voters: Arc<Voters>) {
-        self.state.lock().fence.observe_final(round, voters);
+    pub fn observe_final(&self, round: Round, voters: &Voters) {
+        self.state.lock().fence.observe_final(round, voters.iter().cloned().collect());
         self.changed.send_replace(());
     }
 
@@ -192,7 +199,7 @@ impl Guard {
         let mut state = self.state.lock();
         let (round, permitted) = match *subject {
             Subject::Nullify { round } => {
-                let permitted = state.permit_nullify(&self.me, round, voters);
+                let permitted = state.permit_nullify(round, voters);
                 self.changed.send_replace(());
                 (round, permitted)
             }
@@ -212,9 +219,7 @@ impl Guard {
         };
         if permitted {
             state.history.record(round, Moment::now());
-            if round > state.timed_out {
-                state.timed_out = Round::zero();
-            }
+            state.fence.record_vote(round, voters.as_ref());
         }
         permitted
     }
@@ -228,7 +233,7 @@ impl State {
         payload: &[u8],
         voters: &Voters,
     ) -> Option<(&mut Signable, Commitment)> {
-        if self.fence.allowance(round, voters) != Allowance::Everything {
+        if self.fence.allowance(round, voters.as_ref()) != Allowance::Everything {
             return None;
         }
         let signable = self.rounds.get_mut(&round)?;
@@ -237,10 +242,9 @@ impl State {
     }
 
     /// Also records the timeout, refused or not, as that may be what shows the view to be dead.
-    fn permit_nullify(&mut self, me: &PublicKey, round: Round, voters: &Voters) -> bool {
-        self.timed_out = self.timed_out.max(round);
-        self.fence.hear(me.clone(), Claim { signed: self.history.latest(), timed_out: round });
-        if !self.fence.allowance(round, voters).admits_nullify() {
+    fn permit_nullify(&mut self, round: Round, voters: &Voters) -> bool {
+        self.fence.time_out(round);
+        if !self.fence.allowance(round, voters.as_ref()).admits_nullify() {
             self.unmarked = Some(round);
         }
         self.unmarked != Some(round)

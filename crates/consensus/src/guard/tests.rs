@@ -1,3 +1,5 @@
+use std::sync::Arc;
+
 use commonware_consensus::{
     simplex::types::{Finalize, Notarize, Nullify},
     types::{Epoch, View},
@@ -24,8 +26,8 @@ struct Bench {
 impl Bench {
     fn new() -> Self {
         let mut committee = Committee::new(4, 100, Hash([0; 32]));
-        let guard = Arc::new(Guard::new(node_key(0).mesh().public_key(), Round::zero()));
-        guard.catch_up(Epoch::zero());
+        let guard = Arc::new(Guard::new(node_key(0).mesh().public_key(), Round::zero(), false));
+        guard.catch_up(Epoch::zero(), None);
         let scheme =
             Guarded::new(committee.genesis(), committee.set(), &node_key(0), guard.clone());
         let blocks = [(); 2].map(|()| committee.step().certificate.proposal.payload);
@@ -34,8 +36,10 @@ impl Bench {
 
     /// The other three have signed up to this view.
     fn fenced_at(self, view: u64) -> Self {
-        for peer in self.scheme.participants().iter().filter(|peer| **peer != self.guard.me) {
-            self.guard.hear(peer.clone(), Claim { signed: round(view), timed_out: Round::zero() });
+        let (me, signed) = (node_key(0).mesh().public_key(), round(view));
+        let claim = Claim { signed, ever_signed: Some(signed), timed_out: Round::zero() };
+        for peer in self.scheme.participants().iter().filter(|peer| **peer != me) {
+            self.guard.hear(peer.clone(), claim);
         }
         self
     }
@@ -94,7 +98,15 @@ fn a_nullify_that_the_engine_would_not_journal_waits_for_a_mark() {
     assert!(!bench.nullifies(8) && bench.guard.is_stuck(round(8)));
     bench.guard.marked(round(8));
     assert!(bench.nullifies(8));
-    assert_eq!(bench.guard.claim(Duration::ZERO), Claim { signed: round(8), timed_out: round(8) });
+    let Claim { signed, timed_out, .. } = bench.guard.claim(Duration::ZERO);
+    assert_eq!([signed, timed_out], [round(8); 2]);
+}
+
+#[test]
+fn a_validator_that_missed_an_epochs_last_views_does_not_vouch_for_that_epoch() {
+    let bench = Bench::new();
+    bench.guard.begin_epoch(Epoch::new(1));
+    assert!(bench.guard.claim(Duration::ZERO).signed > round(u64::MAX));
 }
 
 #[test]

@@ -1,21 +1,20 @@
-//! Whether the tip is current. No I/O: time is an argument, and only its monotonic spans are used.
+//! Whether the tip is current. Time is an argument, and only its monotonic spans are used.
 //!
 //! A certificate proves that a block is final, not that it is the newest. The only evidence of that
 //! is a poll: enough validators, asked with a fresh nonce, knew of nothing final above some height.
 //! It counts once the tip has reached that height, and for [`LEASE`] from the moment of asking.
 //! Nothing on disk, no timestamp and no reading of the wall clock is evidence.
 
-use std::time::Duration;
-
-use tokio::time::Instant;
+use std::time::{Duration, Instant};
 
 /// How long a poll counts. Two more are due within that time, so one may fail unnoticed.
-pub(crate) const LEASE: Duration = Duration::from_millis(3500);
+pub const LEASE: Duration = Duration::from_millis(3500);
 /// A verified header this far above the tip overrules any evidence.
 const MAX_LAG: u64 = 3;
 
-#[derive(Clone, Default)]
-pub(crate) struct Freshness {
+/// The tip, and the evidence that it is the newest final block.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Freshness {
     tip: u64,
     until: Option<Instant>,
     /// Evidence for heights that the tip has yet to reach, with the end of each lease.
@@ -26,48 +25,50 @@ pub(crate) struct Freshness {
 }
 
 impl Freshness {
-    pub(crate) fn new(tip: u64) -> Self {
+    /// At a start, with the tip that is on disk.
+    pub fn new(tip: u64) -> Self {
         Self { tip, known: tip, ..Self::default() }
     }
 
-    pub(crate) fn is_current(&self, now: Instant) -> bool {
+    /// Whether a lease is running, and no far newer header is known.
+    pub fn is_current(&self, now: Instant) -> bool {
         self.was_current_within(Duration::ZERO, now)
     }
 
     /// Whether it is current, or its lease ran out less than `grace` ago.
-    pub(crate) fn was_current_within(&self, grace: Duration, now: Instant) -> bool {
+    pub fn was_current_within(&self, grace: Duration, now: Instant) -> bool {
         self.until.is_some_and(|until| now < until + grace) && self.known <= self.tip + MAX_LAG
     }
 
     /// Whether there ever was evidence in this process.
-    pub(crate) fn has_been_current(&self) -> bool {
+    pub fn has_been_current(&self) -> bool {
         self.until.is_some()
     }
 
     /// The height of the highest verified header.
-    pub(crate) fn known(&self) -> u64 {
+    pub fn known(&self) -> u64 {
         self.known
     }
 
     /// The tip at the moment when evidence last came after there had been none.
-    pub(crate) fn floor(&self) -> u64 {
+    pub fn floor(&self) -> u64 {
         self.floor
     }
 
     /// A header at this height has been verified. Its block may not be here.
-    pub(crate) fn saw_header(&mut self, height: u64) {
+    pub fn saw_header(&mut self, height: u64) {
         self.known = self.known.max(height);
     }
 
     /// The tip has moved.
-    pub(crate) fn advanced(&mut self, height: u64, now: Instant) {
+    pub fn advanced(&mut self, height: u64, now: Instant) {
         self.tip = height;
         self.saw_header(height);
         self.grant(now);
     }
 
     /// Enough validators, asked at `asked`, knew of nothing above `height`.
-    pub(crate) fn attested(&mut self, height: u64, asked: Instant, now: Instant) {
+    pub fn attested(&mut self, height: u64, asked: Instant, now: Instant) {
         self.pending.push((height, asked + LEASE));
         self.grant(now);
     }

@@ -1,4 +1,3 @@
-use commonware_cryptography::{Signer, ed25519::PrivateKey};
 use proptest::prelude::*;
 
 use super::{Allowance::*, *};
@@ -7,21 +6,33 @@ fn round(epoch: u64, view: u64) -> Round {
     Round::new(Epoch::new(epoch), View::new(view))
 }
 
-fn voters(count: usize) -> Arc<Voters> {
-    Arc::new(Set::from_iter_dedup((0..count as u64).map(|i| PrivateKey::from_seed(i).public_key())))
+fn voters(count: usize) -> Arc<[usize]> {
+    (0..count).collect()
 }
 
-fn caught_up() -> Fence {
-    let mut fence = Fence::default();
-    fence.catch_up(Epoch::zero());
+/// The claim of a validator that is not blank.
+fn claim(signed: Round, timed_out: Round) -> Claim {
+    Claim { signed, ever_signed: Some(signed), timed_out }
+}
+
+const BLANK: Claim = Claim { signed: Round::zero(), ever_signed: None, timed_out: Round::zero() };
+
+/// The fence of a node outside the set, so that only the claims that a test adds are counted.
+fn starting() -> Fence<usize> {
+    Fence::new(usize::MAX, Round::zero(), true)
+}
+
+fn caught_up() -> Fence<usize> {
+    let mut fence = starting();
+    fence.catch_up(Epoch::zero(), None);
     fence
 }
 
 /// A fence that has heard the first validators claim these views of epoch 3.
-fn heard(voters: &Voters, views: &[u64]) -> Fence {
+fn heard(voters: &[usize], views: &[u64]) -> Fence<usize> {
     let mut fence = caught_up();
     for (voter, &view) in voters.iter().zip(views) {
-        fence.hear(voter.clone(), Claim { signed: round(3, view), timed_out: Round::zero() });
+        fence.hear(*voter, claim(round(3, view), Round::zero()));
     }
     fence
 }
@@ -35,7 +46,7 @@ fn nothing_is_signed_before_a_quorum_has_answered() {
 #[test]
 fn answers_from_outside_the_set_do_not_count() {
     let everyone = voters(7);
-    let set = Set::from_iter_dedup(everyone.iter().skip(3).cloned());
+    let set = everyone[3..].to_vec();
     assert_eq!(heard(&everyone, &[7; 5]).allowance(round(3, 50), &set), Unknown);
 }
 
@@ -63,7 +74,7 @@ fn a_view_is_dead_only_once_a_quorum_has_timed_out_in_it() {
         let expected = if index < 7 { Nothing } else { Nullify };
         assert_eq!(fence.allowance(round(3, 7), &voters), expected);
         assert_eq!(fence.allowance(round(3, 6), &voters), Nothing);
-        fence.hear(voter.clone(), Claim { signed: round(3, 7), timed_out: round(3, 7) });
+        fence.hear(*voter, claim(round(3, 7), round(3, 7)));
     }
 }
 
@@ -80,13 +91,13 @@ fn the_next_epoch_opens_only_if_this_one_outlived_our_start() {
 
 #[test]
 fn a_set_that_has_been_replaced_opens_neither_its_own_epoch_nor_later_ones() {
-    let (founders, mut fence) = (voters(4), Fence::default());
+    let (founders, mut fence) = (voters(4), starting());
     for founder in founders.iter().take(3) {
-        fence.hear(founder.clone(), Claim { signed: Round::zero(), timed_out: Round::zero() });
+        fence.hear(*founder, claim(Round::zero(), Round::zero()));
     }
     fence.observe_final(round(0, 5), founders.clone());
     assert_eq!(fence.allowance(round(0, 6), &founders), Unknown);
-    fence.catch_up(Epoch::new(3));
+    fence.catch_up(Epoch::new(3), None);
     assert_eq!(fence.allowance(round(0, 6), &founders), Unknown);
     assert_eq!(fence.allowance(round(3, 6), &voters(10)), Unknown);
 }
@@ -95,11 +106,67 @@ fn a_set_that_has_been_replaced_opens_neither_its_own_epoch_nor_later_ones() {
 fn a_timeout_counts_from_a_validator_that_had_been_further_before_it_lost_its_disk() {
     let voters = voters(4);
     let mut fence = heard(&voters, &[7; 3]);
-    fence.hear(voters[0].clone(), Claim { signed: round(3, 7), timed_out: round(3, 8) });
+    fence.hear(voters[0], claim(round(3, 7), round(3, 8)));
     for voter in voters.iter().take(3) {
-        fence.hear(voter.clone(), Claim { signed: round(3, 7), timed_out: round(3, 7) });
+        fence.hear(*voter, claim(round(3, 7), round(3, 7)));
     }
     assert_eq!(fence.allowance(round(3, 7), &voters), Nullify);
+}
+
+#[test]
+fn wiped_validators_do_not_outvote_the_one_that_signed_the_last_block() {
+    let (voters, mut fence) = (voters(4), starting());
+    fence.catch_up(Epoch::new(3), Some(voters.clone()));
+    let sleeper = claim(round(3, 2), Round::zero());
+    [BLANK, BLANK, sleeper].into_iter().enumerate().for_each(|(voter, it)| fence.hear(voter, it));
+    assert_eq!(fence.allowance(round(3, 7), &voters), Unknown);
+    assert!(fence.lacks_answer(&0), "it may have voted by now");
+    fence.hear(3, claim(round(3, 7), Round::zero()));
+    assert_eq!([7, 9].map(|view| fence.allowance(round(3, view), &voters)), [Nothing, Everything]);
+}
+
+#[test]
+fn wiped_validators_and_one_that_missed_a_view_do_not_make_it_dead() {
+    let (voters, mut fence, last) = (voters(4), starting(), round(3, 7));
+    fence.catch_up(Epoch::new(3), Some(voters.clone()));
+    (0..2).for_each(|voter| fence.hear(voter, Claim { timed_out: last, ..BLANK }));
+    fence.hear(2, claim(last, last));
+    fence.hear(3, claim(last, Round::zero()));
+    assert_eq!(fence.allowance(last, &voters), Nothing);
+    fence.hear(3, claim(last, last));
+    assert_eq!(fence.allowance(last, &voters), Nullify);
+}
+
+#[test]
+fn the_set_before_the_current_one_does_not_open_its_epoch() {
+    let (founders, grown, mut fence) = (voters(4), voters(5), starting());
+    for (voter, (epoch, view)) in [(0, 0), (0, 0), (0, 2), (1, 2)].into_iter().enumerate() {
+        fence.hear(voter, claim(round(epoch, view), Round::zero()));
+    }
+    fence.observe_final(round(0, 9), founders);
+    fence.catch_up(Epoch::new(1), None);
+    assert_eq!(fence.allowance(round(1, 2), &grown), Nothing);
+}
+
+#[test]
+fn answers_that_come_after_a_vote_open_no_earlier_view() {
+    let voters = voters(4);
+    for view in [7, 9] {
+        let mut fence = heard(&voters, &[0, 2, 7]);
+        fence.record_vote(round(3, view), &voters);
+        fence.hear(3, BLANK);
+        assert_eq!(fence.allowance(round(3, 7), &voters), Nothing);
+    }
+}
+
+#[test]
+fn a_validator_is_blank_until_it_votes_above_its_high_water() {
+    let voters = voters(4);
+    let mut fence = heard(&voters, &[7; 3]);
+    fence.record_vote(round(3, 7), &voters);
+    assert_eq!(fence.claim(round(3, 7)).ever_signed, None);
+    fence.record_vote(round(3, 8), &voters);
+    assert_eq!(fence.claim(Round::zero()).ever_signed, Some(round(3, 8)));
 }
 
 proptest! {
@@ -119,10 +186,10 @@ proptest! {
         for index in order {
             let remembers = (faulty..quorum(&voters)).contains(&roles[index]);
             let claim = match remembers {
-                true => Claim { signed: round(3, 20), timed_out: round(3, 21) },
-                false => Claim { signed: Round::zero(), timed_out: round(3, 20) },
+                true => claim(round(3, 20), round(3, 21)),
+                false => claim(Round::zero(), round(3, 20)),
             };
-            fence.hear(voters[index].clone(), claim);
+            fence.hear(voters[index], claim);
             prop_assert!(matches!(fence.allowance(round(3, 20), &voters), Unknown | Nothing));
             prop_assert_ne!(fence.allowance(round(3, 21), &voters), Everything);
         }

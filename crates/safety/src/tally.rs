@@ -1,26 +1,29 @@
-//! When the validators' word is enough to believe that the chain ends at a height. No I/O.
+//! When the validators' word is enough to believe that the chain ends at a height.
 //!
 //! Among the words for that height or a lower one, two counts must each reach f + 1:
 //!
 //! - those that answered, so that one of them is honest. This node is among them only once it has
 //!   been current, or f liars and its own ignorance would do;
-//! - those that are not [blank](crate::blank), so that one of them was in any quorum that has
+//! - those that are not blank, so that one of them was in any quorum that has
 //!   taken the chain further, and has not been wiped since.
 //!
 //! A set that has made no block yet may be mostly blank by right. There, one member that is not is
 //! enough, if the whole set has answered.
 
-use kestrel_ledger::{Epochs, ValidatorSet};
+use crate::faults;
 
 /// One validator's statement that it knows of nothing final above `height`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Word {
-    pub(crate) height: u64,
-    /// Whether it [may have forgotten](crate::blank) a longer chain.
-    pub(crate) blank: bool,
+pub struct Word {
+    /// At least that of its tip.
+    pub height: u64,
+    /// Whether it started with an empty disk and has not been current since, so that it may have
+    /// forgotten a longer chain.
+    pub blank: bool,
 }
 
-pub(crate) struct Tally {
+/// The words of one set's members on one nonce.
+pub struct Tally {
     members: usize,
     needed: usize,
     /// Of the first block that this set signs.
@@ -30,26 +33,24 @@ pub(crate) struct Tally {
 }
 
 impl Tally {
-    pub(crate) fn new(set: &ValidatorSet, epochs: Epochs) -> Self {
-        Self {
-            members: set.len(),
-            needed: set.faults() + 1,
-            first_height: epochs.first(set.first_epoch()).max(1),
-            words: Vec::new(),
-        }
+    /// For a set of so many `members`, whose first epoch begins at `first_height`.
+    pub fn new(members: usize, first_height: u64) -> Self {
+        let (needed, first_height) = (faults(members) + 1, first_height.max(1));
+        Self { members, needed, first_height, words: Vec::new() }
     }
 
-    pub(crate) fn hear_self(&mut self, word: Word, has_been_current: bool) {
+    /// This node's own word, if it is a member.
+    pub fn hear_self(&mut self, word: Word, has_been_current: bool) {
         self.words.push((word, has_been_current));
     }
 
     /// At most once for each other member.
-    pub(crate) fn hear(&mut self, word: Word) {
+    pub fn hear(&mut self, word: Word) {
         self.words.push((word, true));
     }
 
     /// How many more words, none of them blank, would show that the chain ends at `height`.
-    pub(crate) fn lacking(&self, height: u64) -> usize {
+    pub fn lacking(&self, height: u64) -> usize {
         // The handover to this set is a final block, whatever its members know.
         if height < self.first_height - 1 {
             return self.needed;
@@ -63,26 +64,23 @@ impl Tally {
     }
 
     /// Whether the words suffice for `known`, or would for a higher header, should one be verified.
-    pub(crate) fn may_suffice(&self, known: u64) -> bool {
+    pub fn may_suffice(&self, known: u64) -> bool {
         [known.max(self.first_height - 1), u64::MAX].iter().any(|height| self.lacking(*height) == 0)
     }
 
     /// Whether a quorum is up, and only lost disks stand in the way.
-    pub(crate) fn is_too_blank(&self, known: u64) -> bool {
+    pub fn is_too_blank(&self, known: u64) -> bool {
         !self.may_suffice(known) && self.words.len() > self.members - self.needed
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use kestrel_ledger::testing::Committee;
-
     use super::*;
 
     /// What a blank member makes of so many others' words, which are all for `height`.
     fn believes(members: usize, height: u64, blank: usize, not_blank: usize) -> bool {
-        let committee = Committee::new(members, 10, kestrel_trie::Hash([1; 32]));
-        let mut tally = Tally::new(committee.set(), committee.genesis().epochs());
+        let mut tally = Tally::new(members, 0);
         tally.hear_self(Word { height: 0, blank: true }, false);
         (0..blank + not_blank).for_each(|index| tally.hear(Word { height, blank: index < blank }));
         tally.lacking(height) == 0

@@ -1,0 +1,263 @@
+//! Which votes cannot contradict one that this validator may have forgotten.
+//!
+//! An old disk looks like any other, so every process assumes that an earlier one signed votes
+//! which it knows nothing of. It asks each validator for the highest round in which that validator
+//! had signed when this process started. Let the *high water* be the lowest round that a quorum of
+//! these claims stay at or below. No certificate for a later round can have existed then. So:
+//!
+//! - the earlier process entered at most the next view, and signed nothing beyond it;
+//! - in that next view it held no notarization, and signed no `finalize`.
+//!
+//! Hence `nullify` is safe above the high water, and every vote is safe from two views above it.
+//! The one exception is a `nullify` in a view where a quorum has timed out without a `finalize`,
+//! for such a view never becomes final.
+//!
+//! Claims are believed only from a set that is still in office, so nothing opens until the node
+//! has caught up. If that set has made a block, f + 1 of the claims must also come from validators
+//! that remember what they signed. `journal/double-signing.md` has the argument in full.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use commonware_consensus::types::{Epoch, Round, View};
+
+use crate::faults;
+
+/// What one validator says of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Claim {
+    /// As far as its disk knows, it had neither signed in a later round nor begun a later epoch when
+    /// the asking process started.
+    pub signed: Round,
+    /// The same for every disk that it ever had. `None` while it is *blank*: its disk began empty,
+    /// and it has not voted above its own high water since.
+    pub ever_signed: Option<Round>,
+    /// The round in which it has timed out, unless it has signed in a later one since. It never
+    /// signs a `finalize` there.
+    pub timed_out: Round,
+}
+
+/// What may be signed in a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Allowance {
+    /// Nothing yet: the node has not caught up, or too few have answered.
+    Unknown,
+    /// Nothing, unless more answers lower the high water or show that the view is dead.
+    Nothing,
+    /// Only a `nullify`.
+    Nullify,
+    /// Any vote.
+    Everything,
+}
+
+impl Allowance {
+    /// Whether a `nullify` may be signed.
+    pub fn admits_nullify(self) -> bool {
+        matches!(self, Self::Nullify | Self::Everything)
+    }
+}
+
+/// The claims gathered since this process started, its own among them. `K` names a validator.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Fence<K> {
+    me: K,
+    claims: BTreeMap<K, Claim>,
+    /// Those whose newest answer, and so whose `timed_out`, came from a blank disk.
+    blank: BTreeSet<K>,
+    /// The epoch that was current when the node caught up. Earlier sets have no say: a few lost
+    /// disks can be a whole quorum of a small set that has long been replaced.
+    first_epoch: Option<Epoch>,
+    /// That epoch's validators, if they had made a block. Otherwise most may be blank by right.
+    established: Option<Arc<[K]>>,
+    /// The round that first proposed the newest final block, and that epoch's validators.
+    newest_final: Option<(Round, Arc<[K]>)>,
+    /// This epoch and all later ones began after this process did.
+    clear_from: Option<Epoch>,
+    /// The high water when this process last voted, or that vote's round if lower. It no longer
+    /// counts as a fault then, so others may lose their disks, and their answers must open nothing.
+    floor: Round,
+    /// Covers the votes of disks that were lost, unless this validator is blank.
+    lost_votes: Option<Round>,
+    /// Withdrawn by a signature in a later round. This validator may have forgotten a `finalize`
+    /// there, and must not vouch for the timeout once it counts as sound.
+    timed_out: Round,
+}
+
+impl<K: Ord + Clone> Fence<K> {
+    /// `on_disk` is a round above which this disk holds no vote.
+    pub fn new(me: K, on_disk: Round, is_blank: bool) -> Self {
+        let mut fence = Self {
+            me: me.clone(),
+            claims: BTreeMap::new(),
+            blank: BTreeSet::new(),
+            first_epoch: None,
+            established: None,
+            newest_final: None,
+            clear_from: None,
+            floor: Round::zero(),
+            lost_votes: (!is_blank).then(Round::zero),
+            timed_out: Round::zero(),
+        };
+        fence.hear(me, fence.claim(on_disk));
+        fence
+    }
+
+    /// Records that the node has caught up, and found the chain in `epoch`. `established` is that
+    /// epoch's validators, if the tip is a block of theirs.
+    pub fn catch_up(&mut self, epoch: Epoch, established: Option<Arc<[K]>>) {
+        (self.first_epoch, self.established) = (Some(epoch), established);
+        self.look_for_clear_epoch();
+    }
+
+    /// Records an answer. The rounds signed speak of one moment, so the lowest are kept.
+    /// `timed_out` is replaced, since a validator that loses its disk may come back in an earlier view.
+    pub fn hear(&mut self, validator: K, claim: Claim) {
+        match claim.ever_signed {
+            Some(_) => self.blank.remove(&validator),
+            None => self.blank.insert(validator.clone()),
+        };
+        let known = self.claims.entry(validator).or_insert(claim);
+        known.signed = known.signed.min(claim.signed);
+        known.ever_signed = known.ever_signed.into_iter().chain(claim.ever_signed).min();
+        known.timed_out = claim.timed_out;
+        self.look_for_clear_epoch();
+    }
+
+    /// Records that a block first proposed in `round` is final.
+    pub fn observe_final(&mut self, round: Round, voters: Arc<[K]>) {
+        self.newest_final = Some((round, voters));
+        self.look_for_clear_epoch();
+    }
+
+    /// Records that the engine has timed out in `round`, whether or not it may sign a `nullify`.
+    pub fn time_out(&mut self, round: Round) {
+        self.timed_out = self.timed_out.max(round);
+        // The rounds signed are known from the start, and `hear` keeps the lowest.
+        self.hear(
+            self.me.clone(),
+            Claim { timed_out: round, ..self.claim(self.claims[&self.me].signed) },
+        );
+    }
+
+    /// Records a signature that the [allowance](Self::allowance) admitted.
+    pub fn record_vote(&mut self, round: Round, voters: &[K]) {
+        if round > self.timed_out {
+            self.timed_out = Round::zero();
+        }
+        let high_water = self.high_water(voters).filter(|_| !self.is_clear(round.epoch()));
+        self.floor = self.floor.max(high_water.map_or(self.floor, |it| it.min(round)));
+        if high_water < Some(round) {
+            self.lost_votes.get_or_insert(round);
+        }
+    }
+
+    /// This validator's answer, given the highest round that its disk had signed in when the asking
+    /// process started.
+    pub fn claim(&self, signed: Round) -> Claim {
+        let ever_signed = self.lost_votes.map(|lost| lost.max(signed));
+        Claim { signed, ever_signed, timed_out: self.timed_out }
+    }
+
+    /// Whether this validator's disk began empty, and it has yet to vote above its high water.
+    pub fn is_blank(&self) -> bool {
+        self.lost_votes.is_none()
+    }
+
+    /// Whether nothing in `epoch` or after it is fenced.
+    pub fn is_clear(&self, epoch: Epoch) -> bool {
+        self.clear_from.is_some_and(|clear| clear <= epoch)
+    }
+
+    /// Whether `validator` has yet to answer, or was blank where that matters.
+    pub fn lacks_answer(&self, validator: &K) -> bool {
+        let is_void = |claim: &Claim| claim.ever_signed.is_none() && self.established.is_some();
+        self.claims.get(validator).is_none_or(is_void)
+    }
+
+    /// What may be signed in `round`, whose epoch has these `voters`.
+    pub fn allowance(&self, round: Round, voters: &[K]) -> Allowance {
+        if !self.believes(round.epoch()) {
+            return Allowance::Unknown;
+        }
+        if self.is_clear(round.epoch()) {
+            return Allowance::Everything;
+        }
+        let Some(high_water) = self.high_water(voters) else {
+            return Allowance::Unknown;
+        };
+        // An epoch's first view is entered without a certificate of that epoch.
+        let high_water = high_water.max(Round::new(round.epoch(), View::zero()));
+        if round <= high_water {
+            return if self.is_dead(round, voters) {
+                Allowance::Nullify
+            } else {
+                Allowance::Nothing
+            };
+        }
+        if round.view().previous() == Some(high_water.view()) {
+            Allowance::Nullify
+        } else {
+            Allowance::Everything
+        }
+    }
+
+    fn believes(&self, epoch: Epoch) -> bool {
+        self.first_epoch.is_some_and(|first| first <= epoch)
+    }
+
+    fn is_established(&self, voters: &[K]) -> bool {
+        self.established.as_deref() == Some(voters)
+    }
+
+    fn claims_of<'a>(&'a self, voters: &'a [K]) -> impl Iterator<Item = &'a Claim> {
+        voters.iter().filter_map(|voter| self.claims.get(voter))
+    }
+
+    /// Liars cannot hold this up: it falls as honest answers come in, and needs none of theirs.
+    fn high_water(&self, voters: &[K]) -> Option<Round> {
+        let signed = self.claims_of(voters).map(|claim| claim.signed);
+        let mut high_water = nth_lowest(quorum(voters), signed)?;
+        if self.is_established(voters) {
+            // Any f + 1 include a signer of every certificate, however many others were wiped.
+            let remembered = self.claims_of(voters).filter_map(|claim| claim.ever_signed);
+            high_water = high_water.max(nth_lowest(faults(voters.len()) + 1, remembered)?);
+        }
+        Some(high_water.max(self.floor))
+    }
+
+    fn is_dead(&self, round: Round, voters: &[K]) -> bool {
+        let has_timed_out =
+            |voter: &&K| self.claims.get(voter).is_some_and(|it| it.timed_out == round);
+        let timed_out = voters.iter().filter(has_timed_out);
+        let remember = timed_out.clone().filter(|voter| !self.blank.contains(voter));
+        timed_out.count() >= quorum(voters)
+            && (!self.is_established(voters) || remember.count() > faults(voters.len()))
+    }
+
+    /// A block notarized above the high water shows that its epoch was not over at our start.
+    fn look_for_clear_epoch(&mut self) {
+        if self.clear_from.is_none()
+            && let Some((round, voters)) = &self.newest_final
+            && self.believes(round.epoch())
+            && self.high_water(voters).is_some_and(|high_water| high_water < *round)
+        {
+            self.clear_from = Some(round.epoch().next());
+        }
+    }
+}
+
+fn quorum<K>(voters: &[K]) -> usize {
+    voters.len() - faults(voters.len())
+}
+
+/// Counting from 1.
+fn nth_lowest(n: usize, rounds: impl Iterator<Item = Round>) -> Option<Round> {
+    let mut rounds: Vec<_> = rounds.collect();
+    rounds.sort_unstable();
+    rounds.get(n - 1).copied()
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,46 @@
+//! When a node may answer as current, and what a validator may sign after a start.
+//!
+//! An old or empty disk cannot tell what its owner did before, so nothing on it is evidence. These
+//! three rules decide from what validators say now. They do no I/O and never see a wall clock or a
+//! block's timestamp. `tests/model` checks them together.
+//!
+//! # The rule
+//!
+//! A set has n members, of which f = floor((n - 1) / 3) may lie. A quorum is n - f.
+//!
+//! 1. [`Tally`]: the chain ends at a height if f + 1 members of the newest known set, which have not
+//!    lost their disks, sign a fresh nonce with that height or a lower one.
+//! 2. [`Freshness`]: the node is *current* for [`LEASE`] from drawing that nonce, once its tip is at
+//!    that height. Only then does it answer queries.
+//! 3. [`Fence`]: once it has been current, it knows which set is in office. It signs only in rounds
+//!    above those that a quorum of that set had reached when this process started.
+//!
+//! `kestrel-consensus` adds, in its guard, that a vote for a block needs the block executed and synced.
+//!
+//! # What the rule trusts
+//!
+//! | Input | Supplied by | Trusted to be |
+//! |---|---|---|
+//! | Sets and heights | `chain/intake.rs` | proved by certificates, from genesis or a checkpoint |
+//! | A [`Word`] | `chain/poll/` | signed by a member, on a nonce that this node drew at the time given |
+//! | A [`Claim`] | `consensus/prober.rs` | sent by that validator over the mesh, to this process |
+//! | This disk's highest round | `consensus/fence/marks.rs` | above every vote that was sent from this disk |
+//! | The two blank marks | `chain/blank.rs`, `consensus/fence/marks.rs` | set from a start with an empty disk until the node has been current, and until it has voted again |
+//! | Spans of time | the monotonic clock | within 5% of other nodes' |
+//! | The engine | commonware's `simplex` | entering a view only on a certificate for the one before, and never contradicting its own journal |
+//!
+//! It also assumes that no key runs twice at once, and a bound on faults, which `docs/promises.md`
+//! gives in words and `tests/model/assumptions.rs` as code.
+
+mod fence;
+mod freshness;
+mod tally;
+
+pub use fence::{Allowance, Claim, Fence};
+pub use freshness::{Freshness, LEASE};
+pub use tally::{Tally, Word};
+
+/// How many of so many members may lie.
+fn faults(members: usize) -> usize {
+    (members - 1) / 3
+}

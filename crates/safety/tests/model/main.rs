@@ -1,0 +1,216 @@
+//! A model check of the real fence, tally and freshness together, with `stateright`.
+//!
+//! Four founders hand over to a second set. An adversary chooses every quorum and who learns of each
+//! block, restarts nodes on good, empty and old disks, and may control one validator. Every reachable
+//! state within [`assumptions`] is visited. `journal/model-check.md` has the results and the limits.
+//!
+//!     cargo test --release -p kestrel-safety --test model -- --ignored --nocapture    # the larger runs
+#![allow(clippy::unwrap_used)]
+
+mod assumptions;
+mod node;
+mod world;
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, LazyLock},
+    time::Instant,
+};
+
+use kestrel_safety::Allowance;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use self::{
+    node::Disk,
+    world::{Action, Group, NODES, World, epoch_after, members},
+};
+
+const NO_SECOND_VOTE: &str = "no fence is open where a vote was forgotten";
+const NO_FINAL_TIMEOUT: &str = "no forgotten finalize is contradicted in a view that is final";
+const NOT_FOOLED: &str = "no stale node is current unless f + 1 members lie or are as stale";
+const RECOVERS: &str = "a validator that forgot a vote has voted again";
+
+/// The founders and a fifth.
+const GROWN: [Group; 2] = [0b01111, 0b11111];
+/// A fifth in the place of founder 0.
+const REPLACED: [Group; 2] = [0b01111, 0b11110];
+
+#[derive(Clone, Copy, Debug)]
+struct Setup {
+    sets: [Group; 2],
+    liar: Option<usize>,
+    /// The nodes that may restart, the disks that they may find, and how many restarts in all.
+    victims: Group,
+    disks: &'static [Disk],
+    restarts: u8,
+    /// The last view of each epoch.
+    views: [u64; 2],
+    /// Whether the search begins at genesis, and not once block 1 is final everywhere.
+    from_genesis: bool,
+    /// Whether the signers of a final block always learn that it is final.
+    signers_are_told: bool,
+    /// A rule that forked the chain: a new block whose stamp is about now makes a node current.
+    trusts_stamps: bool,
+    /// Another: the fence counts a blank validator's claim like any other.
+    counts_blank_claims: bool,
+}
+
+const OLD_TOO: &[Disk] = &[Disk::Wiped, Disk::Old(1)];
+
+const SMALL: Setup = Setup {
+    sets: GROWN,
+    liar: None,
+    victims: 0b00011,
+    disks: &[Disk::Wiped],
+    restarts: 2,
+    views: [3, 1],
+    from_genesis: false,
+    signers_are_told: false,
+    trusts_stamps: false,
+    counts_blank_claims: false,
+};
+
+impl Setup {
+    fn honest(&self) -> Group {
+        ((1 << NODES) - 1) & !self.liar.map_or(0, |liar| 1 << liar)
+    }
+
+    fn voters(&self, epoch: usize) -> Arc<[usize]> {
+        static ALL: LazyLock<Vec<Arc<[usize]>>> =
+            LazyLock::new(|| (0..1 << NODES).map(|group| members(group).collect()).collect());
+        ALL[usize::from(self.sets[epoch])].clone()
+    }
+
+    /// The smallest quorums. The liar is in all of them, since its vote leaves no honest witness.
+    fn quorums(&self, epoch: usize) -> impl Iterator<Item = Group> {
+        let (set, liar) = (self.sets[epoch], self.liar);
+        members(set)
+            .filter(move |absent| Some(*absent) != liar)
+            .map(move |absent| set & !(1 << absent))
+    }
+
+    /// Visits every state, and fails if a promise breaks in one.
+    fn check(self) {
+        let mut found = self.search(HasDiscoveries::AnyFailures);
+        let recovers = found.remove(RECOVERS);
+        assert_eq!(found, BTreeSet::new());
+        assert!(recovers, "a rule that never opens would keep every promise");
+    }
+
+    fn breaks(self, promise: &'static str) -> bool {
+        self.search(HasDiscoveries::AnyOf([promise].into())).contains(promise)
+    }
+
+    /// Returns the properties for which it met a telling state, and prints the ways there.
+    fn search(self, until: HasDiscoveries) -> BTreeSet<&'static str> {
+        let (started, threads) = (Instant::now(), std::thread::available_parallelism().unwrap());
+        let search = self.checker().threads(threads.get().min(8)).finish_when(until);
+        let search = search.spawn_dfs().join();
+        println!("{self:?}: {} states in {:.0?}", search.unique_state_count(), started.elapsed());
+        let found = search.discoveries();
+        for (promise, path) in found.iter().filter(|(property, _)| **property != RECOVERS) {
+            println!("not so: {promise}");
+            path.clone().into_actions().iter().for_each(|action| println!("    {action:?}"));
+        }
+        found.into_keys().collect()
+    }
+}
+
+impl Model for Setup {
+    type State = World;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<World> {
+        let (epoch, signers) = (0, self.sets[0]);
+        let first_block = [
+            Action::Nullify { epoch, signers },
+            Action::Notarize { epoch, signers },
+            Action::Finalize { epoch, signers, told: self.honest() },
+        ];
+        let steps = first_block.into_iter().filter(|_| !self.from_genesis);
+        vec![steps.fold(World::genesis(self), |world, step| world.apply(self, step).unwrap())]
+    }
+
+    fn actions(&self, world: &World, actions: &mut Vec<Action>) {
+        world.actions(self, actions);
+    }
+
+    fn next_state(&self, world: &World, action: Action) -> Option<World> {
+        world.clone().apply(self, action)
+    }
+
+    fn within_boundary(&self, world: &World) -> bool {
+        assumptions::hold(self, world)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(NO_SECOND_VOTE, |setup: &Self, world: &World| {
+                world.nodes.iter().all(|node| {
+                    let (epoch, fence) = (epoch_after(node.tip), &node.fence);
+                    let allowance = |round| fence.allowance(round, &setup.voters(epoch));
+                    node.forgotten[epoch].map(allowance) != Some(Allowance::Everything)
+                })
+            }),
+            Property::always(NO_FINAL_TIMEOUT, |_, world: &World| {
+                world.epochs.iter().all(|epoch| epoch.finalized & epoch.contradicted == 0)
+            }),
+            Property::always(NOT_FOOLED, |_, world: &World| !world.fooled),
+            Property::sometimes(RECOVERS, |_, world: &World| {
+                world.nodes.iter().any(|node| node.forgotten != [None; 2] && node.has_recovered())
+            }),
+        ]
+    }
+}
+
+#[test]
+fn a_stamp_that_made_a_node_current_let_wiped_founders_sign_twice() {
+    let old =
+        Setup { trusts_stamps: true, counts_blank_claims: true, signers_are_told: true, ..SMALL };
+    Setup { trusts_stamps: false, ..old }.check();
+    assert!(old.breaks(NO_SECOND_VOTE));
+    assert!(old.breaks(NOT_FOOLED));
+}
+
+#[test]
+fn blank_claims_outvoted_a_founder_that_had_signed_the_handover_and_never_saw_it_final() {
+    assert!(Setup { counts_blank_claims: true, ..SMALL }.breaks(NO_SECOND_VOTE));
+}
+
+#[test]
+fn the_rule_keeps_its_promises() {
+    for setup in [
+        SMALL,
+        Setup { victims: 0b00111, disks: &[Disk::Old(1)], restarts: 3, views: [3, 0], ..SMALL },
+        Setup { victims: 0b00001, disks: OLD_TOO, restarts: 1, views: [3, 2], ..SMALL },
+        Setup { liar: Some(3), disks: OLD_TOO, from_genesis: true, ..SMALL },
+        Setup { liar: Some(4), disks: OLD_TOO, ..SMALL },
+    ] {
+        setup.check();
+    }
+}
+
+#[test]
+#[ignore = "takes many minutes"]
+fn the_rule_keeps_its_promises_in_larger_runs() {
+    let any_disk = &[Disk::Kept, Disk::Wiped, Disk::Old(0), Disk::Old(1)];
+    for setup in [
+        Setup { disks: OLD_TOO, ..SMALL },
+        Setup { sets: REPLACED, disks: OLD_TOO, ..SMALL },
+        Setup { liar: Some(3), disks: any_disk, restarts: 3, ..SMALL },
+        Setup { liar: Some(3), disks: any_disk, from_genesis: true, ..SMALL },
+        Setup { liar: Some(3), victims: 0b10001, disks: OLD_TOO, views: [3, 2], ..SMALL },
+        Setup {
+            liar: Some(3),
+            victims: 0b00001,
+            disks: OLD_TOO,
+            restarts: 1,
+            views: [4, 3],
+            ..SMALL
+        },
+        Setup { liar: Some(3), disks: OLD_TOO, views: [4, 2], ..SMALL },
+        Setup { victims: 0b00111, restarts: 3, ..SMALL },
+    ] {
+        setup.check();
+    }
+}

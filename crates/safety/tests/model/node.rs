@@ -1,0 +1,178 @@
+//! One node: the real [`Fence`] and [`Freshness`], its disk, and the votes that it has forgotten.
+
+use std::{
+    hash::{Hash, Hasher},
+    sync::{Arc, LazyLock},
+    time::Instant,
+};
+
+use commonware_consensus::types::{Epoch, Round};
+use kestrel_safety::{Fence, Freshness, Word};
+
+use crate::world::{Vote, epoch_after, epoch_of, round};
+
+/// No time passes, so a lease never ends. That is the worst case: a fence stays open anyway.
+static NOW: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+/// What a node finds when it starts again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    Kept,
+    Wiped,
+    /// A copy from just after the chain's first vote, with the blocks up to this height. Any later
+    /// copy would tell more of the truth.
+    Old(u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Node {
+    pub fence: Fence<usize>,
+    pub freshness: Freshness,
+    /// The newest round in which this process's engine has timed out.
+    pub timed_out: Round,
+
+    // On the disk.
+    pub tip: u64,
+    pub is_chain_blank: bool,
+    pub signed: Round,
+    pub finalized: Round,
+
+    // Known only to the model.
+    /// For each epoch, the highest round of a vote, and of one that the disk has lost.
+    voted: [Option<Round>; 2],
+    pub forgotten: [Option<Round>; 2],
+    pub forgotten_finalize: Option<Round>,
+    /// Whether it has voted since it last lost its disk.
+    has_voted: bool,
+    can_lose_disk: bool,
+    pub has_restarted: bool,
+    pub was_wiped: bool,
+    pub has_old_disk: bool,
+}
+
+/// The search tells states apart by this, so it leaves out what can no longer make a difference.
+impl Hash for Node {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        // A process that began with the network heard that nothing was signed, and keeps the lowest.
+        if self.has_restarted {
+            (&self.fence, self.forgotten, self.forgotten_finalize).hash(state);
+            (self.has_voted, self.was_wiped, self.has_old_disk).hash(state);
+        } else {
+            (self.fence.claim(self.signed), self.fence.is_clear(Epoch::new(1))).hash(state);
+        }
+        // The engine never goes back to an epoch that its tip has left.
+        let since = round(epoch_after(self.tip), 0);
+        (self.timed_out.max(since), self.tip, self.has_caught_up(), self.is_chain_blank)
+            .hash(state);
+        (
+            self.signed,
+            self.voted,
+            if self.can_lose_disk { self.finalized } else { self.finalized.max(since) },
+        )
+            .hash(state);
+    }
+}
+
+impl Node {
+    pub fn first(me: usize, holds_genesis: bool, can_lose_disk: bool) -> Self {
+        Self {
+            fence: Fence::new(me, Round::zero(), true),
+            freshness: Freshness::new(0),
+            timed_out: Round::zero(),
+            tip: 0,
+            is_chain_blank: !holds_genesis,
+            signed: Round::zero(),
+            finalized: Round::zero(),
+            voted: [None; 2],
+            forgotten: [None; 2],
+            forgotten_finalize: None,
+            has_voted: false,
+            can_lose_disk,
+            has_restarted: false,
+            was_wiped: false,
+            has_old_disk: false,
+        }
+    }
+
+    /// `None` if this node never had such a disk.
+    pub fn restart(&self, me: usize, disk: Disk) -> Option<Self> {
+        let mut next = Self { timed_out: Round::zero(), has_restarted: true, ..self.clone() };
+        let mut is_blank = self.fence.is_blank();
+        match disk {
+            Disk::Kept => {}
+            Disk::Wiped => {
+                (next.tip, next.signed, next.is_chain_blank, is_blank) =
+                    (0, Round::zero(), true, true);
+                (next.was_wiped, next.has_old_disk) = (true, false);
+            }
+            Disk::Old(tip) => {
+                self.voted[0].filter(|_| tip <= self.tip)?;
+                (next.tip, next.signed, next.is_chain_blank, is_blank) =
+                    (tip, round(0, 1), false, false);
+                next.has_old_disk = true;
+            }
+        }
+        if disk != Disk::Kept {
+            next.has_voted = false;
+            next.forgotten = self.voted.map(|voted| voted.filter(|voted| *voted > next.signed));
+            let finalized = std::mem::replace(&mut next.finalized, Round::zero());
+            next.forgotten_finalize =
+                self.forgotten_finalize.max(Some(finalized).filter(|it| *it > next.signed));
+        }
+        (next.fence, next.freshness) =
+            (Fence::new(me, next.signed, is_blank), Freshness::new(next.tip));
+        Some(next)
+    }
+
+    pub fn word(&self) -> Word {
+        Word { height: self.tip, blank: self.is_chain_blank }
+    }
+
+    pub fn has_caught_up(&self) -> bool {
+        self.freshness.has_been_current()
+    }
+
+    /// Whether it has voted since it lost its disk, in a round as high as any that it forgot.
+    pub fn has_recovered(&self) -> bool {
+        !self.fence.is_blank()
+            && self.has_voted
+            && self.forgotten.iter().flatten().all(|round| *round <= self.signed)
+    }
+
+    pub fn learn(&mut self, height: u64, proposed: Round, voters: Arc<[usize]>) {
+        self.tip = height;
+        // As `Guard::begin_epoch` does.
+        self.signed = self.signed.max(round(epoch_after(height), 0));
+        self.freshness.advanced(height, *NOW);
+        self.fence.observe_final(proposed, voters);
+    }
+
+    /// Takes evidence, and does what `Chain::open` and consensus's wiring do when it first counts.
+    pub fn become_current(&mut self, established: Option<Arc<[usize]>>) {
+        let is_first = !self.has_caught_up();
+        self.freshness.attested(self.freshness.known(), *NOW, *NOW);
+        if is_first && self.freshness.is_current(*NOW) {
+            self.is_chain_blank = false;
+            self.fence.catch_up(Epoch::new(epoch_after(self.tip) as u64), established);
+        }
+    }
+
+    /// `None` if the engine has left the round, or its journal holds a `finalize` there.
+    pub fn time_out(&mut self, round: Round) -> Option<()> {
+        (round >= self.signed.max(self.timed_out) && round > self.finalized).then(|| {
+            self.timed_out = round;
+            self.fence.time_out(round);
+        })
+    }
+
+    pub fn sign(&mut self, round: Round, vote: Vote, voters: &[usize]) {
+        self.fence.record_vote(round, voters);
+        (self.signed, self.has_voted) = (self.signed.max(round), true);
+        if self.can_lose_disk {
+            self.voted[epoch_of(round)] = self.voted[epoch_of(round)].max(Some(round));
+        }
+        if vote == Vote::Finalize {
+            self.finalized = round;
+        }
+    }
+}
