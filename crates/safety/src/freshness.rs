@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 pub const LEASE: Duration = Duration::from_millis(3500);
 /// A verified header this far above the tip overrules any evidence.
 const MAX_LAG: u64 = 3;
+/// How long after its end a lease can still be renewed, so that one late poll costs little.
+const RENEWABLE: Duration = Duration::from_secs(1);
 
 /// The tip, and the evidence that it is the newest final block.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -38,6 +40,11 @@ impl Freshness {
     /// Whether it is current, or its lease ran out less than `grace` ago.
     pub fn was_current_within(&self, grace: Duration, now: Instant) -> bool {
         self.until.is_some_and(|until| now < until + grace) && self.known <= self.tip + MAX_LAG
+    }
+
+    /// Whether a poll that begins `now` continues a lease, and does not follow a start or a gap.
+    pub fn is_renewable(&self, now: Instant) -> bool {
+        self.until.is_some_and(|until| now < until + RENEWABLE)
     }
 
     /// Whether there ever was evidence in this process.
@@ -107,6 +114,8 @@ mod tests {
         freshness.advanced(6, now);
         assert!(freshness.is_current(now));
         assert!(!freshness.is_current(now + LEASE));
+        assert!(freshness.is_renewable(now + LEASE));
+        assert!(!freshness.is_renewable(now + LEASE + RENEWABLE));
     }
 
     #[test]

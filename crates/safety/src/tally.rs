@@ -1,10 +1,12 @@
 //! When the validators' word is enough to believe that the chain ends at a height.
 //!
-//! Among the words for that height or a lower one, two counts must each reach f + 1:
+//! Among the words for that height or a lower one, this node's own included, two counts must hold:
 //!
-//! - those that answered, so that one of them is honest. This node is among them only once it has
-//!   been current, or f liars and its own ignorance would do;
-//! - those that are not blank, so that one of them was in any quorum that has
+//! - A quorum has answered, unless the poll only [renews](crate::Freshness::is_renewable) a lease.
+//!   After a start or a pause this node may be far behind, and f members that slept and one with an
+//!   old disk would agree with it. A quorum shares n - 2f members with those that know of a final
+//!   block, more than may lie or have lost their disks. To renew, f + 1 are enough: one is honest.
+//! - f + 1 are not blank, so that one of them was in any quorum that has
 //!   taken the chain further, and has not been wiped since.
 //!
 //! A set that has made no block yet may be mostly blank by right. There, one member that is not is
@@ -25,28 +27,24 @@ pub struct Word {
 /// The words of one set's members on one nonce.
 pub struct Tally {
     members: usize,
+    /// f + 1.
     needed: usize,
+    is_renewal: bool,
     /// Of the first block that this set signs.
     first_height: u64,
-    /// Each with whether it may count as the honest one.
-    words: Vec<(Word, bool)>,
+    words: Vec<Word>,
 }
 
 impl Tally {
     /// For a set of so many `members`, whose first epoch begins at `first_height`.
-    pub fn new(members: usize, first_height: u64) -> Self {
+    pub fn new(members: usize, first_height: u64, is_renewal: bool) -> Self {
         let (needed, first_height) = (faults(members) + 1, first_height.max(1));
-        Self { members, needed, first_height, words: Vec::new() }
+        Self { members, needed, is_renewal, first_height, words: Vec::new() }
     }
 
-    /// This node's own word, if it is a member.
-    pub fn hear_self(&mut self, word: Word, has_been_current: bool) {
-        self.words.push((word, has_been_current));
-    }
-
-    /// At most once for each other member.
+    /// At most once for each member, which may be this node.
     pub fn hear(&mut self, word: Word) {
-        self.words.push((word, true));
+        self.words.push(word);
     }
 
     /// How many more words, none of them blank, would show that the chain ends at `height`.
@@ -55,12 +53,18 @@ impl Tally {
         if height < self.first_height - 1 {
             return self.needed;
         }
-        let heard = self.words.iter().filter(|(word, _)| word.height <= height);
-        let answered = heard.clone().filter(|(_, counts)| *counts).count();
-        let not_blank = heard.clone().filter(|(word, _)| !word.blank).count();
-        let is_new_set = height < self.first_height && heard.count() == self.members;
-        let enough = if is_new_set && not_blank > 0 { answered } else { answered.min(not_blank) };
-        self.needed.saturating_sub(enough)
+        let answered = self.up_to(height).count();
+        let not_blank = self.up_to(height).filter(|word| !word.blank).count();
+        if height < self.first_height && answered == self.members && not_blank > 0 {
+            return 0;
+        }
+        let answers_needed = if self.is_renewal { self.needed } else { self.quorum() };
+        answers_needed.saturating_sub(answered).max(self.needed.saturating_sub(not_blank))
+    }
+
+    /// Whether a quorum, blank or not, knows of nothing above `height`.
+    pub fn has_quorum(&self, height: u64) -> bool {
+        self.up_to(height).count() >= self.quorum()
     }
 
     /// Whether the words suffice for `known`, or would for a higher header, should one be verified.
@@ -70,7 +74,15 @@ impl Tally {
 
     /// Whether a quorum is up, and only lost disks stand in the way.
     pub fn is_too_blank(&self, known: u64) -> bool {
-        !self.may_suffice(known) && self.words.len() > self.members - self.needed
+        !self.may_suffice(known) && self.has_quorum(u64::MAX)
+    }
+
+    fn up_to(&self, height: u64) -> impl Iterator<Item = &Word> {
+        self.words.iter().filter(move |word| word.height <= height)
+    }
+
+    fn quorum(&self) -> usize {
+        self.members - (self.needed - 1)
     }
 }
 
@@ -80,8 +92,8 @@ mod tests {
 
     /// What a blank member makes of so many others' words, which are all for `height`.
     fn believes(members: usize, height: u64, blank: usize, not_blank: usize) -> bool {
-        let mut tally = Tally::new(members, 0);
-        tally.hear_self(Word { height: 0, blank: true }, false);
+        let mut tally = Tally::new(members, 0, false);
+        tally.hear(Word { height: 0, blank: true });
         (0..blank + not_blank).for_each(|index| tally.hear(Word { height, blank: index < blank }));
         tally.lacking(height) == 0
     }

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{
     Nonce, Poller, SMALL_SET,
-    relay::Answers,
+    relay::{Answers, Batch},
     word::{SignedWord, word_signature},
 };
 use crate::{
@@ -28,10 +28,11 @@ const DEADLINE: Duration = Duration::from_millis(2500);
 /// Asks until enough have answered or the time is up. `None` if too few did, at whatever height.
 pub(super) async fn ask_members(
     poller: &Poller,
-    nonce: Nonce,
+    batch: &Batch,
     tally: &mut Tally,
 ) -> Option<Answers> {
     let Poller { shared, set, responsive, .. } = poller;
+    let nonce = batch.nonce();
     let (me, started, own) = (set.index_of(&shared.key.mesh_key()), Instant::now(), shared.word());
     let signature = word_signature(own, &shared.key, shared.genesis.chain_id(), &nonce);
     let mut words = Vec::from_iter(me.map(|signer| SignedWord { signer, word: own, signature }));
@@ -49,15 +50,20 @@ pub(super) async fn ask_members(
     let lacking = |tally: &Tally| tally.lacking(shared.freshness.borrow().known());
     let wanted = tally.lacking(u64::MAX);
     let spare = wanted.min(SPARE);
-    let first = match (shared.is_current(), own.blank) {
-        (true, _) => wanted + spare,
+    let first = match (batch.wants_quorum, shared.is_current()) {
+        // A third may be down, and to ask for more later takes round trips.
+        (true, _) => set.len(),
+        (false, true) => wanted + spare,
         (false, false) => SMALL_SET.max(wanted + spare),
-        // Where one disk was lost a third may have been, and to ask for more later takes round trips.
-        (false, true) => SMALL_SET.max(wanted * 3 / 2 + spare),
+    };
+    // Callers are waited for only so long that this node's own lease does not depend on a quorum.
+    let wants_more = |tally: &Tally| {
+        let known = shared.freshness.borrow().known();
+        !shared.is_current() || (batch.wants_quorum && !tally.has_quorum(known))
     };
     let mut calls: FuturesUnordered<_> = waiting.by_ref().take(first).collect();
     let mut in_grace = true;
-    while lacking(tally) > 0 || (in_grace && !shared.is_current()) {
+    while lacking(tally) > 0 || (in_grace && wants_more(tally)) {
         tokio::select! {
             answer = calls.next() => {
                 let Some((key, signed)) = answer else { break };

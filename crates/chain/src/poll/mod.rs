@@ -1,7 +1,9 @@
 //! Keeps the node current, by asking validators for their signed word that nothing newer is final.
 //!
-//! A poll needs the word of f + 1 validators on a nonce that this node has just drawn, as [`Tally`]
-//! counts. Were every node to ask them itself, 1,000 nodes and 300 validators would make 72,000
+//! A poll needs the word of f + 1 validators on a nonce that this node has just drawn, or of a
+//! quorum after a start or a gap, as [`Tally`] counts.
+//!
+//! Were every node to ask them itself, 1,000 nodes and 300 validators would make 72,000
 //! calls a second. So a few validators, the *aggregators*, ask `direct`ly, on the hash of their own
 //! nonce and those that other nodes have handed them. The others get the signatures by `relay`, and
 //! check them as if they had asked. A relay is trusted with nothing: if it fails, the `schedule`
@@ -74,7 +76,7 @@ impl Poller {
         loop {
             tokio::select! {
                 () = sleep_until(schedule.due(queue.has_callers())) => {
-                    let batch = Arc::new(queue.take());
+                    let batch = Arc::new(queue.take(&self.shared.freshness.borrow()));
                     for source in schedule.begin(self.shared.is_current(), batch.asked) {
                         attempts.push(self.attempt(source, batch.clone()));
                     }
@@ -92,10 +94,10 @@ impl Poller {
     async fn attempt(&self, source: Source, batch: Arc<Batch>) -> (Source, Instant, bool) {
         let source = self.draw(source);
         let evidence = async {
-            let mut tally = self.tally();
+            let mut tally = self.tally(batch.is_renewal);
             let answers = match &source {
-                Source::Direct => direct::ask_members(self, batch.nonce(), &mut tally).await?,
-                Source::Relay(peer) => relay::ask(self, peer, batch.nonce(), &mut tally).await?,
+                Source::Direct => direct::ask_members(self, &batch, &mut tally).await?,
+                Source::Relay(peer) => relay::ask(self, peer, &batch, &mut tally).await?,
                 Source::AnyAggregator | Source::AnyPeer => return None,
             };
             // A word for a height that nobody proves is worth nothing, so a liar gains nothing by it.
@@ -117,13 +119,12 @@ impl Poller {
     }
 
     /// A tally that holds this node's own word, if it is a member.
-    fn tally(&self) -> Tally {
+    fn tally(&self, is_renewal: bool) -> Tally {
         let shared = &self.shared;
         let first_height = shared.genesis.epochs().first(self.set.first_epoch());
-        let mut tally = Tally::new(self.set.len(), first_height);
+        let mut tally = Tally::new(self.set.len(), first_height, is_renewal);
         if self.set.index_of(&shared.key.mesh_key()).is_some() {
-            let has_been_current = shared.freshness.borrow().has_been_current();
-            tally.hear_self(shared.word(), has_been_current);
+            tally.hear(shared.word());
         }
         tally
     }

@@ -59,6 +59,21 @@ async fn wiped_founders_do_not_take_a_sleepers_head_for_the_newest_even_after_a_
 }
 
 #[tokio::test]
+async fn a_sleeper_and_an_old_disk_make_nobody_current() {
+    let mut world = World::new();
+    world.grow(3);
+    let behind = [world.start_full(0).await, world.start_full(1).await];
+    let follower = world.start(FOLLOWER, Options::default());
+    world.grow(20);
+    follower.reaches(3).await;
+    sleep(Duration::from_secs(3)).await;
+    assert!(behind.iter().chain([&follower]).all(|node| !node.chain.is_current()));
+
+    let _informed = world.start_full(2).await;
+    follower.chain.caught_up().await;
+}
+
+#[tokio::test]
 async fn an_old_block_that_is_stamped_now_makes_nobody_current() {
     let mut world = World::new();
     world.live(Vec::new());
@@ -83,9 +98,9 @@ async fn an_old_disk_is_current_only_once_it_has_reached_a_halted_head() {
     let old = world.start(FOLLOWER, Options { dir: Some(disk), ..Options::default() });
     assert_eq!((old.height(), old.chain.is_current()), (5, false));
 
-    let _validators = [world.start_full(0).await, {
+    let _validators = [world.start_full(0).await, world.start_full(2).await, {
         old.reaches(6).await;
-        assert!(!old.chain.is_current(), "one validator's word is not enough");
+        assert!(!old.chain.is_current(), "the word of two validators of four is not enough");
         world.start_full(1).await
     }];
     old.chain.caught_up().await;

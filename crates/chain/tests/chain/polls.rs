@@ -22,10 +22,25 @@ async fn start_validators(world: &mut World, runs: impl Fn(usize) -> bool) -> Ve
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_large_set_becomes_current_although_every_aggregator_is_down() {
-    let mut world = World::of(48);
-    let mut nodes = start_validators(&mut world, |index| index % 3 != 0).await;
+    let mut world = World::of(49);
+    let mut nodes = start_validators(&mut world, |index| index % 3 != 0 || index == 48).await;
     nodes.push(world.start(FOLLOWER, Options::default()));
     eventually(async || nodes.iter().all(|node| node.chain.is_current())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_newcomer_needs_a_quorum_and_a_node_that_was_current_does_not() {
+    let mut world = World::of(48);
+    let mut nodes = start_validators(&mut world, |_| true).await;
+    eventually(async || nodes.iter().all(|node| node.chain.is_current())).await;
+    let earlier = world.start(FOLLOWER, Options::default());
+    eventually(async || earlier.chain.is_current()).await;
+
+    nodes.truncate(32);
+    let newcomer = world.start(FOLLOWER + 1, Options::default());
+    sleep(Duration::from_secs(4)).await;
+    assert!(!newcomer.chain.is_current());
+    eventually(async || earlier.chain.is_current()).await;
 }
 
 /// A measurement that the journal quotes. It asserts nothing, and needs 20,000 open files.

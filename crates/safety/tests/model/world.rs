@@ -281,10 +281,10 @@ impl World {
     /// As `kestrel-chain` polls.
     fn poll(&mut self, setup: &Setup, node: usize) {
         let (this, epoch) = (&self.nodes[node], epoch_after(self.nodes[node].tip));
-        let mut tally = Tally::new(setup.voters(epoch).len(), [0, HANDOVER + 1][epoch]);
+        let first_height = [0, HANDOVER + 1][epoch];
+        let mut tally = Tally::new(setup.voters(epoch).len(), first_height, this.has_caught_up());
         for member in members(setup.sets[epoch]) {
             match member {
-                _ if member == node => tally.hear_self(this.word(), this.has_caught_up()),
                 _ if Some(member) == setup.liar => tally.hear(Word { height: 0, blank: false }),
                 _ => tally.hear(self.nodes[member].word()),
             }
