@@ -2,8 +2,8 @@
 //!
 //! For its first seconds a validator is busy connecting and fetching state. As a leader it would be
 //! late, and split those who have heard of it from those who have not. So in a large set it lets its
-//! turns go, and others keep work off it. They know its age from the fence's questions. A peer that
-//! lies about that only shirks, which it could anyway.
+//! turns go, and others keep work off it. They know its age from the fence's questions and answers.
+//! A peer that lies about that only shirks, which it could anyway.
 
 use std::{
     collections::HashMap,

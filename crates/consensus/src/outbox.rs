@@ -3,7 +3,8 @@
 //! In a small set a vote goes to every validator, and each assembles the certificate itself. In a
 //! large one it goes to a few [collectors](crate::routes), who send the certificate to all. While
 //! none comes, the vote goes to more collectors and at last to everyone, so that bad collectors
-//! cost only time. Each validator also passes certificates to a few peers, for whoever was missed.
+//! cost only time. Each validator also passes certificates to a few peers, for whoever was missed,
+//! and sends its newest to anyone who goes on repeating a `nullify` in a view that has ended.
 //!
 //! Two kinds of vote always go to everyone. One is the leader's own, which announces its proposal
 //! or passes its turn. The other is that of a validator who is about to lead, which would otherwise
@@ -17,7 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_codec::{Decode, DecodeExt, Encode, ReadExt};
 use commonware_consensus::{
     Roundable,
     simplex::types::{Certificate, Vote},
@@ -38,8 +39,8 @@ use crate::{
     guard::{Guard, Guarded},
     host::Host,
     mesh::{Connected, Outlet},
-    presence::{self, NOTICE},
-    progress::Entry,
+    presence::{self, NOTICE, NULLIFY},
+    progress::{Entry, Progress},
     roster::Roster,
     routes::{Job, Routes},
 };
@@ -168,6 +169,19 @@ impl Outbox {
         let connected = self.connected.borrow().clone();
         let few = connected.sample(&mut rand::rng(), CERTIFICATE_PEERS).cloned().collect();
         self.certificates.in_epoch(epoch).send(Recipients::Some(few), bytes, true);
+    }
+
+    /// Takes a vote from `peer`. Those that missed a certificate may be too few to make it again, and
+    /// too many for the others to go on without them.
+    pub fn help_straggler(&self, progress: &Progress, peer: &PublicKey, mut vote: IoBuf) {
+        if let Ok(NULLIFY) = u8::read(&mut vote)
+            && let Ok(round) = Round::read(&mut vote)
+            && let Some(entry) = progress.way_out_of(round, self.timing.retry() / 2)
+            && self.has_voted_within(self.timing.grace())
+        {
+            let to = Recipients::One(peer.clone());
+            self.certificates.in_epoch(round.epoch()).send(to, entry.encode(), true);
+        }
     }
 
     fn has_voted_within(&self, time: Duration) -> bool {

@@ -20,7 +20,7 @@ pub(crate) const NOTICE: u64 = 3;
 /// More views than pass while a sign is remembered.
 const SOON: u64 = 16;
 /// The engine's tag for a `nullify`.
-const NULLIFY: u8 = 1;
+pub(crate) const NULLIFY: u8 = 1;
 const NO_SIGNATURE: [u8; <Guarded as Scheme>::Signature::SIZE] = [0; _];
 
 /// A message for the engine's vote channel, and whom it is to seem from.

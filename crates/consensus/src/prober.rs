@@ -37,19 +37,20 @@ const ASK_AGAIN: Duration = Duration::from_millis(400);
 /// Our age is understated by this share, in case the other's clock runs slower than ours.
 const CLOCK_RATE_MARGIN: f64 = 0.05;
 
-/// The nonce names the asking process, so that no answer to an earlier one is taken for fresh.
+/// The nonce names the asking process, so that no answer to an earlier one is taken for fresh. Both
+/// messages carry the sender's age, so that of two validators each knows whether the other is new.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Message {
     Ask { nonce: u128, age_ms: u64 },
-    Answer { nonce: u128, claim: Claim },
+    Answer { nonce: u128, age_ms: u64, claim: Claim },
 }
 
 impl Message {
     pub fn encode(self) -> IoBuf {
         match self {
             Self::Ask { nonce, age_ms } => (0u8, nonce, age_ms).encode(),
-            Self::Answer { nonce, claim } => {
-                (1u8, nonce, claim.signed, claim.ever_signed, claim.timed_out).encode()
+            Self::Answer { nonce, age_ms, claim } => {
+                (1u8, nonce, age_ms, claim.signed, claim.ever_signed, claim.timed_out).encode()
             }
         }
         .into()
@@ -62,9 +63,13 @@ impl Message {
                 Some(Self::Ask { nonce, age_ms })
             }
             1 => {
-                let (_, nonce, signed, ever_signed, timed_out) =
-                    <(u8, u128, Round, Option<Round>, Round)>::decode(bytes).ok()?;
-                Some(Self::Answer { nonce, claim: Claim { signed, ever_signed, timed_out } })
+                let (_, nonce, age_ms, signed, ever_signed, timed_out) =
+                    <(u8, u128, u64, Round, Option<Round>, Round)>::decode(bytes).ok()?;
+                Some(Self::Answer {
+                    nonce,
+                    age_ms,
+                    claim: Claim { signed, ever_signed, timed_out },
+                })
             }
             _ => None,
         }
@@ -101,24 +106,29 @@ impl Prober {
         while let Ok((peer, bytes)) = inlet.recv().await {
             match Message::decode(bytes) {
                 Some(Message::Ask { nonce, age_ms }) => {
-                    let age = Duration::from_millis(age_ms);
-                    let claim = self.guard.claim(age);
-                    if let Some(started) = Instant::now().checked_sub(age) {
-                        self.outbox.routes.started(peer.clone(), started);
-                    }
+                    let claim = self.guard.claim(Duration::from_millis(age_ms));
+                    self.record_age(&peer, age_ms);
+                    let age_ms = self.started.elapsed().as_millis() as u64;
                     outlet.send(
                         Recipients::One(peer),
-                        Message::Answer { nonce, claim }.encode(),
+                        Message::Answer { nonce, age_ms, claim }.encode(),
                         true,
                     );
                 }
-                Some(Message::Answer { nonce, claim }) if nonce == ours => {
-                    self.guard.hear(peer, claim)
+                Some(Message::Answer { nonce, age_ms, claim }) if nonce == ours => {
+                    self.record_age(&peer, age_ms);
+                    self.guard.hear(peer, claim);
                 }
                 _ => {}
             }
         }
         Err(Error::Stopped("the mesh"))
+    }
+
+    fn record_age(&self, peer: &PublicKey, age_ms: u64) {
+        if let Some(started) = Instant::now().checked_sub(Duration::from_millis(age_ms)) {
+            self.outbox.routes.started(peer.clone(), started);
+        }
     }
 
     async fn ask(&self, nonce: u128, mut outlet: Outlet) -> Result<Infallible, Error> {

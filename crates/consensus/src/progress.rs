@@ -55,6 +55,14 @@ impl Progress {
         self.state.borrow().entry.clone()
     }
 
+    /// The certificate for a validator that is still in `round`, if this node has been in a later
+    /// view of that epoch for over `delay`. Until then the two may just have crossed on the way.
+    pub fn way_out_of(&self, round: Round, delay: Duration) -> Option<Entry> {
+        let state = self.state.borrow();
+        let is_past = round.epoch() == state.round.epoch() && round < state.round;
+        state.entry.as_ref().filter(|_| is_past && state.entered.elapsed() > delay).cloned()
+    }
+
     pub fn finalized(&self) -> Round {
         self.state.borrow().finalized
     }
@@ -106,5 +114,29 @@ impl Progress {
 
     fn announce(&self, roster: &Roster, view: u64) {
         self.status.turn.send_replace(roster.me().map(|_| roster.turn(view)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::testing::Committee;
+    use kestrel_trie::Hash;
+
+    use super::*;
+
+    #[test]
+    fn only_a_view_that_ended_a_while_ago_has_a_way_out() {
+        let mut committee = Committee::new(4, 100, Hash([0; 32]));
+        let (roster, progress) = (Roster::first_of(&committee), Progress::new(Arc::default()));
+        let certificate = committee.step().certificate.to_finalization();
+        let ended = certificate.round();
+        progress.begin(&roster);
+        progress.pass(&roster, Entry::Finalization(certificate));
+        std::thread::sleep(Duration::from_millis(2));
+
+        let way_out = |round, ms| progress.way_out_of(round, Duration::from_millis(ms));
+        assert_eq!(way_out(ended, 1).map(|entry| entry.round()), Some(ended));
+        assert!(way_out(ended, 3_600_000).is_none());
+        assert!(way_out(Round::new(roster.epoch, ended.view().next()), 1).is_none());
     }
 }

@@ -5,7 +5,7 @@ use std::{convert::Infallible, num::NonZeroUsize, sync::Arc};
 use commonware_consensus::types::Epoch;
 use commonware_cryptography::Signer;
 use commonware_runtime::{
-    Strategizer, Supervisor,
+    IoBuf, Strategizer, Supervisor,
     buffer::paged::{CacheRef, page_size},
     tokio::Context,
 };
@@ -125,8 +125,8 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             host: host.clone(),
             blocks: started.blocks,
             guard,
-            outbox,
-            progress,
+            outbox: outbox.clone(),
+            progress: progress.clone(),
             pace: Mutex::new(Pace::new(config.block_time)),
             gauge: Mutex::new(Gauge::new(config.block_time, config.started)),
             epochs: genesis.epochs(),
@@ -160,11 +160,12 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             failed = engines.run(tip) => failed,
         }
     };
+    let help = |peer: &_, vote: &IoBuf| outbox.help_straggler(&progress, peer, vote.clone());
     tokio::select! {
         failed = mesh.task => failed,
-        failed = sorters.votes.run(mesh.votes.1) => failed,
-        failed = sorters.certificates.run(mesh.certificates.1) => failed,
-        failed = sorters.requests.run(mesh.certificate_requests.1) => failed,
+        failed = sorters.votes.run(mesh.votes.1, help) => failed,
+        failed = sorters.certificates.run(mesh.certificates.1, |_, _| {}) => failed,
+        failed = sorters.requests.run(mesh.certificate_requests.1, |_, _| {}) => failed,
         failed = relay.listen(mesh.pieces.1) => failed,
         failed = prober.run(mesh.probes) => failed,
         failed = chain => failed,

@@ -65,11 +65,17 @@ pub(crate) struct Purging<B> {
 }
 
 impl Sorter {
-    pub async fn run(&self, mut inlet: Inlet) -> Result<Infallible, Error> {
+    /// Sorts what arrives, and shows each message to `notice` first.
+    pub async fn run(
+        &self,
+        mut inlet: Inlet,
+        notice: impl Fn(&PublicKey, &IoBuf),
+    ) -> Result<Infallible, Error> {
         while let Ok((peer, mut bytes)) = inlet.recv().await {
             if let Ok(epoch) = Epoch::read(&mut bytes)
                 && bytes.len() <= MAX_MESSAGE
             {
+                notice(&peer, &bytes);
                 self.deliver(peer, epoch, bytes);
             }
         }

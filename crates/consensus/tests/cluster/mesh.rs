@@ -65,3 +65,15 @@ async fn a_validator_that_floods_is_read_no_faster_for_connecting_again() {
     let blocks = (began.elapsed() + Duration::from_secs(2)).div_duration_f64(BLOCK_TIME);
     assert!(read > 0 && read as f64 <= 32.0 * blocks, "{read} messages in {blocks} block times");
 }
+
+#[tokio::test]
+async fn a_validator_learns_the_ages_of_those_that_started_before_it() {
+    let mut network = Network::new(7, 0, 3);
+    network.block_time = crate::UNHURRIED;
+    network.start(0..6);
+    // After its first epoch a validator asks nobody, so it cannot tell its age in a question.
+    network.blocks(7).await;
+    network.start([6]);
+    network.all_vote([6]).await;
+    assert!(!network.handle(6).settling(), "it takes the others for old, and draws differently");
+}
