@@ -77,4 +77,5 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Faults on real processes](faults.md) | A checker that shares no code with the node judges each record. With the bugs that it found |
 | [Running it as an operator would](operating.md) | Under real systemd and Prometheus, a halted chain looked healthy and the unit gave up too soon. A full disk warns, and ends in one clear line |
 | [Mistakes that cannot be undone](irreversible-mistakes.md) | Addresses have a checksum, and input that is well formed but probably wrong is refused |
+| [Attacking the mends](attacking-the-mends.md) | A payment that is resumed or retried must be named. With six other defects, and what held |
 | [A second reading](second-reading.md) | One validator could stop the relays, and a leader could have a made-up chain executed. With what held |

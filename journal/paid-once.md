@@ -42,7 +42,7 @@ The record is synced before the first request. The next command settles it first
 that was reported. If the earlier command died and its payment turns out paid, the new one fails and says so, since whoever runs a
 command again after a crash usually means the same payment. The record also keeps the height of the last settlement. The first
 plan was to delete the file instead, but then a node one block behind would name a used nonce, and `--no-wait` would report a transfer
-that could never apply.
+that could never apply. The record cannot tell whose payment it holds, so [a later change](attacking-the-mends.md) has the caller name it.
 
 ## The price, and what remains
 
