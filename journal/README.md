@@ -50,7 +50,8 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [One block a second](pacing.md) | Each validator keeps a schedule of its own, and blocks shrink when the chain stalls |
 | [Epochs](epochs.md) | The verified tip is the one input for a boundary, a blank start and a return |
 | [Collectors and relays](collectors.md) | In a large set votes go to three validators, and a block comes as 25 pieces |
-| [Connecting the mesh](dialing.md) | Two validators take turns to dial, since they refuse each other when both do |
+| [Connecting the mesh](dialing.md) | Two validators take turns to dial, since they refuse each other when both do. Neither ever stops |
+| [What one validator may send](mesh-rates.md) | One budget for each peer, of 32 messages a block, that pauses its connection and drops nothing |
 
 ## Blocks and transfers
 
@@ -64,7 +65,8 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Followers relay blocks](follower-relay.md) | One peer feeds a follower and two announce, which forms a tree by itself |
 | [Checking transfers](signatures.md) | Batches under ZIP 215. A failed one is searched in groups of 24 |
 | [Getting transfers to the leaders](mempool-forwarding.md) | The node that accepted a transfer sends it to the next two live leaders, until it is final |
-| [Transfers that never apply](mempool-junk.md) | Review what lingers, and under a flood review before passing on |
+| [Transfers that never apply](mempool-junk.md) | Judge each batch by a sample of four, which nobody without funds can pass. Review what lingers |
+| [A transfer keeps its place](keeping-a-place.md) | A second copy gives a transfer more time at a leader, and does not send it to the back |
 | [Paid once](paid-once.md) | Each payment has a signature of its own, and a receipt needs those bytes in a final block |
 | [One core, in the order of urgency](one-core.md) | A runtime for each urgency, and queries in batches. Shedding them did harm |
 | [The HTTP server](http-api.md) | An accept loop of our own, with budgets in bytes |

@@ -1,5 +1,9 @@
 # Connecting the validators' mesh
 
+**Two validators take turns to dial each other, and neither ever stops.** A blank validator's first vote came in 1.6 s, against 6.3 s
+when both dial all the time. A validator that cannot be dialed gets all its links without a restart: in a median of 3.5 s if its port
+refuses connections, and of 21 s if a firewall drops them.
+
 Code: `crates/consensus/src/mesh/dialing.rs`, `members.rs`, `links.rs`, `pulse.rs`.
 
 ## The problem
@@ -16,8 +20,8 @@ refuse each other.
 
 The transport dials its *primary* peers and only accepts *secondary* ones. We keep everyone secondary,
 and make an absent peer primary for a moment when its turn comes. Both sides make three quick attempts at a
-peer that is new or was just lost. After that only the side with the lower key goes on, about once a
-second. So a starting validator dials everyone at once and finds them idle.
+peer that is new or was just lost. After that the side with the lower key goes on about once a
+second, and the other a third as often ([at first it stopped](#a-validator-that-cannot-be-dialed)). So a starting validator dials everyone at once and finds them idle.
 
 `first_vote_of_a_blank_validator` in `tests/cluster/figures.rs`: 1 blank of 16, empty blocks, 150 ms round
 trip, a busy shared machine, 20 joins each. Time from start to first vote:
@@ -63,9 +67,28 @@ a held call, which is not yet vouched for, is then the first to be pushed out. T
 the lower key's later calls are not held (reasoned). We tried it on four validators over loopback, where calls hardly ever collide: with 2,000 such
 connections at each of two, one of them restarted and had its links within 0.3 s, six times of six. It was not tried at a distance.
 
-**The price** showed when a test hung. A connection that is refused after its handshake no longer earns new attempts. So a validator that *cannot be dialed*, behind a firewall or at a wrong
-address, more easily uses up its three with a peer of a lower key, and then lacks that link until one of them restarts. The test's twin is such a node, and stuck in 3 of 260 runs on an
-overloaded machine. Validators must be reachable, so we changed the test's set-up and not the dialing. `kestrel_connected_validators` shows such a gap.
+## A validator that cannot be dialed
+
+At first the side with the higher key stopped after its three quick attempts. So a validator behind a firewall, or at a wrong
+address, lacked its link to any peer of a lower key that started later, until one of them restarted.
+
+**Why the tests missed it.** They did not. One test has such a node, and it hung in 3 of 260 runs. We told ourselves that validators must be
+reachable, and had the test restart the node until it was connected. That was the wrong side to mend, and the loop is gone.
+`a_validator_that_cannot_be_dialed_connects_to_all_who_start_later` waited 90 s in vain on the old rule.
+
+Now the higher key goes on too, with three times the pause. An equal pause would connect such a node sooner. But a dial to a machine that is
+off lasts a second, during which the transport refuses that peer, so a joiner would find all of its peers busy and not half (reasoned).
+To stop dialing a peer whose call has just been refused would also be quicker, but that call's name is not proven, so a stranger could keep any two apart.
+
+`all_links_of_a_validator_that_cannot_be_dialed` in `tests/cluster/figures.rs`: the highest key of four, on loopback, 8 runs each at a load average
+of 12 to 20. From the start of the other three to its last link:
+
+| Its port | Least | Median | Most |
+|---|--:|--:|--:|
+| Refuses connections | 2.4 s | 3.5 s | 6.2 s |
+| Drops them, as a firewall does | 2.6 s | 20.5 s | 26.2 s |
+
+The second is slow because the peers spend most of their time in dials that hang, and refuse its calls meanwhile.
 
 ## Noticing a dead connection
 
