@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use clap::ValueEnum;
 use kestrel_consensus::adversary::{Behaviour, Plan};
 use kestrel_ledger::{Header, testing::node_key};
 
@@ -31,28 +32,59 @@ async fn a_timestamp_that_only_some_voters_accept_does_not_halt_the_chain() {
     edge_stamps(4, 3).await;
 }
 
+/// Prints the views without a final block, and returns how many of them had an honest leader.
+fn report_lost_views(what: &str, log: &Log) -> usize {
+    let set = &log.tip.as_ref().expect("a tip").set;
+    let liars: Vec<_> =
+        log.byzantine.iter().map(|&node| set.index_of(&node_key(node).mesh_key())).collect();
+    let finals: Vec<_> = log.finals.values().map(|(block, _)| block.header().view()).collect();
+    let (views, leaders) = (finals[0]..=finals[finals.len() - 1], set.leaders(0));
+    let (own, others): (Vec<_>, Vec<_>) =
+        views.partition(|&view| liars.contains(&Some(leaders.of(view))));
+    let lost = |views: &[u64]| views.iter().filter(|view| !finals.contains(view)).count();
+    let took = log.finals[&log.height()].1 - log.finals[&1].1;
+    println!(
+        "{what}, {} validators, {took:.1?}: lost {} of {} Byzantine and {} of {} honest turns",
+        set.len(),
+        lost(&own),
+        own.len(),
+        lost(&others),
+        others.len(),
+    );
+    lost(&others)
+}
+
 #[tokio::test]
 #[ignore = "a measurement"]
 async fn views_lost_to_edge_stamps() {
     for (validators, turns) in [(4, 30), (22, 6)] {
         let network = edge_stamps(validators, turns).await;
-        let log = network.record.lock();
-        let leaders = log.tip.as_ref().expect("a tip").set.leaders(0);
-        let attacker = log.tip.as_ref().and_then(|tip| tip.set.index_of(&node_key(0).mesh_key()));
-        let finals: Vec<_> = log.finals.values().map(|(block, _)| block.header().view()).collect();
-        let views = finals[0]..=finals[finals.len() - 1];
-        let (own, others): (Vec<_>, Vec<_>) =
-            views.partition(|&view| Some(leaders.of(view)) == attacker);
-        let lost = |views: &[u64]| views.iter().filter(|view| !finals.contains(view)).count();
-        let took = log.finals[&log.height()].1 - log.finals[&1].1;
-        println!(
-            "{validators} validators, {took:.1?}: lost {} of the attacker's {} views and {} of the other {}",
-            lost(&own),
-            own.len(),
-            lost(&others),
-            others.len(),
-        );
-        assert_eq!(lost(&others), 0);
+        assert_eq!(report_lost_views("edge stamps", &network.record.lock()), 0);
+    }
+}
+
+/// A third of `VALIDATORS` keeps up one behaviour, each of those in `BEHAVIOURS` in turn.
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn views_lost_to_each_behaviour() {
+    let validators = std::env::var("VALIDATORS").map_or(22, |n| n.parse().expect("a size"));
+    let named = std::env::var("BEHAVIOURS").ok();
+    for &behaviour in Behaviour::value_variants() {
+        let what = format!("{behaviour:?}");
+        if named.as_ref().is_some_and(|named| !named.contains(&what)) {
+            continue;
+        }
+        let mut network = Network::new(validators, 0, 1000);
+        (network.block_time, network.direct_up_to) = (UNHURRIED / 2, 20);
+        for node in 0..(validators - 1) / 3 {
+            network.corrupt(node, &Plan::fixed(node as u64, vec![behaviour], 1.0));
+        }
+        network.start(0..validators);
+        for _ in 0..4 {
+            network.blocks(11).await;
+        }
+        report_lost_views(&what, &network.record.lock());
+        network.kill(0..validators).await;
     }
 }
 
