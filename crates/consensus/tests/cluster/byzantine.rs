@@ -88,6 +88,24 @@ async fn views_lost_to_each_behaviour() {
     }
 }
 
+/// The attackers fail their own turns so that only they hold enough timeouts, and tell few of it.
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn views_lost_to_hidden_timeouts() {
+    use Behaviour::{BadCollector, BadRoot, Selective, TwoBlocks};
+    let mut network = Network::new(7, 0, 1000);
+    network.direct_up_to = 20;
+    for node in 0..2 {
+        let behaviours = vec![BadRoot, TwoBlocks, Selective, BadCollector];
+        network.corrupt(node, &Plan::fixed(node as u64, behaviours, 1.0));
+    }
+    network.start(0..7);
+    for _ in 0..10 {
+        network.blocks(25).await;
+    }
+    report_lost_views("hidden timeouts", &network.record.lock());
+}
+
 #[tokio::test]
 async fn a_false_timestamp_stays_in_its_own_block() {
     let mut network = Network::new(4, 0, 1000);
