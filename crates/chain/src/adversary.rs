@@ -30,14 +30,20 @@ pub(crate) struct Adversary {
 }
 
 impl Adversary {
-    pub(crate) fn spoil(&mut self, reply: &mut HeadReply, tip: Option<Tip>, with_blocks: bool) {
+    /// Returns whether it lied. A liar also denies that its disk was empty.
+    pub(crate) fn spoil(
+        &mut self,
+        reply: &mut HeadReply,
+        tip: Option<Tip>,
+        with_blocks: bool,
+    ) -> bool {
         let Misbehave { stale_head, forge_head, share, seed } = self.modes;
         if !(stale_head || forge_head) {
-            return;
+            return false;
         }
         let dice = self.dice.get_or_insert_with(|| StdRng::seed_from_u64(seed));
         let Some(tip) = tip.filter(|_| dice.random_bool(share)) else {
-            return;
+            return false;
         };
         let is_stale = stale_head && (!forge_head || dice.random());
         let behaviour = if is_stale { "stale_head" } else { "forge_head" };
@@ -52,6 +58,7 @@ impl Adversary {
         });
         let record = with_blocks.then(|| Record::new(lie.block, Some(lie.certificate)));
         reply.records = record.iter().map(|record| record.bytes().clone()).collect();
+        true
     }
 }
 

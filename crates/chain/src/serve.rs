@@ -117,7 +117,7 @@ impl Server {
             reply.records = collect_records(BlocksRequest { top, bottom }, held);
         }
         #[cfg(feature = "adversary")]
-        shared.adversary.lock().spoil(&mut reply, tip, with_blocks);
+        let blank = !shared.adversary.lock().spoil(&mut reply, tip, with_blocks) && blank;
         if let Want::Attestation(nonce) = want {
             reply.head.take_if(|head| head.header.height <= after);
             let (chain, height) = (shared.genesis.chain_id(), reply.height().max(after));
