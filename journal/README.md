@@ -48,6 +48,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [A model check](model-check.md) | The real fence, tally and freshness under `stateright`. It found five more ways to sign twice |
 | [A slower validator still votes](slow-votes.md) | The engine runs on, and the review sends the late `notarize` itself |
 | [One block a second](pacing.md) | Each validator keeps a schedule of its own, and blocks shrink when the chain stalls |
+| [Timestamps](timestamps.md) | A clock holds back only the first vote, and timestamps need not rise. One leader could halt the chain |
 | [Epochs](epochs.md) | The verified tip is the one input for a boundary, a blank start and a return |
 | [Collectors and relays](collectors.md) | In a large set votes go to three validators, and a block comes as 25 pieces |
 | [Connecting the mesh](dialing.md) | Two validators take turns to dial, since they refuse each other when both do. Neither ever stops |
@@ -77,6 +78,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 |---|---|
 | [Measuring from outside](lab.md) | Links carry packets and not streams, and one judge serves the report and the timeline |
 | [Faults on real processes](faults.md) | A checker that shares no code with the node judges each record. With the bugs that it found |
+| [A Byzantine validator](byzantine.md) | Honest code behind a seeded filter that holds its key. It found that attackers could hide a timeout from the next leader |
 | [Running it as an operator would](operating.md) | Under real systemd and Prometheus, a halted chain looked healthy and the unit gave up too soon. A full disk warns, and ends in one clear line |
 | [Mistakes that cannot be undone](irreversible-mistakes.md) | Addresses have a checksum, and input that is well formed but probably wrong is refused |
 | [Attacking the mends](attacking-the-mends.md) | A payment that is resumed or retried must be named. With six other defects, and what held |
