@@ -50,6 +50,10 @@ impl Flood {
         let make = |index| match junk.kind {
             JunkKind::FewKeys => unfunded(index / QUEUE, index % QUEUE),
             JunkKind::NewKeys => unfunded(index, 0),
+            JunkKind::NeverDue => {
+                let key = population.key((index / QUEUE) as u64).expect("a thousand can spend");
+                key.transfer(&chain, Address([9; 32]), 1, (1 << 32) + index as u64)
+            }
             JunkKind::Forged => Transfer {
                 from: victims[index % victims.len()],
                 nonce: (1 << 32) + index as u64,

@@ -123,7 +123,7 @@ pub struct Disk {
     pub under: String,
 }
 
-/// A flood from a stranger who has no funds.
+/// A flood from a stranger who spends nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Junk {
@@ -158,6 +158,8 @@ pub enum JunkKind {
     NewKeys,
     /// In the names of accounts that have funds, and badly signed.
     Forged,
+    /// Well signed by four keys that can pay, with nonces that never come due.
+    NeverDue,
 }
 
 /// How a node is started.

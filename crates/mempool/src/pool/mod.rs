@@ -147,6 +147,7 @@ impl Pool {
                     let sender = self.shelves.senders.get(&transfer.from);
                     let fits = sender.is_none_or(|sender| sender.relayed < self.config.per_sender);
                     if fits && !self.is_void(transfer) {
+                        self.make_relay_room();
                         self.put(*id, *transfer, Shelf::Relayed(origin), self.clock);
                     }
                 }
@@ -155,11 +156,27 @@ impl Pool {
         batch.len()
     }
 
-    /// A peer may hold no more than is still free, so the greedy always leave room for others.
+    /// A peer may hold as much as is still free, or else an equal share. Each greedy address takes
+    /// half of what is free, so a few of them would leave nothing.
     pub fn relay_room(&self, origin: Origin) -> usize {
-        let most = self.config.capacity.min(BLOCKS_TAKEN * self.block_size);
-        let free = most.saturating_sub(self.shelves.relayed.len());
-        free.saturating_sub(self.shelves.origins.get(&origin).copied().unwrap_or(0))
+        let Shelves { relayed, origins, .. } = &self.shelves;
+        let held = origins.get(&origin).map_or(0, |places| places.len());
+        // One share stays free for a peer that has yet to call.
+        let share = self.most_relayed() / (origins.len() + usize::from(held == 0) + 1);
+        self.most_relayed().saturating_sub(relayed.len()).max(share).saturating_sub(held)
+    }
+
+    fn most_relayed(&self) -> usize {
+        self.config.capacity.min(BLOCKS_TAKEN * self.block_size)
+    }
+
+    /// The peer that loses an entry has over its share, and offers it again for a later turn.
+    fn make_relay_room(&mut self) {
+        if self.shelves.relayed.len() >= self.most_relayed()
+            && let Some(id) = self.shelves.last_of_largest_origin()
+        {
+            self.shelves.take(&id);
+        }
     }
 
     /// Removes what a final block settled, and wakes what it may have unblocked.

@@ -52,8 +52,8 @@ pub(super) struct Shelves {
     pub outbox: BTreeMap<u64, TransferId>,
     pub parked: BTreeMap<u64, TransferId>,
     pub relayed: BTreeMap<u64, TransferId>,
-    /// How many relayed entries came from each peer.
-    pub origins: HashMap<Origin, usize>,
+    /// The places of the relayed entries that came from each peer.
+    pub origins: HashMap<Origin, BTreeSet<u64>>,
     last_place: u64,
 }
 
@@ -65,6 +65,12 @@ impl Shelves {
     /// The entry of an id that was just read from an index.
     pub fn indexed(&self, id: &TransferId) -> &Entry {
         &self.entries[id].1
+    }
+
+    /// The newest entry of the peer that has the most.
+    pub fn last_of_largest_origin(&self) -> Option<TransferId> {
+        let largest = self.origins.values().max_by_key(|places| places.len())?;
+        Some(self.relayed[largest.last()?])
     }
 
     /// Gives a held entry more time, and leaves it in its place.
@@ -88,7 +94,7 @@ impl Shelves {
             Shelf::Parked => (&mut sender.parked, &mut self.parked),
             Shelf::Relayed(origin) => {
                 sender.relayed += 1;
-                *self.origins.entry(origin).or_default() += 1;
+                self.origins.entry(origin).or_default().insert(place);
                 (&mut sender.active, &mut self.relayed)
             }
         };
@@ -109,8 +115,8 @@ impl Shelves {
             Shelf::Relayed(origin) => {
                 sender.relayed -= 1;
                 let held = self.origins.get_mut(&origin).expect("every origin is counted");
-                *held -= 1;
-                if *held == 0 {
+                held.remove(&place);
+                if held.is_empty() {
                     self.origins.remove(&origin);
                 }
                 (&mut sender.active, &mut self.relayed)

@@ -213,6 +213,19 @@ fn a_flooding_peer_leaves_others_room_in_the_pool_and_in_the_block() {
 }
 
 #[test]
+fn many_flooding_addresses_leave_a_latecomer_an_equal_share() {
+    let mut pool = Pool::new(CONFIG);
+    for address in 0..8 {
+        let from = 100 * (1 + u64::from(address));
+        let flood: Vec<_> = (from..from + 40).map(|from| pay(from, 9, 1, 0)).collect();
+        pool.add_relayed(peer(address), &flood);
+    }
+    let honest: Vec<_> = (0..10).map(|from| pay(from, 9, 1, 0)).collect();
+    assert_eq!(pool.add_relayed(peer(9), &honest), 4);
+    assert_eq!(pool.counts().relayed, CONFIG.capacity);
+}
+
+#[test]
 fn a_leader_takes_a_few_blocks_worth_of_a_backlog() {
     let mut pool = Pool::new(Config::default());
     assert_eq!(pool.relay_room(peer(1)), BLOCKS_TAKEN * LEAST_BLOCK);
