@@ -4,27 +4,24 @@ use std::{env, fs, path::PathBuf};
 
 use kestrel_chain::fuzzing as chain;
 use kestrel_store::{MemoryDisk, Store, fuzzing as store};
-use kestrel_trie::{Lookup, Position};
+use kestrel_trie::Lookup;
 
 use crate::{
     fixture::{self, CHAIN, STATE},
-    state::claimed_id,
     target::Target,
 };
 
 type Files = Vec<(String, Vec<u8>)>;
 
 pub fn targets() -> Vec<Target> {
-    let pages = [STATE.top(4), fixture::proof()].each_ref().map(store::pages).concat();
     vec![
-        Target::stable("store_page", pages, |bytes| {
-            store::page(bytes, claimed_id(bytes, Position::ROOT))
+        Target::stable("store_cell", vec![store::cell_of(&fixture::proof())], store::cell),
+        Target::new("store_frame", vec![store::records_of(&STATE).unwrap()], |bytes| {
+            store::records(bytes).is_some()
         }),
-        Target::new("store_delta", vec![store::delta_of(&fixture::full_page())], |bytes| {
-            store::delta(bytes).is_some()
+        Target::new("store_run", vec![store::run_of(&STATE).unwrap()], |bytes| {
+            store::run(bytes).is_some()
         }),
-        Target::stable("store_note", vec![store::note_of(&STATE)], store::note),
-        Target::new("store_log", store::logs().unwrap(), |bytes| store::log(bytes).is_some()),
         damaged_store(),
         damaged_archive(),
     ]

@@ -23,17 +23,11 @@ pub fn keys() -> Vec<Key> {
     vec![STATE.leaves()[0].key, STATE.leaves()[9].key, Key([0xee; 32])]
 }
 
-/// Four levels, with nothing but stubs below them.
-pub fn full_page() -> Fragment {
-    let leaf = |index: u8| Leaf { key: Key([8 * index; 32]), ..STATE.leaves()[0] };
-    Fragment::from_leaves(Position::ROOT, &Vec::from_iter((0..32).map(leaf))).unwrap().top(4)
-}
-
 pub fn proof() -> Fragment {
     STATE.prove(Position::ROOT, &keys()).unwrap()
 }
 
-pub const STORE: Config = Config { retain: 2, cache_bytes: 64 << 10, segment_bytes: 1 << 20 };
+pub const STORE: Config = Config { retain: 2, memory_bytes: 1 << 20, file_bytes: 4 << 10 };
 
 pub fn store(disk: MemoryDisk) -> Store {
     let store = Store::open_on(disk, STORE).unwrap();

@@ -23,7 +23,7 @@ pub fn targets() -> Vec<Target> {
     let checkpoint = Trust::new(&CHAIN.genesis).checkpoint();
     let configs = [
         "[listen]\napi = \"[::1]:80\"\n[network]\npeers = [\"a.org:1\"]\nadvertise = \"10.0.0.1:2\"",
-        "[state]\nretain_blocks = 5\nfill = false\ncache_mb = 9\n[mempool]\nmax_transfers = 7",
+        "[state]\nretain_blocks = 5\nfill = false\nmemory_mb = 9\n[mempool]\nmax_transfers = 7",
         "[chain]\nhistory_blocks = 100\ncheckpoint = \"pin.json\"",
     ];
     vec![

@@ -89,8 +89,8 @@ impl Accounts {
     }
 
     /// Writes a new store whose height 0 is these accounts, and returns its root.
-    pub fn store(self, path: &Path) -> Result<Hash> {
-        let store = Store::open(path, kestrel_store::Config::default())?;
+    pub fn store(self, path: &Path, config: kestrel_store::Config) -> Result<Hash> {
+        let store = Store::open(path, config)?;
         self.feed(|leaves| Ok(store.load(leaves)?.root()))
     }
 

@@ -1,13 +1,13 @@
 //! `kestrel db`: looks inside the state store of a node that is stopped.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use kestrel_node::home::Home;
 use kestrel_store::{Store, Version};
 
 /// More would bury the verdict.
-const LISTED_PAGES: usize = 20;
+const LISTED: usize = 20;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -38,14 +38,13 @@ impl Command {
         say!("root      {}", head.root());
         match self {
             Self::Stats(_) => stats(&store, &head),
-            Self::Verify(_) => verify(&store, &home.state_dir()),
+            Self::Verify(_) => verify(&store),
         }
     }
 }
 
 fn open(home: &Home) -> Result<Store> {
-    let retain = usize::try_from(home.config.state.retain_blocks.get())?;
-    Store::open(home.state_dir(), kestrel_store::Config { retain, ..Default::default() })
+    Store::open(home.state_dir(), home.config.state.store())
         .with_context(|| format!("cannot open {}", home.state_dir().display()))
 }
 
@@ -63,34 +62,28 @@ fn stats(store: &Store, head: &Version) -> Result<()> {
     Ok(())
 }
 
-fn verify(store: &Store, folder: &Path) -> Result<()> {
-    let report = store.check()?;
+fn verify(store: &Store) -> Result<()> {
+    // Opening it has already found a run that cannot be read at all.
+    let (was_suspect, report) = (store.is_suspect(), store.check()?);
     // What was found damaged then counts as missing, and the next start fetches it again.
     while store.maintain()? {}
     store.flush()?;
-    say!("pages     {}", report.pages);
+    say!("cells     {}", report.cells);
     say!("accounts  {}", report.leaves);
     say!("holes     {}", report.holes);
-    for (kind, pages) in [("damaged", &report.damaged), ("misstated", &report.misstated)] {
-        for page in pages.iter().take(LISTED_PAGES) {
-            say!("{kind:<9} {} at {:?}", page.hash, page.position);
-        }
+    for cell in report.damaged.iter().take(LISTED) {
+        say!("damaged   {} at {}", cell.hash, cell.position);
     }
-    let (damaged, misstated) = (report.damaged_in_head, report.misstated.len());
-    ensure!(
-        misstated == 0,
-        "{misstated} pages misstate what is below them, which is a bug: report it, remove {} and \
-         start the node",
-        folder.display()
-    );
-    ensure!(
-        damaged == 0,
-        "{damaged} pages are damaged: check the disk, and start the node to fetch them from peers"
-    );
-    if report.is_sound() {
-        say!("sound");
-    } else {
-        say!("the newest version is sound; the damage is in old ones, and leaves with them");
+    for file in report.damaged_files.iter().take(LISTED) {
+        say!("damaged   {file}");
     }
+    ensure!(
+        report.is_sound() && !was_suspect,
+        "{} cells and {} files are damaged: check the disk, and start the node to fetch what is \
+         lost from peers",
+        report.damaged_cells,
+        report.damaged_files.len()
+    );
+    say!("sound");
     Ok(())
 }

@@ -102,7 +102,7 @@ impl Init {
         let state = scratch.path().join("state");
         if let Some(file) = &self.accounts_file {
             let accounts = Accounts::read(file, scratch.path())?;
-            let (totals, root) = (accounts.totals(), accounts.store(&state)?);
+            let (totals, root) = (accounts.totals(), accounts.store(&state, config.state.store())?);
             let file = file.display();
             ensure!(root == genesis.state_root(), "{file} does not hold this genesis's accounts");
             say!("{totals}");

@@ -2,13 +2,11 @@
 //!
 //! Whoever knows the seed knows every key, so such a network is for tests only.
 
-#[cfg(feature = "filler")]
-mod filler;
 mod layout;
 
 use std::{
     fs, io,
-    num::NonZeroU64,
+    num::{NonZeroU32, NonZeroU64},
     path::{Path, PathBuf},
 };
 
@@ -67,9 +65,12 @@ pub struct Shape {
     /// How many old versions of the state each node keeps
     #[arg(long, value_name = "B", default_value_t = State::default().retain_blocks)]
     retain_blocks: NonZeroU64,
-    /// Memory for each node's cached state, in MiB
-    #[arg(long, value_name = "MB", default_value_t = State::default().cache_mb)]
-    cache_mb: u32,
+    /// About the most memory for each node's state, in MiB [default: by the machine's memory]
+    #[arg(long, value_name = "MB")]
+    memory_mb: Option<NonZeroU32>,
+    /// Give each full node a copy of the first state. By default they share its files by hard links
+    #[arg(long)]
+    copy_state: bool,
     /// Any text. The same seed gives the same network [default: random]
     #[arg(long, value_name = "S")]
     seed: Option<String>,
@@ -82,9 +83,6 @@ pub struct Shape {
     /// How many of the made-up accounts have a key [default: a twentieth, at least 1000]
     #[arg(long, value_name = "N")]
     spenders: Option<u64>,
-    #[cfg(feature = "filler")]
-    #[command(flatten)]
-    filler: filler::Args,
 }
 
 impl Args {
@@ -121,7 +119,13 @@ impl Args {
         if let Some((&first, others)) = full.split_first() {
             let state_dir = |index| Home::open(&home_of(index)).map(|home| home.state_dir());
             others.par_iter().try_for_each(|&index| {
-                copy_folder(&state, &state_dir(index)?).context("cannot copy the state")
+                let copy = state_dir(index)?;
+                match self.shape.copy_state {
+                    true => copy_folder(&state, &copy).context("cannot copy the state"),
+                    false => {
+                        kestrel_store::snapshot(&state, &copy).context("cannot link the state")
+                    }
+                }
             })?;
             fs::rename(&state, state_dir(first)?)?;
         }
@@ -136,19 +140,13 @@ impl Args {
         scratch: &Path,
         state: Option<&Path>,
     ) -> Result<Hash> {
-        #[cfg(feature = "filler")]
-        if let Some(root) =
-            self.shape.filler.store(population, &self.dir, state.unwrap_or(scratch))?
-        {
-            return Ok(root);
-        }
         let accounts = match &self.accounts_file {
             Some(file) => Accounts::read(file, scratch)?,
             None => Accounts::derive(population, scratch)?,
         };
         let totals = accounts.totals();
         let root = match state {
-            Some(state) => accounts.store(state)?,
+            Some(state) => accounts.store(state, self.shape.state().store())?,
             None => accounts.root()?,
         };
         say!("{totals}");
@@ -193,6 +191,12 @@ impl Args {
     }
 }
 
+impl Shape {
+    fn state(&self) -> State {
+        State { retain_blocks: self.retain_blocks, memory_mb: self.memory_mb, ..State::default() }
+    }
+}
+
 fn node_secret(population: &Population, index: usize) -> Secret {
     population.derive("node", index as u64).into()
 }
@@ -223,13 +227,7 @@ fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir(to)?;
     for entry in fs::read_dir(from)? {
         let entry = entry?;
-        if entry.file_type()?.is_dir() {
-            copy_folder(&entry.path(), &to.join(entry.file_name()))?;
-        } else if entry.file_type()?.is_symlink() {
-            std::os::unix::fs::symlink(fs::read_link(entry.path())?, to.join(entry.file_name()))?;
-        } else {
-            fs::copy(entry.path(), to.join(entry.file_name()))?;
-        }
+        fs::copy(entry.path(), to.join(entry.file_name()))?;
     }
     Ok(())
 }

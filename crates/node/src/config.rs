@@ -5,7 +5,7 @@
 use std::{
     fmt::Write,
     net::{Ipv4Addr, SocketAddr},
-    num::{NonZeroU64, NonZeroUsize},
+    num::{NonZeroU32, NonZeroU64, NonZeroUsize},
     path::PathBuf,
     str::FromStr,
 };
@@ -59,8 +59,8 @@ pub struct State {
     pub retain_blocks: NonZeroU64,
     /// Whether missing state is fetched in the background.
     pub fill: bool,
-    /// Memory for cached pages, in MiB.
-    pub cache_mb: u32,
+    /// About the most memory that the store uses, in MiB. By default it follows the machine's.
+    pub memory_mb: Option<NonZeroU32>,
 }
 
 /// History and trust.
@@ -97,15 +97,28 @@ impl Default for Listen {
 
 impl Default for State {
     fn default() -> Self {
-        Self { retain_blocks: const { NonZeroU64::new(120).unwrap() }, fill: true, cache_mb: 256 }
+        Self { retain_blocks: const { NonZeroU64::new(120).unwrap() }, fill: true, memory_mb: None }
     }
 }
 
 impl State {
-    /// `cache_mb` in bytes.
-    pub(crate) fn cache_bytes(&self) -> u64 {
-        u64::from(self.cache_mb) << 20
+    /// What this means for the store.
+    pub fn store(&self) -> kestrel_store::Config {
+        let usual = kestrel_store::Config::default();
+        let by_machine = || usual.memory_bytes.min(machine_memory().unwrap_or(u64::MAX) / 20 * 9);
+        kestrel_store::Config {
+            retain: usize::try_from(self.retain_blocks.get()).unwrap_or(usize::MAX),
+            memory_bytes: self.memory_mb.map_or_else(by_machine, |mb| u64::from(mb.get()) << 20),
+            ..usual
+        }
     }
+}
+
+/// In bytes, where Linux tells it.
+fn machine_memory() -> Option<u64> {
+    let info = std::fs::read_to_string("/proc/meminfo").ok()?;
+    let total = info.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
+    total.split_whitespace().next()?.parse::<u64>().ok()?.checked_mul(1024)
 }
 
 impl Default for Chain {
@@ -191,7 +204,10 @@ mod tests {
     #[test]
     fn the_template_shows_the_true_defaults() {
         assert_eq!(Config::TEMPLATE.parse(), Ok(Config::default()));
-        let (shown, default) = (all_set(), Config::default());
+        let (mut shown, default) = (all_set(), Config::default());
+        // Its default follows the machine, so the template shows the largest.
+        let memory = shown.state.memory_mb.take().map(|mb| u64::from(mb.get()));
+        assert_eq!(memory, Some(kestrel_store::Config::default().memory_bytes >> 20));
         assert_eq!(
             (shown.listen, shown.state, shown.mempool, shown.chain.indexed_blocks),
             (default.listen, default.state, default.mempool, default.chain.indexed_blocks)
@@ -203,7 +219,8 @@ mod tests {
         let mut config = all_set();
         let port = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         config.listen = Listen { api: port(1), mesh: port(2), state: port(3) };
-        config.state = State { retain_blocks: NonZeroU64::MAX, fill: false, cache_mb: 1 };
+        config.state =
+            State { retain_blocks: NonZeroU64::MAX, fill: false, memory_mb: Some(NonZeroU32::MIN) };
         config.mempool =
             Mempool { max_transfers: NonZeroUsize::MIN, max_per_sender: NonZeroUsize::MIN };
         assert_eq!(config.to_toml().parse(), Ok(config));

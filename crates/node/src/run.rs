@@ -14,7 +14,6 @@ use kestrel_client::Event;
 use kestrel_ledger::{Action, Block, Change, Endpoint, Genesis, MeshKey, Tip};
 use kestrel_mempool::Mempool;
 use kestrel_net::{Network, Peer};
-use kestrel_store::Store;
 use kestrel_sync::{Server, Syncer};
 use kestrel_work::blocking;
 use tracing::info;
@@ -24,7 +23,7 @@ use crate::duty::Duty;
 use crate::home::Home;
 use crate::http::{self, Api};
 use crate::pools::Pools;
-use crate::state::{State, is_whole, upkeep};
+use crate::state::{Opening, State, is_whole};
 use crate::state_link::{self, StateLink};
 use crate::upstream::Upstream;
 use crate::validator::Validator;
@@ -50,14 +49,14 @@ async fn run_on(
     shutdown: impl Future<Output = ()>,
 ) -> Result<(), Error> {
     let pools = Pools::start().map_err(Error::Thread)?;
-    let node = Node::start(home, options, disk, &pools).await?;
+    let (node, mut opening) = Node::start(home, options, disk, &pools).await?;
     let Backend { state, network, consensus, disk, .. } = &node.backend;
     let window = node.home.config.state.retain_blocks.get();
     let Err(stop) = tokio::select! {
         () = shutdown => Err(None),
         failed = node.take_part() => failed.map_err(Some),
         failed = state.apply_final_blocks(window, |block| node.on_final(block)) => failed.map_err(Some),
-        failed = upkeep(state.store.clone()) => failed.map_err(Some),
+        failed = opening.then_upkeep(state.store.clone()) => failed.map_err(Some),
         full = disk.watch() => Err(Some(full)),
         conflict = state.chain.halted() => Err(Some(conflict.into())),
     };
@@ -67,8 +66,12 @@ async fn run_on(
     state.chain.close();
     network.close();
     let syncer = state.syncer.clone();
-    let flushed = blocking(move || syncer.flush()).await;
-    stop.map_or(flushed.map_err(Error::from), Err)
+    let flush = async {
+        // What was verified while the store was opening is written only once it has opened.
+        opening.finished().await?;
+        Ok(blocking(move || syncer.flush()).await?)
+    };
+    stop.map_or(flush.await, Err)
 }
 
 struct Node {
@@ -81,7 +84,12 @@ struct Node {
 }
 
 impl Node {
-    async fn start(home: Home, options: Options, disk: Disk, pools: &Pools) -> Result<Self, Error> {
+    async fn start(
+        home: Home,
+        options: Options,
+        disk: Disk,
+        pools: &Pools,
+    ) -> Result<(Self, Opening), Error> {
         let (started, config) = (Instant::now(), &home.config);
         let mempool = open_mempool(&home);
         let (address, answering) = (config.listen.api, pools.answering.handle());
@@ -94,7 +102,7 @@ impl Node {
         #[cfg(feature = "adversary")]
         chain.misbehave(options.adversary.false_heads());
         tokio::spawn(stall::report(chain.tip()));
-        let store = open_store(&home).await?;
+        let (store, opening) = Opening::begin(home.state_dir(), config.state.store()).await?;
         if store.head().is_some_and(|head| head.height() == 0) {
             chain.holds_genesis().await;
         }
@@ -121,7 +129,7 @@ impl Node {
         let index = TransferIndex::new(chain.clone(), home.index_dir(), indexed);
         pools.indexing.handle().spawn(index.clone().run());
         api.attach(backend.clone(), chain, index, backend.network.clone());
-        Ok(Self { home, options, started, api, backend })
+        Ok((Self { home, options, started, api, backend }, opening))
     }
 
     /// Starts the answering of queries, and consensus once this node has a part in it.
@@ -142,7 +150,7 @@ impl Node {
         })?;
         self.backend.answers.store(true, Relaxed);
         let height = state.store.head().map(|head| head.height());
-        info!(api = %self.api.address(), height, held = state.store.progress(), "started");
+        info!(api = %self.api.address(), height, held = state.store.saved().share, "started");
         let (watcher, watched, own) = (duty.clone(), state.clone(), self.backend.own);
         tokio::spawn(async move { watcher.release_background_work(&watched, own).await });
 
@@ -215,14 +223,4 @@ fn open_chain(home: &Home, network: &Network) -> Result<Chain, Error> {
         keep_blocks: home.config.chain.history_blocks.map(u64::from),
     };
     Ok(Chain::open(config, network.clone())?)
-}
-
-async fn open_store(home: &Home) -> Result<Store, Error> {
-    let (dir, state) = (home.state_dir(), &home.config.state);
-    let config = kestrel_store::Config {
-        retain: state.retain_blocks.get() as usize,
-        cache_bytes: state.cache_bytes(),
-        ..kestrel_store::Config::default()
-    };
-    Ok(blocking(move || Store::open(dir, config)).await?)
 }

@@ -17,17 +17,14 @@ pub enum Error {
     /// Another store has the folder open.
     #[error("{0} is in use by another process")]
     InUse(PathBuf),
-    /// The folder was written by another release.
-    #[error("the state is in format {found} and this build reads {expected}: remove it to refill")]
+    /// The folder was written by a release with another layout.
+    #[error("the state is in format {found}, and this build reads format {expected}")]
     Format {
         /// The folder's format.
         found: u32,
         /// This build's.
         expected: u32,
     },
-    /// Both copies of the record of which versions are kept are lost.
-    #[error("the state has no readable checkpoint: remove it to refill")]
-    NoCheckpoint,
     /// After a failed sync nobody knows what is on the disk, until recovery reads it.
     #[error("an earlier sync of the state failed: restart to recover")]
     Poisoned,

@@ -1,62 +1,95 @@
-//! The private decoders, for `fuzz/`. Each gives the encoding of what it took, or `None`.
+//! The private decoders, for `fuzz/`. Checksums are added here, so that the fuzzer gets past them.
 
-use kestrel_trie::{Fragment, Hash, NodeId};
+use std::sync::Arc;
 
-use crate::MemoryDisk;
-use crate::catalog::Note;
-use crate::delta;
+use kestrel_trie::{Fragment, Fringe, Hash, Position};
+use twox_hash::XxHash3_64;
+
+use crate::cell::{Cell, Editor};
 use crate::disk::Disk;
-use crate::layout::FANOUT;
-use crate::link::{Link, Share};
-pub use crate::log::fuzzing::{log, logs};
-use crate::log::{PageKey, Stamp};
-use crate::page::{Base, Page};
-use crate::root::Root;
+use crate::files::Files;
+use crate::log::frame::{Extent, Frame, Header};
+use crate::read::audit::{Report, audit};
+use crate::read::cells::Cells;
+use crate::run::Outline;
+use crate::share::Share;
+use crate::tree::Snapshot;
+use crate::tree::index::Mode;
+use crate::tree::top::Top;
+use crate::write::graft::{News, graft};
+use crate::{Config, MemoryDisk, Store};
 
-const STAMP: Stamp = Stamp(1 << 20);
-const LINK: Link =
-    Link { stamp: Stamp(1000), oldest: Stamp(3), bytes: 70_000, missing: Share::NONE };
+const CONFIG: Config = Config { retain: 0, memory_bytes: 1 << 20, file_bytes: 4 << 10 };
 
-/// A page that was asked for as `id`.
-pub fn page(bytes: &[u8], id: NodeId) -> Option<Vec<u8>> {
-    let key = PageKey { id, stamp: STAMP };
-    let page = Page::decode(bytes, Base::itself(&key, bytes.len()), &key)?;
-    std::hint::black_box((page.children(), page.link(STAMP)));
-    Some(encoded(|out| page.encode(STAMP, out)))
+/// The edits of a cell at the root. Returns those that make the same cell from nothing.
+pub fn cell(edits: &[u8]) -> Option<Vec<u8>> {
+    let mut cell = Cell::default();
+    cell.decode(Position::ROOT, &[], edits)?;
+    std::hint::black_box(Fragment::from_fringe(Position::ROOT, cell.fringe()));
+    Some(edits_of(cell.fringe()))
 }
 
-/// The fragment as a bucket, and as an inner page.
-pub fn pages(fragment: &Fragment) -> Vec<Vec<u8>> {
-    let pages = [None, Some(LINK)].map(|link| Page::new(fragment.clone(), &[link; FANOUT]));
-    pages.map(|page| encoded(|out| page.encode(STAMP, out))).into()
+/// The fragment as such edits.
+pub fn cell_of(fragment: &Fragment) -> Vec<u8> {
+    edits_of(Fringe { leaves: fragment.leaves(), stubs: &fragment.stubs() })
 }
 
-/// The page that a delta makes of a base. The first byte is the length of the delta.
-pub fn delta(bytes: &[u8]) -> Option<Vec<u8>> {
-    let (length, rest) = bytes.split_first()?;
-    let (delta, base) = rest.split_at_checked((*length).into())?;
-    let key = PageKey { id: NodeId::root(Hash::EMPTY), stamp: STAMP };
-    Some(delta::expand(&key, delta, base)?.0)
+fn edits_of(fringe: Fringe<'_>) -> Vec<u8> {
+    let mut out = Vec::new();
+    Editor::new(Position::ROOT, &mut out).all(fringe);
+    out
 }
 
-/// A delta and its base, in that form. The fragment is four full levels.
-pub fn delta_of(fragment: &Fragment) -> Vec<u8> {
-    let page = Page::new(fragment.clone(), &[Some(LINK); FANOUT]);
-    let base = Base { hash: fragment.hash(), stamp: Stamp(2000), length: 0, changed: 0b1001 };
-    let delta = encoded(|out| delta::encode(&page, base, STAMP, out));
-    [vec![delta.len() as u8], delta, encoded(|out| page.encode(base.stamp, out))].concat()
+/// The records of a frame, which are applied twice to an empty tree. Every cell is then read.
+pub fn records(records: &[u8]) -> Option<()> {
+    let mut top = Top::empty();
+    for sequence in 1..=2 {
+        let header = Header {
+            sequence,
+            synced: 0,
+            restore: 0,
+            start: 0,
+            height: 0,
+            root: Hash::EMPTY,
+            missing: Share::ALL,
+            salvage: false,
+            suspect: false,
+            cells: Extent::default(),
+        };
+        let frame = Frame::new(header, records.to_vec().into(), None)?;
+        top = top.apply(0, &[frame.records()], Mode::Live { floor: 0 }, CONFIG.range_nodes());
+    }
+    read_all(top)
 }
 
-/// The note of a batch or a checkpoint.
-pub fn note(mut bytes: &[u8]) -> Option<Vec<u8>> {
-    let note = Note::decode(&mut bytes)?;
-    Some(encoded(|out| note.encode(out)))
+/// The records that import the fragment into an empty store.
+pub fn records_of(fragment: &Fragment) -> Option<Vec<u8>> {
+    let empty = Snapshot { sequence: Arc::new(0), top: Top::empty() };
+    let news = News { root: fragment.hash(), pieces: &[fragment], update: None };
+    Some(graft(&Cells::default(), &CONFIG, &empty, news).ok()?.records)
 }
 
-/// A note with a root of each kind.
-pub fn note_of(fragment: &Fragment) -> Vec<u8> {
-    let [head, old] = [None, Some(LINK)].map(|link| Root::new(fragment.hash(), link));
-    encoded(|out| Note { height: 9, head, salvage: vec![old] }.encode(out))
+/// A run without its last checksum. Every cell is then read.
+pub fn run(bytes: &[u8]) -> Option<()> {
+    let footer = bytes.last_chunk::<24>()?.as_chunks().0;
+    let start = u32::from_le_bytes(footer[0]) as usize + u32::from_le_bytes(footer[1]) as usize;
+    let bytes = [bytes, &XxHash3_64::oneshot(bytes.get(start..)?).to_le_bytes()].concat();
+    let file = Files::new(Box::new(MemoryDisk::new()), &[]).write_run(1, &bytes).ok()?;
+    let run = Outline::read(&file).ok()??.decode(CONFIG.range_nodes()).ok()??;
+    read_all(Top::empty().with_run(0, run.position, run.subtree, &run.masks).rehashed(false))
+}
+
+/// The first run of a store that has loaded the fragment's leaves, in that form.
+pub fn run_of(fragment: &Fragment) -> Option<Vec<u8>> {
+    let disk = MemoryDisk::new();
+    Store::open_on(disk.clone(), CONFIG).ok()?.load(fragment.leaves().to_vec()).ok()?;
+    let (_, run) = files(&disk).ok()?.into_iter().find(|(name, _)| name.ends_with(".run"))?;
+    Some(run[..run.len() - 8].to_vec())
+}
+
+fn read_all(top: Arc<Top>) -> Option<()> {
+    let (snapshot, from) = (Snapshot { sequence: Arc::new(2), top }, Position::ROOT.first_key());
+    audit(&Cells::default(), &snapshot, from, usize::MAX, &mut Report::default()).ok().map(drop)
 }
 
 /// The name and the bytes of each file.
@@ -73,12 +106,6 @@ pub fn files(disk: &MemoryDisk) -> std::io::Result<Vec<(String, Vec<u8>)>> {
 /// A disk with these files.
 pub fn disk(files: &[(String, Vec<u8>)]) -> std::io::Result<MemoryDisk> {
     let disk = MemoryDisk::new();
-    files.iter().try_for_each(|(name, bytes)| disk.open(name)?.write(0, bytes))?;
+    files.iter().try_for_each(|(name, bytes)| disk.create(name)?.write(0, bytes))?;
     Ok(disk)
-}
-
-fn encoded(encode: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
-    let mut out = Vec::new();
-    encode(&mut out);
-    out
 }

@@ -7,10 +7,10 @@
 //! - Only [`Fragment`](kestrel_trie::Fragment)s go in, so all that is stored was verified or
 //!   computed here. Every node that comes out was hashed again after it left the disk, and counts
 //!   as missing if that failed. Only [`Version::export`] skips that, and it gives bytes, not nodes.
-//! - A page of nodes is stored under its top node's position and hash, and never changes. The link
-//!   from its parent says that it is *present*, and apart from that whether it is *complete* below.
-//! - Every change is atomic. After a crash the store opens at a version that it once had, in a
-//!   time that does not depend on its size.
+//! - The trie is cut into *cells* of 10 to 130 leaves. Each cell is filed with its hash, and all the
+//!   hashes above the cells are in memory. So a key costs one read, and a block writes only its new
+//!   values and the hashes of their cells. Whether a subtree is *complete* is kept beside its hash.
+//! - Every change is atomic. After a crash the store opens at a version that it once had.
 //! - Calls block. The store keeps no thread and no clock: its owner calls [`Store::maintain`].
 //!
 //! ```
@@ -43,40 +43,39 @@
 //!
 //! From the bottom up, each using only those before it:
 //!
-//! 1. `disk` and `log` keep checksummed bytes, and know no trie.
-//! 2. `layout`, `link`, `page` and `delta` say how a trie is packed into those.
-//! 3. `cache` and `pages` give verified pages, and `cursor` and `root` lead through them.
-//! 4. `read` and `write` hold the walks, one to a file.
-//! 5. `version`, `catalog` and `store` keep the versions and order the commits.
+//! 1. `disk` and `files` keep bytes, and know no trie.
+//! 2. `cell` and `log` are the formats of a cell and of a change.
+//! 3. `tree` is all that is in memory, and `run` is a subtree of it in a file.
+//! 4. `read` and `write` hold the walks, which change nothing.
+//! 5. `writer` makes the changes, and `recover` makes them again after a restart.
+//! 6. `version`, `catalog` and `store` keep the versions and take the locks.
 
-mod cache;
 mod catalog;
-mod cursor;
-mod delta;
+mod cell;
+mod config;
 mod disk;
 mod error;
-#[cfg(feature = "filler")]
-mod filler;
+mod files;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
-mod layout;
-mod link;
 mod log;
-mod page;
-mod pages;
 mod read;
-mod root;
+mod recover;
+mod run;
+mod share;
 mod store;
+mod tree;
 mod version;
 mod want;
 mod write;
+mod writer;
 
+pub use config::Config;
 #[cfg(feature = "sim")]
 pub use disk::MemoryDisk;
+pub use disk::{Disk, File, Folder, snapshot};
 pub use error::Error;
-#[cfg(feature = "filler")]
-pub use filler::{Filler, Recipe};
-pub use read::check::Report;
-pub use store::{Config, Missing, Saved, Stats, Store};
+pub use read::audit::Report;
+pub use store::{Missing, Opening, Saved, Stats, Store};
 pub use version::Version;
 pub use want::Limit;

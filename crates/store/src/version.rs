@@ -4,25 +4,24 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use kestrel_trie::{Fragment, Hash, Hole, Key, Lookup, NodeId, Position, Update};
 use parking_lot::Mutex;
 
-use crate::cursor::{Cursor, Cursors, Origin};
 use crate::error::Result;
-use crate::pages::Pages;
-use crate::read::cut::cut;
-use crate::read::export::export;
-use crate::read::{holes, proof};
-use crate::root::Root;
-use crate::want::{Limit, Want};
+use crate::read::cells::Cells;
+use crate::read::{cut, holes};
+use crate::share::Share;
+use crate::tree::Snapshot;
+use crate::want::Limit;
 
 /// How many children's witnesses a version remembers.
 const WITNESSES: usize = 4;
 
 /// A handle that keeps one version readable, even after it has left the window.
 ///
-/// The disk cannot be reclaimed past the oldest version that is held, so do not hold one for long.
+/// Neither disk nor memory is reclaimed past the oldest version that is held, so do not hold one for long.
 /// Reads never wait for a writer. The head's handle sees what is imported while it is the head.
 #[derive(Clone)]
 pub struct Version(Arc<Inner>);
@@ -30,7 +29,7 @@ pub struct Version(Arc<Inner>);
 struct Inner {
     height: u64,
     root: Hash,
-    pages: Arc<Pages>,
+    cells: Arc<Cells>,
     backing: Mutex<Backing>,
     /// What its children were computed from, which is just what joiners ask of it.
     witnesses: Mutex<Vec<Arc<Fragment>>>,
@@ -39,7 +38,9 @@ struct Inner {
 /// Where a version is read from. A staged one becomes stored when it is finalized.
 #[derive(Clone)]
 enum Backing {
-    Stored(Root),
+    /// Only its root is known, until the store has opened.
+    Unopened,
+    Stored(Snapshot),
     Staged(Staged),
 }
 
@@ -62,11 +63,6 @@ impl Version {
         self.0.root
     }
 
-    /// Whether it is, or once was, the head.
-    pub fn is_final(&self) -> bool {
-        self.staged().is_none()
-    }
-
     /// The least proof of `keys` from the root, with stubs where their paths are not held.
     pub fn prove(&self, keys: &[Key]) -> Result<Fragment> {
         let keys = sorted(keys);
@@ -79,84 +75,90 @@ impl Version {
         if let Some(proof) = known.and_then(|witness| witness.prove(Position::ROOT, &keys)) {
             return Ok(proof);
         }
-        let (stored, newer) = self.overlay(&keys)?;
-        let proof = proof::prove(&self.0.pages, &stored, newer.root(), &keys)?;
-        #[cfg(feature = "filler")]
-        if let Some(filler) = self.0.pages.filler.get() {
-            let whole = filler.complete(Some(proof), Position::ROOT, Want::Keys(&keys))?;
-            return Ok(whole.expect("every trie has a root"));
-        }
-        Ok(proof)
+        let (stored, layers) = self.layers();
+        let stored = stored.map(|stored| cut::prove(&self.0.cells, &stored, &keys)).transpose()?;
+        Ok(match stored {
+            Some(proof) if layers.is_empty() && proof.hash() == self.root() => proof,
+            _ => self.paths(&layers, &keys, stored),
+        })
     }
 
-    /// The holes that [`Version::prove`] would leave for `keys`, but for any in pages not yet known
+    /// The holes that [`Version::prove`] would leave for `keys`, but for any in cells not yet known
     /// to be damaged. It enters no complete subtree, so peers can be asked before those are read.
     pub fn holes(&self, keys: &[Key]) -> Result<Vec<Hole>> {
-        #[cfg(feature = "filler")]
-        if self.0.pages.filler.get().is_some() {
-            return Ok(Vec::new());
+        let (keys, (stored, layers)) = (sorted(keys), self.layers());
+        let newer = self.paths(&layers, &keys, None);
+        match stored {
+            Some(stored) => holes::find(&self.0.cells, &stored, &newer, &keys),
+            None => Ok(newer.holes(&keys)),
         }
-        let keys = sorted(keys);
-        let (stored, newer) = self.overlay(&keys)?;
-        holes::find(&self.0.pages, &stored, &newer, &keys)
     }
 
     /// What is held from `position` down, within `limit`. `None` if no node is known to be there.
     pub fn subtree(&self, position: Position, limit: Limit) -> Result<Option<Fragment>> {
-        let (want, (stored, fragments)) = (Want::Limit(limit), self.layers());
-        let mut cursors = vec![stored.cursor(Origin::Own)];
-        cursors.extend(fragments.iter().map(|fragment| Cursor::of_fragment(fragment)));
-        let held = cut(&self.0.pages, Cursors(cursors), self.root(), position, want);
-        #[cfg(feature = "filler")]
-        if let Some(filler) = self.0.pages.filler.get() {
-            return Ok(filler.complete(held?, position, want)?);
-        }
-        held
+        let (stored, layers) = self.layers();
+        let stored = stored.map(|stored| cut::subtree(&self.0.cells, &stored, position, limit));
+        let stored = match stored.transpose()? {
+            Some(found) if layers.is_empty() => return Ok(found),
+            stored => stored.flatten(),
+        };
+        let path = self.prove(&[position.first_key()])?;
+        let Some(hash) = path.node(position).map(|node| node.hash()) else { return Ok(None) };
+        let newer = layers.iter().filter_map(|layer| layer.node(position));
+        let pieces: Vec<_> =
+            newer.map(|node| cut::limited(node, position, limit)).chain(stored).collect();
+        let all = Fragment::stub(NodeId { position, hash }).merge(&pieces);
+        Ok(Some(cut::limited(all.root(), position, limit)))
     }
 
     /// The encoding of the subtree `id` within [`Limit::Leaves`], several times as fast as by
-    /// [`Version::subtree`]. `None` unless this version is final, has that node, and holds that
-    /// much.
+    /// [`Version::subtree`]. `None` unless this version is final, has that node, and holds all of it.
     ///
     /// Only checksums vouch for these bytes. They are for a peer, who will hash them.
     pub fn export(&self, id: NodeId, most_leaves: usize) -> Result<Option<Vec<u8>>> {
-        let Backing::Stored(root) = self.backing() else { return Ok(None) };
-        export(&self.0.pages, &root, id, most_leaves)
-    }
-
-    /// The nearest stored root, and at least the paths of `keys` as far as memory has them. What a
-    /// stub on those hides has not changed since that root.
-    fn overlay(&self, keys: &[Key]) -> Result<(Root, Arc<Fragment>)> {
-        let (stored, fragments) = self.layers();
-        if let [only] = &fragments[..] {
-            return Ok((stored, only.clone()));
+        let trusted_from = self.0.cells.trusted_from.load(Relaxed);
+        match self.snapshot().filter(|stored| *stored.sequence >= trusted_from) {
+            Some(stored) => cut::export(&self.0.cells, &stored, id, most_leaves),
+            None => Ok(None),
         }
-        let cursors = Cursors(fragments.iter().map(|layer| Cursor::of_fragment(layer)).collect());
-        let paths = cut(&self.0.pages, cursors, self.root(), Position::ROOT, Want::Keys(keys))?;
-        Ok((stored, Arc::new(paths.expect("every trie has a root"))))
     }
 
-    /// The nearest stored root, and all else that may know a part of this version: what the staged
+    /// How long the reads for a proof of `keys` take, with nothing else done.
+    #[cfg(feature = "bench")]
+    pub fn time_bare_reads(&self, keys: &[Key]) -> Result<std::time::Duration> {
+        let time = |stored| cut::time_bare_reads(&self.0.cells, &stored, &sorted(keys));
+        self.layers().0.map_or(Ok(Default::default()), time)
+    }
+
+    /// The paths of `keys`, as far as `layers` and a proof under the nearest stored root have them.
+    fn paths(&self, layers: &[Arc<Fragment>], keys: &[Key], stored: Option<Fragment>) -> Fragment {
+        let newer = layers.iter().filter_map(|layer| layer.prove(Position::ROOT, keys));
+        Fragment::stub(NodeId::root(self.root())).merge(&newer.chain(stored).collect::<Vec<_>>())
+    }
+
+    /// The nearest stored trie, and all else that may know a part of this version: what the staged
     /// versions from there to here changed, and the witnesses of its children.
-    fn layers(&self) -> (Root, Vec<Arc<Fragment>>) {
+    fn layers(&self) -> (Option<Snapshot>, Vec<Arc<Fragment>>) {
         let (mut fragments, mut backing) = (Vec::new(), self.backing());
         let stored = loop {
             match backing {
-                Backing::Stored(root) => break root,
+                Backing::Unopened => break None,
+                Backing::Stored(snapshot) => break Some(snapshot),
                 Backing::Staged(Staged { parent, after, .. }) => {
                     fragments.push(after);
                     backing = parent.backing();
                 }
             }
         };
-        if !stored.is_complete() {
+        if stored.as_ref().is_none_or(|stored| stored.top.missing != Share::NONE) {
             fragments.extend(self.0.witnesses.lock().iter().cloned());
         }
         (stored, fragments)
     }
 
-    pub(crate) fn stored(pages: Arc<Pages>, height: u64, root: Root) -> Self {
-        Self::new(pages, height, root.id().hash, Backing::Stored(root))
+    /// A version of which nothing is held until [`Self::store`] is called.
+    pub(crate) fn bare(cells: Arc<Cells>, height: u64, root: Hash) -> Self {
+        Self::new(cells, height, root, Backing::Unopened)
     }
 
     /// `update` starts from this version's root.
@@ -169,12 +171,12 @@ impl Version {
         }
         witnesses.push(before.clone());
         let staged = Staged { parent: self.clone(), before, after };
-        Self::new(self.0.pages.clone(), self.height() + 1, root, Backing::Staged(staged))
+        Self::new(self.0.cells.clone(), self.height() + 1, root, Backing::Staged(staged))
     }
 
-    fn new(pages: Arc<Pages>, height: u64, root: Hash, backing: Backing) -> Self {
+    fn new(cells: Arc<Cells>, height: u64, root: Hash, backing: Backing) -> Self {
         let (backing, witnesses) = (Mutex::new(backing), Mutex::default());
-        Self(Arc::new(Inner { height, root, pages, backing, witnesses }))
+        Self(Arc::new(Inner { height, root, cells, backing, witnesses }))
     }
 
     fn backing(&self) -> Backing {
@@ -184,15 +186,22 @@ impl Version {
     pub(crate) fn staged(&self) -> Option<Staged> {
         match self.backing() {
             Backing::Staged(staged) => Some(staged),
-            Backing::Stored(_) => None,
+            _ => None,
         }
     }
 
-    /// From now on it is read from these pages.
-    pub(crate) fn store(&self, root: Root) {
-        assert_eq!(root.id().hash, self.root(), "a version's root never changes");
+    pub(crate) fn snapshot(&self) -> Option<Snapshot> {
+        match &*self.0.backing.lock() {
+            Backing::Stored(snapshot) => Some(snapshot.clone()),
+            _ => None,
+        }
+    }
+
+    /// From now on it is read from this snapshot.
+    pub(crate) fn store(&self, snapshot: Snapshot) {
+        assert_eq!(snapshot.top.hash, self.root(), "a version's root never changes");
         // Freeing the staged paths takes time, so it is done after the lock is released.
-        let old = std::mem::replace(&mut *self.0.backing.lock(), Backing::Stored(root));
+        let old = std::mem::replace(&mut *self.0.backing.lock(), Backing::Stored(snapshot));
         drop(old);
     }
 

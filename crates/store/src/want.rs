@@ -7,7 +7,7 @@ use kestrel_trie::{Key, Position};
 pub enum Limit {
     /// So many levels of branches.
     Levels(usize),
-    /// From the left, until about so many leaves and holes are in. A bucket is never cut.
+    /// From the left, until about so many leaves and holes are in.
     Leaves(usize),
 }
 

@@ -3,15 +3,16 @@
 #![allow(clippy::unwrap_used)]
 
 use std::fs;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use kestrel_store::{Config, Error, Limit, MemoryDisk, Store, Version};
+use kestrel_store::{Config, Error, Folder, Limit, MemoryDisk, Store, Version};
 use kestrel_trie::{Fragment, Hash, Key, Leaf, Lookup, NodeId, Position, Value};
 use sha2::{Digest, Sha256};
 
 const ALL: Limit = Limit::Leaves(usize::MAX);
-const SMALL: Config = Config { retain: 3, cache_bytes: 0, segment_bytes: 64 << 10 };
+const SMALL: Config = Config { retain: 3, memory_bytes: 1 << 24, file_bytes: 64 << 10 };
 
 fn leaf(account: u64, value: u64) -> Leaf {
     Leaf { key: Key::of(&account.to_le_bytes()), value: Value::new(&value.to_le_bytes()).unwrap() }
@@ -71,12 +72,16 @@ fn fill(store: &Store, from: &Version) -> usize {
     }
 }
 
-/// Overwrites the middle of the newest stored copy of `bytes`.
-fn spoil(folder: &Path, bytes: &[u8]) {
+fn files(folder: &Path, kind: &str) -> Vec<PathBuf> {
     let mut files: Vec<_> = fs::read_dir(folder).unwrap().map(|e| e.unwrap().path()).collect();
-    files.retain(|file| file.extension().is_some_and(|extension| extension == "log"));
+    files.retain(|file| file.extension().is_some_and(|extension| extension == kind));
     files.sort();
-    for file in files.iter().rev() {
+    files
+}
+
+/// Flips a bit in the middle of the newest copy of `bytes` in a file of this kind.
+fn spoil(folder: &Path, kind: &str, bytes: &[u8]) {
+    for file in files(folder, kind).iter().rev() {
         let mut content = fs::read(file).unwrap();
         if let Some(at) = content.windows(bytes.len()).rposition(|window| window == bytes) {
             content[at + bytes.len() / 2] ^= 1;
@@ -118,28 +123,28 @@ fn a_folder_has_one_store_and_keeps_its_window() {
 }
 
 #[test]
-fn lost_checkpoints_are_an_error_and_not_an_empty_store() {
-    let folder = tempfile::tempdir().unwrap();
+fn a_lost_log_leaves_no_head_but_the_state_still_counts() {
+    let (source, folder) = (loaded(5000), tempfile::tempdir().unwrap());
     let store = Store::open(folder.path(), SMALL).unwrap();
-    store.load(genesis(10)).unwrap();
-    let root = commit(&store, 1).root();
-    store.flush().unwrap();
+    store.load(genesis(5000)).unwrap();
+    let head = [&store, &source].map(|store| commit(store, 1))[1].clone();
     drop(store);
-    fs::write(folder.path().join("checkpoint.0"), [7; 100]).unwrap();
-    assert_eq!(Store::open(folder.path(), SMALL).unwrap().head().unwrap().root(), root);
-    // That start wrote the lost one again.
-    for name in ["checkpoint.0", "checkpoint.1"] {
-        fs::write(folder.path().join(name), [7; 100]).unwrap();
-    }
-    assert!(matches!(Store::open(folder.path(), SMALL), Err(Error::NoCheckpoint)));
+    files(folder.path(), "log").iter().for_each(|log| fs::write(log, [7; 1000]).unwrap());
+
+    let store = Store::open(folder.path(), SMALL).unwrap();
+    assert!(store.head().is_none() && !store.is_complete());
+    store.jump(head.height(), head.root()).unwrap();
+    assert!(fill(&store, &head) < 20);
+    assert_eq!(store.check().unwrap().leaves, 5000);
 }
 
 #[test]
 fn a_load_that_is_cut_short_leaves_no_head() {
     for changes in 0..10 {
         let disk = MemoryDisk::new();
+        let store = Store::open_on(disk.clone(), SMALL).unwrap();
         disk.fail_after(Some(changes));
-        let loaded = Store::open_on(disk.clone(), SMALL).unwrap().load(genesis(500)).is_ok();
+        let loaded = store.load(genesis(500)).is_ok();
         let store = Store::open_on(disk.after_power_loss(changes), SMALL).unwrap();
         if !loaded && store.head().is_none() {
             store.load(genesis(500)).unwrap();
@@ -150,13 +155,19 @@ fn a_load_that_is_cut_short_leaves_no_head() {
 
 #[test]
 fn any_node_of_a_kept_version_is_found_by_position_and_hash() {
-    let store = loaded(3000);
-    let old = store.head().unwrap().subtree(Position::ROOT, ALL).unwrap().unwrap();
-    commit(&store, 100);
-    for depth in 0..10 {
-        let subtree = old.subtree(Position::of(&leaf(0, 0).key, depth)).unwrap();
-        assert_eq!(store.node(subtree.id(), ALL).unwrap().as_ref(), Some(&subtree));
-        assert_eq!(store.node(NodeId { hash: Hash([9; 32]), ..subtree.id() }, ALL).unwrap(), None);
+    let (store, mut versions) = (loaded(30_000), Vec::new());
+    // Enough blocks for merges to come between the versions.
+    for _ in 0..40 {
+        versions.push(commit(&store, 300).prove(&[leaf(0, 0).key, leaf(77, 0).key]).unwrap());
+        maintain(&store);
+    }
+    assert!(store.stats().merged_bytes > 0);
+    for (proof, key) in versions[36..].iter().flat_map(|it| [0, 77].map(|n| (it, leaf(n, 0).key))) {
+        for node in (0..).map_while(|depth| proof.subtree(Position::of(&key, depth))) {
+            let found = store.node(node.id(), Limit::Levels(1)).unwrap();
+            assert_eq!(found.map(|found| found.id()), Some(node.id()));
+            assert_eq!(store.node(NodeId { hash: Hash([9; 32]), ..node.id() }, ALL).unwrap(), None);
+        }
     }
 }
 
@@ -200,64 +211,171 @@ fn a_block_large_enough_for_several_cores_is_stored_whole() {
 }
 
 #[test]
-fn pages_written_as_deltas_survive_pruning_and_power_cuts() {
-    let (mut disk, config) = (MemoryDisk::new(), Config { cache_bytes: 1 << 24, ..SMALL });
-    let (plain, mut store) = (loaded(30_000), Store::open_on(disk.clone(), config).unwrap());
+fn every_kept_version_survives_merges_and_power_cuts() {
+    let mut disk = MemoryDisk::new();
+    let (unmerged, mut store) = (loaded(30_000), Store::open_on(disk.clone(), SMALL).unwrap());
     store.load(genesis(30_000)).unwrap();
-    let written = |store: &Store| store.stats().written_bytes;
-    let (mut in_full, mut with_deltas) = (0, 0);
     for block in 1..=400 {
-        let before = (written(&plain), written(&store));
-        assert_eq!(commit(&plain, 20), commit(&store, 20));
-        in_full += written(&plain) - before.0;
-        with_deltas += written(&store) - before.1;
+        assert_eq!(commit(&unmerged, 70), commit(&store, 70));
         maintain(&store);
         if block % 50 == 0 {
-            store.flush().unwrap();
+            assert!(store.stats().merged_bytes > 0);
             disk = disk.after_power_loss(block);
-            store = Store::open_on(disk.clone(), config).unwrap();
-            assert!(store.check().unwrap().is_sound());
+            store = Store::open_on(disk.clone(), SMALL).unwrap();
+            assert!(store.check().unwrap().is_sound() && !store.is_suspect());
             let all =
                 |store: &Store| store.version_at(block - 3).unwrap().subtree(Position::ROOT, ALL);
-            assert_eq!(all(&store).unwrap(), all(&plain).unwrap());
+            assert_eq!(all(&store).unwrap(), all(&unmerged).unwrap());
         }
     }
-    assert!(with_deltas < in_full * 9 / 10, "{with_deltas} of {in_full}");
 }
 
 #[test]
-fn a_damaged_base_is_missing_data() {
-    let (source, folder) = (loaded(5000), tempfile::tempdir().unwrap());
-    let open = || Store::open(folder.path(), Config { cache_bytes: 1 << 24, ..SMALL }).unwrap();
-    let store = open();
-    store.load(genesis(5000)).unwrap();
-    let head = [&store, &source].map(|store| commit(store, 0))[1].clone();
-    drop(store);
-    let top = head.subtree(Position::ROOT, Limit::Levels(4)).unwrap().unwrap();
-    let untouched = top.stubs().into_iter().find(|id| !id.position.covers(&leaf(0, 0).key));
-    spoil(folder.path(), &untouched.unwrap().hash.0);
-
-    let (store, key) = (open(), leaf(0, 0).key);
-    assert_eq!(store.head().unwrap().prove(&[key]).unwrap().get(&key), Lookup::Missing);
-    fill(&store, &head);
-    assert_eq!(store.check().unwrap().leaves, 5000);
-}
-
-#[test]
-fn upkeep_follows_the_change_and_the_disk_levels_off() {
+fn merging_follows_the_change_and_the_disk_levels_off() {
     let store = loaded(300_000);
     let (size, mut peak) = (store.stats().head_bytes, 0);
-    while store.stats().written_bytes < 8 * size {
+    for block in 0..300 {
         let before = store.stats();
         commit(&store, 500);
+        assert!(store.stats().reads - before.reads <= 505, "a key costs one read");
         maintain(&store);
         let after = store.stats();
-        assert!(after.moved_bytes - before.moved_bytes < size / 4, "a block moves only a slice");
+        assert!(
+            after.merged_bytes - before.merged_bytes < size / 16,
+            "a block merges only a slice"
+        );
+        assert!(block < 100 || after.log_bytes < size / 6, "{after:?}");
         peak = peak.max(after.disk_bytes);
     }
     let stats = store.stats();
-    assert!(stats.moved_bytes < stats.written_bytes / 2 && peak < 4 * size, "{peak} {stats:?}");
+    assert!(stats.merged_bytes > 4 * size && peak < size * 3 / 2, "{peak} {stats:?}");
     assert!(store.check().unwrap().is_sound());
+}
+
+fn apply(store: &Store, changes: &[Leaf]) {
+    let (head, keys) = (store.head().unwrap(), Vec::from_iter(changes.iter().map(|leaf| leaf.key)));
+    let update = head.prove(&keys).unwrap().update(changes).unwrap();
+    store.finalize(&store.stage(&head, update).unwrap()).unwrap();
+    maintain(store);
+}
+
+#[test]
+fn keys_ground_into_one_cell_divide_it_and_its_file() {
+    for memory_bytes in [1 << 24, 1 << 16] {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(folder.path(), Config { memory_bytes, ..SMALL }).unwrap();
+        store.load(genesis(10_000)).unwrap();
+        for block in 0..100 {
+            let mut ground: Vec<_> =
+                (0..1000).map(|n| leaf((1 << 30) + 1000 * block + n, 1)).collect();
+            ground.iter_mut().for_each(|leaf| leaf.key.0[..6].fill(0x5a));
+            apply(&store, &ground);
+        }
+        let report = store.check().unwrap();
+        assert!(report.is_sound() && report.leaves == 110_000 && report.cells > 110_000 / 160);
+        let largest =
+            files(folder.path(), "run").iter().map(|it| it.metadata().unwrap().len()).max();
+        assert!(largest.unwrap() < store.stats().head_bytes / 4);
+    }
+}
+
+#[test]
+fn an_account_that_changes_in_every_block_costs_little() {
+    let store =
+        Store::open_on(MemoryDisk::new(), Config { retain: 3, ..Config::default() }).unwrap();
+    store.load(genesis(10_000)).unwrap();
+    let before = store.stats();
+    (1..=5000).for_each(|value| apply(&store, &[leaf(0, value)]));
+    let after = store.stats();
+    assert!(after.written_bytes - before.written_bytes < 5000 * 200);
+    assert!(after.memory_bytes - before.memory_bytes < 5000 * 25);
+    assert!(store.check().unwrap().is_sound());
+}
+
+#[test]
+fn a_state_that_grows_from_nothing_gets_the_cells_of_a_load() {
+    let (grown, all) = (blank(), genesis(100_000));
+    grown.load([]).unwrap();
+    (0..100).for_each(|block| {
+        apply(&grown, &Vec::from_iter((0..1000).map(|n| leaf(1000 * block + n, 0))))
+    });
+    let fresh = blank();
+    assert_eq!(fresh.load(all).unwrap().root(), grown.head().unwrap().root());
+    assert!(2 * grown.check().unwrap().cells > fresh.check().unwrap().cells);
+}
+
+#[test]
+fn a_fill_is_written_once() {
+    let (full, joiner) = (loaded(200_000), blank());
+    let head = full.head().unwrap();
+    joiner.jump(0, head.root()).unwrap();
+    joiner.import(&[head.subtree(Position::ROOT, Limit::Levels(6)).unwrap().unwrap()]).unwrap();
+    while let Some(id) = joiner.missing(Position::ROOT, 6, 1).unwrap().unwrap().subtrees.pop() {
+        assert_eq!(joiner.stats().merged_bytes, 0);
+        joiner.import(&[head.subtree(id.position, ALL).unwrap().unwrap()]).unwrap();
+        maintain(&joiner);
+    }
+    assert!(joiner.stats().written_bytes < full.stats().head_bytes * 6 / 5);
+}
+
+#[test]
+fn blocks_are_executed_from_witnesses_while_the_store_is_opening() {
+    let (source, disk) = (loaded(5000), MemoryDisk::new());
+    let store = Store::open_on(disk.clone(), SMALL).unwrap();
+    store.load(genesis(5000)).unwrap();
+    assert_eq!(commit(&store, 10), commit(&source, 10));
+    drop(store);
+
+    let (store, opening) = Store::begin_open(disk.clone(), SMALL).unwrap();
+    assert!(store.is_opening() && store.saved().complete && !store.is_complete());
+    let key = leaf(4000, 0).key;
+    assert_eq!(store.head().unwrap().prove(&[key]).unwrap().get(&key), Lookup::Missing);
+    for _ in 0..2 {
+        let parent = source.head().unwrap();
+        store.import(&[parent.prove(&[key]).unwrap()]).unwrap();
+        assert_eq!(execute(&store, &parent, 10), commit(&source, 10));
+    }
+    let early = store.head().unwrap();
+    assert_eq!(
+        early.prove(&[leaf(0, 0).key]).unwrap().get(&leaf(0, 0).key),
+        Lookup::Present(leaf(0, 3).value)
+    );
+
+    opening.finish().unwrap();
+    assert!(store.is_complete() && store.heights() == Some(0..=3));
+    let all = |version: Version| version.subtree(Position::ROOT, ALL).unwrap();
+    assert_eq!(all(early), all(source.head().unwrap()));
+    assert_eq!(
+        all(Store::open_on(disk, SMALL).unwrap().head().unwrap()),
+        all(source.head().unwrap())
+    );
+}
+
+#[test]
+fn a_snapshot_shares_its_files_and_goes_its_own_way() {
+    let folder = tempfile::tempdir().unwrap();
+    let (one, other) = (folder.path().join("one"), folder.path().join("other"));
+    let store = Store::open(&one, SMALL).unwrap();
+    store.load(genesis(20_000)).unwrap();
+    commit(&store, 10);
+    assert!(matches!(kestrel_store::snapshot(&one, &other), Err(Error::InUse(_))));
+    drop(store);
+    kestrel_store::snapshot(&one, &other).unwrap();
+    assert!(files(&other, "run").iter().all(|run| run.metadata().unwrap().nlink() == 2));
+
+    let heads = [(&one, 100), (&other, 101)].map(|(path, count)| {
+        let store = Store::open_on(Folder::open(path).unwrap(), SMALL).unwrap();
+        for _ in 0..100 {
+            commit(&store, count);
+            maintain(&store);
+        }
+        store.head().unwrap().root()
+    });
+    for (path, root) in [one, other].iter().zip(heads) {
+        let store = Store::open(path, SMALL).unwrap();
+        assert!(store.check().unwrap().is_sound() && store.is_complete());
+        assert_eq!(store.head().unwrap().root(), root);
+    }
 }
 
 #[test]
@@ -275,7 +393,7 @@ fn the_mark_pass_does_not_walk_what_is_complete() {
     let before = store.stats();
     let missing = store.missing(Position::ROOT, 256, 100).unwrap().unwrap().subtrees;
     assert!(missing.iter().map(|id| id.position).eq([gap]));
-    assert!(store.stats().page_reads - before.page_reads <= 3);
+    assert!(store.stats().reads - before.reads <= 1);
     store.import(&pieces).unwrap();
     assert_eq!(
         store.stats().written_bytes,
@@ -303,36 +421,62 @@ fn jumps_reuse_what_did_not_change() {
 }
 
 #[test]
-fn damage_costs_little_more_than_the_page_that_it_hit() {
-    let source = loaded(20_000);
-    let head = commit(&source, 10);
-    let in_top_page =
-        head.subtree(Position::ROOT, Limit::Levels(4)).unwrap().unwrap().stubs()[5].hash.0;
-    let in_bucket = leaf(7777, 0).key.0;
-    for bytes in [&in_top_page[4..], &in_bucket[4..]] {
-        let folder = tempfile::tempdir().unwrap();
-        let open = || Store::open(folder.path(), SMALL).unwrap();
-        let store = open();
-        store.load(genesis(20_000)).unwrap();
-        commit(&store, 10);
+fn damage_costs_little_more_than_the_cell_that_it_hit() {
+    let (source, folder) = (loaded(20_000), tempfile::tempdir().unwrap());
+    let (head, key) = (commit(&source, 10), leaf(7777, 0).key);
+    let open = || Store::open(folder.path(), SMALL).unwrap();
+    let store = open();
+    store.load(genesis(20_000)).unwrap();
+    commit(&store, 10);
+    store.flush().unwrap();
+    spoil(folder.path(), "run", &key.0[4..]);
+
+    assert_eq!(store.head().unwrap().prove(&[key]).unwrap().get(&key), Lookup::Missing);
+    assert!(!store.is_complete());
+    maintain(&store);
+    drop(store);
+
+    let store = open();
+    assert!(!store.is_complete(), "the loss is durable");
+    assert!(fill(&store, &head) < 100);
+    assert_eq!(store.check().unwrap().leaves, 20_000);
+}
+
+#[test]
+fn a_rotten_hash_in_a_run_or_frame_in_the_log_costs_little() {
+    for kind in ["run", "log"] {
+        let (source, folder) = (loaded(20_000), tempfile::tempdir().unwrap());
+        let store = Store::open(folder.path(), SMALL).unwrap();
+        let first = store.load(genesis(20_000)).unwrap().prove(&[leaf(7777, 0).key]).unwrap();
+        let roots: Vec<_> =
+            (0..9).map(|_| [&store, &source].map(|it| commit(it, 10))[0].root()).collect();
         store.flush().unwrap();
-        spoil(folder.path(), bytes);
-
-        let key = leaf(7777, 0).key;
-        assert_eq!(store.head().unwrap().prove(&[key]).unwrap().get(&key), Lookup::Missing);
-        assert!(!store.is_complete());
-        maintain(&store);
+        commit(&store, 10);
         drop(store);
+        let runs: Vec<u8> =
+            files(folder.path(), "run").iter().flat_map(|it| fs::read(it).unwrap()).collect();
+        let is_filed = |id: &NodeId| runs.windows(32).any(|bytes| bytes == id.hash.0);
+        let of_cell = first.stubs().into_iter().find(is_filed).unwrap().hash;
+        spoil(folder.path(), kind, &if kind == "run" { of_cell } else { roots[3] }.0);
 
-        let store = open();
-        assert!(!store.is_complete(), "the loss is durable");
+        let (store, head) = (Store::open(folder.path(), SMALL).unwrap(), commit(&source, 10));
+        assert_eq!((store.head(), store.is_suspect()), (Some(head.clone()), kind == "log"));
+        maintain(&store);
         assert!(fill(&store, &head) < 100);
-        assert_eq!(store.check().unwrap().leaves, 20_000);
+        let report = store.check().unwrap();
+        assert_eq!((report.leaves, report.damaged_files.len()), (20_000, 1));
+        for _ in 0..=SMALL.retain + 1 {
+            maintain(&store);
+            commit(&store, 1);
+        }
+        drop(store);
+        let store = Store::open(folder.path(), SMALL).unwrap();
+        assert!(!store.is_suspect() && store.check().unwrap().is_sound());
     }
 }
 
 #[test]
-fn one_damaged_page_sets_off_a_search_for_the_others() {
+fn one_damaged_cell_sets_off_a_search_for_the_others() {
     let source = loaded(50_000);
     let folder = tempfile::tempdir().unwrap();
     let store = Store::open(folder.path(), SMALL).unwrap();
@@ -340,7 +484,7 @@ fn one_damaged_page_sets_off_a_search_for_the_others() {
     store.flush().unwrap();
     drop(store);
     let hit = [7777, 123, 19_000, 42_000].map(|index| leaf(index, 0).key);
-    hit.iter().for_each(|key| spoil(folder.path(), &key.0[4..]));
+    hit.iter().for_each(|key| spoil(folder.path(), "run", &key.0[4..]));
 
     let store = Store::open(folder.path(), SMALL).unwrap();
     assert!(!store.is_suspect());
@@ -350,7 +494,7 @@ fn one_damaged_page_sets_off_a_search_for_the_others() {
     assert!(!store.is_suspect());
     fill(&store, &source.head().unwrap());
     let report = store.check().unwrap();
-    assert_eq!((report.damaged_in_head, report.leaves), (0, 50_000));
+    assert_eq!((report.damaged_cells, report.leaves), (0, 50_000));
 }
 
 #[test]
@@ -359,10 +503,10 @@ fn a_patrol_finds_damage_that_nobody_reads_wherever_it_starts() {
     let store = Store::open(folder.path(), SMALL).unwrap();
     store.load(genesis(20_000)).unwrap();
     store.flush().unwrap();
-    let patrol = |from| (0..100).fold(from, |from, _| store.patrol(from, 128).unwrap());
+    let patrol = |from| (0..100).fold(from, |from, _| store.patrol(from, 10_000).unwrap());
     patrol(leaf(1, 0).key);
     assert!(!store.is_suspect());
-    spoil(folder.path(), &leaf(7777, 0).key.0[4..]);
+    spoil(folder.path(), "run", &leaf(7777, 0).key.0[4..]);
     patrol(kestrel_trie::Key([0xff; 32]));
     assert!(store.is_suspect() && !store.is_complete());
 }
@@ -371,7 +515,7 @@ fn a_patrol_finds_damage_that_nobody_reads_wherever_it_starts() {
 fn readers_see_whole_versions_while_others_write_and_prune() {
     let source = loaded(5000);
     let folder = tempfile::tempdir().unwrap();
-    let config = Config { retain: 0, cache_bytes: 200_000, ..SMALL };
+    let config = Config { retain: 0, memory_bytes: 100_000, file_bytes: 4096 };
     let store = Store::open(folder.path(), config).unwrap();
     store.jump(0, source.head().unwrap().root()).unwrap();
     let (done, key) = (AtomicBool::new(false), leaf(0, 0).key);
@@ -417,63 +561,36 @@ fn readers_see_whole_versions_while_others_write_and_prune() {
 #[test]
 fn the_bytes_on_disk_are_pinned() {
     let folder = tempfile::tempdir().unwrap();
-    let store = Store::open(folder.path(), Config { cache_bytes: 1 << 20, ..SMALL }).unwrap();
+    let store = Store::open(folder.path(), SMALL).unwrap();
     store.load(genesis(300)).unwrap();
     commit(&store, 5);
-    store.jump(9, Hash([3; 32])).unwrap();
+    let tip = loaded(3000).head().unwrap();
+    store.jump(9, tip.root()).unwrap();
+    store.import(&[tip.subtree(Position::ROOT, Limit::Leaves(200)).unwrap().unwrap()]).unwrap();
     store.flush().unwrap();
-    let names = ["0000000000000000.log", "checkpoint.0", "checkpoint.1"];
-    let bytes = names.map(|name| fs::read(folder.path().join(name)).unwrap()).concat();
+    let paths = ["format", "run", "heap", "log"].map(|kind| files(folder.path(), kind)).concat();
+    let names: Vec<_> =
+        paths.iter().map(|path| path.file_name().unwrap().to_str().unwrap()).collect();
+    let run = "0000000000000001-00000001.run";
+    assert_eq!(names, ["3.format", run, "00000002.heap", "0000000000000001.log"]);
+    let bytes: Vec<u8> = paths.iter().flat_map(|path| fs::read(path).unwrap()).collect();
     assert_eq!(
         Hash(Sha256::digest(bytes).into()).to_string(),
-        "9c93f6aa911a88ac08d53776f305ee446ec5712afb2b71a08e8d448d98c110dc"
+        "e2020098d25ed4001280385738d6a99c95a0e77e58b4b2a0c023afc549392fd6"
     );
 }
 
-/// A copy of a folder that the last build of format 1 wrote: `genesis(100)`, and twice
-/// `commit(_, 1)`, of which the second came after the last checkpoint.
-fn folder_of_format_1() -> tempfile::TempDir {
-    let folder = tempfile::tempdir().unwrap();
-    for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format-1")).unwrap()
-    {
-        let file = file.unwrap();
-        fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
-    }
-    folder
-}
-
 #[test]
-fn a_folder_of_the_first_format_is_read_and_written_on() {
-    let (folder, twin) = (folder_of_format_1(), loaded(100));
-    (0..2).for_each(|_| drop(commit(&twin, 1)));
-    for _ in 0..2 {
-        let store = Store::open(folder.path(), SMALL).unwrap();
-        assert_eq!(store.head(), twin.head());
-        let report = store.check().unwrap();
-        assert!(report.is_sound() && store.is_complete());
-        assert_eq!(report.leaves, 100);
-        assert_eq!(commit(&store, 1), commit(&twin, 1));
-        store.flush().unwrap();
+fn a_folder_of_another_format_is_refused_by_name_and_left_as_it_is() {
+    for (name, format) in [("checkpoint.0", 2), ("99.format", 99)] {
+        let folder = tempfile::tempdir().unwrap();
+        let names = [name, "0000000000000000.log"].map(|name| folder.path().join(name));
+        names.iter().for_each(|path| fs::write(path, [7; 100]).unwrap());
+        let error = Store::open(folder.path(), SMALL).err().unwrap();
+        assert!(matches!(error, Error::Format { found, .. } if found == format), "{error}");
+        assert!(names.iter().all(|path| fs::read(path).unwrap() == [7; 100]));
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 2);
     }
-}
-
-#[test]
-fn a_folder_of_a_later_format_is_refused_by_name_and_left_as_it_is() {
-    let folder = folder_of_format_1();
-    let mut checkpoint = fs::read(folder.path().join("checkpoint.0")).unwrap();
-    checkpoint[12..16].copy_from_slice(&99u32.to_le_bytes());
-    let checksum = twox_hash::XxHash3_64::oneshot(&checkpoint[12..]);
-    checkpoint[..8].copy_from_slice(&checksum.to_le_bytes());
-    fs::write(folder.path().join("checkpoint.0"), checkpoint).unwrap();
-    let names = ["0000000000000000.log", "checkpoint.0", "checkpoint.1"];
-    let files = || names.map(|name| fs::read(folder.path().join(name)).unwrap());
-    let before = files();
-
-    // The other checkpoint is readable, and must not be fallen back on.
-    let error = Store::open(folder.path(), SMALL).err().unwrap();
-    assert!(matches!(error, Error::Format { found: 99, .. }), "{error}");
-    assert!(error.to_string().contains("format 99"));
-    assert!(files() == before);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use crate::{Fragment, Hash, Key, Leaf, Node, NodeId, Position, View};
 
 /// A stack of subtrees, from which [`Builder::join`] makes branches until one is left.
 ///
-/// It lets a store cut pages out of fragments, and put proofs together from pages, without hashing
+/// It lets a store put proofs together from its cells without hashing
 /// anything twice. No sequence of calls gives a revealed node a hash that is not its own: misuse
 /// panics.
 pub struct Builder {
@@ -99,29 +99,9 @@ impl Builder {
     /// # Panics
     /// If there is not exactly one.
     pub fn finish(self) -> Fragment {
-        self.assert_finished();
-        Fragment { position: self.position, slots: self.slots, leaves: self.leaves }
-    }
-
-    /// Puts the one subtree on the stack in place of all that `fragment` holds, in its memory if
-    /// that will do, and leaves the stack empty.
-    ///
-    /// # Panics
-    /// If there is not exactly one.
-    pub fn finish_into(&mut self, fragment: &mut Fragment) {
-        fn move_all<T>(from: &mut Vec<T>, to: &mut Vec<T>) {
-            to.clear();
-            to.reserve_exact(from.len());
-            to.append(from);
-        }
-        self.assert_finished();
-        move_all(&mut self.slots, &mut fragment.slots);
-        move_all(&mut self.leaves, &mut fragment.leaves);
-    }
-
-    fn assert_finished(&self) {
         let top = self.slots.last().map(|slot| slot.nodes as usize);
         assert_eq!(top, Some(self.slots.len()), "a fragment has one top node");
+        Fragment { position: self.position, slots: self.slots, leaves: self.leaves }
     }
 
     #[inline]

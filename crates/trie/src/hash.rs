@@ -29,6 +29,12 @@ impl Hash {
     pub fn of_branch(left: &Self, right: &Self) -> Self {
         sha256(BRANCH_DOMAIN, &left.0, &right.0)
     }
+
+    /// [`Hash::of_branch`] for each pair, in under half the time if there are dozens.
+    pub fn of_branches<'a>(pairs: impl Iterator<Item = [&'a Self; 2]>) -> Vec<Self> {
+        let preimages = pairs.map(|[left, right]| Preimage::of_branch(left, right));
+        Preimage::hash_all(&preimages.collect::<Vec<_>>())
+    }
 }
 
 /// What a node's hash is taken of.

@@ -5,7 +5,7 @@
 //! Nothing is ever deleted, so an update needs no node beside the paths that it touches.
 //!
 //! All partial state has one shape, the [`Fragment`]: a piece of the trie whose fringe is leaves,
-//! empty subtrees, and *stubs*, the bare hashes of subtrees left out. A stored page, a block's
+//! empty subtrees, and *stubs*, the bare hashes of subtrees left out. A stored cell, a block's
 //! witness, a chunk of a download and a query's proof are all fragments, with one encoding, one
 //! check ([`Fragment::verify`]) and one [`merge`](Fragment::merge).
 //!
@@ -28,22 +28,23 @@
 //! ```
 //!
 //! Most callers need no more than that. The rest is for a store: [`Node`] walks a fragment,
-//! [`Builder`] assembles one, [`Verifier`] checks many at once, [`Splicer`] edits encodings without
-//! hashing, and [`stream::build`] makes a trie too large for memory. `kestrel-store` keeps versions
-//! of this trie on disk, and `kestrel-sync` fetches it from peers.
+//! [`Builder`] assembles one, [`Verifier`] checks many at once by their [`Fringe`]s, [`Encoder`]
+//! encodes without hashing, and [`stream::build`] hashes a trie too large for memory.
+//! `kestrel-store` keeps versions of this trie on disk, and `kestrel-sync` fetches it from peers.
 
 mod builder;
 mod codec;
 mod cores;
 mod decode;
+mod encoder;
 mod fragment;
+mod fringe;
 mod hash;
 mod leaf;
 mod merge;
 mod node;
 mod position;
 mod read;
-mod splice;
 pub mod stream;
 mod update;
 mod verify;
@@ -52,12 +53,13 @@ mod waves;
 pub use builder::Builder;
 pub use codec::{MAX_NODES, VerifyError};
 pub use cores::{side_by_side, threads_for};
+pub use encoder::Encoder;
 pub use fragment::Fragment;
+pub use fringe::Fringe;
 pub use hash::Hash;
 pub use leaf::{Key, Leaf, Side, Value};
 pub use node::{Node, View};
 pub use position::{NodeId, Position};
 pub use read::{Hole, Holes, Lookup};
-pub use splice::Splicer;
 pub use update::{OutsidePosition, Update};
 pub use verify::{Forest, Verifier};

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::decode::decode;
 use crate::waves::Waves;
-use crate::{Builder, Fragment, MAX_NODES, Node, NodeId, Position, VerifyError};
+use crate::{Builder, Fragment, Fringe, MAX_NODES, Node, NodeId, Position, VerifyError};
 
 impl Fragment {
     /// Decodes exactly one fragment, and accepts it only if it hashes to `trusted`.
@@ -52,25 +52,22 @@ struct Tree {
 }
 
 impl Verifier {
-    /// With room for about so many bytes of encodings.
-    pub fn with_capacity(bytes: usize) -> Self {
-        Self { waves: Waves::new(Position::ROOT, bytes / 12, bytes / 36), trees: Vec::new() }
+    /// With room for about so many leaves.
+    pub fn with_capacity(leaves: usize) -> Self {
+        Self { waves: Waves::new(Position::ROOT, 3 * leaves, leaves), trees: Vec::new() }
     }
 
-    /// Like [`Fragment::verify_next`], except that the hash is compared later, by the [`Forest`].
-    /// Returns the fragment's number there. After an error it is as if nothing had been read.
-    pub fn read(
-        &mut self,
-        bytes: &mut &[u8],
-        trusted: NodeId,
-        max_nodes: usize,
-    ) -> Result<usize, VerifyError> {
+    /// Like [`Fragment::from_fringe`], except that the hashing is done later, and the [`Forest`]
+    /// compares the result with `trusted`. Returns the fragment's number there.
+    pub fn read(&mut self, fringe: Fringe<'_>, trusted: NodeId) -> Option<usize> {
+        if !fringe.is_valid_at(trusted.position) {
+            return None;
+        }
         let start = self.waves.size();
-        *bytes = decode(&mut self.waves, bytes, trusted.position, max_nodes)
-            .inspect_err(|_| self.waves.truncate(start))?;
+        self.waves.push_fringe(fringe, trusted.position);
         let end = self.waves.size();
         self.trees.push(Tree { trusted, slots: start.0..end.0, leaves: start.1..end.1 });
-        Ok(self.trees.len() - 1)
+        Some(self.trees.len() - 1)
     }
 
     /// Hashes all that was read.
@@ -87,12 +84,5 @@ impl Forest {
         let (slots, leaves) =
             (&self.nodes.slots[slots.clone()], &self.nodes.leaves[leaves.clone()]);
         Some(Node { slots, leaves }).filter(|node| node.hash() == trusted.hash)
-    }
-
-    /// A copy of it.
-    pub fn fragment(&self, number: usize) -> Option<Fragment> {
-        let Node { slots, leaves } = self.node(number)?;
-        let position = self.trees[number].trusted.position;
-        Some(Fragment { position, slots: slots.to_vec(), leaves: leaves.to_vec() })
     }
 }

@@ -99,14 +99,6 @@ impl Waves {
         (self.builder.slots.len(), self.builder.leaves.len())
     }
 
-    /// Goes back to an earlier size.
-    pub fn truncate(&mut self, (nodes, leaves): (usize, usize)) {
-        self.leaves.retain(|(slot, _)| (*slot as usize) < nodes);
-        self.branches.retain(|(_, slot)| (*slot as usize) < nodes);
-        self.builder.slots.truncate(nodes);
-        self.builder.leaves.truncate(leaves);
-    }
-
     pub fn finish(mut self) -> Builder {
         self.hash();
         self.builder

@@ -9,7 +9,7 @@ use std::num::NonZeroUsize;
 
 use kestrel_trie::stream::{self, BuildError, Packing};
 use kestrel_trie::{
-    Fragment, Hash, Key, Leaf, Lookup, NodeId, Position, Splicer, Value, Verifier, View,
+    Encoder, Fragment, Fringe, Hash, Key, Leaf, Lookup, NodeId, Position, Value, Verifier, View,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -81,20 +81,14 @@ fn a_trie_too_large_to_be_hashed_at_once_has_the_same_root() {
 
 proptest! {
     #[test]
-    fn touched_paths_over_old_bytes_are_the_new_bytes(
-        all in leaves(80), changes in leaves(10), read in vec(key(), 0..4), junk in vec(any::<u8>(), 0..60),
-    ) {
-        let (full, _) = both(&all);
-        let touched = full.prove(Position::ROOT, &[keys_of(&changes), read].concat()).unwrap();
-        let after = touched.update(&changes).unwrap().into_parts().1;
-        let (mut splicer, mut bytes) = (Splicer::default(), Vec::new());
-        splicer.push_over(after.root(), 0, &junk);
-        splicer.push_encoded(&junk);
-        splicer.clear();
-        prop_assert!(splicer.push_over(after.root(), 0, &full.encode()).is_some());
-        splicer.encode_into(&mut bytes);
-        let whole = full.update(&changes).unwrap().into_parts().1;
-        prop_assert_eq!((bytes, splicer.leaves()), (whole.encode(), whole.leaves().len()));
+    fn a_fringe_gives_the_fragment_and_its_bytes(all in leaves(80), read in vec(key(), 0..6)) {
+        let (full, mut encoder) = (both(&all).0, Encoder::default());
+        encoder.push_leaves(full.leaves(), 0);
+        prop_assert_eq!(encoder.finish(), full.encode());
+        let proof = full.prove(Position::ROOT, &read).unwrap();
+        // The stubs hide the leaves that the proof leaves out.
+        let fringe = Fringe { leaves: full.leaves(), stubs: &proof.stubs() };
+        prop_assert_eq!(Fragment::from_fringe(Position::ROOT, fringe), Some(proof));
     }
 
     #[test]
@@ -104,15 +98,17 @@ proptest! {
         let (full, mut verifier, mut verdicts) = (both(&all).0, Verifier::with_capacity(0), Vec::new());
         for (key, depth, flip) in asked {
             let Some(piece) = full.subtree(Position::of(&key, depth)) else { continue };
-            let mut bytes = piece.encode();
-            let bits = 8 * bytes.len();
-            flip.inspect(|bit| bytes[bit % bits / 8] ^= 1 << (bit % 8));
-            let alone = Fragment::verify_next(&mut &bytes[..], piece.id(), usize::MAX).ok();
-            verdicts.push((verifier.read(&mut &bytes[..], piece.id(), usize::MAX).ok(), alone));
+            let mut leaves = piece.leaves().to_vec();
+            if let Some(bit) = flip.filter(|_| !leaves.is_empty()) {
+                leaves[bit / 256 % piece.leaves().len()].key.0[bit % 256 / 8] ^= 1 << (bit % 8);
+            }
+            let alone = (leaves == piece.leaves()).then(|| piece.clone());
+            verdicts.push((verifier.read(Fringe { leaves: &leaves, stubs: &[] }, piece.id()), alone));
         }
         let forest = verifier.finish();
         for (number, alone) in verdicts {
-            prop_assert_eq!(number.and_then(|number| forest.fragment(number)), alone);
+            let found = number.and_then(|number| forest.node(number));
+            prop_assert_eq!(found.map(|node| node.leaves()), alone.as_ref().map(Fragment::leaves));
         }
     }
 

@@ -47,7 +47,7 @@ pub fn run(options: &Options, dir: &Path) -> anyhow::Result<()> {
         ),
     ];
 
-    let mut workload = Workload::new(options.accounts, options.keys, options.seed);
+    let mut workload = Workload::new(options.accounts, options.keys, options.seed, 1);
     let mut runs = Vec::new();
     for (_, contender) in &mut contenders {
         let mut genesis = workload.genesis();

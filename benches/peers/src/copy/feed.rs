@@ -59,7 +59,7 @@ fn bind(listen: SocketAddr, seeds: Vec<Peer>) -> Result<Network> {
 
 /// Loads and ages the store, says so, and then commits a block a second for ever.
 pub async fn run(network: &Network, options: &Options, mut store: impl Original) -> Result<()> {
-    let mut workload = Workload::new(options.accounts, options.keys, options.seed);
+    let mut workload = Workload::new(options.accounts, options.keys, options.seed, 1);
     let mut sample = BTreeMap::new();
     let genesis = workload.genesis().map(entry).enumerate().map(|(index, (key, value))| {
         if index % SAMPLE_ONE_IN == 0 {

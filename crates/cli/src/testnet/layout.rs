@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kestrel_ledger::{Endpoint, MAX_VALIDATORS, MIN_VALIDATORS, Population};
-use kestrel_node::config::{Config, Listen, Network, State};
+use kestrel_node::config::{Config, Listen, Network};
 use serde::{Deserialize, Serialize};
 
 use super::Args;
@@ -95,11 +95,7 @@ impl<'a> Layout<'a> {
         Config {
             listen: Listen { api, mesh, state },
             network: Network { peers, advertise: Some(self.state(index)) },
-            state: State {
-                retain_blocks: self.args.shape.retain_blocks,
-                cache_mb: self.args.shape.cache_mb,
-                ..State::default()
-            },
+            state: self.args.shape.state(),
             ..Config::default()
         }
     }

@@ -121,7 +121,7 @@ fn a_chain_is_founded_grows_and_loses_a_founder() {
 
 #[test]
 fn damage_is_found_offline_and_repaired_from_peers() {
-    let shell = Shell::with_testnet("--followers 1");
+    let shell = Shell::with_testnet("--followers 1 --copy-state");
     assert!(shell.ok("db verify --home net/node4").contains("empty"));
     let files = fs::read_dir(shell.path("net/node0/data/state")).unwrap().map(Result::unwrap);
     let largest = files.max_by_key(|file| file.metadata().unwrap().len()).unwrap().path();

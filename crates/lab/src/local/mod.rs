@@ -145,6 +145,10 @@ impl Local {
             fs::write(&hosts, lines.join("\n"))?;
             testnet.arg("--hosts").arg(hosts);
         }
+        // A flipped byte in a file that nodes share would harm them all.
+        if scenario.timeline.iter().any(|step| matches!(step.action, Action::Flip { .. })) {
+            testnet.arg("--copy-state");
+        }
         operator::output(testnet.args(&network.testnet_args)).map(drop)
     }
 

@@ -53,8 +53,8 @@ impl State {
                 Ok(()) => failures = 0,
                 Err(Stuck::Missing(reason)) => {
                     debug!(reason, "cannot replay a final block yet");
-                    // Being cut off is no reason to give up what is held.
-                    failures += u32::from(self.chain.is_current());
+                    // Being cut off, or waiting for the disk, is no reason to give up what is held.
+                    failures += u32::from(self.chain.is_current() && !self.store.is_opening());
                     if self.head().map(|head| head.height()) != before {
                         failures = 0;
                     }
@@ -91,11 +91,13 @@ impl State {
         on_final: &impl Fn(&Block),
     ) -> Result<(), Stuck> {
         let Some(head) = self.head() else { return self.jump(&tip, on_final).await };
+        // A store that is opening holds nothing yet, but a jump would cost it all the same.
+        let saved = self.store.saved();
         let situation = Situation {
             head: head.height(),
             tip: tip.height(),
-            complete: self.store.is_complete(),
-            held: self.store.progress(),
+            complete: self.store.is_complete() || saved.complete,
+            held: self.store.progress().max(saved.share),
             has_next_block: self.chain.block(head.height() + 1).await.is_ok(),
             window,
             failures,

@@ -16,6 +16,7 @@ mod apply;
 mod block_size;
 mod catch_up;
 mod execute;
+mod open;
 mod query;
 mod upkeep;
 
@@ -32,7 +33,7 @@ use tokio::sync::{Semaphore, watch};
 use self::block_size::BlockSize;
 pub use self::execute::Failure;
 use self::execute::Runs;
-pub use self::upkeep::upkeep;
+pub use self::open::Opening;
 use crate::pools::Pools;
 use crate::upstream::Upstream;
 

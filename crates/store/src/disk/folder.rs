@@ -2,6 +2,7 @@
 
 use std::fs::{self, TryLockError};
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -11,21 +12,66 @@ use rustix::io::Errno;
 use super::{Disk, File};
 use crate::error::{Error, Result};
 
-pub(crate) struct Folder {
+/// The [`Disk`] that [`Store::open`](crate::Store::open) uses.
+pub struct Folder {
     path: PathBuf,
     handle: fs::File,
+    is_in_memory: bool,
+}
+
+struct RealFile {
+    file: fs::File,
+    is_in_memory: bool,
 }
 
 impl Folder {
+    /// Creates it if need be.
     pub fn open(path: &Path) -> Result<Self> {
         fs::create_dir_all(path)?;
+        Self::locked(path, fs::File::try_lock)
+    }
+
+    fn locked(path: &Path, lock: fn(&fs::File) -> Result<(), TryLockError>) -> Result<Self> {
         let handle = fs::File::open(path)?;
-        match handle.try_lock() {
-            Ok(()) => Ok(Self { path: path.to_owned(), handle }),
+        match lock(&handle) {
+            Ok(()) => Ok(Self { path: path.to_owned(), is_in_memory: is_tmpfs(&handle), handle }),
             Err(TryLockError::WouldBlock) => Err(Error::InUse(path.to_owned())),
             Err(TryLockError::Error(error)) => Err(error.into()),
         }
     }
+
+    fn file(&self, file: fs::File) -> Arc<dyn File> {
+        // Reading ahead of one cell would fetch dozens that nobody wants.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+        Arc::new(RealFile { file, is_in_memory: self.is_in_memory })
+    }
+}
+
+fn is_tmpfs(folder: &fs::File) -> bool {
+    const TMPFS_MAGIC: u32 = 0x0102_1994;
+    rustix::fs::fstatfs(folder).is_ok_and(|about| about.f_type as u32 == TMPFS_MAGIC)
+}
+
+/// Makes the new folder `to` a copy of the store in `from`, which must not be open.
+///
+/// Its files are hard links where the file system allows that, so the copy takes no room until the
+/// two stores have gone separate ways. Neither ever writes to a file that it found.
+pub fn snapshot(from: &Path, to: &Path) -> Result<()> {
+    let source = Folder::locked(from, fs::File::try_lock_shared)?;
+    fs::create_dir(to)?;
+    let copy = Folder::open(to)?;
+    for name in source.list()? {
+        let (old, new) = (from.join(&name), to.join(&name));
+        match fs::hard_link(&old, &new) {
+            Err(error) if error.kind() == io::ErrorKind::CrossesDevices => {
+                fs::copy(old, new)?;
+            }
+            linked => linked?,
+        }
+        copy.open(&name)?.sync()?;
+    }
+    Ok(copy.sync()?)
 }
 
 impl Drop for Folder {
@@ -42,9 +88,12 @@ impl Disk for Folder {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let mut options = fs::File::options();
-        options.read(true).write(true).create(true).truncate(false);
-        Ok(Arc::new(options.open(self.path.join(name))?))
+        Ok(self.file(fs::File::open(self.path.join(name))?))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.remove(name)?;
+        Ok(self.file(fs::File::create_new(self.path.join(name))?))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -63,13 +112,13 @@ impl Disk for Folder {
     }
 }
 
-impl File for fs::File {
+impl File for RealFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        match self.read_exact_at(buffer, offset) {
+        match self.file.read_exact_at(buffer, offset) {
             Ok(()) => Ok(true),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
             Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => Ok(false),
@@ -77,36 +126,21 @@ impl File for fs::File {
         }
     }
 
-    #[cfg(target_os = "linux")]
-    fn read_at_once(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        use rustix::io::{ReadWriteFlags, preadv2};
-
-        match preadv2(self, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
-            Err(Errno::OPNOTSUPP) => self.read(offset, buffer),
-            read => Ok(read == Ok(buffer.len())),
-        }
-    }
-
-    #[cfg(target_os = "linux")]
-    fn prefetch(&self, offset: u64, length: usize) -> bool {
-        use rustix::fs::{Advice, fadvise};
-        use rustix::io::{ReadWriteFlags, preadv2};
-
-        let mut byte = [0];
-        let probe = &mut [io::IoSliceMut::new(&mut byte)];
-        let cold = preadv2(self, probe, offset, ReadWriteFlags::NOWAIT) == Err(Errno::AGAIN);
-        cold && fadvise(self, offset, (length as u64).try_into().ok(), Advice::WillNeed).is_ok()
-    }
-
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
-    }
-
-    fn truncate(&self, size: u64) -> io::Result<()> {
-        self.set_len(size)
+        self.file.write_all_at(bytes, offset)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.file.sync_data()
+    }
+
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        (!self.is_in_memory).then(|| self.file.as_fd())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch(&self, offset: u64, length: u64) {
+        use rustix::fs::{Advice, fadvise};
+        let _ = fadvise(&self.file, offset, length.try_into().ok(), Advice::WillNeed);
     }
 }

@@ -126,12 +126,13 @@ impl Disk for MemoryDisk {
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        let existing = self.0.lock().files.get(name).cloned();
-        let content = match existing {
-            Some(content) => content,
-            None => self.change()?.files.entry(name.to_owned()).or_default().clone(),
-        };
+        let content = self.0.lock().files.get(name).cloned().ok_or(io::ErrorKind::NotFound)?;
         Ok(Arc::new(MemoryFile { disk: self.clone(), content }))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.change()?.files.insert(name.to_owned(), Shared::default());
+        self.open(name)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -180,12 +181,6 @@ impl File for MemoryFile {
             file[start..end].copy_from_slice(&bytes[..end - start]);
         }
         if end == wanted { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
-    }
-
-    fn truncate(&self, size: u64) -> io::Result<()> {
-        let _state = self.disk.change()?;
-        self.content.lock().bytes.truncate(size as usize);
-        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -5,39 +5,48 @@
 mod folder;
 #[cfg(feature = "sim")]
 mod memory;
+pub(crate) mod parallel;
+#[cfg(target_os = "linux")]
+mod ring;
 
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 
-pub(crate) use folder::Folder;
+pub use folder::{Folder, snapshot};
 #[cfg(feature = "sim")]
 pub use memory::MemoryDisk;
 
 /// One flat folder.
-pub(crate) trait Disk: Send + Sync {
+pub trait Disk: Send + Sync {
+    /// The names of its files.
     fn list(&self) -> io::Result<Vec<String>>;
-    /// Creates the file if need be.
+    /// Opens a file that exists, to read it or to sync it.
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
-    /// Whoever has the file open can go on reading it.
+    /// Makes an empty file, in place of any that has the name. Other links to that one keep it.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+    /// Whoever has the file open can go on reading it. A file that is not there is no error.
     fn remove(&self, name: &str) -> io::Result<()>;
+    /// Gives a file another name.
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     /// Makes creations, renamings and removals durable.
     fn sync(&self) -> io::Result<()>;
 }
 
-pub(crate) trait File: Send + Sync {
+/// One file of a [`Disk`].
+pub trait File: Send + Sync {
+    /// In bytes.
     fn size(&self) -> io::Result<u64>;
     /// Fills `buffer`. False if the file ends first, or those sectors are lost.
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool>;
-    /// Fills `buffer` if that takes no waiting for the disk, and returns whether it did.
-    fn read_at_once(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        self.read(offset, buffer)
-    }
-    /// Starts reading these bytes unless they are in memory, and returns whether it had to.
-    fn prefetch(&self, _offset: u64, _length: usize) -> bool {
-        false
-    }
+    /// Writes all of `bytes`, or fails after any part of them.
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
-    fn truncate(&self, size: u64) -> io::Result<()>;
+    /// Makes its bytes durable.
     fn sync(&self) -> io::Result<()>;
+    /// Given if a read may wait for a device, so that many are worth starting at once.
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+    /// Says that these bytes will soon be read.
+    fn prefetch(&self, _offset: u64, _length: u64) {}
 }

@@ -1,112 +1,249 @@
-//! Cutting a fragment out of a version: a proof of some keys, or a subtree up to a limit.
+//! Cutting a fragment out of a stored trie: a proof of some keys, or a subtree up to a limit.
 //!
 //! What is not held, or is damaged, comes out as a stub.
 
-use kestrel_trie::{Builder, Fragment, Hash, NodeId, Position, Side};
+use kestrel_trie::{
+    Builder, Encoder, Fragment, Hash, Key, Leaf, Node, NodeId, Position, View, side_by_side,
+    threads_for,
+};
 
-use crate::cursor::{Cursors, children};
+use super::cells::Cells;
+use crate::cell::MOST_ENTRY_BYTES;
 use crate::error::Result;
-use crate::layout::fits_bucket;
-use crate::pages::Pages;
+use crate::share::Share;
+use crate::tree::{Place, Reach, Shape, Snapshot, Ticket};
 use crate::want::{Limit, Want};
 
-/// The fragment at `position` of the trie with this root. `None` if no node is known to be there.
-pub(crate) fn cut(
-    pages: &Pages,
-    mut cursors: Cursors<'_>,
-    root: Hash,
-    position: Position,
-    want: Want<'_>,
-) -> Result<Option<Fragment>> {
-    let mut reader = Reader { pages, builder: Builder::new(position), taken: 0 };
-    let found = reader.seek(&mut cursors, 0, NodeId::root(root), position, want)?;
-    Ok(found.then(|| reader.builder.finish()))
+/// About what a key adds to a large proof.
+const NODES_A_KEY: usize = 36;
+
+/// The least proof of sorted `keys`, which every vote waits for.
+pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Result<Fragment> {
+    let part = |keys: &[Key]| {
+        let builder = Builder::with_capacity(Position::ROOT, NODES_A_KEY * keys.len(), keys.len());
+        Plan::new(snapshot.root(), Want::Keys(keys), usize::MAX).assemble(cells, builder)
+    };
+    let threads = threads_for(keys.len());
+    if threads == 1 {
+        return part(keys);
+    }
+    let parts = side_by_side(keys.chunks(keys.len().div_ceil(threads)), part);
+    let parts = parts.into_iter().collect::<Result<Vec<_>>>()?;
+    Ok(parts[0].merge(&parts[1..]))
 }
 
-struct Reader<'a> {
-    pages: &'a Pages,
-    builder: Builder,
-    /// Leaves and holes so far.
+/// How long [`prove`] would take if it only read.
+#[cfg(feature = "bench")]
+pub(crate) fn time_bare_reads(
+    cells: &Cells,
+    snapshot: &Snapshot,
+    keys: &[Key],
+) -> Result<std::time::Duration> {
+    let tickets = Plan::new(snapshot.root(), Want::Keys(keys), usize::MAX).tickets;
+    let parts = tickets.chunks(tickets.len().div_ceil(threads_for(keys.len())).max(1));
+    let began = std::time::Instant::now();
+    let done = side_by_side(parts, |tickets| cells.read_and_discard(tickets));
+    done.into_iter().collect::<Result<()>>().map(|()| began.elapsed())
+}
+
+/// What is held from `position` down. `None` if no node is known to be there.
+pub(crate) fn subtree(
+    cells: &Cells,
+    snapshot: &Snapshot,
+    position: Position,
+    limit: Limit,
+) -> Result<Option<Fragment>> {
+    let plan = snapshot.root().seek(position, Reach::Current, &mut |place| {
+        let is_above = place.position != position;
+        let limit = if is_above { Limit::Leaves(usize::MAX) } else { limit };
+        (place.position, Plan::new(place, Want::Limit(limit), usize::MAX))
+    });
+    let Some((top, plan)) = plan else { return Ok(None) };
+    let found = plan.assemble(cells, Builder::new(top))?;
+    Ok(match limit {
+        Limit::Leaves(most) if top == position && found.leaves().len() <= most => Some(found),
+        _ => found.node(position).map(|node| limited(node, position, limit)),
+    })
+}
+
+/// The part of `node`, which is at `position`, that is within `limit`.
+pub(crate) fn limited(node: Node<'_>, position: Position, limit: Limit) -> Fragment {
+    fn first(builder: &mut Builder, node: Node<'_>, left_over: &mut usize) {
+        let size = node.leaves().len() + node.stub_count();
+        match node.view() {
+            _ if *left_over == 0 => builder.push_hash(node.hash()),
+            View::Branch(left, right) if size > *left_over => {
+                first(builder, left, left_over);
+                first(builder, right, left_over);
+                builder.join_as(node);
+            }
+            _ => {
+                *left_over -= size;
+                builder.push(node);
+            }
+        }
+    }
+    let mut builder = Builder::new(position);
+    match limit {
+        Limit::Levels(levels) => builder.push_top(node, levels),
+        Limit::Leaves(mut most) => first(&mut builder, node, &mut most),
+    }
+    builder.finish()
+}
+
+/// The encoding of the subtree `id`, from the left until at least `most` leaves are in. Nothing is
+/// hashed. `None` if there is no such node, or it has a hole.
+pub(crate) fn export(
+    cells: &Cells,
+    snapshot: &Snapshot,
+    id: NodeId,
+    most: usize,
+) -> Result<Option<Vec<u8>>> {
+    let plan = |most_cells| {
+        snapshot.root().seek(id.position, Reach::Current, &mut |place| {
+            let is_it = place.id() == id && place.missing() == Share::NONE;
+            is_it.then(|| Plan::new(place, Want::Limit(Limit::Leaves(most)), most_cells))
+        })
+    };
+    let Some(mut whole) = plan(usize::MAX).flatten() else {
+        // It may be inside a cell.
+        let is_it = |found: &Fragment| found.id() == id && found.root().is_whole();
+        let found = subtree(cells, snapshot, id.position, Limit::Leaves(most.max(256)))?;
+        return Ok(found.filter(is_it).map(|found| found.encode()));
+    };
+    let (mut leaves, mut ends, mut is_sound) = (Vec::<Leaf>::new(), vec![0], true);
+    cells.decoded(&whole.tickets, &mut |_, cell| {
+        if leaves.len() < most {
+            is_sound &= cell.is_some();
+            leaves.extend_from_slice(cell.map_or(&[], |cell| &cell.leaves));
+            ends.push(leaves.len());
+        }
+    })?;
+    // The plan could only guess how many cells it would take.
+    if ends.len() - 1 < whole.tickets.len() {
+        whole = plan(ends.len() - 1).flatten().expect("a snapshot does not change");
+    }
+    let (mut encoder, mut number) = (Encoder::default(), 0);
+    for step in whole.steps {
+        match step {
+            Step::Branch => encoder.push_branch(),
+            Step::Hash(hash) => encoder.push_hash(hash),
+            Step::Cell(_) => {
+                let depth = whole.tickets[number].id.position.depth();
+                encoder.push_leaves(&leaves[ends[number]..ends[number + 1]], depth);
+                number += 1;
+            }
+        }
+    }
+    Ok(is_sound.then(|| encoder.finish()))
+}
+
+/// The nodes of a fragment in pre-order, down to the cells that have yet to be read.
+struct Plan<'k> {
+    steps: Vec<Step<'k>>,
+    tickets: Vec<Ticket>,
+    most_cells: usize,
+    /// The cells and holes so far have at least so many leaves and stubs.
     taken: usize,
 }
 
-impl Reader<'_> {
-    /// Goes down to `target` and pushes what is wanted there. False if no node is known there.
-    fn seek(
-        &mut self,
-        cursors: &mut Cursors<'_>,
-        run: usize,
-        id: NodeId,
-        target: Position,
-        want: Want<'_>,
-    ) -> Result<bool> {
-        if id.position == target {
-            return self.node(cursors, run, id, want).map(|()| true);
-        }
-        if cursors.has_link(run, id.position) {
-            let pages = self.pages;
-            let visit = |mut cursors: Cursors<'_>| self.seek(&mut cursors, 0, id, target, want);
-            return cursors.enter(run, id.position, pages, visit);
-        }
-        let best = cursors.best(run, &id.hash);
-        let Some([left, right]) = best.and_then(|best| children(best.node, id.position)) else {
-            return Ok(false);
-        };
-        let turn = target.first_key().side(id.position.depth());
-        let (side, child) = if turn == Side::Left { left } else { right };
-        cursors.step(run, side, |cursors, run| self.seek(cursors, run, child, target, want))
+enum Step<'k> {
+    Branch,
+    Hash(Hash),
+    /// That of the next ticket.
+    Cell(Want<'k>),
+}
+
+impl<'k> Plan<'k> {
+    fn new(place: Place<'_>, want: Want<'k>, most_cells: usize) -> Self {
+        let mut plan = Self { steps: Vec::new(), tickets: Vec::new(), most_cells, taken: 0 };
+        plan.add(place, want);
+        plan
     }
 
-    /// Pushes what is wanted of the subtree `id`, from whichever cursors know it.
-    fn node(
-        &mut self,
-        cursors: &mut Cursors<'_>,
-        run: usize,
-        id: NodeId,
-        want: Want<'_>,
-    ) -> Result<()> {
-        let spent = match want {
-            Want::Keys(keys) => keys.is_empty(),
-            Want::Limit(Limit::Leaves(most)) => self.taken >= most,
-            Want::Limit(Limit::Levels(_)) => false,
+    fn add(&mut self, place: Place<'_>, want: Want<'k>) {
+        let (is_spent, is_last_level) = match want {
+            Want::Keys(keys) => (keys.is_empty(), false),
+            Want::Limit(Limit::Leaves(most)) => (self.taken >= most, false),
+            Want::Limit(Limit::Levels(levels)) => (false, levels == 0),
         };
-        if spent {
-            self.builder.push_hash(id.hash);
-            return Ok(());
+        if is_spent || self.tickets.len() == self.most_cells {
+            return self.steps.push(Step::Hash(place.hash()));
         }
-        // Below the root, a link always leads to a branch, which the last level would not show.
-        let last_level = matches!(want, Want::Limit(Limit::Levels(0)));
-        if cursors.has_link(run, id.position) && (!last_level || id.position == Position::ROOT) {
-            let pages = self.pages;
-            return cursors.enter(run, id.position, pages, |mut cursors| {
-                self.node(&mut cursors, 0, id, want)
-            });
+        if let Want::Keys(keys) = want {
+            place.prefetch(keys);
         }
-        let Some(best) = cursors.best(run, &id.hash) else {
-            self.taken += 1;
-            self.builder.push_hash(id.hash);
-            return Ok(());
-        };
-        let alone = cursors.0.len() == run + 1 && best.links.is_empty();
-        let node = best.node;
-        match (want, children(node, id.position)) {
-            (Want::Keys(keys), _) if alone || node.is_whole() => {
-                self.builder.push_paths(node, id.position.depth(), keys);
-            }
-            (Want::Limit(Limit::Levels(levels)), _) if alone || last_level => {
-                self.builder.push_top(node, levels);
-            }
-            (_, Some(below)) if !(alone && fits_bucket(node)) => {
-                for ((side, child), want) in below.into_iter().zip(want.below(id.position)) {
-                    cursors.step(run, side, |cursors, run| self.node(cursors, run, child, want))?;
+        place.open(|place, shape| match shape {
+            Shape::Branch { children, masked: false } if !is_last_level => {
+                self.steps.push(Step::Branch);
+                for (child, want) in children.into_iter().zip(want.below(place.position)) {
+                    self.add(child, want);
                 }
-                self.builder.join_as(node);
+            }
+            // The last level shows a lone leaf, and a longer base has more than one.
+            Shape::Cell(cell) if !is_last_level || cell.base_bytes() <= 2 * MOST_ENTRY_BYTES => {
+                // The bytes of a cell with holes may be stale.
+                let is_whole = cell.missing == Share::NONE;
+                self.taken += if is_whole { cell.base_bytes() / MOST_ENTRY_BYTES } else { 1 };
+                self.steps.push(Step::Cell(want));
+                self.tickets.push(cell.ticket());
             }
             _ => {
-                self.taken += node.leaves().len() + node.stub_count();
-                self.builder.push(node);
+                self.taken += 1;
+                self.steps.push(Step::Hash(place.hash()));
+            }
+        });
+    }
+
+    /// Reads the cells and hashes every branch above them again, so that all of the result is
+    /// verified or computed here.
+    fn assemble(self, cells: &Cells, builder: Builder) -> Result<Fragment> {
+        let mut assembly = Assembly { builder, steps: self.steps.into_iter(), open: Vec::new() };
+        cells.verified(&self.tickets, &mut |number, node| {
+            let (want, id) = (assembly.next_cell(), self.tickets[number].id);
+            match node.zip(want) {
+                Some((node, Want::Keys(keys))) => {
+                    assembly.builder.push_paths(node, id.position.depth(), keys);
+                }
+                Some((node, Want::Limit(Limit::Levels(levels)))) => {
+                    assembly.builder.push_top(node, levels);
+                }
+                Some((node, Want::Limit(Limit::Leaves(_)))) => assembly.builder.push(node),
+                None => assembly.builder.push_hash(id.hash),
+            }
+            assembly.close();
+        })?;
+        assembly.next_cell();
+        Ok(assembly.builder.finish())
+    }
+}
+
+struct Assembly<'k> {
+    builder: Builder,
+    steps: std::vec::IntoIter<Step<'k>>,
+    /// For each branch that is being built, whether its left side is done.
+    open: Vec<bool>,
+}
+
+impl<'k> Assembly<'k> {
+    /// Takes the steps up to the next cell, and returns what is wanted of that.
+    fn next_cell(&mut self) -> Option<Want<'k>> {
+        loop {
+            match self.steps.next()? {
+                Step::Branch => self.open.push(false),
+                Step::Hash(hash) => {
+                    self.builder.push_hash(hash);
+                    self.close();
+                }
+                Step::Cell(want) => return Some(want),
             }
         }
-        Ok(())
+    }
+
+    /// A subtree has been pushed. Joins each branch that it completes.
+    fn close(&mut self) {
+        while self.open.pop_if(|has_left| std::mem::replace(has_left, true)).is_some() {
+            self.builder.join();
+        }
     }
 }

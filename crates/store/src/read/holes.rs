@@ -1,29 +1,32 @@
-//! Which keys a version lacks, without reading the pages of those that it has.
+//! Which keys a version lacks, without reading the cells of those that it has.
 
-use kestrel_trie::{Fragment, Hole, Key, NodeId};
+use kestrel_trie::{Fragment, Fringe, Hole, Key, NodeId, Position};
 
-use crate::cache::Held;
+use super::cells::Cells;
 use crate::error::Result;
-use crate::link::{Link, link_at};
-use crate::pages::{Access, Pages, STRIDE};
-use crate::root::Root;
+use crate::share::Share;
+use crate::tree::{Place, Shape, Snapshot, Ticket};
 
-/// A subtree, and the keys that pass through it.
-type Below<'k, T> = (T, &'k [Key]);
+/// A hole, and the keys that pass through it.
+type Found<'k> = (NodeId, &'k [Key]);
 
 /// The holes on the paths of sorted `keys`, in order, in the version that is `newer` over `stored`.
 pub(crate) fn find(
-    pages: &Pages,
-    stored: &Root,
+    cells: &Cells,
+    stored: &Snapshot,
     newer: &Fragment,
     keys: &[Key],
 ) -> Result<Vec<Hole>> {
-    let mut old = Vec::new();
-    match stored.link() {
-        _ if keys.is_empty() || stored.is_complete() => {}
-        Some(link) => descend(pages, &[((stored.id(), link), keys)], &mut old)?,
-        None => old.push((stored.id(), keys)),
-    }
+    let (mut old, mut partial) = (Vec::new(), (Vec::new(), Vec::new()));
+    in_tree(stored.root(), keys, &mut old, &mut partial);
+    let (tickets, their_keys) = partial;
+    cells.decoded(&tickets, &mut |number, cell| {
+        let (id, keys) = (tickets[number].id, their_keys[number]);
+        match cell {
+            Some(cell) => in_cell(cell.fringe(), id.position, keys, &mut old),
+            None => old.push((id, keys)),
+        }
+    })?;
     old.sort_unstable_by_key(|(_, keys)| keys[0]);
 
     // A key is missing only if both lack it, and then from where the deeper of them ends.
@@ -42,26 +45,40 @@ pub(crate) fn find(
     Ok(holes)
 }
 
-/// Adds the holes below these pages, in no order.
-fn descend<'k>(
-    pages: &Pages,
-    wanted: &[Below<'k, (NodeId, Link)>],
-    holes: &mut Vec<Below<'k, NodeId>>,
-) -> Result<()> {
-    let links: Vec<_> = wanted.iter().map(|(link, _)| *link).collect();
-    let mut next = Vec::new();
-    for (held, ((id, _), keys)) in pages.get_many(&links, Access::Again)?.iter().zip(wanted) {
-        let Some(Held::Page(page)) = held else {
-            holes.push((*id, keys));
-            continue;
-        };
-        page.fragment.root().each_hole(id.position, keys, |id, keys| {
-            match link_at(&page.links, id.position) {
-                Some(link) if link.is_complete() => {}
-                Some(link) => next.push(((id, link), keys)),
-                None => holes.push((id, keys)),
-            }
-        });
+fn in_tree<'k>(
+    place: Place<'_>,
+    keys: &'k [Key],
+    holes: &mut Vec<Found<'k>>,
+    partial: &mut (Vec<Ticket>, Vec<&'k [Key]>),
+) {
+    if keys.is_empty() || place.missing() == Share::NONE {
+        return;
     }
-    next.chunks(STRIDE).try_for_each(|wanted| descend(pages, wanted, holes))
+    place.open(|place, shape| match shape {
+        Shape::Branch { masked: true, .. } => holes.push((place.id(), keys)),
+        Shape::Branch { children: [left, right], .. } => {
+            let keys = place.position.split(keys);
+            in_tree(left, keys.0, holes, partial);
+            in_tree(right, keys.1, holes, partial);
+        }
+        Shape::Cell(cell) => partial.extend([(cell.ticket(), keys)]),
+    });
+}
+
+fn in_cell<'k>(
+    fringe: Fringe<'_>,
+    position: Position,
+    keys: &'k [Key],
+    holes: &mut Vec<Found<'k>>,
+) {
+    if keys.is_empty() || fringe.stubs.is_empty() {
+        return;
+    }
+    if let (Some(hash), _) = fringe.uncover(position) {
+        return holes.push((NodeId { position, hash }, keys));
+    }
+    let ([left, right], at, keys) =
+        (fringe.split(position), position.children(), position.split(keys));
+    in_cell(left, at.0, keys.0, holes);
+    in_cell(right, at.1, keys.1, holes);
 }

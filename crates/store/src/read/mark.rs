@@ -1,56 +1,73 @@
-//! The *mark pass*: listing what is missing under a root. Each link says whether its subtree is
+//! The *mark pass*: listing what is missing under a root. Each node says whether its subtree is
 //! complete, so what is held is not walked.
 
-use kestrel_trie::{NodeId, Position, Side};
+use kestrel_trie::{Node, NodeId, Position, View};
 
-use crate::cursor::{Cursor, Origin};
+use super::cells::Cells;
 use crate::error::Result;
-use crate::link::Share;
-use crate::pages::{Access, Pages};
-use crate::root::Root;
+use crate::share::Share;
+use crate::tree::{Place, Shape, Snapshot, Ticket};
 
-/// Visits, in order, each incomplete subtree at `depth` and each hole above that depth, with the
-/// share of it that is missing. It skips those that end before `from`, and stops at a `false`.
+/// In order, each incomplete subtree at `depth` and each hole above that depth, with the share of
+/// it that is missing. It skips those that end before `from`, and lists at most `limit`.
 pub(crate) fn mark(
-    pages: &Pages,
-    root: &Root,
+    cells: &Cells,
+    snapshot: &Snapshot,
     from: Position,
     depth: usize,
-    visit: &mut dyn FnMut(NodeId, Share) -> bool,
-) -> Result<()> {
-    Mark { pages, from, depth, visit }.node(root.cursor(Origin::Own), Position::ROOT).map(drop)
+    limit: usize,
+) -> Result<Vec<(NodeId, Share)>> {
+    let mut mark = Mark { from, depth, limit, found: Vec::new(), tickets: Vec::new() };
+    mark.in_tree(snapshot.root());
+    let tickets = std::mem::take(&mut mark.tickets);
+    cells.verified(&tickets, &mut |number, node| match node {
+        Some(node) => mark.in_cell(node, tickets[number].id.position),
+        None => mark.found.push((tickets[number].id, Share::ALL)),
+    })?;
+    mark.found.sort_unstable_by_key(|(id, _)| id.position);
+    mark.found.truncate(limit);
+    Ok(mark.found)
 }
 
-struct Mark<'a> {
-    pages: &'a Pages,
+struct Mark {
     from: Position,
     depth: usize,
-    visit: &'a mut dyn FnMut(NodeId, Share) -> bool,
+    limit: usize,
+    found: Vec<(NodeId, Share)>,
+    /// Incomplete cells above `depth`. Each adds to the list, except perhaps the one at `from`.
+    tickets: Vec<Ticket>,
 }
 
-impl Mark<'_> {
-    fn node(&mut self, cursor: Cursor<'_>, position: Position) -> Result<bool> {
+impl Mark {
+    fn is_before_start(&self, position: Position) -> bool {
         let start = self.from.first_key();
-        if position.first_key() < start && !position.covers(&start) {
-            return Ok(true);
+        position.first_key() < start && !position.covers(&start)
+    }
+
+    fn in_tree(&mut self, place: Place<'_>) {
+        let is_enough = self.found.len() + self.tickets.len() > self.limit;
+        if is_enough || self.is_before_start(place.position) || place.missing() == Share::NONE {
+            return;
         }
-        let (id, missing) =
-            (NodeId { position, hash: cursor.node.hash() }, cursor.missing(position));
-        if missing == Share::NONE {
-            return Ok(true);
+        if place.position.depth() >= self.depth {
+            return self.found.push((place.id(), place.missing()));
         }
-        if position.depth() >= self.depth {
-            return Ok((self.visit)(id, missing));
-        }
-        if let Some(link) = cursor.link(position)
-            && let Some(page) = self.pages.get(&link.key(id), Access::Once)?
-        {
-            return self.node(Cursor::of_page(&page, Origin::Own), position);
-        }
-        match (cursor.child(Side::Left), cursor.child(Side::Right)) {
-            (Some(left), Some(right)) => Ok(self.node(left, position.child(Side::Left))?
-                && self.node(right, position.child(Side::Right))?),
-            _ => Ok((self.visit)(id, Share::ALL)),
+        place.open(|place, shape| match shape {
+            Shape::Branch { masked: true, .. } => self.found.push((place.id(), Share::ALL)),
+            Shape::Branch { children, .. } => children.into_iter().for_each(|it| self.in_tree(it)),
+            Shape::Cell(cell) => self.tickets.push(cell.ticket()),
+        });
+    }
+
+    fn in_cell(&mut self, node: Node<'_>, position: Position) {
+        match node.view() {
+            _ if node.is_whole() || self.is_before_start(position) => {}
+            View::Branch(left, right) if position.depth() < self.depth => {
+                let at = position.children();
+                self.in_cell(left, at.0);
+                self.in_cell(right, at.1);
+            }
+            _ => self.found.push((NodeId { position, hash: node.hash() }, Share::of_node(node))),
         }
     }
 }

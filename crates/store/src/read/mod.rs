@@ -1,9 +1,10 @@
-//! The walks that read a stored trie. None writes, and to all a damaged page is a hole.
+//! The walks that read a stored trie. None writes, and to all a damaged cell is a hole.
+//!
+//! Each first goes through the tree in memory and collects tickets, and then reads those cells
+//! together.
 
-pub(crate) mod check;
+pub(crate) mod audit;
+pub(crate) mod cells;
 pub(crate) mod cut;
-pub(crate) mod export;
 pub(crate) mod holes;
 pub(crate) mod mark;
-pub(crate) mod proof;
-pub(crate) mod warm;

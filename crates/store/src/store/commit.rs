@@ -1,23 +1,27 @@
-//! Changing the head. Each change is one batch of the log, so a crash leaves all of it or none.
+//! Changing the head. Each change is one frame of the log, so a crash leaves all of it or none.
 
 use std::borrow::Borrow;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use kestrel_trie::{Fragment, Hash, NodeId, Update};
 
-use super::{Store, Writer};
-use crate::catalog::Note;
-use crate::cursor::{Cursor, Origin};
+use super::Store;
 use crate::error::{Error, Result};
-use crate::read::warm::warm;
-use crate::root::Root;
 use crate::version::{Staged, Version};
-use crate::write::draft::Draft;
-use crate::write::graft::graft;
+use crate::write::graft::{News, graft};
+use crate::writer::{Prepared, Writer};
 
-/// Staged versions that can be found by their root. Any more live only as long as their handles.
-const MOST_STAGED: usize = 32;
+/// What makes a version the head, or adds to the head.
+pub(super) struct Change {
+    pieces: Vec<Arc<Fragment>>,
+    update: Option<Staged>,
+}
+
+/// A change that was made while the store was opening.
+pub(super) struct Deferred {
+    pub version: Version,
+    pub change: Change,
+}
 
 impl Store {
     /// A child of `parent`, in memory only. It never waits for the disk or for a writer.
@@ -29,11 +33,7 @@ impl Store {
             return Err(Error::WrongParent(parent.root()));
         }
         let version = parent.child(update);
-        let mut catalog = self.0.catalog.write();
-        if catalog.staged.len() == MOST_STAGED {
-            catalog.staged.remove(0);
-        }
-        catalog.staged.push(version.clone());
+        self.0.catalog.write().stage(version.clone());
         Ok(version)
     }
 
@@ -42,45 +42,31 @@ impl Store {
     /// It survives the process at once, and a power cut after a later [`Store::maintain`] or
     /// [`Store::flush`].
     pub fn finalize(&self, version: &Version) -> Result<()> {
-        let mut writer = self.begin()?;
-        let child = version.staged().filter(|staged| Some(&staged.parent) == self.head().as_ref());
-        let (Some(Staged { before, after, .. }), Some(note)) = (child, self.note()) else {
-            return Err(Error::NotChildOfHead(version.height()));
-        };
-        // Executing it read the head's pages, but not those from before a jump.
-        note.salvage.iter().try_for_each(|old| warm(&self.0.pages, old, after.leaves()))?;
-        // A rival's witness was verified too, and may fill holes that this one leaves.
-        let mut rivals = Vec::new();
-        if !note.head.is_complete() {
-            let staged = self.0.catalog.read().staged.clone();
-            let losers = staged.iter().filter(|other| !other.descends_from(version));
-            rivals.extend(losers.filter_map(|loser| Some(loser.staged()?.before)));
-            rivals.retain(|rival| !Arc::ptr_eq(rival, &before));
-        }
-        let pieces = rivals.iter().map(|piece| &**piece).collect();
-        let next = Note { height: version.height(), ..note };
-        self.advance(&mut writer, next, version.root(), pieces, Some((version, &after))).map(drop)
+        self.advance(|head| {
+            let update = version.staged().filter(|staged| Some(&staged.parent) == head.as_ref());
+            let update = update.ok_or(Error::NotChildOfHead(version.height()))?;
+            // A rival's witness was verified too, and may fill holes that this one leaves.
+            let mut rivals = self.staged();
+            rivals.retain(|other| !self.is_complete() && !other.descends_from(version));
+            let mut pieces: Vec<_> =
+                rivals.iter().filter_map(|it| Some(it.staged()?.before)).collect();
+            pieces.retain(|rival| !Arc::ptr_eq(rival, &update.before));
+            Ok((version.clone(), Change { pieces, update: Some(update) }))
+        })
+        .map(drop)
     }
 
     /// Makes the head a version known only by its root: on a blank start, or after skipped blocks.
     ///
-    /// Whatever did not change counts again as soon as an import or a block shows its hash. The
-    /// rest of the old head is let go once the new one is complete.
+    /// Nothing is dropped. Whatever did not change counts again as soon as an import or a block
+    /// shows its hash.
     pub fn jump(&self, height: u64, root: Hash) -> Result<Version> {
-        let mut writer = self.begin()?;
-        let mut next = Note { height, head: Root::new(root, None), salvage: Vec::new() };
-        if let Some(note) = self.note() {
-            next.salvage = note.salvage;
-            if note.head.id().hash == root {
-                next.head = note.head;
-            } else {
-                next.add_salvage(note.head);
-            }
-        }
-        let staged = self.0.catalog.read().staged.clone();
-        let forks: Vec<Staged> = staged.iter().filter_map(Version::staged).collect();
-        let pieces = forks.iter().flat_map(|fork| [&*fork.before, &*fork.after]).collect();
-        self.advance(&mut writer, next, root, pieces, None)
+        self.advance(|head| {
+            let bare = Version::bare(self.0.cells.clone(), height, root);
+            let forks = self.staged().into_iter().filter_map(|fork| fork.staged());
+            let pieces = forks.flat_map(|fork| [fork.before, fork.after]).collect();
+            Ok((head.filter(|head| *head == bare).unwrap_or(bare), Change { pieces, update: None }))
+        })
     }
 
     /// Keeps whatever `pieces` reveal that fills a hole of the head, and passes over the rest.
@@ -88,78 +74,75 @@ impl Store {
     /// They may hang anywhere, nest, and come from any version: a node is taken only where the head
     /// names its position and hash.
     pub fn import<P: Borrow<Fragment>>(&self, pieces: &[P]) -> Result<()> {
-        let mut writer = self.begin()?;
-        let Some(note) = self.note() else { return Ok(()) };
-        let (root, pieces) = (note.head.id().hash, pieces.iter().map(Borrow::borrow).collect());
-        self.advance(&mut writer, note, root, pieces, None).map(drop)
-    }
-
-    /// Writes the trie with this root from `pieces` and the pages under the roots of `note`, and
-    /// makes it the head at the note's height. If that is a staged child of the head, `child` is
-    /// its handle and the paths that it touched.
-    fn advance(
-        &self,
-        writer: &mut Writer,
-        note: Note,
-        root: Hash,
-        pieces: Vec<&Fragment>,
-        child: Option<(&Version, &Fragment)>,
-    ) -> Result<Version> {
-        let (handle, after) = child.unzip();
-        let mut cursors = vec![note.head.cursor(Origin::Own)];
-        cursors.extend(
-            note.salvage.iter().zip(0..).map(|(old, age)| old.cursor(Origin::Salvage(age))),
-        );
-        cursors.extend(
-            after.map(|after| Cursor { origin: Origin::Next, ..Cursor::of_fragment(after) }),
-        );
-        let mut draft = Draft::new(&self.0.pages);
-        let link = graft(&mut draft, root, cursors, pieces)?;
-        if let Some((head, old)) = self.0.catalog.read().kept.back()
-            && (head.height(), head.root(), old.link()) == (note.height, root, link)
+        let pieces: Vec<&Fragment> = pieces.iter().map(Borrow::borrow).collect();
+        if self.is_opening()
+            && let Some(deferred) = &mut *self.0.deferred.lock()
         {
-            return Ok(head.clone());
+            let pieces = pieces.into_iter().cloned().map(Arc::new).collect();
+            let change = Change { pieces, update: None };
+            deferred.extend(self.head().map(|version| Deferred { version, change }));
+            return Ok(());
         }
-        let size = draft.size();
-        let head =
-            self.commit(writer, draft, Note { head: Root::new(root, link), ..note }, handle)?;
-        writer.earn(size);
-        Ok(head)
-    }
+        // The cells are made and written beside the blocks' writer, which takes only the records.
+        let _importing = self.0.importing.lock();
+        self.mend()?;
+        let Some(seen) = self.head().and_then(|head| head.snapshot()) else { return Ok(()) };
+        let news = |root| News { root, pieces: &pieces, update: None };
+        let draft = graft(&self.0.cells, &self.0.config, &seen, news(seen.top.hash))?;
+        let prepared = Prepared::new(draft, &self.0.files, &self.0.config)?;
 
-    /// First the log, then memory: nobody sees a version that the next start would not.
-    pub(super) fn commit(
-        &self,
-        writer: &mut Writer,
-        draft: Draft<'_>,
-        mut note: Note,
-        handle: Option<&Version>,
-    ) -> Result<Version> {
-        let complete = note.head.is_complete();
-        note.salvage.retain(|old| !complete && old.link().is_some());
-        let mut encoded = Vec::new();
-        note.encode(&mut encoded);
-        self.append(draft, &encoded)?;
-        Ok(self.publish(writer, note, handle))
-    }
-
-    pub(super) fn append(&self, draft: Draft<'_>, note: &[u8]) -> Result<()> {
-        let size = draft.size();
-        draft.append(note)?;
-        self.0.written_bytes.fetch_add(size as u64, Relaxed);
+        let mut writer = self.0.writer.lock();
+        let Some(head) = self.head() else { return Ok(()) };
+        if writer.stored.sequence == seen.sequence {
+            writer.commit(&self.0.files, head.height(), head.root(), prepared)?;
+        } else {
+            self.write(&mut writer, head.height(), news(head.root()))?;
+        }
+        self.publish_head(&writer);
         Ok(())
     }
 
-    /// Returns the new head, which is `handle` if one is given.
-    pub(super) fn publish(
+    pub(super) fn staged(&self) -> Vec<Version> {
+        self.0.catalog.read().staged.clone()
+    }
+
+    /// Makes the version that `decide` names, given the present head, the new head.
+    fn advance(
         &self,
-        writer: &mut Writer,
-        note: Note,
-        handle: Option<&Version>,
-    ) -> Version {
-        note.roots().for_each(|root| writer.pins.add(root));
-        let fresh = || Version::stored(self.0.pages.clone(), note.height, note.head.clone());
-        let handle = handle.cloned().unwrap_or_else(fresh);
-        self.0.catalog.write().apply(note, handle, self.0.config.retain)
+        decide: impl FnOnce(Option<Version>) -> Result<(Version, Change)>,
+    ) -> Result<Version> {
+        self.mend()?;
+        let (mut deferred, mut writer) = (self.0.deferred.lock(), self.0.writer.lock());
+        let (version, change) = decide(self.head())?;
+        match &mut *deferred {
+            Some(deferred) => deferred.push(Deferred { version: version.clone(), change }),
+            None => self.change(&mut writer, &version, &change)?,
+        }
+        let is_new = self.head().is_none_or(|head| head != version);
+        let retain = self.0.config.retain;
+        let gone = is_new.then(|| self.0.catalog.write().advance(version.clone(), retain));
+        self.publish(&writer);
+        drop((deferred, writer));
+        drop(gone);
+        Ok(version)
+    }
+
+    /// First the log, then memory: nobody sees a version that the next start would not.
+    pub(super) fn change(&self, writer: &mut Writer, version: &Version, it: &Change) -> Result<()> {
+        let pieces: Vec<&Fragment> = it.pieces.iter().map(Arc::as_ref).collect();
+        let update = it.update.as_ref().map(|update| [&*update.before, &*update.after]);
+        self.write(
+            writer,
+            version.height(),
+            News { root: version.root(), pieces: &pieces, update },
+        )?;
+        version.store(writer.stored.clone());
+        Ok(())
+    }
+
+    pub(super) fn write(&self, writer: &mut Writer, height: u64, news: News<'_>) -> Result<()> {
+        let draft = graft(&self.0.cells, &self.0.config, &writer.stored, news)?;
+        let prepared = Prepared::new(draft, &self.0.files, &self.0.config)?;
+        writer.commit(&self.0.files, height, news.root, prepared)
     }
 }

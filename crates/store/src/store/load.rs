@@ -1,68 +1,121 @@
-//! The bulk load of a whole state.
+//! The bulk load of a whole state: runs are cut from the stream, and made on several cores.
 
-use std::num::NonZeroUsize;
+use std::io;
+use std::sync::{Arc, mpsc};
 
-use kestrel_trie::stream::{self, BuildError, Packing};
-use kestrel_trie::{Hash, Leaf, Position};
+use kestrel_trie::{Fragment, Fringe, Leaf, Node, NodeId, Position, View};
+use rayon::prelude::*;
 
 use super::Store;
-use crate::catalog::Note;
+use crate::config::Config;
 use crate::error::{Error, Result};
-use crate::layout::{BUCKET, FANOUT, LEVELS, slot};
-use crate::link::Link;
-use crate::log::Stamp;
-use crate::page::Page;
-use crate::pages::Access;
-use crate::root::Root;
+use crate::recover::pool;
+use crate::run::{Run, RunWriter};
+use crate::share::Share;
+use crate::tree::top::Top;
 use crate::version::Version;
-use crate::write::draft::Draft;
+use crate::write::graft::Draft;
+use crate::writer::Prepared;
 
-const BATCH_BYTES: usize = 4 << 20;
-const PACKING: Packing = Packing {
-    levels: NonZeroUsize::new(LEVELS).expect("a page has levels"),
-    bucket: NonZeroUsize::new(BUCKET).expect("a bucket has room"),
-};
+/// About what a leaf takes in a run.
+const LEAF_BYTES: usize = 40;
 
 impl Store {
     /// Stores these leaves, in ascending order of key, as height 0 of a store that has no head.
     ///
-    /// Memory does not grow with their number. It is durable once it returns, and if it is cut
-    /// short there is still no head.
+    /// It is durable once it returns, and if it is cut short there is still no head.
     pub fn load(&self, leaves: impl IntoIterator<Item = Leaf>) -> Result<Version> {
-        let head = self.write_all(leaves)?;
-        self.flush()?;
-        Ok(head)
+        let (_upkeep, files) = (self.0.upkeep.lock(), &self.0.files);
+        if self.head().is_some() || self.is_opening() {
+            return Err(Error::NotEmpty);
+        }
+        // Recovery would take the runs of a failed load for a part of whatever is written next.
+        let head = self.write_all(leaves).inspect_err(|_| {
+            files.unused(u64::MAX).into_iter().for_each(|name| drop(files.delete(name, u64::MAX)));
+        })?;
+        self.sync().map(|()| head)
     }
 
     fn write_all(&self, leaves: impl IntoIterator<Item = Leaf>) -> Result<Version> {
-        // No root pins these pages yet, so nobody may prune.
-        let (_checkpoint, mut writer) = (self.0.checkpoint.lock(), self.0.writer.lock());
-        if self.head().is_some() {
-            return Err(Error::NotEmpty);
-        }
-        let (pages, mut draft) = (&self.0.pages, None);
-        let mut orphans: Vec<(Position, Link)> = Vec::new();
-        let root = stream::build(leaves, PACKING, |fragment| {
-            let (position, mut links) = (fragment.position(), [None; FANOUT]);
-            while let Some((child, link)) = orphans.pop_if(|(child, _)| position.contains(child)) {
-                links[slot(child)] = Some(link);
-            }
-            let open = draft.get_or_insert_with(|| Draft::new(pages));
-            orphans.push((position, open.put(Page::new(fragment, &links), Access::Once)));
-            if let Some(full) = draft.take_if(|draft| draft.size() >= BATCH_BYTES) {
-                self.append(full, &[])?;
-                if self.is_far_from_checkpoint() {
-                    pages.log.checkpoint(pages.log.tail(), Vec::new(), Stamp(0))?;
-                }
-            }
-            Ok(())
-        });
-        let root = root.map_err(|error| match error {
-            BuildError::Unsorted(key) => Error::Unsorted(key),
-            BuildError::Emit(error) => error,
+        let mut writer = self.0.writer.lock();
+        let (config, sequence) = (&self.0.config, *writer.stored.sequence);
+        let make = |(position, leaves): (Position, Vec<Leaf>)| -> Result<Run> {
+            let subtree = Fragment::from_leaves(position, &leaves).expect("they were cut there");
+            let mut run =
+                RunWriter::new(position, &vec![None; position.depth()], LEAF_BYTES * leaves.len());
+            push(&mut run, config, subtree.root(), position);
+            let unreadable = || io::Error::other("a file did not read back as it was written");
+            Ok(self.keep_run(sequence + 1, &run.finish())?.ok_or_else(unreadable)?)
+        };
+        let (sender, parts) = mpsc::sync_channel(0);
+        let (mut runs, pool) = (Ok(Vec::new()), pool(usize::MAX)?);
+        // A branch above two runs must be a real one, and never as deep as a key is long.
+        let most = (config.run_bytes() as usize / LEAF_BYTES).max(4);
+        pool.in_place_scope(|scope| {
+            scope.spawn(|_| runs = parts.into_iter().par_bridge().map(make).collect());
+            Cutter { leaves: leaves.into_iter().fuse(), ahead: Vec::new(), most, sender }
+                .cut(Position::ROOT)
         })?;
-        let link = orphans.pop().map(|(_, link)| link).filter(|_| root != Hash::EMPTY);
-        let note = Note { height: 0, head: Root::new(root, link), salvage: Vec::new() };
-        self.commit(&mut writer, draft.unwrap_or_else(|| Draft::new(pages)), note, None)
+
+        let place =
+            |top: Arc<Top>, run: Run| top.with_run(0, run.position, run.subtree, &run.masks);
+        let top = runs?.into_iter().fold(Top::empty(), place);
+        let (head, nothing) = (Version::bare(self.0.cells.clone(), 0, top.hash), Draft::default());
+        let before = std::mem::replace(&mut writer.stored.top, top);
+        writer.is_suspect = false;
+        let committed = Prepared::new(nothing, &self.0.files, config)
+            .and_then(|nothing| writer.commit(&self.0.files, 0, head.root(), nothing));
+        committed.inspect_err(|_| writer.stored.top = before)?;
+        head.store(writer.stored.clone());
+        self.0.catalog.write().advance(head.clone(), config.retain);
+        Ok(head)
+    }
+}
+
+/// Pushes a whole subtree, as cells.
+fn push(run: &mut RunWriter, config: &Config, node: Node<'_>, position: Position) {
+    match node.view() {
+        View::Branch(left, right) if !config.fits_cell(node, position.depth()) => {
+            let at = position.children();
+            run.push_branch(None);
+            push(run, config, left, at.0);
+            push(run, config, right, at.1);
+        }
+        _ => {
+            let fringe = Fringe { leaves: node.leaves(), stubs: &[] };
+            run.push_cell(NodeId { position, hash: node.hash() }, Share::NONE, fringe);
+        }
+    }
+}
+
+/// Cuts a stream of leaves into subtrees of at most so many.
+struct Cutter<I> {
+    leaves: I,
+    /// Those that were read and are in no subtree yet.
+    ahead: Vec<Leaf>,
+    most: usize,
+    sender: mpsc::SyncSender<(Position, Vec<Leaf>)>,
+}
+
+impl<I: Iterator<Item = Leaf>> Cutter<I> {
+    fn cut(&mut self, position: Position) -> Result<()> {
+        let most = self.most;
+        while self.ahead.len() <= most
+            && let Some(leaf) = self.leaves.next()
+        {
+            if self.ahead.last().is_some_and(|last| last.key >= leaf.key) {
+                return Err(Error::Unsorted(leaf.key));
+            }
+            self.ahead.push(leaf);
+        }
+        let count = self.ahead.partition_point(|leaf| position.covers(&leaf.key));
+        if count > most {
+            let (left, right) = position.children();
+            return self.cut(left).and_then(|()| self.cut(right));
+        }
+        let rest = self.ahead.split_off(count);
+        // If nobody takes it, a run has failed, and that error is the one to give.
+        let _ = self.sender.send((position, std::mem::replace(&mut self.ahead, rest)));
+        Ok(())
     }
 }

@@ -1,71 +1,55 @@
-//! The store: opening it, and what can be asked of it without waiting for a writer.
+//! The store, and what can be asked of it without waiting for a writer.
 //!
-//! Locks are taken in the order `checkpoint`, `writer`, `catalog`. The catalog's is held only to
-//! look at or change a few pointers, never across I/O.
+//! Locks are taken in the order `upkeep`, `importing`, `deferred`, `writer`, and then any other.
+//! Those others are held only to look at or change memory, never across I/O.
 
 mod commit;
 mod load;
+mod open;
 mod scrub;
 mod upkeep;
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 use kestrel_trie::{Fragment, Hash, Leaf, NodeId, Position};
 use parking_lot::{Mutex, RwLock};
 
-use crate::catalog::{Catalog, Note};
-use crate::cursor::{Cursors, Origin};
-use crate::disk::{Disk, Folder};
-use crate::error::{Error, Result};
-use crate::layout::index;
-use crate::log::Log;
-use crate::pages::Pages;
-use crate::read::check::{Report, check};
-use crate::read::cut::cut;
+pub use self::open::Opening;
+use crate::catalog::Catalog;
+use crate::config::Config;
+use crate::error::Result;
+use crate::files::Files;
+use crate::read::audit;
+use crate::read::cells::Cells;
 use crate::read::mark::mark;
-use crate::root::{Pins, Root};
+use crate::share::Share;
+use crate::tree::{Reach, Snapshot};
 use crate::version::Version;
-use crate::want::{Limit, Want};
-
-/// How much a store keeps.
-#[derive(Clone, Copy, Debug)]
-pub struct Config {
-    /// Final versions kept behind the head.
-    pub retain: usize,
-    /// Memory for verified pages and the log's tables. 20 million leaves can use 200 MB.
-    pub cache_bytes: u64,
-    /// The least size of a file of the log, which is the unit in which disk is given back.
-    pub segment_bytes: u64,
-}
-
-impl Default for Config {
-    fn default() -> Self {
-        Self { retain: 120, cache_bytes: 256 << 20, segment_bytes: 32 << 20 }
-    }
-}
+use crate::want::Limit;
+use crate::writer::Writer;
 
 /// Sizes now, and counts since the store was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
-    /// The size of the log.
+    /// The size of all files.
     pub disk_bytes: u64,
-    /// The part of it that is the head's pages.
+    /// The part of it that is the head's cells.
     pub head_bytes: u64,
-    /// Memory that cached pages and tables take.
-    pub cache_bytes: u64,
-    /// Everything appended to the log.
+    /// The part of it that is the log.
+    pub log_bytes: u64,
+    /// Memory that the head's hashes and edits take.
+    pub memory_bytes: u64,
+    /// Everything written.
     pub written_bytes: u64,
-    /// The part of that which only moved pages, to free the start of the log.
-    pub moved_bytes: u64,
-    /// Disk that pruning gave back.
+    /// The part of that which merges wrote.
+    pub merged_bytes: u64,
+    /// Disk that was given back.
     pub freed_bytes: u64,
-    /// Pages read from the log.
-    pub page_reads: u64,
-    /// Reads that met a damaged page.
+    /// Reads of a cell from a file, or of several cells that follow each other there.
+    pub reads: u64,
+    /// Reads that met a damaged cell.
     pub damaged_reads: u64,
 }
 
@@ -76,6 +60,14 @@ pub struct Saved {
     pub share: f64,
     /// Like [`Store::is_complete`].
     pub complete: bool,
+}
+
+impl Saved {
+    /// What a sync would save now.
+    fn of(writer: &Writer) -> Self {
+        let missing = writer.restorable.back().map_or(Share::ALL, |head| head.snapshot.top.missing);
+        Self { share: missing.held(), complete: missing == Share::NONE }
+    }
 }
 
 /// What [`Store::missing`] found.
@@ -93,80 +85,31 @@ pub struct Store(Arc<Shared>);
 
 struct Shared {
     config: Config,
-    pages: Arc<Pages>,
-    /// Whoever holds this may take a checkpoint, and so prune.
-    checkpoint: Mutex<Option<Synced>>,
-    /// It has a lock of its own, so that reading it never waits for a sync.
-    saved: Mutex<Saved>,
+    files: Files,
+    cells: Arc<Cells>,
+    /// Whoever holds this may sync, merge and delete files.
+    upkeep: Mutex<()>,
+    /// Imports take turns, since two that overlap would each make the other start again.
+    importing: Mutex<()>,
+    /// `None` once the store has opened.
+    deferred: Mutex<Option<Vec<commit::Deferred>>>,
     writer: Mutex<Writer>,
     catalog: RwLock<Catalog>,
+    status: Mutex<Status>,
     scrub: scrub::Scrub,
-    written_bytes: AtomicU64,
-    moved_bytes: AtomicU64,
 }
 
-/// The head at the last checkpoint.
-#[derive(Clone, Copy)]
-struct Synced {
-    height: u64,
-    complete: bool,
-}
-
-/// Whoever holds this may append to the log.
-#[derive(Default)]
-struct Writer {
-    pins: Pins,
-    /// Bytes that pruning may move, earned by the bytes that blocks and imports wrote.
-    credit: i64,
+/// What the writer knows, copied here so that asking never waits for the disk.
+#[derive(Clone, Copy, Default)]
+struct Status {
+    is_opening: bool,
+    has_salvage: bool,
+    saved: Saved,
+    log_bytes: u64,
+    merged_bytes: u64,
 }
 
 impl Store {
-    /// Opens the folder, which is created if need be, at the newest version that was written whole.
-    pub fn open(path: impl AsRef<Path>, config: Config) -> Result<Self> {
-        let store = Self::recover(Box::new(Folder::open(path.as_ref())?), config)?;
-        #[cfg(feature = "filler")]
-        if let path = path.as_ref().join(crate::Filler::NAME)
-            && path.exists()
-        {
-            let _ = store.0.pages.filler.set(crate::Filler::open(&path)?);
-        }
-        Ok(store)
-    }
-
-    /// The same on a simulated disk.
-    #[cfg(feature = "sim")]
-    pub fn open_on(disk: crate::MemoryDisk, config: Config) -> Result<Self> {
-        Self::recover(Box::new(disk), config)
-    }
-
-    fn recover(disk: Box<dyn Disk>, config: Config) -> Result<Self> {
-        let table_bytes = config.cache_bytes / 6;
-        let (log, notes) = Log::open(disk, config.segment_bytes, table_bytes)?;
-        let store = Self(Arc::new(Shared {
-            config,
-            pages: Arc::new(Pages::new(log, config.cache_bytes - table_bytes)),
-            checkpoint: Mutex::default(),
-            saved: Mutex::default(),
-            writer: Mutex::default(),
-            catalog: RwLock::default(),
-            scrub: scrub::Scrub::default(),
-            written_bytes: AtomicU64::new(0),
-            moved_bytes: AtomicU64::new(0),
-        }));
-        let mut notes = &notes[..];
-        while !notes.is_empty() {
-            let note = Note::decode(&mut notes).ok_or(Error::NoCheckpoint)?;
-            store.publish(&mut store.0.writer.lock(), note, None);
-        }
-        // A process that was killed may have left writes unsynced. Upkeep tries again if this fails.
-        if store.head().is_some()
-            && let Err(error) = store.flush()
-        {
-            tracing::warn!(%error, "cannot sync the state that was found");
-        }
-        Ok(store)
-    }
-
     /// The newest final version. `None` until a load or a jump.
     pub fn head(&self) -> Option<Version> {
         self.0.catalog.read().head().cloned()
@@ -180,76 +123,89 @@ impl Store {
     /// The kept final version at this height.
     pub fn version_at(&self, height: u64) -> Option<Version> {
         let catalog = self.0.catalog.read();
-        let index = height.checked_sub(catalog.kept.front()?.0.height())?;
-        catalog.kept.get(usize::try_from(index).ok()?).map(|(version, _)| version.clone())
+        let index = height.checked_sub(catalog.kept.front()?.height())?;
+        catalog.kept.get(usize::try_from(index).ok()?).cloned()
     }
 
     /// The heights of the kept final versions.
     pub fn heights(&self) -> Option<RangeInclusive<u64>> {
         let catalog = self.0.catalog.read();
-        Some(catalog.kept.front()?.0.height()..=catalog.head()?.height())
+        Some(catalog.kept.front()?.height()..=catalog.head()?.height())
+    }
+
+    /// Whether its [`Opening`] has yet to finish.
+    pub fn is_opening(&self) -> bool {
+        self.0.status.lock().is_opening
     }
 
     /// Whether all of the head is held, and no damage is waiting to be looked at.
     pub fn is_complete(&self) -> bool {
-        #[cfg(feature = "filler")]
-        if self.0.pages.filler.get().is_some() {
-            return true;
-        }
-        self.0.pages.damaged().is_empty() && self.note().is_some_and(|note| note.head.is_complete())
+        self.0.cells.damaged.lock().is_empty()
+            && self.snapshot().is_some_and(|head| head.top.missing == Share::NONE)
     }
 
     /// The part of the range of keys that is held under the head, from 0 to 1.
     pub fn progress(&self) -> f64 {
-        self.note().map_or(0.0, |note| note.head.missing().held())
+        self.snapshot().map_or(0.0, |head| head.top.missing.held())
     }
 
-    /// The part of that which is synced. Only this may be reported to an operator as held.
+    /// The part of that which is synced. Only this may be reported to an operator as held. While
+    /// the store is opening, it is what the log says is on the disk.
     pub fn saved(&self) -> Saved {
-        let Saved { share, complete } = *self.0.saved.lock();
-        #[cfg(feature = "filler")]
-        let complete = complete || self.0.pages.filler.get().is_some();
-        Saved { share: share.min(self.progress()), complete: complete && self.is_complete() }
+        let Status { saved, is_opening, .. } = *self.0.status.lock();
+        if is_opening {
+            return saved;
+        }
+        let share = saved.share.min(self.progress());
+        Saved { share, complete: saved.complete && self.is_complete() }
     }
 
-    /// [`Self::progress`] for each of the subtrees at `depth`, at most 16, from left to right. Exactly 1
-    /// means complete.
+    /// [`Self::progress`] for each of the subtrees at `depth`, at most 16, from left to right.
+    /// Exactly 1 means complete.
     pub fn held_map(&self, depth: usize) -> Result<Vec<f64>> {
         let depth = depth.min(16);
-        let Some(note) = self.note() else { return Ok(vec![0.0; 1 << depth]) };
+        let Some(head) = self.snapshot() else { return Ok(vec![0.0; 1 << depth]) };
         let mut map = vec![1.0; 1 << depth];
-        mark(&self.0.pages, &note.head, Position::ROOT, depth, &mut |id, missing| {
-            let first = index(id.position, depth);
+        for (id, missing) in mark(&self.0.cells, &head, Position::ROOT, depth, usize::MAX)? {
+            let [high, low, ..] = id.position.first_key().0;
+            let first = usize::from(u16::from_be_bytes([high, low])) >> (16 - depth);
             map[first..][..1 << (depth - id.position.depth())].fill(missing.held());
-            true
-        })?;
+        }
         Ok(map)
     }
 
     /// What there is left to fetch: the head's incomplete subtrees at `depth` and its holes above
-    /// that depth, from `from` on and at most `limit`. `None` if there is no head.
+    /// that depth, from `from` on and at most `limit`. `None` if there is no head, or the store is
+    /// opening.
     ///
     /// It waits for the writer only if damage has been found, to turn that into holes.
     pub fn missing(&self, from: Position, depth: usize, limit: usize) -> Result<Option<Missing>> {
-        if !self.0.pages.damaged().is_empty() {
-            self.mend(&mut self.0.writer.lock())?;
-        }
-        let Some((head, root)) = self.0.catalog.read().kept.back().cloned() else {
-            return Ok(None);
-        };
-        let mut subtrees = Vec::new();
-        mark(&self.0.pages, &root, from, depth, &mut |id, _| {
-            subtrees.extend((subtrees.len() < limit).then_some(id));
-            subtrees.len() < limit
-        })?;
-        Ok(Some(Missing { head, subtrees }))
+        self.mend()?;
+        let Some(head) = self.head() else { return Ok(None) };
+        let Some(snapshot) = head.snapshot() else { return Ok(None) };
+        let found = mark(&self.0.cells, &snapshot, from, depth, limit)?;
+        Ok(Some(Missing { head, subtrees: found.into_iter().map(|(id, _)| id).collect() }))
     }
 
     /// What is held from a node down, within `limit`, under whichever version has that node.
+    ///
+    /// It compares one hash in memory for each version. If the node is inside a cell, it also reads
+    /// that cell once for each value that the cell had.
     pub fn node(&self, id: NodeId, limit: Limit) -> Result<Option<Fragment>> {
         let versions: Vec<Version> = self.0.catalog.read().versions().cloned().collect();
-        let is_it = |found: &Fragment| found.hash() == id.hash && !found.root().is_stub();
+        let mut tried = Vec::new();
         for version in versions {
+            if let Some(stored) = version.snapshot() {
+                let nearest = &mut |place: crate::tree::Place<'_>| (place.id(), place.missing());
+                match stored.root().seek(id.position, Reach::Current, nearest) {
+                    Some((found, _)) if found == id => {}
+                    Some(cell) if cell.0.position != id.position && !tried.contains(&cell) => {
+                        tried.push(cell);
+                    }
+                    _ => continue,
+                }
+            }
+            let is_it = |found: &Fragment| found.id() == id && !found.root().is_stub();
             if version.subtree(id.position, Limit::Levels(1))?.is_some_and(|top| is_it(&top)) {
                 return version.subtree(id.position, limit);
             }
@@ -257,57 +213,52 @@ impl Store {
         Ok(None)
     }
 
-    /// Whether pages from before a jump are kept, for [`Store::salvage`] to draw on.
+    /// Whether state from before a jump may be kept, for [`Store::salvage`] to draw on.
     pub fn has_salvage(&self) -> bool {
-        !self.0.catalog.read().salvage.is_empty()
+        self.0.status.lock().has_salvage
     }
 
     /// The newest value held of each key below `position`, from before a jump or after it, in
-    /// order.
+    /// order, until about `most` are in.
     ///
     /// These are guesses at the head's leaves, so that a peer need send only those that differ.
-    /// Each head gives up to about `most`. Empty unless [`Store::has_salvage`].
+    /// Empty unless [`Store::has_salvage`].
     pub fn salvage(&self, position: Position, most: usize) -> Result<Vec<Leaf>> {
-        let mut leaves = BTreeMap::new();
-        for root in self.note().iter().filter(|note| !note.salvage.is_empty()).flat_map(Note::roots)
-        {
-            let (cursors, hash) = (Cursors(vec![root.cursor(Origin::Own)]), root.id().hash);
-            let held =
-                cut(&self.0.pages, cursors, hash, position, Want::Limit(Limit::Leaves(most)))?;
-            for leaf in held.iter().flat_map(Fragment::leaves) {
-                leaves.entry(leaf.key).or_insert(*leaf);
-            }
+        match self.snapshot().filter(|_| self.has_salvage()) {
+            Some(head) => audit::leaves(&self.0.cells, &head, position, most),
+            None => Ok(Vec::new()),
         }
-        Ok(leaves.into_values().collect())
-    }
-
-    /// Reads and hashes everything that is kept. What it finds damaged is then mended like any
-    /// other damage.
-    pub fn check(&self) -> Result<Report> {
-        let roots: Vec<Root> = {
-            let catalog = self.0.catalog.read();
-            let newest_first = catalog.kept.iter().rev().map(|(_, root)| root);
-            newest_first.chain(&catalog.salvage).cloned().collect()
-        };
-        check(&self.0.pages, &roots)
     }
 
     /// Never waits for the disk.
     pub fn stats(&self) -> Stats {
-        let pages = &self.0.pages;
+        let (Shared { files, cells, .. }, status) = (&*self.0, *self.0.status.lock());
+        let sizes = self.snapshot().map(|head| head.top.sizes);
         Stats {
-            disk_bytes: pages.log.disk_bytes(),
-            head_bytes: self.note().map_or(0, |note| note.head.bytes()),
-            cache_bytes: pages.cache_bytes() + pages.log.table_bytes(),
-            written_bytes: self.0.written_bytes.load(Relaxed),
-            moved_bytes: self.0.moved_bytes.load(Relaxed),
-            freed_bytes: pages.log.freed_bytes(),
-            page_reads: pages.reads.load(Relaxed),
-            damaged_reads: pages.damaged_reads.load(Relaxed),
+            disk_bytes: files.bytes() + status.log_bytes,
+            head_bytes: sizes.map_or(0, |sizes| sizes.bases),
+            log_bytes: status.log_bytes,
+            memory_bytes: sizes.map_or(0, |sizes| sizes.nodes + sizes.overlay),
+            written_bytes: files.written_bytes.load(Relaxed),
+            merged_bytes: status.merged_bytes,
+            freed_bytes: files.freed_bytes.load(Relaxed),
+            reads: cells.reads.load(Relaxed),
+            damaged_reads: cells.damaged_reads.load(Relaxed),
         }
     }
 
-    fn note(&self) -> Option<Note> {
-        self.0.catalog.read().note()
+    fn snapshot(&self) -> Option<Snapshot> {
+        self.0.catalog.read().head()?.snapshot()
+    }
+
+    /// Shows readers what the writer has added to the head.
+    fn publish_head(&self, writer: &Writer) {
+        self.head().inspect(|head| head.store(writer.stored.clone()));
+        self.publish(writer);
+    }
+
+    fn publish(&self, writer: &Writer) {
+        let mut status = self.0.status.lock();
+        (status.has_salvage, status.log_bytes) = (writer.has_salvage, writer.log.bytes_from(0));
     }
 }

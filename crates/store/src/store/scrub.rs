@@ -1,25 +1,38 @@
-//! The search for damage: a slow patrol at all times, and a quick lap once any has been met.
+//! Damage: a slow patrol at all times, a quick search once any has been met, and its repair.
 //!
-//! A disk that spoiled one page has usually spoiled others, and those stay unnoticed until they are
-//! read. So the whole head is read, a slice at a time, until a lap ends without any damage.
+//! A disk that spoiled one cell has usually spoiled others, and those stay unnoticed until they are
+//! read. So the whole head is read, a slice at a time, until a lap ends without any damage. A
+//! damaged cell becomes a hole, which the fill then fetches like any other.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use kestrel_trie::{Key, NodeId, Position};
+use kestrel_trie::{Hash, Key, Position};
 use parking_lot::Mutex;
 
 use super::Store;
+use crate::cell::Editor;
 use crate::error::Result;
-use crate::link::Link;
-use crate::page::Page;
+use crate::files::{CellFile, Name};
+use crate::log::Segment;
+use crate::log::record::{Change, Content, Record};
+use crate::read::audit::{Report, audit};
+use crate::run::Outline;
+use crate::share::Share;
+use crate::tree::{Reach, Shape};
+use crate::write::graft::Draft;
+use crate::writer::Prepared;
 
-const PAGES_A_SLICE: usize = 512;
+const BYTES_A_SLICE: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct Scrub {
     /// The damaged reads that came before the last whole lap began.
     settled: AtomicU64,
     lap: Mutex<Option<Lap>>,
+    /// Counts the files that the patrol has read.
+    patrolled: AtomicUsize,
 }
 
 struct Lap {
@@ -27,64 +40,145 @@ struct Lap {
     next: Key,
 }
 
+/// A file with a part that only recovery reads.
+enum Needed {
+    /// With the first frame that is needed.
+    Segment(Segment, u64),
+    Run(Arc<CellFile>),
+}
+
 impl Store {
     /// Whether damage was met, and the search for more has yet to end. Until then
     /// [`Self::is_complete`] speaks only of what is known.
     pub fn is_suspect(&self) -> bool {
-        self.0.pages.damaged_reads.load(Relaxed) != self.0.scrub.settled.load(Relaxed)
+        self.0.cells.damaged_reads.load(Relaxed) != self.0.scrub.settled.load(Relaxed)
     }
 
-    /// Reads about so many of the head's pages from the disk, starting at the key `from`, so that
-    /// rot is found where nobody else reads. Returns where to go on next time, which wraps round at
-    /// the end.
-    pub fn patrol(&self, from: Key, mut pages: usize) -> Result<Key> {
-        let Some(note) = self.note() else { return Ok(from) };
-        let read = |link| self.read_from(note.head.id(), link, from, &mut pages);
-        let rest = note.head.link().map(read).transpose()?.flatten();
-        Ok(rest.unwrap_or(Position::ROOT.first_key()))
+    /// Hashes about so many bytes of the head's cells, starting at the key `from`, and checks one
+    /// of the files that a restart would read. So rot is found where nobody else reads. Returns
+    /// where to go on next time, which wraps round at the end.
+    pub fn patrol(&self, from: Key, bytes: usize) -> Result<Key> {
+        let Some(head) = self.snapshot() else { return Ok(from) };
+        let next = audit(&self.0.cells, &head, from, bytes, &mut Report::default())?;
+
+        let _upkeep = self.0.upkeep.lock();
+        let (needed, turn) = (self.needed(), self.0.scrub.patrolled.fetch_add(1, Relaxed));
+        if let Some(file) = turn.checked_rem(needed.len()).map(|at| &needed[at])
+            && let Some(name) = self.damage_in(file)?
+        {
+            tracing::warn!(file = %name, "a file of the state is damaged, and will be replaced");
+            self.renew(false);
+        }
+        Ok(next.unwrap_or(Position::ROOT.first_key()))
     }
 
-    /// Returns whether it did anything.
+    /// Reads and hashes all of the head, and all else that a restart needs. What it finds damaged
+    /// is then mended like any other damage.
+    pub fn check(&self) -> Result<Report> {
+        let (mut report, mut next) = (Report::default(), Some(Position::ROOT.first_key()));
+        let Some(head) = self.snapshot() else { return Ok(report) };
+        while let Some(from) = next {
+            next = audit(&self.0.cells, &head, from, 16 * BYTES_A_SLICE, &mut report)?;
+        }
+        let _upkeep = self.0.upkeep.lock();
+        for file in self.needed() {
+            report.damaged_files.extend(self.damage_in(&file)?.map(|name| name.to_string()));
+        }
+        if !report.damaged_files.is_empty() {
+            self.renew(true);
+        }
+        Ok(report)
+    }
+
+    fn renew(&self, is_urgent: bool) {
+        let mut writer = self.0.writer.lock();
+        writer.renew(is_urgent);
+        self.publish_head(&writer);
+    }
+
+    fn needed(&self) -> Vec<Needed> {
+        let writer = self.0.writer.lock();
+        let (start, top) =
+            (writer.log.last.map_or(0, |last| last.start), writer.stored.top.clone());
+        let segments = writer.log.segments.iter().filter(|segment| segment.end > start);
+        let segments: Vec<_> = segments.map(|segment| Needed::Segment(*segment, start)).collect();
+        drop(writer);
+        let mut runs = BTreeMap::new();
+        top.each_range(&mut |index| runs.extend(index.origin.clone().map(|run| (run.name, run))));
+        segments.into_iter().chain(runs.into_values().map(Needed::Run)).collect()
+    }
+
+    fn damage_in(&self, file: &Needed) -> Result<Option<Name>> {
+        Ok(match file {
+            Needed::Segment(segment, start) => {
+                let frames = segment.read(&self.0.files)?;
+                let found =
+                    frames.iter().map(|(header, _)| header.sequence).filter(|it| it >= start);
+                (!found.eq(segment.first.max(*start)..segment.end))
+                    .then_some(Name::Segment(segment.first))
+            }
+            Needed::Run(run) => {
+                Outline::read(run)?.is_none_or(|it| !it.has_sound_hashes).then_some(run.name)
+            }
+        })
+    }
+
+    /// Does a slice of the search, and returns whether there was one to do.
     pub(super) fn scrub(&self) -> Result<bool> {
-        let mut lap = self.0.scrub.lap.lock();
-        let Some(note) = self.note().filter(|_| self.is_suspect()) else { return Ok(false) };
+        let (cells, mut lap) = (&self.0.cells, self.0.scrub.lap.lock());
+        let Some(head) = self.snapshot().filter(|_| self.is_suspect()) else { return Ok(false) };
         let Lap { damaged_before, next } = lap.take().unwrap_or_else(|| Lap {
-            damaged_before: self.0.pages.damaged_reads.load(Relaxed),
+            damaged_before: cells.damaged_reads.load(Relaxed),
             next: Position::ROOT.first_key(),
         });
-        let mut budget = PAGES_A_SLICE;
-        let rest =
-            note.head.link().map(|link| self.read_from(note.head.id(), link, next, &mut budget));
-        match rest.transpose()?.flatten() {
+        match audit(cells, &head, next, BYTES_A_SLICE, &mut Report::default())? {
             Some(next) => *lap = Some(Lap { damaged_before, next }),
             None => self.0.scrub.settled.store(damaged_before, Relaxed),
+        }
+        if !self.is_suspect() && std::mem::take(&mut self.0.writer.lock().is_suspect) {
+            cells.trusted_from.store(*head.sequence, Relaxed);
         }
         Ok(true)
     }
 
-    /// Reads the pages of a subtree that hold keys from `from` on. Returns where the budget ran
-    /// out.
-    fn read_from(
-        &self,
-        id: NodeId,
-        link: Link,
-        from: Key,
-        budget: &mut usize,
-    ) -> Result<Option<Key>> {
-        let (pages, key) = (&self.0.pages, link.key(id));
-        *budget = budget.saturating_sub(1);
-        let page = pages.audit(&key)?;
-        for (child, link) in page.iter().flat_map(Page::children) {
-            let first = child.position.first_key();
-            if first > from && *budget == 0 {
-                return Ok(Some(first));
-            }
-            if (first > from || child.position.covers(&from))
-                && let Some(rest) = self.read_from(child, link, from, budget)?
-            {
-                return Ok(Some(rest));
-            }
+    /// Turns the damaged cells that readers met into holes, so that the fill sees them.
+    pub(super) fn mend(&self) -> Result<()> {
+        let cells = &self.0.cells;
+        if cells.damaged.lock().is_empty() || self.is_opening() {
+            return Ok(());
         }
-        Ok(None)
+        let mut writer = self.0.writer.lock();
+        let Some(head) = self.head() else { return Ok(()) };
+        // The damage may have been in an old version, so the head's cell is read again.
+        let (damaged, mut tickets) = (cells.damaged.lock().clone(), Vec::new());
+        for &position in &damaged {
+            writer.stored.root().seek(position, Reach::Stale, &mut |place| {
+                place.open(|_, shape| match shape {
+                    Shape::Cell(cell) if cell.id.position == position => {
+                        tickets.push(cell.ticket())
+                    }
+                    _ => {}
+                })
+            });
+        }
+        let mut draft = Draft::default();
+        cells.verified(&tickets, &mut |number, node| {
+            if node.is_some() {
+                return;
+            }
+            let (id, mut edits) = (tickets[number].id, Vec::new());
+            let mut missing = Share::NONE;
+            if id.hash != Hash::EMPTY {
+                Editor::new(id.position, &mut edits).stub(&id);
+                missing = Share::ALL;
+            }
+            let change = Change::Cell { hash: id.hash, missing, content: Content::Inline(&edits) };
+            Record { position: id.position, change }.encode(&mut draft.records);
+        })?;
+        let prepared = Prepared::new(draft, &self.0.files, &self.0.config)?;
+        writer.commit(&self.0.files, head.height(), head.root(), prepared)?;
+        self.publish_head(&writer);
+        cells.damaged.lock().retain(|position| !damaged.contains(position));
+        Ok(())
     }
 }

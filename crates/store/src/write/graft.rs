@@ -1,231 +1,193 @@
-//! Writing the pages of a new head. Finalizing, importing and jumping are all this one walk.
+//! The records that make a new head. Finalizing, importing and jumping are all this one walk.
 //!
-//! It goes down from the new root for as long as fragments in memory have something to say, and
-//! makes each page on the way from all that any cursor knows under the right hash. Beside those
-//! paths it links to pages that exist. So knowledge only grows, nothing that is not under the new
-//! root is ever written, and a subtree that a jump left unchanged comes back with one link.
+//! It goes down from the new root for as long as fragments in memory have something to say. Where
+//! the stored subtree has the hash that is wanted, it stays. Where it has another and no fragment
+//! reveals the new one, it is masked, and stays as well. So nothing that was verified is dropped
+//! until a later verified node takes its place, and nothing counts but by its hash.
 
-use kestrel_trie::{Builder, Fragment, Hash, NodeId, Position};
+use kestrel_trie::{Fragment, Hash, Node, NodeId, Position, Side, View};
 
-use super::draft::Draft;
-use super::patch::{Change, patch};
-use crate::cursor::{Cursor, Cursors, Origin, children};
+use super::cell::{Job, Rewriter};
+use crate::cell::Editor;
+use crate::config::{Config, MOST_EDIT_BYTES};
 use crate::error::Result;
-use crate::layout::{FANOUT, LEVELS, fits_bucket, slot};
-use crate::link::Link;
-use crate::page::Page;
-use crate::pages::Access;
+use crate::log::record::{Change, Content, Record};
+use crate::read::cells::Cells;
+use crate::share::Share;
+use crate::tree::{CellAt, Place, Shape, Snapshot, Ticket};
 
-/// So much of a fragment stays in the processor's cache while its pages are made.
-const PREFETCH_NODES: usize = 1024;
+/// All that is known of a new head.
+#[derive(Clone, Copy)]
+pub(crate) struct News<'a> {
+    pub root: Hash,
+    /// They may hang anywhere, overlap, and come from any version.
+    pub pieces: &'a [&'a Fragment],
+    /// The paths that a block touched, before it and after it.
+    pub update: Option<[&'a Fragment; 2]>,
+}
 
-/// Adds to `draft` what it takes to store the trie with this root, and returns the link to it.
-///
-/// `pieces` may hang anywhere, overlap, and come from any version.
-pub(crate) fn graft<'a>(
-    draft: &mut Draft<'_>,
-    root: Hash,
-    cursors: Vec<Cursor<'a>>,
-    mut pieces: Vec<&'a Fragment>,
-) -> Result<Option<Link>> {
-    if root == Hash::EMPTY {
-        return Ok(None);
-    }
+/// A frame's records, and the cells that they name.
+#[derive(Default)]
+pub(crate) struct Draft {
+    pub records: Vec<u8>,
+    pub cells: Vec<u8>,
+    /// Whether it follows from the head by an update, which leaves no new hole.
+    pub is_block: bool,
+}
+
+pub(crate) fn graft(
+    cells: &Cells,
+    config: &Config,
+    old: &Snapshot,
+    news: News<'_>,
+) -> Result<Draft> {
+    let mut pieces = news.pieces.to_vec();
     pieces.sort_by_key(|piece| piece.position());
-    let mut cursors = Cursors(cursors);
-    let below = take_pieces_at(&mut cursors, Position::ROOT, &pieces);
-    link_to(draft, &cursors, 0, NodeId::root(root), below)
+    let sources = Sources(news.update.iter().map(|[_, after]| after.root()).collect());
+    let (records, edits, jobs, tickets) = Default::default();
+    let mut walk = Walk { config, sources, records, edits, jobs, tickets };
+    let update = news.update.map(|update| update.map(Fragment::root));
+    walk.node(old.root(), news.root, 0, &pieces, update);
+
+    // The records of each cell that had to be read go where the walk met it.
+    let Walk { records, jobs, tickets, .. } = walk;
+    let (mut rewriter, mut jobs, mut copied) = (Rewriter::new(config), jobs.into_iter(), 0);
+    cells.decoded(&tickets, &mut |number, old| {
+        let (place, job) = jobs.next().expect("each ticket has a job");
+        rewriter.draft.records.extend_from_slice(&records[copied..place]);
+        copied = place;
+        rewriter.rewrite(job, &tickets[number], old);
+    })?;
+    rewriter.draft.records.extend_from_slice(&records[copied..]);
+    Ok(Draft { is_block: news.update.is_some(), ..rewriter.draft })
 }
 
-/// Sorted fragments that hang below the walk's position.
-type Pieces<'a> = &'a [&'a Fragment];
+/// Sorted fragments that hang at the walk's position or below it.
+pub(super) type Pieces<'a> = &'a [&'a Fragment];
 
-/// Adds cursors for the pieces that hang at `position`, and returns the rest.
-#[inline]
-fn take_pieces_at<'a>(
-    cursors: &mut Cursors<'a>,
-    position: Position,
-    mut pieces: Pieces<'a>,
-) -> Pieces<'a> {
-    while let [piece, rest @ ..] = pieces
-        && piece.position() == position
-    {
-        cursors.0.push(Cursor::of_fragment(piece));
-        pieces = rest;
-    }
-    pieces
-}
+/// The nodes that fragments have at the walk's position, whatever their hashes. It is a stack with
+/// a run for each level, and methods take the index at which the top run starts.
+pub(super) struct Sources<'a>(pub Vec<Node<'a>>);
 
-/// Whether anything here may know more than `best`, which has the right hash.
-///
-/// A stored trie took in all that the older ones knew when it was written. So of those on disk,
-/// only a newer one can have news.
-#[inline]
-fn has_news(best: &Cursor<'_>, here: &[Cursor<'_>], at: Position, pieces: Pieces<'_>) -> bool {
-    let knows_more = |other: &Cursor<'_>| match other.origin {
-        Origin::Memory | Origin::Next => other.is_branch(),
-        origin => origin < best.origin && (other.is_branch() || other.link(at).is_some()),
-    };
-    !pieces.is_empty() || here.iter().any(knows_more)
-}
+impl<'a> Sources<'a> {
+    /// Adds the pieces that hang at `position`, and returns the rest.
+    pub fn take(&mut self, position: Position, mut pieces: Pieces<'a>) -> Pieces<'a> {
+        while let [piece, rest @ ..] = pieces
+            && piece.position() == position
+        {
+            self.0.push(piece.root());
+            pieces = rest;
+        }
+        pieces
+    }
 
-/// The link to a page for `id`, found or written. `None` if it is a hole.
-fn link_to(
-    draft: &mut Draft<'_>,
-    cursors: &Cursors<'_>,
-    run: usize,
-    id: NodeId,
-    pieces: Pieces<'_>,
-) -> Result<Option<Link>> {
-    let here = &cursors.0[run..];
-    let stored = here.iter().filter(|cursor| cursor.node.hash() == id.hash);
-    let links = stored.filter_map(|cursor| Some((cursor, cursor.link(id.position)?)));
-    if let Some((_, complete)) = links.clone().find(|(_, link)| link.is_complete()) {
-        // Nothing can add to a subtree that is stored whole.
-        return Ok(Some(complete));
+    /// One that shows the node with this hash, and all of it if any does.
+    pub fn revealing(&self, run: usize, hash: Hash) -> Option<Node<'a>> {
+        let found = self.0[run..].iter().filter(|node| !node.is_stub() && node.hash() == hash);
+        found.min_by_key(|node| !node.is_whole()).copied()
     }
-    if let Some(change) = plain_change(here, id, pieces) {
-        return patch(draft, change).map(Some);
-    }
-    let (existing, best) =
-        (links.min_by_key(|(cursor, _)| cursor.origin), cursors.best(run, &id.hash));
-    if best.is_none() && existing.is_none_or(|(at, _)| !has_news(at, here, id.position, pieces)) {
-        return Ok(existing.map(|(_, link)| link));
-    }
-    if let Some(best) = best.filter(|best| best.node.node_count() <= PREFETCH_NODES) {
-        best.node.prefetch();
-    }
-    // The page that the new one supersedes, whatever its hash.
-    let old = here.iter().find(|cursor| cursor.origin == Origin::Own).and_then(|own| {
-        let link = own.link(id.position)?;
-        Some((link, link.key(NodeId { hash: own.node.hash(), ..id })))
-    });
 
-    if let Some(best) = best.filter(|best| best.node.is_whole() && fits_bucket(best.node)) {
-        old.inspect(|(_, key)| draft.retire(key));
-        return Ok(Some(
-            draft.put_bucket(&id, |out| best.node.encode_into(id.position.depth(), out)),
-        ));
+    /// Whether any goes on below here.
+    pub fn go_deeper(&self, run: usize) -> bool {
+        self.0[run..].iter().any(|node| node.node_count() > 1)
     }
-    cursors.enter(run, id.position, draft.pages, |cursors| {
-        // Bound anew to shorten its lifetime, so that cursors into `pieces` can join it.
-        let mut cursors = cursors;
-        let Some(page) = make(draft, &mut cursors, id, pieces)? else { return Ok(None) };
-        // Knowledge only grows, so a page with as many nodes and stubs has learnt nothing.
-        let same = |own: &Cursor<'_>| {
-            own.origin == Origin::Own
-                && own.reveals(&id.hash)
-                && own.node.node_count() == page.fragment.root().node_count()
-                && own.node.stub_count() == page.fragment.root().stub_count()
-                && *own.links == *page.links
-        };
-        Ok(Some(match old {
-            Some((link, _)) if cursors.0.iter().any(same) => link,
-            _ => {
-                old.inspect(|(_, key)| draft.retire(key));
-                draft.put(page, Access::Once)
-            }
-        }))
-    })
-}
 
-/// The subtree as a block changed it, if nothing else here has anything to add.
-fn plain_change<'a>(here: &[Cursor<'a>], id: NodeId, pieces: Pieces<'_>) -> Option<Change<'a>> {
-    let next = here.iter().find(|cursor| cursor.origin == Origin::Next && cursor.is_branch())?;
-    let own = here.iter().find(|cursor| cursor.origin == Origin::Own);
-    let old = own.and_then(|own| Some((own.node.hash(), own.link(id.position)?)));
-    let is_spent = |other: &Cursor<'_>| match other.origin {
-        Origin::Next => true,
-        Origin::Own => !other.is_branch(),
-        _ => !other.is_branch() && other.link(id.position).is_none(),
-    };
-    let is_plain = old.is_some_and(|(_, link)| link.is_complete())
-        || (pieces.is_empty() && here.iter().all(is_spent));
-    is_plain.then_some(Change { position: id.position, node: next.node, old })
-}
-
-/// Puts the page for `id` together. `None` if the only page that knew the node is damaged.
-fn make<'a>(
-    draft: &mut Draft<'_>,
-    cursors: &mut Cursors<'a>,
-    id: NodeId,
-    pieces: Pieces<'a>,
-) -> Result<Option<Page>> {
-    let Some(best) = cursors.best(0, &id.hash) else { return Ok(None) };
-    let has_pages_below = cursors.0.iter().any(|c| c.is_branch() && !c.links.is_empty());
-    if !has_pages_below && fits_bucket(best.node) {
-        let nodes = cursors.0.iter().map(|c| c.node).filter(|node| fits_bucket(*node));
-        let room =
-            nodes.fold((0, 0), |(n, l), node| (n + node.node_count(), l + node.leaves().len()));
-        let builder = Builder::with_capacity(id.position, room.0, room.1);
-        let bucket = Maker::run(draft, builder, None, cursors, id, pieces)?;
-        if fits_bucket(bucket.fragment.root()) {
-            return Ok(Some(bucket));
+    /// Starts a new run, one step down from the one that ends at `end`.
+    pub fn step(&mut self, run: usize, end: usize, side: Side) {
+        self.0.truncate(end);
+        for at in run..end {
+            self.0.extend(self.0[at].child(side));
         }
     }
-    let builder = Builder::with_capacity(id.position, 2 * FANOUT - 1, 0);
-    let bottom = Some(id.position.depth() + LEVELS);
-    Maker::run(draft, builder, bottom, cursors, id, pieces).map(Some)
 }
 
-/// One page in the making.
-struct Maker<'d, 'p> {
-    draft: &'d mut Draft<'p>,
-    builder: Builder,
-    links: [Option<Link>; FANOUT],
-    /// The depth at which other pages take over. A bucket has none.
-    bottom: Option<usize>,
+/// Divides pieces that hang below `position` between its sides.
+pub(super) fn split(pieces: Pieces<'_>, position: Position) -> [(Side, Pieces<'_>); 2] {
+    let right = position.child(Side::Right);
+    let (before, after) = pieces.split_at(pieces.partition_point(|it| it.position() < right));
+    [(Side::Left, before), (Side::Right, after)]
 }
 
-impl<'d, 'p> Maker<'d, 'p> {
-    fn run<'a>(
-        draft: &'d mut Draft<'p>,
-        builder: Builder,
-        bottom: Option<usize>,
-        cursors: &mut Cursors<'a>,
-        id: NodeId,
-        pieces: Pieces<'a>,
-    ) -> Result<Page> {
-        let mut maker = Self { draft, builder, links: [None; FANOUT], bottom };
-        maker.node(cursors, 0, id, pieces)?;
-        Ok(Page::new(maker.builder.finish(), &maker.links))
-    }
+struct Walk<'a> {
+    config: &'a Config,
+    sources: Sources<'a>,
+    records: Vec<u8>,
+    edits: Vec<u8>,
+    /// Each with the length that the records had when it was met.
+    jobs: Vec<(usize, Job<'a>)>,
+    tickets: Vec<Ticket>,
+}
 
-    fn node<'a>(
+impl<'a> Walk<'a> {
+    /// Makes the subtree at `old` the one with the hash `want`.
+    fn node(
         &mut self,
-        cursors: &mut Cursors<'a>,
+        old: Place<'_>,
+        want: Hash,
         run: usize,
-        id: NodeId,
         pieces: Pieces<'a>,
-    ) -> Result<()> {
-        let pieces = take_pieces_at(cursors, id.position, pieces);
-        let best = cursors.best(run, &id.hash);
-        if self.bottom == Some(id.position.depth()) && best.is_none_or(|best| best.is_branch()) {
-            self.links[slot(id.position)] = link_to(self.draft, cursors, run, id, pieces)?;
-            self.builder.push_hash(id.hash);
-            return Ok(());
+        update: Option<[Node<'a>; 2]>,
+    ) {
+        let pieces = self.sources.take(old.position, pieces);
+        let source = self.sources.revealing(run, want);
+        let has_news = source.is_some() || !pieces.is_empty() || self.sources.go_deeper(run);
+        if old.hash() == want && (old.missing() == Share::NONE || !has_news) {
+            return;
         }
-        let Some(best) = best else {
-            self.builder.push_hash(id.hash);
-            return Ok(());
-        };
-        let settled =
-            best.node.is_whole() || !has_news(&best, &cursors.0[run..], id.position, pieces);
-        if !best.is_branch() || (settled && self.bottom.is_none()) {
-            self.builder.push(best.node);
-        } else if let Some(bottom) = self.bottom.filter(|_| settled && !best.links.is_empty()) {
-            // This part of an old inner page stands as it is, and its links with it.
-            let first = slot(Position::of(&id.position.first_key(), bottom));
-            let slots = first..first + (1 << (bottom - id.position.depth()));
-            self.links[slots.clone()].copy_from_slice(&best.links[slots]);
-            self.builder.push(best.node);
-        } else if let Some([left, right]) = children(best.node, id.position) {
-            let middle = pieces.partition_point(|piece| piece.position() < right.1.position);
-            for ((side, child), pieces) in [(left, &pieces[..middle]), (right, &pieces[middle..])] {
-                cursors.step(run, side, |cursors, run| self.node(cursors, run, child, pieces))?;
+        update.inspect(|[before, after]| {
+            before.look_ahead();
+            after.look_ahead();
+            old.prefetch(after.leaves());
+        });
+        old.open(|old, shape| match shape {
+            Shape::Cell(cell) if self.patch(&cell, want, update) => {}
+            Shape::Cell(cell) => {
+                let sources = Sources(self.sources.0[run..].to_vec());
+                self.jobs.push((self.records.len(), Job { want, sources, pieces }));
+                self.tickets.push(cell.ticket());
             }
-            self.builder.join_as(best.node);
+            Shape::Branch { children, masked } => {
+                let held = children.map(Place::hash);
+                let wanted = match source.map(|source| source.view()) {
+                    Some(View::Branch(left, right)) => Some([left.hash(), right.hash()]),
+                    _ if !masked => (old.hash() == want).then_some(held),
+                    _ => (Hash::of_branch(&held[0], &held[1]) == want).then_some(held),
+                };
+                let mask = wanted.is_none().then_some(want);
+                if mask != masked.then(|| old.hash()) {
+                    let (position, change) = (old.position, Change::Mask(mask));
+                    Record { position, change }.encode(&mut self.records);
+                }
+                let end = self.sources.0.len();
+                let sides = children.into_iter().zip(split(pieces, old.position));
+                for ((child, (side, pieces)), want) in sides.zip(wanted.into_iter().flatten()) {
+                    self.sources.step(run, end, side);
+                    let update = update.and_then(|[a, b]| Some([a.child(side)?, b.child(side)?]));
+                    self.node(child, want, end, pieces, update);
+                }
+            }
+        });
+    }
+
+    /// Records what a block did to a complete cell, without reading it. That is nearly all that a
+    /// full node ever writes. Returns false if the cell has to be read after all.
+    fn patch(&mut self, cell: &CellAt<'_>, want: Hash, update: Option<[Node<'_>; 2]>) -> bool {
+        let NodeId { position, hash } = cell.id;
+        let Some([before, after]) = update else { return false };
+        if cell.missing != Share::NONE
+            || (before.hash(), after.hash()) != (hash, want)
+            || self.config.is_overfull(cell.base_bytes(), position.depth())
+        {
+            return false;
         }
-        Ok(())
+        self.edits.clear();
+        Editor::new(position, &mut self.edits).update(before, after, position.depth());
+        let fits = cell.edit_bytes() + self.edits.len() <= MOST_EDIT_BYTES;
+        if fits {
+            let content = Content::Edited(&self.edits);
+            let change = Change::Cell { hash: want, missing: Share::NONE, content };
+            Record { position, change }.encode(&mut self.records);
+        }
+        fits
     }
 }

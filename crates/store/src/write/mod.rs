@@ -1,7 +1,6 @@
-//! The walks that make new pages. Each adds them to a [`draft::Draft`] and returns the link to its
-//! top page. Nothing is visible until the caller appends that draft to the log.
+//! Working out what to write. Nothing here changes the store: each walk reads one snapshot and
+//! gives bytes.
 
-pub(crate) mod draft;
+mod cell;
 pub(crate) mod graft;
-mod patch;
-pub(crate) mod rewrite;
+pub(crate) mod merge;

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use kestrel_trie::{Fragment, Hash, Key, Leaf, Node, Value, View};
+use kestrel_trie::{Fragment, Hash, Key, Leaf, Node, NodeId, Position, Value, View};
 use sha2::{Digest, Sha256};
 
 pub type State = BTreeMap<Key, Value>;
@@ -17,8 +17,8 @@ enum Plain {
 #[derive(Default)]
 pub struct Reference(HashMap<Hash, Plain>);
 
-/// Nodes by depth and hash: a leaf that is known at one depth is not known at another.
-pub type Known = HashSet<(usize, Hash)>;
+/// Nodes by position and hash: a leaf that is known at one depth is not known at another.
+pub type Known = HashSet<NodeId>;
 
 impl Reference {
     pub fn root(&mut self, state: &State) -> Hash {
@@ -43,12 +43,14 @@ impl Reference {
 
     /// The part of `shown` that can be reached from `root` through shown nodes alone.
     pub fn reachable(&self, root: Hash, shown: &Known) -> Known {
-        let (mut found, mut queue) = (Known::new(), vec![(0, root)]);
-        while let Some((depth, hash)) = queue.pop() {
-            if shown.contains(&(depth, hash)) {
-                found.insert((depth, hash));
-                if let Plain::Branch(left, right) = self.0[&hash] {
-                    queue.extend([(depth + 1, left), (depth + 1, right)]);
+        let (mut found, mut queue) = (Known::new(), vec![NodeId::root(root)]);
+        while let Some(id) = queue.pop() {
+            if shown.contains(&id) {
+                found.insert(id);
+                if let Plain::Branch(left, right) = self.0[&id.hash] {
+                    let (left_at, right_at) = id.position.children();
+                    queue.push(NodeId { position: left_at, hash: left });
+                    queue.push(NodeId { position: right_at, hash: right });
                 }
             }
         }
@@ -58,18 +60,19 @@ impl Reference {
 
 /// The leaves and branches that a fragment reveals.
 pub fn revealed(fragment: &Fragment) -> Known {
-    fn walk(node: Node<'_>, depth: usize, known: &mut Known) {
+    fn walk(node: Node<'_>, position: Position, known: &mut Known) {
         match node.view() {
             View::Empty | View::Stub => return,
             View::Leaf(_) => {}
             View::Branch(left, right) => {
-                [left, right].iter().for_each(|n| walk(*n, depth + 1, known))
+                walk(left, position.children().0, known);
+                walk(right, position.children().1, known);
             }
         }
-        known.insert((depth, node.hash()));
+        known.insert(NodeId { position, hash: node.hash() });
     }
     let mut known = Known::new();
-    walk(fragment.root(), fragment.position().depth(), &mut known);
+    walk(fragment.root(), fragment.position(), &mut known);
     known
 }
 

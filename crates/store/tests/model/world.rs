@@ -1,5 +1,6 @@
 //! One store, what it should know, and the steps that can be taken with it.
 
+use std::collections::HashSet;
 use std::rc::Rc;
 
 use kestrel_store::{Config, Error, Limit, MemoryDisk, Store, Version};
@@ -44,8 +45,10 @@ pub struct World {
     store: Store,
     /// Every head since the last flush, any of which a power cut may go back to.
     history: Vec<Owed>,
-    /// What was held before any jump since the store was last complete.
+    /// What was held before the last jump, and what `older` had then.
     salvage: Rc<Known>,
+    /// What was held before any jump, unless another node has since been held in its position.
+    older: Known,
     forks: Vec<Fork>,
     /// Old versions that a reader holds on to.
     pinned: Vec<(Version, Owed)>,
@@ -58,8 +61,8 @@ impl World {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let config = Config {
             retain: *[0, 1, 5].choose(&mut rng).unwrap(),
-            cache_bytes: *[0, 0, 1 << 24].choose(&mut rng).unwrap(),
-            segment_bytes: *[1 << 10, 1 << 14, 1 << 16].choose(&mut rng).unwrap(),
+            memory_bytes: *[0, 1 << 12, 1 << 24].choose(&mut rng).unwrap(),
+            file_bytes: *[1 << 10, 1 << 14, 1 << 16].choose(&mut rng).unwrap(),
         };
         let (chain, disk) = (Chain::new(&mut rng), MemoryDisk::new());
         let store = Store::open_on(disk.clone(), config).unwrap();
@@ -73,7 +76,7 @@ impl World {
             Known::new()
         };
         let history = vec![Owed { block, nodes: nodes.into() }];
-        let (salvage, forks, pinned) = Default::default();
+        let (salvage, older, forks, pinned) = Default::default();
         Self {
             rng,
             faults,
@@ -83,6 +86,7 @@ impl World {
             store,
             history,
             salvage,
+            older,
             forks,
             pinned,
             rotten: false,
@@ -147,7 +151,7 @@ impl World {
     /// The head is now `block`, and the store has been shown `shown` too.
     fn learn(&mut self, block: Rc<Block>, mut shown: Known) {
         shown.extend(self.owed().nodes.iter().chain(self.salvage.iter()));
-        let nodes = self.chain.reference.reachable(block.root, &shown).into();
+        let nodes = Rc::new(self.chain.reference.reachable(block.root, &shown));
         self.history.push(Owed { block, nodes });
     }
 
@@ -239,7 +243,8 @@ impl World {
         self.store.jump(height, block.root)?;
         self.forks.clear();
         if block.root != old.block.root {
-            self.salvage = Rc::new(self.salvage.union(&old.nodes).copied().collect());
+            self.salvage = Rc::new(self.older.union(&old.nodes).copied().collect());
+            self.older = (*self.salvage).clone();
         }
         self.learn(block, Known::new());
         Ok(())
@@ -268,7 +273,7 @@ impl World {
         }
         let reopened = Store::open_on(self.disk.clone(), self.config);
         if self.rotten && !reopened.as_ref().is_ok_and(|store| store.head().is_some()) {
-            // Both checkpoints or the first batch have rotted. All that is left is to start again.
+            // All of the log has rotted. All that is left is to start again.
             self.disk = MemoryDisk::new();
             self.store = Store::open_on(self.disk.clone(), self.config).unwrap();
             self.store.jump(0, self.chain.blocks[0].root).unwrap();
@@ -279,17 +284,19 @@ impl World {
         if self.rotten {
             let block = self.chain.blocks[head.height() as usize].clone();
             self.history = vec![Owed { block, nodes: Rc::default() }];
-            self.salvage = Rc::default();
+            (self.salvage, self.older) = Default::default();
         } else if power_loss {
             let at = self.history.iter().position(|owed| owed.block.height == head.height());
             self.history.truncate(at.expect("it went back past a flush") + 1);
-            self.salvage = Rc::default();
+            (self.salvage, self.older) = Default::default();
         }
     }
 
     fn audit(&mut self) {
         let (head, owed) = (self.head(), self.owed());
         let held = self.audit_version(&head, &owed);
+        let taken: HashSet<Position> = revealed(&held).iter().map(|id| id.position).collect();
+        self.older.retain(|id| !taken.contains(&id.position));
         if !self.rotten {
             self.audit_marks(&held);
             assert!(self.store.check().unwrap().is_sound());
@@ -298,7 +305,7 @@ impl World {
             assert!(!self.store.is_complete());
         } else if !self.rotten && self.forks.is_empty() {
             assert!(self.store.is_complete() && !self.store.has_salvage());
-            self.salvage = Rc::default();
+            (self.salvage, self.older) = Default::default();
         }
         let heights = self.store.heights().unwrap();
         assert!(heights.end() - heights.start() <= self.config.retain as u64);
@@ -395,7 +402,7 @@ impl World {
         let disk = self.disk.after_power_loss(0);
         let store = Store::open_on(disk.clone(), self.config).unwrap();
         let report = store.check().unwrap();
-        assert!(report.is_sound() && store.is_complete());
+        assert!(report.is_sound() && store.is_complete(), "{report:?} {:?}", self.config);
         assert_eq!((report.leaves, report.holes), (block.state.len() as u64, 0));
         assert_eq!(
             store.head().unwrap().subtree(Position::ROOT, ALL).unwrap().unwrap(),
@@ -404,7 +411,7 @@ impl World {
 
         let fresh = Store::open_on(MemoryDisk::new(), self.config).unwrap();
         fresh.load(leaves(&block.state)).unwrap();
-        let most = 6 * fresh.stats().head_bytes + 3 * self.config.segment_bytes + 20_000;
+        let most = 6 * fresh.stats().head_bytes + 3 * self.config.file_bytes + 20_000;
         assert!(disk.used_bytes() <= most, "{} bytes are used, not {most}", disk.used_bytes());
     }
 }

@@ -67,7 +67,7 @@ pub(super) fn choose(mut choices: Vec<Choice>, keys: usize) -> Vec<Choice> {
             + Duration::from_secs_f64(share * SERVER_SECONDS_A_KEY)
     };
     let fewest = if keys > MANY_KEYS { MIN_STRIPES_FOR_MANY } else { 1 };
-    let stripes = (fewest.min(choices.len())..=choices.len()).min_by_key(expected);
+    let stripes = (fewest.min(choices.len()).max(1)..=choices.len()).min_by_key(expected);
     choices.truncate(stripes.unwrap_or(0));
     choices
 }

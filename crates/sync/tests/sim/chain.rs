@@ -40,7 +40,7 @@ struct State {
 }
 
 pub fn open(disk: MemoryDisk, retain: usize) -> Store {
-    Store::open_on(disk, Config { retain, cache_bytes: 64 << 20, segment_bytes: 1 << 20 }).unwrap()
+    Store::open_on(disk, Config { retain, memory_bytes: 256 << 20, file_bytes: 256 << 10 }).unwrap()
 }
 
 pub fn maintain(store: &Store) {

@@ -1,54 +1,74 @@
-//! `bench state`: load a state, age it until pruning runs, measure blocks, then restart and copy it.
+//! `bench state`: load a state, age it until it is steady, measure blocks, then restart and copy it.
 //!
 //! A *commit* is all that a full node does to the state for a block: read the touched paths, hash
 //! the new root, stage and finalize. Its CPU also counts the upkeep that follows, syncs included.
 
-mod fill;
+mod blocks;
+mod join;
 mod meter;
 mod workload;
 
-use std::path::{Path, PathBuf};
-
-use anyhow::{Context, ensure};
-use kestrel_store::{Config, Store, Version};
-use kestrel_trie::{Fragment, Key, Leaf, NodeId};
-use procfs::process::Process;
-
-use self::{
-    meter::{Cost, Series, disk_bytes, timed},
-    workload::Workload,
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
 };
 
-/// Blocks that the joiner executes from witnesses before its fill.
-const JOINER_BLOCKS: usize = 20;
+use anyhow::{Context, ensure};
+use kestrel_store::{Config, Store};
+use procfs::process::Process;
+use rustix::{
+    fs::{Advice, fadvise},
+    thread::{CpuSet, sched_getaffinity, sched_setaffinity},
+};
+
+use self::{meter::timed, workload::Workload};
 
 /// The defaults are the state and the load of `scenarios/join.toml`.
 #[derive(clap::Args)]
 pub struct Options {
+    /// Kestrel's real size: 1.5 billion accounts, 30,000 keys a block, cold reads, four cores. It
+    /// needs 70 GB of disk.
+    #[arg(long)]
+    real_size: bool,
+    /// Run only the first Nth of the key space, with an Nth of each block. N is a power of two.
+    /// Bytes on the disk are multiplied by N. Times and memory are not.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    slice: u32,
     /// Accounts at genesis.
-    #[arg(long, default_value_t = 20_000_000, value_parser = clap::value_parser!(u32).range(1..1 << 31))]
+    #[arg(long, default_value = "20000000", default_value_if("real_size", "true", "1500000000"))]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..1 << 31))]
     accounts: u32,
     /// Keys picked for each block: 2% new accounts, and of the rest 90% among 5% of the accounts.
-    #[arg(long, default_value_t = 6000, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value = "6000", default_value_if("real_size", "true", "30000"))]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     keys: u32,
     /// Old versions kept.
     #[arg(long, default_value_t = 120)]
     retain: usize,
-    /// Blocks measured, once pruning has begun to free disk.
+    /// How many times over the state is merged before anything is measured.
+    #[arg(long, default_value_t = 2.0)]
+    turns: f64,
+    /// Blocks measured.
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..))]
     blocks: u32,
-    /// Memory for the store's page cache.
-    #[arg(long, default_value_t = Config::default().cache_bytes >> 20)]
-    cache_mb: u64,
+    /// The store's budget of memory, in MiB.
+    #[arg(long, default_value_t = Config::default().memory_bytes >> 20)]
+    memory_mb: u64,
     /// Empty the operating system's cache of the store before each measured block.
-    #[arg(long)]
+    #[arg(long, default_value_if("real_size", "true", "true"))]
     cold: bool,
+    /// Cores for all that is measured. Loading and aging use every one.
+    #[arg(long, default_value_if("real_size", "true", "4"))]
+    cores: Option<usize>,
     /// Seeds the blocks.
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// Where to put the stores, which are removed afterwards. It should be a real disk.
     #[arg(long, default_value = ".")]
     dir: PathBuf,
+    /// Keep the full node's store in this folder. One that is there already is not loaded again.
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
     /// Print one line of JSON.
     #[arg(long)]
     json: bool,
@@ -57,14 +77,40 @@ pub struct Options {
 type Figures = Vec<(&'static str, f64)>;
 
 pub fn run(options: &Options) -> anyhow::Result<()> {
+    let Options { accounts, keys, slice, retain, .. } = *options;
+    ensure!(
+        slice.is_power_of_two() && slice <= keys.min(accounts),
+        "--slice takes a power of two, and at most the keys of a block"
+    );
     let dir = tempfile::Builder::new().prefix("kestrel-bench-").tempdir_in(&options.dir)?;
-    let config =
-        Config { retain: options.retain, cache_bytes: options.cache_mb << 20, ..Config::default() };
-    let mut workload = Workload::new(options.accounts, options.keys as usize, options.seed);
+    let path = options.keep.clone().unwrap_or_else(|| dir.path().join("full"));
+    let config = Config { retain, memory_bytes: options.memory_mb << 20, ..Config::default() };
+    let mut workload = Workload::new(accounts, keys as usize, options.seed, slice);
+    let mut figures = vec![
+        ("accounts", accounts.into()),
+        ("keys", keys.into()),
+        ("slice", slice.into()),
+        ("value_bytes", workload::VALUE_BYTES as f64),
+    ];
 
-    let mut figures = vec![("accounts", options.accounts.into()), ("keys", options.keys.into())];
-    figures.extend(full_node(options, config, &dir.path().join("full"), &mut workload)?);
-    figures.extend(join(options, config, dir.path(), &mut workload)?);
+    let store = Store::open(&path, config)?;
+    if store.head().is_none() {
+        let ((), load) = timed(|| Ok(store.load(workload.genesis()).map(drop)?))?;
+        figures.push(("load_accounts_per_s", f64::from(accounts / slice) / load.wall * 1e3));
+    }
+    figures.extend(blocks::age_and_measure(options, &store, &path, &mut workload)?);
+    let peak_heap = peak_resident_bytes()?;
+
+    drop(store);
+    evict(&path)?;
+    let (store, reopen) = timed(|| Ok(Store::open(&path, config)?))?;
+    figures.extend([
+        ("cold_reopen_ms", reopen.wall),
+        ("peak_heap_gb", peak_heap.max(peak_resident_bytes()?) / 1e9),
+    ]);
+    evict(&path)?;
+    let joiner = Store::open(dir.path().join("joiner"), config)?;
+    figures.extend(join::measure(options, store, &joiner, &mut workload)?);
 
     let rounded = figures.into_iter().map(|(name, figure)| (name, (figure * 1e3).round() / 1e3));
     if options.json {
@@ -76,129 +122,20 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn full_node(
-    options: &Options,
-    config: Config,
-    path: &Path,
-    workload: &mut Workload,
-) -> anyhow::Result<Figures> {
-    let (store, genesis) = (Store::open(path, config)?, workload.genesis());
-    let ((), load) = timed(|| Ok(store.load(genesis).map(drop)?))?;
+/// Confines this thread, and those that it starts, to the last so many of its cores.
+fn confine(cores: usize) -> anyhow::Result<()> {
+    let (allowed, mut chosen) = (sched_getaffinity(None)?, CpuSet::new());
+    let last = (0..CpuSet::MAX_CPU).rev().filter(|core| allowed.is_set(*core));
+    last.take(cores).for_each(|core| chosen.set(core));
+    Ok(sched_setaffinity(None, &chosen)?)
+}
 
-    let (mut peak_disk, mut aging) = (0, 0);
-    while aging <= options.retain || store.stats().freed_bytes == 0 {
-        commit(&store, &workload.block(), None)?;
-        peak_disk = peak_disk.max(disk_bytes(path));
-        aging += 1;
+/// Drops the files of a folder from the operating system's cache. They have all been synced.
+fn evict(folder: &Path) -> anyhow::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        fadvise(File::open(entry?.path())?, 0, None, Advice::DontNeed)?;
     }
-
-    let before = store.stats();
-    let [mut witness, mut stateless, mut cpu, mut upkeep_cpu, mut latency, mut with_upkeep] =
-        std::array::from_fn(|_| Series::default());
-    let [mut to_root, mut write] = std::array::from_fn(|_| Series::default());
-    for _ in 0..options.blocks {
-        if options.cold {
-            fill::evict(path)?;
-        }
-        let (parent, changes) = (head(&store)?, workload.block());
-        let costs @ [executing, writing, upkeep] = commit(&store, &changes, None)?;
-        cpu.0.push(costs.iter().map(|cost| cost.cpu).sum());
-        upkeep_cpu.0.push(upkeep.cpu);
-        to_root.0.push(executing.wall);
-        write.0.push(writing.wall);
-        latency.0.push(executing.wall + writing.wall);
-        with_upkeep.0.push(costs.iter().map(|cost| cost.wall).sum());
-        peak_disk = peak_disk.max(disk_bytes(path));
-
-        let bytes = parent.prove(&keys(&changes))?.encode();
-        let (root, cost) = timed(|| {
-            let witness = Fragment::verify(&bytes, NodeId::root(parent.root()))?;
-            Ok(witness.update(&changes)?.after().hash())
-        })?;
-        ensure!(root == head(&store)?.root(), "the stateless root differs from the store's");
-        witness.0.push(bytes.len() as f64 / 1e6);
-        stateless.0.push(cost.wall);
-    }
-    let after = store.stats();
-    let per_block = |count: u64| count as f64 / f64::from(options.blocks);
-    Ok(vec![
-        ("blocks", options.blocks.into()),
-        ("blocks_before_pruning", aging as f64),
-        ("witness_mb", witness.mean()),
-        ("stateless_ms", stateless.mean()),
-        ("commit_cpu_ms", cpu.mean()),
-        ("upkeep_cpu_ms", upkeep_cpu.mean()),
-        ("to_root_p50_ms", to_root.percentile(50)),
-        ("write_p50_ms", write.percentile(50)),
-        ("commit_p50_ms", latency.percentile(50)),
-        ("commit_p99_ms", latency.percentile(99)),
-        ("commit_and_upkeep_p99_ms", with_upkeep.percentile(99)),
-        ("written_mb", per_block(after.written_bytes - before.written_bytes) / 1e6),
-        ("page_reads", per_block(after.page_reads - before.page_reads)),
-        ("load_accounts_per_s", f64::from(options.accounts) / load.wall * 1e3),
-        ("head_gb", after.head_bytes as f64 / 1e9),
-        ("peak_disk_gb", peak_disk as f64 / 1e9),
-        ("peak_heap_gb", peak_resident_bytes()? / 1e9),
-    ])
-}
-
-fn join(
-    options: &Options,
-    config: Config,
-    dir: &Path,
-    workload: &mut Workload,
-) -> anyhow::Result<Figures> {
-    let path = dir.join("full");
-    let (full, joiner) = (Store::open(&path, config)?, Store::open(dir.join("joiner"), config)?);
-    joiner.jump(head(&full)?.height(), head(&full)?.root())?;
-    let mut joiner_cpu = Series::default();
-    for _ in 0..JOINER_BLOCKS {
-        let (parent, changes) = (head(&full)?, workload.block());
-        commit(&full, &changes, None)?;
-        let costs = commit(&joiner, &changes, Some(&parent.prove(&keys(&changes))?))?;
-        joiner_cpu.0.push(costs.iter().map(|cost| cost.cpu).sum());
-    }
-    drop(full);
-    fill::evict(&path)?;
-    let (full, reopen) = timed(|| Ok(Store::open(&path, config)?))?;
-    let fill = fill::fill(&head(&full)?, &joiner, options.accounts)?;
-    Ok(vec![
-        ("joiner_commit_cpu_ms", joiner_cpu.mean()),
-        ("cold_reopen_ms", reopen.wall),
-        ("cold_serve_accounts_per_s", fill.leaves / fill.serve_wall * 1e3),
-        ("serve_accounts_per_cpu_s", fill.leaves / fill.serve_cpu * 1e3),
-        ("import_accounts_per_cpu_s", fill.leaves / fill.import_cpu * 1e3),
-    ])
-}
-
-/// Returns the costs of what a vote waits for, of finalizing, and of the upkeep after that.
-fn commit(
-    store: &Store,
-    changes: &[Leaf],
-    witness: Option<&Fragment>,
-) -> anyhow::Result<[Cost; 3]> {
-    let (next, executing) = timed(|| {
-        let parent = head(store)?;
-        let mut before = parent.prove(&keys(changes))?;
-        if let Some(witness) = witness {
-            before = before.merge(&[witness]);
-        }
-        Ok(store.stage(&parent, before.update(changes)?)?)
-    })?;
-    let ((), writing) = timed(|| Ok(store.finalize(&next)?))?;
-    let ((), upkeep) = timed(|| {
-        while store.maintain()? {}
-        Ok(())
-    })?;
-    Ok([executing, writing, upkeep])
-}
-
-fn head(store: &Store) -> anyhow::Result<Version> {
-    store.head().context("the store has no head")
-}
-
-fn keys(changes: &[Leaf]) -> Vec<Key> {
-    changes.iter().map(|leaf| leaf.key).collect()
+    Ok(())
 }
 
 /// The store maps no files, so this is the heap's peak plus a few MB of code and stack.

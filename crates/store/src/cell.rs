@@ -1,0 +1,191 @@
+//! The cell: a small subtree, which is the unit that is stored, read and checked against its hash.
+//!
+//! A cell's bytes are a list of *edits*, which are applied in order to nothing. Those in a file are
+//! its *base* and end with a checksum. Later ones wait in memory until a merge.
+//!
+//! A stub in a cell is a hole. Whatever the cell has below a stub is *stale*: it was verified under
+//! an earlier root, and counts again wherever its hash turns out to be the same.
+
+use bytes::{Buf, BufMut};
+use kestrel_trie::{Fringe, Hash, Key, Leaf, Node, NodeId, Position, Value, View};
+use twox_hash::XxHash3_64;
+
+/// The first byte of an edit. The first two have the length of the value added.
+const PUT: u8 = 0;
+const PATCH: u8 = 64;
+const STUB: u8 = 254;
+const UNSTUB: u8 = 255;
+
+const CHECKSUM_BYTES: usize = 4;
+/// No leaf or stub takes more.
+pub(crate) const MOST_ENTRY_BYTES: usize = 67;
+
+/// A decoded cell.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Cell {
+    pub leaves: Vec<Leaf>,
+    pub stubs: Vec<NodeId>,
+}
+
+/// Writes edits for the cell at one position. Bytes of keys that the position gives are left out.
+pub(crate) struct Editor<'a> {
+    known: usize,
+    out: &'a mut Vec<u8>,
+}
+
+impl<'a> Editor<'a> {
+    pub fn new(cell: Position, out: &'a mut Vec<u8>) -> Self {
+        Self { known: cell.depth() / 8, out }
+    }
+
+    /// Adds the leaf, or replaces the one with its key.
+    fn put(&mut self, Leaf { key, value }: &Leaf) {
+        self.out.push(PUT + value.as_bytes().len() as u8);
+        self.out.extend_from_slice(&key.0[self.known..]);
+        self.out.extend_from_slice(value.as_bytes());
+    }
+
+    /// Gives a new value to the leaf at `depth` on the path of its key. Most edits are of this
+    /// kind, and naming the leaf by its path makes them a quarter of the size.
+    fn patch(&mut self, Leaf { key, value }: &Leaf, depth: usize) {
+        let path = &key.0[self.known..depth.div_ceil(8)];
+        self.out.extend_from_slice(&[PATCH + value.as_bytes().len() as u8, path.len() as u8]);
+        self.out.extend_from_slice(path);
+        self.out.extend_from_slice(value.as_bytes());
+    }
+
+    pub fn stub(&mut self, id: &NodeId) {
+        self.position(STUB, id.position);
+        self.out.extend_from_slice(&id.hash.0);
+    }
+
+    fn position(&mut self, kind: u8, position: Position) {
+        self.out.push(kind);
+        self.out.put_u16_le(position.depth() as u16);
+        self.out.extend_from_slice(&position.prefix()[self.known..]);
+    }
+
+    /// The edits that make this fringe from nothing.
+    pub fn all(&mut self, fringe: Fringe<'_>) {
+        fringe.leaves.iter().for_each(|leaf| self.put(leaf));
+        fringe.stubs.iter().for_each(|stub| self.stub(stub));
+    }
+
+    /// The same with a checksum, for a file. An empty cell takes no bytes.
+    pub fn base(&mut self, fringe: Fringe<'_>) {
+        let start = self.out.len();
+        self.all(fringe);
+        if !fringe.is_empty() {
+            self.out.put_u32_le(checksum(&self.out[start..]));
+        }
+    }
+
+    /// The edits by which an update made `after` from `before`, both at `depth`. They are right
+    /// only for a cell without stubs, and need no look at it.
+    pub fn update(&mut self, before: Node<'_>, after: Node<'_>, depth: usize) {
+        match (before.view(), after.view()) {
+            _ if before.hash() == after.hash() => {}
+            (View::Branch(old_left, old_right), View::Branch(left, right)) => {
+                self.update(old_left, left, depth + 1);
+                self.update(old_right, right, depth + 1);
+            }
+            (View::Leaf(_), View::Leaf(leaf)) => self.patch(leaf, depth),
+            _ => after.leaves().iter().for_each(|leaf| self.put(leaf)),
+        }
+    }
+
+    /// The edits that make `new` from `old`. `None` if a leaf would have to go.
+    pub fn difference(&mut self, old: &Cell, new: &Cell) -> Option<()> {
+        let mut rest = &old.leaves[..];
+        for leaf in &new.leaves {
+            let same_key = rest.first().filter(|old| old.key == leaf.key);
+            if same_key.and_then(|_| rest.split_off_first()) != Some(leaf) {
+                self.put(leaf);
+            }
+        }
+        for stub in old.stubs.iter().filter(|stub| new.find_stub(stub.position).is_err()) {
+            self.position(UNSTUB, stub.position);
+        }
+        let is_old =
+            |stub: &NodeId| old.find_stub(stub.position).is_ok_and(|at| old.stubs[at] == *stub);
+        new.stubs.iter().filter(|stub| !is_old(stub)).for_each(|stub| self.stub(stub));
+        rest.is_empty().then_some(())
+    }
+}
+
+impl Cell {
+    pub fn fringe(&self) -> Fringe<'_> {
+        Fringe { leaves: &self.leaves, stubs: &self.stubs }
+    }
+
+    /// Becomes the cell at `position` that has this base and these edits. `None` if they are
+    /// damaged.
+    pub fn decode(&mut self, position: Position, base: &[u8], edits: &[u8]) -> Option<()> {
+        self.leaves.clear();
+        self.stubs.clear();
+        if !base.is_empty() {
+            let (body, sum) = base.split_last_chunk::<CHECKSUM_BYTES>()?;
+            (checksum(body) == u32::from_le_bytes(*sum)).then_some(())?;
+            self.apply(position, body)?;
+        }
+        self.apply(position, edits)?;
+        self.fringe().is_valid_at(position).then_some(())
+    }
+
+    fn apply(&mut self, cell: Position, mut bytes: &[u8]) -> Option<()> {
+        let known = cell.depth() / 8;
+        let key = |bytes: &mut &[u8], end: usize| {
+            let mut key = cell.first_key();
+            key.0.get_mut(known..end)?.copy_from_slice(bytes.split_off(..end - known)?);
+            Some(key)
+        };
+        let value = |bytes: &mut &[u8], length: u8| Value::new(bytes.split_off(..length.into())?);
+        while let Some(&kind) = bytes.split_off_first() {
+            match kind {
+                PUT..PATCH => {
+                    let key = key(&mut bytes, 32)?;
+                    self.put(Leaf { key, value: value(&mut bytes, kind - PUT)? });
+                }
+                PATCH..STUB => {
+                    let end = known + usize::from(*bytes.split_off_first()?);
+                    let path = key(&mut bytes, end)?;
+                    self.leaf_with_prefix(&path, end)?.value = value(&mut bytes, kind - PATCH)?;
+                }
+                STUB | UNSTUB => {
+                    let depth = usize::from(bytes.try_get_u16_le().ok()?);
+                    let position = Position::of(&key(&mut bytes, depth.div_ceil(8))?, depth);
+                    let at = self.find_stub(position).inspect(|at| _ = self.stubs.remove(*at));
+                    if kind == STUB {
+                        let hash = Hash(bytes.split_off(..32)?.try_into().ok()?);
+                        self.stubs.insert(at.unwrap_or_else(|at| at), NodeId { position, hash });
+                    }
+                }
+            }
+        }
+        Some(())
+    }
+
+    #[inline]
+    fn put(&mut self, leaf: Leaf) {
+        if self.leaves.last().is_none_or(|last| last.key < leaf.key) {
+            return self.leaves.push(leaf);
+        }
+        match self.leaves.binary_search_by_key(&leaf.key, |leaf| leaf.key) {
+            Ok(at) => self.leaves[at] = leaf,
+            Err(at) => self.leaves.insert(at, leaf),
+        }
+    }
+
+    fn leaf_with_prefix(&mut self, path: &Key, length: usize) -> Option<&mut Leaf> {
+        let at = self.leaves.partition_point(|leaf| leaf.key < *path);
+        self.leaves.get_mut(at).filter(|leaf| leaf.key.0[..length] == path.0[..length])
+    }
+
+    fn find_stub(&self, position: Position) -> Result<usize, usize> {
+        self.stubs.binary_search_by_key(&position, |stub| stub.position)
+    }
+}
+
+fn checksum(bytes: &[u8]) -> u32 {
+    XxHash3_64::oneshot(bytes) as u32
+}

@@ -1,0 +1,128 @@
+//! Many reads at once. A disk gives ten times as many a second if it has a hundred to choose from.
+//!
+//! They go through io_uring where the kernel allows that, and through threads where it does not.
+
+use std::{io, thread};
+
+use super::File;
+
+/// Fewer reads are made one after another.
+const LEAST_READS: usize = 3;
+const THREADS: usize = 32;
+/// What the threads read before any of it is handed on.
+const READS_A_ROUND: usize = 2048;
+const READS_A_THREAD: usize = 4;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Read<'a> {
+    pub file: &'a dyn File,
+    pub offset: u64,
+    pub length: usize,
+}
+
+/// Is given the bytes of each read in turn, or `None` if they are lost.
+pub(crate) type Visit<'a> = &'a mut dyn FnMut(Option<&[u8]>);
+
+impl Read<'_> {
+    pub(super) fn now<'b>(&self, buffer: &'b mut Vec<u8>) -> io::Result<Option<&'b [u8]>> {
+        buffer.resize(self.length, 0);
+        Ok(self.file.read(self.offset, buffer)?.then_some(buffer))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Reader {
+    #[cfg(target_os = "linux")]
+    rings: super::ring::Rings,
+}
+
+impl Reader {
+    pub fn read(&self, reads: &[Read<'_>], visit: Visit<'_>) -> io::Result<()> {
+        if reads.len() < LEAST_READS || reads.iter().any(|read| read.file.descriptor().is_none()) {
+            let mut buffer = Vec::new();
+            return reads.iter().try_for_each(|read| read.now(&mut buffer).map(&mut *visit));
+        }
+        #[cfg(target_os = "linux")]
+        if let Some(ring) = self.rings.take() {
+            return ring.read(reads, visit).map(|ring| self.rings.give_back(ring));
+        }
+        on_threads(reads, visit)
+    }
+}
+
+fn on_threads(reads: &[Read<'_>], visit: Visit<'_>) -> io::Result<()> {
+    for round in reads.chunks(READS_A_ROUND) {
+        let mut found: Vec<_> = round.iter().map(cached).collect();
+        let mut cold: Vec<_> = round.iter().zip(&mut found).filter(|it| it.1.is_none()).collect();
+        let share = cold.len().div_ceil(THREADS).max(READS_A_THREAD);
+        thread::scope(|scope| {
+            for part in cold.chunks_mut(share) {
+                // What a thread could not read, or no thread was had for, is tried again below.
+                let _ = thread::Builder::new().spawn_scoped(scope, move || {
+                    for (read, found) in part {
+                        let mut buffer = Vec::new();
+                        **found = matches!(read.now(&mut buffer), Ok(Some(_))).then_some(buffer);
+                    }
+                });
+            }
+        });
+        for (read, found) in round.iter().zip(found) {
+            match found {
+                Some(bytes) => visit(Some(&bytes)),
+                None => visit(read.now(&mut Vec::new())?),
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The bytes, if reading them takes no waiting.
+fn cached(read: &Read<'_>) -> Option<Vec<u8>> {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::io::{ReadWriteFlags, preadv2};
+        let mut buffer = vec![0; read.length];
+        let parts = &mut [io::IoSliceMut::new(&mut buffer)];
+        let got = preadv2(read.file.descriptor()?, parts, read.offset, ReadWriteFlags::NOWAIT);
+        (got == Ok(read.length)).then_some(buffer)
+    }
+    #[cfg(not(target_os = "linux"))]
+    None
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::{Disk, Folder};
+
+    #[test]
+    fn both_ways_give_each_read_in_turn_and_none_past_the_end() {
+        // The folder for temporary files may be in memory, where reads are never parallel.
+        let path = tempfile::tempdir_in(env!("CARGO_MANIFEST_DIR")).unwrap();
+        let file = Folder::open(path.path()).unwrap().create("file").unwrap();
+        let content: Vec<u8> = (0..1_000_000u32).map(|at| (at % 251) as u8).collect();
+        file.write(0, &content).unwrap();
+        file.sync().unwrap();
+        let spans = (0..5000).map(|n| (n * 7919 % 1_001_000, 1 + n % 3000));
+        let reads: Vec<_> = spans
+            .clone()
+            .map(|(offset, length)| Read { file: &*file, offset: offset as u64, length })
+            .collect();
+        let expected: Vec<_> = spans.map(|(at, length)| content.get(at..at + length)).collect();
+
+        for has_ring in [true, false] {
+            #[cfg(target_os = "linux")]
+            if let Some(file) = file.descriptor() {
+                rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+            }
+            let mut rest = &expected[..];
+            let visit = &mut |got: Option<&[u8]>| assert_eq!(got, *rest.split_off_first().unwrap());
+            let done = if has_ring {
+                Reader::default().read(&reads, visit)
+            } else {
+                on_threads(&reads, visit)
+            };
+            assert!(done.is_ok() && rest.is_empty());
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Reads through io_uring. The caller works on the first while the disk works on the next.
+
+use std::io;
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use io_uring::{IoUring, opcode, types};
+use parking_lot::Mutex;
+
+use super::parallel::{Read, Visit};
+
+/// Reads that are under way or waiting for their turn.
+const DEPTH: usize = 256;
+/// Reads are started so many at a time, to share a system call.
+const BATCH: usize = 32;
+/// A larger buffer is not kept for the next caller.
+const KEPT_BYTES: usize = 16 << 10;
+
+/// Rings that nobody is using.
+#[derive(Default)]
+pub(super) struct Rings {
+    idle: Mutex<Vec<Ring>>,
+    is_refused: AtomicBool,
+}
+
+impl Rings {
+    pub fn take(&self) -> Option<Ring> {
+        if let Some(ring) = self.idle.lock().pop() {
+            return Some(ring);
+        }
+        if self.is_refused.load(Relaxed) {
+            return None;
+        }
+        let ring = IoUring::new(DEPTH as u32).inspect_err(|error| {
+            tracing::info!(%error, "io_uring is not available, so the state is read on threads");
+            self.is_refused.store(true, Relaxed);
+        });
+        Some(Ring { ring: ring.ok()?, buffers: vec![Vec::new(); DEPTH], under_way: 0 })
+    }
+
+    pub fn give_back(&self, mut ring: Ring) {
+        ring.buffers.iter_mut().filter(|it| it.len() > KEPT_BYTES).for_each(|it| *it = Vec::new());
+        self.idle.lock().push(ring);
+    }
+}
+
+pub(super) struct Ring {
+    ring: IoUring,
+    /// The read with the number `n` has the buffer `n % DEPTH` from its start until it is visited.
+    buffers: Vec<Vec<u8>>,
+    under_way: usize,
+}
+
+impl Ring {
+    /// Every file must have a descriptor. The ring comes back only if nothing is under way.
+    pub fn read(mut self, reads: &[Read<'_>], visit: Visit<'_>) -> io::Result<Self> {
+        let (mut started, mut results) = (0, [None; DEPTH]);
+        for (number, read) in reads.iter().enumerate() {
+            let end = reads.len().min(number + DEPTH);
+            if end - started >= BATCH.min(reads.len() - started).max(1) {
+                (started..end).try_for_each(|number| self.start(number, &reads[number]))?;
+                started = end;
+                self.enter(0)?;
+            }
+            let result = loop {
+                for done in self.ring.completion() {
+                    results[done.user_data() as usize % DEPTH] = Some(done.result());
+                    self.under_way -= 1;
+                }
+                match results[number % DEPTH].take() {
+                    Some(result) => break result,
+                    None => self.enter(self.under_way.min(BATCH / 2))?,
+                }
+            };
+            let buffer = &mut self.buffers[number % DEPTH];
+            // A plain read tells a short one from the end of the file and from an error.
+            match usize::try_from(result) == Ok(read.length) {
+                true => visit(Some(&buffer[..read.length])),
+                false => visit(read.now(buffer)?),
+            }
+        }
+        Ok(self)
+    }
+
+    #[expect(unsafe_code, reason = "the kernel writes to the buffer after this call has returned")]
+    fn start(&mut self, number: usize, read: &Read<'_>) -> io::Result<()> {
+        let file = read.file.descriptor().ok_or(io::ErrorKind::Unsupported)?;
+        let buffer = &mut self.buffers[number % DEPTH];
+        buffer.resize(buffer.len().max(read.length), 0);
+        let entry =
+            opcode::Read::new(types::Fd(file.as_raw_fd()), buffer.as_mut_ptr(), read.length as u32);
+        let entry = entry.offset(read.offset).build().user_data(number as u64);
+        // SAFETY: The buffer has room for the read. `read` does not touch it again until this read
+        // has completed, and `drop` never frees a buffer while any read is under way.
+        unsafe { self.ring.submission().push(&entry) }.map_err(io::Error::other)?;
+        self.under_way += 1;
+        Ok(())
+    }
+
+    /// Submits what was started, and waits for up to so many reads.
+    fn enter(&mut self, reads: usize) -> io::Result<()> {
+        match self.ring.submit_and_wait(reads) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => Err(error),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Drop for Ring {
+    fn drop(&mut self) {
+        if self.under_way > 0 {
+            std::mem::forget(std::mem::take(&mut self.buffers));
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! The files that hold cells, and the names of all files.
+//!
+//! A *run* is written whole by a merge or a load. A *heap* takes, one after another, the cells that
+//! come between merges, such as those of a fill. Either is deleted once nothing in memory refers to
+//! it and recovery no longer needs it. No file is written again after the store has been closed, so
+//! a hard link is as good as a copy.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+
+use crate::disk::{Disk, File};
+use crate::error::Result;
+
+/// The name of a file. Runs sort from the oldest to the newest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Name {
+    /// An empty file, whose name says how to read the others.
+    Format(u32),
+    /// A part of the log, from the frame with this sequence number on.
+    Segment(u64),
+    /// One subtree as it was after the frame `sequence`.
+    Run {
+        sequence: u64,
+        number: u32,
+    },
+    Heap(u32),
+    /// A run that is not finished.
+    Draft(u32),
+}
+
+impl Name {
+    pub fn parse(name: &str) -> Option<Self> {
+        let (stem, kind) = name.split_once('.')?;
+        let number = |text| u32::from_str_radix(text, 16).ok();
+        let sequence = |text| u64::from_str_radix(text, 16).ok().filter(|it| *it < 1 << 62);
+        let parsed = match (kind, stem.split_once('-')) {
+            ("format", None) => Self::Format(stem.parse().ok()?),
+            ("log", None) => Self::Segment(sequence(stem)?),
+            ("run", Some((a, b))) => Self::Run { sequence: sequence(a)?, number: number(b)? },
+            ("heap", None) => Self::Heap(number(stem)?),
+            ("draft", None) => Self::Draft(number(stem)?),
+            _ => return None,
+        };
+        (parsed.to_string() == name).then_some(parsed)
+    }
+
+    fn number(self) -> u32 {
+        match self {
+            Self::Run { number, .. } | Self::Heap(number) | Self::Draft(number) => number,
+            Self::Format(_) | Self::Segment(_) => 0,
+        }
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Format(format) => write!(f, "{format}.format"),
+            Self::Segment(first) => write!(f, "{first:016x}.log"),
+            Self::Run { sequence, number } => write!(f, "{sequence:016x}-{number:08x}.run"),
+            Self::Heap(number) => write!(f, "{number:08x}.heap"),
+            Self::Draft(number) => write!(f, "{number:08x}.draft"),
+        }
+    }
+}
+
+/// A run or a heap. While a clone of its `Arc` lives, it stays on the disk.
+pub(crate) struct CellFile {
+    pub name: Name,
+    pub handle: Arc<dyn File>,
+    bytes: AtomicU64,
+    /// The newest frame that needs it in order to be replayed.
+    last_use: AtomicU64,
+}
+
+impl CellFile {
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
+    pub fn keep_for(&self, sequence: u64) {
+        self.last_use.fetch_max(sequence, Relaxed);
+    }
+}
+
+pub(crate) struct Files {
+    pub disk: Box<dyn Disk>,
+    list: Mutex<List>,
+    /// Whether a file was created since the folder was last synced.
+    has_new_names: AtomicBool,
+    pub written_bytes: AtomicU64,
+    pub freed_bytes: AtomicU64,
+}
+
+#[derive(Default)]
+struct List {
+    files: BTreeMap<Name, Arc<CellFile>>,
+    last_number: u32,
+    /// The one that takes new cells.
+    heap: Option<Name>,
+}
+
+impl Files {
+    pub fn new(disk: Box<dyn Disk>, names: &[Name]) -> Self {
+        let last_number = names.iter().map(|name| name.number()).max().unwrap_or(0);
+        Self {
+            disk,
+            list: Mutex::new(List { last_number, ..List::default() }),
+            has_new_names: AtomicBool::new(false),
+            written_bytes: AtomicU64::new(0),
+            freed_bytes: AtomicU64::new(0),
+        }
+    }
+
+    /// Takes in a run or a heap that is on the disk.
+    pub fn adopt(&self, name: Name) -> Result<Arc<CellFile>> {
+        let handle = self.disk.open(&name.to_string())?;
+        Ok(self.list.lock().add(name, handle.size()?, handle))
+    }
+
+    pub fn get(&self, name: Name) -> Option<Arc<CellFile>> {
+        self.list.lock().files.get(&name).cloned()
+    }
+
+    pub fn create(&self, name: Name) -> Result<Arc<dyn File>> {
+        let handle = self.disk.create(&name.to_string())?;
+        self.has_new_names.store(true, Relaxed);
+        Ok(handle)
+    }
+
+    pub fn write(&self, file: &dyn File, offset: u64, bytes: &[u8]) -> Result<()> {
+        file.write(offset, bytes)?;
+        self.written_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        Ok(())
+    }
+
+    /// Makes every file that was created before this call survive a power cut by name.
+    pub fn sync_names(&self) -> Result<()> {
+        if self.has_new_names.swap(false, Relaxed) {
+            self.disk.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Writes cells to the end of a heap, and returns where they are. Callers do not wait for each
+    /// other's writes.
+    pub fn append(&self, cells: &[u8], heap_bytes: u64) -> Result<(Arc<CellFile>, u32)> {
+        let mut list = self.list.lock();
+        let open = list.heap.and_then(|name| list.files.get(&name).cloned());
+        let heap = match open.filter(|heap| heap.bytes() < heap_bytes) {
+            Some(heap) => heap,
+            None => {
+                let name = Name::Heap(list.next_number());
+                list.heap = Some(name);
+                list.add(name, 0, self.create(name)?)
+            }
+        };
+        let offset = heap.bytes.fetch_add(cells.len() as u64, Relaxed);
+        drop(list);
+        self.write(&*heap.handle, offset, cells).inspect_err(|_| self.list.lock().heap = None)?;
+        Ok((heap, u32::try_from(offset).expect("a heap is smaller than 4 GB")))
+    }
+
+    /// Writes a run durably. It gets its name last, so a run that has one is whole.
+    pub fn write_run(&self, sequence: u64, bytes: &[u8]) -> Result<Arc<CellFile>> {
+        let number = self.list.lock().next_number();
+        let (draft, name) = (Name::Draft(number).to_string(), Name::Run { sequence, number });
+        let write = || -> Result<_> {
+            let handle = self.disk.create(&draft)?;
+            self.write(&*handle, 0, bytes)?;
+            handle.sync()?;
+            self.disk.rename(&draft, &name.to_string())?;
+            Ok(handle)
+        };
+        let handle = write().inspect_err(|_| drop(self.disk.remove(&draft)))?;
+        let run = self.list.lock().add(name, bytes.len() as u64, handle);
+        self.disk.sync()?;
+        Ok(run)
+    }
+
+    /// The files that nothing refers to, and that no frame after `sequence` needs.
+    pub fn unused(&self, sequence: u64) -> Vec<Name> {
+        let list = self.list.lock();
+        list.files.values().filter(|file| is_unused(file, sequence)).map(|file| file.name).collect()
+    }
+
+    /// Deletes a file that [`Self::unused`] gave, unless it has come into use since.
+    pub fn delete(&self, name: Name, sequence: u64) -> Result<()> {
+        let mut list = self.list.lock();
+        let Some(file) = list.files.extract_if(name..=name, |_, it| is_unused(it, sequence)).next()
+        else {
+            return Ok(());
+        };
+        drop(list);
+        self.remove(name, file.1.bytes())
+    }
+
+    pub fn remove(&self, name: Name, bytes: u64) -> Result<()> {
+        self.disk.remove(&name.to_string())?;
+        self.freed_bytes.fetch_add(bytes, Relaxed);
+        Ok(())
+    }
+
+    /// The size of all runs and heaps.
+    pub fn bytes(&self) -> u64 {
+        self.list.lock().files.values().map(|file| file.bytes()).sum()
+    }
+}
+
+fn is_unused(file: &Arc<CellFile>, sequence: u64) -> bool {
+    Arc::strong_count(file) == 1 && file.last_use.load(Relaxed) <= sequence
+}
+
+impl List {
+    fn next_number(&mut self) -> u32 {
+        self.last_number = self.last_number.wrapping_add(1);
+        self.last_number
+    }
+
+    fn add(&mut self, name: Name, bytes: u64, handle: Arc<dyn File>) -> Arc<CellFile> {
+        let last_use = if let Name::Run { sequence, .. } = name { sequence } else { 0 };
+        let file = CellFile { name, handle, bytes: bytes.into(), last_use: last_use.into() };
+        self.files.entry(name).insert_entry(Arc::new(file)).get().clone()
+    }
+}

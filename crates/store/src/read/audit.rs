@@ -1,0 +1,120 @@
+//! Reading every cell in key order, a slice at a time: to check them, or for their stale leaves.
+
+use kestrel_trie::{Key, Leaf, NodeId, Position};
+
+use super::cells::Cells;
+use crate::cell::MOST_ENTRY_BYTES;
+use crate::error::Result;
+use crate::tree::{Place, Reach, Shape, Snapshot, Ticket};
+
+/// A report lists at most so many cells.
+const LISTED: usize = 1000;
+
+/// What [`Store::check`](crate::Store::check) found.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    /// The cells that were hashed.
+    pub cells: u64,
+    /// The leaves held under the head.
+    pub leaves: u64,
+    /// The subtrees that are not held under the head, damaged ones included.
+    pub holes: u64,
+    /// How many cells are lost, or fail their checksum or hash. Peers can replace them.
+    pub damaged_cells: u64,
+    /// The first of those.
+    pub damaged: Vec<NodeId>,
+    /// Files in which a part that a restart needs is damaged. Merging replaces them.
+    pub damaged_files: Vec<String>,
+}
+
+impl Report {
+    /// Whether the store holds all that it says it does.
+    pub fn is_sound(&self) -> bool {
+        self.damaged_cells == 0 && self.damaged_files.is_empty()
+    }
+}
+
+/// Hashes about so many bytes of cells, stale ones too, from the one that has the key `from`.
+/// Returns where to go on, or `None` at the end.
+pub(crate) fn audit(
+    cells: &Cells,
+    snapshot: &Snapshot,
+    from: Key,
+    bytes: usize,
+    report: &mut Report,
+) -> Result<Option<Key>> {
+    let mut slice = Slice::new(from, bytes);
+    slice.add(snapshot.root(), true);
+    report.cells += slice.tickets.len() as u64;
+    report.holes += slice.masks;
+    cells.verified(&slice.tickets, &mut |number, node| {
+        let is_current = u64::from(slice.is_current[number]);
+        report.leaves += is_current * node.map_or(0, |node| node.leaves().len() as u64);
+        report.holes += is_current * node.map_or(1, |node| node.stub_count() as u64);
+        if node.is_none() {
+            report.damaged_cells += 1;
+            report
+                .damaged
+                .extend((report.damaged.len() < LISTED).then_some(slice.tickets[number].id));
+        }
+    })?;
+    Ok(slice.next)
+}
+
+/// The newest value held of each key below `position`, stale or not, until about `most` are in.
+pub(crate) fn leaves(
+    cells: &Cells,
+    snapshot: &Snapshot,
+    position: Position,
+    most: usize,
+) -> Result<Vec<Leaf>> {
+    let mut slice = Slice::new(position.first_key(), most.saturating_mul(MOST_ENTRY_BYTES));
+    snapshot.root().seek(position, Reach::Stale, &mut |place| slice.add(place, true));
+    let mut leaves = Vec::new();
+    cells.decoded(&slice.tickets, &mut |_, cell| {
+        if let Some(cell) = cell.filter(|_| leaves.len() < most) {
+            leaves.extend_from_slice(position.select(&cell.leaves));
+        }
+    })?;
+    Ok(leaves)
+}
+
+struct Slice {
+    from: Key,
+    bytes_left: usize,
+    next: Option<Key>,
+    tickets: Vec<Ticket>,
+    /// For each ticket, whether no mask is above it.
+    is_current: Vec<bool>,
+    masks: u64,
+}
+
+impl Slice {
+    fn new(from: Key, bytes: usize) -> Self {
+        let (next, tickets, is_current, masks) = Default::default();
+        Self { from, bytes_left: bytes.max(1), next, tickets, is_current, masks }
+    }
+
+    fn add(&mut self, place: Place<'_>, is_current: bool) {
+        let first = place.position.first_key();
+        if first < self.from && !place.position.covers(&self.from) {
+            return;
+        }
+        if self.bytes_left == 0 {
+            self.next = self.next.or(Some(first));
+            return;
+        }
+        place.open(|_, shape| match shape {
+            Shape::Branch { children, masked } => {
+                self.masks += u64::from(masked && is_current && first >= self.from);
+                children.into_iter().for_each(|child| self.add(child, is_current && !masked));
+            }
+            Shape::Cell(cell) => {
+                let bytes = cell.base_bytes() + cell.edit_bytes();
+                self.bytes_left = self.bytes_left.saturating_sub(bytes);
+                self.tickets.push(cell.ticket());
+                self.is_current.push(is_current);
+            }
+        });
+    }
+}

@@ -1,0 +1,123 @@
+//! Reading cells by their tickets, and remembering those that turn out to be damaged.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use kestrel_trie::{Node, Position, Verifier};
+use parking_lot::Mutex;
+
+use crate::cell::Cell;
+use crate::disk::parallel::{Read, Reader};
+use crate::error::Result;
+use crate::share::Share;
+use crate::tree::Ticket;
+
+/// Cells that follow each other in a file are read as one, up to so many bytes.
+const LONGEST_READ: usize = 256 << 10;
+/// So many leaves and stubs are hashed side by side, and stay in the processor's cache.
+const ENTRIES_A_BATCH: usize = 700;
+
+#[derive(Default)]
+pub(crate) struct Cells {
+    reader: Reader,
+    /// Cells that failed a check, until the writer has looked at the head's cell there.
+    pub damaged: Mutex<BTreeSet<Position>>,
+    /// Before this frame, a cell may be wrong although its checksum is right.
+    pub trusted_from: AtomicU64,
+    pub reads: AtomicU64,
+    pub damaged_reads: AtomicU64,
+}
+
+impl Cells {
+    /// Calls `visit` with the number and the content of each cell in turn, or `None` if it is
+    /// damaged. Only a checksum vouches for the content.
+    pub fn decoded(
+        &self,
+        tickets: &[Ticket],
+        visit: &mut dyn FnMut(usize, Option<&Cell>),
+    ) -> Result<()> {
+        let (mut cell, mut next) = (Cell::default(), 0);
+        let mut give = |number: usize, base: Option<&[u8]>| {
+            let Ticket { id, missing, edits, .. } = &tickets[number];
+            let is_sound = base.and_then(|base| cell.decode(id.position, base, edits)).is_some()
+                && Share::of_fringe(cell.fringe(), id.position) == *missing;
+            if !is_sound {
+                self.report(id.position);
+            }
+            visit(number, is_sound.then_some(&cell));
+        };
+        let (reads, ends) = coalesce(tickets);
+        self.reads.fetch_add(reads.len() as u64, Relaxed);
+        let mut ends = ends.into_iter();
+        self.reader.read(&reads, &mut |mut bytes| {
+            let end = ends.next().expect("each read has an end");
+            for (number, ticket) in tickets.iter().enumerate().take(end).skip(next) {
+                let base = ticket.base.as_ref().map(|base| usize::from(base.length));
+                give(number, base.map_or(Some(&[]), |length| bytes.as_mut()?.split_off(..length)));
+            }
+            next = end;
+        })?;
+        (next..tickets.len()).for_each(|number| give(number, Some(&[])));
+        Ok(())
+    }
+
+    /// The same with each cell as nodes, which were hashed and compared with the cell's hash.
+    pub fn verified(
+        &self,
+        tickets: &[Ticket],
+        visit: &mut dyn FnMut(usize, Option<Node<'_>>),
+    ) -> Result<()> {
+        let fresh = || Verifier::with_capacity((ENTRIES_A_BATCH + 200).min(64 * tickets.len()));
+        let (mut verifier, mut batch, mut entries) = (fresh(), Vec::new(), 0);
+        self.decoded(tickets, &mut |number, cell| {
+            let id = tickets[number].id;
+            batch.push((number, cell.and_then(|cell| verifier.read(cell.fringe(), id))));
+            entries += cell.map_or(0, |cell| cell.leaves.len() + cell.stubs.len());
+            let is_last = number + 1 == tickets.len();
+            if entries < ENTRIES_A_BATCH && !is_last {
+                return;
+            }
+            let next = if is_last { Verifier::with_capacity(0) } else { fresh() };
+            let forest = std::mem::replace(&mut verifier, next).finish();
+            for (number, tree) in batch.drain(..) {
+                let node = tree.and_then(|tree| forest.node(tree));
+                if tree.is_some() && node.is_none() {
+                    self.report(tickets[number].id.position);
+                }
+                visit(number, node);
+            }
+            entries = 0;
+        })
+    }
+
+    #[cfg(feature = "bench")]
+    pub fn read_and_discard(&self, tickets: &[Ticket]) -> Result<()> {
+        Ok(self.reader.read(&coalesce(tickets).0, &mut |_| {})?)
+    }
+
+    fn report(&self, position: Position) {
+        self.damaged_reads.fetch_add(1, Relaxed);
+        if self.damaged.lock().insert(position) {
+            tracing::debug!(%position, "a cell of the state is damaged");
+        }
+    }
+}
+
+/// The reads for `tickets`, and for each the number after the last ticket that it serves.
+fn coalesce(tickets: &[Ticket]) -> (Vec<Read<'_>>, Vec<usize>) {
+    let (mut reads, mut ends) = (Vec::<Read<'_>>::new(), Vec::new());
+    for (number, ticket) in tickets.iter().enumerate() {
+        let Some(base) = &ticket.base else { continue };
+        let (file, offset) = (&*base.file.handle, u64::from(base.offset));
+        let continued = reads.pop_if(|last| {
+            std::ptr::addr_eq(last.file, file)
+                && last.offset + last.length as u64 == offset
+                && last.length < LONGEST_READ
+        });
+        let start = continued.unwrap_or(Read { file, offset, length: 0 });
+        ends.truncate(reads.len());
+        reads.push(Read { length: start.length + usize::from(base.length), ..start });
+        ends.push(number + 1);
+    }
+    (reads, ends)
+}

@@ -1,0 +1,146 @@
+//! Building the tree in memory from the runs and the log, which is the long part of recovery.
+//!
+//! There is no checkpoint. Each run holds one subtree as of some frame, and takes the log's records
+//! from there. Up to the oldest version that is brought back, that is done on all cores and without
+//! hashing. The last frames are then applied as they were when they were written.
+
+use std::io;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+
+use crate::config::Config;
+use crate::error::Result;
+use crate::files::{CellFile, Files, Name};
+use crate::log::frame::{Frame, Header};
+use crate::log::{Log, Segment};
+use crate::run::{Outline, Run};
+use crate::tree::index::Mode;
+use crate::tree::top::Top;
+use crate::writer::Writer;
+
+/// So many segments are in memory at once.
+const SEGMENTS_A_WAVE: usize = 32;
+const MOST_THREADS: usize = 8;
+
+/// Threads that have the caller's priority, for about so many pieces of work.
+pub(crate) fn pool(work: usize) -> io::Result<rayon::ThreadPool> {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = cores.min(MOST_THREADS).min(work).max(1);
+    rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(io::Error::other)
+}
+
+/// The writer as it was after the log's last frame. `runs` are sorted, and none is newer than the
+/// oldest version to bring back.
+///
+/// If anything is lost, the writer is suspect, and its tree may not have the last frame's root.
+pub(crate) fn recover(
+    files: &Files,
+    config: Config,
+    log: Log,
+    runs: Vec<Arc<CellFile>>,
+) -> Result<Writer> {
+    let (last, mut segments) = (log.last, Vec::from(log.segments.clone()));
+    segments.retain(|segment| last.is_some_and(|last| segment.end > last.start));
+    let mut recovery = Recovery { files, config, writer: Writer::new(config, log), is_whole: true };
+    pool(runs.len() + segments.len())?.install(|| {
+        recovery.prefetch(segments.chunks(SEGMENTS_A_WAVE).next())?;
+        let top = recovery.read_runs(&runs)?;
+        match last {
+            Some(last) => recovery.replay(top, &segments, &last),
+            None => {
+                let newest = runs.last().map(|run| run.name);
+                let sequence =
+                    if let Some(Name::Run { sequence, .. }) = newest { sequence } else { 0 };
+                recovery.writer.restart_at(sequence, top.rehashed(true));
+                recovery.is_whole &= runs.is_empty();
+                Ok(())
+            }
+        }
+    })?;
+    let Recovery { mut writer, is_whole, .. } = recovery;
+    writer.is_suspect = !is_whole || last.is_some_and(|last| last.suspect);
+    Ok(writer)
+}
+
+struct Recovery<'a> {
+    files: &'a Files,
+    config: Config,
+    writer: Writer,
+    is_whole: bool,
+}
+
+impl Recovery<'_> {
+    fn read_runs(&mut self, files: &[Arc<CellFile>]) -> Result<Arc<Top>> {
+        let range_nodes = self.config.range_nodes();
+        let read = |file| Outline::read(file)?.map_or(Ok(None), |it| it.decode(range_nodes));
+        let runs: Vec<Option<Run>> = files.par_iter().map(read).collect::<Result<_>>()?;
+        let mut top = Top::empty();
+        for (file, run) in files.iter().zip(runs) {
+            let Some(Run { position, masks, subtree }) = run else {
+                tracing::warn!(file = %file.name, "a file of the state is damaged");
+                // It is the evidence, until a frame has said that something was lost.
+                file.keep_for(self.writer.log.synced + 1);
+                self.is_whole = false;
+                continue;
+            };
+            top = top.with_run(0, position, subtree, &masks);
+        }
+        Ok(top)
+    }
+
+    fn replay(&mut self, top: Arc<Top>, segments: &[Segment], last: &Header) -> Result<()> {
+        // The tree, until the oldest version is reached and the writer takes over.
+        let (mut bulk, mut next) = (Some(top), last.start);
+        let mut waves = segments.chunks(SEGMENTS_A_WAVE).peekable();
+        while let Some(wave) = waves.next() {
+            let frames = self.read(wave, last.start)?;
+            self.prefetch(waves.peek().copied())?;
+            for frame in &frames {
+                self.is_whole &= frame.header.sequence == next;
+                next = frame.header.sequence + 1;
+            }
+            let middle = frames.partition_point(|frame| frame.header.sequence <= last.restore);
+            let (old, new) = frames.split_at(middle);
+            if let Some(top) = &mut bulk {
+                let records: Vec<_> = old.iter().map(Frame::records).collect();
+                *top = top.apply(0, &records, Mode::Bulk, self.config.range_nodes());
+            }
+            if let Some(top) = bulk.take_if(|_| next > last.restore) {
+                match old.last().filter(|frame| frame.header.sequence == last.restore) {
+                    Some(frame) => self.writer.advance(&frame.header, top.rehashed(true)),
+                    None => self.writer.restart_at(last.restore, top.rehashed(true)),
+                }
+            }
+            new.iter().for_each(|frame| self.writer.apply(frame));
+        }
+        if next <= last.sequence {
+            let top = bulk.map_or(self.writer.stored.top.clone(), |top| top.rehashed(true));
+            self.writer.advance(last, top);
+            self.is_whole = false;
+        }
+        Ok(())
+    }
+
+    /// The frames of these segments, from `start` on.
+    fn read(&self, segments: &[Segment], start: u64) -> Result<Vec<Frame>> {
+        let files = self.files;
+        let read = |segment: &Segment| -> Result<Vec<Frame>> {
+            let frames = segment.read(files)?.into_iter().filter(|it| it.0.sequence >= start);
+            let frame = |(header, records): (Header, _)| {
+                Frame::new(header, records, header.cells.file(files))
+            };
+            Ok(frames.filter_map(frame).collect())
+        };
+        let frames: Vec<_> = segments.par_iter().map(read).collect::<Result<_>>()?;
+        Ok(frames.into_iter().flatten().collect())
+    }
+
+    /// Lets the disk read the next wave while the cores apply this one.
+    fn prefetch(&self, segments: Option<&[Segment]>) -> Result<()> {
+        for Segment { first, bytes, .. } in segments.unwrap_or_default() {
+            self.files.disk.open(&Name::Segment(*first).to_string())?.prefetch(0, *bytes);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,155 @@
+//! Opening a store, in two parts: the head's name at once, and the state when it has been read.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::{Mutex, RwLock};
+
+use super::commit::Deferred;
+use super::{Saved, Shared, Status, Store};
+use crate::catalog::Catalog;
+use crate::config::Config;
+use crate::disk::{Disk, Folder};
+use crate::error::{Error, Result};
+use crate::files::{CellFile, Files, Name};
+use crate::log::Log;
+use crate::recover::recover;
+use crate::share::Share;
+use crate::version::Version;
+use crate::write::graft::News;
+use crate::writer::Writer;
+
+/// Changes whenever the meaning of any stored byte does.
+const FORMAT: u32 = 3;
+/// Formats 1 and 2 had such a file, and none with the format's number.
+const FORMAT_2_FILES: [&str; 2] = ["checkpoint.0", "checkpoint.1"];
+
+/// The rest of the work of opening a store.
+///
+/// Until it is done the store has its head, and holds nothing of it. Blocks can be executed from
+/// witnesses and finalized as on a blank store. They wait in memory, and are written at the end.
+#[must_use = "the store holds nothing until this has finished"]
+pub struct Opening {
+    store: Store,
+    log: Log,
+    runs: Vec<Arc<CellFile>>,
+    head: Option<Version>,
+    has_lost_frames: bool,
+}
+
+impl Store {
+    /// Opens the folder, which is created if need be, at the newest version that was written whole.
+    pub fn open(path: impl AsRef<Path>, config: Config) -> Result<Self> {
+        Self::open_on(Folder::open(path.as_ref())?, config)
+    }
+
+    /// The same on any disk.
+    pub fn open_on(disk: impl Disk + 'static, config: Config) -> Result<Self> {
+        let (store, opening) = Self::begin_open(disk, config)?;
+        opening.finish().map(|()| store)
+    }
+
+    /// The first part of [`Store::open_on`], whose time does not depend on the size of the state.
+    pub fn begin_open(disk: impl Disk + 'static, config: Config) -> Result<(Self, Opening)> {
+        let names = names(&disk)?;
+        let files = Files::new(Box::new(disk), &names);
+        let is_cells = |name: &&Name| matches!(name, Name::Run { .. } | Name::Heap(_));
+        for name in names.iter().filter(is_cells) {
+            files.adopt(*name)?;
+        }
+        let (log, has_lost_frames) = Log::open(&files, &names)?;
+
+        // Older runs and the log have all that a newer one has, and the versions before it too.
+        let (restore, mut runs) = (log.last.map_or(u64::MAX, |last| last.restore), Vec::new());
+        for &name in &names {
+            match name {
+                Name::Run { sequence, .. } if sequence <= restore => runs.extend(files.get(name)),
+                Name::Run { .. } => files.delete(name, u64::MAX)?,
+                Name::Draft(_) => files.remove(name, 0)?,
+                _ => {}
+            }
+        }
+        if !names.contains(&Name::Format(FORMAT)) {
+            files.create(Name::Format(FORMAT))?;
+        }
+        files.disk.sync()?;
+
+        let (cells, mut catalog) = (Arc::default(), Catalog::default());
+        let head = log.last.map(|last| Version::bare(Arc::clone(&cells), last.height, last.root));
+        catalog.kept.extend(head.clone());
+        let missing = log.last.map_or(Share::ALL, |last| last.missing);
+        let saved = Saved { share: missing.held(), complete: missing == Share::NONE };
+        let store = Self(Arc::new(Shared {
+            config,
+            files,
+            cells,
+            upkeep: Mutex::default(),
+            importing: Mutex::default(),
+            deferred: Mutex::new(Some(Vec::new())),
+            writer: Mutex::new(Writer::new(config, Log::default())),
+            catalog: RwLock::new(catalog),
+            status: Mutex::new(Status { saved, is_opening: true, ..Status::default() }),
+            scrub: Default::default(),
+        }));
+        Ok((store.clone(), Opening { store, log, runs, head, has_lost_frames }))
+    }
+}
+
+/// The store's files, sorted. A folder of another format is refused and left as it is.
+fn names(disk: &dyn Disk) -> Result<Vec<Name>> {
+    let listed = disk.list()?;
+    let mut names: Vec<_> = listed.iter().filter_map(|name| Name::parse(name)).collect();
+    names.sort_unstable();
+    let is_old = listed.iter().any(|name| FORMAT_2_FILES.contains(&name.as_str()));
+    let other = names.iter().find_map(|name| match name {
+        Name::Format(found) if *found != FORMAT => Some(*found),
+        _ => None,
+    });
+    match other.or(is_old.then_some(2)) {
+        Some(found) => Err(Error::Format { found, expected: FORMAT }),
+        None => Ok(names),
+    }
+}
+
+impl Opening {
+    /// Reads the state on several cores, which takes about 3 s for each billion leaves. After an
+    /// error the store is of no use.
+    pub fn finish(self) -> Result<()> {
+        let Self { store, log, runs, head, has_lost_frames } = self;
+        let (shared, retain) = (&store.0, store.0.config.retain);
+        let recovered = recover(&shared.files, shared.config, log, runs)?;
+
+        let (mut deferred, mut writer) = (shared.deferred.lock(), shared.writer.lock());
+        *writer = recovered;
+        writer.is_suspect |= has_lost_frames || (head.is_some() && writer.restorable.is_empty());
+        if writer.is_suspect {
+            tracing::warn!("a part of the state is lost, and will be looked for and fetched again");
+            shared.cells.trusted_from.store(u64::MAX, Relaxed);
+            shared.cells.damaged_reads.fetch_add(1, Relaxed);
+        }
+        if let Some(head) = &head {
+            // What is left has another root, so it counts as stale, as after a jump.
+            if writer.restorable.is_empty() {
+                let news = News { root: head.root(), pieces: &[], update: None };
+                store.write(&mut writer, head.height(), news)?;
+            }
+            head.store(writer.stored.clone());
+            let mut catalog = shared.catalog.write();
+            for older in writer.restorable.iter().rev().skip(1) {
+                let version =
+                    Version::bare(shared.cells.clone(), older.height, older.snapshot.top.hash);
+                version.store(older.snapshot.clone());
+                catalog.prepend(version, retain);
+            }
+        }
+        let saved = Saved::of(&writer);
+        for Deferred { version, change } in deferred.take().unwrap_or_default() {
+            store.change(&mut writer, &version, &change)?;
+        }
+        store.publish(&writer);
+        let mut status = shared.status.lock();
+        (status.saved, status.is_opening) = (saved, false);
+        Ok(())
+    }
+}

@@ -1,0 +1,363 @@
+//! One range of keys: its branches and cells with their hashes, where each cell's base is, and the
+//! edits that have come since.
+//!
+//! Nothing here is ever freed or moved, so an old value of a node stays meaningful, and keeping
+//! those is all that old versions need. A merge makes a new index in place of this one.
+
+use std::collections::VecDeque;
+use std::num::NonZeroU16;
+use std::sync::Arc;
+
+use bytes::Buf;
+use kestrel_trie::{Hash, Position};
+use prefetch_index::prefetch_index;
+
+use crate::files::CellFile;
+use crate::log::frame::Records;
+use crate::log::record::{Change, Content, Path};
+use crate::share::Share;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Node {
+    pub hash: Hash,
+    pub missing: Share,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Kind {
+    /// Its children are next to each other, and after it.
+    Branch {
+        children: u32,
+        masked: bool,
+    },
+    Cell(Address),
+}
+
+/// Where the bytes of a cell are.
+#[derive(Clone, Copy)]
+pub(crate) struct Address {
+    /// Counts the index's files from 1. It means nothing if there is no base.
+    file: NonZeroU16,
+    pub length: u16,
+    offset: u32,
+    /// Where its newest link in the overlay ends, or 0.
+    edits: u32,
+}
+
+/// The memory of a large state is mostly these.
+const _: () = assert!(size_of::<Node>() == 48);
+
+impl Address {
+    const NOWHERE: Self = Self { file: NonZeroU16::MIN, length: 0, offset: 0, edits: 0 };
+}
+
+impl Node {
+    pub const EMPTY: Self =
+        Self { hash: Hash::EMPTY, missing: Share::NONE, kind: Kind::Cell(Address::NOWHERE) };
+}
+
+/// What a node was before the frame `sequence` changed it. Hashes that follow from those of the
+/// children are not kept, which saves nine tenths.
+pub(crate) struct Undo {
+    pub sequence: u64,
+    pub position: Position,
+    pub node: Node,
+}
+
+/// How frames are applied.
+#[derive(Clone, Copy)]
+pub(crate) enum Mode {
+    /// Keeping the hashes right, and every state since the frame `floor` readable.
+    Live { floor: u64 },
+    /// For recovery, which calls [`Index::rehash`] at the end.
+    Bulk,
+}
+
+/// A link of the overlay is some edits and then this many bytes: where the cell's previous link
+/// ends, the length of these edits, and the length of all the cell's edits so far.
+const LINK_BYTES: usize = 8;
+
+pub(crate) struct Index {
+    pub nodes: Vec<Node>,
+    /// Oldest first.
+    pub undo: VecDeque<Undo>,
+    overlay: Vec<u8>,
+    files: Vec<Arc<CellFile>>,
+    /// The run that it was read from, which recovery needs even if no cell is left there.
+    pub origin: Option<Arc<CellFile>>,
+    /// The length of the head's bases.
+    pub base_bytes: u64,
+}
+
+impl Index {
+    /// One empty cell, with room for so many nodes.
+    pub fn new(origin: Option<Arc<CellFile>>, nodes: usize) -> Self {
+        let mut nodes = Vec::with_capacity(nodes);
+        nodes.push(Node::EMPTY);
+        let (undo, overlay, files) = Default::default();
+        Self { nodes, undo, overlay, files, origin, base_bytes: 0 }
+    }
+
+    pub fn overlay_bytes(&self) -> usize {
+        self.overlay.len()
+    }
+
+    /// The file and the offset of a cell's base, if it has one.
+    pub fn base(&self, address: Address) -> Option<(&Arc<CellFile>, u32)> {
+        let file = usize::from(address.file.get() - 1);
+        (address.length > 0).then(|| (&self.files[file], address.offset))
+    }
+
+    /// The length of a cell's edits.
+    pub fn edit_bytes(&self, address: Address) -> usize {
+        self.link(address.edits).map_or(0, |(_, _, total)| total)
+    }
+
+    /// A cell's edits, oldest first.
+    pub fn edits(&self, address: Address) -> Vec<u8> {
+        let mut out = vec![0; self.edit_bytes(address)];
+        let mut end = address.edits;
+        while let Some((edits, previous, total)) = self.link(end) {
+            out[total - edits.len()..total].copy_from_slice(edits);
+            end = previous;
+        }
+        out
+    }
+
+    fn link(&self, end: u32) -> Option<(&[u8], u32, usize)> {
+        let (before, link) = self.overlay[..end as usize].split_last_chunk::<LINK_BYTES>()?;
+        let mut link = &link[..];
+        let (previous, length, total) = (link.get_u32_le(), link.get_u16_le(), link.get_u16_le());
+        Some((&before[before.len() - usize::from(length)..], previous, total.into()))
+    }
+
+    /// Makes the cell `at` a branch of two empty cells, and returns the number of the first.
+    pub fn divide(&mut self, at: u32) -> u32 {
+        let children = self.nodes.len() as u32;
+        grow(&mut self.nodes, 2);
+        self.nodes.extend([Node::EMPTY; 2]);
+        self.set_kind(at, Kind::Branch { children, masked: false });
+        children
+    }
+
+    /// Gives a branch this hash whatever its children's are, or with `None` ends that.
+    pub fn set_mask(&mut self, at: u32, mask: Option<Hash>) {
+        let node = &mut self.nodes[at as usize];
+        if let Kind::Branch { masked, .. } = &mut node.kind {
+            *masked = mask.is_some();
+            (node.hash, node.missing) = (mask.unwrap_or(node.hash), Share::ALL);
+        }
+    }
+
+    /// Gives the cell `at` a base, or none, and no edits.
+    pub fn set_base(&mut self, at: u32, base: Option<(&Arc<CellFile>, u32)>, length: u16) {
+        let address = base.map_or(Address::NOWHERE, |(file, offset)| {
+            let known = self.files.iter().rposition(|other| Arc::ptr_eq(other, file));
+            let number = known.unwrap_or_else(|| {
+                self.files.push(file.clone());
+                self.files.len() - 1
+            });
+            let file = u16::try_from(number + 1).ok().and_then(NonZeroU16::new);
+            Address {
+                file: file.expect("a merge comes before 65,535 files"),
+                length,
+                offset,
+                edits: 0,
+            }
+        });
+        self.set_kind(at, Kind::Cell(address));
+    }
+
+    fn set_kind(&mut self, at: u32, kind: Kind) {
+        let length = |kind| if let Kind::Cell(address) = kind { address.length.into() } else { 0 };
+        let old = std::mem::replace(&mut self.nodes[at as usize].kind, kind);
+        self.base_bytes = self.base_bytes + length(kind) - length(old);
+    }
+
+    fn add_edits(&mut self, at: u32, edits: &[u8]) {
+        let Kind::Cell(mut address) = self.nodes[at as usize].kind else { return };
+        // Only a log with gaps can give a cell too many. The cell then fails its check.
+        let total = u16::try_from(self.edit_bytes(address) + edits.len());
+        let (Ok(total), false) = (total, edits.is_empty()) else { return };
+        grow(&mut self.overlay, edits.len() + LINK_BYTES);
+        self.overlay.extend_from_slice(edits);
+        self.overlay.extend_from_slice(&address.edits.to_le_bytes());
+        self.overlay.extend_from_slice(&(edits.len() as u16).to_le_bytes());
+        self.overlay.extend_from_slice(&total.to_le_bytes());
+        address.edits = u32::try_from(self.overlay.len()).expect("a merge comes before 4 GB");
+        self.nodes[at as usize].kind = Kind::Cell(address);
+    }
+
+    /// Applies one frame's records for this range, whose top is at `depth`.
+    pub fn apply(&mut self, depth: usize, records: Records<'_>, mode: Mode) {
+        if let Mode::Live { .. } = mode {
+            self.prefetch(depth, records.paths(), |path, depth| path.turns_right(depth));
+        }
+        let (old_nodes, mut above) = (self.nodes.len() as u32, Vec::new());
+        let remember = |index: &mut Self, at: u32, path: Path<'_>, depth| {
+            if matches!(mode, Mode::Live { .. }) && at < old_nodes {
+                let (position, node) = (path.position(depth), index.nodes[at as usize]);
+                if index.undo.len() == index.undo.capacity() {
+                    index.undo.reserve_exact(index.undo.len() / 4 + 16);
+                }
+                index.undo.push_back(Undo { sequence: records.sequence(), position, node });
+            }
+        };
+        // A record that does not fit the tree can come only after a gap in the log.
+        'records: for (path, change) in records.iter().filter(|(path, _)| path.depth() >= depth) {
+            let mut at = 0;
+            for depth in depth..path.depth() {
+                let children = match (self.nodes[at as usize].kind, change) {
+                    (Kind::Branch { children, .. }, _) => children,
+                    (Kind::Cell(_), Change::Mask(_)) => continue 'records,
+                    (Kind::Cell(_), Change::Cell { .. }) => {
+                        remember(self, at, path, depth);
+                        self.divide(at)
+                    }
+                };
+                if let Mode::Live { .. } = mode {
+                    above.push((depth, at));
+                }
+                at = children + u32::from(path.turns_right(depth));
+            }
+            remember(self, at, path, path.depth());
+            match (change, self.nodes[at as usize].kind) {
+                (Change::Mask(mask), Kind::Branch { .. }) => {
+                    self.set_mask(at, mask);
+                    above.push((path.depth(), at));
+                }
+                (Change::Cell { hash, missing, content }, Kind::Cell(_)) => {
+                    self.set_content(at, content, records);
+                    let node = &mut self.nodes[at as usize];
+                    (node.hash, node.missing) = (hash, missing);
+                }
+                _ => {}
+            }
+        }
+        if let Mode::Live { floor } = mode {
+            above.sort_unstable();
+            above.dedup();
+            for level in above.chunk_by(|a, b| a.0 == b.0).rev() {
+                self.rehash_level(&Vec::from_iter(level.iter().map(|(_, at)| *at)));
+            }
+            while self.undo.pop_front_if(|undo| undo.sequence <= floor).is_some() {}
+            if self.undo.capacity() > 4 * self.undo.len() {
+                self.undo.shrink_to(2 * self.undo.len());
+            }
+        }
+    }
+
+    fn set_content(&mut self, at: u32, content: Content<'_>, records: Records<'_>) {
+        match content {
+            Content::Edited(edits) => self.add_edits(at, edits),
+            Content::Inline(edits) => {
+                self.set_base(at, None, 0);
+                self.add_edits(at, edits);
+            }
+            Content::Stored { offset, length } => {
+                let base = records.heap().map(|(heap, start)| (heap, start.wrapping_add(offset)));
+                self.set_base(at, base, length);
+            }
+        }
+    }
+
+    /// Computes the hash of every branch.
+    pub fn rehash(&mut self) {
+        let mut levels = vec![vec![0]];
+        while let Some(level) = levels.last().filter(|level| !level.is_empty()) {
+            let children = level.iter().filter_map(|at| self.children(*at));
+            levels.push(children.flat_map(|first| [first, first + 1]).collect());
+        }
+        levels.iter().rev().for_each(|level| self.rehash_level(level));
+    }
+
+    /// Computes side by side the hashes of nodes that are all at one depth.
+    fn rehash_level(&mut self, level: &[u32]) {
+        const AT_ONCE: usize = 256;
+        for some in level.chunks(AT_ONCE) {
+            let branch = |at: &u32| match self.nodes[*at as usize].kind {
+                Kind::Branch { children, masked: false } => Some((*at as usize, children as usize)),
+                _ => None,
+            };
+            let branches: Vec<_> = some.iter().filter_map(branch).collect();
+            let sides = |first: usize| [&self.nodes[first].hash, &self.nodes[first + 1].hash];
+            let hashes = Hash::of_branches(branches.iter().map(|(_, first)| sides(*first)));
+            for ((at, first), hash) in branches.into_iter().zip(hashes) {
+                let missing = Share::mean(self.nodes[first].missing, self.nodes[first + 1].missing);
+                (self.nodes[at].hash, self.nodes[at].missing) = (hash, missing);
+            }
+        }
+    }
+
+    #[inline]
+    fn children(&self, at: u32) -> Option<u32> {
+        match self.nodes[at as usize].kind {
+            Kind::Branch { children, .. } => Some(children),
+            Kind::Cell(_) => None,
+        }
+    }
+
+    /// Brings paths from the top, which is at `depth`, into the processor's cache. A walk waits for
+    /// one node after another, and this asks for a whole level at once.
+    pub fn prefetch<P>(
+        &self,
+        mut depth: usize,
+        paths: impl Iterator<Item = P>,
+        turns_right: impl Fn(&P, usize) -> bool,
+    ) {
+        let mut walks: Vec<_> = paths.map(|path| (path, 0)).collect();
+        while !walks.is_empty() {
+            walks.retain_mut(|(path, at)| match self.nodes[*at as usize].kind {
+                Kind::Branch { children, .. } => {
+                    // Two nodes lie on up to three lines of the cache, and the third is the next's.
+                    (0..3).for_each(|next| prefetch_index(&self.nodes, children as usize + next));
+                    *at = children + u32::from(turns_right(path, depth));
+                    true
+                }
+                Kind::Cell(Address { edits, .. }) => {
+                    prefetch_index(&self.overlay, (edits as usize).saturating_sub(LINK_BYTES));
+                    false
+                }
+            });
+            depth += 1;
+        }
+    }
+
+    /// How many nodes the subtree `at` has.
+    pub fn count(&self, at: u32) -> usize {
+        1 + self.children(at).map_or(0, |first| self.count(first) + self.count(first + 1))
+    }
+
+    /// The subtree `at` of the head as an index of its own.
+    pub fn subtree(&self, at: u32) -> Self {
+        let mut copy = Self::new(self.origin.clone(), self.count(at));
+        copy.copy(0, self, at);
+        copy
+    }
+
+    fn copy(&mut self, to: u32, source: &Self, from: u32) {
+        let node = source.nodes[from as usize];
+        match node.kind {
+            Kind::Branch { children, masked } => {
+                let copies = self.divide(to);
+                self.set_mask(to, masked.then_some(node.hash));
+                self.copy(copies, source, children);
+                self.copy(copies + 1, source, children + 1);
+            }
+            Kind::Cell(address) => {
+                self.set_base(to, source.base(address), address.length);
+                self.add_edits(to, &source.edits(address));
+            }
+        }
+        let copy = &mut self.nodes[to as usize];
+        (copy.hash, copy.missing) = (node.hash, node.missing);
+    }
+}
+
+/// Makes room by an eighth at a time. Doubling would leave gigabytes unused.
+fn grow<T>(items: &mut Vec<T>, more: usize) {
+    if items.capacity() - items.len() < more {
+        items.reserve_exact((items.len() / 8).max(more).max(64));
+    }
+}
