@@ -57,6 +57,17 @@ With `cargo xtask faults --seed 168afb1e fast-clock`, the seed of the run that f
 `founders-alone`, `wiped-disk`, `wiped-leader`, `old-disk`, `everyone`, `one-peer`, `liars`, `liars-forge_head` and `crowd`, all unchanged.
 [The model check](model-check.md) finds the defect in the old rule.
 
+A join on real processes: four blank validators of 36 and four followers, 50,000 accounts, 100 transfers a second, round trips of 1 to 150 ms.
+One run each, on one machine with a load of 14 to 43.
+
+| | Slowest on duty | Slowest first answer | Most CPU on a node once all are on duty, ms a block |
+|---|---|---|---|
+| Before (`487d791`) | 2.04 s | 0.2 s | 50 |
+| **Now** | **2.09 s** | **0.4 s** | **63** |
+
+A first answer now waits for an aggregator's next poll. With `herd-halted.toml` and 12 wiped of 36 (300,000 accounts, 300 transfers a second, not pinned, a load of 35), the slowest was on duty in 1.46 s.
+It [was 1.40 s](herds.md#on-one-machine).
+
 ## The price
 
 - With 300 validators and 700 followers an aggregator makes 216 calls a second and sends about 400 KB a second, which is like one more follower's copy of the blocks.

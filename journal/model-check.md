@@ -78,6 +78,9 @@ of a machine with a load of 12 to 60 on 32 cores. Nodes 0 to 3 are the founders.
 | 3 | 0, 1; twice | empty, old | 4, 2 | 10,946,115 | 56 |
 | none | 0, 1, 2; three times | empty | 3, 1 | 17,379,233 | 151 |
 
+With the five mends, these fault scenarios kept every promise, in one run each with `--seed 168afb1e`: `fast-clock`, `skew`, `founders`, `founders-alone`, `wiped-disk`,
+`wiped-leader`, `old-disk`, `everyone`, `set-changes`, `saved` and `flipped-blocks`.
+
 ## What it does not show
 
 - **Liveness.** It shows only that a validator can come back. That the chain always goes on rests on the argument in [double-signing.md](double-signing.md#why-it-is-live) and on the fault scenarios.
