@@ -24,7 +24,8 @@ only attack from inside sent votes as long as a block, which the rate in bytes a
 collector, which sends each peer one certificate, and the first views of an epoch. While a view fails it repeats a vote and a certificate twice
 a second, and a node that starts asks and answers 2.5 probes a second. A node that catches up spreads its requests over its peers. So 32 is
 about four times the need, with 64 at once. In the consensus crate's 25 other network tests, at 300 ms a block, no honest validator was ever paused. Those have wiped
-disks, halts, catching up, collectors and a change of the whole set. It has not been run among 300 live validators.
+disks, halts, catching up, collectors and a change of the whole set. Nor was one in the fault scenarios `collectors`, `elders`,
+`set-changes`, `partition` and `third`, under load, which all passed. It has not been run among 300 live validators.
 
 ## The dearest form of each message
 
