@@ -93,3 +93,34 @@ fn cpu_ms() -> f64 {
     let fields = stat.rsplit(')').next().unwrap().split_whitespace().skip(11).take(2);
     fields.map(|ticks| 10.0 * ticks.parse::<f64>().unwrap()).sum()
 }
+
+/// A measurement that the journal quotes. It asserts nothing, and needs 20,000 open files.
+///
+///     cargo test --release -p kestrel-chain --test chain -- --ignored --nocapture herd
+#[tokio::test(flavor = "multi_thread", worker_threads = 8)]
+#[ignore = "a measurement"]
+async fn time_for_a_herd_to_be_current() {
+    let mut world = World::of(100);
+    world.grow(3);
+    let mut elders = Vec::new();
+    for key in 0..67 {
+        elders.push(world.start_full(key).await);
+    }
+    eventually(async || elders.iter().all(|node| node.chain.is_current())).await;
+    sleep(Duration::from_secs(5)).await;
+    for (name, keys) in [("validators", 67..100), ("followers", 400..500)] {
+        let mut waits = Vec::new();
+        for key in keys {
+            let (began, node) = (Instant::now(), world.start(key, Options::default()));
+            let chain = node.chain.clone();
+            waits.push(tokio::spawn(async move {
+                chain.caught_up().await;
+                began.elapsed()
+            }));
+            elders.push(node);
+        }
+        let mut times: Vec<_> = join_all(waits).await.into_iter().flatten().collect();
+        times.sort();
+        println!("{name}: median {:.2?}, slowest {:.2?}", times[times.len() / 2], times.last());
+    }
+}
