@@ -73,7 +73,7 @@ It [was 1.40 s](herds.md#on-one-machine).
 - With 300 validators and 700 followers an aggregator makes 216 calls a second and sends about 400 KB a second, which is like one more follower's copy of the blocks.
   Every node checks about 100 signatures each 1.5 s. Both are reasoned: no network of that size has run this code.
 - The aggregators are fixed for a set. If all are attacked, every node asks directly, which is correct and dear.
-- A running chain is no longer evidence. A node needs the word of f + 1 validators, on their state ports or through a peer.
+- A running chain is no longer evidence. A node needs the word of f + 1 validators, on their state ports or through a peer. After a start or a pause it now needs [a quorum's](attacking-freshness.md).
 
 ## What we got wrong on the way
 

@@ -47,7 +47,7 @@ The test had one flooding peer, a new key for each transfer, and room for 40. Th
 | | |
 |---|---|
 | Reserve room for validators | Followers forward honest transfers, and are strangers too |
-| Evict from the largest origin, and share each block equally | One honest follower among sixteen attackers gets a seventeenth of a block, and less for each further address. We kept the equal shares, now one transfer at a time |
+| Evict from the largest origin, and share each block equally | One honest follower among sixteen attackers gets a seventeenth of a block, and less for each further address. We kept the equal shares, now one transfer at a time. Eviction [came later](attacking-freshness.md#one-unit-of-money-passes-the-sample) |
 | Read every sender's account | Exact, but two or three leaders and the node of entry would each read it, on a joiner from its peers, with no attack at all |
 | **Read a sample** | Chosen. The other three were judged by reasoning, and not built |
 
