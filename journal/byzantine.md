@@ -62,7 +62,7 @@ was 9.3 s. With eight of the modes at every chance on 7 of 22, it made 0.50 to 0
 **Attackers could cost the next honest leader its turn.** No promise forbids that, so the checker passed the run. It showed when
 each lost view was traced to its leader: 27 of 28 honest ones had just been restarted or cut off, and one had not.
 
-A leader had sent an invalid block to four of the five honest validators, who voted to time out the view. The second attacker
+By the times of the recorded votes, a leader had sent an invalid block to four of the five honest validators, who voted to time out the view. The second attacker
 added the fifth vote, and kept the certificate to itself for 2 s. It then gave it to a few, who each passed it to two random peers. The fifth
 honest validator got it and moved on, and the engine does not vote in a view that is over. So the next leader, which the gossip had
 missed, had four votes of the five that it needed, and never learnt that its turn had begun.
@@ -79,7 +79,7 @@ The second rule was added at the same time for another reason, validators that m
 (`Outbox::help_straggler`). It helps any straggler and not only the next leader, so the first was dropped.
 
 **A vote for an attacker's block can be late.** With eight modes at every chance, the checker's `duty` failed 20 times. In the case
-that was traced, the leader had sent two blocks and spread its announcements over 1.4 s, and five honest validators first heard of the
+that was traced, the leader had sent two blocks and spread its announcements over 1.4 s, and four honest validators first heard of the
 block that won from its certificate. No voter can help that, and `duty` no longer counts the blocks of Byzantine leaders.
 
 ## What it does not do
