@@ -10,7 +10,7 @@ pub struct Config {
     /// Final versions kept behind the head.
     pub retain: usize,
     /// About the most memory to use. A large state gets larger cells, and so costs more hashing,
-    /// in order to fit. A small state takes about 15 bytes a leaf, whatever this says.
+    /// in order to fit. A small state takes about 12 bytes a leaf, whatever this says.
     pub memory_bytes: u64,
     /// The size of a segment of the log. Other files are a few times as large.
     pub file_bytes: u64,
@@ -22,12 +22,12 @@ impl Default for Config {
     }
 }
 
-/// A subtree of so few bytes is always one cell. That is about 16 leaves.
-const SMALL_CELL_BYTES: usize = 640;
+/// A subtree of so few bytes is always one cell. That is about 23 leaves.
+const SMALL_CELL_BYTES: usize = 900;
 /// A subtree of more never is, so that keys ground into one cell cannot make it slow to check.
 const LARGE_CELL_BYTES: usize = 5120;
 /// A cell whose edits come to more is written anew, so that a hot key cannot make it slow to read.
-pub(crate) const MOST_EDIT_BYTES: usize = 1024;
+pub(crate) const MOST_EDIT_BYTES: usize = 1400;
 /// Bytes merged for each byte logged. The log then holds this fraction of the state, and a restart
 /// reads that much.
 pub(crate) const MERGE_PACE: u64 = 12;

@@ -576,7 +576,7 @@ fn the_bytes_on_disk_are_pinned() {
     let bytes: Vec<u8> = paths.iter().flat_map(|path| fs::read(path).unwrap()).collect();
     assert_eq!(
         Hash(Sha256::digest(bytes).into()).to_string(),
-        "e2020098d25ed4001280385738d6a99c95a0e77e58b4b2a0c023afc549392fd6"
+        "de1bbf4b4c7b4c0bb0a26eca570d5794b82d7e6118a8b95eb9727109b6c888a0"
     );
 }
 
