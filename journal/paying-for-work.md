@@ -59,6 +59,24 @@ steps pass the burst. A bystander was refused 2 times of 11 under the attack on 
 And at first more urgent work could be passed on two seconds in advance, as before. The fill then repaid that at a quarter
 of its rate, and got 13 MB of the 25 MB that it was due in the first 10 s of a flood. One second in advance is enough for a block's witnesses.
 
+## On real processes
+
+Four validators, 5 million accounts, 121 versions and 3,000 transfers a second. Each of the three servers is attacked from 16 addresses on 64 connections, from 5 s before
+the join until 100 s after it. One run each, on a shared machine of 32 cores.
+
+    target/release/kestrel-lab run scenarios/attacks/by-hash.toml --out out/by-hash
+
+| | Load average | Duty | Votes on time | Good answers |
+|---|--:|--:|--:|--:|
+| `by-hash` at `487d791`, a core for each node | 21 to 34 | never | 83 of 83, from the first that was on time | 19% |
+| `by-hash` now | 60 to 73 | 1.99 s | 98 of 98 | 100% |
+| `by-hash-validator` now: with a validator's key, and strangers who hang up. The fill took 10.2 s | 35 to 59 | 1.87 s | 98 of 98 | 100% |
+
+In the last two runs no cores were idle, so the nodes were not pinned and had the budget of eight. On one core a server under this attack took 63% of it, against 99% before, and a bystander
+was served 11 times of 11, against none.
+
+The attack's first form sent 100 requests at once on each connection. Under the state port's ration they arrived so slowly that the servers hardly worked, and the scenario passed for the wrong reason.
+
 ## What remains
 
 - Strangers are told apart by address, with eight shares each. Sixteen addresses leave an honest follower a 130th of the budget.
