@@ -27,7 +27,8 @@ pub fn proof() -> Fragment {
     STATE.prove(Position::ROOT, &keys()).unwrap()
 }
 
-pub const STORE: Config = Config { retain: 2, memory_bytes: 1 << 20, file_bytes: 4 << 10 };
+pub const STORE: Config =
+    Config { retain: 2, memory_bytes: 1 << 20, page_cache_bytes: 0, file_bytes: 4 << 10 };
 
 pub fn store(disk: MemoryDisk) -> Store {
     let store = Store::open_on(disk, STORE).unwrap();

@@ -105,10 +105,13 @@ impl State {
     /// What this means for the store.
     pub fn store(&self) -> kestrel_store::Config {
         let usual = kestrel_store::Config::default();
-        let by_machine = || usual.memory_bytes.min(machine_memory().unwrap_or(u64::MAX) / 20 * 9);
+        let machine = machine_memory().unwrap_or(usual.memory_bytes + usual.page_cache_bytes);
+        let by_machine = usual.memory_bytes.min(machine / 20 * 9);
+        let memory_bytes = self.memory_mb.map_or(by_machine, |mb| u64::from(mb.get()) << 20);
         kestrel_store::Config {
             retain: usize::try_from(self.retain_blocks.get()).unwrap_or(usize::MAX),
-            memory_bytes: self.memory_mb.map_or_else(by_machine, |mb| u64::from(mb.get()) << 20),
+            memory_bytes,
+            page_cache_bytes: machine.saturating_sub(memory_bytes),
             ..usual
         }
     }

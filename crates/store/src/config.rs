@@ -12,13 +12,20 @@ pub struct Config {
     /// About the most memory to use. A large state gets larger cells, and so costs more hashing,
     /// in order to fit. A small state takes about 12 bytes a leaf, whatever this says.
     pub memory_bytes: u64,
+    /// A state that is larger is read past the operating system's cache, which would only churn.
+    pub page_cache_bytes: u64,
     /// The size of a segment of the log. Other files are a few times as large.
     pub file_bytes: u64,
 }
 
 impl Default for Config {
     fn default() -> Self {
-        Self { retain: 120, memory_bytes: 7_000_000_000, file_bytes: 8 << 20 }
+        Self {
+            retain: 120,
+            memory_bytes: 7_000_000_000,
+            page_cache_bytes: 8_000_000_000,
+            file_bytes: 8 << 20,
+        }
     }
 }
 

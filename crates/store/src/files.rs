@@ -205,6 +205,13 @@ impl Files {
         Ok(())
     }
 
+    /// Has runs that nobody is reading bypass the cache, if the files are too large for it.
+    pub fn spare_cache(&self, runs: &[Arc<CellFile>], page_cache_bytes: u64) {
+        if self.bytes() > page_cache_bytes {
+            runs.iter().for_each(|run| run.handle.bypass_cache());
+        }
+    }
+
     /// The size of all runs and heaps.
     pub fn bytes(&self) -> u64 {
         self.list.lock().files.values().map(|file| file.bytes()).sum()

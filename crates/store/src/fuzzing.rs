@@ -19,7 +19,8 @@ use crate::tree::top::Top;
 use crate::write::graft::{News, graft};
 use crate::{Config, MemoryDisk, Store};
 
-const CONFIG: Config = Config { retain: 0, memory_bytes: 1 << 20, file_bytes: 4 << 10 };
+const CONFIG: Config =
+    Config { retain: 0, memory_bytes: 1 << 20, page_cache_bytes: 0, file_bytes: 4 << 10 };
 
 /// The edits of a cell at the root. Returns those that make the same cell from nothing.
 pub fn cell(edits: &[u8]) -> Option<Vec<u8>> {

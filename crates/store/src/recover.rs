@@ -40,6 +40,7 @@ pub(crate) fn recover(
     log: Log,
     runs: Vec<Arc<CellFile>>,
 ) -> Result<Writer> {
+    files.spare_cache(&runs, config.page_cache_bytes);
     let (last, mut segments) = (log.last, Vec::from(log.segments.clone()));
     segments.retain(|segment| last.is_some_and(|last| segment.end > last.start));
     let mut recovery = Recovery { files, config, writer: Writer::new(config, log), is_whole: true };

@@ -12,7 +12,8 @@ use kestrel_trie::{Fragment, Hash, Key, Leaf, Lookup, NodeId, Position, Value};
 use sha2::{Digest, Sha256};
 
 const ALL: Limit = Limit::Leaves(usize::MAX);
-const SMALL: Config = Config { retain: 3, memory_bytes: 1 << 24, file_bytes: 64 << 10 };
+const SMALL: Config =
+    Config { retain: 3, memory_bytes: 1 << 24, page_cache_bytes: 0, file_bytes: 64 << 10 };
 
 fn leaf(account: u64, value: u64) -> Leaf {
     Leaf { key: Key::of(&account.to_le_bytes()), value: Value::new(&value.to_le_bytes()).unwrap() }
@@ -515,7 +516,7 @@ fn a_patrol_finds_damage_that_nobody_reads_wherever_it_starts() {
 fn readers_see_whole_versions_while_others_write_and_prune() {
     let source = loaded(5000);
     let folder = tempfile::tempdir().unwrap();
-    let config = Config { retain: 0, memory_bytes: 100_000, file_bytes: 4096 };
+    let config = Config { retain: 0, memory_bytes: 100_000, page_cache_bytes: 0, file_bytes: 4096 };
     let store = Store::open(folder.path(), config).unwrap();
     store.jump(0, source.head().unwrap().root()).unwrap();
     let (done, key) = (AtomicBool::new(false), leaf(0, 0).key);

@@ -6,9 +6,11 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rustix::io::Errno;
 
+use super::aligned::Aligned;
 use super::{Disk, File};
 use crate::error::{Error, Result};
 
@@ -22,6 +24,7 @@ pub struct Folder {
 struct RealFile {
     file: fs::File,
     is_in_memory: bool,
+    alignment: AtomicUsize,
 }
 
 impl Folder {
@@ -44,7 +47,7 @@ impl Folder {
         // Reading ahead of one cell would fetch dozens that nobody wants.
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
-        Arc::new(RealFile { file, is_in_memory: self.is_in_memory })
+        Arc::new(RealFile { file, is_in_memory: self.is_in_memory, alignment: 1.into() })
     }
 }
 
@@ -112,13 +115,41 @@ impl Disk for Folder {
     }
 }
 
+impl RealFile {
+    fn read_directly(&self, offset: u64, buffer: &mut [u8], alignment: usize) -> io::Result<()> {
+        let mut memory = Vec::new();
+        let aligned = Aligned::new(offset, buffer.len(), alignment, &mut memory);
+        let mut got = 0;
+        // The last sector may be cut short by the end of the file.
+        while !aligned.is_covered_by(got) {
+            let rest = &mut memory[aligned.sectors.clone()][got..];
+            match self.file.read_at(rest, aligned.offset + got as u64) {
+                Ok(more)
+                    if more > 0 && (more % alignment == 0 || aligned.is_covered_by(got + more)) =>
+                {
+                    got += more;
+                }
+                Ok(_) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) => return Err(error),
+            }
+        }
+        buffer.copy_from_slice(&memory[aligned.wanted]);
+        Ok(())
+    }
+}
+
 impl File for RealFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
-        match self.file.read_exact_at(buffer, offset) {
+        let read = match self.alignment() {
+            1 => self.file.read_exact_at(buffer, offset),
+            alignment => self.read_directly(offset, buffer, alignment),
+        };
+        match read {
             Ok(()) => Ok(true),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
             Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => Ok(false),
@@ -136,6 +167,23 @@ impl File for RealFile {
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
         (!self.is_in_memory).then(|| self.file.as_fd())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn bypass_cache(&self) {
+        use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_setfl, statx};
+
+        // A kernel or a file system that does not tell the alignment is left to its cache.
+        let about = statx(&self.file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+        let alignment = about.map_or(0, |it| it.stx_dio_offset_align.max(it.stx_dio_mem_align));
+        if alignment > 1 && fcntl_setfl(&self.file, OFlags::DIRECT).is_ok() {
+            self.alignment.store(alignment as usize, Relaxed);
+            let _ = fadvise(&self.file, 0, None, Advice::DontNeed);
+        }
+    }
+
+    fn alignment(&self) -> usize {
+        self.alignment.load(Relaxed)
     }
 
     #[cfg(target_os = "linux")]

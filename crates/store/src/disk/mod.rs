@@ -2,6 +2,7 @@
 //!
 //! Nothing is assumed of what was not synced: after a power cut any part of it may be there.
 
+mod aligned;
 mod folder;
 #[cfg(feature = "sim")]
 mod memory;
@@ -46,6 +47,13 @@ pub trait File: Send + Sync {
     /// Given if a read may wait for a device, so that many are worth starting at once.
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
         None
+    }
+    /// From now on it is only read, and past the operating system's cache if that can be done.
+    /// No read may be under way.
+    fn bypass_cache(&self) {}
+    /// A read through the descriptor must be a multiple of this in its offset, length and address.
+    fn alignment(&self) -> usize {
+        1
     }
     /// Says that these bytes will soon be read.
     fn prefetch(&self, _offset: u64, _length: u64) {}

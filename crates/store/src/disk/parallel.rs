@@ -83,7 +83,12 @@ fn cached(read: &Read<'_>) -> Option<Vec<u8>> {
         use rustix::io::{ReadWriteFlags, preadv2};
         let mut buffer = vec![0; read.length];
         let parts = &mut [io::IoSliceMut::new(&mut buffer)];
-        let got = preadv2(read.file.descriptor()?, parts, read.offset, ReadWriteFlags::NOWAIT);
+        let got = preadv2(
+            read.file.descriptor().filter(|_| read.file.alignment() == 1)?,
+            parts,
+            read.offset,
+            ReadWriteFlags::NOWAIT,
+        );
         (got == Ok(read.length)).then_some(buffer)
     }
     #[cfg(not(target_os = "linux"))]
@@ -96,7 +101,7 @@ mod tests {
     use crate::disk::{Disk, Folder};
 
     #[test]
-    fn both_ways_give_each_read_in_turn_and_none_past_the_end() {
+    fn every_way_gives_each_read_in_turn_and_none_past_the_end() {
         // The folder for temporary files may be in memory, where reads are never parallel.
         let path = tempfile::tempdir_in(env!("CARGO_MANIFEST_DIR")).unwrap();
         let file = Folder::open(path.path()).unwrap().create("file").unwrap();
@@ -110,7 +115,10 @@ mod tests {
             .collect();
         let expected: Vec<_> = spans.map(|(at, length)| content.get(at..at + length)).collect();
 
-        for has_ring in [true, false] {
+        for (has_ring, is_direct) in [(true, false), (false, false), (true, true), (false, true)] {
+            if is_direct {
+                file.bypass_cache();
+            }
             #[cfg(target_os = "linux")]
             if let Some(file) = file.descriptor() {
                 rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();

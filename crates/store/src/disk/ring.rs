@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use io_uring::{IoUring, opcode, types};
 use parking_lot::Mutex;
 
+use super::aligned::Aligned;
 use super::parallel::{Read, Visit};
 
 /// Reads that are under way or waiting for their turn.
@@ -35,11 +36,15 @@ impl Rings {
             tracing::info!(%error, "io_uring is not available, so the state is read on threads");
             self.is_refused.store(true, Relaxed);
         });
-        Some(Ring { ring: ring.ok()?, buffers: vec![Vec::new(); DEPTH], under_way: 0 })
+        Some(Ring { ring: ring.ok()?, buffers: vec![Default::default(); DEPTH], under_way: 0 })
     }
 
     pub fn give_back(&self, mut ring: Ring) {
-        ring.buffers.iter_mut().filter(|it| it.len() > KEPT_BYTES).for_each(|it| *it = Vec::new());
+        ring.buffers
+            .iter_mut()
+            .map(|it| &mut it.0)
+            .filter(|it| it.len() > KEPT_BYTES)
+            .for_each(|it| *it = Vec::new());
         self.idle.lock().push(ring);
     }
 }
@@ -47,7 +52,7 @@ impl Rings {
 pub(super) struct Ring {
     ring: IoUring,
     /// The read with the number `n` has the buffer `n % DEPTH` from its start until it is visited.
-    buffers: Vec<Vec<u8>>,
+    buffers: Vec<(Vec<u8>, Aligned)>,
     under_way: usize,
 }
 
@@ -72,10 +77,10 @@ impl Ring {
                     None => self.enter(self.under_way.min(BATCH / 2))?,
                 }
             };
-            let buffer = &mut self.buffers[number % DEPTH];
+            let (buffer, aligned) = &mut self.buffers[number % DEPTH];
             // A plain read tells a short one from the end of the file and from an error.
-            match usize::try_from(result) == Ok(read.length) {
-                true => visit(Some(&buffer[..read.length])),
+            match usize::try_from(result).is_ok_and(|bytes| aligned.is_covered_by(bytes)) {
+                true => visit(Some(&buffer[aligned.wanted.clone()])),
                 false => visit(read.now(buffer)?),
             }
         }
@@ -85,11 +90,11 @@ impl Ring {
     #[expect(unsafe_code, reason = "the kernel writes to the buffer after this call has returned")]
     fn start(&mut self, number: usize, read: &Read<'_>) -> io::Result<()> {
         let file = read.file.descriptor().ok_or(io::ErrorKind::Unsupported)?;
-        let buffer = &mut self.buffers[number % DEPTH];
-        buffer.resize(buffer.len().max(read.length), 0);
-        let entry =
-            opcode::Read::new(types::Fd(file.as_raw_fd()), buffer.as_mut_ptr(), read.length as u32);
-        let entry = entry.offset(read.offset).build().user_data(number as u64);
+        let (buffer, aligned) = &mut self.buffers[number % DEPTH];
+        *aligned = Aligned::new(read.offset, read.length, read.file.alignment(), buffer);
+        let (file, sectors) = (types::Fd(file.as_raw_fd()), &mut buffer[aligned.sectors.clone()]);
+        let entry = opcode::Read::new(file, sectors.as_mut_ptr(), sectors.len() as u32);
+        let entry = entry.offset(aligned.offset).build().user_data(number as u64);
         // SAFETY: The buffer has room for the read. `read` does not touch it again until this read
         // has completed, and `drop` never frees a buffer while any read is under way.
         unsafe { self.ring.submission().push(&entry) }.map_err(io::Error::other)?;

@@ -95,6 +95,7 @@ impl Store {
         let file = self.0.files.write_run(sequence, bytes)?;
         let Some(outline) = Outline::read(&file)? else { return Ok(None) };
         let run = outline.decode(self.0.config.range_nodes())?;
+        self.0.files.spare_cache(&[file], self.0.config.page_cache_bytes);
         Ok(run.map(|run| Run { subtree: run.subtree.rehashed(false), ..run }))
     }
 }

@@ -62,6 +62,7 @@ impl World {
         let config = Config {
             retain: *[0, 1, 5].choose(&mut rng).unwrap(),
             memory_bytes: *[0, 1 << 12, 1 << 24].choose(&mut rng).unwrap(),
+            page_cache_bytes: 0,
             file_bytes: *[1 << 10, 1 << 14, 1 << 16].choose(&mut rng).unwrap(),
         };
         let (chain, disk) = (Chain::new(&mut rng), MemoryDisk::new());

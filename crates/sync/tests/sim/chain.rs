@@ -40,7 +40,11 @@ struct State {
 }
 
 pub fn open(disk: MemoryDisk, retain: usize) -> Store {
-    Store::open_on(disk, Config { retain, memory_bytes: 256 << 20, file_bytes: 256 << 10 }).unwrap()
+    Store::open_on(
+        disk,
+        Config { retain, memory_bytes: 256 << 20, page_cache_bytes: 0, file_bytes: 256 << 10 },
+    )
+    .unwrap()
 }
 
 pub fn maintain(store: &Store) {

@@ -54,6 +54,10 @@ pub struct Options {
     /// The store's budget of memory, in MiB.
     #[arg(long, default_value_t = Config::default().memory_bytes >> 20)]
     memory_mb: u64,
+    /// A larger state is read past the operating system's cache, in MiB. The default suits a machine
+    /// of 16 GiB.
+    #[arg(long, default_value_t = Config::default().page_cache_bytes >> 20)]
+    page_cache_mb: u64,
     /// Empty the operating system's cache of the store before each measured block.
     #[arg(long, default_value_if("real_size", "true", "true"))]
     cold: bool,
@@ -84,7 +88,12 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     );
     let dir = tempfile::Builder::new().prefix("kestrel-bench-").tempdir_in(&options.dir)?;
     let path = options.keep.clone().unwrap_or_else(|| dir.path().join("full"));
-    let config = Config { retain, memory_bytes: options.memory_mb << 20, ..Config::default() };
+    let config = Config {
+        retain,
+        memory_bytes: options.memory_mb << 20,
+        page_cache_bytes: (options.page_cache_mb << 20) / u64::from(slice),
+        ..Config::default()
+    };
     let mut workload = Workload::new(accounts, keys as usize, options.seed, slice);
     let mut figures = vec![
         ("accounts", accounts.into()),
