@@ -353,6 +353,18 @@ fn blocks_are_executed_from_witnesses_while_the_store_is_opening() {
 }
 
 #[test]
+fn a_jump_while_the_store_is_opening_ends_its_claim_to_be_complete() {
+    let (source, disk) = (loaded(5000), MemoryDisk::new());
+    Store::open_on(disk.clone(), SMALL).unwrap().load(genesis(5000)).unwrap();
+    commit(&source, 10);
+    let (store, opening) = Store::begin_open(disk, SMALL).unwrap();
+    store.jump(1, source.head().unwrap().root()).unwrap();
+    assert_eq!((store.saved().complete, store.saved().share), (false, 0.0));
+    opening.finish().unwrap();
+    assert!(!store.saved().complete);
+}
+
+#[test]
 fn a_snapshot_shares_its_files_and_goes_its_own_way() {
     let folder = tempfile::tempdir().unwrap();
     let (one, other) = (folder.path().join("one"), folder.path().join("other"));

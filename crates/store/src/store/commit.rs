@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kestrel_trie::{Fragment, Hash, NodeId, Update};
 
-use super::Store;
+use super::{Saved, Store};
 use crate::error::{Error, Result};
 use crate::version::{Staged, Version};
 use crate::write::graft::{News, graft};
@@ -63,6 +63,10 @@ impl Store {
     pub fn jump(&self, height: u64, root: Hash) -> Result<Version> {
         self.advance(|head| {
             let bare = Version::bare(self.0.cells.clone(), height, root);
+            // What the log says is on the disk is of another root, and may not be told of this one.
+            if self.is_opening() && head.as_ref().is_some_and(|head| head.root() != root) {
+                self.0.status.lock().saved = Saved::default();
+            }
             let forks = self.staged().into_iter().filter_map(|fork| fork.staged());
             let pieces = forks.flat_map(|fork| [fork.before, fork.after]).collect();
             Ok((head.filter(|head| *head == bare).unwrap_or(bare), Change { pieces, update: None }))
