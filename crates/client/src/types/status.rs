@@ -56,6 +56,9 @@ pub struct Status {
     pub pending_transfers: u64,
     /// The room on the disk that holds its data. Null until it has looked.
     pub disk: Option<DiskSpace>,
+    /// The version of the build, as `kestrel --version` prints it.
+    #[serde(default)]
+    pub version: String,
     /// When the process started, in Unix milliseconds.
     pub started_ms: u64,
     /// The epoch that it is voting in.

@@ -52,7 +52,7 @@ use self::reply::{Refusal, Reply};
 /// What the API needs from the node's state.
 pub trait Backend: Send + Sync + 'static {
     /// The node's status. Called often, on async threads. The API itself fills in `chain_id`,
-    /// `started_ms`, `peers`, `block_age_ms`, `pending_transfers` and the fill's rate and time left.
+    /// `version`, `started_ms`, `peers`, `block_age_ms`, `pending_transfers` and the fill's rate and time left.
     fn status(&self) -> Status;
 
     /// The key space in equal parts, about a thousand at most, each with the share of it that is

@@ -31,6 +31,7 @@ impl Api {
         let started = self.0.started.duration_since(UNIX_EPOCH).unwrap_or_default();
         Status {
             chain_id: Some(*self.0.genesis.chain_id()),
+            version: env!("CARGO_PKG_VERSION").into(),
             started_ms: started.as_millis() as u64,
             pending_transfers: (held.outbox + held.parked + held.relayed) as u64,
             ..status
