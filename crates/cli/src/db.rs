@@ -1,9 +1,12 @@
-//! `kestrel db`: looks inside the state store of a node that is stopped.
+//! `kestrel db`: looks after the state store of a node that is stopped.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use kestrel_node::home::Home;
+use kestrel_node::{
+    home::{Home, HomeError},
+    open_store,
+};
 use kestrel_store::{Store, Version};
 
 /// More would bury the verdict.
@@ -15,6 +18,15 @@ pub enum Command {
     Stats(Args),
     /// Read and hash all of the store. Fails if its newest version is damaged
     Verify(Args),
+    /// Copy the state into a new folder, by hard links if that is on the same file system
+    Snapshot {
+        #[command(flatten)]
+        args: Args,
+        /// The folder to make. As `data/state` of a home of this chain, it is that node's state
+        to: PathBuf,
+    },
+    /// Set the state aside, so that the node fetches it from peers again. Its blocks stay
+    Reset(Args),
 }
 
 #[derive(clap::Args)]
@@ -26,26 +38,51 @@ pub struct Args {
 
 impl Command {
     pub fn run(self) -> Result<()> {
-        let (Self::Stats(args) | Self::Verify(args)) = &self;
-        let home = Home::open(&args.home)?;
-        let store = open(&home)?;
-        let Some(head) = store.head() else {
-            say!("the store is empty: the node has not followed the chain yet");
-            return Ok(());
-        };
-        say!("chain     {}", home.genesis.chain_id());
-        say!("height    {}", head.height());
-        say!("root      {}", head.root());
         match self {
-            Self::Stats(_) => stats(&store, &head),
-            Self::Verify(_) => verify(&store),
+            Self::Stats(args) => inspect(&args.home, stats),
+            Self::Verify(args) => inspect(&args.home, |store, _| verify(store)),
+            Self::Snapshot { args, to } => snapshot(&args.home, &to),
+            Self::Reset(args) => reset(&args.home),
         }
     }
 }
 
-fn open(home: &Home) -> Result<Store> {
-    Store::open(home.state_dir(), home.config.state.store())
-        .with_context(|| format!("cannot open {}", home.state_dir().display()))
+fn inspect(home: &Path, report: fn(&Store, &Version) -> Result<()>) -> Result<()> {
+    let home = Home::open(home)?;
+    let (store, opening) = open_store(home.path(), home.config.state.store())?;
+    opening.finish()?;
+    let Some(head) = store.head() else {
+        say!("the store is empty: the node has not followed the chain yet");
+        return Ok(());
+    };
+    say!("chain     {}", home.genesis.chain_id());
+    say!("height    {}", head.height());
+    say!("root      {}", head.root());
+    report(&store, &head)
+}
+
+fn snapshot(home: &Path, to: &Path) -> Result<()> {
+    let home = Home::open(home)?;
+    if to.exists() {
+        return Err(HomeError::Exists { path: to.into() }.into());
+    }
+    let head = open_store(home.path(), home.config.state.store())?.0.head();
+    let height = head.context("the store is empty: start the node first")?.height();
+    kestrel_store::snapshot(&home.state_dir(), to)
+        .with_context(|| format!("cannot write {}", to.display()))?;
+    say!("{} has the state at height {height}", to.display());
+    Ok(())
+}
+
+fn reset(home: &Path) -> Result<()> {
+    let Some(aside) = Home::set_state_aside(home)? else {
+        say!("there is no state to set aside: start the node");
+        return Ok(());
+    };
+    say!("moved the state to {}; the blocks and the votes stay", aside.display());
+    say!("start the node, and it fetches the state from peers that hold it");
+    say!("once `kestrel status` says complete, free the room with: rm -r {}", aside.display());
+    Ok(())
 }
 
 fn stats(store: &Store, head: &Version) -> Result<()> {

@@ -55,7 +55,7 @@ enum Command {
     /// List and change the validators
     #[command(subcommand)]
     Validator(validator::Command),
-    /// Look inside a stopped node's state
+    /// Inspect, copy or set aside a stopped node's state
     #[command(subcommand)]
     Db(db::Command),
     /// Make the genesis file of a new chain

@@ -2,6 +2,8 @@
 //!
 //! Whoever knows the seed knows every key, so such a network is for tests only.
 
+#[cfg(feature = "filler")]
+mod filler;
 mod layout;
 
 use std::{
@@ -83,6 +85,9 @@ pub struct Shape {
     /// How many of the made-up accounts have a key [default: a twentieth, at least 1000]
     #[arg(long, value_name = "N")]
     spenders: Option<u64>,
+    #[cfg(feature = "filler")]
+    #[command(flatten)]
+    filler: filler::Args,
 }
 
 impl Args {
@@ -140,13 +145,20 @@ impl Args {
         scratch: &Path,
         state: Option<&Path>,
     ) -> Result<Hash> {
+        let config = self.shape.state().store();
+        #[cfg(feature = "filler")]
+        if let Some(root) =
+            self.shape.filler.store(population, config, state.unwrap_or(&scratch.join("state")))?
+        {
+            return Ok(root);
+        }
         let accounts = match &self.accounts_file {
             Some(file) => Accounts::read(file, scratch)?,
             None => Accounts::derive(population, scratch)?,
         };
         let totals = accounts.totals();
         let root = match state {
-            Some(state) => accounts.store(state, self.shape.state().store())?,
+            Some(state) => accounts.store(state, config)?,
             None => accounts.root()?,
         };
         say!("{totals}");

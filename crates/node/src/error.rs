@@ -34,6 +34,18 @@ pub enum Error {
         /// The data folder.
         path: PathBuf,
     },
+    /// Another release wrote the state.
+    #[error(
+        "the state is in format {found} and this build reads format {expected}: run `kestrel db reset --home {home}` to set it aside and fetch it from peers; the blocks stay"
+    )]
+    StateFormat {
+        /// The node's home.
+        home: PathBuf,
+        /// The state's format.
+        found: u32,
+        /// This build's.
+        expected: u32,
+    },
     /// The state cannot be read or written.
     #[error(transparent)]
     Store(#[from] kestrel_store::Error),

@@ -65,6 +65,16 @@ pub enum HomeError {
         data::FORMAT
     )]
     OtherFormat { path: PathBuf, found: u32 },
+    #[error(
+        "the state is in an earlier release's format: run `kestrel db reset --home {home}` to set \
+         it aside and fetch it from peers; the blocks stay"
+    )]
+    OldState { home: PathBuf },
+    #[error(
+        "{path} is of a chain whose validators were changed under an earlier release, and this \
+         build cannot verify those changes: go on with the release that wrote it"
+    )]
+    OldChanges { path: PathBuf },
 }
 
 impl HomeError {
@@ -91,6 +101,7 @@ pub struct Home {
     pub key: NodeKey,
     /// Where trust begins: at the pinned checkpoint, or else at genesis.
     pub trust: Trust,
+    path: PathBuf,
     data: PathBuf,
     _lock: File,
 }
@@ -124,8 +135,21 @@ impl Home {
         let key = Secret::read(&path.join(KEY_FILE))?.node_key();
         let trust = read_trust(path, &config, &genesis)?;
         let data = path.join(DATA_DIR);
-        let _lock = data::claim(&data, genesis.chain_id())?;
-        Ok(Self { config, genesis, key, trust, data, _lock })
+        let _lock = data::claim(path, genesis.chain_id())?;
+        Ok(Self { config, genesis, key, trust, path: path.into(), data, _lock })
+    }
+
+    /// Renames the state of a stopped node, whatever its format, so that the node joins again.
+    /// Blocks and votes stay. Returns the new name, unless there was no state.
+    pub fn set_state_aside(path: &Path) -> Result<Option<PathBuf>, HomeError> {
+        read_config(path)?;
+        let genesis: Genesis = read_json(&path.join(GENESIS_FILE))?;
+        data::set_state_aside(path, genesis.chain_id())
+    }
+
+    /// The home itself.
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     /// The folder of all that the node writes.
@@ -135,12 +159,12 @@ impl Home {
 
     /// The store's folder.
     pub fn state_dir(&self) -> PathBuf {
-        self.data.join("state")
+        state_dir(&self.path)
     }
 
     /// The folder of final blocks, certificates and handovers.
     pub fn chain_dir(&self) -> PathBuf {
-        self.data.join("chain")
+        chain_dir(&self.path)
     }
 
     /// The folder of the index of transfers, which can be made again from the blocks.
@@ -152,6 +176,14 @@ impl Home {
     pub fn consensus_dir(&self) -> PathBuf {
         self.data.join("consensus")
     }
+}
+
+pub(crate) fn state_dir(home: &Path) -> PathBuf {
+    home.join(DATA_DIR).join("state")
+}
+
+fn chain_dir(home: &Path) -> PathBuf {
+    home.join(DATA_DIR).join("chain")
 }
 
 /// The settings of the home at `home`, which may be in use.

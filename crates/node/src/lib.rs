@@ -39,3 +39,4 @@ pub use error::Error;
 pub use options::Baseline;
 pub use options::Options;
 pub use run::run;
+pub use state::open_store;

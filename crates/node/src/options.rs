@@ -20,7 +20,7 @@ pub enum Baseline {
     /// Neither vote nor answer until the whole state is held
     #[value(alias = "download")]
     DownloadFirst,
-    /// Fetch what a block needs by hash, a page of nodes in each round trip
+    /// Fetch what a block needs by hash, four levels of nodes in each round trip
     NodeByNode,
     /// Ask the same three peers as everybody else, and serve without a budget
     Stampede,

@@ -58,6 +58,8 @@ mod error;
 mod files;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+#[cfg(feature = "layout")]
+pub mod layout;
 mod log;
 mod read;
 mod recover;

@@ -23,11 +23,11 @@ use crate::share::Share;
 use crate::tree::index::Index;
 use crate::tree::top::{Age, Top};
 
-const BRANCH: u16 = 0xffff;
+pub(crate) const BRANCH: u16 = 0xffff;
 const MASKED: u16 = 0xfffe;
 /// Added to the length of a cell that has holes.
 const PARTIAL: u16 = 0x8000;
-const FOOTER_BYTES: usize = 32;
+pub(crate) const FOOTER_BYTES: usize = 32;
 
 /// A run in the making. Nodes are pushed in pre-order.
 pub(crate) struct RunWriter {

@@ -134,7 +134,7 @@ fn damage_is_found_offline_and_repaired_from_peers() {
         assert!(node.stop(Signal::TERM).success());
     };
 
-    // Old versions then share the page that is damaged.
+    // Old versions then share the cell that is damaged.
     run_until_complete(2);
     let mut bytes = fs::read(&largest).unwrap();
     let middle = bytes.len() / 2;

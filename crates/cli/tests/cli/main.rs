@@ -1,11 +1,18 @@
 //! The `kestrel` binary, driven as an operator would.
 #![expect(clippy::unwrap_used, reason = "a test's helpers may fail as its body does")]
 
+mod by_hash;
+mod db;
 mod fates;
+#[cfg(feature = "filler")]
+mod filler;
 mod full_disk;
 mod homes;
 mod live;
+mod load;
 mod mistakes;
+#[cfg(target_os = "linux")]
+mod opening;
 mod payments;
 mod shell;
 mod testnet;

@@ -10,7 +10,8 @@
 //! | `catch_up` | decides between replaying a gap and jumping over it |
 //! | `block_size` | says how much a proposer can afford |
 //! | `query` | reads accounts at a final height, or refuses |
-//! | `upkeep` | syncs and prunes the store in the background |
+//! | `open` | opens the store while the node is already on duty |
+//! | `upkeep` | syncs and merges the store in the background |
 
 mod apply;
 mod block_size;
@@ -33,7 +34,7 @@ use tokio::sync::{Semaphore, watch};
 use self::block_size::BlockSize;
 pub use self::execute::Failure;
 use self::execute::Runs;
-pub use self::open::Opening;
+pub use self::open::{Opening, open_store};
 use crate::pools::Pools;
 use crate::upstream::Upstream;
 

@@ -1,30 +1,43 @@
 //! Opens the store on a thread of its own, so that a large state does not keep the node from duty.
 
 use std::convert::Infallible;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use kestrel_store::{Config, Folder, Store};
+#[cfg(feature = "filler")]
+use kestrel_filler::Filler as Folder;
+#[cfg(not(feature = "filler"))]
+use kestrel_store::Folder;
+use kestrel_store::{Config, Store};
 use kestrel_work::{Urgency, blocking};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tracing::info;
 
-use crate::Error;
+use crate::{Error, home};
 
 /// A small store opens within this time, and the node then has no need of witnesses.
 const PATIENCE: Duration = Duration::from_millis(250);
+
+/// [`Store::begin_open`] for the home at `home`, which the caller has open.
+pub fn open_store(home: &Path, config: Config) -> Result<(Store, kestrel_store::Opening), Error> {
+    Store::begin_open(Folder::open(&home::state_dir(home))?, config).map_err(|error| match error {
+        kestrel_store::Error::Format { found, expected } => {
+            Error::StateFormat { home: home.into(), found, expected }
+        }
+        other => other.into(),
+    })
+}
 
 /// The work of opening the store, unless it is done.
 pub struct Opening(Option<oneshot::Receiver<Result<(), kestrel_store::Error>>>);
 
 impl Opening {
     /// Returns once the store knows its head. Until it has opened, it holds nothing of that.
-    pub async fn begin(folder: PathBuf, config: Config) -> Result<(Store, Self), Error> {
+    pub async fn begin(home: PathBuf, config: Config) -> Result<(Store, Self), Error> {
         let began = Instant::now();
-        let begin = move || Store::begin_open(Folder::open(&folder)?, config);
-        let (store, rest) = blocking(begin).await?;
+        let (store, rest) = blocking(move || open_store(&home, config)).await?;
         let (done, result) = oneshot::channel();
         let finish = move || {
             Urgency::Soon.adopt();

@@ -1,0 +1,116 @@
+//! A node that restarts is on duty before it has read its state.
+
+use std::{fs, path::PathBuf, process::Command};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::{
+    load::Load,
+    shell::{Running, Shell, eventually},
+};
+
+const HOME: &str = "net/node0";
+const OPENED: &str = "the state has been read";
+
+/// Holds up reads of the state until it is dropped. A node does not stop before its store has
+/// opened, so this is made after the node, for a test that fails to drop it first.
+struct Gate(PathBuf);
+
+impl Drop for Gate {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.0);
+    }
+}
+
+fn start_with_a_slow_disk(shell: &mut Shell) -> (Running, Gate) {
+    let (source, library) = (shell.path("slow.c"), shell.path("slow.so"));
+    shell.write("slow.c", include_str!("slow_disk.c"));
+    let mut cc = Command::new("cc");
+    cc.args(["-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-ldl");
+    assert!(cc.status().unwrap().success());
+    shell.write("gate", "");
+    shell.variables.push(("LD_PRELOAD", library.display().to_string()));
+    let node = shell.start_node(HOME, "");
+    shell.variables.clear();
+    (node, Gate(shell.path("gate")))
+}
+
+fn status(shell: &Shell, node: u16) -> Value {
+    shell.get(node, "/v1/status").1
+}
+
+fn await_blocks(shell: &Shell, node: u16, blocks: u64) {
+    let from = status(shell, node)["height"].as_u64().unwrap();
+    eventually(|| status(shell, node)["height"].as_u64() >= Some(from + blocks));
+}
+
+/// Node 0 is killed under load, misses some blocks, and comes back on a slow disk. Node 3 is then
+/// killed, so that no block is final without a vote of node 0.
+fn serves_while_opening(missed_blocks: u64) -> (Shell, Running, [Running; 2], Load, Gate) {
+    let mut shell = Shell::new();
+    let port = shell.base_port;
+    shell.ok(&format!("testnet net --validators 4 --accounts 50000 --base-port {port}"));
+    let [node, one, two, three] =
+        [0, 1, 2, 3].map(|n| shell.start_node(&format!("net/node{n}"), ""));
+    let load = Load::start(&shell, 1, 50);
+    shell.await_status(HOME, |status| status["height"].as_u64() > Some(3));
+    node.stop(Signal::KILL);
+    await_blocks(&shell, 1, missed_blocks);
+
+    let (node, gate) = start_with_a_slow_disk(&mut shell);
+    shell.await_status(HOME, |status| status["voting"] == true && status["ready"] == true);
+    three.stop(Signal::KILL);
+    let friend = shell.ok("keygen friend.key");
+    for paid in 1..=3 {
+        shell.ok(&format!("send --home {HOME} --key net/spenders/0.key --to {friend} --amount 1"));
+        let answer = shell.ok(&format!("balance {friend} --home {HOME}"));
+        assert!(answer.contains(&format!("balance  {paid}\n")), "{answer}");
+    }
+    // No block has touched this account, so only a peer can have given it.
+    let idle = shell.ok("address net/spenders/1.key");
+    assert!(shell.ok(&format!("balance {idle} --home {HOME}")).contains("balance  1000000000\n"));
+    assert!(!shell.read("net/node0.log").contains(OPENED));
+    (shell, node, [one, two], load, gate)
+}
+
+fn assert_whole(shell: &Shell) {
+    let report = shell.ok(&format!("db verify --home {HOME}"));
+    assert!(report.contains("accounts  50001\nholes     0\n"), "{report}");
+}
+
+#[test]
+fn a_node_votes_and_answers_while_its_store_opens_and_then_lacks_nothing() {
+    let (shell, node, _peers, _load, gate) = serves_while_opening(2);
+    drop(gate);
+    eventually(|| shell.read("net/node0.log").contains(OPENED));
+    await_blocks(&shell, 0, 3);
+    let status = status(&shell, 0);
+    assert_eq!((&status["complete"], &status["fill_bytes"]), (&true.into(), &0.into()), "{status}");
+    assert!(node.stop(Signal::TERM).success());
+    assert_whole(&shell);
+}
+
+#[test]
+fn so_does_one_that_has_to_jump_and_it_completes_afterwards() {
+    let (shell, node, _peers, _load, gate) = serves_while_opening(28);
+    assert!(shell.read("net/node0.log").contains("jumping"));
+    assert_eq!(status(&shell, 0)["complete"], false, "it lacks what changed during the jump");
+    drop(gate);
+    eventually(|| shell.read("net/node0.log").contains(OPENED));
+    shell.await_status(HOME, |status| status["complete"] == true);
+    assert!(node.stop(Signal::TERM).success());
+    assert_whole(&shell);
+}
+
+#[test]
+fn a_kill_before_the_store_has_opened_loses_nothing() {
+    let (shell, node, _peers, _load, _gate) = serves_while_opening(0);
+    node.stop(Signal::KILL);
+    let node = shell.start_node(HOME, "");
+    await_blocks(&shell, 1, 3);
+    shell.await_status(HOME, |status| status["lag"] == 0 && status["complete"] == true);
+    assert_eq!(status(&shell, 0)["fill_bytes"], 0);
+    assert!(node.stop(Signal::TERM).success());
+    assert_whole(&shell);
+}

@@ -1,0 +1,139 @@
+//! A run that is kept without its cells.
+//!
+//! | Part of the real file | Holds |
+//! |---|---|
+//! | header | the size of the run's cells, and the sizes of the next two parts |
+//! | table | for each cell its offset in the run and its position, in 12 bytes |
+//! | keys | the real keys that lie in the run |
+//! | outline | the run from the end of its cells on, as the store wrote it |
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use bytes::{Buf, BufMut};
+use kestrel_store::{File, layout};
+use kestrel_trie::{Key, Position};
+
+use crate::recipe::{self, Recipe};
+
+const HEADER_BYTES: u64 = 12;
+/// An entry has a cell's depth in the low byte of its path.
+const DEEPEST: usize = 56;
+
+type Entry = [u8; 12];
+
+pub(crate) struct ComputedRun {
+    file: Arc<dyn File>,
+    recipe: Recipe,
+    /// All keys that the recipe does not give, if the run is to be written.
+    real: Option<Arc<Vec<Key>>>,
+    /// Read with the first cell, so that opening the store does not wait for it.
+    contents: OnceLock<Contents>,
+}
+
+struct Contents {
+    cell_bytes: u64,
+    table: Vec<Entry>,
+    real: Vec<Key>,
+}
+
+impl ComputedRun {
+    pub fn new(file: Arc<dyn File>, recipe: Recipe, real: Option<Arc<Vec<Key>>>) -> Self {
+        Self { file, recipe, real, contents: OnceLock::new() }
+    }
+
+    fn stored(&self, offset: u64, length: u64) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length as usize];
+        let is_read = self.file.read(offset, &mut bytes)?;
+        is_read.then_some(bytes).ok_or_else(|| io::Error::other("a file of filler is cut short"))
+    }
+
+    /// The sizes of the cells, the table and the keys.
+    fn header(&self) -> io::Result<[u64; 3]> {
+        let mut header = &self.stored(0, HEADER_BYTES)?[..];
+        Ok([(); 3].map(|()| header.get_u32_le().into()))
+    }
+
+    fn contents(&self) -> io::Result<&Contents> {
+        if let Some(contents) = self.contents.get() {
+            return Ok(contents);
+        }
+        let [cell_bytes, table, keys] = self.header()?;
+        let keys = self.stored(HEADER_BYTES + table, keys)?;
+        let real = keys.as_chunks().0.iter().copied().map(Key).collect();
+        let table = self.stored(HEADER_BYTES, table)?.as_chunks().0.to_vec();
+        Ok(self.contents.get_or_init(|| Contents { cell_bytes, table, real }))
+    }
+
+    /// False if the table is damaged.
+    fn compute(
+        &self,
+        Contents { table, real, .. }: &Contents,
+        offset: u64,
+        out: &mut [u8],
+    ) -> bool {
+        let first = table.partition_point(|entry| decode(entry).0 <= offset).saturating_sub(1);
+        let Some(start) = table.get(first).map(|entry| decode(entry).0) else { return false };
+        let Some(skipped) = offset.checked_sub(start).map(|it| it as usize) else { return false };
+        let mut bytes = Vec::new();
+        for (_, position) in table[first..].iter().map(decode) {
+            layout::encode_cell(position, &self.recipe.leaves(position, real), &mut bytes);
+            if let Some(wanted) = bytes.get(skipped..skipped + out.len()) {
+                out.copy_from_slice(wanted);
+                return true;
+            }
+        }
+        false
+    }
+}
+
+fn decode(entry: &Entry) -> (u64, Position) {
+    let mut entry = &entry[..];
+    let (offset, path) = (entry.get_u32_le(), entry.get_u64_le());
+    (offset.into(), recipe::at(path, usize::from(path as u8)))
+}
+
+impl File for ComputedRun {
+    fn size(&self) -> io::Result<u64> {
+        let [cells, table, keys] = self.header()?;
+        Ok((self.file.size()? + cells).saturating_sub(HEADER_BYTES + table + keys))
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        let known = self.contents.get().map(|contents| Ok(contents.cell_bytes));
+        let cells = known.unwrap_or_else(|| self.header().map(|[cells, ..]| cells))?;
+        let middle = cells.saturating_sub(offset).min(buffer.len() as u64);
+        let (computed, outline) = buffer.split_at_mut(middle as usize);
+        if !computed.is_empty() && !self.compute(self.contents()?, offset, computed) {
+            return Ok(false);
+        }
+        if outline.is_empty() {
+            return Ok(true);
+        }
+        let [_, table, keys] = self.header()?;
+        self.file.read(HEADER_BYTES + table + keys + offset.saturating_sub(cells), outline)
+    }
+
+    /// Takes a whole run of a load, which the store writes in one call.
+    fn write(&self, offset: u64, run: &[u8]) -> io::Result<()> {
+        let found = layout::cells(run).filter(|(_, cells)| {
+            offset == 0 && cells.iter().all(|(position, _)| position.depth() <= DEEPEST)
+        });
+        let (Some(real), Some((top, cells))) = (&self.real, found) else {
+            return Err(io::Error::other("only a whole run of a load can be computed"));
+        };
+        let (mut table, mut end) = (Vec::new(), 0);
+        for (position, length) in cells {
+            table.put_u32_le(end);
+            table.put_u64_le(recipe::path(position) | position.depth() as u64);
+            end += u32::from(length);
+        }
+        let keys: Vec<u8> = top.select(real).iter().flat_map(|key| key.0).collect();
+        let header = [end, table.len() as u32, keys.len() as u32].map(u32::to_le_bytes);
+        self.file.write(0, &[header.as_flattened(), &table, &keys, &run[end as usize..]].concat())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.file.sync()
+    }
+}
