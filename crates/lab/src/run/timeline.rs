@@ -31,6 +31,7 @@ use crate::{
 const CLOSING_PATIENCE: Duration = Duration::from_secs(60);
 /// Every probe has ended by then.
 const LAST_PROBES: Duration = Duration::from_millis(2100);
+const READY_PATIENCE_S: Time = 30.0;
 const AUDITS_AT_ONCE: usize = 32;
 
 /// Who does things to the nodes.
@@ -122,6 +123,11 @@ impl<'a> Director<'a> {
             }
             Action::Junk(junk) => self.flood(*junk, &nodes).await?,
             Action::Measure {} | Action::Probe {} => {}
+            Action::AddValidator { via: Some(via) }
+            | Action::RemoveValidator { via: Some(via), .. } => {
+                self.await_ready(*via).await?;
+                return self.act(step, nodes).await;
+            }
             _ => return self.act(step, nodes).await,
         }
         self.record(began, Timing::Own, step, nodes, Vec::new());
@@ -143,6 +149,17 @@ impl<'a> Director<'a> {
             Ok(())
         })
         .await?
+    }
+
+    /// A node that was started a moment ago cannot take a change of the set yet.
+    async fn await_ready(&self, node: Node) -> Result<()> {
+        let (watched, deadline) = (&self.lab.nodes[node], self.lab.now() + READY_PATIENCE_S);
+        while !(watched.client.status().await.is_ok_and(|it| it.ready) && watched.up.load(Relaxed))
+        {
+            ensure!(self.lab.now() < deadline, "node {node} is not ready for a change of the set");
+            sleep(Duration::from_millis(50)).await;
+        }
+        Ok(())
     }
 
     /// Has something done to the nodes.
