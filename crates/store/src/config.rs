@@ -2,6 +2,7 @@
 
 use kestrel_trie::Node;
 
+use crate::cell::MOST_ENTRY_BYTES;
 use crate::tree::index;
 
 /// How much a store keeps.
@@ -41,8 +42,9 @@ pub(crate) const MERGE_PACE: u64 = 12;
 /// A restart brings back so many versions behind the head. Each costs a replay with hashing.
 const RESTORED_VERSIONS: usize = 16;
 
-// A cell's length is stored in 15 bits.
-const _: () = assert!(2 * (LARGE_CELL_BYTES + MOST_EDIT_BYTES) < 1 << 15);
+// A cell's length is stored in 15 bits. The longest has as many stale entries as an overfull cell,
+// and as many others as a new one, where each was counted as 32 bytes.
+const _: () = assert!(LARGE_CELL_BYTES / 4 * 9 / 32 * MOST_ENTRY_BYTES + MOST_EDIT_BYTES < 32_000);
 
 impl Config {
     /// The most bytes that a new cell at this depth has. Cells are small down to the depth at which

@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use parking_lot::Mutex;
 
 use crate::disk::{Disk, File};
-use crate::error::Result;
+use crate::error::{Error, Result};
 
 /// The name of a file. Runs sort from the oldest to the newest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +30,8 @@ pub(crate) enum Name {
     Heap(u32),
     /// A run that is not finished.
     Draft(u32),
+    /// An empty file. The log was durable up to this frame when files were last deleted.
+    Synced(u64),
 }
 
 impl Name {
@@ -43,6 +45,7 @@ impl Name {
             ("run", Some((a, b))) => Self::Run { sequence: sequence(a)?, number: number(b)? },
             ("heap", None) => Self::Heap(number(stem)?),
             ("draft", None) => Self::Draft(number(stem)?),
+            ("synced", None) => Self::Synced(sequence(stem)?),
             _ => return None,
         };
         (parsed.to_string() == name).then_some(parsed)
@@ -51,7 +54,7 @@ impl Name {
     fn number(self) -> u32 {
         match self {
             Self::Run { number, .. } | Self::Heap(number) | Self::Draft(number) => number,
-            Self::Format(_) | Self::Segment(_) => 0,
+            Self::Format(_) | Self::Segment(_) | Self::Synced(_) => 0,
         }
     }
 }
@@ -64,6 +67,7 @@ impl fmt::Display for Name {
             Self::Run { sequence, number } => write!(f, "{sequence:016x}-{number:08x}.run"),
             Self::Heap(number) => write!(f, "{number:08x}.heap"),
             Self::Draft(number) => write!(f, "{number:08x}.draft"),
+            Self::Synced(sequence) => write!(f, "{sequence:016x}.synced"),
         }
     }
 }
@@ -73,13 +77,21 @@ pub(crate) struct CellFile {
     pub name: Name,
     pub handle: Arc<dyn File>,
     bytes: AtomicU64,
-    /// The newest frame that needs it in order to be replayed.
+    /// The newest frame that put cells into it.
+    last_frame: AtomicU64,
+    /// Recovery needs it in order to bring back any version before this frame.
     last_use: AtomicU64,
 }
 
 impl CellFile {
     pub fn bytes(&self) -> u64 {
         self.bytes.load(Relaxed)
+    }
+
+    /// The frame `sequence` has its cells here.
+    pub fn use_for(&self, sequence: u64) {
+        self.last_frame.fetch_max(sequence, Relaxed);
+        self.keep_for(sequence);
     }
 
     pub fn keep_for(&self, sequence: u64) {
@@ -102,14 +114,17 @@ struct List {
     last_number: u32,
     /// The one that takes new cells.
     heap: Option<Name>,
+    /// Every [`Name::Synced`] that is on the disk.
+    synced: Vec<Name>,
 }
 
 impl Files {
     pub fn new(disk: Box<dyn Disk>, names: &[Name]) -> Self {
         let last_number = names.iter().map(|name| name.number()).max().unwrap_or(0);
+        let synced = names.iter().copied().filter(|it| matches!(it, Name::Synced(_))).collect();
         Self {
             disk,
-            list: Mutex::new(List { last_number, ..List::default() }),
+            list: Mutex::new(List { last_number, synced, ..List::default() }),
             has_new_names: AtomicBool::new(false),
             written_bytes: AtomicU64::new(0),
             freed_bytes: AtomicU64::new(0),
@@ -161,8 +176,13 @@ impl Files {
         };
         let offset = heap.bytes.fetch_add(cells.len() as u64, Relaxed);
         drop(list);
-        self.write(&*heap.handle, offset, cells).inspect_err(|_| self.list.lock().heap = None)?;
+        self.write(&*heap.handle, offset, cells).inspect_err(|_| self.close_heap())?;
         Ok((heap, u32::try_from(offset).expect("a heap is smaller than 4 GB")))
+    }
+
+    /// The next cells go to a new heap, so that this one can be deleted once it is merged.
+    pub fn close_heap(&self) {
+        self.list.lock().heap = None;
     }
 
     /// Writes a run durably. It gets its name last, so a run that has one is whole.
@@ -180,6 +200,22 @@ impl Files {
         let run = self.list.lock().add(name, bytes.len() as u64, handle);
         self.disk.sync()?;
         Ok(run)
+    }
+
+    /// Notes that the log is durable up to this frame, before files are deleted on its word. Should
+    /// the frame rot, recovery then knows that it cannot go back to an earlier one.
+    pub fn note_synced(&self, sequence: u64) -> Result<()> {
+        let name = Name::Synced(sequence);
+        if self.list.lock().synced.contains(&name) {
+            return Ok(());
+        }
+        match self.create(name) {
+            // Deleting is what makes room, so it must go on.
+            Err(Error::DiskFull) => return Ok(()),
+            created => created.and_then(|_| self.sync_names())?,
+        }
+        let older = std::mem::replace(&mut self.list.lock().synced, vec![name]);
+        older.into_iter().try_for_each(|name| self.remove(name, 0))
     }
 
     /// The files that nothing refers to, and that no frame after `sequence` needs.
@@ -212,6 +248,13 @@ impl Files {
         }
     }
 
+    /// The size of the heaps that frames from `sequence` on refer to.
+    pub fn heap_bytes_from(&self, sequence: u64) -> u64 {
+        let list = self.list.lock();
+        let heaps = list.files.range(Name::Heap(0)..=Name::Heap(u32::MAX)).map(|(_, heap)| heap);
+        heaps.filter(|it| it.last_frame.load(Relaxed) >= sequence).map(|it| it.bytes()).sum()
+    }
+
     /// The size of all runs and heaps.
     pub fn bytes(&self) -> u64 {
         self.list.lock().files.values().map(|file| file.bytes()).sum()
@@ -230,7 +273,8 @@ impl List {
 
     fn add(&mut self, name: Name, bytes: u64, handle: Arc<dyn File>) -> Arc<CellFile> {
         let last_use = if let Name::Run { sequence, .. } = name { sequence } else { 0 };
-        let file = CellFile { name, handle, bytes: bytes.into(), last_use: last_use.into() };
+        let (bytes, last_frame, last_use) = (bytes.into(), 0.into(), last_use.into());
+        let file = CellFile { name, handle, bytes, last_frame, last_use };
         self.files.entry(name).insert_entry(Arc::new(file)).get().clone()
     }
 }

@@ -50,11 +50,7 @@ pub(crate) fn recover(
         match last {
             Some(last) => recovery.replay(top, &segments, &last),
             None => {
-                let newest = runs.last().map(|run| run.name);
-                let sequence =
-                    if let Some(Name::Run { sequence, .. }) = newest { sequence } else { 0 };
-                recovery.writer.restart_at(sequence, top.rehashed(true));
-                recovery.is_whole &= runs.is_empty();
+                recovery.writer.restart_at(recovery.writer.log.synced, top.rehashed(true));
                 Ok(())
             }
         }

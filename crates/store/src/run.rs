@@ -58,8 +58,9 @@ impl RunWriter {
     pub fn push_cell(&mut self, id: NodeId, missing: Share, fringe: Fringe<'_>) {
         let start = self.cells.len();
         Editor::new(id.position, &mut self.cells).base(fringe);
-        let length = u16::try_from(self.cells.len() - start).ok().filter(|it| *it < PARTIAL / 2);
-        let length = length.expect("a cell is divided long before 16 KB");
+        let length =
+            u16::try_from(self.cells.len() - start).ok().filter(|it| *it < MASKED - PARTIAL);
+        let length = length.expect("a cell is divided before 32 KB");
         self.tags.put_u16_le(if missing == Share::NONE { length } else { length | PARTIAL });
         if length > 0 {
             self.hashes.put_slice(&id.hash.0);

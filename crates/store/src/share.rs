@@ -3,7 +3,7 @@
 use kestrel_trie::{Fringe, Node, Position, View};
 
 /// A fraction from 0 to 1. It is rounded up, so that zero means that nothing at all is missing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Share(u32);
 
 impl Share {

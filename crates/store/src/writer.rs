@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use kestrel_trie::Hash;
 
 use crate::config::{Config, MERGE_PACE};
@@ -10,6 +11,7 @@ use crate::error::{Error, Result};
 use crate::files::{CellFile, Files};
 use crate::log::Log;
 use crate::log::frame::{Extent, Frame, Header};
+use crate::read::mark::missing_after;
 use crate::run::Run;
 use crate::share::Share;
 use crate::tree::Snapshot;
@@ -59,6 +61,8 @@ pub(crate) struct Writer {
     credit: u64,
     /// Every change up to this frame is to be merged, because a file has rotted.
     renew_through: u64,
+    /// The most that any head has lacked since the last sync began. A power cut may leave any.
+    pub most_missing: Share,
     pub has_salvage: bool,
     /// Recovery found a frame or a run missing, and not every cell has been hashed since.
     pub is_suspect: bool,
@@ -76,6 +80,7 @@ impl Writer {
             merging: None,
             credit: 0,
             renew_through: 0,
+            most_missing: Share::ALL,
             has_salvage: false,
             is_suspect: false,
             is_poisoned: false,
@@ -101,15 +106,20 @@ impl Writer {
             start: restore.min(oldest.map_or(top.unmerged, |oldest| oldest.top.unmerged)),
             height,
             root,
-            missing: if is_jump { Share::ALL } else { top.missing },
+            missing: top.missing,
             salvage: self.has_salvage || (is_jump && top.hash != Hash::EMPTY),
             suspect: self.is_suspect,
             cells: it.cells,
         };
-        let bytes = self.log.append(files, header, &it.records, self.config.file_bytes)?;
+        let records = Bytes::from(it.records);
+        let mut frame = Frame::new(header, records.clone(), it.heap).expect("it was just encoded");
+        // A block leaves a complete state complete, and there the walk would cost the most.
+        if !it.is_block || top.missing != Share::NONE {
+            frame.header.missing = missing_after(Some(self.stored.root()), 0, frame.records());
+        }
+        let bytes = self.log.append(files, frame.header, &records, self.config.file_bytes)?;
         self.credit = self.credit.saturating_add(MERGE_PACE * bytes);
 
-        let frame = Frame::new(header, it.records.into(), it.heap).expect("it was just encoded");
         self.apply(&frame);
         assert_eq!(self.stored.top.hash, root, "the records do not give the root");
         self.merging.iter_mut().zip([frame]).for_each(|(since, frame)| since.push(frame));
@@ -134,6 +144,7 @@ impl Writer {
         let Header { sequence, height, root, .. } = *header;
         self.restorable = self.still_restorable(height, root).cloned().collect();
         self.has_salvage = header.salvage && top.missing != Share::NONE;
+        self.most_missing = self.most_missing.max(top.missing);
         self.restart_at(sequence, top);
         if self.stored.top.hash == root {
             self.restorable.push_back(Restorable { height, snapshot: self.stored.clone() });
@@ -146,6 +157,11 @@ impl Writer {
     pub fn restart_at(&mut self, sequence: u64, top: Arc<Top>) {
         self.stored = Snapshot { sequence: Arc::new(sequence), top };
         self.pins.push(Arc::downgrade(&self.stored.sequence));
+    }
+
+    /// How much of the head is missing.
+    pub fn missing(&self) -> Share {
+        self.restorable.back().map_or(Share::ALL, |head| head.snapshot.top.missing)
     }
 
     fn is_head(&self, height: u64, root: Hash) -> bool {
@@ -167,13 +183,18 @@ impl Writer {
     /// The log decides how long a restart takes. Once it has a quarter of its steady size, merging goes
     /// on at a fixed pace. A joiner lets it grow longer: to rewrite what a fill has just written
     /// would only slow the fill.
-    pub fn merge_due(&mut self) -> Option<Aim> {
+    pub fn merge_due(&mut self, files: &Files) -> Option<Aim> {
         let (top, config) = (&self.stored.top, &self.config);
         if self.is_suspect || self.restorable.is_empty() || top.unmerged == CLEAN {
             return None;
         }
         if top.sizes.overlay > config.overlay_bytes() {
             return Some(Aim::Memory);
+        }
+        // Cells that were replaced or never used take room, and hardly any of it in the log.
+        if files.heap_bytes_from(top.unmerged) > 2 * top.sizes.bases + config.file_bytes {
+            files.close_heap();
+            return Some(Aim::Log);
         }
         let least = if top.missing == Share::NONE { 0 } else { config.memory_bytes };
         let allowed = (top.sizes.bases / MERGE_PACE / 4).max(2 * config.file_bytes).max(least);

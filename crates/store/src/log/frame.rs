@@ -27,7 +27,7 @@ pub(crate) struct Header {
     pub start: u64,
     pub height: u64,
     pub root: Hash,
-    /// At most so much of the head is missing.
+    /// So much of the head is missing, not counting damage that this frame's block met.
     pub missing: Share,
     /// Whether stale state from before a jump may be kept.
     pub salvage: bool,
@@ -147,7 +147,7 @@ impl Frame {
             starts.push((records.len() - rest.len()) as u32);
             Change::decode(&mut rest)?;
         }
-        heap.iter().for_each(|heap| heap.keep_for(header.sequence));
+        heap.iter().for_each(|heap| heap.use_for(header.sequence));
         Some(Self { header, records, starts, heap })
     }
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use super::frame::Header;
 use super::{Log, Segment};
 use crate::error::Result;
 use crate::files::{Files, Name};
@@ -12,6 +13,9 @@ use crate::files::{Files, Name};
 impl Log {
     /// The log among the sorted `names`, made durable. Segments after its end are deleted. Also
     /// says whether the last frames were lost although they had been synced.
+    ///
+    /// What the frames before those needed may have been deleted. So the log then ends with a header
+    /// that asks for every run, and its height and root name no version.
     pub fn open(files: &Files, names: &[Name]) -> Result<(Self, bool)> {
         let (mut log, mut synced) = (Self::default(), 0);
         for &name in names {
@@ -22,7 +26,9 @@ impl Log {
                     log.segments.push_back(Segment { first, end: u64::MAX, bytes });
                 }
                 // A merge syncs the log before it names its run.
-                Name::Run { sequence, .. } => synced = synced.max(sequence),
+                Name::Run { sequence, .. } | Name::Synced(sequence) => {
+                    synced = synced.max(sequence)
+                }
                 _ => {}
             }
         }
@@ -50,12 +56,15 @@ impl Log {
         }
         heaps.values().try_for_each(|heap| heap.handle.sync())?;
 
-        log.synced = log.last.map_or(0, |last| last.sequence);
+        let has_lost_its_end = log.last.map_or(0, |last| last.sequence) < synced;
+        if has_lost_its_end {
+            log.last = log.last.map(|last| Header { sequence: synced, restore: synced, ..last });
+        }
+        log.synced = log.last.map_or(synced, |last| last.sequence);
         while let Some(torn) = log.segments.pop_back_if(|segment| segment.first > log.synced) {
             files.remove(Name::Segment(torn.first), torn.bytes)?;
         }
         log.segments.back_mut().into_iter().for_each(|last| last.end = log.synced + 1);
-        let has_lost_its_end = log.synced < synced;
         Ok((log, has_lost_its_end))
     }
 }

@@ -118,6 +118,13 @@ impl Store {
         self.mend()?;
         let (mut deferred, mut writer) = (self.0.deferred.lock(), self.0.writer.lock());
         let (version, change) = decide(self.head())?;
+        // What the log says is saved was saved under another root.
+        if deferred.is_some()
+            && change.update.is_none()
+            && self.head().is_some_and(|it| it.root() != version.root())
+        {
+            self.0.status.lock().saved = Saved::default();
+        }
         match &mut *deferred {
             Some(deferred) => deferred.push(Deferred { version: version.clone(), change }),
             None => self.change(&mut writer, &version, &change)?,

@@ -63,9 +63,7 @@ pub struct Saved {
 }
 
 impl Saved {
-    /// What a sync would save now.
-    fn of(writer: &Writer) -> Self {
-        let missing = writer.restorable.back().map_or(Share::ALL, |head| head.snapshot.top.missing);
+    fn of(missing: Share) -> Self {
         Self { share: missing.held(), complete: missing == Share::NONE }
     }
 }
@@ -260,5 +258,9 @@ impl Store {
     fn publish(&self, writer: &Writer) {
         let mut status = self.0.status.lock();
         (status.has_salvage, status.log_bytes) = (writer.has_salvage, writer.log.bytes_from(0));
+        let least = Saved::of(writer.most_missing);
+        if least.share < status.saved.share && !status.is_opening {
+            status.saved = least;
+        }
     }
 }

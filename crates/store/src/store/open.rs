@@ -40,6 +40,7 @@ pub struct Opening {
 
 impl Store {
     /// Opens the folder, which is created if need be, at the newest version that was written whole.
+    /// If that version's frame has rotted there may be no head, and the state counts again after a jump.
     pub fn open(path: impl AsRef<Path>, config: Config) -> Result<Self> {
         Self::open_on(Folder::open(path.as_ref())?, config)
     }
@@ -76,10 +77,11 @@ impl Store {
         files.disk.sync()?;
 
         let (cells, mut catalog) = (Arc::default(), Catalog::default());
-        let head = log.last.map(|last| Version::bare(Arc::clone(&cells), last.height, last.root));
+        let last = log.last.filter(|_| !has_lost_frames);
+        let head = last.map(|last| Version::bare(Arc::clone(&cells), last.height, last.root));
         catalog.kept.extend(head.clone());
-        let missing = log.last.map_or(Share::ALL, |last| last.missing);
-        let saved = Saved { share: missing.held(), complete: missing == Share::NONE };
+        let mut saved = Saved::of(last.map_or(Share::ALL, |last| last.missing));
+        saved.complete &= last.is_some_and(|last| !last.suspect);
         let store = Self(Arc::new(Shared {
             config,
             files,
@@ -123,6 +125,9 @@ impl Opening {
         let (mut deferred, mut writer) = (shared.deferred.lock(), shared.writer.lock());
         *writer = recovered;
         writer.is_suspect |= has_lost_frames || (head.is_some() && writer.restorable.is_empty());
+        if head.is_none() {
+            writer.restorable.clear();
+        }
         if writer.is_suspect {
             tracing::warn!("a part of the state is lost, and will be looked for and fetched again");
             shared.cells.trusted_from.store(u64::MAX, Relaxed);
@@ -143,13 +148,13 @@ impl Opening {
                 catalog.prepend(version, retain);
             }
         }
-        let saved = Saved::of(&writer);
+        writer.most_missing = writer.missing();
         for Deferred { version, change } in deferred.take().unwrap_or_default() {
             store.change(&mut writer, &version, &change)?;
         }
         store.publish(&writer);
         let mut status = shared.status.lock();
-        (status.saved, status.is_opening) = (saved, false);
+        (status.saved, status.is_opening) = (Saved::of(writer.most_missing), false);
         Ok(())
     }
 }

@@ -46,8 +46,8 @@ impl Store {
             return Err(Error::Poisoned);
         }
         let Some(last) = writer.log.last else { return Ok(()) };
-        let (unsynced, saved) = (writer.log.take_unsynced(), Saved::of(&writer));
-        let unused = files.unused(last.restore);
+        let (unsynced, unused) = (writer.log.take_unsynced(), files.unused(last.restore));
+        writer.most_missing = writer.missing();
         drop(writer);
 
         let synced = unsynced.iter().try_for_each(|file| Ok(file.sync()?));
@@ -57,9 +57,12 @@ impl Store {
         writer.log.synced = last.sequence;
         let segments = writer.log.take_before(last.start);
         self.publish(&writer);
+        self.0.status.lock().saved = Saved::of(writer.most_missing);
         drop(writer);
-        self.0.status.lock().saved = saved;
 
+        if !segments.is_empty() || !unused.is_empty() {
+            files.note_synced(last.sequence)?;
+        }
         segments.iter().try_for_each(|it| files.remove(Name::Segment(it.first), it.bytes))?;
         unused.into_iter().try_for_each(|name| files.delete(name, last.restore))
     }
@@ -67,12 +70,13 @@ impl Store {
     /// Merges one subtree if that is due, and returns whether it was. Blocks go on meanwhile.
     fn merge(&self) -> Result<bool> {
         let mut writer = self.0.writer.lock();
-        let Some(aim) = writer.merge_due() else { return Ok(false) };
+        let Some(aim) = writer.merge_due(&self.0.files) else { return Ok(false) };
         let (snapshot, is_synced) =
             (writer.begin_merge(), *writer.stored.sequence == writer.log.synced);
         drop(writer);
 
         let unit = Unit::choose(&snapshot.top, aim, self.0.config.run_bytes());
+        unit.keep_files_for(*snapshot.sequence);
         // A run must never be on the disk without the frames that it includes.
         let run = if is_synced { Ok(()) } else { self.sync() };
         let mut run = run.and_then(|()| self.write_run(&unit, &snapshot));

@@ -12,6 +12,7 @@ use bytes::Buf;
 use kestrel_trie::{Hash, Position};
 use prefetch_index::prefetch_index;
 
+use crate::cell::LOST;
 use crate::files::CellFile;
 use crate::log::frame::Records;
 use crate::log::record::{Change, Content, Path};
@@ -101,6 +102,11 @@ impl Index {
 
     pub fn overlay_bytes(&self) -> usize {
         self.overlay.len()
+    }
+
+    /// Every file that it takes to build this index again.
+    pub fn files(&self) -> impl Iterator<Item = &Arc<CellFile>> {
+        self.files.iter().chain(&self.origin)
     }
 
     /// The file and the offset of a cell's base, if it has one.
@@ -258,6 +264,8 @@ impl Index {
             Content::Stored { offset, length } => {
                 let base = records.heap().map(|(heap, start)| (heap, start.wrapping_add(offset)));
                 self.set_base(at, base, length);
+                // Without its heap it would pass for an empty cell wherever nothing is hashed.
+                self.add_edits(at, if base.is_none() { LOST } else { &[] });
             }
         }
     }

@@ -49,5 +49,15 @@ fn flipped_bits_are_never_served_and_are_refilled() {
 
 #[test]
 fn all_faults_together() {
-    run(Faults { crashes: true, full_disk: true, rot: true });
+    run(Faults { crashes: true, full_disk: true, rot: true, restarts: false });
+}
+
+#[test]
+fn restarts_with_other_settings_that_crash_or_take_steps_lose_nothing() {
+    run(Faults { crashes: true, full_disk: true, rot: false, restarts: true });
+}
+
+#[test]
+fn such_restarts_on_a_rotting_disk_give_nothing_wrong() {
+    run(Faults { crashes: true, full_disk: true, rot: true, restarts: true });
 }

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::rc::Rc;
 
-use kestrel_store::{Config, Error, Limit, MemoryDisk, Store, Version};
+use kestrel_store::{Config, Disk, Error, Limit, MemoryDisk, Store, Version};
 use kestrel_trie::{Fragment, Key, Lookup, NodeId, Position};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -19,6 +19,8 @@ pub struct Faults {
     pub crashes: bool,
     pub full_disk: bool,
     pub rot: bool,
+    /// Restarts are frequent, find other settings, may crash, and take steps before they finish.
+    pub restarts: bool,
 }
 
 /// A head, and the least that must be held under it.
@@ -56,15 +58,19 @@ pub struct World {
     rotten: bool,
 }
 
+fn draw_config(rng: &mut ChaCha8Rng) -> Config {
+    Config {
+        retain: *[0, 1, 5].choose(rng).unwrap(),
+        memory_bytes: *[0, 1 << 12, 1 << 24].choose(rng).unwrap(),
+        page_cache_bytes: 0,
+        file_bytes: *[1 << 10, 1 << 14, 1 << 16].choose(rng).unwrap(),
+    }
+}
+
 impl World {
     pub fn new(seed: u64, faults: Faults) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let config = Config {
-            retain: *[0, 1, 5].choose(&mut rng).unwrap(),
-            memory_bytes: *[0, 1 << 12, 1 << 24].choose(&mut rng).unwrap(),
-            page_cache_bytes: 0,
-            file_bytes: *[1 << 10, 1 << 14, 1 << 16].choose(&mut rng).unwrap(),
-        };
+        let config = draw_config(&mut rng);
         let (chain, disk) = (Chain::new(&mut rng), MemoryDisk::new());
         let store = Store::open_on(disk.clone(), config).unwrap();
         let block = chain.blocks[0].clone();
@@ -114,7 +120,7 @@ impl World {
         }
         self.disk.set_capacity(None);
         self.disk.fail_after(None);
-        if crash || self.rng.random_bool(0.02) {
+        if crash || self.rng.random_bool(if self.faults.restarts { 0.15 } else { 0.02 }) {
             let power_loss = crash && self.rng.random();
             self.restart(power_loss);
         }
@@ -269,17 +275,25 @@ impl World {
     fn restart(&mut self, power_loss: bool) {
         self.forks.clear();
         self.pinned.clear();
+        let (saved, old_head) = (self.store.saved(), self.head());
         if power_loss {
             self.disk = self.disk.after_power_loss(self.rng.random());
         }
-        let reopened = Store::open_on(self.disk.clone(), self.config);
-        if self.rotten && !reopened.as_ref().is_ok_and(|store| store.head().is_some()) {
-            // All of the log has rotted. All that is left is to start again.
-            self.disk = MemoryDisk::new();
-            self.store = Store::open_on(self.disk.clone(), self.config).unwrap();
-            self.store.jump(0, self.chain.blocks[0].root).unwrap();
-        } else {
-            self.store = reopened.unwrap();
+        if self.faults.restarts {
+            self.config = draw_config(&mut self.rng);
+            self.disk.fail_after(Some(self.rng.random_range(0..8)));
+            drop(Store::open_on(self.disk.clone(), self.config));
+            self.disk.fail_after(None);
+            if power_loss {
+                self.disk = self.disk.after_power_loss(self.rng.random());
+            }
+        }
+        let (store, opening) = Store::begin_open(self.disk.clone(), self.config).unwrap();
+        let early = store.saved();
+        self.store = store;
+        if self.rotten && self.store.head().is_none() {
+            // The end of the log has rotted, and the chain names the head.
+            self.store.jump(old_head.height(), old_head.root()).unwrap();
         }
         let head = self.head();
         if self.rotten {
@@ -290,6 +304,21 @@ impl World {
             let at = self.history.iter().position(|owed| owed.block.height == head.height());
             self.history.truncate(at.expect("it went back past a flush") + 1);
             (self.salvage, self.older) = Default::default();
+        }
+        let steps = if self.faults.restarts { self.rng.random_range(0..8u8) / 2 } else { 0 };
+        for _ in 0..steps {
+            let acts = [Self::stage, Self::finalize, Self::import_anything, Self::jump];
+            let draw = self.rng.random_range(0..acts.len());
+            println!("step {draw} while opening at {:?}", self.head());
+            // No audit can tell yet which of these the last step replaced.
+            self.older.clear();
+            acts[draw](self).unwrap();
+        }
+        opening.finish().unwrap();
+        if !self.rotten {
+            assert!(!self.store.is_suspect());
+            assert!(early.share >= saved.share && early.complete >= saved.complete);
+            assert!(steps > 0 || early == self.store.saved());
         }
     }
 
@@ -413,6 +442,8 @@ impl World {
         let fresh = Store::open_on(MemoryDisk::new(), self.config).unwrap();
         fresh.load(leaves(&block.state)).unwrap();
         let most = 6 * fresh.stats().head_bytes + 3 * self.config.file_bytes + 20_000;
-        assert!(disk.used_bytes() <= most, "{} bytes are used, not {most}", disk.used_bytes());
+        let size = |name: String| (disk.open(&name).unwrap().size().unwrap(), name);
+        let files = Vec::from_iter(disk.list().unwrap().into_iter().map(size));
+        assert!(disk.used_bytes() <= most, "{files:?} take over {most} with {:?}", self.config);
     }
 }

@@ -2,6 +2,9 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod races;
+mod recovery;
+
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -589,7 +592,7 @@ fn the_bytes_on_disk_are_pinned() {
     let bytes: Vec<u8> = paths.iter().flat_map(|path| fs::read(path).unwrap()).collect();
     assert_eq!(
         Hash(Sha256::digest(bytes).into()).to_string(),
-        "de1bbf4b4c7b4c0bb0a26eca570d5794b82d7e6118a8b95eb9727109b6c888a0"
+        "328d883939f7b682ec7561b570825219ec95fce28983699d515cce513e251c6f"
     );
 }
 
