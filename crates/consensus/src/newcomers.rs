@@ -33,20 +33,25 @@ impl Newcomers {
         self.started.values().any(|at| now.saturating_duration_since(*at) < age)
     }
 
-    /// Those of `live` that are younger than `age`. Nobody is, unless more than `elders` are older:
-    /// when all start together, someone has to do the work.
+    /// Those of `live` that are younger than `age`. Nobody is, unless more than `elders` have
+    /// reached `elder_age`: when all start together, someone has to do the work.
     pub fn among<'a>(
         &self,
         live: impl Iterator<Item = (usize, &'a PublicKey)>,
         age: Duration,
-        elders: usize,
+        (elders, elder_age): (usize, Duration),
         now: Instant,
     ) -> Vec<usize> {
-        let is_young = |validator| {
+        let is_young = |validator, age| {
             self.started.get(validator).is_some_and(|at| now.saturating_duration_since(*at) < age)
         };
-        let (young, old): (Vec<_>, Vec<_>) = live.partition(|&(_, validator)| is_young(validator));
-        young.into_iter().map(|(index, _)| index).filter(|_| old.len() > elders).collect()
+        let live: Vec<_> = live.collect();
+        let has_elders = |age| live.iter().filter(|(_, it)| !is_young(it, age)).count() > elders;
+        // Elders that are themselves under `age` have to work all the same.
+        let Some(age) = [age, elder_age.min(age)].into_iter().find(|age| has_elders(*age)) else {
+            return Vec::new();
+        };
+        live.iter().filter(|(_, it)| is_young(it, age)).map(|(index, _)| *index).collect()
     }
 }
 
@@ -62,12 +67,24 @@ mod tests {
         let keys: Vec<_> = (0..4).map(|node| node_key(node).mesh().public_key()).collect();
         let (start, age) = (Instant::now(), Duration::from_secs(8));
         let mut newcomers = Newcomers::new(age);
-        let among =
-            |newcomers: &Newcomers, now| newcomers.among(keys.iter().enumerate(), age, 1, now);
+        let among = |newcomers: &Newcomers, now| {
+            newcomers.among(keys.iter().enumerate(), age, (1, age), now)
+        };
         keys[2..].iter().for_each(|key| newcomers.record(key.clone(), start, start));
         assert_eq!(among(&newcomers, start + age / 2), [2, 3]);
         assert_eq!(among(&newcomers, start + age), [0; 0]);
         newcomers.record(keys[1].clone(), start, start);
         assert_eq!(among(&newcomers, start + age / 2), [0; 0]);
+    }
+
+    #[test]
+    fn a_newcomer_is_spared_as_soon_as_the_others_have_settled() {
+        let keys: Vec<_> = (0..4).map(|node| node_key(node).mesh().public_key()).collect();
+        let [settled, now, probation] = [60, 62, 65].map(Duration::from_secs);
+        let (start, mut newcomers) = (Instant::now(), Newcomers::new(probation));
+        keys[..3].iter().for_each(|key| newcomers.record(key.clone(), start, start));
+        newcomers.record(keys[3].clone(), start + settled, start + settled);
+        let spared = newcomers.among(keys.iter().enumerate(), probation, (1, settled), start + now);
+        assert_eq!(spared, [3]);
     }
 }

@@ -66,7 +66,8 @@ impl Routes {
         // A newcomer's last connections take seconds, so signatures count as well.
         let is_live = |voter| self.is_connected(voter) || self.is_prompt(voter);
         let live = voters.filter(|&(index, voter)| Some(index) == me || is_live(voter));
-        self.newcomers.lock().among(live, age, roster.set.faults(), Instant::now())
+        let elders = (roster.set.faults(), self.timing.settling());
+        self.newcomers.lock().among(live, age, elders, Instant::now())
     }
 
     /// Whether everyone sends to everyone in this epoch.
