@@ -206,10 +206,10 @@ impl Chain {
         self.shared.relayed.load(Relaxed) && !self.shared.network.is_validator()
     }
 
-    /// The tip when this node last became current. The blocks up to there may be of any age, so a
-    /// state that is short of it is not current, by however few blocks.
+    /// The lowest height that was attested in the last few seconds. A state that is short of it is
+    /// not current, by however few blocks.
     pub fn current_from(&self) -> u64 {
-        self.shared.freshness.borrow().floor()
+        self.shared.freshness.borrow().floor(Instant::now().into())
     }
 
     /// Waits until [`Self::is_current`].

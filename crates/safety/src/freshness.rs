@@ -18,12 +18,12 @@ const RENEWABLE: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Freshness {
     tip: u64,
-    until: Option<Instant>,
+    /// The heights that were attested and reached, each with the end of its lease, in that order.
+    leases: Vec<(u64, Instant)>,
     /// Evidence for heights that the tip has yet to reach, with the end of each lease.
     pending: Vec<(u64, Instant)>,
     /// The highest verified header.
     known: u64,
-    floor: u64,
 }
 
 impl Freshness {
@@ -39,17 +39,17 @@ impl Freshness {
 
     /// Whether it is current, or its lease ran out less than `grace` ago.
     pub fn was_current_within(&self, grace: Duration, now: Instant) -> bool {
-        self.until.is_some_and(|until| now < until + grace) && self.known <= self.tip + MAX_LAG
+        self.until().is_some_and(|until| now < until + grace) && self.known <= self.tip + MAX_LAG
     }
 
     /// Whether a poll that begins `now` continues a lease, and does not follow a start or a gap.
     pub fn is_renewable(&self, now: Instant) -> bool {
-        self.until.is_some_and(|until| now < until + RENEWABLE)
+        self.until().is_some_and(|until| now < until + RENEWABLE)
     }
 
     /// Whether there ever was evidence in this process.
     pub fn has_been_current(&self) -> bool {
-        self.until.is_some()
+        self.until().is_some()
     }
 
     /// The height of the highest verified header.
@@ -57,9 +57,11 @@ impl Freshness {
         self.known
     }
 
-    /// The tip at the moment when evidence last came after there had been none.
-    pub fn floor(&self) -> u64 {
-        self.floor
+    /// The lowest height that a recent poll has attested. An older state is not current, however
+    /// near the tip, since the blocks in between may be of any age.
+    pub fn floor(&self, now: Instant) -> u64 {
+        let recent = self.leases.iter().filter(|(_, until)| now < *until + RENEWABLE);
+        recent.map(|(height, _)| *height).min().unwrap_or(self.tip)
     }
 
     /// A header at this height has been verified. Its block may not be here.
@@ -84,11 +86,15 @@ impl Freshness {
     fn grant(&mut self, now: Instant) {
         self.pending.retain(|(_, until)| now < *until);
         let reached = self.pending.extract_if(.., |(height, _)| *height <= self.tip);
-        let Some(until) = reached.map(|(_, until)| until).max() else { return };
-        if !self.is_current(now) {
-            self.floor = self.tip;
+        let newest = reached.max_by_key(|(_, until)| *until);
+        if let Some(lease) = newest.filter(|(_, until)| Some(*until) > self.until()) {
+            self.leases.retain(|(_, until)| now < *until + RENEWABLE);
+            self.leases.push(lease);
         }
-        self.until = self.until.max(Some(until));
+    }
+
+    fn until(&self) -> Option<Instant> {
+        self.leases.last().map(|(_, until)| *until)
     }
 }
 
@@ -142,7 +148,18 @@ mod tests {
             let now = start + seconds * SECOND;
             freshness.attested(height, now, now);
             freshness.advanced(height, now);
-            assert_eq!(freshness.floor(), floor);
+            assert_eq!(freshness.floor(now), floor);
+        }
+    }
+
+    #[test]
+    fn the_floor_rises_with_time_though_the_chain_has_halted() {
+        let (mut freshness, start) = (Freshness::new(8), Instant::now());
+        for (height, seconds, floor) in [(8, 0, 8), (9, 2, 8), (9, 4, 8), (9, 6, 9)] {
+            let now = start + seconds * SECOND;
+            freshness.advanced(height, now);
+            freshness.attested(height, now, now);
+            assert_eq!(freshness.floor(now), floor);
         }
     }
 
