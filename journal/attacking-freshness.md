@@ -5,7 +5,7 @@ before their return, 152 times in one run, and now never does. A herd of 33 amon
 The same hostile review made the draws of collectors agree, and gave each forwarding peer an equal share of a full leader.
 
 It went after [polls](current-without-a-clock.md), [timestamps](timestamps.md), [the mesh's rates](mesh-rates.md) and [the mempool's sample](mempool-junk.md).
-All runs had real processes and the seed `r2`, on a shared machine of 32 cores with a load average of 20 to 56. Each was made once.
+Unless it says otherwise, a run had real processes and the seed `r2`. The machine was shared, with 32 cores and a load average of 20 to 94. Each was made once.
 
 ## What worked
 
@@ -37,12 +37,20 @@ asks the whole set, and waits at most 0.8 s, so that its own lease never depends
 | 33 blank validators | 0.35 s, 0.52 s | 0.34 s, 0.53 s |
 | 100 followers | 0.50 s, 0.66 s | 0.46 s, 0.65 s |
 
-The table has the worse of the two runs. Nothing was measured with 300 validators or real delays. The price:
+The table has the worse of the two runs. In `join-1m`, with a window of 10 blocks and a load average of 94, the time to duty was 2.85 s before and 2.52 s after. Nothing was measured with 300 validators. The price:
 
 - A node that starts or wakes while less than a quorum is up refuses, but for `stale=true`. Meanwhile it asks every validator about once a second.
 - A stranger can always claim to need a quorum. An aggregator then asks all members twice a second instead of a third, and its callers check twice the signatures.
 - A block that at most f validators know to be final can still be missed. Validators could attest to the highest block that they voted to finalize, which would
   close that, and make polls wait for undecided blocks. We did not build it.
+
+### Three blocks behind can be six seconds old
+
+A node could answer from a state up to three blocks short of its tip, as long as it had reached the height at which it first became current. In a drawn run
+(`--seed early2 random-19`) a node worked off the backlog of a stuck disk, just after the chain had stood still for 5 s. It gave 7 answers from a height that
+had been overtaken 6.1 s before. The bound was in blocks, and the promise is in seconds. Now the state must also have reached the height of some poll from the last 4.5 s,
+which replaces the first rule. A scenario that stuck a disk and then halted the chain did not show the defect, for the node went on executing, so the regression test is
+`the_floor_rises_with_time_though_the_chain_has_halted`.
 
 ### Nine of 22 missed a nullification
 
@@ -52,6 +60,9 @@ A validator learnt ages only from the fence's questions, which nobody asks after
 other collectors than they did. Those that then got the votes did not think themselves collectors, and passed the certificate to only two peers.
 Now the answers carry the age too. `a_validator_learns_the_ages_of_those_that_started_before_it` fails without that, but only if the epochs are short: our first form of it passed.
 Instead, whoever assembles a certificate could send it to all. But when votes fall back to everyone, everyone would.
+
+Once ages were known, a newcomer led while the others were between 60 and 64.5 s old. The same limit had decided who is new and who can do the work instead.
+Now a third that is a minute old is always enough.
 
 Draws can still differ, by connections or by lies. And nobody answered a repeated `nullify` for a view that it had left, so those left behind waited for the
 others' timeout. Now it is answered with the newest certificate. Only the choice of that certificate has a test, and the stall itself was not reproduced.
