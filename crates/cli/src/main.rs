@@ -72,6 +72,7 @@ enum Command {
 const SAFETY_VIOLATION: u8 = 3;
 
 fn main() -> ExitCode {
+    run::process::allow_many_files();
     let Err(error) = dispatch(Command::parse()) else { return ExitCode::SUCCESS };
     if error.downcast_ref().is_none_or(|io: &io::Error| io.kind() != io::ErrorKind::BrokenPipe) {
         // The log may be on the very disk that is full, and `eprintln!` would then panic.

@@ -2,7 +2,7 @@
 
 mod logging;
 mod panics;
-mod process;
+pub mod process;
 
 use std::path::PathBuf;
 
@@ -39,7 +39,6 @@ enum Switch {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        process::allow_many_sockets();
         process::keep_freed_memory();
         let runtime = tokio::runtime::Runtime::new()?;
         let result = runtime.block_on(self.serve());

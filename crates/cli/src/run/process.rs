@@ -4,11 +4,12 @@ use std::{io, os::fd::RawFd};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-/// The usual soft limit of 1,024 files is less than the API alone may have open.
+/// The usual soft limit of 1,024 files is less than the API alone may have open, and less than a
+/// large state has.
 ///
 /// Linux also doubles a process's table of files as it fills, and once there are threads, each
 /// doubling holds up whoever opens one for tens of milliseconds. So it is grown here, before any.
-pub fn allow_many_sockets() {
+pub fn allow_many_files() {
     const EXPECTED_FILES: u64 = 8192;
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });

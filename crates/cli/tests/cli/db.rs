@@ -1,6 +1,6 @@
 //! `kestrel db reset` and `kestrel db snapshot`, on running chains.
 
-use std::{fs, os::unix::fs::MetadataExt};
+use std::{fs, os::unix::fs::MetadataExt, process::Command};
 
 use rustix::process::Signal;
 
@@ -90,4 +90,18 @@ fn a_snapshot_shares_its_files_and_starts_another_node_complete() {
         let report = shell.ok(&format!("db verify --home net/node{node}"));
         assert!(report.contains("accounts  301\nholes     0\n"), "{report}");
     }
+}
+
+/// A state of 1.5 billion accounts has four times as many files as the usual soft limit allows.
+#[test]
+fn a_state_with_more_files_than_the_soft_limit_is_opened() {
+    let shell = Shell::with_testnet("");
+    for number in 100..200 {
+        shell.write(&format!("net/node0/data/state/{number:08x}.heap"), "");
+    }
+    let mut limited = Command::new("sh");
+    limited.args(["-c", r#"ulimit -Sn 64 && exec "$0" db stats --home "$1""#]);
+    limited.arg(env!("CARGO_BIN_EXE_kestrel")).arg(shell.path("net/node0"));
+    let output = limited.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }
