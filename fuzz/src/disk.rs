@@ -13,12 +13,18 @@ use crate::{
 
 type Files = Vec<(String, Vec<u8>)>;
 
+/// Reading 15 cells or more takes one buffer of a fixed size, in which they are hashed.
+const BATCH_BYTES: usize = 256 << 10;
+/// One bit of a record's position makes a level of the tree in memory, with a range of its own.
+const LEVEL_BYTES: usize = 2 << 10;
+
 pub fn targets() -> Vec<Target> {
     vec![
         Target::stable("store_cell", vec![store::cell_of(&fixture::proof())], store::cell),
         Target::new("store_frame", vec![store::records_of(&STATE).unwrap()], |bytes| {
             store::records(bytes).is_some()
-        }),
+        })
+        .with_earned(|bytes| store::levels(bytes).map_or(0, |it| BATCH_BYTES + it * LEVEL_BYTES)),
         Target::new("store_run", vec![store::run_of(&STATE).unwrap()], |bytes| {
             store::run(bytes).is_some()
         }),

@@ -18,6 +18,7 @@ pub struct Target {
     pub seeds: Seeds,
     check: Box<Check>,
     slack: usize,
+    earned: fn(&[u8]) -> usize,
 }
 
 impl Target {
@@ -27,7 +28,7 @@ impl Target {
         seeds: Seeds,
         check: impl Fn(&[u8]) -> bool + Send + Sync + 'static,
     ) -> Self {
-        Self { name, seeds, check: Box::new(check), slack: SLACK }
+        Self { name, seeds, check: Box::new(check), slack: SLACK, earned: |_| 0 }
     }
 
     /// For a format with one encoding of each value. `recode` decodes and encodes again.
@@ -51,6 +52,11 @@ impl Target {
         Self { slack, ..self }
     }
 
+    /// Also allows the memory that `earned` finds an input rightly asks for.
+    pub fn with_earned(self, earned: fn(&[u8]) -> usize) -> Self {
+        Self { earned, ..self }
+    }
+
     pub fn accepts(&self, bytes: &[u8]) -> bool {
         (self.check)(bytes)
     }
@@ -60,7 +66,7 @@ impl Target {
         let before = MEMORY.current_usage();
         self.accepts(bytes);
         let used = MEMORY.peak_usage().saturating_sub(before);
-        let allowed = self.slack + BYTES_PER_BYTE * bytes.len();
+        let allowed = self.slack + BYTES_PER_BYTE * bytes.len() + (self.earned)(bytes);
         assert!(used <= allowed, "{} bytes took {used} bytes of memory", bytes.len());
     }
 }

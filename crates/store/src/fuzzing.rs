@@ -9,6 +9,7 @@ use crate::cell::{Cell, Editor};
 use crate::disk::Disk;
 use crate::files::Files;
 use crate::log::frame::{Extent, Frame, Header};
+use crate::log::record::{Change, Path};
 use crate::read::audit::{Report, audit};
 use crate::read::cells::Cells;
 use crate::run::Outline;
@@ -61,6 +62,18 @@ pub fn records(records: &[u8]) -> Option<()> {
         top = top.apply(0, &[frame.records()], Mode::Live { floor: 0 }, CONFIG.range_nodes());
     }
     read_all(top)
+}
+
+/// The sum of the depths of the cells that the records name. `None` if they are malformed.
+pub fn levels(mut records: &[u8]) -> Option<usize> {
+    let mut sum = 0;
+    while !records.is_empty() {
+        let path = Path::of(records);
+        if let Change::Cell { .. } = Change::decode(&mut records)? {
+            sum += path.depth();
+        }
+    }
+    Some(sum)
 }
 
 /// The records that import the fragment into an empty store.
