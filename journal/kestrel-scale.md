@@ -18,6 +18,8 @@ A real state of 100 million accounts on disk passes through to `complete`.
 | The full nodes | Hash where real ones would read a cold disk, and are not pinned. Their times say little of a real full node's |
 | The network | Is four validators on one machine, 50, 100 and 150 ms from the joiner. So the joiner leads one block in four, not one in 300. Ten versions are kept, not 120, and from run 2 on every node has `cache_mb = 1024` |
 
+These runs had the earlier store, and a filler inside it, as follows. [The present filler](filler.md) lies under the store.
+
 The trie is cut at depth 26 into cells of 22 leaves on average. A cell's keys come from ChaCha8 and their number is Poisson, which gives the shape of hashed addresses. A file of 2.7 GB
 holds the real keys and the hashes of every third level from there up; making it took 9.6 minutes of CPU. A full node's store is really a joiner's, with only the paths that blocks have
 touched. Each hole in it is therefore as it was at genesis, and `Version::cut` has the filler compute it and merges it by hash. Nothing outside the store knows.

@@ -9,7 +9,7 @@ use kestrel_ledger::{
 use kestrel_store::{Config, MemoryDisk, Store};
 use kestrel_trie::{Fragment, Key, Leaf, Position};
 
-/// Just too many for one page of the store.
+/// Enough for several cells of the store.
 const ACCOUNTS: usize = 66;
 
 pub static STATE: LazyLock<Fragment> = LazyLock::new(|| {

@@ -154,7 +154,7 @@ impl Replica for Partial {
         }
     }
 
-    /// Hashes every page again, from the disk.
+    /// Hashes every cell again, from the disk.
     fn check(&self) -> Result<()> {
         let report = self.store.check()?;
         ensure!(report.is_sound() && report.holes == 0, "the copy is not whole: {report:?}");

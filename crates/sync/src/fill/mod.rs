@@ -2,7 +2,7 @@
 //!
 //! The store is the only record of progress. The fill asks it what is missing under its newest
 //! root, a few chunks at a time, and fetches those. Whatever goes wrong with a chunk, it is still
-//! missing on the next lap. So a restart, a jump and a page found corrupt need no handling here.
+//! missing on the next lap. So a restart, a jump and a cell found corrupt need no handling here.
 
 mod forage;
 mod pace;

@@ -11,7 +11,7 @@ use crate::wire::{
 
 /// What a node asked for by hash comes with: as much as a 16-way node holds.
 const LEVELS_BY_HASH: usize = 4;
-/// The store may overshoot a limit by the rest of a page.
+/// The store may overshoot a limit by the rest of a cell.
 const CHUNK: usize = MAX_LEAVES - 512;
 const HEADER_BYTES: usize = 64;
 /// How long a step goes on taking up further nodes.
@@ -26,12 +26,12 @@ pub(crate) struct Draft {
     /// The one that the request names, or else why this node does not have that.
     version: Result<Version, Refusal>,
     /// For each of the first nodes that were asked for by hash, what was found.
-    pages: Vec<Option<Fragment>>,
+    found: Vec<Option<Fragment>>,
 }
 
 impl Draft {
     pub fn new(request: Request, version: Result<Version, Refusal>) -> Self {
-        Self { request, version, pages: Vec::new() }
+        Self { request, version, found: Vec::new() }
     }
 
     /// Does the next step, and returns the answer if that was the last.
@@ -43,22 +43,22 @@ impl Draft {
             (Request::Subtree { id, shape, .. }, version) => subtree(store, version, *id, shape)?,
             (Request::Nodes { ids, .. }, _) => {
                 let began = Instant::now();
-                for id in &ids[self.pages.len()..] {
-                    self.pages.push(store.node(*id, Limit::Levels(LEVELS_BY_HASH))?);
-                    if began.elapsed() >= STEP && self.pages.len() < ids.len() {
+                for id in &ids[self.found.len()..] {
+                    self.found.push(store.node(*id, Limit::Levels(LEVELS_BY_HASH))?);
+                    if began.elapsed() >= STEP && self.found.len() < ids.len() {
                         return Ok(None);
                     }
                 }
-                fragments(self.pages.drain(..))
+                fragments(self.found.drain(..))
             }
         }))
     }
 
     /// What has been found so far, if anything. The rest is left for the asker to ask again.
     pub fn cut_short(&mut self) -> Option<Body> {
-        self.pages.iter().flatten().next()?;
-        self.pages.resize_with(self.request.items(), || None);
-        Some(fragments(self.pages.drain(..)))
+        self.found.iter().flatten().next()?;
+        self.found.resize_with(self.request.items(), || None);
+        Some(fragments(self.found.drain(..)))
     }
 }
 
