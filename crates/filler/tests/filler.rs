@@ -36,7 +36,7 @@ fn apply(store: &Store, block: u32) -> impl PartialEq + std::fmt::Debug + use<> 
 }
 
 fn cannot_be_told_from_a_loaded_store(memory_bytes: u64) {
-    let config = Config { retain: 2, memory_bytes, file_bytes: 32 << 10 };
+    let config = Config { retain: 2, memory_bytes, file_bytes: 32 << 10, ..Config::default() };
     let dir = tempfile::tempdir().unwrap();
     let [first, path, other] = ["first", "computed", "loaded"].map(|name| dir.path().join(name));
     let recipe = Recipe { seed: [7; 32], random: 50_000, value: Value::new(&[1]).unwrap() };
