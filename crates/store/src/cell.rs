@@ -106,12 +106,16 @@ impl<'a> Editor<'a> {
                 self.put(leaf);
             }
         }
-        for stub in old.stubs.iter().filter(|stub| new.find_stub(stub.position).is_err()) {
-            self.position(UNSTUB, stub.position);
+        let mut old_stubs = old.stubs.iter().peekable();
+        for stub in &new.stubs {
+            while let Some(gone) = old_stubs.next_if(|old| old.position < stub.position) {
+                self.position(UNSTUB, gone.position);
+            }
+            if old_stubs.next_if(|old| old.position == stub.position) != Some(stub) {
+                self.stub(stub);
+            }
         }
-        let is_old =
-            |stub: &NodeId| old.find_stub(stub.position).is_ok_and(|at| old.stubs[at] == *stub);
-        new.stubs.iter().filter(|stub| !is_old(stub)).for_each(|stub| self.stub(stub));
+        old_stubs.for_each(|gone| self.position(UNSTUB, gone.position));
         rest.is_empty().then_some(())
     }
 }
@@ -185,6 +189,9 @@ impl Cell {
     }
 
     fn find_stub(&self, position: Position) -> Result<usize, usize> {
+        if self.stubs.last().is_none_or(|last| last.position < position) {
+            return Err(self.stubs.len());
+        }
         self.stubs.binary_search_by_key(&position, |stub| stub.position)
     }
 }

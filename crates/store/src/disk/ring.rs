@@ -10,12 +10,13 @@ use parking_lot::Mutex;
 use super::aligned::Aligned;
 use super::parallel::{Read, Visit};
 
-/// Reads that are under way or waiting for their turn.
-const DEPTH: usize = 256;
+/// Reads that are under way or waiting for their turn. Four rings must not overfill a device's
+/// queue, which often has 256 places: the kernel would spend more CPU on that than on the reads.
+const DEPTH: usize = 48;
 /// Reads are started so many at a time, to share a system call.
-const BATCH: usize = 32;
+const BATCH: usize = 12;
 /// A larger buffer is not kept for the next caller.
-const KEPT_BYTES: usize = 16 << 10;
+const KEPT_BYTES: usize = 64 << 10;
 
 /// Rings that nobody is using.
 #[derive(Default)]

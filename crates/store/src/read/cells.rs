@@ -12,8 +12,9 @@ use crate::error::Result;
 use crate::share::Share;
 use crate::tree::Ticket;
 
-/// Cells that follow each other in a file are read as one, up to so many bytes.
-const LONGEST_READ: usize = 256 << 10;
+/// Cells that follow each other in a file are read as one, up to about so many bytes. A chunk of
+/// a fill is then several reads, and its first cells are decoded while the rest arrive.
+const LONGEST_READ: usize = 40 << 10;
 /// So many leaves and stubs are hashed side by side, and stay in the processor's cache.
 const ENTRIES_A_BATCH: usize = 700;
 

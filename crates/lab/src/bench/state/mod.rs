@@ -131,11 +131,11 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Confines this thread, and those that it starts, to the last so many of its cores.
+/// Confines this thread, and those that it starts, to the first so many of its cores.
 fn confine(cores: usize) -> anyhow::Result<()> {
     let (allowed, mut chosen) = (sched_getaffinity(None)?, CpuSet::new());
-    let last = (0..CpuSet::MAX_CPU).rev().filter(|core| allowed.is_set(*core));
-    last.take(cores).for_each(|core| chosen.set(core));
+    let first = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core));
+    first.take(cores).for_each(|core| chosen.set(core));
     Ok(sched_setaffinity(None, &chosen)?)
 }
 
