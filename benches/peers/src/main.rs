@@ -5,6 +5,8 @@
 
 mod commit;
 mod copy;
+mod memory;
+mod qmdb;
 
 // The lab's own files, so that both measure alike. As a dependency it would bring the whole node.
 #[allow(dead_code)]
@@ -23,14 +25,15 @@ mod scenario;
 #[path = "../../../crates/lab/src/bench/state/workload.rs"]
 mod workload;
 
-use std::path::PathBuf;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::{Parser, Subcommand, ValueEnum};
 use serde::{Deserialize, Serialize};
 
-use self::child::{Confine, Scratch};
+use self::child::Confine;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -57,6 +60,9 @@ struct Options {
     /// What to compare.
     #[arg(long, value_delimiter = ',', default_value = "copy,commit")]
     parts: Vec<Part>,
+    /// The stores to compare, which take turns. nomt has no part in `copy`.
+    #[arg(long, value_delimiter = ',', default_value = "kestrel,nomt,qmdb")]
+    stores: Vec<Store>,
     /// Keys in the first state.
     #[arg(long, default_value_t = 20_000_000)]
     accounts: u32,
@@ -78,12 +84,10 @@ struct Options {
     /// Where to put the stores, which are removed afterwards.
     #[arg(long, default_value = ".")]
     dir: PathBuf,
-    /// Blocks measured.
-    #[arg(long, default_value_t = 300, help_heading = "Commit")]
-    blocks: u32,
-    /// Give nomt its default hash, BLAKE3, in place of the SHA-256 that Kestrel uses.
-    #[arg(long, help_heading = "Commit")]
-    blake3: bool,
+    #[command(flatten)]
+    qmdb: qmdb::Caches,
+    #[command(flatten, next_help_heading = "Commit")]
+    commit: commit::Options,
     #[command(flatten, next_help_heading = "Copy")]
     copy: copy::Options,
 }
@@ -92,29 +96,35 @@ struct Options {
 enum Part {
     /// A full copy of a moving state, beside QMDB.
     Copy,
-    /// Commits and witnesses, beside nomt.
+    /// Commits, witnesses and reopening, beside nomt and QMDB.
     Commit,
 }
 
-/// What a child process does, in a folder of its own.
+#[derive(Clone, Copy, PartialEq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Store {
+    Kestrel,
+    Nomt,
+    Qmdb,
+}
+
+/// What a child process does.
 #[derive(Serialize, Deserialize)]
 enum Role {
-    Commit,
-    Serve(copy::Store),
-    Join(copy::Store),
+    Commit(Store, commit::Phase),
+    Serve(Store),
+    Join(Store),
 }
 
 impl Role {
-    /// The folder must outlive the process.
-    fn command(self, options: &Options, network: Option<PathBuf>) -> Result<(Command, Scratch)> {
-        let folder = Scratch::new(&options.dir)?;
+    fn command(self, options: &Options, dir: &Path, network: Option<PathBuf>) -> Result<Command> {
         let cores = match self {
             Self::Serve(_) => &options.copy.server_cores,
-            Self::Commit | Self::Join(_) => &options.cores,
+            Self::Commit(..) | Self::Join(_) => &options.cores,
         };
         let mut command = Confine::command("/proc/self/exe".as_ref(), cores, network);
-        command.args(["play", &serde_json::to_string(&(self, options, &folder.path))?]);
-        Ok((command, folder))
+        command.args(["play", &serde_json::to_string(&(self, options, dir))?]);
+        Ok(command)
     }
 }
 
@@ -126,9 +136,9 @@ fn main() -> Result<()> {
         Some(Child::Play { role }) => {
             let (role, options, dir): (Role, Options, PathBuf) = serde_json::from_str(&role)?;
             match role {
-                Role::Commit => commit::run(&options, &dir),
-                Role::Serve(store) => store.serve(&options, &dir),
-                Role::Join(store) => store.join(&options, &dir),
+                Role::Commit(store, phase) => commit::play(store, phase, &options, &dir),
+                Role::Serve(store) => copy::serve(store, &options, &dir),
+                Role::Join(store) => copy::join(store, &options, &dir),
             }
         }
     }
@@ -139,10 +149,14 @@ fn compare(options: &Options) -> Result<()> {
         copy::run(options)?;
     }
     if options.parts.contains(&Part::Commit) {
-        let (mut command, _folder) = Role::Commit.command(options, None)?;
-        ensure!(command.status()?.success(), "the comparison of commits failed");
+        commit::run(options)?;
     }
     Ok(())
+}
+
+/// Those to which this process is pinned.
+fn cores() -> NonZeroUsize {
+    std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
 }
 
 fn round(figure: f64) -> f64 {

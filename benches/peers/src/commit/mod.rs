@@ -1,81 +1,129 @@
-//! The workload of `kestrel-lab bench state` on Kestrel's store and on `nomt`.
+//! The workload of `kestrel-lab bench state` on Kestrel's store, on `nomt` and on QMDB.
 //!
-//! Each block goes to every contender in turn, so all meet the same keys and the same noise.
+//! One store at a time has the cores, the memory and the disk. A first process loads it, ages it and
+//! measures blocks. A second opens it again with nothing cached, and must find the same root.
 
 mod kestrel;
+mod measure;
 mod nomt;
+mod qmdb;
 
+use std::fs::{self, File};
 use std::path::Path;
 
 use ::nomt::hasher::{Blake3Hasher, Sha2Hasher};
+use anyhow::{Result, ensure};
 use kestrel_trie::Leaf;
-use serde_json::json;
+use rustix::fs::{Advice, fadvise};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
-use crate::meter::{Cost, Series, disk_bytes, timed};
+use crate::child::Scratch;
+use crate::meter::Cost;
 use crate::workload::Workload;
-use crate::{Options, round};
+use crate::{Role, Store, memory};
 
-trait Contender {
-    /// Takes leaves in key order.
-    fn load(&mut self, leaves: &mut dyn Iterator<Item = Leaf>) -> anyhow::Result<()>;
-    /// Fails unless the stateless root is the store's.
-    fn block(&mut self, changes: &[Leaf]) -> anyhow::Result<Block>;
+#[derive(Clone, clap::Args, Serialize, Deserialize)]
+#[group(skip)]
+pub struct Options {
+    /// Blocks measured.
+    #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..))]
+    blocks: u32,
+    /// Memory for a store and for the operating system's cache together, in MiB. All the rest of
+    /// the machine's is taken away, so run nothing else on it.
+    #[arg(long)]
+    cap_mb: Option<u64>,
+    /// Kestrel's aging goes on until its state has been merged so many times over.
+    #[arg(long, default_value_t = 2.0)]
+    turns: f64,
+    /// End any store's aging after so many seconds.
+    #[arg(long)]
+    aging_limit_s: Option<u64>,
+    #[command(flatten)]
+    nomt: nomt::Settings,
 }
 
-struct Block {
-    /// Read the old values with their proof, compute the root, write it all and sync it.
-    commit: Cost,
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Phase {
+    Blocks,
+    Reopen,
+}
+
+trait Contender: Sized {
+    /// Where its files are.
+    type Place: ?Sized;
+
+    /// Makes a store that holds the workload's first state.
+    fn load(place: &Self::Place, options: &crate::Options, workload: &Workload) -> Result<Self>;
+    fn open(place: &Self::Place, options: &crate::Options) -> Result<Self>;
+    fn root(&self) -> Result<[u8; 32]>;
+    fn commit(&mut self, changes: &[Leaf]) -> Result<Commit>;
+    /// Commits nothing. Fails unless the witness gives the root that the store computes.
+    fn witness(&self, changes: &[Leaf]) -> Result<Option<Witness>>;
+
+    /// Whether it needs no more aging than any store gets.
+    fn is_steady(&self, _options: &Options) -> bool {
+        true
+    }
+
+    /// Figures that only this store has.
+    fn notes(&self) -> Value {
+        json!({})
+    }
+
+    /// Whatever makes the next opening quick.
+    fn close(self) -> Result<()> {
+        Ok(())
+    }
+}
+
+struct Commit {
+    /// Read the old values and compute the new root. A vote waits for this.
+    to_root: Cost,
+    /// Write it all, sync it, and do any upkeep that is due.
+    save: Cost,
+}
+
+struct Witness {
     /// The proof for a receiver that holds nothing, with the old values.
-    witness_bytes: usize,
+    bytes: usize,
     /// The same with nothing in it that a good encoding would leave out.
     packed_bytes: usize,
     /// Verify that proof and compute the new root.
     stateless: Cost,
 }
 
-pub fn run(options: &Options, dir: &Path) -> anyhow::Result<()> {
-    let rival = if options.blake3 { "nomt-blake3" } else { "nomt-sha256" };
-    let (ours, theirs) = (dir.join("kestrel"), dir.join(rival));
-    let mut contenders: [(&Path, Box<dyn Contender>); 2] = [
-        (&ours, Box::new(kestrel::Kestrel::open(&ours, options)?)),
-        (
-            &theirs,
-            match options.blake3 {
-                true => Box::new(nomt::Nomt::<Blake3Hasher>::open(&theirs, options)?),
-                false => Box::new(nomt::Nomt::<Sha2Hasher>::open(&theirs, options)?),
-            },
-        ),
-    ];
-
-    let mut workload = Workload::new(options.accounts, options.keys, options.seed, 1);
-    let mut runs = Vec::new();
-    for (_, contender) in &mut contenders {
-        let mut genesis = workload.genesis();
-        runs.push((timed(|| contender.load(&mut genesis))?.1, Vec::new()));
-    }
-    for _ in 0..options.aging + options.blocks {
-        let changes = workload.block();
-        for ((_, contender), (_, blocks)) in contenders.iter_mut().zip(&mut runs) {
-            blocks.push(contender.block(&changes)?);
+pub fn run(options: &crate::Options) -> Result<()> {
+    let _taken = options.commit.cap_mb.map(|mb| memory::leave_only(mb << 20)).transpose()?;
+    for &store in &options.stores {
+        let folder = Scratch::new(&options.dir)?;
+        for phase in [Phase::Blocks, Phase::Reopen] {
+            evict(&folder.path)?;
+            let status =
+                Role::Commit(store, phase).command(options, &folder.path, None)?.status()?;
+            ensure!(status.success(), "{} failed with {status}", json!(store));
         }
     }
-
-    for ((path, _), (load, blocks)) in contenders.iter().zip(&runs) {
-        let measured = &blocks[options.aging as usize..];
-        let series = |figure: fn(&Block) -> f64| Series(measured.iter().map(figure).collect());
-        let figures = json!({
-            "part": "commit",
-            "store": path.file_name().map(|name| name.to_string_lossy()),
-            "witness_mb": round(series(|block| block.witness_bytes as f64 / 1e6).mean()),
-            "packed_witness_mb": round(series(|block| block.packed_bytes as f64 / 1e6).mean()),
-            "stateless_ms": round(series(|block| block.stateless.cpu).mean()),
-            "commit_cpu_ms": round(series(|block| block.commit.cpu).mean()),
-            "synced_commit_p50_ms": round(series(|block| block.commit.wall).percentile(50)),
-            "synced_commit_p99_ms": round(series(|block| block.commit.wall).percentile(99)),
-            "load_accounts_per_s": (f64::from(options.accounts) / load.wall * 1e3).round(),
-            "disk_gb": round(disk_bytes(path) as f64 / 1e9),
-        });
-        println!("{figures}");
-    }
     Ok(())
+}
+
+pub fn play(store: Store, phase: Phase, options: &crate::Options, dir: &Path) -> Result<()> {
+    memory::volunteer()?;
+    let (job, path) = (measure::Job { store, phase, options, dir }, &dir.join("store"));
+    match store {
+        Store::Kestrel => job.run::<kestrel::Kestrel>(path),
+        Store::Nomt if options.commit.nomt.blake3 => job.run::<nomt::Nomt<Blake3Hasher>>(path),
+        Store::Nomt => job.run::<nomt::Nomt<Sha2Hasher>>(path),
+        Store::Qmdb => qmdb::run(&job, path),
+    }
+}
+
+/// Drops all under `path` from the operating system's cache.
+fn evict(path: &Path) -> Result<()> {
+    if path.is_dir() {
+        return fs::read_dir(path)?.try_for_each(|entry| evict(&entry?.path()));
+    }
+    let file = File::open(path)?;
+    file.sync_all()?;
+    Ok(fadvise(file, 0, None, Advice::DontNeed)?)
 }

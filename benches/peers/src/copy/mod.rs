@@ -14,8 +14,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use clap::ValueEnum;
+use anyhow::{Context, Result, bail, ensure};
 use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 use serde::{Deserialize, Serialize};
@@ -24,7 +23,7 @@ use serde_json::{Map, Value, json};
 use crate::child::Scratch;
 use crate::links::{self, Switch};
 use crate::scenario::{Links, Network};
-use crate::{Role, round};
+use crate::{Role, Store, round};
 
 /// The server has a network namespace to itself, so any port is free.
 const PORT: u16 = 9002;
@@ -32,9 +31,6 @@ const PORT: u16 = 9002;
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
 #[group(skip)]
 pub struct Options {
-    /// The stores to compare, which take turns.
-    #[arg(long, value_delimiter = ',', default_value = "kestrel,qmdb")]
-    stores: Vec<Store>,
     /// How many turns each has.
     #[arg(long, default_value_t = 3)]
     rounds: u64,
@@ -51,33 +47,26 @@ pub struct Options {
     qmdb: qmdb::Tuning,
 }
 
-#[derive(Clone, Copy, ValueEnum, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Store {
-    Kestrel,
-    Qmdb,
+/// Prints a line once the state is loaded and aged, and serves it until killed.
+pub fn serve(store: Store, options: &crate::Options, dir: &Path) -> Result<()> {
+    match store {
+        Store::Kestrel => kestrel::serve(options, dir),
+        Store::Qmdb => qmdb::serve(options, dir),
+        Store::Nomt => bail!("nomt has no way to copy a state"),
+    }
 }
 
-impl Store {
-    /// Prints a line once the state is loaded and aged, and serves it until killed.
-    pub fn serve(self, options: &crate::Options, dir: &Path) -> Result<()> {
-        match self {
-            Self::Kestrel => kestrel::serve(options, dir),
-            Self::Qmdb => qmdb::serve(options, dir),
-        }
-    }
-
-    /// Prints a line once the copy is whole, and its figures once it has been checked.
-    pub fn join(self, options: &crate::Options, dir: &Path) -> Result<()> {
-        match self {
-            Self::Kestrel => kestrel::join(options, dir),
-            Self::Qmdb => qmdb::join(options, dir),
-        }
+/// Prints a line once the copy is whole, and its figures once it has been checked.
+pub fn join(store: Store, options: &crate::Options, dir: &Path) -> Result<()> {
+    match store {
+        Store::Kestrel => kestrel::join(options, dir),
+        Store::Qmdb => qmdb::join(options, dir),
+        Store::Nomt => bail!("nomt has no way to copy a state"),
     }
 }
 
 pub fn run(options: &crate::Options) -> Result<()> {
-    let Options { ref stores, rounds, mbit_s, round_trip_ms, .. } = options.copy;
+    let Options { rounds, mbit_s, round_trip_ms, .. } = options.copy;
     let links = Links {
         round_trip_ms: vec![vec![0.0, round_trip_ms], vec![round_trip_ms, 0.0]],
         joiner_mbit_s: Some(mbit_s),
@@ -89,7 +78,7 @@ pub fn run(options: &crate::Options) -> Result<()> {
 
     for seed in options.seed..options.seed + rounds {
         let options = &crate::Options { seed, ..options.clone() };
-        for &store in stores {
+        for &store in options.stores.iter().filter(|store| **store != Store::Nomt) {
             let mut server = Process::start(Role::Serve(store), options, beside_server.clone())?;
             server.line().context("the server failed")?;
             for (link, network) in [("loopback", &beside_server), (&emulated, &behind_link)] {
@@ -123,7 +112,8 @@ struct Process {
 
 impl Process {
     fn start(role: Role, options: &crate::Options, network: PathBuf) -> Result<Self> {
-        let (mut command, _folder) = role.command(options, Some(network))?;
+        let _folder = Scratch::new(&options.dir)?;
+        let mut command = role.command(options, &_folder.path, Some(network))?;
         let mut child = command.stdout(Stdio::piped()).spawn()?;
         let output = BufReader::new(child.stdout.take().expect("it is piped"));
         Ok(Self { child, output, _folder })

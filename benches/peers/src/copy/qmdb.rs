@@ -1,5 +1,4 @@
-//! commonware's QMDB and its sync engine, in the variant that has least to copy and to rebuild:
-//! `any`, unordered, with values of a fixed size. `journal/peers.md` says how it was tuned.
+//! QMDB's sync engine, over Kestrel's sockets.
 
 use std::io;
 use std::num::{NonZeroU64, NonZeroUsize};
@@ -9,20 +8,15 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result};
 use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt, Encode};
-use commonware_cryptography::{Sha256, sha256::Digest};
-use commonware_parallel::Rayon;
-use commonware_runtime::buffer::paged::{CacheRef, page_size};
-use commonware_runtime::tokio::{Context, Runner};
-use commonware_runtime::{BLOB_PAGE_SIZE, Runner as _, Strategizer, Supervisor};
-use commonware_storage::journal::contiguous::fixed;
-use commonware_storage::merkle::{self, Location, mmr::Family};
-use commonware_storage::qmdb::any::{self, unordered};
+use commonware_cryptography::sha256::Digest;
+use commonware_runtime::{Runner as _, Supervisor};
+use commonware_storage::merkle::{Location, mmr::Family};
+use commonware_storage::qmdb::any;
 use commonware_storage::qmdb::floor::Proportional;
 use commonware_storage::qmdb::sync::{self, Request, Response, Source, Target};
-use commonware_storage::{index, translator};
+use commonware_storage::translator::FourCap;
 use commonware_utils::channel::ring;
-use commonware_utils::sequence::FixedBytes;
-use commonware_utils::{NZU64, NZUsize, non_empty_range};
+use commonware_utils::{NZUsize, non_empty_range};
 use kestrel_net::{Lane, ServiceId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
@@ -30,23 +24,11 @@ use tokio::sync::RwLock;
 use super::feed::{self, Commitment, Entry, Feed, Original};
 use super::joiner::{self, Replica};
 use crate::Options;
+use crate::qmdb::{LOAD_BATCH, Operation, Value, config, runner};
 
 const OPERATIONS: ServiceId = ServiceId::new("operations");
 
-// These two are as in its own benchmark of large databases.
-const ITEMS_PER_BLOB: NonZeroU64 = NZU64!(1_000_000);
-const BUFFER_BYTES: NonZeroUsize = NZUsize!(2 << 20);
-
-const LOAD_BATCH: usize = 100_000;
-
-type Value = FixedBytes<6>;
-type Operation = unordered::fixed::Operation<Family, Digest, Value>;
-type Update = unordered::fixed::Update<Digest, Value>;
-type Log = fixed::Journal<Context, Operation>;
-/// With the two bytes that choose a partition, 48 bits of each key are indexed.
-type Prefix = translator::FourCap;
-type Index = index::partitioned::ordered::Index<Prefix, Location<Family>, 2>;
-type Db = any::db::Db<Family, Context, Log, Index, Sha256, Update, 64, Rayon>;
+type Db = crate::qmdb::Db<FourCap, 2>;
 
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
 pub struct Tuning {
@@ -59,17 +41,11 @@ pub struct Tuning {
     /// Operations that it hashes at once when it rebuilds its tree.
     #[arg(long, default_value = "16384")]
     qmdb_apply: NonZeroU64,
-    /// Its page cache. It rebuilds its index far faster if this holds the whole log.
-    #[arg(long, default_value_t = 1024)]
-    qmdb_cache_mb: usize,
-    /// Entries of the cache with which it rebuilds its index, or 0.
-    #[arg(long, default_value_t = 0)]
-    qmdb_init_cache: usize,
 }
 
 pub fn serve(options: &Options, dir: &Path) -> Result<()> {
     runner(dir).start(async |context| {
-        let config = config(&context, &options.copy.qmdb);
+        let config = config(&context, &options.qmdb);
         let db = Shared::new(any::init(context.child("db"), config, None).await?);
         let (network, served) = (feed::listen()?, db.clone());
         network.register(OPERATIONS, move |_, _, request: Bytes| {
@@ -90,7 +66,7 @@ pub fn join(options: &Options, dir: &Path) -> Result<()> {
             let mut targets = vec![feed.newest(1).await?];
             let (updates, update_rx) = ring::channel(NZUsize!(1));
             let mut syncing = std::pin::pin!(sync::sync::<Db, _>(sync::engine::Config {
-                db_config: config(&context, tuning),
+                db_config: config(&context, &options.qmdb),
                 context: context.child("db"),
                 source: Remote(feed.clone()),
                 target: target(targets[0].1),
@@ -118,42 +94,6 @@ pub fn join(options: &Options, dir: &Path) -> Result<()> {
             Ok(Synced { db: Shared::new(db), height })
         })
     })
-}
-
-fn cores() -> NonZeroUsize {
-    std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
-}
-
-fn runner(dir: &Path) -> Runner {
-    let config = commonware_runtime::tokio::Config::default();
-    Runner::new(config.with_storage_directory(dir).with_worker_threads(cores().get()))
-}
-
-fn config(context: &Context, tuning: &Tuning) -> any::FixedConfig<Prefix, Rayon, NonZeroUsize> {
-    let pages = NZUsize!((tuning.qmdb_cache_mb << 20) / BLOB_PAGE_SIZE as usize);
-    let page_cache = CacheRef::new(page_size(BLOB_PAGE_SIZE), pages);
-    any::FixedConfig {
-        merkle_config: merkle::full::Config {
-            journal_partition: "tree".into(),
-            metadata_partition: "metadata".into(),
-            items_per_blob: ITEMS_PER_BLOB,
-            write_buffer: BUFFER_BYTES,
-            replay_buffer: BUFFER_BYTES,
-            strategy: context.strategy(cores()),
-            page_cache: page_cache.clone(),
-        },
-        journal_config: fixed::Config {
-            partition: "log".into(),
-            items_per_blob: ITEMS_PER_BLOB,
-            page_cache,
-            write_buffer: BUFFER_BYTES,
-            replay_buffer: BUFFER_BYTES,
-        },
-        translator: Prefix::default(),
-        init_cache: NonZeroUsize::new(tuning.qmdb_init_cache),
-        init_buffer: BUFFER_BYTES,
-        init_concurrency: cores(),
-    }
 }
 
 fn target((root, start, end): Commitment) -> Target<Family, Digest> {
