@@ -4,14 +4,14 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use kestrel_trie::Key;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::time::ClockId;
 use serde_json::json;
 
 use super::feed::{Entry, Feed};
 use crate::meter::disk_bytes;
-use crate::round;
+use crate::workload::Workload;
+use crate::{Options, round};
 
 /// The joiner's store, from the moment at which it can be used.
 pub trait Replica {
@@ -43,9 +43,11 @@ impl Spent {
 }
 
 pub async fn measure<R: Replica>(
+    options: &Options,
     dir: &Path,
     open: impl AsyncFnOnce(&Feed) -> Result<R>,
 ) -> Result<()> {
+    let account = Workload::new(options.accounts, options.keys, options.seed, 1).block()[0].key.0;
     let (started, feed) = (Instant::now(), Feed::connect()?);
     let mut replica = open(&feed).await?;
     let whole = tokio::spawn({
@@ -58,8 +60,10 @@ pub async fn measure<R: Replica>(
         }
     });
 
-    let first_account = Key::of(&0u32.to_le_bytes()).0;
-    ensure!(replica.read(&[first_account]).await?[0].is_some(), "the first account is not there");
+    ensure!(
+        replica.read(&[account]).await?[0].is_some(),
+        "an account of the first block is not there"
+    );
     let first_read = Spent::since(started, &feed)?;
     catch_up(&mut replica, &feed).await?;
     let first_root = Spent::since(started, &feed)?;

@@ -37,7 +37,7 @@ pub fn serve(options: &Options, dir: &Path) -> Result<()> {
 }
 
 pub fn join(options: &Options, dir: &Path) -> Result<()> {
-    Runtime::new()?.block_on(joiner::measure(dir, async |feed| {
+    Runtime::new()?.block_on(joiner::measure(options, dir, async |feed| {
         let (store, (height, (root, ..))) = (open(options, dir)?, feed.newest(1).await?);
         let head = store.jump(height, Hash(root))?;
         let syncer = Syncer::spawn(store.clone(), feed.clone(), kestrel_sync::Config::default())?;

@@ -62,7 +62,7 @@ pub fn serve(options: &Options, dir: &Path) -> Result<()> {
 pub fn join(options: &Options, dir: &Path) -> Result<()> {
     let tuning = &options.copy.qmdb;
     runner(dir).start(|context| {
-        joiner::measure(dir, async move |feed| {
+        joiner::measure(options, dir, async move |feed| {
             let mut targets = vec![feed.newest(1).await?];
             let (updates, update_rx) = ring::channel(NZUsize!(1));
             let mut syncing = std::pin::pin!(sync::sync::<Db, _>(sync::engine::Config {
