@@ -7,8 +7,8 @@ use std::path::Path;
 use commonware_cryptography::{Sha256, sha256::Digest};
 use commonware_parallel::Rayon;
 use commonware_runtime::buffer::paged::{CacheRef, page_size};
-use commonware_runtime::tokio::{Context, Runner};
-use commonware_runtime::{BLOB_PAGE_SIZE, Strategizer};
+use commonware_runtime::tokio::Runner;
+use commonware_runtime::{BLOB_PAGE_SIZE, Spawner, Strategizer};
 use commonware_storage::index::partitioned::ordered::Index;
 use commonware_storage::journal::contiguous::fixed;
 use commonware_storage::merkle::{self, Location, mmr::Family};
@@ -29,14 +29,27 @@ pub const LOAD_BATCH: usize = 100_000;
 pub type Value = FixedBytes<6>;
 pub type Operation = unordered::fixed::Operation<Family, Digest, Value>;
 type Update = unordered::fixed::Update<Digest, Value>;
-type Log = fixed::Journal<Context, Operation>;
 /// The first `P` bytes of a key choose a partition of the index, which holds what `T` keeps of the rest.
-pub type Db<T, const P: usize> =
-    any::db::Db<Family, Context, Log, Index<T, Location<Family>, P>, Sha256, Update, 64, Rayon>;
+pub type Db<E, T, const P: usize> = any::db::Db<
+    Family,
+    E,
+    fixed::Journal<E, Operation>,
+    Index<T, Location<Family>, P>,
+    Sha256,
+    Update,
+    64,
+    Rayon,
+>;
+
+/// Either of commonware's runtimes: the one on tokio, or the one on io_uring.
+pub trait Runtime: commonware_storage::Context + Spawner + Strategizer {}
+
+impl<E: commonware_storage::Context + Spawner + Strategizer> Runtime for E {}
 
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
 pub struct Caches {
-    /// QMDB's page cache. It rebuilds its index far faster if this holds the whole log.
+    /// QMDB's page cache, which it uses in place of the operating system's. It rebuilds its index far
+    /// faster if this holds the whole log.
     #[arg(long, default_value_t = 1024)]
     qmdb_cache_mb: usize,
     /// Entries of the cache with which it rebuilds its index, or 0.
@@ -50,7 +63,7 @@ pub fn runner(dir: &Path) -> Runner {
 }
 
 pub fn config<T: Translator + Default>(
-    context: &Context,
+    context: &impl Runtime,
     tuning: &Caches,
 ) -> any::FixedConfig<T, Rayon, NonZeroUsize> {
     let pages = NZUsize!((tuning.qmdb_cache_mb << 20) / BLOB_PAGE_SIZE as usize);

@@ -33,13 +33,13 @@ impl Kestrel {
 impl Contender for Kestrel {
     type Place = Path;
 
-    fn load(path: &Path, options: &Options, workload: &Workload) -> Result<Self> {
-        let store = Self::open(path, options)?;
+    async fn load(path: &Path, options: &Options, workload: &Workload) -> Result<Self> {
+        let store = Self::open(path, options).await?;
         store.0.load(workload.genesis())?;
         Ok(store)
     }
 
-    fn open(path: &Path, options: &Options) -> Result<Self> {
+    async fn open(path: &Path, options: &Options) -> Result<Self> {
         let mut config = Config { retain: options.retain as usize, ..Config::default() };
         // A node divides the memory of a machine of that size in the same way.
         if let Some(cap) = options.commit.cap_mb.map(|mb| mb << 20) {
@@ -53,7 +53,7 @@ impl Contender for Kestrel {
         Ok(self.head()?.root().0)
     }
 
-    fn commit(&mut self, changes: &[Leaf]) -> Result<Commit> {
+    async fn commit(&mut self, changes: &[Leaf]) -> Result<Commit> {
         let (store, parent) = (&self.0, self.head()?);
         let (next, to_root) =
             timed(|| Ok(store.stage(&parent, self.prove(changes)?.update(changes)?)?))?;

@@ -2,14 +2,15 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use nix::time::ClockId;
 use serde_json::{Value, json};
 
 use super::{Commit, Contender, Phase, Witness};
 use crate::memory::{forget_peak, kernel_figure, peak_bytes};
-use crate::meter::{Series, disk_bytes, timed};
+use crate::meter::{Cost, Series, disk_bytes};
 use crate::workload::Workload;
 use crate::{Options, Store, cores, round};
 
@@ -26,10 +27,10 @@ pub struct Job<'a> {
 }
 
 impl Job<'_> {
-    pub fn run<C: Contender>(&self, place: &C::Place) -> Result<()> {
+    pub async fn run<C: Contender>(&self, place: &C::Place) -> Result<()> {
         let mut line = match self.phase {
-            Phase::Blocks => self.blocks::<C>(place)?,
-            Phase::Reopen => self.reopen::<C>(place)?,
+            Phase::Blocks => self.blocks::<C>(place).await?,
+            Phase::Reopen => self.reopen::<C>(place).await?,
         };
         line["store"] = json!(self.store);
         line["accounts"] = self.options.accounts.into();
@@ -39,17 +40,17 @@ impl Job<'_> {
         Ok(())
     }
 
-    fn blocks<C: Contender>(&self, place: &C::Place) -> Result<Value> {
+    async fn blocks<C: Contender>(&self, place: &C::Place) -> Result<Value> {
         let options @ Options { accounts, keys, seed, commit, .. } = self.options;
         let mut workload = Workload::new(*accounts, *keys, *seed, 1);
-        let (mut store, load) = timed(|| C::load(place, options, &workload))?;
+        let (mut store, load) = awaited(C::load(place, options, &workload)).await?;
         eprintln!("{} is loaded, after {:.0} s", json!(self.store), load.wall / 1e3);
-        let aged = age(&mut store, options, &mut workload)?;
+        let aged = age(&mut store, options, &mut workload).await?;
 
         forget_peak()?;
         let (before, mut blocks, mut disk) = (traffic()?, Vec::new(), 0);
         for _ in 0..commit.blocks {
-            blocks.push(store.commit(&workload.block())?);
+            blocks.push(store.commit(&workload.block()).await?);
             disk = disk.max(disk_bytes(self.dir));
         }
         let (after, memory) = (traffic()?, peak_bytes()?);
@@ -82,12 +83,12 @@ impl Job<'_> {
             "notes": store.notes(),
         });
         fs::write(self.dir.join(ROOT_FILE), store.root()?)?;
-        store.close()?;
+        store.close().await?;
         Ok(line)
     }
 
-    fn reopen<C: Contender>(&self, place: &C::Place) -> Result<Value> {
-        let (store, cost) = timed(|| C::open(place, self.options))?;
+    async fn reopen<C: Contender>(&self, place: &C::Place) -> Result<Value> {
+        let (store, cost) = awaited(C::open(place, self.options)).await?;
         ensure!(fs::read(self.dir.join(ROOT_FILE))? == store.root()?, "it opened at another root");
         Ok(json!({
             "part": "reopen",
@@ -98,14 +99,26 @@ impl Job<'_> {
     }
 }
 
+/// [`crate::meter::timed`] for a future.
+pub async fn awaited<T>(work: impl Future<Output = Result<T>>) -> Result<(T, Cost)> {
+    let cpu = || ClockId::CLOCK_PROCESS_CPUTIME_ID.now().map(Duration::from);
+    let (started, cpu_before) = (Instant::now(), cpu()?);
+    let (result, ms) = (work.await?, |time: Duration| time.as_secs_f64() * 1e3);
+    Ok((result, Cost { wall: ms(started.elapsed()), cpu: ms(cpu()? - cpu_before) }))
+}
+
 /// Returns how many blocks that took.
-fn age(store: &mut impl Contender, options: &Options, workload: &mut Workload) -> Result<u32> {
+async fn age(
+    store: &mut impl Contender,
+    options: &Options,
+    workload: &mut Workload,
+) -> Result<u32> {
     let (started, limit_s) = (Instant::now(), options.commit.aging_limit_s.unwrap_or(u64::MAX));
     let mut blocks = 0;
     while (blocks < options.aging || !store.is_steady(&options.commit))
         && started.elapsed().as_secs() < limit_s
     {
-        store.commit(&workload.block())?;
+        store.commit(&workload.block()).await?;
         blocks += 1;
     }
     Ok(blocks)

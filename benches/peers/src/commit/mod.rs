@@ -39,6 +39,9 @@ pub struct Options {
     /// End any store's aging after so many seconds.
     #[arg(long)]
     aging_limit_s: Option<u64>,
+    /// Run QMDB on tokio, where threads do its reads, and not on its own runtime for io_uring.
+    #[arg(long)]
+    qmdb_tokio: bool,
     #[command(flatten)]
     nomt: nomt::Settings,
 }
@@ -54,10 +57,14 @@ trait Contender: Sized {
     type Place: ?Sized;
 
     /// Makes a store that holds the workload's first state.
-    fn load(place: &Self::Place, options: &crate::Options, workload: &Workload) -> Result<Self>;
-    fn open(place: &Self::Place, options: &crate::Options) -> Result<Self>;
+    async fn load(
+        place: &Self::Place,
+        options: &crate::Options,
+        workload: &Workload,
+    ) -> Result<Self>;
+    async fn open(place: &Self::Place, options: &crate::Options) -> Result<Self>;
     fn root(&self) -> Result<[u8; 32]>;
-    fn commit(&mut self, changes: &[Leaf]) -> Result<Commit>;
+    async fn commit(&mut self, changes: &[Leaf]) -> Result<Commit>;
     /// Commits nothing. Fails unless the witness gives the root that the store computes.
     fn witness(&self, changes: &[Leaf]) -> Result<Option<Witness>>;
 
@@ -72,7 +79,7 @@ trait Contender: Sized {
     }
 
     /// Whatever makes the next opening quick.
-    fn close(self) -> Result<()> {
+    async fn close(self) -> Result<()> {
         Ok(())
     }
 }
@@ -110,10 +117,14 @@ pub fn run(options: &crate::Options) -> Result<()> {
 pub fn play(store: Store, phase: Phase, options: &crate::Options, dir: &Path) -> Result<()> {
     memory::volunteer()?;
     let (job, path) = (measure::Job { store, phase, options, dir }, &dir.join("store"));
+    // Only QMDB ever awaits anything, and it brings its own runtime.
+    let plain = tokio::runtime::Builder::new_current_thread().build()?;
     match store {
-        Store::Kestrel => job.run::<kestrel::Kestrel>(path),
-        Store::Nomt if options.commit.nomt.blake3 => job.run::<nomt::Nomt<Blake3Hasher>>(path),
-        Store::Nomt => job.run::<nomt::Nomt<Sha2Hasher>>(path),
+        Store::Kestrel => plain.block_on(job.run::<kestrel::Kestrel>(path)),
+        Store::Nomt if options.commit.nomt.blake3 => {
+            plain.block_on(job.run::<nomt::Nomt<Blake3Hasher>>(path))
+        }
+        Store::Nomt => plain.block_on(job.run::<nomt::Nomt<Sha2Hasher>>(path)),
         Store::Qmdb => qmdb::run(&job, path),
     }
 }

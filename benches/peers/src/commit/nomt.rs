@@ -66,7 +66,7 @@ impl<H: HashAlgorithm + Send + Sync> Nomt<H> {
 impl<H: HashAlgorithm + Send + Sync> Contender for Nomt<H> {
     type Place = Path;
 
-    fn load(path: &Path, options: &Options, workload: &Workload) -> Result<Self> {
+    async fn load(path: &Path, options: &Options, workload: &Workload) -> Result<Self> {
         let db = nomt::Nomt::<H>::open(config(path, options))?;
         // Each of its workers has a range of keys, so every batch takes from as many ranges.
         let (workers, share) = (cores().get(), (options.accounts as usize).div_ceil(cores().get()));
@@ -79,13 +79,13 @@ impl<H: HashAlgorithm + Send + Sync> Contender for Nomt<H> {
             let batch: Vec<_> = leaves.map(write).collect();
             if batch.is_empty() {
                 drop(db);
-                return Self::open(path, options);
+                return Self::open(path, options).await;
             }
             db.begin_session(SessionParams::default()).finish(batch)?.commit(&db)?;
         }
     }
 
-    fn open(path: &Path, options: &Options) -> Result<Self> {
+    async fn open(path: &Path, options: &Options) -> Result<Self> {
         let (settings, mut config) = (&options.commit.nomt, config(path, options));
         config.leaf_cache_size(settings.nomt_leaf_cache_mb);
         config.prepopulate_page_cache(true);
@@ -101,7 +101,7 @@ impl<H: HashAlgorithm + Send + Sync> Contender for Nomt<H> {
         Ok(self.db.root().into_inner())
     }
 
-    fn commit(&mut self, changes: &[Leaf]) -> Result<Commit> {
+    async fn commit(&mut self, changes: &[Leaf]) -> Result<Commit> {
         let ((finished, _), to_root) = timed(|| self.execute(changes, WitnessMode::disabled()))?;
         let ((), save) = timed(|| finished.commit(&self.db))?;
         Ok(Commit { to_root, save })

@@ -5,71 +5,77 @@ use std::path::Path;
 
 use anyhow::{Context as _, Result, ensure};
 use commonware_cryptography::sha256::Digest;
-use commonware_runtime::tokio::Context;
-use commonware_runtime::{Runner as _, Supervisor};
+use commonware_runtime::{Runner as _, iouring};
 use commonware_storage::merkle::{Location, mmr::Family};
 use commonware_storage::qmdb::any::{self, batch::Slot};
 use commonware_storage::qmdb::floor::Proportional;
 use commonware_storage::translator::{FourCap, Translator, TwoCap};
 use kestrel_trie::Leaf;
 use serde_json::json;
-use tokio::runtime::Handle;
 
-use super::measure::Job;
+use super::measure::{Job, awaited};
 use super::{Commit, Contender, Witness};
-use crate::Options;
-use crate::meter::timed;
-use crate::qmdb::{Db, LOAD_BATCH, Value, config, runner};
+use crate::qmdb::{Db, LOAD_BATCH, Runtime, Value, config, runner};
 use crate::workload::Workload;
+use crate::{Options, cores};
 
 /// Its documents say that an index of 65,536 partitions outgrows its compact form at 33 million keys.
 const MOST_FOR_SMALL_INDEX: u32 = 30_000_000;
 /// As in its own benchmark of large databases.
 const PRUNE_EVERY: usize = 100;
+const RING_SIZE: u32 = 1024;
 
 pub fn run(job: &Job<'_>, path: &Path) -> Result<()> {
-    runner(path).start(async |context| {
-        tokio::task::block_in_place(|| match job.options.accounts {
-            ..=MOST_FOR_SMALL_INDEX => job.run::<Qmdb<FourCap, 2>>(&context),
-            // It indexes 40 bits of a key, to save memory. A collision costs one more read.
-            _ => job.run::<Qmdb<TwoCap, 3>>(&context),
-        })
-    })
+    if job.options.commit.qmdb_tokio {
+        return runner(path).start(|context| run_in(job, context));
+    }
+    let ring = iouring::RingConfig { size: RING_SIZE, ..Default::default() };
+    let config = iouring::Config::new().with_storage_directory(path).with_ring_config(ring);
+    iouring::Runner::new(config.with_worker_threads(cores().get()))
+        .start(|context| run_in(job, context))
 }
 
-struct Qmdb<T: Translator, const P: usize> {
+async fn run_in<E: Runtime>(job: &Job<'_>, context: E) -> Result<()> {
+    match job.options.accounts {
+        ..=MOST_FOR_SMALL_INDEX => job.run::<Qmdb<E, FourCap, 2>>(&context).await,
+        // It indexes 40 bits of a key, to save memory. A collision costs one more read.
+        _ => job.run::<Qmdb<E, TwoCap, 3>>(&context).await,
+    }
+}
+
+struct Qmdb<E: Runtime, T: Translator, const P: usize> {
     /// A write takes the database by value, so there is none after one that failed.
-    db: Option<Db<T, P>>,
+    db: Option<Db<E, T, P>>,
     /// Where the log of each kept version starts, oldest first.
     starts: VecDeque<Location<Family>>,
     retain: usize,
 }
 
-impl<T: Translator, const P: usize> Qmdb<T, P> {
-    fn take(&mut self) -> Result<Db<T, P>> {
+impl<E: Runtime, T: Translator, const P: usize> Qmdb<E, T, P> {
+    fn take(&mut self) -> Result<Db<E, T, P>> {
         self.db.take().context("an earlier write failed")
     }
 }
 
-impl<T: Translator + Default, const P: usize> Contender for Qmdb<T, P> {
-    type Place = Context;
+impl<E: Runtime, T: Translator + Default, const P: usize> Contender for Qmdb<E, T, P> {
+    type Place = E;
 
-    fn load(context: &Context, options: &Options, workload: &Workload) -> Result<Self> {
+    async fn load(context: &E, options: &Options, workload: &Workload) -> Result<Self> {
         let (mut store, mut leaves) =
-            (Self::open(context, options)?, workload.genesis().peekable());
+            (Self::open(context, options).await?, workload.genesis().peekable());
         let mut db = store.take()?;
         while leaves.peek().is_some() {
             let batch = leaves.by_ref().take(LOAD_BATCH).fold(db.new_batch(), |batch, leaf| {
                 batch.write(Digest(leaf.key.0), Some(value(&leaf)))
             });
-            let batch = wait(batch.merkleize(&db, None, &mut Proportional))?;
-            db = wait(wait(db.apply_batch(batch))?.sync())?;
+            let batch = batch.merkleize(&db, None, &mut Proportional).await?;
+            db = db.apply_batch(batch).await?.sync().await?;
         }
         Ok(Self { db: Some(db), ..store })
     }
 
-    fn open(context: &Context, options: &Options) -> Result<Self> {
-        let db = wait(any::init(context.child("db"), config(context, &options.qmdb), None))?;
+    async fn open(context: &E, options: &Options) -> Result<Self> {
+        let db = any::init(context.child("db"), config(context, &options.qmdb), None).await?;
         Ok(Self { db: Some(db), starts: VecDeque::new(), retain: options.retain as usize })
     }
 
@@ -77,25 +83,27 @@ impl<T: Translator + Default, const P: usize> Contender for Qmdb<T, P> {
         Ok(self.db.as_ref().context("an earlier write failed")?.root().0)
     }
 
-    fn commit(&mut self, changes: &[Leaf]) -> Result<Commit> {
+    async fn commit(&mut self, changes: &[Leaf]) -> Result<Commit> {
         let db = self.take()?;
-        let (batch, to_root) = timed(|| {
+        let (batch, to_root) = awaited(async {
             let keys: Vec<_> = changes.iter().map(|leaf| Digest(leaf.key.0)).collect();
-            let (old, staged) = wait(db.new_batch().stage(&Vec::from_iter(&keys), &db))?;
+            let (old, staged) = db.new_batch().stage(&Vec::from_iter(&keys), &db).await?;
             ensure!(old.iter().any(Option::is_some), "it found none of the accounts");
             let slots = changes.iter().map(|leaf| Slot::Put(value(leaf))).collect();
-            Ok(wait(staged.merkleize(slots, Vec::new(), None, &db, &mut Proportional))?)
-        })?;
-        let (db, save) = timed(|| {
+            Ok(staged.merkleize(slots, Vec::new(), None, &db, &mut Proportional).await?)
+        })
+        .await?;
+        let (db, save) = awaited(async {
             // This syncs the log alone, from which the tree can be made again.
-            let db = wait(wait(db.apply_batch(batch))?.commit())?;
+            let db = db.apply_batch(batch).await?.commit().await?;
             self.starts.push_back(db.sync_boundary());
             if self.starts.len() <= self.retain + PRUNE_EVERY {
                 return Ok(db);
             }
             self.starts.drain(..PRUNE_EVERY);
-            Ok(wait(db.prune(self.starts[0]))?)
-        })?;
+            Ok(db.prune(self.starts[0]).await?)
+        })
+        .await?;
         self.db = Some(db);
         Ok(Commit { to_root, save })
     }
@@ -109,13 +117,9 @@ impl<T: Translator + Default, const P: usize> Contender for Qmdb<T, P> {
         json!({ "live_operations": self.db.as_ref().map(|db| *db.bounds().end - *db.sync_boundary()) })
     }
 
-    fn close(mut self) -> Result<()> {
-        Ok(wait(self.take()?.sync()).map(drop)?)
+    async fn close(mut self) -> Result<()> {
+        Ok(self.take()?.sync().await.map(drop)?)
     }
-}
-
-fn wait<F: Future>(future: F) -> F::Output {
-    Handle::current().block_on(future)
 }
 
 fn value(leaf: &Leaf) -> Value {

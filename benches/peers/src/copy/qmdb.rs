@@ -28,7 +28,7 @@ use crate::qmdb::{LOAD_BATCH, Operation, Value, config, runner};
 
 const OPERATIONS: ServiceId = ServiceId::new("operations");
 
-type Db = crate::qmdb::Db<FourCap, 2>;
+type Db = crate::qmdb::Db<commonware_runtime::tokio::Context, FourCap, 2>;
 
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
 pub struct Tuning {
