@@ -81,6 +81,7 @@ The second rule was added at the same time for another reason, validators that m
 **A vote for an attacker's block can be late.** With eight modes at every chance, the checker's `duty` failed 20 times. In the case
 that was traced, the leader had sent two blocks and spread its announcements over 1.4 s, and four honest validators first heard of the
 block that won from its certificate. No voter can help that, and `duty` no longer counts the blocks of Byzantine leaders.
+It still counts those of one that lies only to the fence or about its age. A record does not show when a block's pieces reached a voter, so it cannot tell which of the others were shown in time.
 
 ## What it does not do
 

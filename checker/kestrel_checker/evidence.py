@@ -10,7 +10,7 @@ from .chain import Chain
 from .ledger import Header, Proposal
 from .record import Record
 from .replay import Replay
-from .timeline import Timeline
+from .timeline import Condition, Timeline
 from .wire import Reader, varint
 
 #: How much later than another the lab may stamp a line that a node sent at the same moment.
@@ -65,11 +65,25 @@ class Evidence:
             if condition.byzantine and condition.running
         }
 
-    def has_byzantine_leader(self, header: Header) -> bool:
-        """Such a leader may show its block to whom it likes, and when it likes."""
+    def seen_at(self, header: Header) -> float:
+        """When a final block was first seen anywhere."""
+        sight = self.first_sight.get(header.digest.hex())
+        return sight["t"] if sight else self.final_at(header.height)
+
+    def leader_of(self, header: Header, seconds: float) -> list[Condition]:
+        """Each condition that a block's leader was in, in the seconds before the block was seen."""
         leader = self.chain.set_of(header.epoch).leader(header.epoch, header.view)
-        sight = self.first_sight.get(header.digest.hex(), {"t": self.final_at(header.height)})
-        return leader.vote_key in self.byzantine_keys(sight["t"] - SLACK_S, sight["t"])
+        seen = self.seen_at(header)
+        return [
+            condition
+            for period in self.timeline.between(seen - seconds, seen)
+            for node, condition in enumerate(period.nodes)
+            if self.vote_key(node, period.start) == leader.vote_key
+        ]
+
+    def may_be_hidden(self, header: Header) -> bool:
+        """Whether its leader may have shown it to whom it liked, and when it liked."""
+        return any(it.running and it.may_hide_blocks for it in self.leader_of(header, SLACK_S))
 
     def proposal(self, vote: dict) -> Proposal | None:
         """What a vote for a block signed: from its event, or else from the final chain."""

@@ -45,7 +45,8 @@ class Condition:
     #: The nodes that none of its packets reach.
     unheard_by: frozenset[int] = frozenset()
     lossy: bool = False
-    skewed: bool = False
+    #: How many seconds its wall clock is ahead.
+    skew: float = 0
     #: The `disk` step in force, and `since` when.
     disk: dict | None = None
 
@@ -63,8 +64,13 @@ class Condition:
         return not self.modes.isdisjoint(["byzantine", *BEHAVIOURS])
 
     @property
+    def may_hide_blocks(self) -> bool:
+        """Whether, as a leader, it may keep others from voting on time for its block."""
+        return self.byzantine and not self.modes <= {"false_claims", "false_age"}
+
+    @property
     def troubled(self) -> bool:
-        return bool(self.paused or self.unheard_by or self.lossy or self.skewed or self.disk)
+        return bool(self.paused or self.unheard_by or self.lossy or self.skew or self.disk)
 
 
 @dataclass(frozen=True)
@@ -158,9 +164,9 @@ def _apply(line: dict, nodes: list[Condition]) -> None:
         case "loss":
             change(who, lossy=True)
         case "skew":
-            change(who, skewed=step["seconds"] != 0)
+            change(who, skew=step["seconds"])
         case "disk":
             change(who, disk={**step, "since": line["ended"]})
         case "heal":
             everyone = range(len(nodes))
-            change(everyone, unheard_by=frozenset(), lossy=False, skewed=False, disk=None)
+            change(everyone, unheard_by=frozenset(), lossy=False, skew=0, disk=None)

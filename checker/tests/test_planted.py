@@ -62,6 +62,23 @@ def test_a_timestamp_that_is_not_its_leaders_clock(story, lies, ahead, broken):
     assert story.broken() == ({"one-chain"} if broken else set())
 
 
+@pytest.mark.parametrize(
+    ("skew", "ahead", "broken"),
+    [(0, -5, True), (0, 99, True), (99, 99, False), (-9, -9, False), (9, 99, True), (9, -5, True)],
+)
+def test_only_its_skew_excuses_the_timestamp_of_a_leader_that_keeps_the_rules(
+    story, skew, ahead, broken
+):
+    leader = story.leader(story.view + 1)
+    if skew:
+        story.step("skew", [leader], seconds=skew)
+    else:
+        restart(story, leader, misbehave=["stall"])
+    story.stamps_ahead = ahead
+    story.block()
+    assert ("one-chain" in story.broken()) == broken
+
+
 def test_a_copied_root_in_one_vote(story):
     story.vote(JOINER, "notarize", wrong_proposal(story, liar=1))
     story.block()
@@ -410,7 +427,9 @@ def test_a_slow_return_to_duty(story, missed, broken):
     assert story.broken() == broken
 
 
-@pytest.mark.parametrize(("lie", "broken"), [("byzantine", set()), ("stall", {"duty"})])
+@pytest.mark.parametrize(
+    ("lie", "broken"), [("byzantine", set()), ("stall", {"duty"}), ("false_age", {"duty"})]
+)
 def test_no_vote_is_due_for_the_blocks_of_a_byzantine_leader(story, lie, broken):
     restart(story, 1, misbehave=[lie])
     for _ in range(24):

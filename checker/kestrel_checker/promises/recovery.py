@@ -148,7 +148,7 @@ def _voting_from(evidence: Evidence, node: int, votes: list, start: float, end: 
         return start, "", True
 
     for header in headers:
-        if evidence.has_byzantine_leader(header):
+        if evidence.may_be_hidden(header):
             continue
         block = header.digest.hex()
         proposed = evidence.first_sight.get(block, {"t": start})["t"]

@@ -1,5 +1,7 @@
 """What a block's timestamp says."""
 
+from math import inf
+
 from ..evidence import SLACK_S, Evidence
 from ..verdict import Verdict
 
@@ -8,31 +10,22 @@ BOUND_S = 3600
 
 
 def stamps_are_their_leaders_clocks(evidence: Evidence, verdict: Verdict) -> None:
-    """Honest leaders with true clocks stamp rising times, none in the future, whatever the others
-    stamp between them. No final block is stamped over an hour ahead of every clock."""
+    """Less the skew of its leader's clock, each timestamp is after the last and not in the future.
+    Only a Byzantine leader is excused, and none may stamp over an hour ahead of every clock."""
     steps = (line["step"] for line in evidence.record["step"])
     fastest = max([0, *(step["seconds"] for step in steps if step["do"] == "skew")])
-    latest, checked = None, 0
+    latest, checked = -inf, 0
     for header in evidence.chain.headers[1:]:
-        sight = evidence.first_sight.get(header.digest.hex())
-        seen = sight["t"] if sight else evidence.final_at(header.height)
-        ahead = header.timestamp / 1000 - evidence.record.run["unix_s"] - seen - SLACK_S
-        is_true = _has_a_true_clock(evidence, header, seen)
-        if ahead > (0 if is_true else BOUND_S + fastest):
+        stamp = header.timestamp / 1000 - evidence.record.run["unix_s"]
+        # The block can have been built at any time in these seconds, and so under any such skew.
+        leader = evidence.leader_of(header, 5 * SLACK_S)
+        skews = [condition.skew for condition in leader] or [0]
+        may_lie = any(condition.byzantine for condition in leader)
+        allowed = BOUND_S + fastest if may_lie else max(skews)
+        if stamp - allowed > evidence.seen_at(header) + SLACK_S:
             verdict.breaks("one-chain", f"block {header.height} is stamped in the future")
-        elif is_true:
-            if latest and header.timestamp <= latest.timestamp:
+        elif not may_lie:
+            if stamp - min(skews) <= latest:
                 verdict.breaks("one-chain", f"time runs backwards at block {header.height}")
-            latest, checked = header, checked + 1
+            latest, checked = max(latest, stamp - max(skews)), checked + 1
     verdict.count("timestamps of true clocks", checked)
-
-
-def _has_a_true_clock(evidence: Evidence, header, seen: float) -> bool:
-    """Whether its leader was honest and not skewed in the seconds in which it can have built it."""
-    leader = evidence.chain.set_of(header.epoch).leader(header.epoch, header.view)
-    return not any(
-        (condition.skewed or not condition.honest)
-        and evidence.vote_key(node, seen) == leader.vote_key
-        for period in evidence.timeline.between(seen - 5 * SLACK_S, seen)
-        for node, condition in enumerate(period.nodes)
-    )

@@ -114,7 +114,7 @@ def _came_after(evidence: Evidence, vote: dict, time: float) -> bool:
     header = evidence.chain.by_digest.get(bytes.fromhex(vote["block"]))
     # Timestamps only rise, so one that was set ahead spoils all later ones.
     periods = evidence.timeline.between(0, vote["t"])
-    if header is None or any(c.skewed or c.byzantine for p in periods for c in p.nodes):
+    if header is None or any(c.skew or c.byzantine for p in periods for c in p.nodes):
         return False
     leader = evidence.chain.set_of(header.epoch).leader(header.epoch, header.view)
     is_own = leader.vote_key == evidence.vote_key(vote["node"], vote["t"])

@@ -171,12 +171,14 @@ async fn followers_relay_so_that_a_validator_sends_few_copies() {
     let mut world = World::new();
     let validator = world.start_founder(0).await;
     // They answer polls, which makes the others current, and are followers as far as blocks go.
-    let _others = [world.start_founder(1).await, world.start_founder(2).await];
+    let others = [world.start_founder(1).await, world.start_founder(2).await];
     let followers: Vec<_> = (0..FOLLOWERS).map(|i| world.start(FOLLOWER + i, via(&[]))).collect();
     let key = testing::account_key(0);
     let transfers = vec![key.transfer(world.genesis().chain_id(), key.address(), 1, 0); 1000];
+    let sent =
+        || others.iter().chain([&validator]).map(|it| it.network.traffic().sent).sum::<u64>();
     let mut run = async |blocks| {
-        let before = validator.network.traffic().sent;
+        let before = sent();
         for _ in 0..blocks {
             validator.add(&[world.live(transfers.clone())]).await;
             for follower in &followers {
@@ -184,11 +186,12 @@ async fn followers_relay_so_that_a_validator_sends_few_copies() {
             }
             sleep(Duration::from_millis(200)).await;
         }
-        (validator.network.traffic().sent - before) / (blocks * 144_000)
+        (sent() - before) / (blocks * 144_000)
     };
     run(5).await;
     let copies = run(BLOCKS).await;
-    assert!(copies < FOLLOWERS as u64 / 2, "{copies} copies of each block");
+    // All three count, or they could serve every follower between them. Two copies are their own.
+    assert!(copies < 2 + FOLLOWERS as u64 / 2, "{copies} copies of each block");
 }
 
 #[tokio::test]

@@ -115,7 +115,7 @@ mod tests {
         let polls: Vec<_> = (1..2200).map(|tick| poll(&[1, 3], tick * 50)).collect();
         let late = polls[200..].concat();
         let dials = |peer| late.iter().filter(|dialed| **dialed == peer).count();
-        assert!(0 < dials(1) && dials(1) < dials(3));
+        assert!(0 < dials(1) && 2 * dials(1) < dials(3));
         assert!(late.len() < 400, "mostly idle, so that the peer's own attempt is accepted");
 
         assert_eq!(poll(&[], 120_000), [0u8; 0]);

@@ -175,6 +175,18 @@ fn parked_transfers_give_way_and_expire() {
 }
 
 #[test]
+fn junk_that_fills_the_pool_gives_way_within_the_same_block() {
+    let mut pool = Pool::new(CONFIG);
+    let junk: Vec<_> = (100..140).map(|from| pay(from, 9, 1, 0)).collect();
+    let known = junk.iter().map(|(_, transfer)| (transfer.from, Account::default())).collect();
+    pool.add_own(&junk, &Accounts { height: 0, known }).unwrap();
+    let valid = pay(1, 9, 1, 0);
+    pool.submit(&[valid]).unwrap();
+    assert_eq!(pool.counts(), Counts { outbox: 1, parked: CONFIG.capacity - 1, relayed: 0 });
+    assert_eq!(pool.candidates(100), [valid.1]);
+}
+
+#[test]
 fn a_queue_full_of_later_nonces_lets_the_missing_one_in() {
     let mut pool = Pool::new(CONFIG);
     let later: Vec<_> = (1..=10).map(|nonce| pay(1, 9, 1, nonce)).collect();
