@@ -75,3 +75,12 @@ round trips of 10 and 50 ms, one run each, on a shared machine of 32 cores at a 
 The first two versions of that test passed on the old code. The attacker's votes were dropped on their way out, but its own engine
 still counted them. It completed certificates that nobody else could, served them, and so rescued its victims. It now abstains
 as well, and keeps such a block from its own node, until the others have made a later one final.
+
+## What else read a timestamp
+
+`block_age_ms` and the gauge `block_time_seconds` came from the tip's timestamp. So a last block that was stamped ahead hid a halt from the status and the alerts for up to an hour,
+and one that was stamped far behind would have paged the operator of a healthy chain. Both now count from the moment when the node got the block. Only for the first block of a process is the timestamp's age
+added, or a restart would make a halted chain look well. The test saw an age of 0 ms, twice, before the mend.
+
+The checker's first rule for timestamps excused any leader that misbehaved or had a wrong clock, although the rule that it replaced had excused nobody. It now
+excuses only a Byzantine leader, and takes a known skew off the others' timestamps.

@@ -40,7 +40,8 @@ pub struct Status {
     pub ready: bool,
     /// How many blocks its state is behind the newest final block that it knows of.
     pub lag: u64,
-    /// How old that block is, by this node's clock. It keeps growing on a halted chain.
+    /// How long ago this node got that block. It keeps growing on a halted chain, whatever the
+    /// block's timestamp. For the first block after a start, the age of that timestamp is added.
     pub block_age_ms: Option<u64>,
     /// How many peers it is connected to for state and history.
     pub peers: u64,

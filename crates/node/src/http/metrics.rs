@@ -6,7 +6,7 @@
 use std::{
     borrow::Cow,
     sync::atomic::{AtomicU64, Ordering},
-    time::Instant,
+    time::{Instant, UNIX_EPOCH},
 };
 
 use axum::{
@@ -133,9 +133,12 @@ fn register_status(registry: &mut Registry, api: &Api) {
         gauge("disk_size_bytes", "The size of that disk", disk.total_bytes as f64);
         gauge("disk_low", "1 if that disk is nearly full", disk.low.into());
     }
+    if let Some(age) = api.block_age() {
+        let time = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(age).as_secs_f64();
+        gauge("block_time_seconds", "When the newest final block came, by this node's clock", time);
+    }
     if let Some(tip) = api.0.node.get().and_then(|node| node.chain.tip().borrow().clone()) {
-        let (time, transfers) = (tip.block.header().timestamp, tip.block.transfers().len());
-        gauge("block_time_seconds", "The newest final block's timestamp", time as f64 / 1000.0);
+        let transfers = tip.block.transfers().len();
         gauge("block_transfers", "Transfers in the newest final block", transfers as f64);
         gauge("validators", "The size of the current set", tip.next_set.len() as f64);
         gauge("quorum", "How many of that set must sign", tip.next_set.quorum() as f64);

@@ -8,6 +8,7 @@
 //! that takes more than a moment runs off the async threads.
 
 mod accounts;
+mod block_age;
 mod blocks;
 mod downloads;
 mod events;
@@ -84,6 +85,7 @@ struct Shared {
     hub: events::Hub,
     votes: Mutex<votes::Votes>,
     fill_rate: Mutex<fill_rate::FillRate>,
+    block_age: Mutex<block_age::BlockAge>,
     metrics: metrics::Metrics,
 }
 
@@ -117,6 +119,7 @@ pub fn serve(
         hub: events::Hub::new(limits.streams),
         votes: Mutex::default(),
         fill_rate: Mutex::default(),
+        block_age: Mutex::default(),
         metrics: metrics::Metrics::new(),
     }));
     tokio::spawn(server::run(listener, api.clone(), prompt));
@@ -141,8 +144,16 @@ impl Api {
         index: TransferIndex,
         network: Network,
     ) {
+        let mut tips = chain.tip();
         let node = Node { backend: Box::new(backend), chain, index, network };
         assert!(self.0.node.set(node).is_ok(), "a node is attached once");
+        // Each block must be seen when it comes, and not only when somebody asks.
+        let api = Arc::downgrade(&self.0);
+        tokio::spawn(async move {
+            while api.upgrade().map(|api| Self(api).block_age()).is_some()
+                && tips.changed().await.is_ok()
+            {}
+        });
     }
 
     /// Tells the readers of events, the status page and the metrics. Never waits.

@@ -13,15 +13,20 @@ use super::{
 };
 
 impl Api {
+    /// How long this node has been without a new final block.
+    pub(super) fn block_age(&self) -> Option<Duration> {
+        let tip = self.0.node.get()?.chain.tip().borrow().clone()?;
+        let stamp = UNIX_EPOCH + Duration::from_millis(tip.block.header().timestamp);
+        let stamped_age = stamp.elapsed().unwrap_or_default();
+        Some(self.0.block_age.lock().observe(Instant::now(), tip.height(), stamped_age))
+    }
+
     pub(super) fn status(&self) -> Status {
         let mut status = Status::default();
         if let Some(node) = self.0.node.get() {
             status = node.backend.status();
             status.peers = node.network.peers().iter().filter(|peer| peer.connected).count() as u64;
-            status.block_age_ms = node.chain.tip().borrow().as_ref().map(|tip| {
-                let made = UNIX_EPOCH + Duration::from_millis(tip.block.header().timestamp);
-                made.elapsed().unwrap_or_default().as_millis() as u64
-            });
+            status.block_age_ms = self.block_age().map(|age| age.as_millis() as u64);
             let rate = self.0.fill_rate.lock().observe(Instant::now(), status.fill);
             let growing = !status.complete && rate > 0.0;
             status.fill_rate = if growing { rate } else { 0.0 };

@@ -2,6 +2,8 @@
 
 use std::collections::HashSet;
 
+use kestrel_ledger::{Block, Header};
+
 use super::*;
 
 #[tokio::test]
@@ -43,5 +45,33 @@ async fn a_counter_never_falls() {
         let scrape = rig.request("GET", "/metrics").send().await.unwrap().text().await.unwrap();
         assert!(scrape.contains(r#"{purpose="blocks",direction="received"} 1000"#), "{scrape}");
         rig.finalize(Vec::new(), Vec::new(), true).await;
+    }
+}
+
+#[tokio::test]
+async fn a_leaders_timestamp_neither_hides_a_halt_nor_feigns_one() {
+    let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    for stamp in [now() + Duration::from_mins(50), Duration::from_secs(1)] {
+        let mut rig = Rig::running();
+        rig.finalize(Vec::new(), Vec::new(), true).await;
+        rig.client.status().await.unwrap();
+        let (template, set) = (rig.committee.step().block, rig.committee.set().clone());
+        let header = Header { timestamp: stamp.as_millis() as u64, ..template.header().clone() };
+        let certificate = rig.committee.certify(&header, &set, 0..set.quorum());
+        let before = now();
+        let block = Arc::new(Block::seal(header, Vec::new()));
+        rig.chains[0].0.add(block, Some(certificate)).await.unwrap();
+
+        let age = async || rig.client.status().await.unwrap().block_age_ms.unwrap();
+        let first = age().await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        let later = age().await;
+        assert!(later >= first + 200, "{first} ms, then {later} ms");
+        assert!(u128::from(later) <= (now() - before).as_millis());
+
+        let scrape = rig.request("GET", "/metrics").send().await.unwrap().text().await.unwrap();
+        let gauge = scrape.lines().find_map(|it| it.strip_prefix("kestrel_block_time_seconds "));
+        let time = Duration::from_secs_f64(gauge.unwrap().parse().unwrap());
+        assert!(before < time + Duration::from_millis(1) && time < now(), "{time:?}");
     }
 }
