@@ -88,4 +88,7 @@ With the five mends, these fault scenarios kept every promise, in one run each w
 - **Time.** No lease ends, a poll is one step, and a claim is exact for the moment of the asker's start.
 - **Larger sets.** With f = 1 only, a mistake that needs two liars cannot show.
 - **A second retired set.** A node that catches up in a retired set, and then learns of its successor, asks that one for no claims that are not blank. If the successor is retired and mostly wiped too, number 1 is
-  possible there. It needs both sets cut off from all who know better. This is reasoned, and open.
+  possible there. It needs both sets cut off from all who know better. This is reasoned, and is not mended. The model has always assumed that the successor is within the usual bound on lost disks (`assumptions.rs`).
+  The [written assumptions](../docs/promises.md#what-all-promises-assume) could be read as allowing any number of wipes in every retired set, and now say that they allow it in one.
+  Asking for claims that are not blank as soon as a block of the successor is seen would not close the case, since the node need not be shown one. Asking for them
+  in every later set would stop a set whose members are mostly new, such as 4 founders with 32 newcomers.

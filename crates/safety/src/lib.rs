@@ -31,7 +31,8 @@
 //! | The engine | commonware's `simplex` | entering a view only on a certificate for the one before, and never contradicting its own journal |
 //!
 //! It also assumes that no key runs twice at once, and a bound on faults, which `docs/promises.md`
-//! gives in words and `tests/model/assumptions.rs` as code.
+//! gives in words and `tests/model/assumptions.rs` as code. Only the set in which a node catches up
+//! may be mostly wiped: the fence takes a later one's blank members for new ones.
 
 mod fence;
 mod freshness;
