@@ -10,7 +10,7 @@ use kestrel_ledger::{Change, Transfer, all_signed, badly_signed};
 use kestrel_net::{Caller, address_block};
 
 use crate::{
-    Full, Mempool, Rejection,
+    Admission, Full, Mempool, Rejection,
     mempool::identify,
     pool::{Identified, Origin},
     screen::{Accounts, SAMPLE},
@@ -32,9 +32,9 @@ struct Offer {
 }
 
 impl Mempool {
-    /// Takes on a client's batch, except for those that can never apply, which it returns by
-    /// ascending index. When there is no room it takes none.
-    pub async fn submit(&self, transfers: Vec<Transfer>) -> Result<Vec<(usize, Rejection)>, Full> {
+    /// Takes on a client's batch, except for those that can never apply. When there is no room it
+    /// takes none.
+    pub async fn submit(&self, transfers: Vec<Transfer>) -> Result<Admission, Full> {
         let (intake, mempool) = (&self.0.clients, self.clone());
         let sort_out = move || {
             let (batch, pool) = (identify(&transfers), mempool.0.pool.lock());
@@ -54,7 +54,7 @@ impl Mempool {
         batch: &[Identified],
         accounts: Accounts,
         checks_void: bool,
-    ) -> Result<Vec<(usize, Rejection)>, Full> {
+    ) -> Result<Admission, Full> {
         let pool = self.0.pool.lock();
         let void: Vec<_> = batch.iter().map(|(_, transfer)| pool.is_void(transfer)).collect();
         let (places, unchecked): (Vec<usize>, Vec<Transfer>) = (0..batch.len())
@@ -76,9 +76,12 @@ impl Mempool {
                 good.push(*transfer);
             }
         }
+        good.retain(|it| !pool.forwards(it));
         pool.add_own(&good, &accounts)?;
+        let new = good.iter().filter(|it| pool.forwards(it)).count();
         self.0.work.notify_one();
-        Ok(verdicts.into_iter().enumerate().filter_map(|(at, why)| Some((at, why?))).collect())
+        let rejected = verdicts.into_iter().enumerate().filter_map(|(at, why)| Some((at, why?)));
+        Ok(Admission { new, rejected: rejected.collect() })
     }
 
     /// Keeps what a peer sent, and returns how many of its transfers need not come again for this

@@ -35,6 +35,6 @@ pub use config::Config;
 pub use counters::{Counts, Forwarding};
 pub use driver::Host;
 pub use mempool::Mempool;
-pub use outcome::{Dropped, Fate, Full, Rejection};
+pub use outcome::{Admission, Dropped, Fate, Full, Rejection};
 pub use route::Round;
 pub use select::select;

@@ -2,6 +2,15 @@
 
 use kestrel_ledger::Address;
 
+/// What became of a batch that was not refused.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Admission {
+    /// How many of its transfers are on their way to a block, and were not before.
+    pub new: usize,
+    /// Those that can never apply, by ascending index.
+    pub rejected: Vec<(usize, Rejection)>,
+}
+
 /// Why a whole batch is refused. It may fit later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Full {

@@ -10,7 +10,7 @@ use kestrel_ledger::{
     Account, Action, Address, Change, Tip, Transfer,
     testing::{Committee, account_key, candidate, node_key},
 };
-use kestrel_mempool::{Config, Fate, Full, Host, Mempool, Round};
+use kestrel_mempool::{Admission, Config, Fate, Full, Host, Mempool, Round};
 use kestrel_net::{Lane, Network, ServiceId};
 use kestrel_trie::{Fragment, Hash, Leaf, Position};
 use tokio::{sync::watch, time::sleep};
@@ -109,13 +109,26 @@ async fn eventually(holds: impl Fn() -> bool) {
     panic!("it never came to hold");
 }
 
+/// A batch of which nothing is rejected, and so many are new.
+fn taken(new: usize) -> Result<Admission, Full> {
+    Ok(Admission { new, rejected: Vec::new() })
+}
+
+#[tokio::test]
+async fn a_transfer_that_is_sent_again_is_not_new() {
+    let cluster = Cluster::new();
+    for (end, new) in [(10, 10), (10, 0), (12, 2)] {
+        assert_eq!(cluster.mempools[0].submit(cluster.payments(0, 0..end)).await, taken(new));
+    }
+}
+
 #[tokio::test]
 async fn a_followers_transfer_and_change_get_past_dead_leaders() {
     let mut cluster = Cluster::new();
     [1, 2].into_iter().for_each(|view| cluster.networks[cluster.leader(view)].close());
     let (transfer, change) = (cluster.pay(), cluster.committee.change(Action::Add(candidate(9))));
     let follower = cluster.mempools[FOLLOWER].clone();
-    assert_eq!(follower.submit(vec![transfer]).await, Ok(Vec::new()));
+    assert_eq!(follower.submit(vec![transfer]).await, taken(1));
     follower.submit_change(change.clone()).await.unwrap();
     for view in [3, 4] {
         let leader = &cluster.mempools[cluster.leader(view)];
@@ -176,23 +189,32 @@ async fn a_funded_transfer_among_unfunded_ones_is_kept_while_there_is_no_flood()
 }
 
 #[tokio::test]
+async fn a_transfer_whose_account_cannot_be_had_is_passed_on() {
+    let cluster = Cluster::new();
+    let stateless = Mempool::new(cluster.committee.genesis(), Config::default());
+    let sent = cluster.payments(1, 0..10);
+    stateless.submit(sent.clone()).await.unwrap();
+    assert_eq!((stateless.counts().outbox, stateless.candidates(99)), (sent.len(), sent));
+}
+
+#[tokio::test]
 async fn a_client_with_no_funds_has_nothing_forwarded_and_keeps_nobody_out() {
     let mut cluster = Cluster::new();
     let (follower, junk) = (cluster.mempools[FOLLOWER].clone(), cluster.payments(1, 0..600));
     for _ in 0..2 {
-        assert_eq!(follower.submit(junk.clone()).await, Ok(Vec::new()));
+        assert_eq!(follower.submit(junk.clone()).await, taken(0));
         assert_eq!(follower.counts().outbox, 0);
     }
     let forge = |transfer| Transfer { amount: 2, ..transfer };
     let forged = cluster.payments(0, 0..600).into_iter().map(forge).collect();
     assert_eq!(follower.submit(forged).await, Err(Full::Pool));
     assert_eq!(follower.submit(junk.clone()).await, Err(Full::Pool));
-    assert_eq!(follower.submit(cluster.payments(0, 0..100)).await, Ok(Vec::new()));
+    assert_eq!(follower.submit(cluster.payments(0, 0..100)).await, taken(100));
     assert_eq!(follower.counts().outbox, 100);
 
     let tip = cluster.committee.step();
     cluster.announce(tip);
-    assert_eq!(follower.submit(junk).await, Ok(Vec::new()));
+    assert_eq!(follower.submit(junk).await, taken(0));
 }
 
 #[tokio::test]

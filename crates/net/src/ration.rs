@@ -4,6 +4,8 @@
 //! and an origin's connections take turns. Work is paid for afterwards, so thousands of origins could
 //! each have a first helping at once: past a ceiling, all take turns. For the same reason one origin
 //! may have only so much long work under way.
+//!
+//! An origin that has shown its work to be wanted may be *favoured* for a while, and gets several parts.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -24,6 +26,10 @@ const CEILING: Duration = Duration::from_millis(1500);
 /// An origin with this much debt gets no new connection.
 const SHUT_OUT: Duration = Duration::from_secs(1);
 const WARN_EVERY: Duration = Duration::from_secs(60);
+
+/// How many parts a favoured origin gets, and for how long at most after it has earned them.
+const FAVOUR: u32 = 16;
+const LONGEST_FAVOUR: Duration = Duration::from_secs(2);
 
 /// The finest division of what one origin may have under way.
 const PARTS: u32 = 1024;
@@ -50,6 +56,8 @@ struct Debts {
     paid_at: Instant,
     /// Those that have lately spent while the rate was passed, or have work under way.
     origins: HashMap<Origin, Debt>,
+    /// How many of them were favoured at the last sweep.
+    favoured: u32,
     /// Where all wait, past the ceiling.
     queue: Arc<tokio::sync::Mutex<()>>,
     next_sweep: Instant,
@@ -58,6 +66,7 @@ struct Debts {
 
 struct Debt {
     paid_at: Instant,
+    favoured_until: Instant,
     queue: Arc<tokio::sync::Mutex<()>>,
     under_way: Arc<Semaphore>,
 }
@@ -89,6 +98,7 @@ impl Ration {
             unit,
             paid_at: now,
             origins,
+            favoured: 0,
             queue,
             next_sweep: now,
             next_warning: now,
@@ -100,7 +110,10 @@ impl Ration {
         let (debts, now) = (&mut *self.0.lock(), Instant::now());
         if now >= debts.next_sweep {
             debts.next_sweep = now + OWN_BURST;
-            debts.origins.retain(|_, debt| debt.paid_at > now || debt.is_in_use());
+            let matters = |debt: &Debt| debt.paid_at.max(debt.favoured_until) > now;
+            debts.origins.retain(|_, debt| matters(debt) || debt.is_in_use());
+            let favoured = debts.origins.values().filter(|debt| debt.favoured_until > now);
+            debts.favoured = favoured.count() as u32;
         }
         let cost = debts.unit * units;
         // What cannot be held back, such as connecting, must not leave a debt that outlasts a
@@ -109,12 +122,21 @@ impl Ration {
         if debts.paid_at > now + BURST {
             let others = debts.origins.len() - usize::from(debts.origins.contains_key(&origin));
             let debt = debts.origins.entry(origin).or_insert_with(|| Debt::new(now));
-            debt.paid_at = debt.paid_at.max(now) + cost * (others as u32 + 1);
+            let parts = others as u32 + 1 + (FAVOUR - 1) * debts.favoured;
+            let own_parts = if debt.favoured_until > now { FAVOUR } else { 1 };
+            debt.paid_at = debt.paid_at.max(now) + cost * parts / own_parts;
             if debt.paid_at > now + OWN_BURST && now >= debts.next_warning {
                 debts.next_warning = now + WARN_EVERY;
                 tracing::warn!(%origin, "{} is flooded; heavy callers must wait", debts.name);
             }
         }
+    }
+
+    /// Gives the origin a larger part for so much longer.
+    pub fn favour(&self, origin: Origin, time: Duration) {
+        let (debts, now) = (&mut *self.0.lock(), Instant::now());
+        let debt = debts.origins.entry(origin).or_insert_with(|| Debt::new(now));
+        debt.favoured_until = (debt.favoured_until.max(now) + time).min(now + LONGEST_FAVOUR);
     }
 
     pub(crate) fn is_shut_out(&self, origin: Origin) -> bool {
@@ -168,7 +190,7 @@ async fn owe_no_more_than(most: Duration, paid_at: Option<Instant>) {
 impl Debt {
     fn new(now: Instant) -> Self {
         let under_way = Arc::new(Semaphore::new(PARTS as usize));
-        Self { paid_at: now, queue: Arc::default(), under_way }
+        Self { paid_at: now, favoured_until: now, queue: Arc::default(), under_way }
     }
 
     fn is_in_use(&self) -> bool {
@@ -189,14 +211,20 @@ mod tests {
 
     /// The units that each origin gets in 20 s, with so many connections that rest so many ms.
     async fn spent(origins: &[(usize, u64)]) -> Vec<u32> {
+        spent_favouring(Duration::ZERO, origins).await
+    }
+
+    /// The same, where each piece of the first origin's work earns it so much favour.
+    async fn spent_favouring(favour: Duration, origins: &[(usize, u64)]) -> Vec<u32> {
         let (ration, end) = (&Arc::new(Ration::new("test", 1000)), Instant::now() + 20 * BURST);
-        let connection = async |origin, rest| {
+        let connection = async |origin, rest, favour| {
             let mut spent = 0;
             loop {
                 OptionFuture::from(ration.turn(origin)).await;
                 if Instant::now() >= end {
                     return spent;
                 }
+                ration.favour(origin, favour);
                 ration.spend(origin, 10);
                 spent += 10;
                 sleep(Duration::from_millis(rest)).await;
@@ -204,7 +232,9 @@ mod tests {
         };
         let origin = async |(&(connections, rest), last)| {
             let origin = Origin::Stranger(std::net::Ipv4Addr::from_bits(last).into());
-            join_all((0..connections).map(|_| connection(origin, rest))).await.into_iter().sum()
+            let favour = if last == 0 { favour } else { Duration::ZERO };
+            let connections = (0..connections).map(|_| connection(origin, rest, favour));
+            join_all(connections).await.into_iter().sum()
         };
         join_all(origins.iter().zip(0u32..).map(origin)).await
     }
@@ -215,6 +245,16 @@ mod tests {
         assert_eq!(spent[2], 2000);
         assert!(spent[0] < 2 * spent[1], "{spent:?}");
         assert!((18_000..23_000).contains(&spent.iter().sum::<u32>()), "{spent:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_favoured_origin_gets_a_larger_part_of_the_same_rate_but_never_all() {
+        for (connections, rest, parts) in [(4, 200, 2), (500, 1, 8)] {
+            let origins = [&[(connections, rest)][..], &[(1, 1); 16]].concat();
+            let spent = spent_favouring(BURST, &origins).await;
+            assert!(spent[0] > parts * spent[1] && spent.iter().all(|it| *it > 200), "{spent:?}");
+            assert!(spent.iter().sum::<u32>() < 23_000, "{spent:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

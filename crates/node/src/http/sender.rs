@@ -3,6 +3,9 @@
 //! All the time that a connection takes, on any thread, is counted against its address's part of
 //! one ration. A request waits while its address is in debt. One that takes long also waits for
 //! that address's other long ones, so that a burst cannot get in before its first bill.
+//!
+//! One address may send the payments of many people. While it brings transfers that are new, signed
+//! and funded it gets a larger part, which junk cannot earn.
 
 use std::{convert::Infallible, net::IpAddr, sync::Arc, time::Duration};
 
@@ -12,6 +15,8 @@ use kestrel_net::{Origin, Ration, UnderWay, address_block};
 
 /// What an account query costs on the threads that read the store for many at once.
 pub(super) const A_QUERY: Duration = Duration::from_micros(15);
+/// How long a new transfer earns its address the larger part.
+const FAVOUR_A_TRANSFER: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub(super) struct Sender {
@@ -37,6 +42,11 @@ impl Sender {
 
     pub fn pay(&self, time: Duration) {
         self.ration.spend(self.origin(), time.as_micros().try_into().unwrap_or(u32::MAX));
+    }
+
+    /// Notes that the mempool has taken on so many new transfers from it.
+    pub fn brought(&self, transfers: usize) {
+        self.ration.favour(self.origin(), FAVOUR_A_TRANSFER * transfers as u32);
     }
 
     /// Waits until any request may begin.

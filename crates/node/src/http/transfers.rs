@@ -14,7 +14,7 @@ use kestrel_client::{
     schema::{self, Hex32},
 };
 use kestrel_ledger::{Transfer, TransferId, Wire};
-use kestrel_mempool::{Dropped, Fate, Full, Rejection};
+use kestrel_mempool::{Admission, Dropped, Fate, Full, Rejection};
 
 use super::{
     Api,
@@ -57,7 +57,8 @@ pub(super) async fn submit(
         (vec![transfer], charge)
     };
     let sent = transfers.len();
-    let rejected = api.0.mempool.submit(transfers).await?;
+    let Admission { new, rejected } = api.0.mempool.submit(transfers).await?;
+    sender.brought(new);
     if !is_batch && matches!(rejected[..], [(_, Rejection::BadSignature)]) {
         return Err(Refusal::new(ErrorCode::BadSignature, "the signature does not hold"));
     }
