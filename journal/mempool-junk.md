@@ -79,7 +79,27 @@ final. Against the new build that program sent 13.8 MB a second, and the 99th pe
 
 The dearest junk is five forged transfers in each request ([SECURITY.md](../SECURITY.md#the-dearest-requests)). Sent to the API of a follower of one core, it uses up
 the API's CPU time, and honest clients then have only their address's part of that: the 99th percentile was 1.9 s at 1,000 transfers a second, and 3.4 s at 3,000. In the second run
-the follower passed on only 2,660 a second during the 16 s, so a longer attack would have taken it past 5 s.
+the follower passed on only 2,660 a second during the 16 s, so a longer attack might have taken it past 5 s.
+
+## An equal part was not enough
+
+The API's time was already shared equally by address, and that was the trouble. Among 64 attackers an honest address gets 8 ms a second, whether it speaks for one person or for
+thousands. Now each new transfer that the mempool takes on earns its address sixteen parts for 10 ms, up to 2 s ahead. A forged, unfunded or repeated transfer earns nothing. The total stays the same.
+
+[`junk-api-share`](../scenarios/attacks/junk-api-share.toml): for 60 s one address sends a follower 3,000 transfers and about 100 queries a second, and the attackers send five forged transfers in each request. One run each.
+The shared machine of 32 cores was too busy to pin nodes. So the follower was started on one core, which fixes its ration at half a core and its number of threads, and was then let onto all.
+
+| Rule | Attacking addresses | Load average | Final a second | Finality, p99 | Queries good |
+|---|--:|--:|--:|--:|--:|
+| Equal parts | 16 | 70 to 84 | 2,934 | 2.9 s | 100% |
+| Equal parts | 64 | 45 to 66 | 214 | 59.2 s | 36% |
+| Checking a new transfer counts a sixteenth | 64 | 27 to 42 | 783 | 50.7 s | 50% |
+| **Sixteen parts for an address that brings new transfers** | 64 | 23 to 42 | 2,995 | 1.2 s | 100% |
+
+The third row was our first guess. It left the requests themselves and the queries at full price, and those probably used up the address's part. Its unit test also showed that cheaper work without a smaller part for
+the others overdraws the ration: all then wait in the common queue, where 500 connections took nearly everything.
+
+By arithmetic, some hundreds of addresses would still slow this client. And one unit of money makes transfers that seem new and good, so whoever has it counts as sixteen strangers for each of its addresses.
 
 ## What is still open
 
