@@ -52,6 +52,11 @@ fn inspect(home: &Path, report: fn(&Store, &Version) -> Result<()>) -> Result<()
     let (store, opening) = open_store(home.path(), home.config.state.store())?;
     opening.finish()?;
     let Some(head) = store.head() else {
+        ensure!(
+            !store.is_suspect(),
+            "the end of the state's log is damaged: check the disk, and start the node, which keeps \
+             what is sound and fetches the rest from peers"
+        );
         say!("the store is empty: the node has not followed the chain yet");
         return Ok(());
     };

@@ -16,9 +16,6 @@ const PATCH: u8 = 64;
 const STUB: u8 = 254;
 const UNSTUB: u8 = 255;
 
-/// Edits that make a cell damaged whatever follows them, since no value is that long.
-pub(crate) const LOST: &[u8] = &[PATCH - 1];
-
 const CHECKSUM_BYTES: usize = 4;
 /// No leaf or stub takes more.
 pub(crate) const MOST_ENTRY_BYTES: usize = 67;

@@ -209,10 +209,11 @@ impl Files {
         if self.list.lock().synced.contains(&name) {
             return Ok(());
         }
-        match self.create(name) {
+        let noted = self.disk.create(&name.to_string()).and_then(|_| self.disk.sync());
+        match noted.map_err(Error::from) {
             // Deleting is what makes room, so it must go on.
             Err(Error::DiskFull) => return Ok(()),
-            created => created.and_then(|_| self.sync_names())?,
+            noted => noted?,
         }
         let older = std::mem::replace(&mut self.list.lock().synced, vec![name]);
         older.into_iter().try_for_each(|name| self.remove(name, 0))

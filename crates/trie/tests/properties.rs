@@ -100,7 +100,11 @@ proptest! {
             let Some(piece) = full.subtree(Position::of(&key, depth)) else { continue };
             let mut leaves = piece.leaves().to_vec();
             if let Some(bit) = flip.filter(|_| !leaves.is_empty()) {
-                leaves[bit / 256 % piece.leaves().len()].key.0[bit % 256 / 8] ^= 1 << (bit % 8);
+                let leaf = &mut leaves[bit / 512 % piece.leaves().len()];
+                match leaf.key.0.get_mut(bit % 512 / 8) {
+                    Some(byte) => *byte ^= 1 << (bit % 8),
+                    None => leaf.value = Value::new(&[bit as u8]).unwrap(),
+                }
             }
             let alone = (leaves == piece.leaves()).then(|| piece.clone());
             verdicts.push((verifier.read(Fringe { leaves: &leaves, stubs: &[] }, piece.id()), alone));

@@ -105,3 +105,14 @@ fn a_state_with_more_files_than_the_soft_limit_is_opened() {
     let output = limited.output().unwrap();
     assert!(output.status.success(), "{output:?}");
 }
+
+#[test]
+fn a_state_whose_log_is_lost_is_called_damaged_and_the_node_takes_it_up_again() {
+    let shell = Shell::with_testnet("--copy-state");
+    let files = fs::read_dir(shell.path("net/node0/data/state")).unwrap();
+    let mut paths = files.map(|file| file.unwrap().path());
+    fs::write(paths.find(|path| path.extension().unwrap() == "log").unwrap(), [7; 200]).unwrap();
+    shell.fails("db verify --home net/node0", "damaged");
+    let _nodes = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status("net/node0", |it| it["complete"] == true && it["height"].as_u64() > Some(1));
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use kestrel_trie::{Node, Position, Verifier};
+use kestrel_trie::{Fragment, Node, Position, Verifier};
 use parking_lot::Mutex;
 
 use crate::cell::Cell;
@@ -41,7 +41,8 @@ impl Cells {
         let mut give = |number: usize, base: Option<&[u8]>| {
             let Ticket { id, missing, edits, .. } = &tickets[number];
             let is_sound = base.and_then(|base| cell.decode(id.position, base, edits)).is_some()
-                && Share::of_fringe(cell.fringe(), id.position) == *missing;
+                && Share::of_fringe(cell.fringe(), id.position) == *missing
+                && !has_lost_its_base(&tickets[number], &cell);
             if !is_sound {
                 self.report(id.position);
             }
@@ -102,6 +103,13 @@ impl Cells {
             tracing::debug!(%position, "a cell of the state is damaged");
         }
     }
+}
+
+/// A cell whose file is gone looks like one that never had a base, and no checksum tells them apart.
+/// Few cells are complete without a base, so hashing those costs little.
+fn has_lost_its_base(Ticket { id, missing, base, .. }: &Ticket, cell: &Cell) -> bool {
+    let hash = || Fragment::from_fringe(id.position, cell.fringe()).map(|it| it.hash());
+    base.is_none() && *missing == Share::NONE && hash() != Some(id.hash)
 }
 
 /// The reads for `tickets`, and for each the number after the last ticket that it serves.

@@ -60,6 +60,9 @@ impl Store {
     ///
     /// Nothing is dropped. Whatever did not change counts again as soon as an import or a block
     /// shows its hash.
+    ///
+    /// Stored branches are never undone. So a state that lacks keys which an earlier head had may
+    /// stay incomplete until blocks have added them.
     pub fn jump(&self, height: u64, root: Hash) -> Result<Version> {
         self.advance(|head| {
             let bare = Version::bare(self.0.cells.clone(), height, root);
@@ -118,13 +121,6 @@ impl Store {
         self.mend()?;
         let (mut deferred, mut writer) = (self.0.deferred.lock(), self.0.writer.lock());
         let (version, change) = decide(self.head())?;
-        // What the log says is saved was saved under another root.
-        if deferred.is_some()
-            && change.update.is_none()
-            && self.head().is_some_and(|it| it.root() != version.root())
-        {
-            self.0.status.lock().saved = Saved::default();
-        }
         match &mut *deferred {
             Some(deferred) => deferred.push(Deferred { version: version.clone(), change }),
             None => self.change(&mut writer, &version, &change)?,

@@ -12,7 +12,6 @@ use bytes::Buf;
 use kestrel_trie::{Hash, Position};
 use prefetch_index::prefetch_index;
 
-use crate::cell::LOST;
 use crate::files::CellFile;
 use crate::log::frame::Records;
 use crate::log::record::{Change, Content, Path};
@@ -264,8 +263,6 @@ impl Index {
             Content::Stored { offset, length } => {
                 let base = records.heap().map(|(heap, start)| (heap, start.wrapping_add(offset)));
                 self.set_base(at, base, length);
-                // Without its heap it would pass for an empty cell wherever nothing is hashed.
-                self.add_edits(at, if base.is_none() { LOST } else { &[] });
             }
         }
     }

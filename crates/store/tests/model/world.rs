@@ -20,6 +20,7 @@ pub struct Faults {
     pub full_disk: bool,
     pub rot: bool,
     /// Restarts are frequent, find other settings, may crash, and take steps before they finish.
+    /// With `rot`, they may also find a file ruined.
     pub restarts: bool,
 }
 
@@ -279,6 +280,9 @@ impl World {
         if power_loss {
             self.disk = self.disk.after_power_loss(self.rng.random());
         }
+        if self.faults.restarts && self.faults.rot && self.rng.random_bool(0.3) {
+            self.ruin_a_file();
+        }
         if self.faults.restarts {
             self.config = draw_config(&mut self.rng);
             self.disk.fail_after(Some(self.rng.random_range(0..8)));
@@ -320,6 +324,23 @@ impl World {
             assert!(early.share >= saved.share && early.complete >= saved.complete);
             assert!(steps > 0 || early == self.store.saved());
         }
+    }
+
+    /// It is deleted, is cut short, or has a sector of zeros.
+    fn ruin_a_file(&mut self) {
+        let name = self.disk.list().unwrap().choose(&mut self.rng).unwrap().clone();
+        let file = self.disk.open(&name).unwrap();
+        let mut bytes = vec![0; file.size().unwrap() as usize];
+        file.read(0, &mut bytes).unwrap();
+        let at = self.rng.random_range(0..=bytes.len()) / 512 * 512;
+        self.rotten = true;
+        match self.rng.random_range(0..3) {
+            0 => return self.disk.remove(&name).unwrap(),
+            1 => bytes.truncate(at),
+            _ => bytes.iter_mut().skip(at).take(512).for_each(|byte| *byte = 0),
+        }
+        let file = self.disk.create(&name).unwrap();
+        file.write(0, &bytes).and_then(|()| file.sync()).unwrap();
     }
 
     fn audit(&mut self) {

@@ -170,6 +170,8 @@ fn any_node_of_a_kept_version_is_found_by_position_and_hash() {
         for node in (0..).map_while(|depth| proof.subtree(Position::of(&key, depth))) {
             let found = store.node(node.id(), Limit::Levels(1)).unwrap();
             assert_eq!(found.map(|found| found.id()), Some(node.id()));
+            let all = store.node(node.id(), ALL).unwrap().unwrap();
+            assert!(all.id() == node.id() && all.root().is_whole());
             assert_eq!(store.node(NodeId { hash: Hash([9; 32]), ..node.id() }, ALL).unwrap(), None);
         }
     }

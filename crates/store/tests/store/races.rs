@@ -24,6 +24,8 @@ struct Race {
     /// A height that is known to have been synced.
     flushed: AtomicU64,
     jumps: AtomicU64,
+    /// Whether bits flip too. Anything may then be missing, though nothing may be wrong.
+    rots: bool,
     is_over: AtomicBool,
 }
 
@@ -48,7 +50,7 @@ fn a_power_cut_during_any_race_keeps_what_was_saved() {
         store.jump(0, chain[0].root()).unwrap();
         store.flush().unwrap();
         let (flushed, jumps, is_over) = Default::default();
-        Race { config, disk, store, chain, flushed, jumps, is_over }.run(rng);
+        Race { config, disk, store, chain, flushed, jumps, rots: seed % 3 == 2, is_over }.run(rng);
     }
 }
 
@@ -69,8 +71,11 @@ impl Race {
             self.is_over.store(true, Relaxed);
             blocks.unwrap();
         });
-        fill(&self.store, &self.chain[HEIGHTS as usize]);
-        assert!(self.store.check().unwrap().is_sound() && self.store.stats().damaged_reads == 0);
+        assert!(self.store.check().unwrap().is_sound() || self.rots);
+        fill(&self.store, self.truth(HEIGHTS));
+        let report = self.store.check().unwrap();
+        assert_eq!((report.damaged_cells, report.holes), (0, 0));
+        assert!(self.store.stats().damaged_reads == 0 || self.rots);
     }
 
     fn truth(&self, height: u64) -> &Version {
@@ -85,6 +90,9 @@ impl Race {
                 self.store.jump(tip.height(), tip.root()).unwrap();
             } else {
                 execute(&self.store, self.truth(height), CHANGES);
+            }
+            if self.rots && rng.random_bool(0.3) {
+                self.disk.flip_bit(rng.random());
             }
             thread::sleep(std::time::Duration::from_micros(rng.random_range(0..4000)));
         }
@@ -115,7 +123,7 @@ impl Race {
         for _ in 0..rng.random_range(1..4) {
             let held = version.subtree(Position::ROOT, ALL).unwrap().unwrap();
             assert_eq!(held.hash(), self.truth(height).root());
-            assert!(held.root().is_whole() || !is_whole);
+            assert!(held.root().is_whole() || !is_whole || self.rots);
         }
     }
 
@@ -125,6 +133,9 @@ impl Race {
         let disk = self.disk.after_power_loss(rng.random());
         let saved = before.share.min(self.store.saved().share);
         let store = Store::open_on(disk, self.config).unwrap();
+        if self.rots {
+            return assert!(store.head().is_none_or(|head| head == *self.truth(head.height())));
+        }
         let head = store.head().unwrap();
         assert!(head.height() >= flushed && head == *self.truth(head.height()));
         assert!(!store.is_suspect() && store.check().unwrap().is_sound());

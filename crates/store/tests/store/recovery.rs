@@ -164,12 +164,41 @@ fn a_joiner_that_keeps_jumping_gives_back_the_cells_that_it_replaces() {
 }
 
 #[test]
-fn a_store_that_jumps_while_it_is_opening_is_not_complete() {
+fn keys_that_share_every_length_of_prefix_are_stored_filled_and_merged() {
+    let tooth = |bit: usize, value: u8| {
+        let mut key = Key([0; 32]);
+        key.0.get_mut(bit / 8).into_iter().for_each(|byte| *byte = 0x80 >> (bit % 8));
+        Leaf { key, value: Value::new(&[value; 32]).unwrap() }
+    };
+    let comb = |value| Vec::from_iter((0..=256).rev().map(|bit| tooth(bit, value)));
+    for config in [SMALL, Config { file_bytes: 16, ..EAGER }] {
+        let disks = [MemoryDisk::new(), MemoryDisk::new()];
+        let [full, joiner] = disks.each_ref().map(|disk| open(disk, config));
+        full.load(comb(0)).unwrap();
+        for value in 1..4 {
+            apply(&full, &comb(value)[..if value == 2 { 257 } else { 2 }]);
+            let head = full.head().unwrap();
+            joiner.jump(2 * u64::from(value), head.root()).unwrap();
+            joiner.import(&[head.prove(&[tooth(256, 0).key]).unwrap()]).unwrap();
+            maintain(&joiner);
+        }
+        fill(&joiner, &full.head().unwrap());
+        for report in disks.map(|disk| open(&disk, config).check().unwrap()) {
+            assert!(report.is_sound() && report.leaves == 257);
+        }
+    }
+}
+
+#[test]
+fn a_lost_run_whose_cells_all_gained_keys_is_not_served_without_it() {
     let disk = MemoryDisk::new();
-    let root = open(&disk, SMALL).load(genesis(100)).unwrap().root();
-    let (store, _opening) = Store::begin_open(disk, SMALL).unwrap();
-    store.jump(5, root).unwrap();
-    assert!(store.saved().complete);
-    store.jump(9, Hash([9; 32])).unwrap();
-    assert_eq!(store.saved(), Default::default());
+    let store = open(&disk, SMALL);
+    store.load(genesis(10)).unwrap();
+    apply(&store, &[leaf(10, 1)]);
+    drop(store);
+    names(&disk, "run").iter().for_each(|run| disk.remove(run).unwrap());
+    let store = open(&disk, SMALL);
+    let head = store.head().unwrap();
+    assert_eq!(head.export(NodeId::root(head.root()), usize::MAX).unwrap(), None);
+    assert!(!store.is_complete());
 }
