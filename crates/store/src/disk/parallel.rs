@@ -44,7 +44,17 @@ impl Reader {
         }
         #[cfg(target_os = "linux")]
         if let Some(ring) = self.rings.take() {
-            return ring.read(reads, visit).map(|ring| self.rings.give_back(ring));
+            let mut rest = reads;
+            let done = ring.read(reads, &mut |bytes| {
+                rest = &rest[1..];
+                visit(bytes);
+            });
+            // A file's own error comes again on the threads.
+            match done {
+                Ok(ring) => self.rings.give_back(ring),
+                Err(error) => self.rings.refuse(&error),
+            }
+            return on_threads(rest, visit);
         }
         on_threads(reads, visit)
     }
@@ -97,6 +107,10 @@ fn cached(read: &Read<'_>) -> Option<Vec<u8>> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::fd::BorrowedFd;
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
+
     use super::*;
     use crate::disk::{Disk, Folder};
 
@@ -132,5 +146,37 @@ mod tests {
             };
             assert!(done.is_ok() && rest.is_empty());
         }
+    }
+
+    /// Has a descriptor for so many calls, after which a ring cannot start a read.
+    struct Fickle(Arc<dyn File>, AtomicIsize);
+
+    impl File for Fickle {
+        fn size(&self) -> io::Result<u64> {
+            self.0.size()
+        }
+        fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+            self.0.read(offset, buffer)
+        }
+        fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+            self.0.write(offset, bytes)
+        }
+        fn sync(&self) -> io::Result<()> {
+            self.0.sync()
+        }
+        fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+            self.0.descriptor().filter(|_| self.1.fetch_sub(1, Relaxed) > 0)
+        }
+    }
+
+    #[test]
+    fn threads_make_the_reads_that_a_failed_ring_left() {
+        let path = tempfile::tempdir_in(env!("CARGO_MANIFEST_DIR")).unwrap();
+        let file = Fickle(Folder::open(path.path()).unwrap().create("file").unwrap(), 1600.into());
+        let (content, mut got) = (Vec::from_iter((0..=249).cycle().take(1000)), Vec::new());
+        file.write(0, &content).unwrap();
+        let reads = Vec::from_iter((0..1000).map(|offset| Read { file: &file, offset, length: 1 }));
+        Reader::default().read(&reads, &mut |bytes| got.push(bytes.unwrap()[0])).unwrap();
+        assert_eq!(got, content);
     }
 }

@@ -33,11 +33,14 @@ impl Rings {
         if self.is_refused.load(Relaxed) {
             return None;
         }
-        let ring = IoUring::new(DEPTH as u32).inspect_err(|error| {
-            tracing::info!(%error, "io_uring is not available, so the state is read on threads");
-            self.is_refused.store(true, Relaxed);
-        });
+        let ring = IoUring::new(DEPTH as u32).inspect_err(|error| self.refuse(error));
         Some(Ring { ring: ring.ok()?, buffers: vec![Default::default(); DEPTH], under_way: 0 })
+    }
+
+    /// No more rings are made. One that fails never frees its buffers, so that must not go on.
+    pub fn refuse(&self, error: &io::Error) {
+        tracing::info!(%error, "io_uring is not available, so the state is read on threads");
+        self.is_refused.store(true, Relaxed);
     }
 
     pub fn give_back(&self, mut ring: Ring) {
