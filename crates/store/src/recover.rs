@@ -2,8 +2,10 @@
 //!
 //! There is no checkpoint. Each run holds one subtree as of some frame, and takes the log's records
 //! from there. Up to the oldest version that is brought back, that is done on all cores and without
-//! hashing. The last frames are then applied as they were when they were written.
+//! hashing. The last frames are then applied as they were when they were written, and so are the
+//! merges that came between them.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -30,8 +32,7 @@ pub(crate) fn pool(work: usize) -> io::Result<rayon::ThreadPool> {
     rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(io::Error::other)
 }
 
-/// The writer as it was after the log's last frame. `runs` are sorted, and none is newer than the
-/// oldest version to bring back.
+/// The writer as it was after the log's last frame. `runs` are sorted.
 ///
 /// If anything is lost, the writer is suspect, and its tree may not have the last frame's root.
 pub(crate) fn recover(
@@ -43,10 +44,12 @@ pub(crate) fn recover(
     files.spare_cache(&runs, config.page_cache_bytes);
     let (last, mut segments) = (log.last, Vec::from(log.segments.clone()));
     segments.retain(|segment| last.is_some_and(|last| segment.end > last.start));
-    let mut recovery = Recovery { files, config, writer: Writer::new(config, log), is_whole: true };
+    let writer = Writer::new(config, log);
+    let mut recovery = Recovery { files, config, writer, runs: VecDeque::new(), is_whole: true };
     pool(runs.len() + segments.len())?.install(|| {
         recovery.prefetch(segments.chunks(SEGMENTS_A_WAVE).next())?;
-        let top = recovery.read_runs(&runs)?;
+        recovery.read_runs(&runs)?;
+        let top = recovery.with_runs(Top::empty(), last.map_or(u64::MAX, |last| last.restore));
         match last {
             Some(last) => recovery.replay(top, &segments, &last),
             None => {
@@ -64,29 +67,41 @@ struct Recovery<'a> {
     files: &'a Files,
     config: Config,
     writer: Writer,
+    /// Those that are not in the tree yet, each with its frame, oldest first.
+    runs: VecDeque<(u64, Run)>,
     is_whole: bool,
 }
 
 impl Recovery<'_> {
-    fn read_runs(&mut self, files: &[Arc<CellFile>]) -> Result<Arc<Top>> {
+    fn read_runs(&mut self, files: &[Arc<CellFile>]) -> Result<()> {
         let range_nodes = self.config.range_nodes();
         let read = |file| Outline::read(file)?.map_or(Ok(None), |it| it.decode(range_nodes));
         let runs: Vec<Option<Run>> = files.par_iter().map(read).collect::<Result<_>>()?;
-        let mut top = Top::empty();
         for (file, run) in files.iter().zip(runs) {
-            let Some(Run { position, masks, subtree }) = run else {
+            let (Some(run), Name::Run { sequence, .. }) = (run, file.name) else {
                 tracing::warn!(file = %file.name, "a file of the state is damaged");
                 // It is the evidence, until a frame has said that something was lost.
                 file.keep_for(self.writer.log.synced + 1);
                 self.is_whole = false;
                 continue;
             };
-            top = top.with_run(0, position, subtree, &masks);
+            self.runs.push_back((sequence, run));
         }
-        Ok(top)
+        Ok(())
+    }
+
+    /// Puts in the runs up to the frame `sequence`.
+    fn with_runs(&mut self, mut top: Arc<Top>, sequence: u64) -> Arc<Top> {
+        while let Some((_, run)) = self.runs.pop_front_if(|(at, _)| *at <= sequence) {
+            top = top.with_run(0, run.position, run.subtree, &run.masks);
+        }
+        top
     }
 
     fn replay(&mut self, top: Arc<Top>, segments: &[Segment], last: &Header) -> Result<()> {
+        // The runs that are left go in after the tree's hashes have been computed.
+        self.runs.iter_mut().for_each(|(_, run)| run.subtree = run.subtree.rehashed(true));
+
         // The tree, until the oldest version is reached and the writer takes over.
         let (mut bulk, mut next) = (Some(top), last.start);
         let mut waves = segments.chunks(SEGMENTS_A_WAVE).peekable();
@@ -104,12 +119,21 @@ impl Recovery<'_> {
                 *top = top.apply(0, &records, Mode::Bulk, self.config.range_nodes());
             }
             if let Some(top) = bulk.take_if(|_| next > last.restore) {
+                // The last frame asks for these, even if the window is now too short to hold them.
+                let until = last.sequence.min(last.restore + 1);
+                top.each_range(&mut |index| index.files().for_each(|file| file.keep_for(until)));
                 match old.last().filter(|frame| frame.header.sequence == last.restore) {
                     Some(frame) => self.writer.advance(&frame.header, top.rehashed(true)),
                     None => self.writer.restart_at(last.restore, top.rehashed(true)),
                 }
             }
-            new.iter().for_each(|frame| self.writer.apply(frame));
+            for frame in new {
+                // A run is older than the frame only if its own frame is lost.
+                let top = self.with_runs(self.writer.stored.top.clone(), frame.header.sequence - 1);
+                let top = self.writer.replayed(&top, frame);
+                let top = self.with_runs(top, frame.header.sequence);
+                self.writer.advance(&frame.header, top);
+            }
         }
         if next <= last.sequence {
             let top = bulk.map_or(self.writer.stored.top.clone(), |top| top.rehashed(true));

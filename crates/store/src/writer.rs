@@ -120,19 +120,15 @@ impl Writer {
         let bytes = self.log.append(files, frame.header, &records, self.config.file_bytes)?;
         self.credit = self.credit.saturating_add(MERGE_PACE * bytes);
 
-        self.apply(&frame);
+        let top = self.replayed(&top, &frame);
+        self.advance(&frame.header, top);
         assert_eq!(self.stored.top.hash, root, "the records do not give the root");
         self.merging.iter_mut().zip([frame]).for_each(|(since, frame)| since.push(frame));
         Ok(())
     }
 
-    /// Applies the frame after the last.
-    pub fn apply(&mut self, frame: &Frame) {
-        let top = self.replayed(&self.stored.top.clone(), frame);
-        self.advance(&frame.header, top);
-    }
-
-    fn replayed(&mut self, top: &Arc<Top>, frame: &Frame) -> Arc<Top> {
+    /// What the frame makes of `top`, whose older versions stay readable.
+    pub fn replayed(&mut self, top: &Arc<Top>, frame: &Frame) -> Arc<Top> {
         self.pins.retain(|pin| pin.strong_count() > 0);
         let floor = self.pins.iter().find_map(Weak::upgrade).map_or(0, |sequence| *sequence);
         top.apply(0, &[frame.records()], Mode::Live { floor }, self.config.range_nodes())

@@ -61,12 +61,10 @@ impl Store {
         }
         let (log, has_lost_frames) = Log::open(&files, &names)?;
 
-        // Older runs and the log have all that a newer one has, and the versions before it too.
-        let (restore, mut runs) = (log.last.map_or(u64::MAX, |last| last.restore), Vec::new());
+        let mut runs = Vec::new();
         for &name in &names {
             match name {
-                Name::Run { sequence, .. } if sequence <= restore => runs.extend(files.get(name)),
-                Name::Run { .. } => files.delete(name, u64::MAX)?,
+                Name::Run { .. } => runs.extend(files.get(name)),
                 Name::Draft(_) => files.remove(name, 0)?,
                 _ => {}
             }

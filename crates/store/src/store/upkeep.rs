@@ -76,7 +76,6 @@ impl Store {
         drop(writer);
 
         let unit = Unit::choose(&snapshot.top, aim, self.0.config.run_bytes());
-        unit.keep_files_for(*snapshot.sequence);
         // A run must never be on the disk without the frames that it includes.
         let run = if is_synced { Ok(()) } else { self.sync() };
         let mut run = run.and_then(|()| self.write_run(&unit, &snapshot));

@@ -28,7 +28,6 @@ pub(crate) struct Unit {
     pub position: Position,
     /// Those of the branches above it.
     masks: Vec<Option<Hash>>,
-    top: Arc<Top>,
     pub bytes: u64,
 }
 
@@ -49,12 +48,7 @@ impl Unit {
             let at = position.children();
             (top, position) = if goes_right { (right, at.1) } else { (left, at.0) };
         }
-        Self { position, masks, top: top.clone(), bytes: size(top.sizes) }
-    }
-
-    /// Keeps the files that its run replaces, until recovery would take a run of this frame.
-    pub fn keep_files_for(&self, sequence: u64) {
-        self.top.each_range(&mut |index| index.files().for_each(|file| file.keep_for(sequence)));
+        Self { position, masks, bytes: size(top.sizes) }
     }
 
     /// The bytes of the run. `None` if a cell is damaged, which has to be mended first.

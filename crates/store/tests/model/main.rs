@@ -14,15 +14,17 @@ mod world;
 
 use world::{Faults, World};
 
+fn run_one(seed: u64, faults: Faults) {
+    let mut world = World::new(seed, faults);
+    (0..120).for_each(|_| world.step());
+    world.settle();
+}
+
 fn run(faults: Faults) {
     let seeds = std::env::var("STORE_SEEDS").unwrap_or_else(|_| "0..12".into());
     let (first, end) = seeds.split_once("..").expect("STORE_SEEDS is FIRST..END");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        let run = std::panic::catch_unwind(|| {
-            let mut world = World::new(seed, faults);
-            (0..120).for_each(|_| world.step());
-            world.settle();
-        });
+        let run = std::panic::catch_unwind(|| run_one(seed, faults));
         assert!(run.is_ok(), "replay with STORE_SEEDS={seed}..{}", seed + 1);
     }
 }
@@ -60,4 +62,10 @@ fn restarts_with_other_settings_that_crash_or_take_steps_lose_nothing() {
 #[test]
 fn such_restarts_on_a_rotting_disk_give_nothing_wrong() {
     run(Faults { crashes: true, full_disk: true, rot: true, restarts: true });
+}
+
+/// A start with a short window deleted a file that a later start with a long one needed.
+#[test]
+fn old_versions_stay_whole_when_the_window_shrinks_and_grows() {
+    run_one(3141, Faults { crashes: true, full_disk: true, rot: false, restarts: true });
 }

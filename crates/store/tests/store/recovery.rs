@@ -202,3 +202,15 @@ fn a_lost_run_whose_cells_all_gained_keys_is_not_served_without_it() {
     assert_eq!(head.export(NodeId::root(head.root()), usize::MAX).unwrap(), None);
     assert!(!store.is_complete());
 }
+
+#[test]
+fn the_log_stays_short_although_no_start_outlasts_the_window() {
+    let (disk, config) = (MemoryDisk::new(), Config { file_bytes: 4 << 10, ..SMALL });
+    open(&disk, config).load(genesis(2000)).unwrap();
+    for value in 1..=200 {
+        let store = open(&disk, config);
+        apply(&store, &Vec::from_iter((0..50).map(|account| leaf(account, value))));
+        let stats = store.stats();
+        assert!(stats.log_bytes < 2 * stats.head_bytes, "{stats:?}");
+    }
+}
