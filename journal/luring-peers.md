@@ -57,7 +57,7 @@ Witnesses of up to 8,192 keys are asked for as before. Their patience is at most
     target/release/kestrel-lab run scenarios/attacks/lure.toml --out out/lure
 
 Five validators and blocks of about 30,000 keys. The liar is 1 ms from the joiner, and three honest servers are 50 ms away. A flood of requests stands for a herd and makes those say that they are busy.
-The nodes were not pinned, and the shared machine of 32 cores was overloaded. Two runs used a variant of the liar, which waits by the keys that it was itself asked for.
+The nodes were not pinned, and the shared machine of 32 cores was overloaded in all runs but the last. Two runs used a variant of the liar, which waits by the keys that it was itself asked for.
 It was not kept, because five such liars do no harm even to the old rule.
 
 | Rule | Liar | Load average | Duty | Votes on time | Median vote |
@@ -65,9 +65,10 @@ It was not kept, because five such liars do no harm even to the old rule.
 | Old | variant | 14 to 36 | never | 20% of 99 | 1,421 ms |
 | New | as committed | 36 to 55 | 2.16 s | 98 of 98 | 366 ms |
 | New | variant | 47 to 55 | **12.03 s, a miss** | 90 of 90 from then on | 304 ms |
+| New, at `1016c8a`, with the new store | as committed | 16 to 26 | 2.03 s | 98 of 98 | 213 ms |
 
-In the last run one vote, ten seconds in, took 1,224 ms. An honest full validator took 1,061 ms for the same block, so the load is the likely cause, but that is not shown. One more run
-with the new rule was cut short when the machine ran out of memory, and 2 of its 5 votes were late. The scenario should be repeated on an idle machine.
+In the third run one vote, ten seconds in, took 1,224 ms. An honest full validator took 1,061 ms for the same block, so the load is the likely cause, but that is not shown. One more run
+with the new rule was cut short when the machine ran out of memory, and 2 of its 5 votes were late. The variant was not run again, so its miss is not explained. Nor was the old rule run against this scenario with the liar as committed, so only the simulation shows that that liar defeats it.
 
 **A wrong guess.** The scenario first had one or two joiners and no flood, and the old rule passed it too: 100% of votes on time, in four runs. Two joiners are no herd, so the lie about demand seems to win too little, and
 a liar with only a part of the witness is caught by the rule of the half.

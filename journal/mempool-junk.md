@@ -87,7 +87,7 @@ The API's time was already shared equally by address, and that was the trouble. 
 thousands. Now each new transfer that the mempool takes on earns its address sixteen parts for 10 ms, up to 2 s ahead. A forged, unfunded or repeated transfer earns nothing. The total stays the same.
 
 [`junk-api-share`](../scenarios/attacks/junk-api-share.toml): for 60 s one address sends a follower 3,000 transfers and about 100 queries a second, and the attackers send five forged transfers in each request. One run each.
-The shared machine of 32 cores was too busy to pin nodes. So the follower was started on one core, which fixes its ration at half a core and its number of threads, and was then let onto all.
+Except in the last run, the shared machine of 32 cores was too busy to pin nodes. So the follower was started on one core, which fixes its ration at half a core and its number of threads, and was then let onto all.
 
 | Rule | Attacking addresses | Load average | Final a second | Finality, p99 | Queries good |
 |---|--:|--:|--:|--:|--:|
@@ -95,6 +95,7 @@ The shared machine of 32 cores was too busy to pin nodes. So the follower was st
 | Equal parts | 64 | 45 to 66 | 214 | 59.2 s | 36% |
 | Checking a new transfer counts a sixteenth | 64 | 27 to 42 | 783 | 50.7 s | 50% |
 | **Sixteen parts for an address that brings new transfers** | 64 | 23 to 42 | 2,995 | 1.2 s | 100% |
+| The same at `1016c8a`, with every node pinned to one core | 64 | 12 to 17 | 3,000 | 1.2 s | 100% |
 
 The third row was our first guess. It left the requests themselves and the queries at full price, and those probably used up the address's part. Its unit test also showed that cheaper work without a smaller part for
 the others overdraws the ration: all then wait in the common queue, where 500 connections took nearly everything.

@@ -71,8 +71,9 @@ the join until 100 s after it. One run each, on a shared machine of 32 cores.
 | `by-hash` at `487d791`, a core for each node | 21 to 34 | never | 83 of 83, from the first that was on time | 19% |
 | `by-hash` now | 60 to 73 | 1.99 s | 98 of 98 | 100% |
 | `by-hash-validator` now: with a validator's key, and strangers who hang up. The fill took 10.2 s | 35 to 59 | 1.87 s | 98 of 98 | 100% |
+| `by-hash` at `1016c8a`, with the new store and a core for each node | 16 to 28 | 1.94 s | 98 of 98 | 100% |
 
-In the last two runs no cores were idle, so the nodes were not pinned and had the budget of eight. On one core a server under this attack took 63% of it, against 99% before, and a bystander
+In the second and third runs no cores were idle, so the nodes were not pinned and had the budget of eight. On one core a server under this attack took 63% of it, against 99% before, and a bystander
 was served 11 times of 11, against none.
 
 The attack's first form sent 100 requests at once on each connection. Under the state port's ration they arrived so slowly that the servers hardly worked, and the scenario passed for the wrong reason.
