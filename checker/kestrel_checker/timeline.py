@@ -12,6 +12,8 @@ PASSIVE = {"wait", "measure", "probe", "audit", "reread", "snapshot", "junk"}
 FAULTS = {"kill", "pause", "wipe", "restore", "flip", "partition", "loss", "disk", "skew"}
 #: With these, no reply for state is of any use.
 WITHHOLDING = {"corrupt", "missing", "junk"}
+#: A clock that goes back by more makes a validator start consensus again (docs/consensus.md).
+SET_BACK_S = 2
 #: The ways to break the rules of consensus. The mode `byzantine` is a changing mix of them.
 BEHAVIOURS = (
     *("selective", "delay", "withhold_votes", "withhold_pieces", "two_blocks", "conflicting_votes"),
@@ -45,8 +47,9 @@ class Condition:
     #: The nodes that none of its packets reach.
     unheard_by: frozenset[int] = frozenset()
     lossy: bool = False
-    #: How many seconds its wall clock is ahead.
+    #: How many seconds its wall clock is ahead, and when that last went back by over `SET_BACK_S`.
     skew: float = 0
+    set_back: float = -inf
     #: The `disk` step in force, and `since` when.
     disk: dict | None = None
 
@@ -136,6 +139,10 @@ def _apply(line: dict, nodes: list[Condition]) -> None:
         for node in senders:
             change([node], unheard_by=nodes[node].unheard_by | set(receivers) - {node})
 
+    def set_clocks(who, skew: float) -> None:
+        change([n for n in who if nodes[n].skew - skew > SET_BACK_S], set_back=line["t"])
+        change(who, skew=skew)
+
     step, who, now = line["step"], line["nodes"], line["t"]
     match step["do"]:
         case "start":
@@ -164,9 +171,10 @@ def _apply(line: dict, nodes: list[Condition]) -> None:
         case "loss":
             change(who, lossy=True)
         case "skew":
-            change(who, skew=step["seconds"])
+            set_clocks(who, step["seconds"])
         case "disk":
             change(who, disk={**step, "since": line["ended"]})
         case "heal":
             everyone = range(len(nodes))
-            change(everyone, unheard_by=frozenset(), lossy=False, skew=0, disk=None)
+            change(everyone, unheard_by=frozenset(), lossy=False, disk=None)
+            set_clocks(everyone, 0)

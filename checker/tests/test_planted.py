@@ -484,3 +484,16 @@ def test_a_newcomer_that_leads_in_a_large_set(monkeypatch, small_set, founders_s
     age(story, until=founders_s)
     story.blocks(4)
     assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("seconds", "broken"), [(-1, {"settles"}), (-3, set())])
+def test_a_validator_whose_clock_was_set_back_is_new_again(monkeypatch, seconds, broken):
+    monkeypatch.setattr(recovery, "SMALL_SET", 3)
+    story = Story()
+    age(story, until=30)
+    story.step("skew", [0, 1], seconds=seconds)
+    story.step("heal", [])
+    age(story, until=63)
+    story.start([JOINER])
+    story.blocks(4)
+    assert story.broken() == broken

@@ -85,7 +85,8 @@ def newcomers_do_not_lead(evidence: Evidence, verdict: Verdict) -> None:
         now, nodes = sight["t"], evidence.timeline.at(sight["t"]).nodes
         # A Byzantine validator may claim any age, so it counts as neither old nor new.
         truthful = (n for n, c in enumerate(nodes) if c.active and not c.byzantine)
-        ages = {evidence.vote_key(n, now): now - nodes[n].started for n in truthful}
+        began = {n: max(nodes[n].started, nodes[n].set_back) for n in truthful}
+        ages = {evidence.vote_key(node, now): now - time for node, time in began.items()}
         older = sum(ages.get(each.vote_key, 0) > NEWCOMER_S + SLACK_S for each in signers.members)
         if 3 * older <= len(signers.members):
             continue
