@@ -81,6 +81,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Measuring from outside](lab.md) | Links carry packets and not streams, and one judge serves the report and the timeline |
 | [Faults on real processes](faults.md) | A checker that shares no code with the node judges each record. With the bugs that it found |
 | [A Byzantine validator](byzantine.md) | Honest code behind a seeded filter that holds its key. It found that attackers could hide a timeout from the next leader |
+| [Faults in combination](combined-faults.md) | Why 80 runs missed a fork, a halt and lost state. Random scenarios now pile faults on a few nodes, and found six more defects |
 | [Running it as an operator would](operating.md) | Under real systemd and Prometheus, a halted chain looked healthy and the unit gave up too soon. A full disk warns, and ends in one clear line |
 | [Mistakes that cannot be undone](irreversible-mistakes.md) | Addresses have a checksum, and input that is well formed but probably wrong is refused |
 | [Attacking the mends](attacking-the-mends.md) | A payment that is resumed or retried must be named. With six other defects, and what held |

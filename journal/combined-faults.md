@@ -1,0 +1,84 @@
+# Faults in combination
+
+Random scenarios now pile several faults on the same few nodes, across changes of the set and beside Byzantine validators, and the checker no longer excuses a node
+for having skipped blocks or for a wrong clock. That found six more defects. After their mends, 200 runs with a new seed broke no promise (199 passed at once, and one after a correction of the checker).
+[docs/promises.md](../docs/promises.md#faults-in-combination) describes the scenarios, and has every batch.
+
+## Why 80 runs missed the defects
+
+All 80 fault runs at `aee5635` passed. An audit of `487d791` then forked the chain with one fast clock, halted it with one validator, and found that restarts lose state.
+
+| Defect | Why no run saw it |
+|---|---|
+| A block that a fast clock had stamped ahead looked new later, and made stale nodes believe that they were current | It takes a wrong clock, a kill, a change of the set, wipes and a partition, in that order. Only 4 of the 80 runs were random. Those gave each node one fault a round and never changed the set. The checker also excused every answer of a node whose own clock was wrong |
+| One leader halted the chain with a timestamp that only some voters accepted | No mode of `--misbehave` lied about anything in consensus but the state root |
+| The third restart that skipped blocks dropped verified state | No scenario skipped blocks more than twice in a fill. And the checker compared only `fill`, which falls to 0 at every jump, so it excused any fall after one |
+| A power cut undid progress that had been reported | `kill -9` loses no write. On separate machines the checker allowed a fall of 2%, because the documents allowed 1% |
+| A restart turned a final transfer into a 404 | The lab never asked for a transfer by its id |
+
+So there were three kinds of gap: a fault that the lab could not make, a question that it never asked, and an excuse that was wider than its reason.
+The last is the worst, because the run looks as if it had checked. The list of promises had also been drawn from documents that described the node, limits included.
+
+## Seeing state that is lost under a jump
+
+| Option | |
+|---|---|
+| Audit the node while it is cut off after a jump | Reasoned, and dropped. Old state answers nothing until it has been compared with the new root, which takes a peer |
+| Read the store's files | Dropped. The checker would share the node's format, and that is about to change |
+| **Add up the bytes that the fill receives on one disk** | Chosen. What was lost must be fetched again, and the record says how much the skipped blocks changed |
+
+`joiner-jumps` stops a joiner cleanly eight times, each time at a tenth of a million accounts. The bound is 43.5 or 43.6 MB.
+
+| Build | Runs | Bytes that the fill received | Caught |
+|---|---|---|---|
+| `487d791` | 7 | 43.1, 44.5, 44.8, 45.7, 46.3, 47.5 and 48.1 MB | 6 |
+| `7294468`, with the mend | 5 | 36.9 to 37.8 MB | 0 |
+
+The fill starts at a random place, so the old build loses more in some runs than in others, and one run stayed under the bound. Our first scenario, with six stops at a fifth, passed on
+the old build at 40.8 MB. Two of its waits had ended at once, on the `fill` from before the jump.
+
+## A power cut on one machine
+
+The library that the lab preloads now logs each file's length at every write and sync, and a cut truncates each file to its length at the last sync. That is one of the outcomes that a
+real cut may have, and it needs no knowledge of the files. A file system that drops unsynced writes would also undo overwrites and renames, but needs root or FUSE (not built).
+`power-cuts` failed on `487d791` in 6 of 6 runs, once by 2.3% of the state. With the mend it passed 6 of 6.
+
+## Drawing faults that meet
+
+Independent random steps rarely give the order that the fork needed (reasoned, not measured). So four rounds in ten follow an outline, in which some members sleep through a change of the set and
+come back cut off, with others that have lost their disks. The clocks, the nodes, the waits and any further faults are drawn. The outline, and the choice to make half of all wrong clocks wrong by
+10 to 50 s, were both taken from the known fork, so finding it again proves little about unknown defects.
+
+On `487d791`, without Byzantine validators, **2 of 65 drawn runs showed that defect, as old answers. None reproduced the fork.** In both, a validator whose clock had been about 20 s fast came back about 20 s later.
+The fork needs that coincidence to within 3.5 s, in a set that has just grown from four to eight, with three founders wiped. `fast-clock` stages it every time. Thirty-five of the 65 were
+chosen for having four validators and four followers. All ran five or six to a machine of 8 cores, which overloaded some machines: 9 runs missed `duty`.
+
+## What the drawn runs found
+
+In 139 runs on commits after the audit. The audit had reported none of these.
+
+| Runs | What happened | Cause | Mend |
+|---|---|---|---|
+| 2 | A node back with an old disk answered as current from the time before its return, with no liar | f + 1 attestations made a node current. But f validators may have slept through any block, so one old disk beside them is enough. One document allowed this, and the promise did not | `db80e7d`: a poll needs a quorum, unless it only renews a lease |
+| 1 | Nine validators of 22 stood still for 3.5 s with no fault in force, and missed `duty` by 2.7 s | Validators that had restarted at different times disagreed about who was new, and so about who collects votes. Whoever then missed a nullification got no reply to its own `nullify` | `48553d3` |
+| 2 | A node with no peer in reach ended with a panic | A division by zero stripes, in the mend against peers that hold witnesses back | `a0ab256` |
+| 2 | A complete node that started on a full disk reported a `fill` of 0 | It reported only what it had synced since its start, and could sync nothing. That came with the mend for power cuts | `a0ab256` |
+| 2 | A newcomer led while the others were 63 or 64 s old | The others counted as older only from 64.5 s, where the documents say a minute | `082f35a` |
+| 1 | A node said `complete` at a height to which it had just jumped | The new store reported its log's figure for as long as it was opening | `00a1259` |
+
+Three of the six came in with mends of other defects or with the new store, and each was found within two batches. Two showed only with 22 validators, which a tenth of the scenarios have.
+
+## Where the checks themselves were wrong
+
+- `fates` first blamed a node that was asked 20 ms after its stuck disk had been healed. It now allows 2 s.
+- `fresh` blamed nodes for old answers that f + 1 validators, lying or cut off with them, had backed. The documents have always allowed that, and no earlier scenario had caused it. The checker now allows it too, and counts it.
+- `catch-up` blamed a restarted node for not knowing a block whose certificate had reached only two validators of nine, both cut off. A whole quorum was as ignorant. That one case is now excused, and counted.
+- `settles` counted as old five validators whose clocks had been set back, although the documents say that such a validator starts consensus again. It now dates them from then. The two records in which the node was at fault still fail.
+- The lab sent a change of the set to a node that it had started a moment before, and gave up. It now waits until that node is ready.
+- The excuse for liars about the head counted followers, and compared with the f of genesis. It now takes more than f members of one set.
+
+## What the runs still cannot show
+
+- A loss of under a sixth of the state behind a jump. A power cut that undoes an overwrite or a rename. Clocks that run at a wrong rate: the lab only makes them jump.
+- Whether a Byzantine validator's wrong root got an honest vote, unless the block became final. The record does not say which of its proposals were false. Only the mode `bad_root` shows that.
+- Combined faults with more than about 22 validators, with over 200,000 accounts, or together with a flood.
