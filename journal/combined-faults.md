@@ -77,6 +77,26 @@ Three of the six came in with mends of other defects or with the new store, and 
 - The lab sent a change of the set to a node that it had started a moment before, and gave up. It now waits until that node is ready.
 - The excuse for liars about the head counted followers, and compared with the f of genesis. It now takes more than f members of one set.
 
+## A review of the excuses
+
+Someone who wrote none of these checks read each one that had been loosened or replaced. All were needed, and five were wider than their reason.
+
+| Check | Verdict |
+|---|---|
+| `fresh`, with f + 1 backers | **Narrowed.** It also excused a node that had just come back, which needs a quorum since `db80e7d`. Now f + 1 excuse only the renewal of a lease |
+| `fresh` and `catch-up`, among liars about the head | **Narrowed** from any set of the run to the set of the block after the answer's |
+| `catch-up`, for a block that at most f know to be final | **Narrowed** in the same way as `fresh`. The record that showed the case still passes. This is a choice of design: a poll that waited for each validator's own `finalize` to be settled would close it |
+| `settles`, after a clock was set back | Kept. The logs of all five validators show the restart, which left 7 older ones of 22, where 8 are needed. The restart "as after a crash" was documented, and reset the age, at `487d791` already. But the promise did not say that age counts from it, so its wording was at fault as well as the checker. The new rule also forbids such a validator to lead |
+| `fates`, for 2 s after a disk's fault | **Narrowed** to the reply `not_yet_available`, which is all that the record behind it shows |
+| `synced-first`, beside Byzantine validators | **Narrowed.** One wrong clock or Byzantine validator turned the test by timestamp off for the rest of the run, because timestamps once had to rise. Now it is off only for that leader's own blocks |
+| `final-height` and `duty`, beside them | Kept. A record shows neither a Byzantine validator's votes, nor to whom it showed its block. `duty` also excuses the blocks of one that is only a bad relay or collector, which may be more than it must |
+| The changes of `1706b87` | Kept. They tighten the checks of timestamps, `duty`, dialing and the pool. The test of relaying allows two more copies, but counts three senders in place of one |
+| The bound on memory of `store_frame` | Kept. Arbitrary records can come only from a local file, behind a checksum that stops damage but not forgery. Peers' fragments do reach the same code, through the store's own encoder, but only where the head's root names their hash. So depth costs an attacker ground keys |
+
+The records of the 200 runs were not kept, but for one, so **they were not judged again** with the narrower checks. None of them had used the two counted excuses of `fresh` and `catch-up`.
+How often they used the other three is not known. Twelve kept records were judged again for `fresh`, `catch-up`, `synced-first` and `settles`, and four in full. One verdict changed, and rightly:
+a record of the defect that `db80e7d` mended, which broke `catch-up`, now breaks `fresh` too. No planted test has two sets, so none covers the choice of the set.
+
 ## What the runs still cannot show
 
 - A loss of under a sixth of the state behind a jump. A power cut that undoes an overwrite or a rename. Clocks that run at a wrong rate: the lab only makes them jump.

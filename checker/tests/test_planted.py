@@ -106,6 +106,16 @@ def test_a_vote_before_the_sync_to_disk(story, blocks, voters, broken):
     assert story.broken() == broken
 
 
+@pytest.mark.parametrize(("is_leader", "broken"), [(True, set()), (False, {"synced-first"})])
+def test_only_the_leader_s_own_lies_excuse_a_vote_before_the_sync(story, is_leader, broken):
+    while (leader := story.leader(story.view + 1)) == JOINER:
+        story.block()
+    restart(story, leader if is_leader else (leader + 1) % JOINER, misbehave=["byzantine"])
+    story.step("disk", [JOINER], stuck=True, full=False, under="consensus/recent")
+    story.block()
+    assert story.broken() == broken
+
+
 @pytest.mark.parametrize("exists", [False, True])
 def test_a_missing_account_read_as_zero(story, exists):
     story.ask(JOINER, 7).update(exists=exists, balance="0")
@@ -310,8 +320,22 @@ def test_an_old_answer_is_excused_only_if_more_than_f_back_it(story, cut_off, br
     assert story.broken() == broken
 
 
-@pytest.mark.parametrize(("knowing", "broken"), [({0}, set()), ({0, 1}, {"catch-up"})])
-def test_a_restarted_node_may_miss_a_block_only_if_a_quorum_does(story, knowing, broken):
+@pytest.mark.parametrize(
+    ("knowing", "away", "pause_s", "broken"),
+    [
+        ({0}, [0], None, set()),
+        ({0}, [0, 1], None, {"catch-up", "fresh"}),
+        ({0, 1}, [0, 1], None, {"catch-up", "fresh"}),
+        ({0}, [0], 8, set()),
+        ({0}, [0, 1], 8, {"catch-up", "fresh"}),
+        ({0}, [0, 1], 1, set()),
+        ({0, 1}, [0, 1], 1, {"catch-up"}),
+    ],
+)
+def test_a_returning_node_may_miss_a_block_only_if_a_quorum_does(
+    story, knowing, away, pause_s, broken
+):
+    """After a short pause it only renews its lease, for which f + 1 are enough."""
     old, before = story.head, len(story.lines)
     story.block()
     story.lines[before:] = [
@@ -319,11 +343,26 @@ def test_a_restarted_node_may_miss_a_block_only_if_a_quorum_does(story, knowing,
         for line in story.lines[before:]
         if line.get("node", 0) in knowing or line.get("event", {}).get("type") == "vote"
     ]
-    story.step("partition", [0, 1], others=[2, JOINER], one_way=False)
+    story.step("partition", away, others=sorted(story.up - set(away)), one_way=False)
     story.now += 8
-    restart(story, JOINER)
+    if pause_s:
+        story.step("pause", [JOINER])
+        story.now += pause_s
+        story.step("resume", [JOINER])
+    else:
+        restart(story, JOINER)
     story.ask(JOINER, 7, header=old)
     assert story.broken() - {"completes"} == broken
+
+
+@pytest.mark.parametrize(("liars", "broken"), [([0], {"fresh"}), ([0, 1], set())])
+def test_liars_about_the_head_excuse_an_old_answer_only_if_they_are_over_f(story, liars, broken):
+    old = story.head
+    for node in liars:
+        restart(story, node, misbehave=["stale_head"])
+    story.blocks(10)
+    story.ask(JOINER, 7, header=old)
+    assert story.broken() == broken
 
 
 def ask_fate(story: Story, serial: int, reply: dict) -> None:
@@ -353,6 +392,23 @@ def test_a_fate_that_a_restart_forgets(story, harm, broken):
     restart(story, JOINER, harm)
     story.blocks(6)
     ask_fate(story, 11, {"error": {"code": "not_yet_available", "searched": []}})
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(
+    ("seconds", "code", "broken"),
+    [
+        (1, "not_yet_available", set()),
+        (3, "not_yet_available", {"fates"}),
+        (1, "not_found", {"fates"}),
+    ],
+)
+def test_a_healed_disk_excuses_only_a_refusal_and_only_briefly(story, seconds, code, broken):
+    story.blocks(6)
+    story.step("disk", [JOINER], stuck=True, full=False, under="")
+    story.step("heal", [])
+    story.blocks(seconds)
+    ask_fate(story, 11, {"error": {"code": code, "searched": []}})
     assert story.broken() == broken
 
 

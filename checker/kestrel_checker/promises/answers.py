@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from functools import cache
 from itertools import accumulate
 from math import inf
 
@@ -11,6 +12,9 @@ from ..replay import encode
 from ..timeline import Period
 from ..verdict import Verdict
 from ..wire import Invalid, require
+
+#: So long after its lease has ended, a node needs a quorum to answer its poll (docs/network.md).
+RENEWAL_S = 1.0
 
 
 def answers_are_right(evidence: Evidence, verdict: Verdict) -> None:
@@ -93,20 +97,21 @@ def _answered(evidence: Evidence) -> Iterator[tuple[dict, dict]]:
 
 def _answered_as_current(evidence: Evidence) -> Iterator[tuple[dict, dict]]:
     """Less those that docs/network.md excuses: `stale`, and f + 1 liars."""
-    outvoted = {
-        period.start: _is_outvoted(evidence, period) for period in evidence.timeline.periods
-    }
+
+    @cache
+    def is_outvoted(time: float, epoch: int) -> bool:
+        """Whether more than f members of that epoch's set then attested to an old head."""
+        nodes, signers = evidence.timeline.at(time).nodes, evidence.chain.set_of(epoch)
+        lying = (n for n, node in enumerate(nodes) if node.active and "stale_head" in node.modes)
+        keys = {evidence.vote_key(node, time) for node in lying}
+        return sum(member.vote_key in keys for member in signers.members) > signers.faulty
+
     for query, answer in _answered(evidence):
-        if query["purpose"] != "audit" and not outvoted[evidence.timeline.at(query["asked"]).start]:
+        next_height = min(answer["height"] + 1, evidence.chain.height)
+        epoch = next_height // evidence.chain.genesis.epoch_blocks
+        time = evidence.timeline.at(query["asked"]).start
+        if query["purpose"] != "audit" and not is_outvoted(time, epoch):
             yield query, answer
-
-
-def _is_outvoted(evidence: Evidence, period: Period) -> bool:
-    """Whether more than f members of some set attest to an old head."""
-    lying = (n for n, node in enumerate(period.nodes) if node.active and "stale_head" in node.modes)
-    keys = {evidence.vote_key(node, period.start) for node in lying}
-    sets = (evidence.chain.set_of(epoch) for epoch in range(evidence.chain.headers[-1].epoch + 1))
-    return any(sum(m.vote_key in keys for m in each.members) > each.faulty for each in sets)
 
 
 def _is_hidden(evidence: Evidence, height: int, time: float) -> bool:
@@ -118,28 +123,41 @@ def _is_hidden(evidence: Evidence, height: int, time: float) -> bool:
 
 
 def _is_misled(evidence: Evidence, query: dict, height: int) -> bool:
-    """Whether f + 1 validators lied or were cut off with the node, as docs/network.md excuses."""
+    """Whether f + 1 validators lied or were cut off with the node, as docs/network.md excuses.
+    If the height was already old when the node came back, a quorum must have done so since."""
     signers = evidence.chain.set_of((height + 1) // evidence.chain.genesis.epoch_blocks)
     members = {member.vote_key for member in signers.members}
-    node, since = query["node"], query["asked"] - CURRENT_S - SLACK_S
+    node, asked, timeline = query["node"], query["asked"], evidence.timeline
     ahead = [event for event in evidence.record["final"] if event["height"] > height]
-    for period in evidence.timeline.between(since, query["asked"]):
-        # Those whose present process had not called any later block final by then.
-        knowing = {
-            event["node"]
-            for event in ahead
-            if period.nodes[event["node"]].started < event["t"] < since
-        }
-        backers = {
+
+    def backers(period: Period, time: float) -> int:
+        """Members in reach that lie, or whose process had not called a later block final yet."""
+        knowing = {e["node"] for e in ahead if period.nodes[e["node"]].started < e["t"] < time}
+        keys = {
             evidence.vote_key(other, period.start)
             for other, condition in enumerate(period.nodes)
             if condition.active
             and node not in condition.unheard_by
             and (other not in knowing or not condition.honest)
         }
-        if period.nodes[node].unheard_by and len(backers & members) > signers.faulty:
-            return True
-    return False
+        return len(keys & members)
+
+    back = _back_without_a_lease(evidence, query)
+    polled = (backers(period, period.start) for period in timeline.between(back, query["t"]))
+    if evidence.final_at(height + 1) < back and all(count < signers.quorum for count in polled):
+        return False
+    since = asked - CURRENT_S - SLACK_S
+    cut_off = (period for period in timeline.between(since, asked) if period.nodes[node].unheard_by)
+    return any(backers(period, since) > signers.faulty for period in cut_off)
+
+
+def _back_without_a_lease(evidence: Evidence, query: dict) -> float:
+    """When the node was started, or else woken from a pause that no lease can have outlasted."""
+    condition = evidence.timeline.of(query)
+    asleep = condition.woken - CURRENT_S - RENEWAL_S - SLACK_S
+    before = evidence.timeline.between(asleep, condition.woken)[:-1]
+    is_short = any(period.nodes[query["node"]].active for period in before)
+    return condition.started if is_short else condition.woken
 
 
 def _earliest_finality(evidence: Evidence) -> list[float]:

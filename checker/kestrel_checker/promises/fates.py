@@ -35,7 +35,9 @@ def fates_survive_restarts(evidence: Evidence, verdict: Verdict) -> None:
         storing = evidence.timeline.between(final["t"] - SLACK_S, final["t"] + SLACK_S)
         stored = not any(p.nodes[node].crashed or p.nodes[node].disk for p in storing)
         ready = max(final["t"] + SLACK_S, condition.woken + STARTING_S) < line["asked"]
-        lately = evidence.timeline.between(line["asked"] - SLACK_S, line["t"])
+        # Just after a fault of its disk it may still refuse, but say nothing else.
+        refuses = line["reply"].get("error", {}).get("code") == "not_yet_available"
+        lately = evidence.timeline.between(line["asked"] - (SLACK_S if refuses else 0), line["t"])
         ready = ready and not any(period.nodes[node].disk for period in lately)
         recent = evidence.head_at(line["t"]) - height < INDEXED_BLOCKS
         if stored and ready and recent:

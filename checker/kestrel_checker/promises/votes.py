@@ -112,9 +112,9 @@ def _for_blocks(evidence: Evidence) -> Iterator[dict]:
 def _came_after(evidence: Evidence, vote: dict, time: float) -> bool:
     """Whether a block cannot have reached the voter before `time`, by the block's own timestamp."""
     header = evidence.chain.by_digest.get(bytes.fromhex(vote["block"]))
-    # Timestamps only rise, so one that was set ahead spoils all later ones.
-    periods = evidence.timeline.between(0, vote["t"])
-    if header is None or any(c.skew or c.byzantine for p in periods for c in p.nodes):
+    # A timestamp is its own leader's clock, so only that leader's skew or lies can spoil it.
+    conditions = evidence.leader_of(header, 5 * SLACK_S) if header else []
+    if not conditions or any(it.skew or it.byzantine for it in conditions):
         return False
     leader = evidence.chain.set_of(header.epoch).leader(header.epoch, header.view)
     is_own = leader.vote_key == evidence.vote_key(vote["node"], vote["t"])
