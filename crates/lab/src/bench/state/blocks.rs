@@ -21,7 +21,8 @@ pub fn age_and_measure(
 ) -> anyhow::Result<Figures> {
     let (mut aging, mut peak_disk, mut worst_ratio) = (0, 0, 0f64);
     let turns = || store.stats().merged_bytes as f64 / store.stats().head_bytes as f64;
-    while aging <= options.retain || turns() < options.turns {
+    let usual = if options.real_size && options.slice == 1 { 1.0 } else { 2.0 };
+    while aging <= options.retain || turns() < options.turns.unwrap_or(usual) {
         commit(store, &workload.block(), None)?;
         peak_disk = peak_disk.max(store.stats().disk_bytes);
         aging += 1;

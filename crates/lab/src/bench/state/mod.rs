@@ -45,9 +45,10 @@ pub struct Options {
     /// Old versions kept.
     #[arg(long, default_value_t = 120)]
     retain: usize,
-    /// How many times over the state is merged before anything is measured.
-    #[arg(long, default_value_t = 2.0)]
-    turns: f64,
+    /// How many times over the state is merged before anything is measured. The default is 2, or 1
+    /// for the whole real size: the log is longest at the end of the first turn.
+    #[arg(long)]
+    turns: Option<f64>,
     /// Blocks measured.
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..))]
     blocks: u32,
