@@ -22,7 +22,7 @@ use crate::tree::top::Top;
 use crate::writer::Writer;
 
 /// So many segments are in memory at once.
-const SEGMENTS_A_WAVE: usize = 32;
+const SEGMENTS_A_WAVE: usize = 64;
 const MOST_THREADS: usize = 8;
 
 /// Threads that have the caller's priority, for about so many pieces of work.

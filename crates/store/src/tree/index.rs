@@ -196,9 +196,6 @@ impl Index {
 
     /// Applies one frame's records for this range, whose top is at `depth`.
     pub fn apply(&mut self, depth: usize, records: Records<'_>, mode: Mode) {
-        if let Mode::Live { .. } = mode {
-            self.prefetch(depth, records.paths(), |path, depth| path.turns_right(depth));
-        }
         let (old_nodes, mut above) = (self.nodes.len() as u32, Vec::new());
         let remember = |index: &mut Self, at: u32, path: Path<'_>, depth| {
             if matches!(mode, Mode::Live { .. }) && at < old_nodes {

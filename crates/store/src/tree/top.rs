@@ -126,6 +126,8 @@ impl Top {
             _ if frames.iter().all(Records::is_empty) => self.clone(),
             Kind::Range(range) => {
                 let mut index = range.write();
+                let new = frames.iter().filter(|records| records.sequence() > own.as_of);
+                index.prefetch(depth, new.flat_map(|it| it.paths()), |it, at| it.turns_right(at));
                 for records in frames.iter().filter(|it| !it.is_empty() && own.admit(it.sequence()))
                 {
                     index.apply(depth, *records, mode);

@@ -95,7 +95,6 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
         page_cache_bytes: (options.page_cache_mb << 20) / u64::from(slice),
         ..Config::default()
     };
-    let mut workload = Workload::new(accounts, keys as usize, options.seed, slice);
     let mut figures = vec![
         ("accounts", accounts.into()),
         ("keys", keys.into()),
@@ -104,6 +103,9 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     ];
 
     let store = Store::open(&path, config)?;
+    // A store that was kept must not get the same blocks again, which would change nothing.
+    let seed = options.seed.wrapping_add(store.head().map_or(0, |head| head.height() << 32));
+    let mut workload = Workload::new(accounts, keys as usize, seed, slice);
     if store.head().is_none() {
         let ((), load) = timed(|| Ok(store.load(workload.genesis()).map(drop)?))?;
         figures.push(("load_accounts_per_s", f64::from(accounts / slice) / load.wall * 1e3));
