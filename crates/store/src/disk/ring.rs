@@ -12,9 +12,9 @@ use super::parallel::{Read, Visit};
 
 /// Reads that are under way or waiting for their turn. Four rings must not overfill a device's
 /// queue, which often has 256 places: the kernel would spend more CPU on that than on the reads.
-const DEPTH: usize = 48;
+const DEPTH: usize = 60;
 /// Reads are started so many at a time, to share a system call.
-const BATCH: usize = 12;
+const BATCH: usize = 20;
 /// A larger buffer is not kept for the next caller.
 const KEPT_BYTES: usize = 64 << 10;
 
@@ -33,7 +33,10 @@ impl Rings {
         if self.is_refused.load(Relaxed) {
             return None;
         }
-        let ring = IoUring::new(DEPTH as u32).inspect_err(|error| self.refuse(error));
+        // Since Linux 5.19 a completion need not interrupt the thread that is hashing.
+        let ring = IoUring::builder().setup_coop_taskrun().build(DEPTH as u32);
+        let ring =
+            ring.or_else(|_| IoUring::new(DEPTH as u32)).inspect_err(|error| self.refuse(error));
         Some(Ring { ring: ring.ok()?, buffers: vec![Default::default(); DEPTH], under_way: 0 })
     }
 
@@ -78,7 +81,7 @@ impl Ring {
                 }
                 match results[number % DEPTH].take() {
                     Some(result) => break result,
-                    None => self.enter(self.under_way.min(BATCH / 2))?,
+                    None => self.enter(self.under_way.min(BATCH))?,
                 }
             };
             let (buffer, aligned) = &mut self.buffers[number % DEPTH];

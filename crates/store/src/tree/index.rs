@@ -219,7 +219,7 @@ impl Index {
                     }
                 };
                 if let Mode::Live { .. } = mode {
-                    above.push((depth, at));
+                    above.push(at);
                 }
                 at = children + u32::from(path.turns_right(depth));
             }
@@ -227,7 +227,7 @@ impl Index {
             match (change, self.nodes[at as usize].kind) {
                 (Change::Mask(mask), Kind::Branch { .. }) => {
                     self.set_mask(at, mask);
-                    above.push((path.depth(), at));
+                    above.push(at);
                 }
                 (Change::Cell { hash, missing, content }, Kind::Cell(_)) => {
                     self.set_content(at, content, records);
@@ -240,9 +240,8 @@ impl Index {
         if let Mode::Live { floor } = mode {
             above.sort_unstable();
             above.dedup();
-            for level in above.chunk_by(|a, b| a.0 == b.0).rev() {
-                self.rehash_level(&Vec::from_iter(level.iter().map(|(_, at)| *at)));
-            }
+            // Children come after their parents.
+            above.into_iter().rev().for_each(|at| self.rehash_node(at as usize));
             while self.undo.pop_front_if(|undo| undo.sequence <= floor).is_some() {}
             if self.undo.capacity() > 4 * self.undo.len() {
                 self.undo.shrink_to(2 * self.undo.len());
@@ -274,6 +273,21 @@ impl Index {
         levels.iter().rev().for_each(|level| self.rehash_level(level));
     }
 
+    #[inline]
+    fn rehash_node(&mut self, at: usize) {
+        if let Kind::Branch { children, masked: false } = self.nodes[at].kind {
+            let first = children as usize;
+            let hash = Hash::of_branch(&self.nodes[first].hash, &self.nodes[first + 1].hash);
+            self.set_sum(at, first, hash);
+        }
+    }
+
+    #[inline]
+    fn set_sum(&mut self, at: usize, children: usize, hash: Hash) {
+        let missing = Share::mean(self.nodes[children].missing, self.nodes[children + 1].missing);
+        (self.nodes[at].hash, self.nodes[at].missing) = (hash, missing);
+    }
+
     /// Computes side by side the hashes of nodes that are all at one depth.
     fn rehash_level(&mut self, level: &[u32]) {
         const AT_ONCE: usize = 256;
@@ -286,8 +300,7 @@ impl Index {
             let sides = |first: usize| [&self.nodes[first].hash, &self.nodes[first + 1].hash];
             let hashes = Hash::of_branches(branches.iter().map(|(_, first)| sides(*first)));
             for ((at, first), hash) in branches.into_iter().zip(hashes) {
-                let missing = Share::mean(self.nodes[first].missing, self.nodes[first + 1].missing);
-                (self.nodes[at].hash, self.nodes[at].missing) = (hash, missing);
+                self.set_sum(at, first, hash);
             }
         }
     }

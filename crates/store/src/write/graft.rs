@@ -5,7 +5,7 @@
 //! reveals the new one, it is masked, and stays as well. So nothing that was verified is dropped
 //! until a later verified node takes its place, and nothing counts but by its hash.
 
-use kestrel_trie::{Fragment, Hash, Node, NodeId, Position, Side, View};
+use kestrel_trie::{Fragment, Hash, Node, Position, Side, View};
 
 use super::cell::{Job, Rewriter};
 use crate::cell::Editor;
@@ -128,23 +128,23 @@ impl<'a> Walk<'a> {
         pieces: Pieces<'a>,
         update: Option<[Node<'a>; 2]>,
     ) {
+        if let Some(update @ [before, after]) = update
+            && (before.hash(), after.hash()) == (old.hash(), want)
+            && old.missing() == Share::NONE
+        {
+            return self.update(old, update);
+        }
         let pieces = self.sources.take(old.position, pieces);
         let source = self.sources.revealing(run, want);
         let has_news = source.is_some() || !pieces.is_empty() || self.sources.go_deeper(run);
         if old.hash() == want && (old.missing() == Share::NONE || !has_news) {
             return;
         }
-        update.inspect(|[before, after]| {
-            before.look_ahead();
-            after.look_ahead();
-            old.prefetch(after.leaves());
-        });
+        update.inspect(|[_, after]| old.prefetch(after.leaves()));
         old.open(|old, shape| match shape {
-            Shape::Cell(cell) if self.patch(&cell, want, update) => {}
             Shape::Cell(cell) => {
                 let sources = Sources(self.sources.0[run..].to_vec());
-                self.jobs.push((self.records.len(), Job { want, sources, pieces }));
-                self.tickets.push(cell.ticket());
+                self.read_later(&cell, Job { want, sources, pieces });
             }
             Shape::Branch { children, masked } => {
                 let held = children.map(Place::hash);
@@ -169,25 +169,40 @@ impl<'a> Walk<'a> {
         });
     }
 
-    /// Records what a block did to a complete cell, without reading it. That is nearly all that a
-    /// full node ever writes. Returns false if the cell has to be read after all.
-    fn patch(&mut self, cell: &CellAt<'_>, want: Hash, update: Option<[Node<'_>; 2]>) -> bool {
-        let NodeId { position, hash } = cell.id;
-        let Some([before, after]) = update else { return false };
-        if cell.missing != Share::NONE
-            || (before.hash(), after.hash()) != (hash, want)
-            || self.config.is_overfull(cell.base_bytes(), position.depth())
-        {
-            return false;
+    /// Records what a block did to a complete subtree, to which no other fragment can add. Its
+    /// cells need not be read. That is nearly all that a full node ever writes.
+    fn update(&mut self, old: Place<'_>, [before, after]: [Node<'a>; 2]) {
+        if before.hash() == after.hash() {
+            return;
         }
-        self.edits.clear();
-        Editor::new(position, &mut self.edits).update(before, after, position.depth());
-        let fits = cell.edit_bytes() + self.edits.len() <= MOST_EDIT_BYTES;
-        if fits {
-            let content = Content::Edited(&self.edits);
-            let change = Change::Cell { hash: want, missing: Share::NONE, content };
-            Record { position, change }.encode(&mut self.records);
-        }
-        fits
+        before.look_ahead();
+        after.look_ahead();
+        old.prefetch(after.leaves());
+        old.open(|_, shape| match (shape, before.view(), after.view()) {
+            (Shape::Branch { children, .. }, View::Branch(a, b), View::Branch(c, d)) => {
+                self.update(children[0], [a, c]);
+                self.update(children[1], [b, d]);
+            }
+            (Shape::Branch { .. }, ..) => unreachable!("a node with a branch's hash is a branch"),
+            (Shape::Cell(cell), ..) => {
+                let (position, hash) = (cell.id.position, after.hash());
+                self.edits.clear();
+                Editor::new(position, &mut self.edits).update(before, after, position.depth());
+                if cell.edit_bytes() + self.edits.len() > MOST_EDIT_BYTES
+                    || self.config.is_overfull(cell.base_bytes(), position.depth())
+                {
+                    let job = Job { want: hash, sources: Sources(vec![after]), pieces: &[] };
+                    return self.read_later(&cell, job);
+                }
+                let content = Content::Edited(&self.edits);
+                let change = Change::Cell { hash, missing: Share::NONE, content };
+                Record { position, change }.encode(&mut self.records);
+            }
+        });
+    }
+
+    fn read_later(&mut self, cell: &CellAt<'_>, job: Job<'a>) {
+        self.jobs.push((self.records.len(), job));
+        self.tickets.push(cell.ticket());
     }
 }
