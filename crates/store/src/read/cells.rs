@@ -85,6 +85,8 @@ impl Cells {
                 let node = tree.and_then(|tree| forest.node(tree));
                 if tree.is_some() && node.is_none() {
                     self.report(tickets[number].id.position);
+                    // Its checksum was right, so a file is lost, and others may be wrong too.
+                    self.trusted_from.store(u64::MAX, Relaxed);
                 }
                 visit(number, node);
             }

@@ -135,8 +135,9 @@ impl Store {
             Some(next) => *lap = Some(Lap { damaged_before, next }),
             None => self.0.scrub.settled.store(damaged_before, Relaxed),
         }
-        if !self.is_suspect() && std::mem::take(&mut self.0.writer.lock().is_suspect) {
-            cells.trusted_from.store(*head.sequence, Relaxed);
+        if !self.is_suspect() {
+            self.0.writer.lock().is_suspect = false;
+            let _ = cells.trusted_from.compare_exchange(u64::MAX, *head.sequence, Relaxed, Relaxed);
         }
         Ok(true)
     }

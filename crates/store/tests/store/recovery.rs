@@ -214,3 +214,41 @@ fn the_log_stays_short_although_no_start_outlasts_the_window() {
         assert!(stats.log_bytes < 2 * stats.head_bytes, "{stats:?}");
     }
 }
+
+#[test]
+fn after_a_failed_sync_nothing_more_is_written_or_called_saved() {
+    let full = loaded(5000).head().unwrap();
+    // The heap, the segment and the folder are synced in turn.
+    for syncs in 0..3 {
+        let disk = MemoryDisk::new();
+        let store = open(&disk, SMALL);
+        join(&store, &full, || ());
+        disk.fail_after(Some(syncs));
+        assert!(matches!(store.maintain(), Err(Error::Io(_))));
+        disk.fail_after(None);
+        assert!(matches!(store.flush(), Err(Error::Poisoned)));
+        assert!(matches!(store.jump(1, Hash([9; 32])), Err(Error::Poisoned)));
+        assert_eq!(store.saved().share, 0.0);
+    }
+}
+
+#[test]
+fn once_a_cell_has_the_right_checksum_and_the_wrong_hash_nothing_is_sent_unhashed() {
+    let (disk, config) = (MemoryDisk::new(), Config { retain: 0, ..EAGER });
+    let store = open(&disk, config);
+    store.load(genesis(10)).unwrap();
+    let (name, first) = (names(&disk, "run").remove(0), disk.after_power_loss(0));
+    apply(&store, &[leaf(1, 1)]);
+    commit(&store, 0);
+    drop(store);
+    // The first run is back in place of the second, and the log goes on from the second.
+    names(&disk, "run").iter().for_each(|run| disk.remove(run).unwrap());
+    let old = first.open(&name).unwrap();
+    let mut bytes = vec![0; old.size().unwrap() as usize];
+    old.read(0, &mut bytes).unwrap();
+    disk.create(&name).unwrap().write(0, &bytes).unwrap();
+
+    let head = open(&disk, config).head().unwrap();
+    assert!(head.subtree(Position::ROOT, ALL).unwrap().unwrap().root().is_stub());
+    assert_eq!(head.export(NodeId::root(head.root()), usize::MAX).unwrap(), None);
+}
