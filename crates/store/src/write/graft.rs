@@ -144,7 +144,11 @@ impl<'a> Walk<'a> {
         old.open(|old, shape| match shape {
             Shape::Cell(cell) => {
                 let sources = Sources(self.sources.0[run..].to_vec());
-                self.read_later(&cell, Job { want, sources, pieces });
+                let update = update.filter(|[before, after]| {
+                    let is_alone = sources.0.len() == 1 && pieces.is_empty();
+                    is_alone && (before.hash(), after.hash()) == (cell.id.hash, want)
+                });
+                self.read_later(&cell, Job { want, sources, pieces, update });
             }
             Shape::Branch { children, masked } => {
                 let held = children.map(Place::hash);
@@ -191,7 +195,8 @@ impl<'a> Walk<'a> {
                 if cell.edit_bytes() + self.edits.len() > MOST_EDIT_BYTES
                     || self.config.is_overfull(cell.base_bytes(), position.depth())
                 {
-                    let job = Job { want: hash, sources: Sources(vec![after]), pieces: &[] };
+                    let sources = Sources(vec![after]);
+                    let job = Job { want: hash, sources, pieces: &[], update: None };
                     return self.read_later(&cell, job);
                 }
                 let content = Content::Edited(&self.edits);
