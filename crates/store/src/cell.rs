@@ -10,8 +10,6 @@ use bytes::{Buf, BufMut};
 use kestrel_trie::{Fringe, Hash, Key, Leaf, Node, NodeId, Position, Value, View};
 use twox_hash::XxHash3_64;
 
-use crate::share::Share;
-
 /// The first byte of an edit. The first two have the length of the value added.
 const PUT: u8 = 0;
 const PATCH: u8 = 64;
@@ -93,47 +91,6 @@ impl<'a> Editor<'a> {
             }
             (View::Leaf(_), View::Leaf(leaf)) => self.patch(leaf, depth),
             _ => after.leaves().iter().for_each(|leaf| self.put(leaf)),
-        }
-    }
-
-    /// The same for a cell with holes, whose fringe at `position` is `held`. It fills those that
-    /// `after` reveals, and returns what is then missing. `None` if one has stale entries below it,
-    /// which have to be hashed.
-    pub fn update_with_holes(
-        &mut self,
-        [before, after]: [Node<'_>; 2],
-        position: Position,
-        held: Fringe<'_>,
-    ) -> Option<Share> {
-        match (held.uncover(position), before.view(), after.view()) {
-            (_, _, View::Stub) => Some(Share::of_fringe(held, position)),
-            ((Some(_), stale), ..) => stale.is_empty().then(|| {
-                self.position(UNSTUB, position);
-                self.reveal(after, position);
-                Share::of_node(after)
-            }),
-            ((None, Fringe { stubs: [_, ..], .. }), View::Branch(a, b), View::Branch(c, d)) => {
-                let (at, held) = (position.children(), held.split(position));
-                let left = self.update_with_holes([a, c], at.0, held[0])?;
-                Some(Share::mean(left, self.update_with_holes([b, d], at.1, held[1])?))
-            }
-            _ => held.stubs.is_empty().then(|| {
-                self.update(before, after, position.depth());
-                Share::NONE
-            }),
-        }
-    }
-
-    /// Adds all leaves and stubs of `node`, which is at `position`.
-    fn reveal(&mut self, node: Node<'_>, position: Position) {
-        match node.view() {
-            View::Stub => self.stub(&NodeId { position, hash: node.hash() }),
-            View::Branch(left, right) if !node.is_whole() => {
-                let at = position.children();
-                self.reveal(left, at.0);
-                self.reveal(right, at.1);
-            }
-            _ => node.leaves().iter().for_each(|leaf| self.put(leaf)),
         }
     }
 

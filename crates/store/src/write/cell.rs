@@ -16,8 +16,6 @@ pub(super) struct Job<'a> {
     pub want: Hash,
     pub sources: Sources<'a>,
     pub pieces: Pieces<'a>,
-    /// Given if a block made the new cell from this very one, and nothing else is known here.
-    pub update: Option<[Node<'a>; 2]>,
 }
 
 pub(super) struct Rewriter<'a> {
@@ -36,52 +34,34 @@ impl<'a> Rewriter<'a> {
     pub fn rewrite(&mut self, mut job: Job<'_>, ticket: &Ticket, old: Option<&Cell>) {
         let position = ticket.id.position;
         let (id, held) = (NodeId { position, hash: job.want }, old.map(Cell::fringe));
-        let (held, base_bytes) =
-            (held.unwrap_or_default(), ticket.base.as_ref().map_or(0, |base| base.length.into()));
-        let old = old.filter(|_| !self.config.is_overfull(base_bytes, position.depth()));
-        // Most of a joiner's blocks are of this kind, which needs no hashing.
-        if let Some(update) = job.update.filter(|_| old.is_some()) {
-            self.edits.clear();
-            let mut editor = Editor::new(position, &mut self.edits);
-            let missing = editor.update_with_holes(update, position, held);
-            if missing.is_some_and(|missing| self.record_edits(ticket, id.hash, missing)) {
-                return;
-            }
-        }
-        let mut builder = Builder::new(position);
+        let (mut builder, held) = (Builder::new(position), held.unwrap_or_default());
         combine(&mut builder, id, &mut job.sources, 0, job.pieces, held);
         let new = builder.finish();
 
+        let base_bytes = ticket.base.as_ref().map_or(0, |base| base.length.into());
         // Each leaf or stub that a cell gains takes over 16 bytes of edits.
         let gained = (new.leaves().len() + new.root().stub_count())
             .saturating_sub(held.leaves.len() + held.stubs.len());
         if let Some(old) = old
             && 16 * gained <= MOST_EDIT_BYTES
+            && !self.config.is_overfull(base_bytes, position.depth())
         {
             self.collect(new.root(), position, held);
             self.edits.clear();
-            if Editor::new(position, &mut self.edits).difference(old, &self.new).is_some()
-                && self.record_edits(ticket, id.hash, Share::of_node(new.root()))
-            {
+            let is_reachable = Editor::new(position, &mut self.edits).difference(old, &self.new);
+            if self.edits.is_empty() && is_reachable.is_some() && id == ticket.id {
                 return;
+            }
+            // What a fill brings to a cell without a base goes to a file, and never to memory.
+            let is_filled = base_bytes == 0 && new.root().is_whole();
+            let fits = ticket.edits.len() + self.edits.len() <= MOST_EDIT_BYTES;
+            if is_reachable.is_some() && fits && !is_filled {
+                let (hash, missing) = (id.hash, Share::of_node(new.root()));
+                let change = Change::Cell { hash, missing, content: Content::Edited(&self.edits) };
+                return Record { position, change }.encode(&mut self.draft.records);
             }
         }
         self.divide(new.root(), position, held);
-    }
-
-    /// Adds `self.edits` to the ticket's cell. Returns false if it is better written anew.
-    fn record_edits(&mut self, ticket: &Ticket, hash: Hash, missing: Share) -> bool {
-        if self.edits.is_empty() && hash == ticket.id.hash {
-            return true;
-        }
-        // What a fill brings to a cell without a base goes to a file, and never to memory.
-        let is_filled = ticket.base.is_none() && missing == Share::NONE;
-        let fits = !is_filled && ticket.edits.len() + self.edits.len() <= MOST_EDIT_BYTES;
-        if fits {
-            let change = Change::Cell { hash, missing, content: Content::Edited(&self.edits) };
-            Record { position: ticket.id.position, change }.encode(&mut self.draft.records);
-        }
-        fits
     }
 
     /// Writes `node` as one cell or several.

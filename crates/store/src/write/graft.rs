@@ -144,11 +144,7 @@ impl<'a> Walk<'a> {
         old.open(|old, shape| match shape {
             Shape::Cell(cell) => {
                 let sources = Sources(self.sources.0[run..].to_vec());
-                let update = update.filter(|[before, after]| {
-                    let is_alone = sources.0.len() == 1 && pieces.is_empty();
-                    is_alone && (before.hash(), after.hash()) == (cell.id.hash, want)
-                });
-                self.read_later(&cell, Job { want, sources, pieces, update });
+                self.read_later(&cell, Job { want, sources, pieces });
             }
             Shape::Branch { children, masked } => {
                 let held = children.map(Place::hash);
@@ -195,8 +191,7 @@ impl<'a> Walk<'a> {
                 if cell.edit_bytes() + self.edits.len() > MOST_EDIT_BYTES
                     || self.config.is_overfull(cell.base_bytes(), position.depth())
                 {
-                    let sources = Sources(vec![after]);
-                    let job = Job { want: hash, sources, pieces: &[], update: None };
+                    let job = Job { want: hash, sources: Sources(vec![after]), pieces: &[] };
                     return self.read_later(&cell, job);
                 }
                 let content = Content::Edited(&self.edits);
