@@ -1,5 +1,146 @@
 # Beside QMDB and nomt
 
+**We keep our own store for what a joiner needs, and not because it commits fastest: QMDB does.** At 160 million accounts in 6 GiB of memory, a block
+takes 71 to 112 ms from its keys to its root with Kestrel, 98 to 120 ms with nomt, and **20 to 22 ms with QMDB**. QMDB makes no witness and needed nearly
+six minutes to reopen, against our 2 s. We take the least memory and disk, and copy 20 million moving accounts in 34 s against its 50 to 56.
+
+All is from [`benches/peers`](../benches/peers) at `143ea53`, with nomt 1.0.5 and commonware's QMDB 2026.10.0. Values have 6 bytes. A block picks 6,000 keys,
+90% of them among 5% of the accounts. The hash is SHA-256, the window is 60 versions, and every store syncs after every block.
+
+The machines were virtual, each with 4 cores of an AMD EPYC, 16 GB of memory and 25.7 GB of free disk, and nothing else of ours on it. **They differ**: one core
+hashed between 1,030 and 1,590 MiB a second, and the same run of Kestrel took 1.6 times as long on one as on another. A range is the lowest and the highest of
+the machines, and each run was made once. Their disks are virtual too: a read that misses every cache in the machine may still be answered from its host's memory.
+
+## A state that is larger than the memory
+
+Each store had machines to itself, with four cores and 6 GiB for its heap and the operating system's page cache together. The benchmark holds all the rest
+of the memory, from before the load until after the reopening.
+
+    P="kestrel-peers --parts commit --accounts 160000000 --cap-mb 6144 --cores 0,1,2,3 --retain 60 --seed 11"
+    $P --stores kestrel --turns 1
+    $P --stores nomt --nomt-leaf-cache-mb 3328 --aging 200 --blocks 100
+    $P --stores qmdb --qmdb-cache-mb 1536 --aging 3000
+    $P --stores qmdb --qmdb-cache-mb 1536 --aging 100 --blocks 100
+
+| 160 million accounts | Kestrel | nomt | QMDB | QMDB, newly loaded |
+|---|---|---|---|---|
+| Machines | 4 | 4 | 3 | 2 |
+| Blocks before measuring; blocks measured | 1,989; 300 | 200; 100 | 3,000; 300 | 100; 100 |
+| Keys to root, p50, ms | 71 to 112 | 98 to 120 | **20 to 22** | 56 to 60 |
+| Keys to root, p99, ms | 83 to 123 | 119 to 191 | **23 to 25** | 68 to 70 |
+| With the write, the sync and upkeep, p50, ms | 106 to 168 | 321 to 371 | **28 to 30** | 64 to 68 |
+| The same, p99, ms | 147 to 246 | 364 to 456 | **33 to 36** | 76 to 78 |
+| CPU a block, ms | 111 to 175 | 652 to 756 | **33 to 35** | 72 to 75 |
+| Read from the disk a block, MB | 11.2 | 14.9 | **4.7** | 22 to 23 |
+| Written a block, MB | 4.1 | 80.2 | **1.2** | 1.2 |
+| Disk at its peak, GB | **7.1** | 10.5 | 18.7 | 16.8 |
+| Peak memory, GB | **1.3 to 1.4** | 5.5 | 4.9 to 5.0 | 4.9 to 5.0 |
+| Reopening with nothing cached, s | **1.5 to 2.0** | 2.0 to 2.6 | 343, 351, and one not done after 365 | 48 to 57 |
+| Witness, MB | 2.974 | 3.317, or **2.960** if packed by hand | none | none |
+| Verifying it and computing the root, ms of CPU | **15 to 25** | 29 to 36 | | |
+| Bulk load, million keys a second | **4.9 to 7.6** | 0.54 to 0.58 | 1.5 to 1.6 | 1.6 to 2.1 |
+
+Kestrel was merging throughout: it was aged until merges had rewritten as many bytes as the state has, and had reached 1.19 times that at the end.
+QMDB sets the size. It takes 105 bytes of disk a key when new, and its reopening took 5.7 of the cap's 6.4 GB. We chose 160 million for a disk of 22 GB; with the 25.7 GB
+that the machines turned out to have, and a smaller cache, it might have fitted about 200 million. That was not tried.
+
+The same at 100 million accounts, on three machines each. QMDB's cache was 2,304 MiB, since its index is smaller.
+
+| 100 million accounts | Kestrel | nomt | QMDB |
+|---|---|---|---|
+| Keys to root, p50; p99, ms | 107 to 118; 131 to 141 | 82 to 138; 143 to 217 | **9 to 14; 11 to 18** |
+| With the write, the sync and upkeep, p50, ms | 154 to 172 | 314 to 442 | **14 to 21** |
+| CPU a block, ms | 142 to 160 | 599 to 731 | **18 to 26** |
+| Read; written a block, MB | 10.5; 4.1 | 7.7; 76.8 | **2.1; 1.2** |
+| Disk; peak memory, GB | **4.6; 1.2** | 7.1; 5.2 | 12.5; 5.0 |
+| Reopening, s | **1.5 to 1.8** | 2.2 to 2.7 | 113 to 166 |
+| Witness, MB | 2.842 | 3.187, or **2.832** packed | none |
+
+Kestrel was slower here than on three of its four machines at 160 million, though it read less. We put that down to the machines, so trust no difference of under 1.6 times between columns.
+
+## 20 million accounts, on one core
+
+The three took turns on each of three machines, with no cap, so here the columns do share their machines.
+
+    kestrel-peers --parts commit --retain 60 --seed 11 --aging 100 --blocks 100 --turns 1 --cores 3
+
+| | Kestrel | nomt | QMDB |
+|---|---|---|---|
+| Keys to root, p50; p99, ms | 41 to 64; 44 to 68 | 150 to 191; 196 to 233 | **9 to 12; 11 to 16** |
+| With the write, the sync and upkeep, p50; p99, ms | 61 to 96; 92 to 147 | 365 to 427; 436 to 509 | **14 to 23; 21 to 28** |
+| CPU a block, ms | 66 to 103 | 293 to 346 | **14 to 21** |
+| Written a block, MB | 4.0 | 67.7 | **1.2** |
+| Disk; peak memory, GB | **1.1; 0.4** | 2.8; 2.7 | 2.3; 1.7 |
+| Reopening, s | **0.5 to 1.0** | 3.0 to 3.7 | 18 to 20 |
+| Witness, MB | 2.389 | 2.736, or **2.377** packed | none |
+| Verifying it and computing the root, ms of CPU | **14 to 23** | 28 to 30 | |
+
+Kestrel's files were all in the page cache here, which its 0.4 GB leaves out.
+
+## Copying 20 million accounts while they change
+
+The method and QMDB's tuning are those of [the first run](#a-full-copy-of-a-moving-state). Both stores ran twice on each of three machines, and every copy passed its check.
+
+    kestrel-peers --parts copy --retain 60 --seed 11 --aging 100 --rounds 2 --cores 3 --server-cores 1,2
+
+| | Kestrel, loopback | QMDB, loopback | Kestrel, 200 Mbit/s and 50 ms | QMDB, the same |
+|---|---|---|---|---|
+| Whole, verified and synced, s | **7.6 to 12.8** | 23.0 to 29.9 | **33.8 to 34.6** | 49.8 to 55.8 |
+| First verified read, s | **under 0.05** | when whole | **0.16 to 0.17** | when whole |
+| First root computed at the head, s | **0.13 to 0.39** | 23.2 to 30.2 | **0.4 to 1.4** | 50.2 to 56.3 |
+| Received; sent, MB | 747 to 754; 0.7 to 0.8 | 811 to 812; **0.3** | 772 to 774; 1.3 to 1.4 | 829 to 831; **0.3** |
+| The joiner's CPU, s | 7.4 to 12.7 | 22.5 to 29.3 | 15.8 to 21.3 | 23.4 to 31.2 |
+| The server's CPU meanwhile, with its own commits, s | 3.2 to 5.8 | 4.1 to 6.1 | 8.8 to 10.4 | **5.7 to 8.2** |
+| The joiner's peak memory; disk, GB | 0.31 to 0.37; 0.8 | 3.9; 2.2 | 0.46 to 0.50; 0.9 | 3.9; 2.2 |
+
+The new store did not make the copy faster. It was 8.6 to 8.9 s and 33.7 to 34.6 s before, on another machine.
+
+## Where a rival wins
+
+- **QMDB commits about four times as fast at 160 million accounts, with a quarter of the CPU and under a third of the writes.** At 100 million, where its cache is larger, it is about ten
+  times as fast to the root. It appends to a log and hashes only the log's end, while a trie hashes a path for each key. Updated keys also gather at the end of its log, where its cache holds
+  them, so it grows faster as it ages. Even newly loaded, it beats us.
+- **With four cores nomt is level with us from keys to root**, within the spread of the machines. It spends about five times our CPU on a block, and writes twenty times as much.
+- **nomt's witness would be 0.4 to 0.5% smaller than ours** with a good encoding, which it does not have.
+- Serving a slow joiner still costs us about 40% more CPU than it costs QMDB, and our joiner sends five times as much.
+
+## What is not comparable
+
+- **QMDB's root promises less.** This is its cheapest variant, `any` and unordered. It proves that a key once had a value, but not that the value is current or that a key is absent. So a node
+  that lacks the state can neither check a block nor answer a query, which is Kestrel's purpose. Its `current` variant proves more and does more work, and was not measured.
+- **QMDB is not in a steady state.** Its log had 179 million live entries for 160 million keys, and was still growing. More age would cost it disk and reopening time, and might make its blocks faster still.
+- **Much of the rivals' memory is cache that we gave them**: 3.5 GB of nomt's and 1.6 GB of QMDB's at 160 million. They would run in less, more slowly. Kestrel reads past the page cache at
+  these sizes and keeps no cache of values, so it left most of the cap unused.
+- Kestrel can read and prove all 60 versions. nomt can only roll back to them, and QMDB keeps their log.
+- Kestrel's time to the root includes gathering the block's proof. nomt's timed blocks make none; its witness comes from five further blocks.
+- Kestrel's merging runs between blocks here, and beside them in a node. It counts in the CPU and in the synced commit, and not in the time to the root.
+- Every reopening follows a clean close, and nomt's includes reading its pinned pages. With 100 blocks, a p99 is the second slowest block.
+- nomt suits these sizes. It stores a page only when 20 keys lie under it, so up to about 200 million keys nearly all of its pages fit in 1.1 GB. Nothing here says how either rival does at 1.5 billion.
+
+## How the rivals were tuned
+
+**nomt** has a commit worker for each core and up to three for I/O. Its three upper levels of pages are pinned and read at the start, and its cache of values has most of the remaining memory. Its hash table
+is two thirds full. It reads one value at a time, so we read on 32 threads, and let it fetch pages meanwhile. The first run gave it none of this, which is probably
+why its CPU a block on one core fell from 576 ms to about 300. We chose the settings beforehand, and checked them at 20 million accounts on three machines, with four cores, 256 MiB of cache and 20 blocks:
+
+| | Keys to root, p50, ms | CPU a block, ms |
+|---|---|---|
+| **As chosen** | **79 to 97** | 489 to 540 |
+| Without fetching pages early | 82 to 111 | 484 to 580 |
+| 4 reading threads | 141 to 163 | 523 to 647 |
+| 128 reading threads | 101 to 114 | 586 to 706 |
+| BLAKE3, its default hash, on the machine that gave 97 and 526 | 78 | 479 |
+
+**QMDB** commits through staged batches, which read each key once, and syncs only its log. Above 30 million keys it has the index that its documents give for large states, with 16.8 million
+partitions, and we keep only 40 bits of each key in it to save memory. It prunes every 100 blocks. It runs on its own runtime for io_uring. In two trials each, at 2 million keys with 4 MiB of cache on a machine
+whose load was 26 or more, that took 17 to 24 ms of CPU a block against 21 to 27 on tokio, and reopened in 11 to 12 s against 19, while the times to the root overlapped.
+
+We first meant to leave most of the cap to the page cache for QMDB. That would have been unfair: it asks the kernel not to cache what it reads, so only its own cache helps it.
+Its reopening is slow because it rebuilds its index from the log, and reads the log again for each key that has changed: 36 GB in all. Its optional cache for that was off, since the cap had no room for it.
+In the small trial, a cache of 200,000 entries brought 11 s down to 9.
+
+## The first run, with the earlier store
+
 **Question.** Being usable early costs something: a trie that moves is harder to copy than a log that only grows. Is a full copy
 therefore slower than with commonware's QMDB, whose sync was made for this job? We expected to be behind on an open link. We are
 not, but we are behind on [several other counts](#where-we-are-not-ahead).
@@ -12,7 +153,7 @@ All is from one run of [`benches/peers`](../benches/peers) at `e712067`:
 versions and not 120, to fit the disk; each store had 100 blocks first. **The machine was not idle**: other work kept its load between 19 and
 121 on 32 cores. Ours were idle at the start but not reserved, and all ran at nice 19, which also levels our threads' priorities.
 
-## A full copy of a moving state
+### A full copy of a moving state
 
 One server with two cores commits a block a second. A joiner with one core and an empty folder copies it. Both stores use the same
 HTTP/2 sockets and the same disk, and the link is the lab's, with an MTU of 60,000. Three turns each, alternately, with new blocks for each
@@ -39,7 +180,7 @@ disk; QMDB builds its root from its stored log as the last step of its sync.
 **Why.** The link alone needs 31 s for our bytes and 33 s for QMDB's. Our joiner verifies and stores each subtree once, as it arrives. QMDB's
 verifies each batch, and after the last builds its tree and its index from the log, with the link idle. That is about 17 s, and by its source it holds the whole tree in memory.
 
-### Giving QMDB its best
+#### Giving QMDB its best
 
 It is `any`, unordered, with fixed values: the least to copy and rebuild, though this variant cannot prove that a value is current or that a key is absent.
 Its log is young, and its first keys were written in order, which should suit a sorted index. Blobs, buffers and the cache of 1 GiB are those of its own benchmark
@@ -58,7 +199,7 @@ of large databases. For the rest we tried these, at 8 million keys after 70 bloc
 **A small page cache, which we had at first, would have made it three times too slow.** It hardly showed after five blocks: the rebuild reads the log again for each key
 that has changed. The other differences are near the noise, as were the sizes of its batches, and we took the best of each. Less cache would save it up to 1 GB of memory.
 
-## Commits and witnesses
+### Commits and witnesses
 
 60 blocks, on one core, both synced after every block and both pruning. One run, each block going to both in turn.
 
@@ -74,7 +215,7 @@ that has changed. The other differences are near the noise, as were the sizes of
 
 An earlier trial, on older code, gave 109 and 511 ms of CPU, so trust the ratio more than the figures.
 
-## Where we are not ahead
+### Where we are not ahead
 
 - **Serving a slow joiner costs us nearly half as much CPU again**, though it is over sooner: 11.5 s against 7.8 at the median. That is 330 ms against 160 for each second of
   the copy, and on loopback 560 against 220. We cut a witness for every block and rewrite pages, while QMDB appends.
