@@ -9,9 +9,10 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | Entry | What was decided |
 |---|---|
 | [The trie's shape](trie-shape.md) | Binary, with no path compression and no deletes, and one type for all partial state |
-| [The store's layout](store-layout.md) | Pages under position, hash and stamp in a log of our own, which beat an LSM tree |
+| [A store for 1.5 billion accounts](store-cells.md) | Cells in immutable files, their hashes in memory, and a rolling merge: one read a key, and 20 MB written a block |
+| [The first store's layout](store-layout.md) | Replaced. Pages under position, hash and stamp in a log of our own, which beat an LSM tree |
 | [Beside QMDB and nomt](peers.md) | QMDB commits four times as fast at 160 million accounts; we take the least memory and disk, reopen in 2 s, and copy faster |
-| [A cheap block](store-cpu.md) | Hash in waves, fetch pages in strides, splice buckets as bytes, and write inner pages as deltas |
+| [A cheap block](store-cpu.md) | Replaced but for the hashing. Hash in waves, fetch pages in strides, splice buckets as bytes, and write inner pages as deltas |
 | [The filler behind the disk](filler.md) | A test disk keeps the store's hashes and computes its cells: 1.5 billion accounts in 1.8 GB |
 | [Upgrading, and opening slowly](upgrading.md) | One command sets an old state aside and keeps the blocks. What real old homes and a held-up disk showed |
 | [Making the first accounts](first-accounts.md) | Keys only for those that spend, and sorting by dealing into 256 files |

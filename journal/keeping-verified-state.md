@@ -3,6 +3,8 @@
 **Decision.** Nothing that a node has verified is dropped to save disk or CPU, and a node reports as held only what it has synced.
 Before, three clean restarts that each skipped 17 blocks lost a quarter of the state, and a power cut could undo 1% of a fill that had been reported.
 
+The mend was made in the first store. [The store that replaced it](store-cells.md) needs no list of earlier heads, and passes the same tests.
+
 ## How the defects came about
 
 The brief promises that a restarted joiner keeps every node that it verified. Four places traded that away, each for a local gain,
@@ -42,4 +44,5 @@ Each fails on `487d791`, where `progress` stands in for `saved`, and a wait of 5
 - `any_number_of_restarts_and_jumps_keep_all_that_was_verified`: eight restarts and jumps, and then only the changed leaves may be fetched.
 - `a_power_cut_keeps_all_that_was_reported_as_saved`, `a_flush_keeps_the_witness_of_a_block_that_is_not_final` and
   `every_path_that_a_flood_of_queries_fetched_survives_a_clean_stop`.
-- The store's model now owes all that was held before any jump. Its seed 3 fails on the old code.
+- The store's model now owes all that was held before any jump. Its seed 3 failed on the old code. With the new store it excuses a node
+  whose position a later verified node has taken.

@@ -1,5 +1,7 @@
 # Making a block cheap to read and store
 
+This entry is about the first store, which [a store of cells](store-cells.md) has replaced.
+
 **Problem.** A block of 6,000 keys cost 136 to 152 ms of CPU in `kestrel-lab bench state`, against an aim of 120, and a validator on a
 slow core has only half of it to spare. [The layout](store-layout.md) had left a flat profile, ruled by trips to memory.
 

@@ -1,5 +1,7 @@
 # The store's layout
 
+This entry is about the first store, which [a store of cells](store-cells.md) has replaced.
+
 **Problem.** A block changes 0.2 MB of accounts, but it replaces 15,000 pages of the trie, and 120 versions must stay
 readable. The store must prune while it is mostly holes, take over what a jump left unchanged, reopen at once after a
 crash, and leave most of one core to consensus. Early prototypes put an LSM tree at 280 to 430 ms of CPU a block, and
