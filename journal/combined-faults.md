@@ -2,7 +2,7 @@
 
 Random scenarios now pile several faults on the same few nodes, across changes of the set and beside Byzantine validators, and the checker no longer excuses a node
 for having skipped blocks or for a wrong clock. That found six more defects. After their mends, 200 runs with a new seed broke no promise (199 passed at once, and one after a correction of the checker).
-[docs/promises.md](../docs/promises.md#faults-in-combination) describes the scenarios, and has every batch.
+So did 200 more at a later commit, two of them with an excuse for old answers. [docs/promises.md](../docs/promises.md#faults-in-combination) describes the scenarios, and has every batch.
 
 ## Why 80 runs missed the defects
 

@@ -77,6 +77,8 @@ The machine was shared, at a load of 10 to 90 on 32 cores, so only large differe
   That made direct reads look dearer than buffered ones at first (1,047 against 724 ms), and we nearly removed them. Both remain: a state that fits the page cache should use it.
 - **A restart is bound by fresh memory, not by the disk.** In a new process on this virtual machine, 40% of a restart's CPU is the kernel's first touch of 4 GB. The same restart
   takes 10.5 s there, and 5.9 to 6.9 s in a process that has just freed that memory, which is what the benchmark reports. Dropping the log from the page cache as it is read changed nothing, and was not kept.
+- **The slowest 1% of blocks miss their aim**, at 531 ms against 500, while the median is 318 and the reads alone take 321 at that percentile. Buffered reads gave 519 to 634 ms,
+  and the two depths of the queue that were tried with direct reads gave 519 to 556. The cause of that tail was not found.
 - **Keeping freed memory for 10 s**, as the node does, changed nothing in the benchmark.
 - **A share of 100% missing does not mean a bare hash.** A subtree whose top is known and whose fringe is all stubs has that share too. The first reader skipped such cells, and the model test found it on its first seed.
 - **One flipped bit in a frame's header hid the rest of its segment**, and every frame appended later. The model found that too. The reader now searches for the next header.
@@ -84,10 +86,10 @@ The machine was shared, at a load of 10 to 90 on 32 cores, so only large differe
 
 ## What it costs
 
-- **A joiner's block takes more CPU.** Before its fill, a joiner at 20 million accounts spends 139 to 155 ms on a commit where it spent 37 to 54. The earlier store kept a joiner's few pages
+- **A joiner's block takes more CPU.** Before its fill, a joiner at 20 million accounts spends 122 to 152 ms on a commit where it spent 37 to 40. The earlier store kept a joiner's few pages
   hashed in memory. This one hashes each partial cell when it reads it, again when it changes it, and divides it as it grows. Most of that comes after the vote, and the join is no slower.
   A path without the second hashing (`ae250e6`, removed in `6777591`) took it from 95 to 80 ms on another processor, which did not pay for a second way to change a cell.
 - **Opening takes time**: 0.6 s at 20 million accounts, against 7 ms. The node votes from witnesses meanwhile.
-- **A node's heap is 200 MB larger** at 20 million accounts, and importing a fill takes a fifth more CPU.
+- **A node's heap is 200 to 300 MB larger** at 20 million accounts, and importing a fill takes about a third more CPU.
 - **Cells are never joined again**, so a smaller memory budget frees nothing until the state is fetched anew.
 - **Full nodes of a test network share files**, so a test that flips a byte in one must ask for `--copy-state`.
