@@ -102,3 +102,9 @@ a record of the defect that `db80e7d` mended, which broke `catch-up`, now breaks
 - A loss of under a sixth of the state behind a jump. A power cut that undoes an overwrite or a rename. Clocks that run at a wrong rate: the lab only makes them jump.
 - Whether a Byzantine validator's wrong root got an honest vote, unless the block became final. The record does not say which of its proposals were false. Only the mode `bad_root` shows that.
 - Combined faults with more than about 22 validators, with over 200,000 accounts, or together with a flood.
+
+## A short form that left the assumptions
+
+`cargo xtask test` halves every wait of a scenario. `fast-clock` failed there once, with the chain halted for good at height 27. That scenario waits 36 s so that the set grows from
+four to eight at height 30, and then wipes three founders. With half the wait it wiped three of *four* validators, which no promise covers, and the nodes rightly refused to go on.
+The short form now runs this scenario with its waits as they are written.

@@ -18,7 +18,9 @@ from .draw import LIES, draw
 ROOT = Path(__file__).resolve().parents[2]
 SCENARIOS = ROOT / "scenarios/faults"
 CORES_A_RUN = 3
-SHORT = ["--untimed", "--rate=200", "--time-scale=0.5", "--set=watch.audit=1000"]
+SHORT = ["--untimed", "--rate=200", "--set=watch.audit=1000"]
+#: These count on the chain reaching a height during a wait, so the short form must not halve it.
+KEEP_THEIR_WAITS = ["fast-clock"]
 #: The set and the load of `collectors.toml`.
 LARGE = ["network.validators=22", "load.rate=500", "watch.probes=10", "watch.background_probes=4"]
 
@@ -63,7 +65,7 @@ def run(name: str, arguments: list, options: argparse.Namespace) -> tuple[bool, 
     if options.large:
         lab += [f"--set={setting}" for setting in LARGE]
     if options.short:
-        lab += SHORT
+        lab += SHORT if name in KEEP_THEIR_WAITS else [*SHORT, "--time-scale=0.5"]
     if options.scratch:
         lab += ["--scratch", options.scratch]
     with open(out / "lab.log", "w") as log:

@@ -13,7 +13,7 @@ pub enum Error {
     DiskFull,
     /// The operating system refused.
     #[error("cannot read or write the state: {0}")]
-    Io(#[source] io::Error),
+    Io(io::Error),
     /// Another store has the folder open.
     #[error("{0} is in use by another process")]
     InUse(PathBuf),
