@@ -97,6 +97,13 @@ impl Node {
         let api = http::serve(address, &home.genesis, mempool.clone(), limits, answering)
             .map_err(|reason| Error::Listen { setting: "api", address, reason })?;
 
+        // A follower learns of this now, and not on the day when it becomes a validator.
+        let address = config.listen.mesh;
+        TcpListener::bind(address).map_err(|reason| Error::Listen {
+            setting: "mesh",
+            address,
+            reason,
+        })?;
         let network = open_network(&home)?;
         let chain = open_chain(&home, &network)?;
         #[cfg(feature = "adversary")]
@@ -141,13 +148,6 @@ impl Node {
             state.syncer.completed().await;
         }
         let duty = Arc::new(Duty::new(server.clone(), state.syncer.clone()));
-        // A follower learns of this now, and not on the day when it becomes a validator.
-        let address = home.config.listen.mesh;
-        TcpListener::bind(address).map_err(|reason| Error::Listen {
-            setting: "mesh",
-            address,
-            reason,
-        })?;
         self.backend.answers.store(true, Relaxed);
         let height = state.store.head().map(|head| head.height());
         info!(api = %self.api.address(), height, held = state.store.saved().share, "started");
