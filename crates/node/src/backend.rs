@@ -105,6 +105,7 @@ impl http::Backend for Backend {
             },
             ready,
             lag: state.tip_height().saturating_sub(head.map_or(0, |head| head.height())),
+            unwritten_blocks: state.backlog.blocks() as u64,
             fill_bytes: state.syncer.stats().fill.received,
             connected_validators: member.map(|consensus| consensus.connected() as u64),
             disk: self.disk.space(),

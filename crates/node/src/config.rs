@@ -102,6 +102,12 @@ impl Default for State {
 }
 
 impl State {
+    /// The most memory for the states of final blocks that are not written yet: an eighth of the
+    /// store's, which at 1.5 billion accounts is about 16 blocks.
+    pub fn backlog_bytes(&self) -> usize {
+        usize::try_from(self.store().memory_bytes / 8).unwrap_or(usize::MAX)
+    }
+
     /// What this means for the store.
     pub fn store(&self) -> kestrel_store::Config {
         let usual = kestrel_store::Config::default();

@@ -60,16 +60,17 @@ async fn run_on(
         full = disk.watch() => Err(Some(full)),
         conflict = state.chain.halted() => Err(Some(conflict.into())),
     };
+    info!(unwritten_blocks = state.backlog.blocks(), "stopping");
     if let Some(consensus) = consensus.get() {
         consensus.stop().await;
     }
     state.chain.close();
     network.close();
-    let syncer = state.syncer.clone();
+    let (backlog, syncer) = (state.backlog.clone(), state.syncer.clone());
     let flush = async {
         // What was verified while the store was opening is written only once it has opened.
         opening.finished().await?;
-        Ok(blocking(move || syncer.flush()).await?)
+        Ok(blocking(move || backlog.drain().and_then(|()| syncer.flush())).await?)
     };
     stop.map_or(flush.await, Err)
 }
@@ -126,7 +127,9 @@ impl Node {
         let syncing = options.syncing(config.state.fill);
         let syncer = Syncer::spawn(store.clone(), link, syncing).map_err(Error::Thread)?;
 
-        let state = State::new(store, syncer, server.clone(), chain.clone(), upstream, pools);
+        let backlog = config.state.backlog_bytes();
+        let state =
+            State::new(store, syncer, server.clone(), chain.clone(), upstream, backlog, pools);
         let (answers, consensus) = Default::default();
         let backend = Backend { own, state, network, server, mempool, disk, answers, consensus };
         let entered = pools.storing.handle().enter();

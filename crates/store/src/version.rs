@@ -63,6 +63,11 @@ impl Version {
         self.0.root
     }
 
+    /// The memory that it holds until it is finalized: its paths before and after the update.
+    pub fn staged_bytes(&self) -> usize {
+        self.staged().map_or(0, |staged| staged.before.heap_bytes() + staged.after.heap_bytes())
+    }
+
     /// The least proof of `keys` from the root, with stubs where their paths are not held.
     pub fn prove(&self, keys: &[Key]) -> Result<Fragment> {
         let keys = sorted(keys);

@@ -1,6 +1,8 @@
 //! The `kestrel` binary, driven as an operator would.
 #![expect(clippy::unwrap_used, reason = "a test's helpers may fail as its body does")]
 
+#[cfg(target_os = "linux")]
+mod backlog;
 mod by_hash;
 mod db;
 mod fates;
@@ -15,4 +17,6 @@ mod mistakes;
 mod opening;
 mod payments;
 mod shell;
+#[cfg(target_os = "linux")]
+mod slow_disk;
 mod testnet;

@@ -1,39 +1,20 @@
 //! A node that restarts is on duty before it has read its state.
 
-use std::{fs, path::PathBuf, process::Command};
-
 use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::{
     load::Load,
     shell::{Running, Shell, eventually},
+    slow_disk::{Gate, start_gated},
 };
 
 const HOME: &str = "net/node0";
 const OPENED: &str = "the state has been read";
 
-/// Holds up reads of the state until it is dropped. A node does not stop before its store has
-/// opened, so this is made after the node, for a test that fails to drop it first.
-struct Gate(PathBuf);
-
-impl Drop for Gate {
-    fn drop(&mut self) {
-        let _ = fs::remove_file(&self.0);
-    }
-}
-
 fn start_with_a_slow_disk(shell: &mut Shell) -> (Running, Gate) {
-    let (source, library) = (shell.path("slow.c"), shell.path("slow.so"));
-    shell.write("slow.c", include_str!("slow_disk.c"));
-    let mut cc = Command::new("cc");
-    cc.args(["-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-ldl");
-    assert!(cc.status().unwrap().success());
-    shell.write("gate", "");
-    shell.variables.push(("LD_PRELOAD", library.display().to_string()));
-    let node = shell.start_node(HOME, "");
-    shell.variables.clear();
-    (node, Gate(shell.path("gate")))
+    let gate = Gate::on_reads(shell);
+    (start_gated(shell, HOME, ""), gate)
 }
 
 fn status(shell: &Shell, node: u16) -> Value {

@@ -152,8 +152,12 @@ pub struct Running {
 }
 
 impl Running {
-    pub fn stop(self, signal: Signal) -> ExitStatus {
+    pub fn signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    pub fn stop(self, signal: Signal) -> ExitStatus {
+        self.signal(signal);
         self.wait()
     }
 

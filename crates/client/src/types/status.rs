@@ -40,8 +40,13 @@ pub struct Status {
     pub ready: bool,
     /// How many blocks its state is behind the newest final block that it knows of.
     pub lag: u64,
-    /// How long ago this node got that block. It keeps growing on a halted chain, whatever the
-    /// block's timestamp. For the first block after a start, the age of that timestamp is added.
+    /// How many final blocks it answers from whose state is not written yet. Above 1, its disk is
+    /// falling behind, and at 16 or at its share of the memory it stops voting and answering.
+    #[serde(default)]
+    pub unwritten_blocks: u64,
+    /// How long ago this node got the newest final block. It keeps growing on a halted chain,
+    /// whatever the block's timestamp. For the first block after a start, the age of that timestamp
+    /// is added.
     pub block_age_ms: Option<u64>,
     /// How many peers it is connected to for state and history.
     pub peers: u64,

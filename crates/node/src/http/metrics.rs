@@ -121,6 +121,8 @@ fn register_status(registry: &mut Registry, api: &Api) {
     gauge("state_complete", "1 if it holds the whole state", status.complete.into());
     gauge("state_held_ratio", "The share of the state that it holds", status.fill);
     gauge("lag_blocks", "How far its state is behind the newest known block", status.lag as f64);
+    let unwritten = status.unwritten_blocks as f64;
+    gauge("unwritten_blocks", "Final blocks whose state is waiting to be written", unwritten);
     gauge("peers", "Peers connected for state and history", status.peers as f64);
     if let Some(height) = status.height {
         gauge("height", "The final height that its state has reached", height as f64);

@@ -1,4 +1,4 @@
-//! Moves the store's head along the final blocks. Nothing else changes which version is the head.
+//! Moves the head along the final blocks. Nothing else changes which version is the head.
 
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
@@ -9,7 +9,7 @@ use kestrel_ledger::Block;
 use kestrel_store::Version;
 use kestrel_sync::Priority;
 use kestrel_trie::Fragment;
-use kestrel_work::{blocking, finished};
+use kestrel_work::blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
 
@@ -45,8 +45,21 @@ impl State {
         window: u64,
         on_final: impl Fn(&Block),
     ) -> Result<Infallible, Error> {
+        tokio::select! {
+            biased;
+            failed = self.backlog.write(&self.storing) => Ok(failed?),
+            failed = self.follow_tip(window, on_final) => failed,
+        }
+    }
+
+    async fn follow_tip(
+        self: &Arc<Self>,
+        window: u64,
+        on_final: impl Fn(&Block),
+    ) -> Result<Infallible, Error> {
         let mut failures = 0;
         loop {
+            self.backlog.has_room().await;
             let tip = self.tip_above_head().await;
             let before = self.head().map(|head| head.height());
             match self.advance(tip, window, failures, &on_final).await {
@@ -111,7 +124,9 @@ impl State {
     async fn jump(&self, tip: &Block, on_final: &impl Fn(&Block)) -> Result<(), Stuck> {
         let (store, height, root) = (self.store.clone(), tip.height(), tip.header().state_root);
         info!(from = self.head().map(|head| head.height()), to = height, "jumping to the head");
-        let head = blocking(move || store.jump(height, root)).await?;
+        let backlog = self.backlog.clone();
+        let head =
+            blocking(move || backlog.drain().and_then(|()| store.jump(height, root))).await?;
         if height > 0 {
             on_final(tip);
         }
@@ -136,7 +151,8 @@ impl State {
         }
         let ahead = self.witness_of_all(&head, &blocks).await?;
         for block in blocks {
-            let next = self.execute(&block, head, ahead.clone()).await.map_err(|f| match f {
+            self.backlog.has_room().await;
+            head = self.execute(&block, head, ahead.clone()).await.map_err(|f| match f {
                 Failure::Missing(reason) => Stuck::Missing(reason),
                 Failure::Invalid(reason) => {
                     Stuck::Fatal(Error::InvalidFinalBlock { height: block.height(), reason })
@@ -144,15 +160,7 @@ impl State {
             })?;
             self.upstream.executed(block.height());
             on_final(&block);
-            let (store, began) = (self.store.clone(), Instant::now());
-            let finalize = move || store.finalize(&next).map(|()| next);
-            // Storing gives way to the next vote, but not for so long that the head falls behind.
-            head = if self.tip_height() > block.height() {
-                blocking(finalize).await?
-            } else {
-                finished(self.storing.spawn_blocking(finalize)).await?
-            };
-            debug!(height = head.height(), took = ?began.elapsed(), "stored a block's state");
+            self.backlog.push(head.clone());
             self.publish(head.clone());
         }
         Ok(())

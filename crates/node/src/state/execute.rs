@@ -113,6 +113,9 @@ impl State {
         mut block: Arc<Block>,
         mut ancestors: Ancestors,
     ) -> Result<Version, Failure> {
+        if self.backlog.is_full() {
+            return Err(Failure::missing("its disk is too slow to write the state"));
+        }
         // Bounded by the length of an epoch, whose last block is final before the next begins.
         let mut unexecuted = Vec::new();
         let mut state = loop {
@@ -145,7 +148,7 @@ impl State {
     async fn final_state(&self, header: &Header) -> Result<Version, Failure> {
         let reached = timeout(PATIENCE, self.reach(header.height)).await;
         reached.map_err(|_| Failure::missing("the state is still catching up"))?;
-        let kept = self.store.version_at(header.height);
+        let kept = self.backlog.version_at(header.height);
         let kept = kept.filter(|version| version.root() == header.state_root);
         kept.ok_or_else(|| Failure::missing("the chain has moved on"))
     }

@@ -6,7 +6,8 @@
 //! | Module | Job |
 //! |---|---|
 //! | `execute` | computes the state after a block, once, for whoever asks |
-//! | `apply` | moves the store's head along the final blocks |
+//! | `apply` | moves the head along the final blocks |
+//! | `backlog` | writes their states to the store, while the node already answers from them |
 //! | `catch_up` | decides between replaying a gap and jumping over it |
 //! | `block_size` | says how much a proposer can afford |
 //! | `query` | reads accounts at a final height, or refuses |
@@ -14,6 +15,7 @@
 //! | `upkeep` | syncs and merges the store in the background |
 
 mod apply;
+mod backlog;
 mod block_size;
 mod catch_up;
 mod execute;
@@ -31,6 +33,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
+use self::backlog::Backlog;
 use self::block_size::BlockSize;
 pub use self::execute::Failure;
 use self::execute::Runs;
@@ -49,12 +52,13 @@ pub struct State {
     pub syncer: Syncer,
     server: Server,
     pub chain: Chain,
+    pub backlog: Arc<Backlog>,
     upstream: Upstream,
     queries: Queries,
     waiting_queries: Semaphore,
     /// Where final blocks are stored while the node keeps up.
     storing: Handle,
-    /// The store's head, once everyone who follows final blocks has been told of it.
+    /// The newest final state, once everyone who follows final blocks has been told of it.
     head: watch::Sender<Option<Version>>,
     runs: Mutex<Runs>,
     pub block_size: Mutex<BlockSize>,
@@ -67,6 +71,7 @@ impl State {
         server: Server,
         chain: Chain,
         upstream: Upstream,
+        backlog_bytes: usize,
         pools: &Pools,
     ) -> Arc<Self> {
         let head = watch::Sender::new(store.head());
@@ -74,6 +79,7 @@ impl State {
             queries: Queries::spawn(syncer.clone(), pools.answering.handle()),
             waiting_queries: Semaphore::new(query::MAX_WAITING),
             storing: pools.storing.handle().clone(),
+            backlog: Backlog::new(store.clone(), backlog_bytes),
             store,
             syncer,
             server,
@@ -85,7 +91,8 @@ impl State {
         })
     }
 
-    /// The newest final state. Only a block with a verified certificate, or its ancestor, gets here.
+    /// The newest final state, which may not be written yet. Only a block with a verified
+    /// certificate, or its ancestor, gets here.
     pub fn head(&self) -> Option<Version> {
         self.head.borrow().clone()
     }

@@ -18,7 +18,7 @@ const DEADLINE: Duration = Duration::from_millis(900);
 /// Each that waits for the head holds a connection, and its client opens another for the next. In
 /// a flood that costs more than answering, so the rest are refused at once.
 pub(super) const MAX_WAITING: usize = 256;
-/// How far the head may be behind the tip: the blocks that are being executed and written.
+/// How far the head may be behind the tip: the blocks that are being executed.
 const MAX_LAG: u64 = 2;
 
 /// Why a query is refused. It may be answered later.
@@ -28,6 +28,8 @@ pub enum Refusal {
     OutOfTouch,
     #[error("this node's state has not reached height {0}")]
     Behind(u64),
+    #[error("this node's disk is too slow: the state of {0} blocks is waiting to be written")]
+    SlowDisk(usize),
     #[error(transparent)]
     Unavailable(#[from] Unavailable),
 }
@@ -68,6 +70,7 @@ impl State {
         };
         let head = timeout_at(now + patience, head).await.map_err(|_| match stale {
             false if !self.chain.is_current() => Refusal::OutOfTouch,
+            _ if self.backlog.is_full() => Refusal::SlowDisk(self.backlog.blocks()),
             false => Refusal::Behind(min_height.max(self.oldest_current_height())),
             true => Refusal::Behind(min_height),
         })?;

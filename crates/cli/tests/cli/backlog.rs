@@ -1,0 +1,64 @@
+//! A node answers from final blocks whose state it has not written yet, up to a bound.
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::{
+    load::Load,
+    shell::{Running, Shell, eventually},
+    slow_disk::{Gate, start_gated},
+};
+
+const HOME: &str = "net/node3";
+
+/// A loaded chain that a fourth validator has joined, and on which it writes no more state.
+fn with_writes_held(flags: &str) -> (Shell, Running, [Running; 3], Load, Gate) {
+    let mut shell = Shell::new();
+    let port = shell.base_port;
+    shell.ok(&format!("testnet net --validators 4 --blank 1 --accounts 50000 --base-port {port}"));
+    let peers = [0, 1, 2].map(|n| shell.start_node(&format!("net/node{n}"), ""));
+    let node = start_gated(&mut shell, HOME, flags);
+    let load = Load::start(&shell, 1, 50);
+    shell.await_status(HOME, |status| status["voting"] == true && status["ready"] == true);
+    let gate = Gate::on_writes(&shell);
+    shell.await_status(HOME, |status| status["unwritten_blocks"].as_u64() >= Some(3));
+    (shell, node, peers, load, gate)
+}
+
+fn status(shell: &Shell) -> Value {
+    shell.get(3, "/v1/status").1
+}
+
+#[test]
+fn a_joiner_votes_and_answers_ahead_of_its_disk_and_a_clean_stop_writes_the_rest() {
+    let (shell, node, [_zero, _one, two], _load, gate) = with_writes_held("--fill off");
+    // No block is final now without the joiner's vote.
+    two.stop(Signal::KILL);
+    let friend = shell.ok("keygen friend.key");
+    shell.ok(&format!("send --home {HOME} --key net/spenders/0.key --to {friend} --amount 7"));
+    assert!(shell.ok(&format!("balance {friend} --home {HOME}")).contains("balance  7\n"));
+
+    let answered_at = status(&shell)["height"].as_u64().unwrap();
+    node.signal(Signal::TERM);
+    eventually(|| shell.read("net/node3.log").contains("stopping"));
+    drop(gate);
+    assert!(node.wait().success());
+    let stats = shell.ok(&format!("db stats --home {HOME}"));
+    let stored = stats.lines().find_map(|line| line.strip_prefix("height")).unwrap();
+    assert!(stored.trim().parse::<u64>().unwrap() >= answered_at, "{answered_at}: {stats}");
+    assert_eq!(shell.read("net/node3.log").matches("jumping").count(), 1, "only at the start");
+}
+
+#[test]
+fn with_a_full_backlog_a_node_abstains_and_refuses_and_says_why_until_its_disk_works() {
+    let (shell, _node, _peers, _load, gate) = with_writes_held("");
+    shell.await_status(HOME, |status| status["ready"] == false && status["lag"].as_u64() > Some(2));
+    let (code, refusal) = shell.get(3, &format!("/v1/accounts/{}", "00".repeat(32)));
+    assert_eq!((code, &refusal["retryable"]), (503, &true.into()), "{refusal}");
+    assert!(refusal["message"].as_str().unwrap().contains("disk is too slow"), "{refusal}");
+    eventually(|| shell.get(3, "/v1/overview").1["votes"].to_string().contains("disk is too slow"));
+    assert_eq!(status(&shell)["unwritten_blocks"], 16);
+
+    drop(gate);
+    shell.await_status(HOME, |status| status["ready"] == true && status["complete"] == true);
+}

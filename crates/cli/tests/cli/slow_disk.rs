@@ -1,0 +1,43 @@
+//! A node whose reads or writes of the state can be held up.
+
+use std::{fs, path::PathBuf, process::Command};
+
+use crate::shell::{Running, Shell};
+
+/// Holds up the disk until it is dropped. A node does not stop while its disk is held up, so this
+/// is made after the node, for a test that fails to drop it first.
+pub struct Gate(PathBuf);
+
+impl Gate {
+    pub fn on_reads(shell: &Shell) -> Self {
+        Self::close(shell, "read-gate")
+    }
+
+    pub fn on_writes(shell: &Shell) -> Self {
+        Self::close(shell, "write-gate")
+    }
+
+    fn close(shell: &Shell, name: &str) -> Self {
+        shell.write(name, "");
+        Self(shell.path(name))
+    }
+}
+
+impl Drop for Gate {
+    fn drop(&mut self) {
+        let _ = fs::remove_file(&self.0);
+    }
+}
+
+/// Starts a node that obeys the gates.
+pub fn start_gated(shell: &mut Shell, home: &str, flags: &str) -> Running {
+    let (source, library) = (shell.path("slow.c"), shell.path("slow.so"));
+    shell.write("slow.c", include_str!("slow_disk.c"));
+    let mut cc = Command::new("cc");
+    cc.args(["-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-ldl");
+    assert!(cc.status().unwrap().success());
+    shell.variables.push(("LD_PRELOAD", library.display().to_string()));
+    let node = shell.start_node(home, flags);
+    shell.variables.clear();
+    node
+}
