@@ -2,10 +2,10 @@
 
 use std::{future::Future, sync::Arc, time::Instant};
 
-use kestrel_ledger::{Block, Certificate, Digest, ValidatorSet, engine::Context};
+use kestrel_ledger::{Block, Certificate, Digest, Transition, ValidatorSet, engine::Context};
 use kestrel_trie::Hash;
 
-use crate::{Ancestors, Room};
+use crate::{Abstention, Ancestors, Room, Verdict};
 
 /// The node, as consensus sees it.
 ///
@@ -27,7 +27,7 @@ pub trait Application: Send + Sync + 'static {
         parent: Arc<Block>,
         ancestors: Ancestors,
         slot: Slot,
-    ) -> impl Future<Output = Option<Block>> + Send;
+    ) -> impl Future<Output = Option<Built>> + Send;
 
     /// Checks a block's header and signatures, and computes its state root from verified data.
     /// `set` signs the block. `ancestors` begins with the parent, which it always has at hand.
@@ -71,18 +71,13 @@ pub struct Slot {
     pub deadline: Instant,
 }
 
-/// The result of executing a block.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Verdict {
-    /// Every rule holds. Consensus compares the root with the header's.
-    Valid {
-        /// The state root that this node computed.
-        root: Hash,
-    },
-    /// It breaks a rule. Every honest node must come to the same conclusion.
-    Invalid(String),
-    /// There is no telling yet. Consensus asks again for as long as a vote could matter.
-    Missing(String),
+/// A block that this node built, with the evidence that it computed the block's root.
+#[derive(Clone, Debug)]
+pub struct Built {
+    /// The block.
+    pub block: Block,
+    /// Consensus passes the turn unless this confirms the block.
+    pub transition: Transition,
 }
 
 /// A view and its leader.
@@ -135,5 +130,5 @@ pub enum Event {
         voted: Option<Voted>,
     },
     /// This node gave up on a proposal.
-    Abstain { epoch: u64, view: u64, reason: String },
+    Abstain { epoch: u64, view: u64, reason: Abstention },
 }

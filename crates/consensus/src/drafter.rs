@@ -13,12 +13,12 @@ use std::{
 use commonware_consensus::types::{Round, View};
 use commonware_cryptography::Committable;
 use commonware_utils::SystemTimeExt;
-use kestrel_ledger::engine::Context;
+use kestrel_ledger::{Transition, engine::Context};
 use parking_lot::Mutex;
 use tokio::time::sleep_until;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Slot, blocks::Coded, review::Reviews, roster::Roster};
+use crate::{Built, Slot, blocks::Coded, review::Reviews, roster::Roster};
 
 /// With a third of the leaders absent, a longer run of them comes once in 6,000 blocks.
 const VIEWS_AHEAD: u64 = 8;
@@ -39,6 +39,7 @@ struct Early {
 /// A block that is executed and cut into shards.
 pub(crate) struct Draft {
     pub block: Coded,
+    pub transition: Transition,
     pub due: Instant,
     pub took: Duration,
 }
@@ -109,8 +110,9 @@ impl Drafter {
             room: gauge.lock().room(due),
             deadline: due.max(asked + timing.build()),
         };
-        let block = host.propose(parent.clone(), blocks.ancestors_of(parent), slot).await?;
+        let Built { block, transition } =
+            host.propose(parent.clone(), blocks.ancestors_of(parent), slot).await?;
         let block = blocks.encode(block, &self.roster.set).await;
-        Some(Draft { block, due, took: began.elapsed() })
+        Some(Draft { block, transition, due, took: began.elapsed() })
     }
 }

@@ -9,14 +9,14 @@ use futures::{FutureExt, future::BoxFuture};
 use kestrel_ledger::{Block, Certificate, ValidatorSet};
 use tokio::{runtime, task::JoinSet};
 
-use crate::{Ancestors, Application, Event, Slot, Verdict};
+use crate::{Ancestors, Application, Built, Event, Slot, Verdict};
 
 type Call<T> = BoxFuture<'static, T>;
 
 /// [`Application`] without its type, which would otherwise be a parameter of everything here.
 pub(crate) trait Host: Send + Sync {
     fn caught_up(&self) -> Call<()>;
-    fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Call<Option<Block>>;
+    fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Call<Option<Built>>;
     fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Call<Verdict>;
     fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) -> Call<()>;
     fn observe(&self, event: Event);
@@ -56,7 +56,7 @@ impl<A: Application> Host for Hosted<A> {
         self.call(|node| async move { node.caught_up().await })
     }
 
-    fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Call<Option<Block>> {
+    fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Call<Option<Built>> {
         self.call(|node| async move { node.propose(parent, ancestors, slot).await })
     }
 

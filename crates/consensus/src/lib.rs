@@ -19,7 +19,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `handle`, `wiring` | start everything |
-//! | `application`, `host`, `status` | what passes between consensus and the node |
+//! | `application`, `host`, `status`, `verdict` | what passes between consensus and the node |
 //! | `engines` | runs one engine for each epoch, as the tip dictates |
 //! | `roster`, `progress` | who votes in this epoch, and which view it is |
 //! | `automaton`, `proposer`, `drafter` | answer the engine: is this block valid, what do we propose |
@@ -63,12 +63,14 @@ mod room;
 mod roster;
 mod routes;
 mod status;
+mod verdict;
 mod wiring;
 
-pub use application::{Application, Event, Slot, Step, Turn, Verdict, Voted};
+pub use application::{Application, Built, Event, Slot, Step, Turn, Voted};
 pub use blocks::Ancestors;
 pub use config::Config;
 pub use damage::{is_damage, report_damage};
 pub use error::Error;
 pub use handle::{Handle, spawn};
 pub use room::Room;
+pub use verdict::{Abstention, Invalid, Missing, Verdict};

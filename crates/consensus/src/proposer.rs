@@ -100,10 +100,11 @@ impl Proposer {
             return review.verdict().await?.then_some(parent_commitment);
         }
 
-        let Draft { block, due, took } = self.drafter.finish(context, parent).await?;
-        // The application computed this root in building the block.
-        let (root, drafted) = (block.inner().header().state_root, Instant::now());
-        guard.admit(Executed::new(&blocks.store(round, block.clone()).await, root)?);
+        let Draft { block, transition, due, took } =
+            self.drafter.finish(context, parent.clone()).await?;
+        let drafted = Instant::now();
+        let synced = blocks.store(round, block.clone()).await;
+        guard.admit(Executed::new(&synced, parent.inner().header(), transition)?);
         pace.lock().built_in(took + drafted.elapsed());
         let commitment = block.commitment();
         *self.ready.lock() = Some(block);

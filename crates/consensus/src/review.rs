@@ -31,7 +31,7 @@ use tokio::{
 };
 
 use crate::{
-    Event, Verdict,
+    Abstention, Event, Invalid, Verdict,
     blocks::{Blocks, Coded},
     certified::Certified,
     config::Timing,
@@ -78,7 +78,7 @@ pub(crate) struct Review {
     /// Set once its shards have made one.
     block: OnceLock<Coded>,
     /// Why there is no vote yet.
-    obstacle: Mutex<String>,
+    obstacle: Mutex<Abstention>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -98,7 +98,7 @@ impl Review {
             stage: watch::Sender::new(stage),
             notarized: watch::Sender::new(None),
             block: OnceLock::new(),
-            obstacle: Mutex::new("the block did not arrive".into()),
+            obstacle: Mutex::new(Abstention::NoBlock),
         })
     }
 
@@ -115,7 +115,7 @@ impl Review {
     }
 
     /// Notes the reason to give, should the review end here.
-    fn waits_for(&self, obstacle: impl Into<String>) {
+    fn waits_for(&self, obstacle: impl Into<Abstention>) {
         *self.obstacle.lock() = obstacle.into();
     }
 }
@@ -219,7 +219,7 @@ impl Reviews {
         if !self.guard.has_notarized(review.round) {
             let (epoch, view) = (review.round.epoch().get(), review.round.view().get());
             let reason = review.obstacle.lock().clone();
-            tracing::debug!(epoch, view, reason, "abstained");
+            tracing::debug!(epoch, view, %reason, "abstained");
             self.host.observe(Event::Abstain { epoch, view, reason });
         }
     }
@@ -237,8 +237,8 @@ impl Reviews {
     async fn examine_and_vote(&self, roster: &Roster, review: &Review) {
         match self.examine(roster, review).await {
             Ok(executed) => self.guard.admit(executed),
-            Err(Invalid(why)) => {
-                tracing::warn!(round = %review.round, why, "refused an invalid proposal");
+            Err(why) => {
+                tracing::warn!(round = %review.round, %why, "refused an invalid proposal");
                 review.waits_for(why);
                 review.stage.send_replace(Stage::Invalid);
                 return;
@@ -246,9 +246,9 @@ impl Reviews {
         }
         review.stage.send_replace(Stage::Valid);
 
-        review.waits_for("an earlier process may have voted in this view");
+        review.waits_for(Abstention::Fenced);
         self.guard.wait_for(review.round, roster.voters(), |it| it == Allowance::Everything).await;
-        review.waits_for("the view timed out");
+        review.waits_for(Abstention::TimedOut);
         // Until there is a certificate, only the engine may vote, for it alone keeps a journal.
         if let Some(proposal) = review.certificate().await
             && !self.guard.has_notarized(review.round)
@@ -275,33 +275,32 @@ impl Reviews {
 
         let execute = async {
             // A leader's word opens a review, but must not make us execute a chain of its invention.
-            review.waits_for("no quorum stands behind its parent");
+            review.waits_for(Abstention::UncertifiedParent);
             self.certified.any_of(&[commitment, block.header().context.parent.1]).await;
-            review.waits_for("its parent did not arrive");
+            review.waits_for(Abstention::NoParent);
             let parent = self.blocks.parent(block.header()).await;
             check_parent(&block, &parent)?;
             if block.header().context.round == round {
                 self.saw(block.height(), review.seen);
             }
-            review.waits_for("executing it took too long");
+            review.waits_for(Abstention::Executing);
             loop {
                 let ancestors = self.blocks.starting_with(parent.clone());
                 match self.host.execute(block.clone(), roster.set.clone(), ancestors).await {
-                    Verdict::Valid { root } => break Ok(root),
-                    Verdict::Invalid(why) => break Err(Invalid(why)),
+                    Verdict::Valid(transition) => break Ok((parent, transition)),
+                    Verdict::Invalid(why) => break Err(why),
                     Verdict::Missing(why) => review.waits_for(why),
                 }
                 sleep(EXECUTE_AGAIN).await;
             }
         };
         let store = async { Ok(self.blocks.store(round, coded.clone()).await) };
-        let (root, synced) = futures::try_join!(execute, store)?;
-        let executed = Executed::new(&synced, root);
-        let executed = executed.ok_or_else(|| invalid("it names a wrong state root"))?;
+        let ((parent, transition), synced) = futures::try_join!(execute, store)?;
+        let executed = Executed::new(&synced, parent.header(), transition).ok_or(Invalid::Root)?;
 
         // Clocks differ, so ours may hold back our part in a notarization and nothing after it.
         if block.header().timestamp > (SystemTime::now() + MAX_CLOCK_SKEW).epoch_millis() {
-            review.waits_for("its timestamp is far ahead of this clock");
+            review.waits_for(Abstention::Timestamp);
             self.certified.any_of(&[commitment]).await;
         }
         Ok(executed)
@@ -310,25 +309,18 @@ impl Reviews {
     /// Only an epoch's last block may appear in another round than the one it was made for.
     fn check_round(&self, block: &Block, round: Round) -> Result<(), Invalid> {
         if self.epochs.of(block.height()) != round.epoch().get() || block.height() == 0 {
-            return Err(invalid("its height is not in this epoch"));
+            return Err(Invalid::Epoch);
         }
         if block.header().context.round != round && !self.epochs.is_last(block.height()) {
-            return Err(invalid("it was made for another view"));
+            return Err(Invalid::View);
         }
         Ok(())
     }
 }
 
-/// Why a proposal gets no vote. Every honest validator will say the same.
-struct Invalid(String);
-
-fn invalid(why: &str) -> Invalid {
-    Invalid(why.into())
-}
-
 fn check_parent(block: &Block, parent: &Block) -> Result<(), Invalid> {
     if block.header().parent != parent.digest() || block.height() != parent.height() + 1 {
-        return Err(invalid("it does not follow the parent that consensus chose"));
+        return Err(Invalid::Parent);
     }
     Ok(())
 }

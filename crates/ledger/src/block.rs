@@ -105,7 +105,7 @@ impl Block {
     }
 }
 
-fn body_digest(transfers: &[Transfer]) -> Digest {
+pub(crate) fn body_digest(transfers: &[Transfer]) -> Digest {
     let mut hasher = Sha256::new_with_prefix("kestrel/body/v1");
     for transfer in transfers {
         hasher.update(transfer.payload());

@@ -3,7 +3,7 @@
 //!
 //! `docs/protocol.md` gives every byte. Each decoder here is bounded, accepts one encoding of a
 //! value only, and never panics. Decoding proves nothing: [`Trust`] says what is final,
-//! [`Header::check_follows`], [`all_signed`] and [`execute()`] what deserves a vote.
+//! [`Header::check_follows`], [`all_signed`] and [`Transition`] what deserves a vote.
 
 mod account;
 mod address;
@@ -24,6 +24,7 @@ mod signatures;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transfer;
+mod transition;
 mod trust;
 mod validator;
 mod wire;
@@ -48,6 +49,7 @@ pub use secrets::{AccountKey, NodeKey};
 pub use set::{Leaders, ValidatorSet};
 pub use signatures::{all_signed, badly_signed};
 pub use transfer::Transfer;
+pub use transition::Transition;
 pub use trust::{Checkpoint, Tip, Trust};
 pub use validator::{Candidate, MAX_VALIDATORS, MIN_VALIDATORS, Validator};
 pub use wire::{DecodeError, Wire, decimal};

@@ -66,7 +66,7 @@ pub enum Error {
         /// Its height.
         height: u64,
         /// The rule that it breaks.
-        reason: String,
+        reason: kestrel_consensus::Invalid,
     },
 }
 

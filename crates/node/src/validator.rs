@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kestrel_chain::AddError;
-use kestrel_consensus::{Ancestors, Application, Event, Slot, Step, Verdict};
-use kestrel_ledger::{Block, Certificate, Draft, Genesis, Transfer, ValidatorSet};
+use kestrel_consensus::{
+    Ancestors, Application, Built, Event, Invalid, Missing, Slot, Step, Verdict,
+};
+use kestrel_ledger::{Block, Certificate, Draft, Genesis, Transfer, Transition, ValidatorSet};
 use kestrel_mempool::Mempool;
-use kestrel_store::Version;
 use kestrel_sync::{Priority, Unavailable};
 use kestrel_trie::{Fragment, Position};
 use kestrel_work::blocking;
@@ -15,7 +16,7 @@ use tracing::{debug, warn};
 
 use crate::duty::Duty;
 use crate::http::Api;
-use crate::state::{Failure, State};
+use crate::state::{Failure, Staged, State};
 
 /// What is kept back from a turn's deadline for executing the block.
 const BUILD_TIME: Duration = Duration::from_millis(150);
@@ -37,23 +38,23 @@ impl Validator {
         block: Arc<Block>,
         set: ValidatorSet,
         mut ancestors: Ancestors,
-    ) -> Result<Version, Failure> {
-        let parent = ancestors.next().await;
-        let parent = parent.ok_or_else(|| Failure::missing("the parent is not held"))?;
+    ) -> Result<Staged, Failure> {
+        let parent = ancestors.next().await.ok_or(Missing::Ancestor)?;
         let follows = block.header().check_follows(parent.header(), &set, &self.genesis);
-        follows.map_err(|error| Failure::Invalid(error.to_string()))?;
+        follows.map_err(Invalid::Header)?;
 
         let execute = async {
-            // Whatever is wrong with an ancestor, a quorum has vouched for it.
-            let parent = self.state.after(parent, ancestors).await.map_err(Failure::missing)?;
+            let parent = match self.state.after(parent, ancestors).await {
+                // Whatever is wrong with an ancestor, a quorum has vouched for it.
+                Err(Failure::Invalid(_)) => Err(Missing::ParentState.into()),
+                state => state,
+            }?;
             self.state.execute(&block, parent, None).await
         };
         let check_signatures = async {
             let (mempool, block) = (self.mempool.clone(), block.clone());
             let signed = blocking(move || mempool.all_signed(block.transfers())).await;
-            signed
-                .then_some(())
-                .ok_or_else(|| Failure::Invalid("a transfer is badly signed".into()))
+            signed.then_some(()).ok_or(Invalid::Signature.into())
         };
         Ok(tokio::try_join!(biased; execute, check_signatures)?.0)
     }
@@ -74,7 +75,7 @@ impl Validator {
         parent: Arc<Block>,
         ancestors: Ancestors,
         slot: Slot,
-    ) -> Result<Block, Failure> {
+    ) -> Result<Built, Failure> {
         let state = self.state.after(parent.clone(), ancestors.clone()).await?;
         let pending = self.not_yet_final(parent.clone(), ancestors).await;
         let (mempool, room) = (self.mempool.clone(), slot.room);
@@ -89,7 +90,7 @@ impl Validator {
         let accounts =
             match self.state.syncer.load(&state, &keys, Priority::Witness, deadline).await {
                 Ok(partial) | Err(Unavailable::Late { partial, .. }) => partial,
-                Err(error) => return Err(Failure::missing(error)),
+                Err(error) => return Err(error.into()),
             };
 
         let (store, tried) = (self.state.store.clone(), candidates.len());
@@ -98,18 +99,20 @@ impl Validator {
             let mut transfers = kestrel_mempool::select(&candidates, &accounts);
             transfers.truncate(room.most);
             let before = least_proof(accounts, &transfers, tried);
-            let update = kestrel_ledger::execute(before, &transfers).map_err(Failure::missing)?;
-            Ok((transfers, store.stage(&state, update).map_err(Failure::missing)?))
+            let (transition, update) = Transition::compute(before, &transfers)?;
+            let version = store.stage(&state, update)?;
+            Ok::<_, Failure>((transfers, Staged { version, transition }))
         })
         .await?;
         self.state.block_size.lock().executed(tried, began, began.elapsed());
         debug!(most, tried, chosen = transfers.len(), took = ?began.elapsed(), "built a block");
 
         let (context, timestamp, changes) = (slot.context, slot.timestamp, self.mempool.changes());
-        let draft = Draft { context, timestamp, state_root: after.root(), transfers, changes };
+        let transition = after.transition;
+        let draft = Draft { context, timestamp, state_root: transition.root(), transfers, changes };
         let block = Block::child(parent.header(), &slot.set, &self.genesis, draft);
         self.state.built(&block, before, after);
-        Ok(block)
+        Ok(Built { block, transition })
     }
 }
 
@@ -126,16 +129,20 @@ impl Application for Validator {
         self.state.chain.caught_up().await;
     }
 
-    async fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Option<Block> {
+    async fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Option<Built> {
         let built = self.build(parent, ancestors, slot).await;
         built.inspect_err(|reason| debug!(%reason, "passing the turn")).ok()
     }
 
     async fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Verdict {
         match self.judge(block, set, ancestors).await {
-            Ok(state) => Verdict::Valid { root: state.root() },
+            Ok(staged) => Verdict::Valid(staged.transition),
             Err(Failure::Invalid(reason)) => Verdict::Invalid(reason),
             Err(Failure::Missing(reason)) => Verdict::Missing(reason),
+            Err(Failure::Store(error)) => {
+                debug!(%error, "cannot execute a proposal");
+                Verdict::Missing(Missing::Store)
+            }
         }
     }
 
@@ -162,7 +169,9 @@ fn for_clients(event: Event) -> kestrel_client::Event {
         Event::Proposal { epoch, view, block, height } => {
             Public::Proposal { epoch, view, block, height }
         }
-        Event::Abstain { epoch, view, reason } => Public::Abstain { epoch, view, reason },
+        Event::Abstain { epoch, view, reason } => {
+            Public::Abstain { epoch, view, reason: reason.to_string() }
+        }
         Event::Vote { step, epoch, view, proposal, signature, voted } => Public::Vote {
             step: match step {
                 Step::Notarize => PublicStep::Notarize,

@@ -6,13 +6,13 @@ use commonware_consensus::{marshal::coding::types::CodedBlock, types::Round};
 use commonware_cryptography::Digested;
 use commonware_parallel::Sequential;
 use futures::{FutureExt, future::BoxFuture};
-use kestrel_ledger::{Block, Certificate, Header, ValidatorSet};
+use kestrel_ledger::{Block, Certificate, Header, Transition, ValidatorSet};
 use kestrel_trie::Hash;
 use rand::RngExt;
 
 use super::{Adversary, Behaviour};
 use crate::{
-    Ancestors, Event, Slot, Verdict,
+    Ancestors, Built, Event, Missing, Slot, Verdict,
     blocks::{Coded, shard_counts},
     host::Host,
     mesh::MAX_CLOCK_SKEW,
@@ -85,14 +85,14 @@ impl Host for Leader {
         parent: Arc<Block>,
         ancestors: Ancestors,
         mut slot: Slot,
-    ) -> BoxFuture<'static, Option<Block>> {
+    ) -> BoxFuture<'static, Option<Built>> {
         let (adversary, round, set) =
             (self.adversary.clone(), slot.context.round, slot.set.clone());
         let stamp = adversary.stamp(round, slot.timestamp);
         slot.timestamp = stamp.map_or(slot.timestamp, |(_, stamp)| stamp);
-        let built = self.host.propose(parent, ancestors, slot);
+        let built = self.host.propose(parent.clone(), ancestors, slot);
         async move {
-            let mut block = built.await?;
+            let Built { mut block, mut transition } = built.await?;
             if adversary.plan.has(Behaviour::BadRoot, round) {
                 let state_root =
                     Hash(adversary.plan.dice(Some(Behaviour::BadRoot), round).random());
@@ -100,6 +100,7 @@ impl Host for Leader {
                     Header { state_root, ..block.header().clone() },
                     block.transfers().to_vec(),
                 );
+                transition = Transition::forged(parent.header(), block.header());
                 adversary.plan.did(Behaviour::BadRoot, round);
             }
             let second = match adversary.plan.has(Behaviour::TwoBlocks, round) {
@@ -107,7 +108,7 @@ impl Host for Leader {
                 false => None,
             };
             *adversary.turn.lock() = Some(Turn { round, stamp: stamp.map(|it| it.0), second });
-            Some(block)
+            Some(Built { block, transition })
         }
         .boxed()
     }
@@ -124,7 +125,7 @@ impl Host for Leader {
     ) -> BoxFuture<'static, Verdict> {
         // An unsent vote would still count in the certificates that it makes itself.
         if self.adversary.keeps_silent(block.header().context.round) {
-            return std::future::ready(Verdict::Missing("it keeps silent".into())).boxed();
+            return std::future::ready(Verdict::Missing(Missing::Paths)).boxed();
         }
         self.host.execute(block, set, line)
     }

@@ -15,8 +15,7 @@ use commonware_consensus::{
     types::{Epoch, Round, View},
 };
 use commonware_cryptography::{Committable, Digest, ed25519::PublicKey};
-use kestrel_ledger::engine::Commitment;
-use kestrel_trie::Hash;
+use kestrel_ledger::{Header, Transition, engine::Commitment};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -39,13 +38,14 @@ pub(crate) struct Executed {
 }
 
 impl Executed {
-    /// The only constructor. Fails if the header names another root than the one `computed`.
-    pub fn new(synced: &Synced, computed: Hash) -> Option<Self> {
-        let block = synced.block().inner();
-        (block.header().state_root == computed).then(|| Self {
+    /// The only constructor. Fails unless `computed` leads from the block's `parent` to the block.
+    pub fn new(synced: &Synced, parent: &Header, computed: Transition) -> Option<Self> {
+        let (block, state_root) = (synced.block().inner(), computed.root());
+        let is_child = block.header().parent == parent.digest();
+        (is_child && computed.confirms(parent, block.header())).then(|| Self {
             round: synced.round(),
             commitment: synced.block().commitment(),
-            voted: Voted { height: block.height(), block: block.digest(), state_root: computed },
+            voted: Voted { height: block.height(), block: block.digest(), state_root },
         })
     }
 }

@@ -9,6 +9,7 @@ use kestrel_ledger::{
     engine::Proposal,
     testing::{Committee, node_key},
 };
+use kestrel_trie::Hash;
 
 use super::*;
 

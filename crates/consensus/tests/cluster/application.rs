@@ -11,9 +11,12 @@ use std::{
 use commonware_consensus::marshal::coding::types::{CodedBlock, coding_config_for_participants};
 use commonware_cryptography::{Committable, Digested, Sha256};
 use commonware_parallel::Sequential;
-use kestrel_consensus::{Ancestors, Application, Event, Slot, Step, Verdict};
+use kestrel_consensus::{
+    Ancestors, Application, Built, Event, Invalid, Missing, Slot, Step, Verdict,
+};
 use kestrel_ledger::{
-    Address, Block, Certificate, Digest, Draft, Genesis, MAX_TRANSFERS, Tip, ValidatorSet,
+    Address, Block, Certificate, Digest, Draft, Genesis, Header, MAX_TRANSFERS, Tip, Transition,
+    ValidatorSet,
     engine::{Coding, Commitment},
     testing::account_key,
 };
@@ -79,7 +82,7 @@ impl Application for TestNode {
         let _ = self.tip.subscribe().wait_for(is_there).await;
     }
 
-    async fn propose(&self, mut parent: Arc<Block>, _: Ancestors, mut slot: Slot) -> Option<Block> {
+    async fn propose(&self, mut parent: Arc<Block>, _: Ancestors, mut slot: Slot) -> Option<Built> {
         if self.behaviour.lacks_data.load(SeqCst) {
             return None;
         }
@@ -109,24 +112,26 @@ impl Application for TestNode {
         if self.behaviour.builds_on_its_own.load(SeqCst) {
             *self.behaviour.last_built.lock() = Some(Arc::new(block.clone()));
         }
-        Some(block)
+        Some(Built { transition: Transition::forged(parent.header(), block.header()), block })
     }
 
     async fn execute(&self, block: Arc<Block>, set: ValidatorSet, mut line: Ancestors) -> Verdict {
         if self.behaviour.lacks_data.load(SeqCst) {
-            return Verdict::Missing("no data".into());
+            return Verdict::Missing(Missing::Paths);
         }
         let parent = line.next().await.expect("the parent is at hand");
         self.record.lock().executed_on.insert(parent.digest());
         if let Err(error) = block.header().check_follows(parent.header(), &set, &self.genesis) {
-            return Verdict::Invalid(error.to_string());
+            return Verdict::Invalid(Invalid::Header(error));
         }
         sleep(Duration::from_millis(self.behaviour.execution_ms.load(SeqCst))).await;
         if self.behaviour.is_swamped.load(SeqCst) {
             sleep(BLOCK_TIME * 6 * block.transfers().len() as u32 / MAX_TRANSFERS as u32).await;
         }
         self.record.lock().executed.insert((self.index, block.digest()));
-        Verdict::Valid { root: root_after(parent.digest()) }
+        // Consensus is left to compare the root with the block's.
+        let computed = Header { state_root: root_after(parent.digest()), ..block.header().clone() };
+        Verdict::Valid(Transition::forged(parent.header(), &computed))
     }
 
     async fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) {

@@ -12,6 +12,7 @@ mod record;
 
 use std::{fs, path::Path, sync::atomic::Ordering::SeqCst, time::Duration};
 
+use kestrel_consensus::{Invalid, Missing};
 use network::{BLOCK_TIME, Network};
 use record::Log;
 use tokio::time::sleep;
@@ -58,7 +59,7 @@ async fn a_validator_that_lacks_data_abstains_and_follows() {
     network.behaviour(3).lacks_data.store(true, SeqCst);
     let from = network.height() + 4;
     network.until("it to follow", |log| log.delivered.get(&3) > Some(&(from + 4))).await;
-    network.until("its reason", |log| log.abstentions.contains(&(3, "no data".into()))).await;
+    network.until("its reason", |log| log.abstentions.contains(&(3, Missing::Paths.into()))).await;
     assert!((from..from + 4).all(|height| !network.record.lock().voted_at(3, height)));
 
     network.behaviour(3).lacks_data.store(false, SeqCst);
@@ -106,7 +107,7 @@ async fn a_wrong_root_gets_no_honest_vote() {
     network.blocks(3).await;
     let log = network.record.lock();
     assert!(log.notarized.keys().all(|(node, block)| *node == 0 || !log.wrong.contains(block)));
-    assert!(log.abstentions.iter().any(|(_, reason)| reason.contains("wrong state root")));
+    assert!(log.abstentions.iter().any(|(_, reason)| *reason == Invalid::Root.into()));
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_consensus::{Event, Step};
+use kestrel_consensus::{Abstention, Event, Step};
 use kestrel_ledger::{Block, Certificate, Change, Digest, Genesis, Tip, Trust};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -36,7 +36,7 @@ pub struct Log {
     pub finalize_sent: HashSet<(usize, u64)>,
     /// Certificates for a later view than the one that their block was made for.
     pub proposed_again: usize,
-    pub abstentions: Vec<(usize, String)>,
+    pub abstentions: Vec<(usize, Abstention)>,
     /// Blocks proposed with a wrong root.
     pub wrong: HashSet<Digest>,
     /// Changes of the set for leaders to include.

@@ -152,12 +152,14 @@ impl State {
         let ahead = self.witness_of_all(&head, &blocks).await?;
         for block in blocks {
             self.backlog.has_room().await;
-            head = self.execute(&block, head, ahead.clone()).await.map_err(|f| match f {
-                Failure::Missing(reason) => Stuck::Missing(reason),
-                Failure::Invalid(reason) => {
-                    Stuck::Fatal(Error::InvalidFinalBlock { height: block.height(), reason })
+            head = match self.execute(&block, head, ahead.clone()).await {
+                Ok(staged) => staged.version,
+                Err(Failure::Invalid(reason)) => {
+                    let height = block.height();
+                    return Err(Stuck::Fatal(Error::InvalidFinalBlock { height, reason }));
                 }
-            })?;
+                Err(missing) => return Err(Stuck::Missing(missing.to_string())),
+            };
             self.upstream.executed(block.height());
             on_final(&block);
             self.backlog.push(head.clone());

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use kestrel_consensus::Ancestors;
-use kestrel_ledger::{Block, Digest, ExecuteError, Header};
+use kestrel_consensus::{Ancestors, Invalid, Missing};
+use kestrel_ledger::{Block, Digest, ExecuteError, Header, Transition};
 use kestrel_store::Version;
-use kestrel_sync::wire::Tag;
+use kestrel_sync::{Unavailable, wire::Tag};
 use kestrel_trie::{Fragment, Key};
 use kestrel_work::blocking;
 use tokio::task::spawn_blocking;
@@ -29,20 +29,49 @@ const MAX_RUNS: usize = 16;
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Failure {
     /// This node cannot tell yet. It says nothing of the block.
-    #[error("{0}")]
-    Missing(String),
+    #[error(transparent)]
+    Missing(#[from] Missing),
+    /// The store failed. That says nothing of the block either.
+    #[error(transparent)]
+    Store(Arc<kestrel_store::Error>),
     /// Every honest node finds the same.
-    #[error("{0}")]
-    Invalid(String),
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
 }
 
-impl Failure {
-    pub fn missing(reason: impl ToString) -> Self {
-        Self::Missing(reason.to_string())
+impl From<kestrel_store::Error> for Failure {
+    fn from(error: kestrel_store::Error) -> Self {
+        Self::Store(Arc::new(error))
     }
 }
 
-type Outcome = Shared<BoxFuture<'static, Result<Version, Failure>>>;
+impl From<Unavailable> for Failure {
+    fn from(error: Unavailable) -> Self {
+        match error {
+            Unavailable::Store(error) => Self::Store(error),
+            _ => Missing::Paths.into(),
+        }
+    }
+}
+
+impl From<ExecuteError> for Failure {
+    fn from(error: ExecuteError) -> Self {
+        match error {
+            ExecuteError::Missing(_) => Missing::Paths.into(),
+            error => Invalid::Transfers(error).into(),
+        }
+    }
+}
+
+/// The state after a block that this node executed.
+#[derive(Clone)]
+pub struct Staged {
+    pub version: Version,
+    /// What a vote for the block rests on.
+    pub transition: Transition,
+}
+
+type Outcome = Shared<BoxFuture<'static, Result<Staged, Failure>>>;
 
 /// Executions that are under way or done, oldest first.
 #[derive(Default)]
@@ -57,7 +86,9 @@ struct Run {
 impl Runs {
     /// A run that lacked data does not count, so that the next caller tries again.
     pub fn get(&mut self, block: &Block) -> Option<Outcome> {
-        let lacked_data = |run: &Run| matches!(run.outcome.peek(), Some(Err(Failure::Missing(_))));
+        let lacked_data = |run: &Run| {
+            matches!(run.outcome.peek(), Some(Err(Failure::Missing(_) | Failure::Store(_))))
+        };
         self.0.retain(|run| !lacked_data(run));
         self.0.iter().find(|run| run.block == block.digest()).map(|run| run.outcome.clone())
     }
@@ -84,7 +115,7 @@ impl State {
         block: &Arc<Block>,
         parent: Version,
         ahead: Option<Arc<Fragment>>,
-    ) -> Result<Version, Failure> {
+    ) -> Result<Staged, Failure> {
         let outcome = {
             let mut runs = self.runs.lock();
             runs.get(block).unwrap_or_else(|| {
@@ -98,7 +129,7 @@ impl State {
     }
 
     /// Remembers the state after a block that this node built, and offers its witness.
-    pub fn built(&self, block: &Block, parent: Version, state: Version) {
+    pub fn built(&self, block: &Block, parent: Version, state: Staged) {
         let (server, offered) = (self.server.clone(), block.clone());
         spawn_blocking(move || {
             server.offer(Tag(offered.digest().0), &parent, offered.keys().into())
@@ -114,7 +145,7 @@ impl State {
         mut ancestors: Ancestors,
     ) -> Result<Version, Failure> {
         if self.backlog.is_full() {
-            return Err(Failure::missing("its disk is too slow to write the state"));
+            return Err(Missing::SlowDisk.into());
         }
         // Bounded by the length of an epoch, whose last block is final before the next begins.
         let mut unexecuted = Vec::new();
@@ -123,34 +154,32 @@ impl State {
             let known = self.runs.lock().get(&block);
             let is_final = height <= self.tip_height().max(self.head().map_or(0, |h| h.height()));
             match known {
-                Some(outcome) if !is_final => break outcome.await?,
+                Some(outcome) if !is_final => break outcome.await?.version,
                 // The head may get there first, by a jump.
                 Some(outcome) => tokio::select! {
                     biased;
-                    Ok(state) = outcome => break state,
+                    Ok(state) = outcome => break state.version,
                     state = self.final_state(block.header()) => break state?,
                 },
                 None if is_final => break self.final_state(block.header()).await?,
                 None => {
-                    let parent = ancestors.next().await;
-                    let parent =
-                        parent.ok_or_else(|| Failure::missing("an ancestor is not held"))?;
+                    let parent = ancestors.next().await.ok_or(Missing::Ancestor)?;
                     unexecuted.push(std::mem::replace(&mut block, parent));
                 }
             }
         };
         for block in unexecuted.iter().rev() {
-            state = self.execute(block, state, None).await?;
+            state = self.execute(block, state, None).await?.version;
         }
         Ok(state)
     }
 
     async fn final_state(&self, header: &Header) -> Result<Version, Failure> {
         let reached = timeout(PATIENCE, self.reach(header.height)).await;
-        reached.map_err(|_| Failure::missing("the state is still catching up"))?;
+        reached.map_err(|_| Missing::ParentState)?;
         let kept = self.backlog.version_at(header.height);
         let kept = kept.filter(|version| version.root() == header.state_root);
-        kept.ok_or_else(|| Failure::missing("the chain has moved on"))
+        Ok(kept.ok_or(Missing::Overtaken)?)
     }
 
     async fn run(
@@ -158,24 +187,19 @@ impl State {
         block: Arc<Block>,
         parent: Version,
         ahead: Option<Arc<Fragment>>,
-    ) -> Result<Version, Failure> {
+    ) -> Result<Staged, Failure> {
         let began = Instant::now();
         let before = self.witness(&block, &parent, ahead).await?;
         let loaded = began.elapsed();
         blocking(move || {
-            let update = match kestrel_ledger::execute(before, block.transfers()) {
-                Ok(update) => update,
-                Err(error @ ExecuteError::Missing(_)) => return Err(Failure::missing(error)),
-                Err(error) => return Err(Failure::Invalid(error.to_string())),
-            };
+            let (transition, update) = Transition::compute(before, block.transfers())?;
             self.block_size.lock().executed(block.transfers().len(), began.into(), began.elapsed());
             let (height, transfers) = (block.height(), block.transfers().len());
             tracing::debug!(height, transfers, ?loaded, took = ?began.elapsed(), "executed a block");
-            let (computed, named) = (update.after().hash(), block.header().state_root);
-            if computed != named {
-                return Err(Failure::Invalid(format!("its state root is {computed}, not {named}")));
+            if transition.root() != block.header().state_root {
+                return Err(Invalid::Root.into());
             }
-            self.store.stage(&parent, update).map_err(Failure::missing)
+            Ok(Staged { version: self.store.stage(&parent, update)?, transition })
         })
         .await
     }
@@ -203,6 +227,6 @@ impl State {
             return Ok(held);
         }
         let deadline = Instant::now() + PATIENCE;
-        self.syncer.witness(tag, parent, &keys, deadline).await.map_err(Failure::missing)
+        Ok(self.syncer.witness(tag, parent, &keys, deadline).await?)
     }
 }

@@ -35,8 +35,8 @@ use tokio::sync::{Semaphore, watch};
 
 use self::backlog::Backlog;
 use self::block_size::BlockSize;
-pub use self::execute::Failure;
 use self::execute::Runs;
+pub use self::execute::{Failure, Staged};
 pub use self::open::{Opening, open_store};
 use crate::pools::Pools;
 use crate::upstream::Upstream;

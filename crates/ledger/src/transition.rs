@@ -1,0 +1,86 @@
+//! Evidence that this process executed some transfers and hashed the result.
+
+use kestrel_trie::{Fragment, Hash, Update};
+
+use crate::{Digest, ExecuteError, Header, Transfer, block::body_digest, execute};
+
+/// The root that some transfers lead to from another root.
+///
+/// Only [`Transition::compute`] makes one, and consensus signs for a block only if it is given one
+/// that [confirms](Self::confirms) the block. A root that was merely read, from a header or from a
+/// version of the store that was jumped to, cannot be turned into one:
+///
+/// ```compile_fail
+/// # use kestrel_ledger::{Header, Transition};
+/// fn guess(parent: &Header, child: &Header) -> Transition {
+///     Transition { from: parent.state_root, body: child.body, to: child.state_root }
+/// }
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Transition {
+    from: Hash,
+    body: Digest,
+    to: Hash,
+}
+
+impl Transition {
+    /// Does what [`execute()`] does, and keeps the evidence.
+    pub fn compute(
+        before: Fragment,
+        transfers: &[Transfer],
+    ) -> Result<(Self, Update), ExecuteError> {
+        let update = execute(before, transfers)?;
+        let (from, to) = (update.before().hash(), update.after().hash());
+        Ok((Self { from, body: body_digest(transfers), to }, update))
+    }
+
+    /// The root that was computed.
+    pub fn root(&self) -> Hash {
+        self.to
+    }
+
+    /// Whether it started from the root of `parent`, applied the transfers of `child`, and ended at
+    /// the root of `child`.
+    ///
+    /// The last alone would not do: any hash is the result of no transfers on a stub with that hash.
+    pub fn confirms(&self, parent: &Header, child: &Header) -> bool {
+        (self.from, self.body, self.to) == (parent.state_root, child.body, child.state_root)
+    }
+
+    /// A false claim to have executed `child`, for a Byzantine validator.
+    #[cfg(feature = "adversary")]
+    pub fn forged(parent: &Header, child: &Header) -> Self {
+        Self { from: parent.state_root, body: child.body, to: child.state_root }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_trie::{Leaf, NodeId, Position};
+
+    use super::*;
+    use crate::{Account, Address, Block, ChainId, testing::account_key};
+
+    #[test]
+    fn only_executing_a_block_on_its_parents_state_confirms_it() {
+        let pay = |amount| account_key(0).transfer(&ChainId([0; 32]), Address([7; 32]), amount, 0);
+        let value = Account { balance: 10, nonce: 0 }.to_value();
+        let leaves = [Leaf { key: pay(1).from.key(), value }];
+        let state = Fragment::from_leaves(Position::ROOT, &leaves).unwrap();
+        let compute = |before, transfers: &[_]| Transition::compute(before, transfers).unwrap().0;
+        let honest = compute(state.clone(), &[pay(1)]);
+
+        let mut chain = crate::testing::Committee::new(4, 100, state.hash());
+        let parent = chain.step().block;
+        let block = chain.propose(honest.root(), vec![pay(1)], Vec::new());
+        let confirms = |it: Transition, block: &Block| it.confirms(parent.header(), block.header());
+        assert!(confirms(honest, &block));
+
+        let named = Fragment::stub(NodeId::root(block.header().state_root));
+        assert!(!confirms(compute(named, &[]), &block), "the header's own root is no evidence");
+        let other_body = chain.propose(honest.root(), vec![pay(2)], Vec::new());
+        assert!(!confirms(honest, &other_body));
+        let other_root = chain.propose(state.hash(), vec![pay(1)], Vec::new());
+        assert!(!confirms(honest, &other_root));
+    }
+}
