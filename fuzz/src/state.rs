@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kestrel_store::MemoryDisk;
 use kestrel_sync::{
     fuzzing,
-    wire::{self, Body, Digest, HeldMap, Purpose, Range, Refusal, Reply, Request, Shape, Tag},
+    wire::{self, Body, Digest, HeldMap, Purpose, Refusal, Reply, Request, Shape},
 };
 use kestrel_trie::{Fragment, Hash, Hole, Key, Leaf, NodeId, Position};
 use sha2::{Digest as _, Sha256};
@@ -81,7 +81,6 @@ fn requests() -> Target {
     let subtree = |shape| Request::Subtree { target, id, shape };
     let seeds = [
         Request::Status,
-        Request::Named { tag: Tag([7; 32]), range: Range::of(&fixture::keys()[0]) },
         Request::paths(Purpose::Witness, target, &STATE.top(2).holes(&fixture::keys())),
         Request::Nodes { purpose: Purpose::Query, ids: STATE.top(1).stubs() },
         subtree(Shape::Levels(3)),

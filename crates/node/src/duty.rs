@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use kestrel_consensus::{Event, Step};
 use kestrel_ledger::MeshKey;
-use kestrel_sync::wire::Tag;
 use kestrel_sync::{Server, Syncer};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -49,12 +48,9 @@ impl Duty {
     pub fn observe(&self, event: &Event) {
         let mut proposal = self.proposal.lock();
         match *event {
-            Event::Proposal { epoch, view, block, height }
-                if proposal.map(|p| p.0) < Some((epoch, view)) =>
-            {
+            Event::Proposal { epoch, view, .. } if proposal.map(|p| p.0) < Some((epoch, view)) => {
                 *proposal = Some(((epoch, view), Instant::now()));
-                // Only this node's own proposals come with a height.
-                self.syncer.expect_block(height.is_none().then_some(Tag(block.0)));
+                self.syncer.expect_block();
             }
             Event::Vote { step: Step::Notarize, epoch, view, .. } => {
                 let seen = proposal.filter(|(round, _)| *round == (epoch, view));

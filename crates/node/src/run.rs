@@ -128,8 +128,7 @@ impl Node {
         let syncer = Syncer::spawn(store.clone(), link, syncing).map_err(Error::Thread)?;
 
         let backlog = config.state.backlog_bytes();
-        let state =
-            State::new(store, syncer, server.clone(), chain.clone(), upstream, backlog, pools);
+        let state = State::new(store, syncer, chain.clone(), upstream, backlog, pools);
         let (answers, consensus) = Default::default();
         let backend = Backend { own, state, network, server, mempool, disk, answers, consensus };
         let entered = pools.storing.handle().enter();

@@ -94,7 +94,6 @@ impl Validator {
             };
 
         let (store, tried) = (self.state.store.clone(), candidates.len());
-        let before = state.clone();
         let (transfers, after) = blocking(move || {
             let mut transfers = kestrel_mempool::select(&candidates, &accounts);
             transfers.truncate(room.most);
@@ -111,7 +110,7 @@ impl Validator {
         let transition = after.transition;
         let draft = Draft { context, timestamp, state_root: transition.root(), transfers, changes };
         let block = Block::child(parent.header(), &slot.set, &self.genesis, draft);
-        self.state.built(&block, before, after);
+        self.state.built(&block, after);
         Ok(Built { block, transition })
     }
 }

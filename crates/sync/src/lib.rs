@@ -3,7 +3,6 @@
 //! - [`Syncer::load`] gives the proof of some keys under a version: from the store where it is
 //!   held, and the rest from peers in one round trip, striped, hedged and verified.
 //! - [`Queries`] does the same for the single keys of many clients, in batches.
-//! - [`Syncer::witness`] does so for a block, and can ask before the block's keys are known.
 //! - The same [`Syncer`] fills the store in the background, always under its newest root, and
 //!   yields to loads on the link and on the core.
 //! - A [`Server`] answers other nodes from the store, within a budget.
@@ -46,7 +45,6 @@ mod config;
 mod debt;
 mod driver;
 mod fill;
-mod foresight;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod imports;
@@ -60,7 +58,6 @@ mod stats;
 mod syncer;
 mod transport;
 pub mod wire;
-mod witness;
 mod workers;
 
 pub use config::Config;

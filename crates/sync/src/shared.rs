@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 
 use crate::config::Config;
 use crate::debt::RateLimit;
-use crate::foresight::Foresight;
 use crate::imports::Imports;
 use crate::stats::Stats;
 use crate::workers::Workers;
@@ -18,7 +17,6 @@ pub(crate) struct Shared {
     pub workers: Workers,
     pub imports: Imports,
     pub stats: Mutex<Stats>,
-    pub foresight: Mutex<Foresight>,
     /// For keys that [`Queries`](crate::Queries) must ask of peers.
     pub cold_queries: Mutex<RateLimit>,
     /// For keys that are loaded as [`Priority::Query`](crate::Priority::Query). A limit of its own,
@@ -33,7 +31,6 @@ impl Shared {
             workers: Workers::start("sync", config.threads, Urgency::Answer)?,
             imports: Imports::default(),
             stats: Mutex::default(),
-            foresight: Mutex::default(),
             cold_queries: Mutex::new(RateLimit::new(config.cold_queries_a_second)),
             cold_loads: Mutex::new(RateLimit::new(config.cold_queries_a_second)),
         })

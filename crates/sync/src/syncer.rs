@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use kestrel_store::{Store, Version};
-use kestrel_trie::{Fragment, Hole, Key};
+use kestrel_trie::{Fragment, Hole, Key, NodeId};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 
@@ -12,7 +12,7 @@ use crate::driver::{self, Command, Delivery};
 use crate::lookup::{Load, Need};
 use crate::proof::{self, Part};
 use crate::shared::Shared;
-use crate::wire::Target;
+use crate::wire::{Purpose, Target};
 use crate::{Config, Stats, Transport};
 
 /// Putting together the proof of so few keys takes less than handing it to a thread.
@@ -24,6 +24,8 @@ pub enum Priority {
     /// A block. The caller will stage the result, so it is not stored here unless it comes too
     /// late.
     Witness,
+    /// A block that has yet to be proposed. The result is kept in memory for the loads that follow.
+    Ahead,
     /// A client. Refused in a flood, and otherwise stored.
     Query,
 }
@@ -31,7 +33,7 @@ pub enum Priority {
 impl Priority {
     fn need(self) -> Need {
         match self {
-            Self::Witness => Need::Witness,
+            Self::Witness | Self::Ahead => Need::Witness,
             Self::Query => Need::Query,
         }
     }
@@ -151,6 +153,23 @@ impl Syncer {
             return Err(Unavailable::Late { missing, partial: proof });
         }
         Ok(proof)
+    }
+
+    /// What is known of the paths of `keys` under `version` without asking a peer.
+    pub async fn in_memory(&self, version: &Version, keys: &[Key]) -> Fragment {
+        let (version, keys) = (version.clone(), keys.to_vec());
+        let root = Fragment::stub(NodeId::root(version.root()));
+        self.shared
+            .workers
+            .run(Purpose::Witness, move || version.prove(&keys))
+            .await
+            .unwrap_or(root)
+    }
+
+    /// Says that a block has been proposed. The fill keeps off the link around the time when the
+    /// next is due. Calling it is optional.
+    pub fn expect_block(&self) {
+        let _ = self.commands.send(Command::Proposal);
     }
 
     /// Lets the fill begin at once, and go past its first 40 MB. Until then it is held back, so

@@ -12,10 +12,9 @@ use futures::future::{BoxFuture, Shared};
 use kestrel_consensus::{Ancestors, Invalid, Missing};
 use kestrel_ledger::{Block, Digest, ExecuteError, Header, Transition};
 use kestrel_store::Version;
-use kestrel_sync::{Unavailable, wire::Tag};
-use kestrel_trie::{Fragment, Key};
+use kestrel_sync::{Priority, Unavailable};
+use kestrel_trie::Fragment;
 use kestrel_work::blocking;
-use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout};
 
 use super::State;
@@ -128,12 +127,8 @@ impl State {
         outcome.await
     }
 
-    /// Remembers the state after a block that this node built, and offers its witness.
-    pub fn built(&self, block: &Block, parent: Version, state: Staged) {
-        let (server, offered) = (self.server.clone(), block.clone());
-        spawn_blocking(move || {
-            server.offer(Tag(offered.digest().0), &parent, offered.keys().into())
-        });
+    /// Remembers the state after a block that this node built.
+    pub fn built(&self, block: &Block, state: Staged) {
         self.runs.lock().insert(block, std::future::ready(Ok(state)).boxed().shared());
     }
 
@@ -210,11 +205,9 @@ impl State {
         parent: &Version,
         ahead: Option<Arc<Fragment>>,
     ) -> Result<Fragment, Failure> {
-        let (tag, block, version) = (Tag(block.digest().0), block.clone(), parent.clone());
-        let server = self.server.clone();
+        let (block, version) = (block.clone(), parent.clone());
         let (keys, held) = blocking(move || {
-            let keys: Arc<[Key]> = block.keys().into();
-            server.offer(tag, &version, keys.clone());
+            let keys = block.keys();
             // A hole was not touched since the earlier root, so what filled it then fills it now.
             let held = ahead.and_then(|ahead| {
                 let merged = version.prove(&keys).ok()?.merge(&[ahead]);
@@ -227,6 +220,6 @@ impl State {
             return Ok(held);
         }
         let deadline = Instant::now() + PATIENCE;
-        Ok(self.syncer.witness(tag, parent, &keys, deadline).await?)
+        Ok(self.syncer.load(parent, &keys, Priority::Witness, deadline).await?)
     }
 }

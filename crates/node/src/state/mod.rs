@@ -28,7 +28,7 @@ use std::sync::Arc;
 use kestrel_chain::Chain;
 use kestrel_ledger::Tip;
 use kestrel_store::{Store, Version};
-use kestrel_sync::{Queries, Server, Syncer};
+use kestrel_sync::{Queries, Syncer};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -50,7 +50,6 @@ pub fn is_whole(store: &Store) -> bool {
 pub struct State {
     pub store: Store,
     pub syncer: Syncer,
-    server: Server,
     pub chain: Chain,
     pub backlog: Arc<Backlog>,
     upstream: Upstream,
@@ -68,7 +67,6 @@ impl State {
     pub fn new(
         store: Store,
         syncer: Syncer,
-        server: Server,
         chain: Chain,
         upstream: Upstream,
         backlog_bytes: usize,
@@ -82,7 +80,6 @@ impl State {
             backlog: Backlog::new(store.clone(), backlog_bytes),
             store,
             syncer,
-            server,
             chain,
             upstream,
             head,

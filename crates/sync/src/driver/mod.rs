@@ -16,10 +16,10 @@ use tokio::task::{AbortHandle, JoinSet};
 use self::tasks::Line;
 use crate::check::{Failure, Found};
 use crate::fill::{self, Arrival, Fill, Stored, Survey};
-use crate::lookup::{self, CallId, Expected, Load, Lookups, Need};
+use crate::lookup::{self, CallId, Load, Lookups, Need};
 use crate::peers::{PeerId, Peers, Probe};
 use crate::shared::Shared;
-use crate::wire::{Purpose, Tag, Target};
+use crate::wire::{Purpose, Target};
 use crate::{Config, Contact, Transport};
 
 /// The longest sleeps. Whatever must happen sooner has a time of its own, or follows an event.
@@ -35,8 +35,7 @@ const SIZE_DEADLINE: Duration = Duration::from_secs(1);
 pub(crate) enum Command {
     Load(Load<Waiter>),
     Release,
-    Proposal(Option<Expected>),
-    Claim(Tag, Load<Waiter>),
+    Proposal,
     SlowVote,
 }
 
@@ -44,8 +43,6 @@ pub(crate) type Waiter = oneshot::Sender<Delivery>;
 
 pub(crate) struct Delivery {
     pub pieces: Arc<Vec<Fragment>>,
-    /// Whether they fill every hole.
-    pub whole: bool,
 }
 
 enum Event {
@@ -70,8 +67,6 @@ struct Driver<T: Transport> {
     /// Dropped with the driver, which ends them all.
     tasks: JoinSet<()>,
     calls: BTreeMap<CallId, AbortHandle>,
-    /// Calls that went ahead, and wait to hear what they were for.
-    unclaimed: BTreeMap<CallId, oneshot::Sender<Arc<[Hole]>>>,
     names: BTreeMap<PeerId, T::Peer>,
     next_name: u64,
     next_refresh: Option<Instant>,
@@ -134,7 +129,6 @@ impl<T: Transport> Driver<T> {
             events,
             tasks: JoinSet::new(),
             calls: BTreeMap::new(),
-            unclaimed: BTreeMap::new(),
             names: BTreeMap::new(),
             next_name: 0,
             next_refresh: None,
@@ -155,13 +149,7 @@ impl<T: Transport> Driver<T> {
                 self.peers.set_upstream(named.map(|(id, _)| *id));
                 self.lookups.on_load(now, load, &mut self.peers);
             }
-            Command::Claim(tag, load) => self.lookups.on_claim(now, tag, load, &mut self.peers),
-            Command::Proposal(expected) => {
-                self.fill.iter_mut().for_each(|fill| fill.on_proposal(now));
-                if let Some(expected) = expected {
-                    self.lookups.on_proposal(now, expected, &mut self.peers);
-                }
-            }
+            Command::Proposal => self.fill.iter_mut().for_each(|fill| fill.on_proposal(now)),
             Command::SlowVote => self.fill.iter_mut().for_each(|fill| fill.on_slow_vote(now)),
             Command::Release => self.fill.iter_mut().for_each(Fill::release),
         }
@@ -263,26 +251,12 @@ impl<T: Transport> Driver<T> {
                 let task = self.spawn(task);
                 self.calls.insert(id, task);
             }
-            lookup::Action::CallAhead { id, choice, tag, range } => {
-                let (claim, holes) = oneshot::channel();
-                let task =
-                    self.line(choice.peer).look_ahead(id, (tag, range), choice.round_trip, holes);
-                let task = self.spawn(task);
-                self.calls.insert(id, task);
-                self.unclaimed.insert(id, claim);
-            }
-            lookup::Action::Claim(id, holes) => {
-                if let Some(claim) = self.unclaimed.remove(&id) {
-                    let _ = claim.send(holes);
-                }
-            }
             lookup::Action::Cancel(id) => {
-                self.unclaimed.remove(&id);
                 self.calls.remove(&id).iter().for_each(AbortHandle::abort)
             }
             lookup::Action::Deliver { waiter, need, pieces, whole } => {
                 let pieces = Arc::new(pieces);
-                let delivery = Delivery { pieces: pieces.clone(), whole };
+                let delivery = Delivery { pieces: pieces.clone() };
                 let taken = waiter.is_some_and(|waiter| waiter.send(delivery).is_ok());
                 // A whole witness that reached its caller is stored with its block.
                 if !(need == Need::Witness && whole && taken) {

@@ -1,22 +1,19 @@
 //! The I/O behind each action: one call or one visit to the store, reported as events.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use kestrel_store::{Error, Limit, Missing, Store};
-use kestrel_trie::{Fragment, Hole, Leaf, NodeId, Position};
-use tokio::sync::{mpsc, oneshot};
+use kestrel_trie::{Fragment, Leaf, NodeId, Position};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
 use super::Event;
 use crate::check::{self, Failure};
 use crate::fill::{Arrival, Fetch, Pass, Stored, Survey, Want};
-use crate::lookup::{Call, CallId};
+use crate::lookup::Call;
 use crate::peers::{PROBE_TIMEOUT, PeerId, Probe};
 use crate::shared::Shared;
-use crate::wire::{
-    Body, Digest, HeldMap, MAX_LEAVES, Purpose, Range, Reply, Request, Shape, Tag, Target,
-};
+use crate::wire::{Body, Digest, HeldMap, MAX_LEAVES, Purpose, Reply, Request, Shape, Target};
 use crate::{Lane, Transport};
 
 /// A digest of fewer leaves saves less than a mismatch would cost.
@@ -56,39 +53,8 @@ impl<T: Transport> Line<T> {
         };
         let bits =
             if let Request::Paths { prefix, .. } = request { Some(8 * prefix) } else { None };
-        self.check(id, purpose, self.ask(&request).await, holes, bits).await
-    }
-
-    /// `holes` come once the block is here.
-    pub async fn look_ahead(
-        self,
-        id: CallId,
-        (tag, range): (Tag, Range),
-        round_trip: Duration,
-        holes: oneshot::Receiver<Arc<[Hole]>>,
-    ) -> Event {
-        let sent = Instant::now();
-        let reply = self.ask(&Request::Named { tag, range }).await;
-        if let Ok(Reply { took, body: Body::Fragments(_), .. }) = reply {
-            self.shared
-                .foresight
-                .lock()
-                .on_reply(tag, sent.elapsed().saturating_sub(took + round_trip));
-        }
-        let Ok(holes) = holes.await else { return Event::Looked(id, Err(Failure::TimedOut)) };
-        self.check(id, Purpose::Witness, reply, holes, Some(Position::MAX_DEPTH)).await
-    }
-
-    async fn check(
-        &self,
-        id: CallId,
-        purpose: Purpose,
-        reply: Result<Reply, Failure>,
-        holes: Arc<[Hole]>,
-        bits: Option<usize>,
-    ) -> Event {
         let outcome = async {
-            let Reply { complete, body, .. } = reply?;
+            let Reply { complete, body, .. } = self.ask(&request).await?;
             let _ = self.events.send(Event::Replied(id, self.id, complete));
             self.shared.workers.run(purpose, move || check::paths(body, &holes, bits)).await
         };

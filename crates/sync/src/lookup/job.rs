@@ -8,11 +8,10 @@ use std::time::{Duration, Instant};
 
 use kestrel_trie::{Fragment, Hole};
 
-use super::ahead::Ahead;
 use super::{Action, Call, CallId, Load, Need, stripe};
 use crate::check::{Failure, Found};
 use crate::peers::{Choice, Fault, PeerId, Peers};
-use crate::wire::{MAX_KEYS, Range, Refusal, Target};
+use crate::wire::{Refusal, Target};
 
 /// A call is late after two round trips, this, and [`PATIENCE_A_KEY`] for the whole job, since all
 /// its stripes share our link and our cores.
@@ -70,8 +69,6 @@ struct Pending {
     choice: Choice,
     holes: Arc<[Hole]>,
     by_hash: bool,
-    /// It named the block, which an honest peer may not have had.
-    by_tag: bool,
     sent: Instant,
     /// When it is late. `None` once its reply is here, since verifying that is our own time.
     due: Option<Instant>,
@@ -97,35 +94,6 @@ impl<W> Job<W> {
         for (index, &choice) in (0..job.stripes.len()).zip(chosen.iter().cycle()) {
             job.call(now, index, choice, actions);
         }
-        job
-    }
-
-    /// Takes over the calls that went `ahead`. Their time counts from now, as their servers too had to
-    /// wait for the block.
-    pub fn claim(
-        now: Instant,
-        Load { waiter, target, need, holes, deadline }: Load<W>,
-        mut ahead: Ahead,
-        actions: &mut Vec<Action<W>>,
-    ) -> Self {
-        let load = Load { waiter: Some(waiter), target, need, holes: Vec::new(), deadline };
-        let mut job = Self::new(ahead.job, now, load, &holes);
-        // The calls that went ahead are numbered by their ranges.
-        job.next_call = 1 << Range::DEPTH;
-        for hole in holes {
-            let fits = hole.keys.len() <= MAX_KEYS;
-            let Some((id, choice)) = fits.then(|| ahead.take(Range::of(&hole.keys[0]))).flatten()
-            else {
-                job.stripes.extend(stripe::cut(vec![hole], 1).into_iter().map(Stripe::new));
-                continue;
-            };
-            let mut stripe = Stripe::new(vec![hole]);
-            actions.push(Action::Claim(id, stripe.holes.clone()));
-            let call = Pending::new(now, id, choice, stripe.holes.clone(), job.keys);
-            stripe.calls.push(Pending { by_tag: true, ..call });
-            job.stripes.push(stripe);
-        }
-        ahead.cancel(actions);
         job
     }
 
@@ -267,9 +235,6 @@ impl<W> Job<W> {
             Ok(found) => found,
             Err(failure) => {
                 stripe.fail(now, peer);
-                if call.by_tag && failure == Failure::Refused(Refusal::NotHeld) {
-                    return peers.blame(now, peer, Fault::Miss);
-                }
                 return self.on_failure(now, peer, failure, peers);
             }
         };
@@ -388,7 +353,7 @@ impl Pending {
     /// `keys` are those of the whole job.
     fn new(now: Instant, id: CallId, choice: Choice, holes: Arc<[Hole]>, keys: usize) -> Self {
         let due = Some(now + 2 * choice.round_trip + PATIENCE + PATIENCE_A_KEY * keys as u32);
-        Self { id, choice, holes, by_hash: false, by_tag: false, sent: now, due, late: false }
+        Self { id, choice, holes, by_hash: false, sent: now, due, late: false }
     }
 
     fn is_past(&self, now: Instant, grace: Duration) -> bool {

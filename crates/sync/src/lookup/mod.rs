@@ -2,28 +2,23 @@
 //!
 //! Each load is a [`Job`], which starts at once.
 
-mod ahead;
 mod job;
 mod stripe;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kestrel_trie::{Fragment, Hole};
 
-use self::ahead::Ahead;
-pub(crate) use self::ahead::Expected;
 use self::job::Job;
 use crate::check::{Failure, Found};
-use crate::peers::{Choice, PeerId, Peers};
-use crate::wire::{Purpose, Range, Tag, Target};
+use crate::peers::{PeerId, Peers};
+use crate::wire::{Purpose, Target};
 
 /// A witness that takes longer is not waiting for the link, and must not starve the fill.
 const HOLD_FILL: Duration = Duration::from_millis(400);
 const KEYS_TO_HOLD_FILL: usize = 128;
-/// Proposals that may wait for their blocks at once.
-const MOST_AHEAD: usize = 4;
 
 /// What the paths are needed for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,15 +65,6 @@ pub(crate) struct Call {
 
 pub(crate) enum Action<W> {
     Call(Call),
-    /// A request by name. Nothing is heard of it until it is claimed.
-    CallAhead {
-        id: CallId,
-        choice: Choice,
-        tag: Tag,
-        range: Range,
-    },
-    /// What the reply to such a request is to be checked against.
-    Claim(CallId, Arc<[Hole]>),
     Cancel(CallId),
     /// Verified pieces, which fill all of a job's holes if `whole`. A job that misses its deadline
     /// delivers what it has by then, and what comes later to no waiter.
@@ -92,7 +78,6 @@ pub(crate) enum Action<W> {
 
 pub(crate) struct Lookups<W> {
     jobs: BTreeMap<u64, Job<W>>,
-    ahead: VecDeque<Ahead>,
     next_job: u64,
     by_hash: bool,
     actions: Vec<Action<W>>,
@@ -100,13 +85,7 @@ pub(crate) struct Lookups<W> {
 
 impl<W> Lookups<W> {
     pub fn new(by_hash: bool) -> Self {
-        Self {
-            jobs: BTreeMap::new(),
-            ahead: VecDeque::new(),
-            next_job: 0,
-            by_hash,
-            actions: Vec::new(),
-        }
+        Self { jobs: BTreeMap::new(), next_job: 0, by_hash, actions: Vec::new() }
     }
 
     /// When to [poll](Self::poll) again, if nothing happens before.
@@ -117,10 +96,9 @@ impl<W> Lookups<W> {
     /// Whether a witness is about to need the link.
     pub fn holds_fill(&self, now: Instant) -> bool {
         let jobs = self.jobs.values();
-        let witnesses = jobs.filter(|job| job.need != Need::Query && job.keys >= KEYS_TO_HOLD_FILL);
-        let mut began =
-            witnesses.map(|job| job.started).chain(self.ahead.iter().map(|it| it.asked));
-        began.any(|began| now < began + HOLD_FILL)
+        let mut witnesses =
+            jobs.filter(|job| job.need != Need::Query && job.keys >= KEYS_TO_HOLD_FILL);
+        witnesses.any(|job| now < job.started + HOLD_FILL)
     }
 
     pub fn on_load(&mut self, now: Instant, load: Load<W>, peers: &mut Peers) {
@@ -129,23 +107,6 @@ impl<W> Lookups<W> {
         let (id, load) =
             (self.job_id(), Load { waiter: Some(waiter), target, need, holes, deadline });
         self.jobs.insert(id, Job::start(id, now, load, self.by_hash, peers, &mut self.actions));
-    }
-
-    /// A block has been proposed.
-    pub fn on_proposal(&mut self, now: Instant, expected: Expected, peers: &mut Peers) {
-        if !self.by_hash {
-            let id = self.job_id();
-            self.ahead.push_back(Ahead::ask(id, now, expected, peers, &mut self.actions));
-        }
-    }
-
-    /// That block is here. `load` has a hole at the root for each range that was expected.
-    pub fn on_claim(&mut self, now: Instant, tag: Tag, load: Load<W>, peers: &mut Peers) {
-        let index = self.ahead.iter().position(|ahead| ahead.tag == tag);
-        let Some(ahead) = index.and_then(|index| self.ahead.remove(index)) else {
-            return self.on_load(now, load, peers);
-        };
-        self.jobs.insert(ahead.job, Job::claim(now, load, ahead, &mut self.actions));
     }
 
     /// A reply is here, and is being checked.
@@ -167,11 +128,6 @@ impl<W> Lookups<W> {
 
     /// What to do now. Call it after every event, and when it is [due](Self::due).
     pub fn poll(&mut self, now: Instant, peers: &mut Peers) -> Vec<Action<W>> {
-        while let Some(ahead) = self.ahead.front()
-            && (ahead.is_stale(now) || self.ahead.len() > MOST_AHEAD)
-        {
-            self.ahead.pop_front().into_iter().for_each(|ahead| ahead.cancel(&mut self.actions));
-        }
         let over: Vec<_> = self.jobs.extract_if(.., |_, job| job.is_over(now)).collect();
         for (_, job) in over {
             // A root that has just been served is a fair one to try a suspect on.

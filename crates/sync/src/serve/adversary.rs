@@ -73,12 +73,11 @@ impl Adversary {
         if self.config.modes.contains(&Spoil::Lure) { Demand::default() } else { demand }
     }
 
-    /// `honest` answers the request that it is given. The newest block has `block_keys` keys.
+    /// `honest` answers the request that it is given.
     pub async fn answer(
         &self,
         spoil: Spoil,
         mut request: Request,
-        block_keys: usize,
         honest: impl AsyncFnOnce(Request) -> Body,
     ) -> Body {
         match spoil {
@@ -101,8 +100,7 @@ impl Adversary {
                 body
             }
             Spoil::Lure => {
-                let is_witness = request.purpose() == Some(Purpose::Witness);
-                let wait = LURE_A_KEY * if is_witness { block_keys as u32 } else { 0 };
+                let wait = LURE_A_KEY * witness_keys(&request);
                 tokio::join!(honest(request), tokio::time::sleep(wait)).0
             }
         }
@@ -118,7 +116,7 @@ impl Adversary {
 
     fn junk(&self, request: &Request) -> Vec<u8> {
         let positions = match request {
-            Request::Status | Request::Named { .. } => Vec::new(),
+            Request::Status => Vec::new(),
             Request::Paths { holes, .. } => holes.iter().map(|hole| hole.position).collect(),
             Request::Nodes { ids, .. } => ids.iter().map(|id| id.position).collect(),
             Request::Subtree { id, .. } => vec![id.position],
@@ -135,6 +133,16 @@ impl Adversary {
     }
 }
 
+/// About how many keys the whole witness has of which `request` is a stripe, by how dense its own are.
+fn witness_keys(request: &Request) -> u32 {
+    let Request::Paths { purpose: Purpose::Witness, holes, .. } = request else { return 0 };
+    let starts = holes.iter().flat_map(|hole| &hole.keys);
+    let starts = starts.map(|key| u32::from_be_bytes(key.0.as_chunks().0[0]));
+    let span = starts.clone().max().unwrap_or(0) - starts.min().unwrap_or(0);
+    let keys = (request.items().saturating_sub(1) as u64) << 32;
+    keys.checked_div(span.into()).unwrap_or(0).min(1 << 20) as u32
+}
+
 fn made_up(rng: &mut ChaCha8Rng, position: Position) -> Option<Leaf> {
     let mut key = Key(rng.random());
     key.0[..position.prefix().len()].copy_from_slice(position.prefix());
@@ -144,7 +152,7 @@ fn made_up(rng: &mut ChaCha8Rng, position: Position) -> Option<Leaf> {
 /// Makes the request ask for a little less.
 fn omit(request: &mut Request) {
     match request {
-        Request::Status | Request::Named { .. } => {}
+        Request::Status => {}
         Request::Paths { holes, .. } => drop(holes.last_mut().and_then(|hole| hole.keys.pop())),
         Request::Nodes { ids, .. } => ids.iter_mut().take(1).for_each(|id| id.hash.0[0] ^= 1),
         Request::Subtree { shape, .. } => {

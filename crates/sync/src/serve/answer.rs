@@ -37,7 +37,7 @@ impl Draft {
     /// Does the next step, and returns the answer if that was the last.
     pub fn step(&mut self, store: &Store) -> Result<Option<Body>, Error> {
         Ok(Some(match (&self.request, self.version.clone()) {
-            (Request::Status | Request::Named { .. }, _) => Body::Refused(Refusal::NotUnderstood),
+            (Request::Status, _) => Body::Refused(Refusal::NotUnderstood),
             (Request::Paths { holes, .. }, Ok(version)) => paths(&version, holes)?,
             (Request::Paths { .. }, Err(refusal)) => Body::Refused(refusal),
             (Request::Subtree { id, shape, .. }, version) => subtree(store, version, *id, shape)?,

@@ -11,7 +11,6 @@ pub(crate) mod answer;
 mod budget;
 mod cache;
 mod meter;
-mod offers;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
@@ -20,7 +19,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_store::{Store, Version};
-use kestrel_trie::Key;
 use kestrel_work::Urgency;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -31,9 +29,8 @@ use self::answer::Draft;
 use self::budget::{Budget, Class, Cost, Payer, Ticket};
 use self::cache::{Cache, Question};
 use self::meter::Meter;
-use self::offers::Offers;
 use crate::stats::ServerStats;
-use crate::wire::{Body, HeldMap, Purpose, Refusal, Reply, Request, Tag, Target};
+use crate::wire::{Body, HeldMap, Purpose, Refusal, Reply, Request, Target};
 use crate::workers::{Threads, Workers};
 
 /// A caller can be this many blocks ahead of this node's final height and still be waited for.
@@ -84,7 +81,6 @@ struct Inner {
     /// One for each class, so that a member never waits for work that a stranger asked for.
     builders: [Builder; 2],
     meter: Mutex<Meter>,
-    offers: Offers,
     stats: Mutex<ServerStats>,
     #[cfg(feature = "adversary")]
     adversary: adversary::Adversary,
@@ -107,7 +103,6 @@ impl Server {
             budget: Mutex::new(Budget::new(config.bytes_a_second, config.cores)),
             builders: [builder("serve")?, builder("guest")?],
             meter: Mutex::default(),
-            offers: Offers::default(),
             stats: Mutex::default(),
             #[cfg(feature = "adversary")]
             adversary: adversary::Adversary::new(config.misbehave),
@@ -129,12 +124,6 @@ impl Server {
         request: Bytes,
     ) -> Bytes {
         self.0.reply(payer(Class::Stranger, caller, at_most), request).await
-    }
-
-    /// Says that `tag` names these sorted keys under `version`. Call it as soon as a block is here:
-    /// others are waiting for its [witness](crate::Syncer::witness).
-    pub fn offer(&self, tag: Tag, version: &Version, keys: Arc<[Key]>) {
-        self.0.offers.add(tag, Target::of(version), keys);
     }
 
     /// The reply to a request that its transport has no room for.
@@ -190,18 +179,10 @@ impl Inner {
             Err(retry_after) => return self.refuse(retry_after),
         };
 
-        let request = match request {
-            Request::Named { tag, range } => match self.offers.spell_out(tag, range).await {
-                Ok(request) => request,
-                Err(refusal) => return Body::Refused(refusal),
-            },
-            request => request,
-        };
-
         #[cfg(feature = "adversary")]
         if let Some(spoil) = self.adversary.draw() {
             let honest = async |request| self.build(&bill, request).await.unwrap_or_else(|it| it);
-            return self.adversary.answer(spoil, request, self.offers.newest_keys(), honest).await;
+            return self.adversary.answer(spoil, request, honest).await;
         }
 
         let cache = &self.builders[payer.class as usize].cache;

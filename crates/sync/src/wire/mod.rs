@@ -4,7 +4,6 @@
 //! until it is checked against a hash that the asker held before it asked.
 
 mod digest;
-mod named;
 mod reply;
 mod request;
 #[cfg(test)]
@@ -15,7 +14,6 @@ use kestrel_store::Version;
 use kestrel_trie::Hash;
 
 pub use digest::Digest;
-pub use named::{Range, Tag};
 pub use reply::{Body, Demand, HeldMap, Refusal, Reply, decode_leaves, encode_leaves};
 pub use request::{Asked, Request, Shape};
 

@@ -4,8 +4,8 @@ use bytes::{Buf, BufMut, Bytes};
 use kestrel_trie::{Hash, Hole, Key, NodeId, Position};
 
 use super::{
-    Digest, MAX_KEYS, MAX_LEAVES, MAX_LEVELS, MAX_REPLY_BYTES, Purpose, Range, Tag, Target,
-    VERSION, WireError, check_end, check_version, get_padded,
+    Digest, MAX_KEYS, MAX_LEAVES, MAX_LEVELS, MAX_REPLY_BYTES, Purpose, Target, VERSION, WireError,
+    check_end, check_version, get_padded,
 };
 
 /// Among billions of random keys no path is 64 levels long, so 8 bytes of a key find its leaf.
@@ -13,14 +13,10 @@ const SHORT_PREFIX: usize = 8;
 /// A hole this deep means that someone searched for keys that are alike, and whole keys are sent.
 const SUSPECT_DEPTH: usize = 48;
 
-/// Of a usual block.
-const KEYS_IN_A_RANGE: usize = 400;
-
 const STATUS: u8 = 0;
 const PATHS: u8 = 1;
 const NODES: u8 = 2;
 const SUBTREE: u8 = 3;
-const NAMED: u8 = 4;
 
 /// A request. Each has one [`Reply`](super::Reply), and none changes anything at the server.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,13 +49,6 @@ pub enum Request {
         id: NodeId,
         /// How much of it.
         shape: Shape,
-    },
-    /// The paths from the root of those keys that a tag names and that lie in a range.
-    Named {
-        /// The server may be about to learn it.
-        tag: Tag,
-        /// At most its first [`MAX_KEYS`] are answered.
-        range: Range,
     },
 }
 
@@ -102,7 +91,6 @@ impl Request {
             Self::Status => None,
             Self::Paths { purpose, .. } | Self::Nodes { purpose, .. } => Some(*purpose),
             Self::Subtree { .. } => Some(Purpose::Fill),
-            Self::Named { .. } => Some(Purpose::Witness),
         }
     }
 
@@ -113,7 +101,6 @@ impl Request {
             Self::Paths { holes, .. } => holes.iter().map(|hole| hole.keys.len()).sum(),
             Self::Nodes { ids, .. } => ids.len(),
             Self::Subtree { .. } => 1,
-            Self::Named { .. } => KEYS_IN_A_RANGE,
         }
     }
 
@@ -121,7 +108,6 @@ impl Request {
     pub fn max_reply(&self) -> usize {
         let item = match self {
             Self::Subtree { .. } => 96 * MAX_LEAVES,
-            Self::Named { .. } => MAX_REPLY_BYTES,
             // A hash at each of 256 levels, their shape, and a leaf.
             _ => 8400,
         };
@@ -161,10 +147,6 @@ impl Request {
                     }
                 }
             }
-            Self::Named { tag, range } => {
-                out.put_slice(&[NAMED, range.index()]);
-                out.put_slice(&tag.0);
-            }
         }
         out.into()
     }
@@ -185,11 +167,6 @@ impl Request {
                 target: get_target(bytes)?,
                 id: get_id(bytes)?,
                 shape: get_shape(bytes)?,
-            },
-            NAMED => Self::Named {
-                range: Range::new(bytes.try_get_u8()?)
-                    .ok_or(WireError::Malformed("no such range"))?,
-                tag: Tag(get_padded(bytes, 32)?),
             },
             _ => return Err(WireError::Malformed("unknown request")),
         };

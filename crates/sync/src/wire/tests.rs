@@ -28,7 +28,6 @@ fn requests() -> Vec<Request> {
         subtree(Shape::Levels(12)),
         subtree(Shape::Leaves),
         subtree(Shape::Changes(Digest::new(7, &leaves(0..20, 0)))),
-        Request::Named { tag: Tag([0xcc; 32]), range: Range::new(15).unwrap() },
     ]
 }
 
@@ -61,7 +60,6 @@ fn the_bytes_are_those_of_the_document() {
     let (request, key) = (requests()[1].encode(), [0xf1; 8]);
     let head = [1, 1, 0, 0, 0, 0, 0, 0, 0, 1, 2];
     assert_eq!(request, [&head[..], &[0xaa; 32], &[8, 0], &key, &[9], &key].concat());
-    assert_eq!(requests()[7].encode(), [&[1, 4, 15][..], &[0xcc; 32]].concat());
     assert_eq!(replies()[4].encode(), [1, 3, 0, 9, 0, 7, 4, 1, 44][..]);
 }
 

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use kestrel_sync::wire::{Demand, Tag};
-use kestrel_sync::{Misbehave, ServerConfig, Spoil};
+use kestrel_sync::wire::Demand;
+use kestrel_sync::{Misbehave, Priority, ServerConfig, Spoil};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::chain::Chain;
@@ -63,16 +63,10 @@ impl Case {
         let mut times = Vec::new();
         for _ in 0..self.blocks {
             let (head, block) = (joiner.store.head().unwrap(), world.chain.grow(self.keys));
-            let (tag, mut keys, seen) = (Tag(block.root.0), block.keys(), Instant::now());
-            keys.sort_unstable();
-            keys.dedup();
-            joiner.syncer.expect_block(Some(tag));
+            let (keys, seen) = (block.keys(), Instant::now());
             sleep(SPREADING).await;
-            for host in 0..world.net.hosts() {
-                let server = world.net.host(host, |host| host.server.clone()).unwrap();
-                server.offer(tag, &head, keys.as_slice().into());
-            }
-            joiner.syncer.witness(tag, &head, &keys, Instant::now() + 3 * SECOND).await.unwrap();
+            let deadline = Instant::now() + 3 * SECOND;
+            joiner.syncer.load(&head, &keys, Priority::Witness, deadline).await.unwrap();
             times.push(seen.elapsed());
             // It keeps nothing, and so stays as blank as a joiner of a far larger state would.
             joiner.store.jump(block.height, block.root).unwrap();

@@ -4,7 +4,6 @@
 //! depend on the machine.
 #![allow(clippy::unwrap_used)]
 
-mod ahead;
 mod chain;
 mod figures;
 mod fill;
