@@ -1,0 +1,162 @@
+//! Runs blocks, jumps and imports *inside* the disk calls of merges, syncs and imports, and cuts the
+//! power at any call. What is recovered must equal, node for node, a state that the store once had.
+//!
+//! All of it is on one thread, so a seed replays a race. `STORE_SEEDS=100..200` runs other seeds.
+
+#![allow(clippy::unwrap_used)]
+
+mod disk;
+mod world;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use disk::{BadSectors, HOOK, HookedDisk};
+use kestrel_store::{MemoryDisk, Store};
+use kestrel_trie::{Fragment, Key, Leaf, NodeId, Position};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use world::{ALL, Block, Inside, World, config, value};
+
+fn run(seed: u64, rot: bool) -> [u64; 4] {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let (mut keys, crowd): (Vec<Key>, f64) = (vec![], *[0.0, 0.1, 0.7].choose(&mut rng).unwrap());
+    for _ in 0..*[200, 1500, 4000].choose(&mut rng).unwrap() {
+        let mut k = Key(rng.random());
+        if let Some(o) = keys.choose(&mut rng).filter(|_| rng.random_bool(crowd)) {
+            let n = *[1, 1, 1, 2, 2, 3, 5].choose(&mut rng).unwrap();
+            k.0[..n].copy_from_slice(&o.0[..n])
+        }
+        keys.push(k);
+    }
+    let grown = keys.len() / *[1, 2, 100].choose(&mut rng).unwrap();
+    let mut leaves: Vec<_> =
+        keys[..grown].iter().map(|k| Leaf { key: *k, value: value(&mut rng) }).collect();
+    leaves.sort_by_key(|l| l.key);
+    let (c, disk) = (config(&mut rng), HookedDisk(MemoryDisk::new(), BadSectors::default()));
+    let full = Fragment::from_leaves(Position::ROOT, &leaves).unwrap();
+    let store = Store::open_on(disk.clone(), c).unwrap();
+    if rng.random() {
+        store.load(leaves).unwrap();
+    } else {
+        store.jump(0, full.hash()).unwrap();
+        store.flush().unwrap();
+    }
+    let world = Rc::new(World {
+        jump_chance: *[0.0, 0.2, 1.0].choose(&mut rng).unwrap(),
+        full_disk: rng.random(),
+        rng: rng.into(),
+        keys,
+        grown: grown.into(),
+        chain: vec![Rc::new(Block { full, changes: vec![] })].into(),
+        config: c.into(),
+        disk: disk.into(),
+        store: store.into(),
+        rot,
+        inside: Inside::Nothing.into(),
+        busy: Default::default(),
+        seen: Default::default(),
+        durable: 0.into(),
+        image: None.into(),
+        pins: Default::default(),
+        backups: Default::default(),
+        counts: Default::default(),
+        by_height: Default::default(),
+    });
+    world.note(true);
+    let me = world.clone();
+    HOOK.set(Some(Rc::new(move |op, name| me.on_disk(op, name))));
+    for _ in 0..150 {
+        if rot && world.chance(0.02) {
+            let disk = world.disk.borrow().clone();
+            disk.0.flip_bit(world.draw(|rng| rng.random()))
+        }
+        if world.store().head().unwrap().height() > 250 {
+            break;
+        }
+        world.act();
+        if world.image.borrow().is_some() && world.chance(0.5) {
+            world.image.take();
+        }
+        if world.image.borrow().is_some() || world.chance(0.02) {
+            world.restart()
+        }
+    }
+    HOOK.take();
+    world.pins.borrow_mut().clear();
+    // With faults over: the fill ends, upkeep ends, garbage goes, and a restart finds nothing wrong.
+    let store = world.store();
+    let tip = world.chain.borrow().len() as u64;
+    let truth = world.block_at(tip);
+    store.jump(tip, truth.full.hash()).unwrap();
+    let calm = || assert!((0..20_000).any(|_| !store.maintain().unwrap()), "upkeep never ends");
+    for round in 0.. {
+        assert!(round < 6, "the fill never ends");
+        store.check().unwrap();
+        calm();
+        if store.is_complete() {
+            break;
+        }
+        store.import(&[&truth.full]).unwrap();
+    }
+    for _ in 0..=world.config.get().retain + 1 {
+        let head = store.head().unwrap();
+        store
+            .finalize(&store.stage(&head, head.prove(&[]).unwrap().update(&[]).unwrap()).unwrap())
+            .unwrap();
+        calm();
+    }
+    let id = NodeId::root(truth.full.hash());
+    if let Some(bytes) = store.head().unwrap().export(id, usize::MAX).unwrap() {
+        Fragment::verify(&bytes, id).unwrap();
+    } else {
+        assert!(truth.full.leaves().is_empty(), "it never exports again")
+    }
+    let disk = HookedDisk(world.disk.borrow().0.after_power_loss(1), world.disk.borrow().1.clone());
+    let again = Store::open_on(disk, world.config.get()).unwrap();
+    assert!(again.head().is_some(), "a restart after healing has no head");
+    assert!(again.is_complete(), "a restart after healing is not complete");
+    assert!(
+        again.head().unwrap().subtree(Position::ROOT, ALL).unwrap().unwrap() == truth.full,
+        "a restart after healing lacks cells"
+    );
+    let st = store.stats();
+    assert!(
+        st.disk_bytes < 8 * st.head_bytes + 6 * world.config.get().file_bytes + 40_000,
+        "garbage stays: {st:?} {:?}",
+        world.config.get()
+    );
+    world.counts.each_ref().map(Cell::get)
+}
+
+fn many(rot: bool) {
+    let seeds = std::env::var("STORE_SEEDS").unwrap_or("0..8".into());
+    let (a, b) = seeds.split_once("..").unwrap();
+    let (mut total, mut failed) = ([0; 4], vec![]);
+    for seed in a.parse().unwrap()..b.parse().unwrap() {
+        match std::thread::Builder::new()
+            .name(format!("seed {seed}"))
+            .spawn(move || run(seed, rot))
+            .unwrap()
+            .join()
+        {
+            Ok(c) => (0..4).for_each(|i| total[i] += c[i]),
+            Err(_) => failed.push(seed),
+        }
+    }
+    println!(
+        "{seeds}: [interleavings, power cuts, kills, old versions compared] {total:?}, failed {failed:?}"
+    );
+    assert!(failed.is_empty());
+}
+
+#[test]
+fn every_interleaving_recovers_a_state_that_the_store_once_had() {
+    many(false)
+}
+
+#[test]
+fn on_a_ruined_disk_nothing_is_wrong_and_the_store_heals() {
+    many(true)
+}
