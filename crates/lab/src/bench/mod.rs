@@ -7,6 +7,9 @@ mod state;
 pub enum Bench {
     /// The trie and the store under a stream of blocks. Pin it to one core with `taskset`.
     State(state::Options),
+    /// The process that `state` starts as its joiner.
+    #[command(hide = true)]
+    Joiner(state::joiner::Options),
 }
 
 impl Bench {
@@ -14,6 +17,7 @@ impl Bench {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::State(options) => state::run(&options),
+            Self::Joiner(options) => state::joiner::run(&options),
         }
     }
 }

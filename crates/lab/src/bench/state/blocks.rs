@@ -1,11 +1,12 @@
 //! What a block costs a full node whose store is in a steady state.
 
-use std::path::Path;
+use std::{path::Path, thread};
 
 use anyhow::{Context, ensure};
 use kestrel_store::{Store, Version};
 use kestrel_trie::{Fragment, Key, Leaf, NodeId};
 use procfs::process::Process;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::{
     Figures, Options, confine, evict,
@@ -24,6 +25,7 @@ pub fn age_and_measure(
     let usual = if options.real_size && options.slice == 1 { 1.0 } else { 2.0 };
     while aging <= options.retain || turns() < options.turns.unwrap_or(usual) {
         commit(store, &workload.block(), None)?;
+        upkeep(store)?;
         peak_disk = peak_disk.max(store.stats().disk_bytes);
         aging += 1;
     }
@@ -48,17 +50,24 @@ pub fn age_and_measure(
         }
         chill()?;
         let reads_before = store.stats().reads;
-        let costs @ [executing, writing, upkeep] = commit(store, &changes, None)?;
+        // The upkeep that the last block made due runs beside this one, as in a node.
+        let ((costs, upkeep), both) = timed(|| {
+            thread::scope(|scope| {
+                let upkeep = scope.spawn(|| upkeep(store));
+                Ok((commit(store, &changes, None)?, upkeep.join().expect("it does not panic")?))
+            })
+        })?;
+        let [executing, writing] = costs;
         reads.0.push((store.stats().reads - reads_before) as f64);
         if number % 2 == 1 {
             time_bare_reads()?;
         }
-        cpu.0.push(costs.iter().map(|cost| cost.cpu).sum());
-        upkeep_cpu.0.push(upkeep.cpu);
+        cpu.0.push(both.cpu);
+        upkeep_cpu.0.push(upkeep);
         to_root.0.push(executing.wall);
         write.0.push(writing.wall);
         latency.0.push(executing.wall + writing.wall);
-        with_upkeep.0.push(costs.iter().map(|cost| cost.wall).sum());
+        with_upkeep.0.push(both.wall);
         let disk = disk_bytes(path);
         peak_disk = peak_disk.max(disk);
         worst_ratio = worst_ratio.max(disk as f64 / store.stats().head_bytes as f64);
@@ -72,6 +81,7 @@ pub fn age_and_measure(
         witness.0.push(bytes.len() as f64 / 1e6);
         stateless.0.push(cost.wall);
     }
+    upkeep(store)?;
     let (after, scale) = (store.stats(), f64::from(options.slice));
     let mb_per_block = |bytes: u64| scale * bytes as f64 / f64::from(options.blocks) / 1e6;
     let written = after.written_bytes - before.written_bytes;
@@ -104,12 +114,12 @@ pub fn age_and_measure(
     ])
 }
 
-/// Returns the costs of what a vote waits for, of finalizing, and of the upkeep after that.
+/// Returns the costs of what a vote waits for, and of finalizing.
 pub fn commit(
     store: &Store,
     changes: &[Leaf],
     witness: Option<&Fragment>,
-) -> anyhow::Result<[Cost; 3]> {
+) -> anyhow::Result<[Cost; 2]> {
     let (next, executing) = timed(|| {
         let parent = head(store)?;
         let mut before = parent.prove(&keys(changes))?;
@@ -119,11 +129,15 @@ pub fn commit(
         Ok(store.stage(&parent, before.update(changes)?)?)
     })?;
     let ((), writing) = timed(|| Ok(store.finalize(&next)?))?;
-    let ((), upkeep) = timed(|| {
-        while store.maintain()? {}
-        Ok(())
-    })?;
-    Ok([executing, writing, upkeep])
+    Ok([executing, writing])
+}
+
+/// Does all the upkeep that is due, and returns the CPU time that it took, in milliseconds.
+pub fn upkeep(store: &Store) -> anyhow::Result<f64> {
+    let began = clock_gettime(ClockId::ThreadCPUTime);
+    while store.maintain()? {}
+    let took = clock_gettime(ClockId::ThreadCPUTime) - began;
+    Ok(took.tv_sec as f64 * 1e3 + took.tv_nsec as f64 / 1e6)
 }
 
 pub fn head(store: &Store) -> anyhow::Result<Version> {

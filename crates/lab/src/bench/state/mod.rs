@@ -1,16 +1,19 @@
-//! `bench state`: load a state, age it until it is steady, measure blocks, then restart and copy it.
+//! `bench state`: load a state, age it until it is steady, measure blocks, then restart it and
+//! serve it. Then run a joiner from blank.
 //!
 //! A *commit* is all that a full node does to the state for a block: read the touched paths, hash
-//! the new root, stage and finalize. Its CPU also counts the upkeep that follows, syncs included.
+//! the new root, stage and finalize. Its CPU also counts the upkeep, syncs included.
 
 mod blocks;
 mod join;
 mod meter;
+mod serve;
 mod workload;
 
 use std::{
     fs::{self, File},
     path::{Path, PathBuf},
+    thread,
 };
 
 use anyhow::{Context, ensure};
@@ -21,6 +24,7 @@ use rustix::{
     thread::{CpuSet, sched_getaffinity, sched_setaffinity},
 };
 
+pub use self::join::joiner;
 use self::{meter::timed, workload::Workload};
 
 /// The defaults are the state and the load of `scenarios/join.toml`.
@@ -31,7 +35,7 @@ pub struct Options {
     #[arg(long)]
     real_size: bool,
     /// Run only the first Nth of the key space, with an Nth of each block. N is a power of two.
-    /// Bytes on the disk are multiplied by N. Times and memory are not.
+    /// The full node's bytes on the disk are multiplied by N. No other figure is.
     #[arg(long, value_name = "N", default_value_t = 1)]
     slice: u32,
     /// Accounts at genesis.
@@ -49,7 +53,14 @@ pub struct Options {
     /// for the whole real size: the log is longest at the end of the first turn.
     #[arg(long)]
     turns: Option<f64>,
-    /// Blocks measured.
+    /// Measure only the full node, or only the joiner.
+    #[arg(long, value_name = "PART")]
+    only: Option<Part>,
+    /// The most that the joiner's fill is offered, or 0 for no fill. At the real size the default
+    /// makes it last through all the blocks.
+    #[arg(long, default_value = "inf", default_value_if("real_size", "true", "150"))]
+    fill_mb_per_s: f64,
+    /// Blocks measured. The joiner stops earlier if it is complete.
     #[arg(long, default_value_t = 300, value_parser = clap::value_parser!(u32).range(1..))]
     blocks: u32,
     /// The store's budget of memory, in MiB.
@@ -79,29 +90,57 @@ pub struct Options {
     json: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Part {
+    Full,
+    Joiner,
+}
+
 type Figures = Vec<(&'static str, f64)>;
+type Measure = fn(&Options, &Path) -> anyhow::Result<Figures>;
 
 pub fn run(options: &Options) -> anyhow::Result<()> {
-    let Options { accounts, keys, slice, retain, .. } = *options;
+    let Options { accounts, keys, slice, .. } = *options;
     ensure!(
         slice.is_power_of_two() && slice <= keys.min(accounts),
         "--slice takes a power of two, and at most the keys of a block"
     );
-    let dir = tempfile::Builder::new().prefix("kestrel-bench-").tempdir_in(&options.dir)?;
-    let path = options.keep.clone().unwrap_or_else(|| dir.path().join("full"));
-    let config = Config {
-        retain,
-        memory_bytes: options.memory_mb << 20,
-        page_cache_bytes: (options.page_cache_mb << 20) / u64::from(slice),
-        ..Config::default()
-    };
     let mut figures = vec![
         ("accounts", accounts.into()),
         ("keys", keys.into()),
         ("slice", slice.into()),
         ("value_bytes", workload::VALUE_BYTES as f64),
     ];
+    // Each part has the disk to itself, and a thread of its own to confine to some cores.
+    for (part, measure) in [(Part::Full, full_node as Measure), (Part::Joiner, join::measure)] {
+        if options.only.is_none_or(|only| only == part) {
+            let dir = tempfile::Builder::new().prefix("kestrel-bench-").tempdir_in(&options.dir)?;
+            let measured =
+                thread::scope(|scope| scope.spawn(|| measure(options, dir.path())).join());
+            figures.extend(measured.expect("it does not panic")?);
+        }
+    }
 
+    let rounded = figures.into_iter().map(|(name, figure)| (name, (figure * 1e3).round() / 1e3));
+    if options.json {
+        let object: serde_json::Map<_, _> = rounded.map(|(k, v)| (k.into(), v.into())).collect();
+        println!("{}", serde_json::Value::Object(object));
+    } else {
+        rounded.for_each(|(name, figure)| println!("{name:<32}{figure:>14}"));
+    }
+    Ok(())
+}
+
+fn full_node(options: &Options, dir: &Path) -> anyhow::Result<Figures> {
+    let Options { accounts, keys, slice, retain, .. } = *options;
+    let path = options.keep.clone().unwrap_or_else(|| dir.join("full"));
+    let config = Config {
+        retain,
+        memory_bytes: options.memory_mb << 20,
+        page_cache_bytes: (options.page_cache_mb << 20) / u64::from(slice),
+        ..Config::default()
+    };
+    let mut figures = Vec::new();
     let store = Store::open(&path, config)?;
     // A store that was kept must not get the same blocks again, which would change nothing.
     let seed = options.seed.wrapping_add(store.head().map_or(0, |head| head.height() << 32));
@@ -121,24 +160,31 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
         ("peak_heap_gb", peak_heap.max(peak_resident_bytes()?) / 1e9),
     ]);
     evict(&path)?;
-    let joiner = Store::open(dir.path().join("joiner"), config)?;
-    figures.extend(join::measure(options, store, &joiner, &mut workload)?);
+    figures.extend(serve::measure(accounts, slice, &store)?);
+    Ok(figures)
+}
 
-    let rounded = figures.into_iter().map(|(name, figure)| (name, (figure * 1e3).round() / 1e3));
-    if options.json {
-        let object: serde_json::Map<_, _> = rounded.map(|(k, v)| (k.into(), v.into())).collect();
-        println!("{}", serde_json::Value::Object(object));
-    } else {
-        rounded.for_each(|(name, figure)| println!("{name:<32}{figure:>14}"));
-    }
-    Ok(())
+/// The depth of the subtrees that have about as many leaves as a joiner asks for at once.
+fn chunk_depth(accounts: u32) -> usize {
+    const CHUNK_LEAVES: u32 = 4096;
+    (accounts / CHUNK_LEAVES).max(1).ilog2() as usize
 }
 
 /// Confines this thread, and those that it starts, to the first so many of its cores.
 fn confine(cores: usize) -> anyhow::Result<()> {
+    keep_cores(|number| number < cores)
+}
+
+/// Confines them to the others, if there are any.
+fn cores_but_first(cores: usize) -> anyhow::Result<()> {
+    let has_others = thread::available_parallelism()?.get() > cores;
+    keep_cores(|number| number >= cores || !has_others)
+}
+
+fn keep_cores(is_kept: impl Fn(usize) -> bool) -> anyhow::Result<()> {
     let (allowed, mut chosen) = (sched_getaffinity(None)?, CpuSet::new());
-    let first = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core));
-    first.take(cores).for_each(|core| chosen.set(core));
+    let cores = (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).enumerate();
+    cores.filter(|(number, _)| is_kept(*number)).for_each(|(_, core)| chosen.set(core));
     Ok(sched_setaffinity(None, &chosen)?)
 }
 
