@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_consensus::{Event, Step};
 use kestrel_ledger::MeshKey;
-use kestrel_sync::{Server, Syncer};
+use kestrel_sync::{Server, Syncer, TARGET_PRESSURE};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -12,24 +12,26 @@ use tracing::info;
 
 use crate::state::State;
 
-/// A vote this long after the first sight of its proposal is close to missing its second.
-const LATE: Duration = Duration::from_millis(700);
-/// A vote this slow slows the fill, before one is missed.
-const SLOW: Duration = Duration::from_millis(600);
-/// So many votes in a row that are not slow show that the node has settled, and can bear the fill.
+/// A vote is due so long after the first sight of its proposal.
+const VOTE_DEADLINE: Duration = Duration::from_secs(1);
+/// Queries are refused once the state after a final block has been lacking for about so long.
+const BLOCK_DEADLINE: Duration = Duration::from_secs(2);
+/// With so many states waiting to be written, the fill has taken too much of the disk.
+const MOST_UNWRITTEN: f64 = 4.0;
+/// So many votes in a row with time to spare show that the node has settled, and can bear the fill.
 const PROMPT_VOTES: u32 = 3;
 /// A node that has just started abstains for reasons that have nothing to do with load.
 const SETTLING: Duration = Duration::from_secs(5);
 /// A node that cannot vote, as on a halted chain, must still become complete.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 
-/// Watches this node's votes.
+/// Watches how close this node's votes and blocks come to their deadlines.
 pub struct Duty {
     server: Server,
     syncer: Syncer,
     /// The newest proposal's epoch and view, and when it was first seen.
     proposal: Mutex<Option<((u64, u64), Instant)>>,
-    /// How many of the latest votes in a row were not slow.
+    /// How many of the latest votes in a row had time to spare.
     prompt_votes: watch::Sender<u32>,
     started: Instant,
 }
@@ -50,23 +52,38 @@ impl Duty {
         match *event {
             Event::Proposal { epoch, view, .. } if proposal.map(|p| p.0) < Some((epoch, view)) => {
                 *proposal = Some(((epoch, view), Instant::now()));
-                self.syncer.expect_block();
             }
             Event::Vote { step: Step::Notarize, epoch, view, .. } => {
                 let seen = proposal.filter(|(round, _)| *round == (epoch, view));
                 let took = seen.map_or(Duration::MAX, |(_, seen)| seen.elapsed());
-                if took >= SLOW {
-                    self.syncer.back_off();
-                }
-                if took >= LATE {
-                    self.server.back_off();
-                }
+                let pressure = took.div_duration_f64(VOTE_DEADLINE);
+                self.report(pressure);
+                let is_prompt = pressure <= TARGET_PRESSURE;
                 self.prompt_votes
-                    .send_modify(|run| *run = if took < SLOW { run.saturating_add(1) } else { 0 });
+                    .send_modify(|run| *run = if is_prompt { run.saturating_add(1) } else { 0 });
             }
-            Event::Abstain { .. } if self.started.elapsed() > SETTLING => self.syncer.back_off(),
+            Event::Abstain { .. } if self.started.elapsed() > SETTLING => {
+                self.syncer.report_pressure(1.0);
+            }
             _ => {}
         }
+    }
+
+    /// Times each final block until queries can be answered from it, and counts those that are
+    /// not yet written. A follower casts no votes, so this is all that its fill gives way to.
+    pub async fn watch_blocks(&self, state: &State) {
+        let mut tips = state.chain.tip();
+        while tips.changed().await.is_ok() {
+            let began = Instant::now();
+            let _ = timeout(BLOCK_DEADLINE, state.reach(state.tip_height())).await;
+            self.report(began.elapsed().div_duration_f64(BLOCK_DEADLINE));
+            self.syncer.report_pressure(state.backlog.blocks() as f64 / MOST_UNWRITTEN);
+        }
+    }
+
+    fn report(&self, pressure: f64) {
+        self.syncer.report_pressure(pressure);
+        self.server.report_pressure(pressure);
     }
 
     /// Lets the fill go once the node is on duty, and the history once the state is complete.

@@ -154,7 +154,12 @@ impl Node {
         let height = state.store.head().map(|head| head.height());
         info!(api = %self.api.address(), height, held = state.store.saved().share, "started");
         let (watcher, watched, own) = (duty.clone(), state.clone(), self.backend.own);
-        tokio::spawn(async move { watcher.release_background_work(&watched, own).await });
+        tokio::spawn(async move {
+            tokio::join!(
+                watcher.release_background_work(&watched, own),
+                watcher.watch_blocks(&watched)
+            )
+        });
 
         let mut tips = state.chain.tip();
         // The sender is in the chain, so this cannot fail.

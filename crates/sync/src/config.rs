@@ -7,9 +7,6 @@ use crate::workers::Threads;
 pub struct Config {
     /// Whether to fetch, in the background, what nothing has asked for.
     pub fill: bool,
-    /// The fill's limit, in bytes a second, while its peers serve others too. A whole herd at full
-    /// speed makes votes late, its own and its servers'.
-    pub fill_in_a_herd: u64,
     /// Beyond this rate, queries that need a peer are refused.
     pub cold_queries_a_second: u32,
     /// Where the store is read and replies are verified.
@@ -23,10 +20,8 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Self {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
         Self {
             fill: true,
-            fill_in_a_herd: 6_000_000 * cores,
             cold_queries_a_second: 4000,
             threads: Threads::default(),
             seed: rand::random(),

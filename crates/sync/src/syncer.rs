@@ -166,21 +166,17 @@ impl Syncer {
             .unwrap_or(root)
     }
 
-    /// Says that a block has been proposed. The fill keeps off the link around the time when the
-    /// next is due. Calling it is optional.
-    pub fn expect_block(&self) {
-        let _ = self.commands.send(Command::Proposal);
-    }
-
     /// Lets the fill begin at once, and go past its first 40 MB. Until then it is held back, so
     /// that it cannot delay what the node starts with. Call it once the node votes and answers.
     pub fn release_fill(&self) {
         let _ = self.commands.send(Command::Release);
     }
 
-    /// Says that this node's own vote was slow, or did not happen. The fill gives way for longer.
-    pub fn back_off(&self) {
-        let _ = self.commands.send(Command::SlowVote);
+    /// Says what part of its deadline some urgent work used, or what part of its bound a queue has
+    /// reached. Above [`TARGET_PRESSURE`](crate::TARGET_PRESSURE) the fill takes less of the cores
+    /// and the disk. Report each kind about once a block.
+    pub fn report_pressure(&self, pressure: f64) {
+        let _ = self.commands.send(Command::Pressure(pressure));
     }
 
     /// Waits until the store holds the whole state.

@@ -21,6 +21,9 @@ pub enum Threads {
     Inline,
 }
 
+/// Enough to verify and store several gigabits a second.
+const MOST_FILL_THREADS: usize = 8;
+
 type Task = Box<dyn FnOnce() + Send>;
 
 /// Callers bound how much they submit. The threads end with the last clone.
@@ -42,9 +45,14 @@ impl Workers {
         let pools = Some([
             pool(format!("{name}-witness"), cores.clamp(2, 8), Urgency::Vote)?,
             pool(format!("{name}-query"), cores.div_ceil(2).min(4), queries)?,
-            pool(format!("{name}-fill"), cores.div_ceil(2).min(4), Urgency::Background)?,
+            pool(format!("{name}-fill"), cores.min(MOST_FILL_THREADS), Urgency::Background)?,
         ]);
         Ok(Self { pools, cores })
+    }
+
+    /// How many threads do the fill's work.
+    pub fn fill_threads(&self) -> usize {
+        self.cores.min(MOST_FILL_THREADS)
     }
 
     /// Into how many parts one piece of work is worth dividing.

@@ -100,7 +100,7 @@ impl State {
     }
 
     /// Waits for the head to be at `height` or above.
-    async fn reach(&self, height: u64) -> Version {
+    pub async fn reach(&self, height: u64) -> Version {
         let mut heads = self.head.subscribe();
         loop {
             let head = heads.borrow_and_update().clone();

@@ -27,6 +27,8 @@ const INCOMPLETE_TICK: Duration = Duration::from_millis(50);
 const COMPLETE_TICK: Duration = Duration::from_millis(500);
 /// How long after its deadline a waiter is still listening for what has come by then.
 pub(crate) const LAST_CALL: Duration = Duration::from_millis(20);
+/// A survey is short, and behind the chunks that wait to be stored it would leave the link idle.
+const SURVEYS: Purpose = Purpose::Query;
 const REFRESH_PEERS: Duration = Duration::from_millis(100);
 /// The paths of so many random keys give the size of the state to within about 15%.
 const SIZE_SAMPLE: usize = 64;
@@ -35,8 +37,7 @@ const SIZE_DEADLINE: Duration = Duration::from_secs(1);
 pub(crate) enum Command {
     Load(Load<Waiter>),
     Release,
-    Proposal,
-    SlowVote,
+    Pressure(f64),
 }
 
 pub(crate) type Waiter = oneshot::Sender<Delivery>;
@@ -123,6 +124,7 @@ impl<T: Transport> Driver<T> {
         #[cfg(not(feature = "baselines"))]
         let by_hash = false;
         let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
+        let threads = shared.workers.fill_threads();
         Self {
             shared,
             transport: Arc::new(transport),
@@ -134,7 +136,7 @@ impl<T: Transport> Driver<T> {
             next_refresh: None,
             peers: Peers::new(rng.random()),
             lookups: Lookups::new(by_hash),
-            fill: config.fill.then(|| Fill::new(now(), Key(rng.random()), config.fill_in_a_herd)),
+            fill: config.fill.then(|| Fill::new(now(), Key(rng.random()), threads)),
             is_importing: false,
             rng,
         }
@@ -149,8 +151,9 @@ impl<T: Transport> Driver<T> {
                 self.peers.set_upstream(named.map(|(id, _)| *id));
                 self.lookups.on_load(now, load, &mut self.peers);
             }
-            Command::Proposal => self.fill.iter_mut().for_each(|fill| fill.on_proposal(now)),
-            Command::SlowVote => self.fill.iter_mut().for_each(|fill| fill.on_slow_vote(now)),
+            Command::Pressure(it) => {
+                self.fill.iter_mut().for_each(|fill| fill.on_pressure(now, it))
+            }
             Command::Release => self.fill.iter_mut().for_each(Fill::release),
         }
     }
@@ -190,9 +193,8 @@ impl<T: Transport> Driver<T> {
         for action in self.lookups.poll(now, &mut self.peers) {
             self.do_lookup(action);
         }
-        let hold = self.lookups.holds_fill(now);
         let actions = match &mut self.fill {
-            Some(fill) if !is_complete => fill.poll(now, hold, &mut self.peers),
+            Some(fill) if !is_complete => fill.poll(now, &mut self.peers),
             Some(fill) => {
                 fill.on_complete();
                 Vec::new()
@@ -205,14 +207,13 @@ impl<T: Transport> Driver<T> {
         if !self.is_importing && self.shared.imports.begin_write(now) {
             self.is_importing = true;
             let shared = self.shared.clone();
-            self.on_worker(move |store| match shared.imports.write(store) {
+            self.on_worker(Purpose::Fill, move |store| match shared.imports.write(store) {
                 Ok(_) => Event::Imported,
                 Err(error) => Event::CannotStore(None, error),
             });
         }
         let tick = now + if is_complete { COMPLETE_TICK } else { INCOMPLETE_TICK };
-        let fill =
-            self.fill.as_ref().filter(|_| !is_complete && !hold).and_then(|fill| fill.due(now));
+        let fill = self.fill.as_ref().filter(|_| !is_complete).and_then(|fill| fill.due(now));
         [self.lookups.due(now), fill].into_iter().flatten().fold(tick, Instant::min)
     }
 
@@ -269,18 +270,20 @@ impl<T: Transport> Driver<T> {
     fn do_fill(&mut self, now: Instant, action: fill::Action) {
         match action {
             fill::Action::Size => self.sample_size(now),
-            fill::Action::Survey { from, pass, limit } => self.on_worker(move |store| {
+            fill::Action::Survey { from, pass, limit } => self.on_worker(SURVEYS, move |store| {
                 let survey = tasks::survey(store, from, pass, limit);
                 let survey =
                     survey.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
                 Event::Surveyed(survey.ok().flatten())
             }),
-            fill::Action::Forage { from, offered, depth, limit } => self.on_worker(move |store| {
-                let survey = tasks::forage(store, from, offered, depth, limit);
-                let survey =
-                    survey.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
-                Event::Foraged(survey.ok().flatten())
-            }),
+            fill::Action::Forage { from, offered, depth, limit } => {
+                self.on_worker(SURVEYS, move |store| {
+                    let survey = tasks::forage(store, from, offered, depth, limit);
+                    let survey =
+                        survey.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
+                    Event::Foraged(survey.ok().flatten())
+                })
+            }
             fill::Action::Fetch(fetch) => {
                 let task = self.line(fetch.peer).fetch(fetch, self.rng.random());
                 self.spawn(task);
@@ -319,10 +322,14 @@ impl<T: Transport> Driver<T> {
         }
     }
 
-    fn on_worker(&mut self, work: impl FnOnce(&kestrel_store::Store) -> Event + Send + 'static) {
+    fn on_worker(
+        &mut self,
+        purpose: Purpose,
+        work: impl FnOnce(&kestrel_store::Store) -> Event + Send + 'static,
+    ) {
         let shared = self.shared.clone();
         let store = shared.store.clone();
-        self.spawn(async move { shared.workers.run(Purpose::Fill, move || work(&store)).await });
+        self.spawn(async move { shared.workers.run(purpose, move || work(&store)).await });
     }
 
     fn spawn(&mut self, task: impl Future<Output = Event> + Send + 'static) -> AbortHandle {

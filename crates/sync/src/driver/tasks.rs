@@ -84,7 +84,10 @@ impl<T: Transport> Line<T> {
             let _ = self.events.send(Event::Arrived(id.position, arrival));
 
             let store = self.shared.store.clone();
-            let keep = move || Ok(keep(&store, check::subtree(body, id, old)?, want));
+            let keep = move || {
+                let began = Instant::now();
+                Ok(keep(&store, check::subtree(body, id, old)?, want, began))
+            };
             self.shared.workers.run(Purpose::Fill, keep).await
         };
         match self.counted(outcome.await) {
@@ -136,14 +139,14 @@ fn salvage(store: &Store, position: Position, salt: u64) -> Option<(Vec<Leaf>, R
     Some((old, Request::Subtree { target: Target::of(&head), id, shape }))
 }
 
-fn keep(store: &Store, chunk: Fragment, want: Want) -> Result<Stored, Error> {
+fn keep(store: &Store, chunk: Fragment, want: Want, began: Instant) -> Result<Stored, Error> {
     let mut rest = chunk.stubs();
     if let Want::Levels(levels) = want {
         rest.retain(|stub| stub.position.depth() < chunk.position().depth() + levels);
     }
     let full = chunk.leaves().len() >= MAX_LEAVES / 2;
     store.import(&[chunk])?;
-    Ok(Stored { rest, full })
+    Ok(Stored { rest, full, work: began.elapsed() })
 }
 
 /// The mark pass: the next `limit` incomplete subtrees of the head. `None` if there is no head.

@@ -7,7 +7,6 @@
 mod forage;
 mod pace;
 mod plan;
-mod rhythm;
 mod sources;
 #[cfg(test)]
 mod tests;
@@ -21,7 +20,6 @@ use self::forage::Forage;
 use self::pace::Pace;
 use self::plan::Plan;
 pub(crate) use self::plan::{Pass, estimate_size};
-use self::rhythm::Rhythm;
 use self::sources::Sources;
 use crate::check::Failure;
 use crate::peers::{Fault, PeerId, Peers};
@@ -34,8 +32,6 @@ const ALLOWANCE: u64 = 40_000_000;
 const FIRST_VOTE: Duration = Duration::from_secs(3);
 /// No chunk of random keys is longer.
 const LARGEST_CHUNK: u64 = 512 << 10;
-/// Chunks received and waiting for the core, as they do while a block is executed.
-const MAX_BACKLOG: usize = 64;
 /// A chunk surveyed longer ago is surveyed again, now or on the next lap, before peers prune its root.
 const STALE: Duration = Duration::from_secs(3);
 /// The pause after the store or the network has nothing to offer.
@@ -43,6 +39,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 const PAUSE_FOR_DISK: Duration = Duration::from_secs(5);
 /// A reply that leaves more holes than this is not worth following up piece by piece.
 const MAX_FOLLOW_UPS: usize = 64;
+const LOG_EVERY: Duration = Duration::from_secs(1);
 const NEARLY_DONE: f64 = 0.95;
 /// After so many rebuilds that do not match, a chunk is asked for plainly.
 const MAX_MISMATCHES: u32 = 2;
@@ -101,6 +98,8 @@ pub(crate) struct Stored {
     pub rest: Vec<NodeId>,
     /// It was cut off because it had reached the most leaves that a reply may carry.
     pub full: bool,
+    /// How long it kept a thread.
+    pub work: Duration,
 }
 
 struct Chunk {
@@ -142,9 +141,7 @@ pub(crate) struct Fill {
     flights: BTreeMap<Position, Flight>,
     sources: Sources,
     pace: Pace,
-    rhythm: Rhythm,
-    /// Bytes a second.
-    rate_in_a_herd: f64,
+    next_log: Instant,
     last_arrival: Option<Instant>,
     /// The bytes left until it must be released.
     allowance: Option<u64>,
@@ -152,7 +149,8 @@ pub(crate) struct Fill {
 
 impl Fill {
     /// Nodes that `start` in different places ask for different chunks, and can serve each other.
-    pub fn new(now: Instant, start: Key, rate_in_a_herd: u64) -> Self {
+    /// So many `threads` verify and store them.
+    pub fn new(now: Instant, start: Key, threads: usize) -> Self {
         // Half a part could not be offered.
         let start = HeldMap::position(start.0[0]).first_key();
         Self {
@@ -164,9 +162,8 @@ impl Fill {
             forage: Forage::new(&start),
             flights: BTreeMap::new(),
             sources: Sources::default(),
-            pace: Pace::new(),
-            rhythm: Rhythm::default(),
-            rate_in_a_herd: rate_in_a_herd.max(1) as f64,
+            pace: Pace::new(threads),
+            next_log: now,
             last_arrival: None,
             allowance: Some(ALLOWANCE),
         }
@@ -177,12 +174,8 @@ impl Fill {
         self.ask_after.take_if(|_| self.plan.is_none());
     }
 
-    pub fn on_proposal(&mut self, now: Instant) {
-        self.rhythm.on_proposal(now);
-    }
-
-    pub fn on_slow_vote(&mut self, now: Instant) {
-        self.rhythm.on_slow_vote(now);
+    pub fn on_pressure(&mut self, now: Instant, pressure: f64) {
+        self.pace.on_pressure(now, pressure);
     }
 
     pub fn window(&self) -> usize {
@@ -252,10 +245,6 @@ impl Fill {
         let Some(flight) = self.flights.get_mut(&position) else { return };
         flight.arrived = true;
         peers.in_demand(flight.peer, arrival.demand);
-        if peers.in_herd() {
-            let takes = Duration::from_secs_f64(arrival.bytes as f64 / self.rate_in_a_herd);
-            self.rhythm.on_chunk_in_a_herd(now, takes);
-        }
         self.sources.landed(flight.peer);
         self.last_arrival = Some(now);
         self.allowance = self.allowance.map(|left| left.saturating_sub(arrival.bytes as u64));
@@ -286,7 +275,8 @@ impl Fill {
             chunk.origin = Origin::Retry;
         }
         match outcome {
-            Ok(Stored { rest, full }) => {
+            Ok(Stored { rest, full, work }) => {
+                self.pace.stored(work);
                 if rest.is_empty() || full {
                     self.sources.succeeded(peer);
                     chunk.surveyed = now;
@@ -339,17 +329,19 @@ impl Fill {
 
     /// Call it a few times a second.
     pub fn tidy(&mut self, now: Instant, peers: &mut Peers) {
-        let (queued, flights) = (self.queue.len(), self.flights.len());
-        let backlog = self.flights.values().filter(|flight| flight.arrived).count();
-        tracing::trace!(pace = ?self.pace, queued, flights, backlog, "filling");
+        if now >= self.next_log {
+            self.next_log = now + LOG_EVERY;
+            let backlog = self.flights.values().filter(|flight| flight.arrived).count();
+            self.pace.log(now, self.flights.len() - backlog, backlog, self.queue.len());
+        }
         self.sources.tidy(&peers.for_fill(now, Position::ROOT));
     }
 
-    /// What to do now, while the store is incomplete. With `hold`, the link is wanted for a witness.
-    pub fn poll(&mut self, now: Instant, hold: bool, peers: &mut Peers) -> Vec<Action> {
+    /// What to do now, while the store is incomplete.
+    pub fn poll(&mut self, now: Instant, peers: &mut Peers) -> Vec<Action> {
         self.drop_stale(now);
-        let (hold, mut actions) = (hold || self.rhythm.held_until(now).is_some(), Vec::new());
-        while !hold && let Some(fetch) = self.next_fetch(now, peers) {
+        let mut actions = Vec::new();
+        while let Some(fetch) = self.next_fetch(now, peers) {
             actions.push(Action::Fetch(fetch));
         }
         actions.extend(self.next_question(now));
@@ -378,7 +370,7 @@ impl Fill {
     /// When time alone may let the next chunk go.
     pub fn due(&self, now: Instant) -> Option<Instant> {
         let has_work = !self.queue.is_empty() || !self.forage.queue.is_empty();
-        self.rhythm.held_until(now).or(self.pace.paced_until(now)).filter(|_| has_work)
+        self.pace.paced_until(now).filter(|_| has_work)
     }
 
     fn next_fetch(&mut self, now: Instant, peers: &mut Peers) -> Option<Fetch> {
@@ -386,9 +378,8 @@ impl Fill {
         let in_window = self.flights.values().filter(|flight| !flight.arrived && !flight.is_trial);
         let promised = (self.flights.len() - backlog + 1) as u64 * LARGEST_CHUNK;
         if (self.queue.is_empty() && self.forage.queue.is_empty())
-            || backlog >= MAX_BACKLOG
             || self.allowance.is_some_and(|left| left < promised)
-            || !self.pace.may_send(now, in_window.count())
+            || !self.pace.may_send(now, in_window.count(), backlog)
         {
             return None;
         }
@@ -428,7 +419,7 @@ impl Fill {
         Some((queue.pop_front()?, peer, is_trial))
     }
 
-    /// A survey queues behind the chunks being stored, so it is asked for well ahead.
+    /// How many chunks to have ready, so that the link never waits for a survey.
     fn wanted(&mut self, now: Instant) -> usize {
         self.pace.window() + self.pace.lately(now)
     }

@@ -1,23 +1,32 @@
-//! How many chunks may be on their way, and how fast they are asked for.
+//! How fast chunks are asked for. Told the time; does no I/O.
 //!
-//! The fill shares its link with witnesses and queries, and TCP alone would keep that link's queue
-//! full. So the window follows delay: it grows while chunks come about as fast as they ever have
-//! from their peers, and shrinks once they queue for longer than [`TARGET_QUEUE`].
+//! The fill shares a link, cores and a disk with votes and answers, and is limited on each by what
+//! is measured there.
+//!
+//! - **The link.** TCP alone would keep its queue full. So the window of chunks in flight follows
+//!   delay: it grows while they come about as fast as they ever have from their peers, and shrinks
+//!   once they queue for longer than [`TARGET_QUEUE`].
+//! - **Cores and disk.** A chunk is charged the time for which it kept a thread, whether that
+//!   computed or waited. Requests are spaced so that this time stays within the share that the
+//!   [`Throttle`] allows.
 
 use std::collections::VecDeque;
-use std::fmt;
 use std::time::{Duration, Instant};
+
+use crate::throttle::Throttle;
 
 const TARGET_QUEUE: Duration = Duration::from_millis(25);
 const MIN_WINDOW: f64 = 1.0;
 const FIRST_WINDOW: f64 = 2.0;
-/// Enough for a gigabit link to peers 150 ms away.
-const MAX_WINDOW: f64 = 128.0;
+/// Enough for a gigabit link to peers that answer in 300 ms.
+const MAX_WINDOW: f64 = 256.0;
 /// The median of so many delays is used, so no one peer can move the window.
 const SAMPLES: usize = 5;
 const LATELY: Duration = Duration::from_millis(600);
 /// Time lost between two polls may be made up to this much.
 const SLACK: Duration = Duration::from_millis(5);
+/// Chunks that may wait for each thread, so that the link keeps running while a block has the cores.
+const BACKLOG_A_THREAD: usize = 64;
 
 pub(super) struct Pace {
     window: f64,
@@ -29,20 +38,15 @@ pub(super) struct Pace {
     sent: VecDeque<Instant>,
     /// When the window last held a chunk back. It grows only while it is what limits the rate.
     last_full: Option<Instant>,
-}
-
-impl fmt::Debug for Pace {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "window {:.1}, latency {:.0?}, queued {:.0?}",
-            self.window, self.latency, self.queued
-        )
-    }
+    /// Those that verify and store chunks.
+    threads: usize,
+    /// How long a chunk keeps one of them, smoothed.
+    work: Duration,
+    throttle: Throttle,
 }
 
 impl Pace {
-    pub fn new() -> Self {
+    pub fn new(threads: usize) -> Self {
         Self {
             window: FIRST_WINDOW,
             latency: Duration::from_millis(100),
@@ -50,6 +54,9 @@ impl Pace {
             next_send: None,
             sent: VecDeque::new(),
             last_full: None,
+            threads,
+            work: Duration::ZERO,
+            throttle: Throttle::default(),
         }
     }
 
@@ -68,7 +75,13 @@ impl Pace {
         Duration::from_millis(1500) + 4 * self.latency
     }
 
-    pub fn may_send(&mut self, now: Instant, in_flight: usize) -> bool {
+    /// So many chunks are on the network, and a `backlog` of others has come and is not yet stored.
+    pub fn may_send(&mut self, now: Instant, in_flight: usize, backlog: usize) -> bool {
+        self.throttle.advance(now);
+        // A backlog is worked off at full speed, so a small share allows only a small one.
+        if backlog as f64 >= (BACKLOG_A_THREAD * self.threads) as f64 * self.throttle.share() {
+            return false;
+        }
         if 4 * (in_flight + 1) >= 3 * self.window() {
             self.last_full = Some(now);
         }
@@ -80,11 +93,14 @@ impl Pace {
         self.next_send?.checked_sub(SLACK).filter(|at| *at > now)
     }
 
-    /// Spreads a window over most of a round trip. Sent at once, it would all be queue.
     pub fn sent(&mut self, now: Instant) {
         self.sent.push_back(now);
-        let gap = self.latency.mul_f64(0.75 / self.window);
-        self.next_send = Some(self.next_send.map_or(now, |at| at.max(now)) + gap);
+        // A window is spread over most of a round trip. Sent at once, it would all be queue.
+        let mut gap = self.latency.mul_f64(0.75 / self.window);
+        if self.throttle.share() < 1.0 {
+            gap = gap.max(self.work.div_f64(self.throttle.share() * self.threads as f64));
+        }
+        self.next_send = Some(self.next_send.map_or(now, |at| at.max(now)) + gap.min(LATELY));
     }
 
     /// A chunk came after `latency`, of which `queued` was more than its peer's best.
@@ -94,20 +110,86 @@ impl Pace {
             self.queued.pop_front();
         }
         self.queued.push_back(queued);
-        let mut sorted = Vec::from(self.queued.clone());
-        sorted.sort_unstable();
 
         // Over one round trip this moves the window to what would have met the target.
-        let spare = TARGET_QUEUE.as_secs_f64() - sorted[sorted.len() / 2].as_secs_f64();
+        let spare = TARGET_QUEUE.as_secs_f64() - self.queueing_delay().as_secs_f64();
         let step = (spare / self.latency.max(TARGET_QUEUE).as_secs_f64()).max(-0.5);
         if step < 0.0 || self.last_full.is_some_and(|at| now < at + 2 * self.latency) {
             self.window = (self.window + step).clamp(MIN_WINDOW, MAX_WINDOW);
         }
     }
 
+    /// A chunk has kept a thread for so long.
+    pub fn stored(&mut self, work: Duration) {
+        self.work = (31 * self.work + work) / 32;
+    }
+
+    pub fn on_pressure(&mut self, now: Instant, pressure: f64) {
+        let used = self.threads_used(now) / self.threads as f64;
+        self.throttle.report(now, pressure, used);
+    }
+
     /// Nothing has come for a whole timeout, so the link may be far slower than it seemed.
     pub fn starved(&mut self) {
         self.window = (self.window / 2.0).max(MIN_WINDOW);
         self.latency = (2 * self.latency).min(Duration::from_secs(2));
+    }
+
+    pub fn log(&mut self, now: Instant, in_flight: usize, backlog: usize, queue: usize) {
+        tracing::debug!(
+            chunks_a_second = (self.lately(now) as f64 / LATELY.as_secs_f64()) as u64,
+            window = self.window(),
+            in_flight,
+            latency_ms = self.latency.as_millis(),
+            queueing_ms = self.queueing_delay().as_millis(),
+            pressure = format_args!("{:.2}", self.throttle.pressure()),
+            share = format_args!("{:.2}", self.throttle.share()),
+            threads_used = format_args!("{:.2}", self.threads_used(now)),
+            work_us = self.work.as_micros(),
+            backlog,
+            queue,
+            "the fill's pace"
+        );
+    }
+
+    fn queueing_delay(&self) -> Duration {
+        let mut sorted = Vec::from(self.queued.clone());
+        sorted.sort_unstable();
+        sorted.get(sorted.len() / 2).copied().unwrap_or_default()
+    }
+
+    fn threads_used(&mut self, now: Instant) -> f64 {
+        self.lately(now) as f64 * self.work.div_duration_f64(LATELY)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The chunks that are asked for in the last of five seconds, on a link without limit, if each
+    /// keeps one of four threads for 10 ms.
+    fn rate_under(pressure: f64) -> usize {
+        let (mut pace, start, mut sent) = (Pace::new(4), Instant::now(), 0);
+        for tick in 0..5000 {
+            let now = start + Duration::from_millis(tick);
+            if tick % 1000 == 0 {
+                pace.on_pressure(now, pressure);
+                sent = 0;
+            }
+            if pace.may_send(now, pace.window() - 1, 0) {
+                pace.sent(now);
+                pace.arrived(now, Duration::from_millis(50), Duration::ZERO);
+                pace.stored(Duration::from_millis(10));
+                sent += 1;
+            }
+        }
+        sent
+    }
+
+    #[test]
+    fn under_pressure_the_fill_keeps_to_its_least_share_of_the_threads() {
+        assert!(rate_under(0.5) > 400);
+        assert!((20..=40).contains(&rate_under(1.0)), "{}", rate_under(1.0));
     }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use crate::peers::{Choice, PeerId};
 
 /// No more than a server lets one caller have.
-const MAX_IN_FLIGHT: usize = 16;
+const MAX_IN_FLIGHT: usize = 32;
 const FIRST_REST: Duration = Duration::from_millis(100);
 /// How much farther a peer may be for each megabyte a second less that it serves.
 const A_MEGABYTE: Duration = Duration::from_millis(150);

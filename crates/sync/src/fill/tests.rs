@@ -13,8 +13,7 @@ fn surveys(start: Key, takes: Duration) -> Vec<Position> {
     fill.on_size(now, Some(24.0));
     while now < end {
         now += Duration::from_millis(50);
-        let Some(Action::Survey { from, pass, .. }) = fill.poll(now, false, &mut peers).pop()
-        else {
+        let Some(Action::Survey { from, pass, .. }) = fill.poll(now, &mut peers).pop() else {
             continue;
         };
         let mut survey =
@@ -24,7 +23,7 @@ fn surveys(start: Key, takes: Duration) -> Vec<Position> {
             survey.missing.push(NodeId { position: from, hash: TARGET.root });
             survey.next = from.next();
             now += takes;
-            assert!(fill.poll(now, false, &mut peers).is_empty());
+            assert!(fill.poll(now, &mut peers).is_empty());
         }
         fill.on_survey(now, Some(survey));
     }

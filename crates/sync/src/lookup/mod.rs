@@ -7,7 +7,7 @@ mod stripe;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use kestrel_trie::{Fragment, Hole};
 
@@ -15,10 +15,6 @@ use self::job::Job;
 use crate::check::{Failure, Found};
 use crate::peers::{PeerId, Peers};
 use crate::wire::{Purpose, Target};
-
-/// A witness that takes longer is not waiting for the link, and must not starve the fill.
-const HOLD_FILL: Duration = Duration::from_millis(400);
-const KEYS_TO_HOLD_FILL: usize = 128;
 
 /// What the paths are needed for.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -91,14 +87,6 @@ impl<W> Lookups<W> {
     /// When to [poll](Self::poll) again, if nothing happens before.
     pub fn due(&self, now: Instant) -> Option<Instant> {
         self.jobs.values().filter_map(|job| job.due(now)).min()
-    }
-
-    /// Whether a witness is about to need the link.
-    pub fn holds_fill(&self, now: Instant) -> bool {
-        let jobs = self.jobs.values();
-        let mut witnesses =
-            jobs.filter(|job| job.need != Need::Query && job.keys >= KEYS_TO_HOLD_FILL);
-        witnesses.any(|job| now < job.started + HOLD_FILL)
     }
 
     pub fn on_load(&mut self, now: Instant, load: Load<W>, peers: &mut Peers) {

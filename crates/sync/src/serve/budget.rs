@@ -16,6 +16,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use crate::debt::Debt;
+use crate::throttle::Throttle;
 use crate::wire::Purpose;
 
 /// How many seconds of the budget may be spent at once: all of a block's witnesses come together,
@@ -28,7 +29,6 @@ const LEAST_SHARE: [f64; 3] = [0.5, 0.125, 0.0625];
 /// The most of an account's rate that more urgent ones can take, and for how long in advance: a
 /// block's witnesses come together.
 const MOST_PASSED_ON: (f64, Duration) = (0.75, Duration::from_secs(1));
-const REGAINED_A_SECOND: f64 = 0.1;
 /// Requests being served or parked, for each account.
 const MAX_OPEN: usize = 512;
 const MAX_OPEN_A_CALLER: usize = 32;
@@ -94,8 +94,7 @@ struct Caller {
 pub(super) struct Budget {
     bytes_a_second: f64,
     cores: f64,
-    /// Halved by a late vote, and regained with time.
-    share: f64,
+    throttle: Throttle,
     updated: Option<Instant>,
     /// By class, and then by purpose.
     accounts: [[Account; 3]; 2],
@@ -106,7 +105,7 @@ impl Budget {
         Self {
             bytes_a_second: bytes_a_second.max(1) as f64,
             cores: cores.max(0.01),
-            share: 1.0,
+            throttle: Throttle::default(),
             updated: None,
             accounts: Default::default(),
         }
@@ -189,9 +188,8 @@ impl Budget {
         account.callers.entry(ticket.payer.caller).or_default().open -= 1;
     }
 
-    pub fn back_off(&mut self, now: Instant) {
-        self.age(now);
-        self.share = (self.share / 2.0).max(Purpose::Fill.pick(LEAST_SHARE));
+    pub fn on_pressure(&mut self, now: Instant, pressure: f64) {
+        self.throttle.report(now, pressure, 1.0);
     }
 
     fn account(&mut self, payer: Payer) -> &mut Account {
@@ -201,7 +199,7 @@ impl Budget {
     /// How many seconds of a purpose's budget `cost` is.
     fn seconds(&self, cost: Cost, purpose: Purpose) -> Duration {
         let for_bytes = Duration::from_secs_f64(cost.bytes as f64 / self.bytes_a_second);
-        let share = self.share.max(purpose.pick(LEAST_SHARE));
+        let share = self.throttle.share().max(purpose.pick(LEAST_SHARE));
         for_bytes.max(cost.cpu.div_f64(self.cores)).div_f64(share)
     }
 
@@ -211,7 +209,7 @@ impl Budget {
             return;
         }
         self.updated = Some(now);
-        self.share = (self.share + REGAINED_A_SECOND * since.as_secs_f64()).min(1.0);
+        self.throttle.advance(now);
         for Account { callers, lost, .. } in self.accounts.as_flattened_mut() {
             callers.retain(|_, own| own.open > 0 || !own.debt.owed(now - *lost).is_zero());
         }

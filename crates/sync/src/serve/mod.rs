@@ -132,10 +132,9 @@ impl Server {
         Reply { complete, took, demand, body: self.0.refuse(retry_after) }.encode()
     }
 
-    /// Tells the server that this node's own vote was late. The budget is halved, and grows back
-    /// over some seconds.
-    pub fn back_off(&self) {
-        self.0.budget.lock().back_off(now());
+    /// Like [`Syncer::report_pressure`](crate::Syncer::report_pressure), for the budget of serving.
+    pub fn report_pressure(&self, pressure: f64) {
+        self.0.budget.lock().on_pressure(now(), pressure);
     }
 
     /// Counters since the start.

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use kestrel_sync::{Config, Contact, ServerConfig};
+use kestrel_sync::{Contact, ServerConfig};
 use rand::SeedableRng;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
@@ -118,23 +118,6 @@ fn a_herd_shares_out_its_fill_between_near_servers_and_far_ones() {
 fn a_herd_that_gets_little_from_servers_takes_the_rest_from_itself() {
     let outcome = simulate(FOLLOWERS.run(1));
     assert!(outcome.copies < 6.0 && outcome.slowest < 70 * SECOND, "{outcome:?}");
-}
-
-#[test]
-fn a_herd_keeps_to_its_rate_and_a_lone_joiner_does_not() {
-    let took = |joiners| {
-        simulate(async {
-            let world = World::new(1, Chain::new(1, 600_000, 4, 0.0));
-            (0..3).for_each(|_| _ = world.honest(millis(50)));
-            let join =
-                |seed| world.join(Config { fill_in_a_herd: 2_000_000, ..config(seed, true) });
-            let (herd, started): (Vec<_>, _) = ((0..joiners).map(join).collect(), Instant::now());
-            herd.iter().for_each(|joiner| joiner.syncer.release_fill());
-            herd[0].syncer.completed().await;
-            started.elapsed()
-        })
-    };
-    assert!(took(1) < 4 * SECOND && took(4) > 8 * SECOND);
 }
 
 #[test]

@@ -33,7 +33,7 @@ pub fn server_config() -> ServerConfig {
 }
 
 pub fn config(seed: u64, fill: bool) -> Config {
-    Config { fill, seed, fill_in_a_herd: 24_000_000, threads: Threads::Inline, ..Config::default() }
+    Config { fill, seed, threads: Threads::Inline, ..Config::default() }
 }
 
 #[derive(Clone)]

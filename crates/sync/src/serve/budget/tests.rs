@@ -90,9 +90,9 @@ fn cpu_time_is_charged_when_it_is_the_dearer() {
 #[test]
 fn late_votes_shrink_the_budget_for_a_while() {
     let mut budget = Budget::new(RATE, 1.0);
-    (0..4).for_each(|_| budget.back_off(Instant::now()));
+    budget.on_pressure(Instant::now(), 1.0);
     let got = serve(&mut budget, REPLY, &[(Purpose::Fill, 1)]);
-    assert!((40_000_000..65_000_000).contains(&got[0]), "{got:?}");
+    assert!((60_000_000..80_000_000).contains(&got[0]), "{got:?}");
 }
 
 #[test]

@@ -1,0 +1,108 @@
+//! How much of the machine background work may take. Told the time; does no I/O.
+//!
+//! The owner reports *pressure*: the part of a deadline that a vote or a block used, or the part of
+//! a bound that a queue has reached. The share is cut at once by a report above [`TARGET`], the more
+//! the further it is above, and grows in proportion to the slack that the latest reports left. So it
+//! settles where about one report in five is over the target, and hardly any is near 1.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+/// The pressure that background work may cause. The rest of a deadline is for chance.
+pub const TARGET: f64 = 0.7;
+/// The share is halved for each tenth of a deadline beyond the target.
+const HALVINGS: f64 = 10.0;
+/// It doubles each second while half of a deadline is to spare below the target.
+const DOUBLINGS_A_SECOND: f64 = 2.0;
+/// A node whose votes are late for other reasons must still become complete, and serve others.
+const LEAST_SHARE: f64 = 1.0 / 16.0;
+/// A report limits growth until the next block's has surely come.
+const REMEMBERED: Duration = Duration::from_millis(1500);
+
+pub(crate) struct Throttle {
+    share: f64,
+    updated: Option<Instant>,
+    /// The reports of the last [`REMEMBERED`], without those that a later one exceeds.
+    reports: VecDeque<(Instant, f64)>,
+}
+
+impl Default for Throttle {
+    fn default() -> Self {
+        Self { share: 1.0, updated: None, reports: VecDeque::new() }
+    }
+}
+
+impl Throttle {
+    /// From [`LEAST_SHARE`] to 1, as of the last call that was told the time.
+    pub fn share(&self) -> f64 {
+        self.share
+    }
+
+    /// The highest of the latest reports.
+    pub fn pressure(&self) -> f64 {
+        self.reports.front().map_or(0.0, |(_, pressure)| *pressure)
+    }
+
+    /// `used` is the share that the work really took lately. A limit above that changes nothing,
+    /// so it comes down twice as fast.
+    pub fn report(&mut self, now: Instant, pressure: f64, used: f64) {
+        self.advance(now);
+        let pressure = pressure.clamp(0.0, 1.0);
+        if pressure > TARGET {
+            let cut = (HALVINGS * (TARGET - pressure)).exp2();
+            self.share = (used.clamp(self.share * cut, self.share) * cut).max(LEAST_SHARE);
+        }
+        while self.reports.pop_back_if(|(_, earlier)| *earlier <= pressure).is_some() {}
+        self.reports.push_back((now, pressure));
+    }
+
+    /// Lets the share grow for the time that has passed.
+    pub fn advance(&mut self, now: Instant) {
+        let since = now.saturating_duration_since(self.updated.replace(now).unwrap_or(now));
+        while self.reports.pop_front_if(|(at, _)| now > *at + REMEMBERED).is_some() {}
+        let slack = (TARGET - self.pressure()).max(0.0);
+        let growth = (DOUBLINGS_A_SECOND * slack * since.as_secs_f64()).exp2();
+        self.share = (self.share * growth).min(1.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// The mean share and the number of missed deadlines in 2,000 blocks, if a vote uses `idle` of
+    /// its deadline, `cost` more for each whole share, and up to a fifth more by chance.
+    fn run(idle: f64, cost: f64) -> (f64, usize) {
+        let (mut throttle, mut now) = (Throttle::default(), Instant::now());
+        let (mut rng, mut shares, mut missed) = (ChaCha8Rng::seed_from_u64(1), 0.0, 0);
+        for _ in 0..2000 {
+            let pressure = idle + cost * throttle.share() + rng.random_range(0.0..0.2);
+            missed += usize::from(pressure >= 1.0);
+            throttle.report(now, pressure, throttle.share());
+            now += Duration::from_secs(1);
+            throttle.advance(now);
+            shares += throttle.share();
+        }
+        (shares / 2000.0, missed)
+    }
+
+    #[test]
+    fn votes_that_are_slow_but_safe_do_not_hold_the_work_back() {
+        let (share, missed) = run(0.45, 0.05);
+        assert!(share > 0.99 && missed == 0, "{share} {missed}");
+    }
+
+    #[test]
+    fn work_that_would_make_votes_late_gets_what_they_can_spare() {
+        let (share, missed) = run(0.3, 0.8);
+        assert!((0.25..0.5).contains(&share) && missed <= 1, "{share} {missed}");
+    }
+
+    #[test]
+    fn votes_that_are_always_late_do_not_stop_the_work() {
+        assert!((LEAST_SHARE..1.01 * LEAST_SHARE).contains(&run(2.0, 0.0).0));
+    }
+}
