@@ -34,6 +34,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The node refuses queries. It is behind, or out of touch with its peers."}
 
+      - alert: KestrelStateBehind
+        # One of the alerts above pages a minute later; this says why.
+        expr: kestrel_behind_seconds > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Blocks are coming, but the node's state does not follow them. Check its disk, its processor and its log."}
+
       - alert: KestrelDiskLow
         expr: kestrel_disk_low == 1
         for: 1m

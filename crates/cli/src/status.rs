@@ -95,6 +95,9 @@ fn render(Overview { status, held, votes, .. }: &Overview) -> String {
 
 fn height(status: &Status) -> String {
     let Some(height) = status.height else { return "none known yet".into() };
+    if let Some(seconds) = status.behind_ms.map(|ms| ms / 1000) {
+        return format!("{height}, NOT FOLLOWING the chain for {seconds} s, {} behind", status.lag);
+    }
     match (status.lag, status.block_age_ms.map(|age| age / 1000)) {
         (lag @ 2.., _) => format!("{height}, {lag} behind the newest block"),
         (_, Some(age @ STALLED_SECONDS..)) => format!("{height}, NO NEW BLOCK for {age} s"),

@@ -12,6 +12,7 @@ use kestrel_net::Network;
 use kestrel_sync::Server;
 use kestrel_trie::Fragment;
 
+use crate::stall::Lag;
 use crate::state::{State, is_whole};
 use crate::{Disk, http};
 
@@ -26,6 +27,7 @@ pub struct Backend {
     pub server: Server,
     pub mempool: Mempool,
     pub disk: Disk,
+    pub lag: Lag,
     /// Whether the node has started to answer queries.
     pub answers: Arc<AtomicBool>,
     /// Empty on a node that has never been a validator.
@@ -87,11 +89,12 @@ impl http::Backend for Backend {
         let (mesh, sockets) = (self.mesh_traffic(), self.network.traffic());
         let is_member = state.chain.validators().index_of(&self.own).is_some();
         let member = self.consensus.get().filter(|_| is_member);
+        let behind = self.lag.lasted();
         let by_purpose = self.traffic_by_purpose().into_iter();
         Status {
             height: head.as_ref().map(|head| head.height()),
             state_root: head.as_ref().map(|head| head.root()),
-            voting: self.consensus.get().is_some_and(Handle::voting),
+            voting: behind.is_none() && self.consensus.get().is_some_and(Handle::voting),
             complete,
             fill,
             bytes_received: mesh.received + sockets.received,
@@ -106,6 +109,7 @@ impl http::Backend for Backend {
             ready,
             lag: state.tip_height().saturating_sub(head.map_or(0, |head| head.height())),
             unwritten_blocks: state.backlog.blocks() as u64,
+            behind_ms: behind.map(|lasted| lasted.as_millis() as u64),
             fill_bytes: state.syncer.stats().fill.received,
             connected_validators: member.map(|consensus| consensus.connected() as u64),
             disk: self.disk.space(),

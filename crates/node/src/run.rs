@@ -50,13 +50,14 @@ async fn run_on(
 ) -> Result<(), Error> {
     let pools = Pools::start().map_err(Error::Thread)?;
     let (node, mut opening) = Node::start(home, options, disk, &pools).await?;
-    let Backend { state, network, consensus, disk, .. } = &node.backend;
+    let Backend { state, network, consensus, disk, lag, .. } = &node.backend;
     let window = node.home.config.state.retain_blocks.get();
     let Err(stop) = tokio::select! {
         () = shutdown => Err(None),
         failed = node.take_part() => failed.map_err(Some),
         failed = state.apply_final_blocks(window, |block| node.on_final(block)) => failed.map_err(Some),
         failed = opening.then_upkeep(state.store.clone()) => failed.map_err(Some),
+        never = lag.watch(|| state.is_behind()) => never,
         full = disk.watch() => Err(Some(full)),
         conflict = state.chain.halted() => Err(Some(conflict.into())),
     };
@@ -129,8 +130,9 @@ impl Node {
 
         let backlog = config.state.backlog_bytes();
         let state = State::new(store, syncer, chain.clone(), upstream, backlog, pools);
-        let (answers, consensus) = Default::default();
-        let backend = Backend { own, state, network, server, mempool, disk, answers, consensus };
+        let (lag, answers, consensus) = Default::default();
+        let backend =
+            Backend { own, state, network, server, mempool, disk, lag, answers, consensus };
         let entered = pools.storing.handle().enter();
         backend.mempool.start(backend.network.clone(), own, chain.tip(), backend.clone());
         drop(entered);

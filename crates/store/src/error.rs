@@ -14,6 +14,18 @@ pub enum Error {
     /// The operating system refused.
     #[error("cannot read or write the state: {0}")]
     Io(io::Error),
+    /// A read keeps failing, with an error that does not say that the bytes are lost.
+    #[error(
+        "every read of {file} in the state has failed for {seconds} s ({error}): check the disk"
+    )]
+    Unreadable {
+        /// The file's name in the store's folder.
+        file: String,
+        /// Since the first failure.
+        seconds: u64,
+        /// The last failure.
+        error: io::Error,
+    },
     /// Another store has the folder open.
     #[error("{0} is in use by another process")]
     InUse(PathBuf),

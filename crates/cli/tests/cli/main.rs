@@ -3,6 +3,8 @@
 
 #[cfg(target_os = "linux")]
 mod backlog;
+#[cfg(target_os = "linux")]
+mod bad_disk;
 mod by_hash;
 mod db;
 mod fates;

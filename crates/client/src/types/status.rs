@@ -48,6 +48,9 @@ pub struct Status {
     /// whatever the block's timestamp. For the first block after a start, the age of that timestamp
     /// is added.
     pub block_age_ms: Option<u64>,
+    /// For how long its state has been too far behind that block to answer from. Null until that
+    /// has lasted 10 s. From then on `voting` is false, as `ready` is from the start.
+    pub behind_ms: Option<u64>,
     /// How many peers it is connected to for state and history.
     pub peers: u64,
     /// How many other validators it is connected to for votes. Null unless it is a validator.

@@ -123,6 +123,8 @@ fn register_status(registry: &mut Registry, api: &Api) {
     gauge("lag_blocks", "How far its state is behind the newest known block", status.lag as f64);
     let unwritten = status.unwritten_blocks as f64;
     gauge("unwritten_blocks", "Final blocks whose state is waiting to be written", unwritten);
+    let behind = status.behind_ms.unwrap_or(0) as f64 / 1000.0;
+    gauge("behind_seconds", "How long its state has not followed the chain, from 10 s on", behind);
     gauge("peers", "Peers connected for state and history", status.peers as f64);
     if let Some(height) = status.height {
         gauge("height", "The final height that its state has reached", height as f64);

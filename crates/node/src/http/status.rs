@@ -86,6 +86,13 @@ pub(super) async fn live() -> &'static str {
     (status = 503, description = "It is starting, behind or out of touch", body = ApiError),
 ))]
 pub(super) async fn ready(State(api): State<Api>) -> Reply<&'static str> {
-    let refusal = || Refusal::not_yet("the node is not in touch with the chain");
-    api.node()?.backend.status().ready.then_some("ready\n").ok_or_else(refusal)
+    let Status { ready, lag, behind_ms, .. } = api.node()?.backend.status();
+    let refusal = || match behind_ms {
+        Some(ms) => Refusal::not_yet(format!(
+            "the node's state has not followed the chain for {} s, and is {lag} blocks behind",
+            ms / 1000
+        )),
+        None => Refusal::not_yet("the node is not in touch with the chain"),
+    };
+    ready.then_some("ready\n").ok_or_else(refusal)
 }

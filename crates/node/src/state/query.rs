@@ -41,6 +41,11 @@ impl State {
         self.chain.is_current() && self.head().is_some_and(is_recent)
     }
 
+    /// Whether this node knows of final blocks that its state should have reached by now.
+    pub fn is_behind(&self) -> bool {
+        self.head().map_or(0, |head| head.height()) + MAX_LAG < self.tip_height()
+    }
+
     /// Waits until [`Self::is_ready`], and returns the head.
     pub async fn ready(&self) -> Version {
         loop {

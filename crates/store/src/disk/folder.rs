@@ -139,6 +139,19 @@ impl RealFile {
     }
 }
 
+/// Whether a read's error says that those bytes are gone, and not that the disk is in trouble.
+fn is_lost(errno: Errno) -> bool {
+    match errno {
+        // A direct read passes on the device's own code: a medium error, or a failed integrity tag.
+        Errno::IO | Errno::NODATA | Errno::ILSEQ => true,
+        // File systems report a wrong checksum and a corrupt structure so.
+        Errno::BADMSG => true,
+        #[cfg(target_os = "linux")]
+        Errno::UCLEAN => true,
+        _ => false,
+    }
+}
+
 impl File for RealFile {
     fn size(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
@@ -152,7 +165,7 @@ impl File for RealFile {
         match read {
             Ok(()) => Ok(true),
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => Ok(false),
+            Err(error) if Errno::from_io_error(&error).is_some_and(is_lost) => Ok(false),
             Err(error) => Err(error),
         }
     }

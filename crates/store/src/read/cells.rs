@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use crate::cell::Cell;
 use crate::disk::parallel::{Read, Reader};
 use crate::error::Result;
+use crate::read::failure::Failure;
 use crate::share::Share;
 use crate::tree::Ticket;
 
@@ -21,6 +22,7 @@ const ENTRIES_A_BATCH: usize = 700;
 #[derive(Default)]
 pub(crate) struct Cells {
     reader: Reader,
+    pub failure: Failure,
     /// Cells that failed a check, until the writer has looked at the head's cell there.
     pub damaged: Mutex<BTreeSet<Position>>,
     /// Before this frame, a cell may be wrong although its checksum is right.
@@ -51,14 +53,18 @@ impl Cells {
         let (reads, ends) = coalesce(tickets);
         self.reads.fetch_add(reads.len() as u64, Relaxed);
         let mut ends = ends.into_iter();
-        self.reader.read(&reads, &mut |mut bytes| {
+        let done = self.reader.read(&reads, &mut |mut bytes| {
             let end = ends.next().expect("each read has an end");
             for (number, ticket) in tickets.iter().enumerate().take(end).skip(next) {
                 let base = ticket.base.as_ref().map(|base| usize::from(base.length));
                 give(number, base.map_or(Some(&[]), |length| bytes.as_mut()?.split_off(..length)));
             }
             next = end;
-        })?;
+        });
+        if let Err(error) = done {
+            self.failure.note(&tickets[next..ends.next().unwrap_or(next)]);
+            return Err(error.into());
+        }
         (next..tickets.len()).for_each(|number| give(number, Some(&[])));
         Ok(())
     }

@@ -6,5 +6,6 @@
 pub(crate) mod audit;
 pub(crate) mod cells;
 pub(crate) mod cut;
+pub(crate) mod failure;
 pub(crate) mod holes;
 pub(crate) mod mark;

@@ -17,6 +17,7 @@ impl Store {
         }
         let _upkeep = self.0.upkeep.lock();
         self.sync()?;
+        self.0.cells.failure.retry()?;
         self.mend()?;
         Ok(self.scrub()? | self.merge()?)
     }

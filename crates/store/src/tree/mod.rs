@@ -11,4 +11,4 @@ pub(crate) mod index;
 mod place;
 pub(crate) mod top;
 
-pub(crate) use place::{CellAt, Place, Reach, Shape, Snapshot, Ticket};
+pub(crate) use place::{Base, CellAt, Place, Reach, Shape, Snapshot, Ticket};

@@ -68,6 +68,7 @@ pub(crate) struct Ticket {
     pub edits: Vec<u8>,
 }
 
+#[derive(Clone)]
 pub(crate) struct Base {
     pub file: Arc<CellFile>,
     pub offset: u32,
