@@ -21,6 +21,7 @@ mod setup;
 mod signals;
 mod status;
 mod testnet;
+mod transfer;
 mod validator;
 
 use std::{
@@ -48,6 +49,8 @@ enum Command {
     Balance(balance::Balance),
     /// Make a payment and wait until it is final
     Send(send::Send),
+    /// Look up an earlier payment by its id, and succeed only if it is in a verified final block
+    Transfer(transfer::Args),
     /// Make a key for an account, a governor or a node
     Keygen(keys::Keygen),
     /// Print the address of an account's or a governor's key
@@ -95,6 +98,7 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Status(args) => block_on(args.run()),
         Command::Balance(args) => block_on(args.run()),
         Command::Send(args) => block_on(args.run()),
+        Command::Transfer(args) => block_on(args.run()),
         Command::Keygen(args) => args.run(),
         Command::Address(args) => args.run(),
         Command::Validator(command) => block_on(command.run()),

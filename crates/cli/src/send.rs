@@ -7,13 +7,12 @@
 
 mod record;
 
-use std::{fs, num::NonZeroU64, path::PathBuf, time::Duration};
+use std::{num::NonZeroU64, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_client::{AccountQuery, Error, Payment, VerifyingClient};
 use kestrel_ledger::{AccountKey, Address, Transfer, TransferId};
 use kestrel_node::home::Secret;
-use tempfile::NamedTempFile;
 
 use self::record::{Record, Stage};
 use crate::remote::Remote;
@@ -71,7 +70,7 @@ impl Send {
         let Some((to, amount)) = self.to.or(self.to_hex).zip(self.amount) else {
             let (payment, stage) = last
                 .filter(|(last, _)| Some(last.transfer.id()) == self.resume)
-                .context("that is not this key's last payment: ask a node at /v1/transfers/ID")?;
+                .context("that is not this key's last payment: try `kestrel transfer ID`")?;
             show(&payment)?;
             return report(finish(&mut client, &record, &payment, stage).await?);
         };
@@ -93,7 +92,7 @@ impl Send {
             }
             match (finish(&mut client, &record, &payment, stage).await?, &self.once) {
                 // It is proven that these bytes will never be paid, so others take their place.
-                (Outcome { paid: false, .. }, Some(file)) => fs::remove_file(file)?,
+                (Outcome { paid: false, .. }, Some(file)) => record::remove(file, &payment)?,
                 (outcome, _) => return report(outcome),
             }
         };
@@ -111,23 +110,24 @@ impl Send {
         to: Address,
         amount: u64,
     ) -> Result<Payment> {
-        if let Some(file) = &self.once
-            && let Some(saved @ Payment { transfer, .. }) = record::read(file)?
-        {
-            let is_same = (transfer.from, transfer.to, transfer.amount)
-                == (key.address(), to, amount)
-                && transfer.is_signed(client.trust().genesis().chain_id());
-            ensure!(is_same, "{} holds another payment", file.display());
-            return Ok(saved);
+        loop {
+            if let Some(file) = &self.once
+                && let Some(saved @ Payment { transfer, .. }) = record::read(file)?
+            {
+                let is_same = (transfer.from, transfer.to, transfer.amount)
+                    == (key.address(), to, amount)
+                    && transfer.is_signed(client.trust().genesis().chain_id());
+                ensure!(is_same, "{} holds another payment", file.display());
+                return Ok(saved);
+            }
+            let payment = client.prepare(key, to, amount).await?;
+            let next = payment.transfer.nonce;
+            ensure!(self.nonce.is_none_or(|it| it == next), "the sender's next nonce is {next}");
+            // A copy of the key has another lock, and may have been first with the same file.
+            if self.once.as_ref().map_or(Ok(true), |file| record::create(file, &payment))? {
+                return Ok(payment);
+            }
         }
-        let payment = client.prepare(key, to, amount).await?;
-        let next = payment.transfer.nonce;
-        ensure!(self.nonce.is_none_or(|it| it == next), "the sender's next nonce is {next}");
-        if let Some(file) = &self.once {
-            // A copy of the key has another lock, and may have been given the same file.
-            record::write(file, &payment, NamedTempFile::persist_noclobber)?;
-        }
-        Ok(payment)
     }
 }
 
@@ -138,6 +138,22 @@ pub struct Outcome {
     paid: bool,
     /// The block that used its nonce.
     height: u64,
+    /// Whether the transfer in that block has this payment's id.
+    #[serde(default)]
+    has_same_id: bool,
+}
+
+impl Outcome {
+    /// What to add to the news that a payment has lost its nonce.
+    fn caveat(self) -> &'static str {
+        match self.has_same_id {
+            true => {
+                " (it is an equal payment, so the id shows as final and the receiver has the \
+                 amount once: pay again only if two payments were meant)"
+            }
+            false => "",
+        }
+    }
 }
 
 /// Sends a payment until the chain has settled it, unless that is on record.
@@ -146,8 +162,10 @@ async fn settle(client: &mut VerifyingClient, payment: &Payment, stage: Stage) -
         return Ok(outcome);
     }
     match client.send(payment).await {
-        Ok(receipt) => Ok(Outcome { paid: true, height: receipt.height }),
-        Err(Error::Conflict { height }) => Ok(Outcome { paid: false, height }),
+        Ok(receipt) => Ok(Outcome { paid: true, height: receipt.height, has_same_id: true }),
+        Err(Error::Conflict { height, has_same_id }) => {
+            Ok(Outcome { paid: false, height, has_same_id })
+        }
         Err(error) => Err(error).with_context(|| unsettled(payment)),
     }
 }
@@ -177,7 +195,7 @@ async fn clear(
     stage: Stage,
 ) -> Result<u64> {
     let settled = settle(client, last, stage).await;
-    let outcome @ Outcome { paid, height } = settled.context("nothing new was sent")?;
+    let outcome @ Outcome { paid, height, .. } = settled.context("nothing new was sent")?;
     record.save(last, Stage::Settled(outcome)).context("nothing new was sent")?;
     match (stage, paid) {
         (Stage::Signed, true) => bail!(
@@ -187,8 +205,9 @@ async fn clear(
         ),
         (Stage::Accepted, false) => bail!(
             "nothing new was sent: {}, sent with --no-wait, was not paid, because a copy of this \
-             key took its nonce in block {height}; make both payments again",
-            describe(last)
+             key took its nonce in block {height}{}; make both payments again",
+            describe(last),
+            outcome.caveat()
         ),
         _ => Ok(height),
     }
@@ -200,8 +219,10 @@ fn show(payment: &Payment) -> Result<()> {
     Ok(())
 }
 
-fn report(Outcome { paid, height }: Outcome) -> Result<()> {
-    ensure!(paid, "not paid, and safe to make again: {}", Error::Conflict { height });
+fn report(outcome @ Outcome { paid, height, has_same_id }: Outcome) -> Result<()> {
+    let conflict = Error::Conflict { height, has_same_id };
+    ensure!(paid || has_same_id, "not paid, and safe to make again: {conflict}");
+    ensure!(paid, "not paid by this command: {conflict}{}", outcome.caveat());
     Ok(())
 }
 

@@ -30,6 +30,9 @@ pub enum Error {
     Conflict {
         /// The block that holds the other transfer.
         height: u64,
+        /// Whether that has the same receiver and amount, and so the same id. A node then calls
+        /// the id final, but the money has moved only once, for the other payment.
+        has_same_id: bool,
     },
     /// The node's address is not one.
     #[error("`{0}` is not an address such as http://127.0.0.1:9000")]

@@ -91,7 +91,12 @@ impl VerifyingClient {
             let has_nonce = |it: &&Transfer| (it.from, it.nonce) == (transfer.from, transfer.nonce);
             match block.transfers().iter().find(has_nonce) {
                 Some(found) if *found == transfer => return Ok(Receipt { id: found.id(), height }),
-                Some(_) => return Err(Error::Conflict { height }),
+                Some(found) => {
+                    return Err(Error::Conflict {
+                        height,
+                        has_same_id: found.id() == transfer.id(),
+                    });
+                }
                 None => {}
             }
         }

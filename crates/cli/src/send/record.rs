@@ -2,14 +2,13 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    io::Write,
+    io::{self, Write},
     path::{self, Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
 use kestrel_client::Payment;
 use kestrel_ledger::ChainId;
-use kestrel_node::home;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tempfile::{NamedTempFile, PersistError};
 
@@ -76,11 +75,41 @@ impl Record {
 
 /// The JSON in a file, if there is such a file.
 pub fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
-    Ok(path.try_exists()?.then(|| home::read_json(path)).transpose()?)
+    let Some(file) = open(path)? else { return Ok(None) };
+    let contents = serde_json::from_reader(io::BufReader::new(file));
+    contents.map(Some).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Puts a payment in the file of `--once`. False if that file exists.
+pub fn create(path: &Path, payment: &Payment) -> Result<bool> {
+    let exists = |it: &PersistError| it.error.kind() == io::ErrorKind::AlreadyExists;
+    match write(path, payment, NamedTempFile::persist_noclobber) {
+        Err(error) if error.downcast_ref().is_some_and(exists) => Ok(false),
+        written => written.map(|()| true),
+    }
+}
+
+/// Removes the file of `--once` only if it still holds `lost`. Another command may have proven the
+/// same loss, and put the payment that takes its place there.
+pub fn remove(path: &Path, lost: &Payment) -> Result<()> {
+    let Some(file) = open(path)? else { return Ok(()) };
+    // Only one file ever holds `lost`, so all commands that would remove it take the same lock.
+    file.lock().with_context(|| format!("cannot lock {}", path.display()))?;
+    if read(path)? == Some(*lost) {
+        fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    Ok(())
+}
+
+fn open(path: &Path) -> Result<Option<File>> {
+    match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        opened => Ok(Some(opened.with_context(|| format!("cannot open {}", path.display()))?)),
+    }
 }
 
 /// Writes JSON atomically and durably. `persist` decides whether a file may be replaced.
-pub fn write(
+fn write(
     path: &Path,
     contents: &impl Serialize,
     persist: fn(NamedTempFile, PathBuf) -> Result<File, PersistError>,

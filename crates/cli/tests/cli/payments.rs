@@ -1,7 +1,14 @@
 //! Every `kestrel send` that reports success is one payment.
 
-use std::{fs, process::Output, thread};
+use std::{
+    fs,
+    process::Output,
+    thread,
+    time::{Duration, Instant},
+};
 
+use kestrel_ledger::{Genesis, Transfer};
+use kestrel_node::home::Secret;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -71,7 +78,8 @@ fn equal_sends_with_copies_of_a_key_are_paid_or_say_why_not() {
     });
     let mut outputs = chain.at_once(&lines.collect::<Vec<_>>());
     for failed in outputs.extract_if(.., |output| !output.status.success()) {
-        assert!(String::from_utf8_lossy(&failed.stderr).contains("took its nonce"), "{failed:?}");
+        let said = String::from_utf8_lossy(&failed.stderr);
+        assert!(said.contains("took its nonce") && said.contains("id shows as final"), "{said}");
     }
     assert_eq!(chain.payments(), outputs.len());
     assert!(!outputs.is_empty());
@@ -120,6 +128,15 @@ fn resuming_never_reports_the_success_of_another_payment() {
     assert!(!unnamed.status.success());
     chain.shell.fails(&resume(&first), "not this key's last payment");
     assert_eq!(chain.shell.ok(&resume(&second)), second);
+
+    let look_up = format!("transfer {} --home net/node0", first.split_whitespace().nth(1).unwrap());
+    let found = chain.shell.ok(&look_up);
+    assert!(
+        found.contains(&chain.friend) && found.contains(first.lines().last().unwrap()),
+        "{found}"
+    );
+    let height = second.split_whitespace().last().unwrap();
+    chain.shell.fails(&format!("{look_up} --height {height}"), "it is not in block");
 }
 
 #[test]
@@ -153,6 +170,35 @@ fn payments_with_files_of_their_own_are_signed_again_when_they_lose_their_nonce(
         assert!(outputs.iter().all(|output| output.status.success()), "{outputs:?}");
     }
     assert_eq!(chain.payments(), 3);
+}
+
+#[test]
+fn two_copies_of_a_key_that_both_prove_a_conflict_pay_their_shared_file_once() {
+    let chain = Chain::start();
+    for copy in ["copy0", "copy1"] {
+        fs::copy(chain.shell.path(KEY), chain.shell.path(copy)).unwrap();
+    }
+    // As if a first run was killed after it had signed, and another payment then took its nonce.
+    chain.shell.ok(&(chain.pay(0, KEY) + " --once invoice"));
+    let mut signed = chain.shell.json("invoice");
+    let key = Secret::read(&chain.shell.path(KEY)).unwrap().account_key();
+    let genesis: Genesis = serde_json::from_str(&chain.shell.read("net/genesis.json")).unwrap();
+    let paid: Transfer = serde_json::from_value(signed["transfer"].take()).unwrap();
+    let lost = key.unique_transfer(genesis.chain_id(), paid.to, paid.amount, paid.nonce);
+    signed["transfer"] = serde_json::to_value(lost).unwrap();
+    chain.shell.write("invoice", signed.to_string());
+
+    // Two retries overlap, and the earlier one is held up once it has read the file.
+    let slow = chain.shell.start(&(chain.pay(1, "copy1") + " --once invoice"), "slow.log");
+    while !chain.shell.read("slow.log").contains("nonce") {}
+    slow.signal(Signal::STOP);
+    let fast = chain.shell.start(&(chain.pay(0, "copy0") + " --once invoice"), "fast.log");
+    // Had the first been stopped while it held the file's lock, the second would wait for it.
+    let patience = Instant::now() + Duration::from_secs(20);
+    eventually(|| chain.shell.read("fast.log").contains("final at") || Instant::now() > patience);
+    slow.signal(Signal::CONT);
+    assert!(slow.wait().success() && fast.wait().success());
+    assert_eq!(chain.payments(), 2, "the other payment, and the invoice once");
 }
 
 /// The command that resumes the payment of a command that printed this.

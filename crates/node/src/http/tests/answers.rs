@@ -71,7 +71,7 @@ async fn of_two_equal_payments_only_the_one_in_the_block_gets_a_receipt_also_aft
     rig.finalize(Vec::new(), Vec::new(), true).await;
 
     let send = async |payment: Payment| client.clone().send(&payment).await;
-    assert!(matches!(send(lost).await, Err(Error::Conflict { height: 2 })));
+    assert!(matches!(send(lost).await, Err(Error::Conflict { height: 2, .. })));
     for payment in [paid, serde_json::from_str(&saved).unwrap()] {
         assert_eq!(send(payment).await.unwrap(), Receipt { id: paid.transfer.id(), height: 2 });
     }
