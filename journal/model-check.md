@@ -20,7 +20,7 @@ their own disk, an empty one or an old one, perhaps just after a vote. Any block
 |---|---|
 | No second vote | No fence admits every vote in a round where its validator has forgotten one |
 | No timeout of a final view | The one exception, a `nullify` against a forgotten `finalize`, never meets a view that is final |
-| No false freshness | No node becomes current behind the chain, unless f + 1 members lie or are as far behind |
+| No false freshness | No node becomes or stays current behind a block that over f honest members hold, nor behind any final block unless f + 1 members lie or are as far behind |
 | Not vacuous | In some state a validator that forgot a vote has voted again |
 
 Three choices keep it small. Votes are cast a certificate at a time. Blocks have no contents, because without a second vote the engine's own argument gives one chain.

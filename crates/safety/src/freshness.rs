@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 pub const LEASE: Duration = Duration::from_millis(3500);
 /// A verified header this far above the tip overrules any evidence.
 const MAX_LAG: u64 = 3;
-/// How long after its end a lease can still be renewed, so that one late poll costs little.
-const RENEWABLE: Duration = Duration::from_secs(1);
+/// How long after a lease has ended the state may still be at its height, while a later lease runs.
+const STATE_LAG: Duration = Duration::from_secs(1);
 
 /// The tip, and the evidence that it is the newest final block.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -42,11 +42,6 @@ impl Freshness {
         self.until().is_some_and(|until| now < until + grace) && self.known <= self.tip + MAX_LAG
     }
 
-    /// Whether a poll that begins `now` continues a lease, and does not follow a start or a gap.
-    pub fn is_renewable(&self, now: Instant) -> bool {
-        self.until().is_some_and(|until| now < until + RENEWABLE)
-    }
-
     /// Whether there ever was evidence in this process.
     pub fn has_been_current(&self) -> bool {
         self.until().is_some()
@@ -60,7 +55,7 @@ impl Freshness {
     /// The lowest height that a recent poll has attested. An older state is not current, however
     /// near the tip, since the blocks in between may be of any age.
     pub fn floor(&self, now: Instant) -> u64 {
-        let recent = self.leases.iter().filter(|(_, until)| now < *until + RENEWABLE);
+        let recent = self.leases.iter().filter(|(_, until)| now < *until + STATE_LAG);
         recent.map(|(height, _)| *height).min().unwrap_or(self.tip)
     }
 
@@ -88,7 +83,7 @@ impl Freshness {
         let reached = self.pending.extract_if(.., |(height, _)| *height <= self.tip);
         let newest = reached.max_by_key(|(_, until)| *until);
         if let Some(lease) = newest.filter(|(_, until)| Some(*until) > self.until()) {
-            self.leases.retain(|(_, until)| now < *until + RENEWABLE);
+            self.leases.retain(|(_, until)| now < *until + STATE_LAG);
             self.leases.push(lease);
         }
     }
@@ -120,8 +115,6 @@ mod tests {
         freshness.advanced(6, now);
         assert!(freshness.is_current(now));
         assert!(!freshness.is_current(now + LEASE));
-        assert!(freshness.is_renewable(now + LEASE));
-        assert!(!freshness.is_renewable(now + LEASE + RENEWABLE));
     }
 
     #[test]

@@ -8,9 +8,8 @@
 //!
 //! A set has n members, of which f = floor((n - 1) / 3) may lie. A quorum is n - f.
 //!
-//! 1. [`Tally`]: the chain ends at a height if f + 1 members of the newest known set, which have not
-//!    lost their disks, sign a fresh nonce with that height or a lower one. Unless that only renews a
-//!    lease, a quorum must sign, blank or not.
+//! 1. [`Tally`]: the chain ends at a height if a quorum of the newest known set signs a fresh nonce
+//!    with that height or a lower one, and f + 1 of the signers have not lost their disks.
 //! 2. [`Freshness`]: the node is *current* for [`LEASE`] from drawing that nonce, once its tip is at
 //!    that height. Only then does it answer queries.
 //! 3. [`Fence`]: once it has been current, it knows which set is in office. It signs only in rounds

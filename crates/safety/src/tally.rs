@@ -2,10 +2,9 @@
 //!
 //! Among the words for that height or a lower one, this node's own included, two counts must hold:
 //!
-//! - A quorum has answered, unless the poll only [renews](crate::Freshness::is_renewable) a lease.
-//!   After a start or a pause this node may be far behind, and f members that slept and one with an
-//!   old disk would agree with it. A quorum shares n - 2f members with those that know of a final
-//!   block, more than may lie or have lost their disks. To renew, f + 1 are enough: one is honest.
+//! - A quorum has answered. It shares n - 2f members with those that know of a final block, more
+//!   than may lie or have lost their disks. Fewer will not do, even to renew a lease: f liars and
+//!   f honest members that are cut off would agree on an old head for ever.
 //! - f + 1 are not blank, so that one of them was in any quorum that has
 //!   taken the chain further, and has not been wiped since.
 //!
@@ -29,7 +28,6 @@ pub struct Tally {
     members: usize,
     /// f + 1.
     needed: usize,
-    is_renewal: bool,
     /// Of the first block that this set signs.
     first_height: u64,
     words: Vec<Word>,
@@ -37,9 +35,9 @@ pub struct Tally {
 
 impl Tally {
     /// For a set of so many `members`, whose first epoch begins at `first_height`.
-    pub fn new(members: usize, first_height: u64, is_renewal: bool) -> Self {
+    pub fn new(members: usize, first_height: u64) -> Self {
         let (needed, first_height) = (faults(members) + 1, first_height.max(1));
-        Self { members, needed, is_renewal, first_height, words: Vec::new() }
+        Self { members, needed, first_height, words: Vec::new() }
     }
 
     /// At most once for each member, which may be this node.
@@ -58,12 +56,11 @@ impl Tally {
         if height < self.first_height && answered == self.members && not_blank > 0 {
             return 0;
         }
-        let answers_needed = if self.is_renewal { self.needed } else { self.quorum() };
-        answers_needed.saturating_sub(answered).max(self.needed.saturating_sub(not_blank))
+        self.quorum().saturating_sub(answered).max(self.needed.saturating_sub(not_blank))
     }
 
     /// Whether a quorum, blank or not, knows of nothing above `height`.
-    pub fn has_quorum(&self, height: u64) -> bool {
+    fn has_quorum(&self, height: u64) -> bool {
         self.up_to(height).count() >= self.quorum()
     }
 
@@ -92,10 +89,19 @@ mod tests {
 
     /// What a blank member makes of so many others' words, which are all for `height`.
     fn believes(members: usize, height: u64, blank: usize, not_blank: usize) -> bool {
-        let mut tally = Tally::new(members, 0, false);
+        let mut tally = Tally::new(members, 0);
         tally.hear(Word { height: 0, blank: true });
         (0..blank + not_blank).for_each(|index| tally.hear(Word { height, blank: index < blank }));
         tally.lacking(height) == 0
+    }
+
+    #[test]
+    fn liars_and_as_many_that_are_cut_off_are_no_evidence() {
+        for (members, faults) in [(4, 1), (7, 2), (300, 99)] {
+            let mut tally = Tally::new(members, 0);
+            (0..2 * faults).for_each(|_| tally.hear(Word { height: 7, blank: false }));
+            assert_eq!(tally.lacking(7), members - 3 * faults);
+        }
     }
 
     #[test]

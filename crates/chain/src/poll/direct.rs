@@ -5,11 +5,10 @@ use std::time::Duration;
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_ledger::Validator;
 use kestrel_safety::Tally;
-use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep_until};
 
 use super::{
-    Nonce, Poller, SMALL_SET,
+    Nonce, Poller,
     relay::{Answers, Batch},
     word::{SignedWord, word_signature},
 };
@@ -18,11 +17,6 @@ use crate::{
     wire::{HeadReply, Want},
 };
 
-/// The most that are asked beyond those whose answers are needed.
-const SPARE: usize = 8;
-/// How long a node that is not current waits for the last answers, which may be the honest ones.
-/// It is also when silent validators are passed over for others.
-const GRACE: Duration = Duration::from_millis(800);
 const DEADLINE: Duration = Duration::from_millis(2500);
 
 /// Asks until enough have answered or the time is up. `None` if too few did, at whatever height.
@@ -31,59 +25,25 @@ pub(super) async fn ask_members(
     batch: &Batch,
     tally: &mut Tally,
 ) -> Option<Answers> {
-    let Poller { shared, set, responsive, .. } = poller;
+    let Poller { shared, set, .. } = poller;
     let nonce = batch.nonce();
     let (me, started, own) = (set.index_of(&shared.key.mesh_key()), Instant::now(), shared.word());
     let signature = word_signature(own, &shared.key, shared.genesis.chain_id(), &nonce);
     let mut words = Vec::from_iter(me.map(|signer| SignedWord { signer, word: own, signature }));
 
-    let mut order: Vec<_> =
-        set.iter().enumerate().filter(|(index, _)| Some(*index) != me).collect();
-    order.shuffle(&mut rand::rng());
-    let earlier = std::mem::take(&mut *responsive.lock());
-    order.sort_by_key(|(_, member)| !earlier.contains(&member.mesh_key));
-    let mut waiting = order.into_iter().map(|(index, member)| async move {
-        (member.mesh_key, ask_member(poller, index, member, nonce).await)
-    });
-
+    // A third may be down, and to ask for more later takes round trips.
+    let others = set.iter().enumerate().filter(|(index, _)| Some(*index) != me);
+    let mut calls: FuturesUnordered<_> =
+        others.map(|(index, member)| ask_member(poller, index, member, nonce)).collect();
     let mut freshness = shared.freshness.subscribe();
-    let lacking = |tally: &Tally| tally.lacking(shared.freshness.borrow().known());
-    let wanted = tally.lacking(u64::MAX);
-    let spare = wanted.min(SPARE);
-    let first = match (batch.wants_quorum, shared.is_current()) {
-        // A third may be down, and to ask for more later takes round trips.
-        (true, _) => set.len(),
-        (false, true) => wanted + spare,
-        (false, false) => SMALL_SET.max(wanted + spare),
-    };
-    // Callers are waited for only so long that this node's own lease does not depend on a quorum.
-    let wants_more = |tally: &Tally| {
-        let known = shared.freshness.borrow().known();
-        !shared.is_current() || (batch.wants_quorum && !tally.has_quorum(known))
-    };
-    let mut calls: FuturesUnordered<_> = waiting.by_ref().take(first).collect();
-    let mut in_grace = true;
-    while lacking(tally) > 0 || (in_grace && wants_more(tally)) {
+    while tally.lacking(freshness.borrow_and_update().known()) > 0 {
         tokio::select! {
             answer = calls.next() => {
-                let Some((key, signed)) = answer else { break };
-                if let Some(signed) = signed {
-                    tally.hear(signed.word);
-                    if !signed.word.blank {
-                        responsive.lock().insert(key);
-                    }
-                    words.push(signed);
-                }
-                if lacking(tally) > 0 && calls.len() < lacking(tally) + spare {
-                    calls.extend(waiting.next());
-                }
+                let Some(signed) = answer else { break };
+                signed.iter().for_each(|signed| tally.hear(signed.word));
+                words.extend(signed);
             }
-            () = sleep_until(started + if in_grace { GRACE } else { DEADLINE }) => {
-                if !std::mem::take(&mut in_grace) {
-                    break;
-                }
-                calls.extend(waiting.by_ref().take(3 * lacking(tally)));
-            }
+            () = sleep_until(started + DEADLINE) => break,
             _ = freshness.changed() => {}
         }
     }

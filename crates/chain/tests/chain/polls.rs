@@ -29,7 +29,7 @@ async fn a_large_set_becomes_current_although_every_aggregator_is_down() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_newcomer_needs_a_quorum_and_a_node_that_was_current_does_not() {
+async fn nobody_is_current_with_less_than_a_quorum() {
     let mut world = World::of(48);
     let mut nodes = start_validators(&mut world, |_| true).await;
     eventually(async || nodes.iter().all(|node| node.chain.is_current())).await;
@@ -40,7 +40,7 @@ async fn a_newcomer_needs_a_quorum_and_a_node_that_was_current_does_not() {
     let newcomer = world.start(FOLLOWER + 1, Options::default());
     sleep(Duration::from_secs(4)).await;
     assert!(!newcomer.chain.is_current());
-    eventually(async || earlier.chain.is_current()).await;
+    assert!(nodes.iter().chain([&earlier]).all(|node| !node.chain.is_current()));
 }
 
 /// A measurement that the journal quotes. It asserts nothing, and needs 20,000 open files.

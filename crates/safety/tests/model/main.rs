@@ -27,7 +27,7 @@ use self::{
 
 const NO_SECOND_VOTE: &str = "no fence is open where a vote was forgotten";
 const NO_FINAL_TIMEOUT: &str = "no forgotten finalize is contradicted in a view that is final";
-const NOT_FOOLED: &str = "no stale node is current unless f + 1 members lie or are as stale";
+const NOT_FOOLED: &str = "no node is current behind a block that over f honest members hold";
 const RECOVERS: &str = "a validator that forgot a vote has voted again";
 
 /// The founders and a fifth.
@@ -53,6 +53,8 @@ struct Setup {
     trusts_stamps: bool,
     /// Another: the fence counts a blank validator's claim like any other.
     counts_blank_claims: bool,
+    /// A rule that gave old answers: f + 1 words, the node's own among them, renew a lease.
+    renews_with_few: bool,
 }
 
 const OLD_TOO: &[Disk] = &[Disk::Wiped, Disk::Old(1)];
@@ -68,6 +70,7 @@ const SMALL: Setup = Setup {
     signers_are_told: false,
     trusts_stamps: false,
     counts_blank_claims: false,
+    renews_with_few: false,
 };
 
 impl Setup {
@@ -175,6 +178,13 @@ fn a_stamp_that_made_a_node_current_let_wiped_founders_sign_twice() {
 #[test]
 fn blank_claims_outvoted_a_founder_that_had_signed_the_handover_and_never_saw_it_final() {
     assert!(Setup { counts_blank_claims: true, ..SMALL }.breaks(NO_SECOND_VOTE));
+}
+
+#[test]
+fn a_renewal_by_few_let_one_liar_keep_a_validator_current() {
+    assert!(
+        Setup { renews_with_few: true, liar: Some(3), restarts: 0, ..SMALL }.breaks(NOT_FOOLED)
+    );
 }
 
 #[test]

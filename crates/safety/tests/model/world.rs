@@ -19,6 +19,8 @@ use crate::{
 };
 
 pub const NODES: usize = 5;
+/// f, for sets of four and of five.
+const FAULTS: usize = 1;
 pub const HANDOVER: u64 = 2;
 /// A set of nodes, one bit each.
 pub type Group = u8;
@@ -76,6 +78,10 @@ pub enum Action {
         height: u64,
         looks_recent: bool,
     },
+    /// A node that has been current, and is now behind the chain, polls again.
+    Renew {
+        node: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -112,7 +118,7 @@ pub struct World {
     pub lost: Group,
     /// The founders that have been behind the end of their set at some time since then.
     pub behind: Group,
-    /// Whether a node became current while at most f of its set were as far behind, or lied.
+    /// Whether a node became or stayed current behind the chain without an excuse.
     pub fooled: bool,
 }
 
@@ -157,6 +163,9 @@ impl World {
             if let Some(round) = this.forgotten_finalize {
                 let groups = setup.quorums(epoch_of(round)).filter(|it| it >> node & 1 == 1);
                 actions.extend(groups.chain([0]).map(|with| Action::TimeOut { node, with }));
+            }
+            if this.has_caught_up() && this.tip < self.height {
+                actions.push(Action::Renew { node });
             }
             let lowest = this.tip + u64::from(this.has_caught_up());
             for height in (lowest..=self.height).filter(|_| this.has_restarted) {
@@ -231,6 +240,7 @@ impl World {
                 }
                 self.poll(setup, node);
             }
+            Action::Renew { node } => self.poll(setup, node),
         }
         if members(self.lost).all(|node| self.nodes[node].has_recovered()) {
             self.lost = 0;
@@ -282,14 +292,16 @@ impl World {
     fn poll(&mut self, setup: &Setup, node: usize) {
         let (this, epoch) = (&self.nodes[node], epoch_after(self.nodes[node].tip));
         let first_height = [0, HANDOVER + 1][epoch];
-        let mut tally = Tally::new(setup.voters(epoch).len(), first_height, this.has_caught_up());
-        for member in members(setup.sets[epoch]) {
-            match member {
-                _ if Some(member) == setup.liar => tally.hear(Word { height: 0, blank: false }),
-                _ => tally.hear(self.nodes[member].word()),
-            }
-        }
-        if tally.lacking(this.freshness.known()) == 0 {
+        let mut tally = Tally::new(setup.voters(epoch).len(), first_height);
+        let word = |member: usize| match setup.liar {
+            Some(liar) if liar == member => Word { height: 0, blank: false },
+            _ => self.nodes[member].word(),
+        };
+        let words = members(setup.sets[epoch]).map(word);
+        words.clone().for_each(|word| tally.hear(word));
+        let agreeing = words.filter(|word| word.height <= this.tip && !word.blank).count();
+        let is_renewed = setup.renews_with_few && this.has_caught_up() && agreeing > FAULTS;
+        if is_renewed || tally.lacking(this.freshness.known()) == 0 {
             self.become_current(setup, node);
         }
     }
@@ -301,7 +313,9 @@ impl World {
             let Word { height, blank } = self.nodes[*other].word();
             Some(*other) == setup.liar || (height <= tip && (!blank || tip == 0 || tip == HANDOVER))
         };
-        self.fooled |= tip < self.height && members(set).filter(is_excuse).count() < 2;
+        let knowing = members(set & setup.honest()).filter(|other| self.nodes[*other].tip > tip);
+        self.fooled |= knowing.count() > FAULTS
+            || (tip < self.height && members(set).filter(is_excuse).count() <= FAULTS);
         let is_established = ![0, HANDOVER].contains(&tip) && !setup.counts_blank_claims;
         self.node(node).become_current(is_established.then_some(voters));
     }
