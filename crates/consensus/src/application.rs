@@ -19,9 +19,9 @@ pub trait Application: Send + Sync + 'static {
 
     /// Builds a child of `parent`, or passes the turn. `ancestors` begins with the grandparent.
     ///
-    /// Returning a block vouches for it as [`Verdict::Valid`] does. The call comes ahead of the
-    /// block's time, by about twice what the last one took, so return as soon as the block is ready.
-    /// `parent` may not be notarized yet, and then the block may never be used.
+    /// Returning a block vouches for it as [`Verdict::Valid`] does. The call comes as soon as
+    /// `parent` is here, which leaves the time until [`Slot::cut`] for reading. So `parent` may not
+    /// be executed, valid or notarized yet, and the block may never be used.
     fn propose(
         &self,
         parent: Arc<Block>,
@@ -67,7 +67,10 @@ pub struct Slot {
     pub timestamp: u64,
     /// How large the block may be.
     pub room: Room,
-    /// After this the others may give up on the turn. A smaller block is better than a late one.
+    /// When to choose the transfers, for the block to be ready in time.
+    pub cut: Instant,
+    /// How long to wait for the transfers' accounts. It is the cut, unless the turn came without
+    /// notice. A smaller block is better than a late one.
     pub deadline: Instant,
 }
 

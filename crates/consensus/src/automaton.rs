@@ -107,11 +107,11 @@ impl Automaton for Adapter {
         let proposer = self.proposer.clone();
         answer(async move {
             let Some(review) = review else { return pending().await };
+            proposer.follow(&review);
             let Some(valid) = review.verdict().await else { return pending().await };
             // The engine would not ask for a refused signature again.
             let may_vote = |allowance| !valid || allowance == Allowance::Everything;
             guard.wait_for(context.round, roster.voters(), may_vote).await;
-            proposer.executed(context.round, commitment);
             Some(valid)
         })
     }
@@ -125,8 +125,8 @@ impl CertifiableAutomaton for Adapter {
         answer(async move {
             // A review may have been given up just before the notarization arrived.
             while let Some(review) = reviews.of(&roster, round, commitment) {
+                proposer.follow(&review);
                 if let Some(valid) = review.verdict().await {
-                    proposer.executed(round, commitment);
                     return Some(valid);
                 }
             }

@@ -61,9 +61,9 @@ impl Timing {
         self.block * 3 / 2
     }
 
-    /// For our own block to be built, leaving time to store and send it.
-    pub fn build(self) -> Duration {
-        self.block * 11 / 10
+    /// For a leader to read the accounts of its transfers, if its turn came without notice.
+    pub fn reading(self) -> Duration {
+        self.block * 3 / 10
     }
 
     /// For a proposal's pieces to follow it, before more are asked for.

@@ -2,7 +2,7 @@
 //!
 //! A turn opens only when a quorum has executed the parent. To begin then would put the slowest
 //! voter, its vote's flight and the building in a row. So the next live leader begins as soon as
-//! it has executed the parent itself. A draft for a turn that comes out otherwise is dropped: it
+//! the parent is here, and reads its own block's accounts while it executes the parent. A draft for a turn that comes out otherwise is dropped: it
 //! was neither stored nor signed.
 
 use std::{
@@ -11,14 +11,17 @@ use std::{
 };
 
 use commonware_consensus::types::{Round, View};
-use commonware_cryptography::Committable;
 use commonware_utils::SystemTimeExt;
 use kestrel_ledger::{Transition, engine::Context};
 use parking_lot::Mutex;
-use tokio::time::sleep_until;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Built, Slot, blocks::Coded, review::Reviews, roster::Roster};
+use crate::{
+    Built, Slot,
+    blocks::Coded,
+    review::{Review, Reviews},
+    roster::Roster,
+};
 
 /// With a third of the leaders absent, a longer run of them comes once in 6,000 blocks.
 const VIEWS_AHEAD: u64 = 8;
@@ -41,6 +44,7 @@ pub(crate) struct Draft {
     pub block: Coded,
     pub transition: Transition,
     pub due: Instant,
+    /// From when it had its parent's state and its accounts.
     pub took: Duration,
 }
 
@@ -63,19 +67,23 @@ impl Drafter {
         (next.leader == me).then(|| Round::new(round.epoch(), View::new(next.view)))
     }
 
-    /// Begins on a child of the block that was proposed in `round`, if this node leads next.
-    pub fn executed(&self, round: Round, parent: Coded) {
-        let is_last = self.reviews.epochs.is_last(parent.inner().height());
-        let Some(turn) = self.turn_after(round).filter(|_| !is_last) else { return };
+    /// Begins on a child of the block under `review`, if this node leads next.
+    pub fn follow(&self, review: Arc<Review>) {
+        let Some(turn) = self.turn_after(review.round) else { return };
+        let (leader, view) = (self.roster.leader(turn).clone(), review.round.view());
+        let context = Context { round: turn, leader, parent: (view, review.commitment) };
         let mut early = self.early.lock();
-        let has_begun = |(context, _): &(Context, _)| context.parent.0 >= round.view();
+        let has_begun = |(begun, _): &(Context, _)| *begun == context || begun.parent.0 > view;
         if turn <= early.opened || early.work.as_ref().is_some_and(has_begun) {
             return;
         }
-        let leader = self.roster.leader(turn).clone();
-        let context = Context { round: turn, leader, parent: (round.view(), parent.commitment()) };
-        let work = tokio::spawn(self.clone().build(context.clone(), parent));
-        early.work = Some((context, AbortOnDropHandle::new(work)));
+        let (drafter, expected) = (self.clone(), context.clone());
+        let work = tokio::spawn(async move {
+            let parent = review.placed_block().await?;
+            let is_last = drafter.reviews.epochs.is_last(parent.inner().height());
+            if is_last { None } else { drafter.build(context, parent).await }
+        });
+        early.work = Some((expected, AbortOnDropHandle::new(work)));
     }
 
     /// The block for a turn that has opened. It is ready by about the time that it is due.
@@ -99,20 +107,24 @@ impl Drafter {
         let Reviews { host, blocks, pace, gauge, timing, .. } = &*self.reviews;
         let (asked, parent) = (Instant::now(), parent.inner_shared());
         let due = pace.lock().due(parent.height(), asked);
-        let head_start = pace.lock().build_time();
-        sleep_until(due.checked_sub(head_start).unwrap_or(asked).into()).await;
-
-        let began = Instant::now();
+        let cut = due.checked_sub(pace.lock().build_time()).map_or(asked, |cut| cut.max(asked));
         let slot = Slot {
             context,
             set: self.roster.set.clone(),
-            timestamp: (SystemTime::now() + due.saturating_duration_since(began)).epoch_millis(),
+            timestamp: (SystemTime::now() + due.saturating_duration_since(asked)).epoch_millis(),
             room: gauge.lock().room(due),
-            deadline: due.max(asked + timing.build()),
+            cut,
+            deadline: cut.max(asked + timing.reading()),
         };
-        let Built { block, transition } =
-            host.propose(parent.clone(), blocks.ancestors_of(parent), slot).await?;
+        let deadline = slot.deadline;
+        let parent_executed = async {
+            self.reviews.let_finish(parent.digest()).await;
+            Instant::now()
+        };
+        let propose = host.propose(parent.clone(), blocks.ancestors_of(parent.clone()), slot);
+        let (built, parent_executed) = tokio::join!(propose, parent_executed);
+        let Built { block, transition } = built?;
         let block = blocks.encode(block, &self.roster.set).await;
-        Some(Draft { block, transition, due, took: began.elapsed() })
+        Some(Draft { block, transition, due, took: deadline.max(parent_executed).elapsed() })
     }
 }

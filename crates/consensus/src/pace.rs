@@ -12,7 +12,9 @@ const MAX_DEBT: u32 = 8;
 /// validator that fetches its state enough time to keep step.
 const MIN_GAP: f64 = 0.7;
 /// The share of a block time set aside for building, until this validator has built a block.
-const FIRST_BUILD: f64 = 0.45;
+const FIRST_BUILD: f64 = 0.15;
+/// The share of a block time after which a block is due whose parent's time is not known.
+const AFTER_UNSEEN: f64 = 0.45;
 
 #[derive(Debug)]
 pub(crate) struct Pace {
@@ -58,19 +60,19 @@ impl Pace {
             // A proposal at this height has failed, so its time has passed.
             Some(last) if last.height > parent => now,
             // The parent became final before it could be executed here, so it is a little old.
-            _ => now + self.block_time.mul_f64(FIRST_BUILD),
+            _ => now + self.block_time.mul_f64(AFTER_UNSEEN),
         }
     }
 
-    /// How long before its time a block should be started. Later is fresher.
+    /// How long before its time a block's transfers should be chosen. There is no margin: a block
+    /// that is early makes its payers wait, and one that is late is made up for by the next.
     pub fn build_time(&self) -> Duration {
         self.build_time
     }
 
     /// Records how long a block took to build and store.
     pub fn built_in(&mut self, took: Duration) {
-        let ample = took * 2 + self.block_time / 20;
-        self.build_time = ample.max(self.build_time / 2).min(self.block_time);
+        self.build_time = (self.build_time + took.min(self.block_time / 2)) / 2;
     }
 }
 

@@ -16,7 +16,7 @@ use crate::{
     drafter::{Draft, Drafter},
     fence::Allowance,
     guard::Executed,
-    review::Reviews,
+    review::{Review, Reviews},
     roster::Roster,
 };
 
@@ -112,12 +112,11 @@ impl Proposer {
         Some(commitment)
     }
 
-    /// Tells of a proposal that this node has found valid, and may be the next to build on.
-    pub fn executed(&self, round: Round, commitment: Commitment) {
-        if self.reviews.guard.allowance(round, self.roster.voters()) == Allowance::Everything
-            && let Some(block) = self.reviews.valid_block(round, commitment)
-        {
-            self.drafter.executed(round, block);
+    /// Tells of a proposal on which this node may be the next to build.
+    pub fn follow(&self, review: &Arc<Review>) {
+        let allowance = self.reviews.guard.allowance(review.round, self.roster.voters());
+        if allowance == Allowance::Everything {
+            self.drafter.follow(review.clone());
         }
     }
 

@@ -69,14 +69,16 @@ pub(crate) struct Reviews {
 
 /// The work on one proposal.
 pub(crate) struct Review {
-    round: Round,
-    commitment: Commitment,
+    pub round: Round,
+    pub commitment: Commitment,
     seen: Instant,
     stage: watch::Sender<Stage>,
     /// The proposal as a quorum signed it.
     notarized: watch::Sender<Option<Proposal>>,
     /// Set once its shards have made one.
     block: OnceLock<Coded>,
+    /// Whether the block is known to follow a parent that a quorum stands behind.
+    is_placed: watch::Sender<bool>,
     /// Why there is no vote yet.
     obstacle: Mutex<Abstention>,
 }
@@ -98,6 +100,7 @@ impl Review {
             stage: watch::Sender::new(stage),
             notarized: watch::Sender::new(None),
             block: OnceLock::new(),
+            is_placed: watch::Sender::new(false),
             obstacle: Mutex::new(Abstention::NoBlock),
         })
     }
@@ -107,6 +110,16 @@ impl Review {
         let stage =
             *self.stage.subscribe().wait_for(|stage| *stage != Stage::Working).await.ok()?;
         (stage != Stage::GivenUp).then_some(stage == Stage::Valid)
+    }
+
+    /// The block, as soon as it may be executed. `None` if the review ends without that.
+    pub async fn placed_block(&self) -> Option<Coded> {
+        let mut is_placed = self.is_placed.subscribe();
+        tokio::select! {
+            biased;
+            Ok(_) = is_placed.wait_for(|is_placed| *is_placed) => self.block.get().cloned(),
+            _ = self.verdict() => None,
+        }
     }
 
     /// Waits until a quorum has signed the proposal.
@@ -171,12 +184,6 @@ impl Reviews {
         self.saw(height, review.seen);
         self.open.lock().insert((round, commitment), review);
         self.announce(round, commitment, Some(height));
-    }
-
-    /// The block of another's proposal, if its review has found it valid.
-    pub fn valid_block(&self, round: Round, commitment: Commitment) -> Option<Coded> {
-        let review = self.open.lock().get(&(round, commitment))?.clone();
-        review.block.get().filter(|_| *review.stage.borrow() == Stage::Valid).cloned()
     }
 
     /// Waits a little for a running execution of `block`, so that the node need not begin another.
@@ -283,6 +290,7 @@ impl Reviews {
             if block.header().context.round == round {
                 self.saw(block.height(), review.seen);
             }
+            review.is_placed.send_replace(true);
             review.waits_for(Abstention::Executing);
             loop {
                 let ancestors = self.blocks.starting_with(parent.clone());

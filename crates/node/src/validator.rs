@@ -9,19 +9,15 @@ use kestrel_consensus::{
 };
 use kestrel_ledger::{Block, Certificate, Draft, Genesis, Transfer, Transition, ValidatorSet};
 use kestrel_mempool::Mempool;
-use kestrel_sync::{Priority, Unavailable};
 use kestrel_trie::{Fragment, Position};
 use kestrel_work::blocking;
 use tracing::{debug, warn};
 
 use crate::duty::Duty;
 use crate::http::Api;
+use crate::read_ahead;
 use crate::state::{Failure, Staged, State};
 
-/// What is kept back from a turn's deadline for executing the block.
-const BUILD_TIME: Duration = Duration::from_millis(150);
-/// A proposer waits so long for accounts. The transfers that lack theirs go in a later block.
-const ACCOUNTS_TIME: Duration = Duration::from_millis(500);
 const RETRY_ARCHIVE: Duration = Duration::from_secs(1);
 
 pub struct Validator {
@@ -76,23 +72,19 @@ impl Validator {
         ancestors: Ancestors,
         slot: Slot,
     ) -> Result<Built, Failure> {
-        let state = self.state.after(parent.clone(), ancestors.clone()).await?;
-        let pending = self.not_yet_final(parent.clone(), ancestors).await;
+        let pending = self.not_yet_final(parent.clone(), ancestors.clone()).await;
         let (mempool, room) = (self.mempool.clone(), slot.room);
-        let (most, began) = (self.state.block_size.lock().candidates(room), Instant::now());
-        let (candidates, keys) = blocking(move || {
-            let candidates = mempool.candidates_after(&pending, most);
-            let keys = kestrel_ledger::keys(&candidates);
-            (candidates, keys)
-        })
-        .await;
-        let deadline = (slot.deadline - BUILD_TIME).min(Instant::now() + ACCOUNTS_TIME);
-        let accounts =
-            match self.state.syncer.load(&state, &keys, Priority::Witness, deadline).await {
-                Ok(partial) | Err(Unavailable::Late { partial, .. }) => partial,
-                Err(error) => return Err(error.into()),
-            };
+        let most = self.state.block_size.lock().candidates(room);
+        let waiting = move || mempool.candidates_after(&pending, most);
+        let executed = self.state.after(parent.clone(), ancestors);
+        let (state, candidates) =
+            read_ahead::until_cut(&self.state, &slot, waiting, executed).await;
+        let (state, began) = (state?, Instant::now());
 
+        let (keys, candidates) =
+            blocking(move || (kestrel_ledger::keys(&candidates), candidates)).await;
+        let accounts = self.state.syncer.in_memory(&state, &keys).await;
+        let gathered = began.elapsed();
         let (store, tried) = (self.state.store.clone(), candidates.len());
         let (transfers, after) = blocking(move || {
             let mut transfers = kestrel_mempool::select(&candidates, &accounts);
@@ -104,7 +96,7 @@ impl Validator {
         })
         .await?;
         self.state.block_size.lock().executed(tried, began, began.elapsed());
-        debug!(most, tried, chosen = transfers.len(), took = ?began.elapsed(), "built a block");
+        debug!(most, tried, chosen = transfers.len(), ?gathered, took = ?began.elapsed(), "built a block");
 
         let (context, timestamp, changes) = (slot.context, slot.timestamp, self.mempool.changes());
         let transition = after.transition;

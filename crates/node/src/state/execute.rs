@@ -13,7 +13,7 @@ use kestrel_consensus::{Ancestors, Invalid, Missing};
 use kestrel_ledger::{Block, Digest, ExecuteError, Header, Transition};
 use kestrel_store::Version;
 use kestrel_sync::{Priority, Unavailable};
-use kestrel_trie::Fragment;
+use kestrel_trie::{Fragment, Key};
 use kestrel_work::blocking;
 use tokio::time::{Instant, timeout};
 
@@ -125,6 +125,14 @@ impl State {
             })
         };
         outcome.await
+    }
+
+    /// Brings the paths of `keys` into memory, for a block that has yet to be proposed.
+    ///
+    /// They are read under the head. Whatever later blocks change of them, those blocks reveal.
+    pub async fn read_ahead(&self, keys: &[Key]) {
+        let Some(head) = self.head() else { return };
+        let _ = self.syncer.load(&head, keys, Priority::Ahead, Instant::now() + PATIENCE).await;
     }
 
     /// Remembers the state after a block that this node built.
