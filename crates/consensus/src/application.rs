@@ -5,7 +5,7 @@ use std::{future::Future, sync::Arc, time::Instant};
 use kestrel_ledger::{Block, Certificate, Digest, Transition, ValidatorSet, engine::Context};
 use kestrel_trie::Hash;
 
-use crate::{Abstention, Ancestors, Room, Verdict};
+use crate::{Abstention, Ancestors, Verdict};
 
 /// The node, as consensus sees it.
 ///
@@ -65,8 +65,8 @@ pub struct Slot {
     pub set: ValidatorSet,
     /// When the block is to be sent, in milliseconds since 1970.
     pub timestamp: u64,
-    /// How large the block may be.
-    pub room: Room,
+    /// The most transfers that the block may hold.
+    pub limit: usize,
     /// When to choose the transfers, for the block to be ready in time.
     pub cut: Instant,
     /// How long to wait for the transfers' accounts. It is the cut, unless the turn came without

@@ -104,15 +104,16 @@ impl Drafter {
     }
 
     async fn build(self, context: Context, parent: Coded) -> Option<Draft> {
-        let Reviews { host, blocks, pace, gauge, timing, .. } = &*self.reviews;
+        let Reviews { host, blocks, pace, block_size, timing, .. } = &*self.reviews;
         let (asked, parent) = (Instant::now(), parent.inner_shared());
         let due = pace.lock().due(parent.height(), asked);
         let cut = due.checked_sub(pace.lock().build_time()).map_or(asked, |cut| cut.max(asked));
+        let failed_views = context.round.view().get().saturating_sub(context.parent.0.get() + 1);
         let slot = Slot {
             context,
             set: self.roster.set.clone(),
             timestamp: (SystemTime::now() + due.saturating_duration_since(asked)).epoch_millis(),
-            room: gauge.lock().room(due),
+            limit: block_size.lock().limit(failed_views),
             cut,
             deadline: cut.max(asked + timing.reading()),
         };

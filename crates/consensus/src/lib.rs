@@ -28,7 +28,7 @@
 //! | `blocks` | spreads, stores and fetches blocks, and hands over the final ones |
 //! | `mesh`, `outbox` | connections between validators, and what goes out on them |
 //! | `routes`, `newcomers`, `presence` | in a large set: who works for all, who is spared, who is alive though unheard |
-//! | `pace`, `room`, `clock` | when a block is due; how large it may be; noticing that the wall clock was set back |
+//! | `pace`, `block_size`, `clock` | when a block is due; how large it may be; noticing that the wall clock was set back |
 //! | `damage` | starting afresh when files are corrupt |
 //! | `adversary` | a Byzantine validator, only in builds with that feature |
 
@@ -36,6 +36,7 @@
 pub mod adversary;
 mod application;
 mod automaton;
+mod block_size;
 mod blocks;
 mod certified;
 mod clock;
@@ -59,7 +60,6 @@ mod prober;
 mod progress;
 mod proposer;
 mod review;
-mod room;
 mod roster;
 mod routes;
 mod status;
@@ -72,5 +72,4 @@ pub use config::Config;
 pub use damage::{is_damage, report_damage};
 pub use error::Error;
 pub use handle::{Handle, spawn};
-pub use room::Room;
 pub use verdict::{Abstention, Invalid, Missing, Verdict};

@@ -32,6 +32,7 @@ use tokio::{
 
 use crate::{
     Abstention, Event, Invalid, Verdict,
+    block_size::{BlockSize, Sample},
     blocks::{Blocks, Coded},
     certified::Certified,
     config::Timing,
@@ -42,7 +43,6 @@ use crate::{
     outbox::Outbox,
     pace::Pace,
     progress::Progress,
-    room::Gauge,
     roster::Roster,
 };
 
@@ -60,7 +60,7 @@ pub(crate) struct Reviews {
     pub outbox: Arc<Outbox>,
     pub progress: Arc<Progress>,
     pub pace: Mutex<Pace>,
-    pub gauge: Mutex<Gauge>,
+    pub block_size: Mutex<BlockSize>,
     pub epochs: Epochs,
     pub timing: Timing,
     pub open: Mutex<BTreeMap<(Round, Commitment), Arc<Review>>>,
@@ -79,6 +79,10 @@ pub(crate) struct Review {
     block: OnceLock<Coded>,
     /// Whether the block is known to follow a parent that a quorum stands behind.
     is_placed: watch::Sender<bool>,
+    /// When this node began to execute the block, when it had a verdict, and when a quorum had voted.
+    execution_began: OnceLock<Instant>,
+    executed_at: OnceLock<Instant>,
+    notarized_at: OnceLock<Instant>,
     /// Why there is no vote yet.
     obstacle: Mutex<Abstention>,
 }
@@ -101,6 +105,9 @@ impl Review {
             notarized: watch::Sender::new(None),
             block: OnceLock::new(),
             is_placed: watch::Sender::new(false),
+            execution_began: OnceLock::new(),
+            executed_at: OnceLock::new(),
+            notarized_at: OnceLock::new(),
             obstacle: Mutex::new(Abstention::NoBlock),
         })
     }
@@ -125,6 +132,17 @@ impl Review {
     /// Waits until a quorum has signed the proposal.
     async fn certificate(&self) -> Option<Proposal> {
         self.notarized.subscribe().wait_for(Option::is_some).await.ok()?.clone()
+    }
+
+    /// How the block has fared until now, if it was executed here and not found invalid.
+    fn sample(&self) -> Option<Sample> {
+        let (block, began) = (self.block.get()?, self.execution_began.get()?);
+        let or_now = |at: &OnceLock<Instant>| at.get().copied().unwrap_or_else(Instant::now);
+        (*self.stage.borrow() != Stage::Invalid).then(|| Sample {
+            transfers: block.inner().transfers().len(),
+            execution: or_now(&self.executed_at) - *began,
+            notarization: or_now(&self.notarized_at) - self.seen,
+        })
     }
 
     /// Notes the reason to give, should the review end here.
@@ -171,17 +189,15 @@ impl Reviews {
     pub fn notarized(self: &Arc<Self>, roster: &Roster, proposal: &Proposal) {
         self.certified(proposal.round, proposal.payload);
         if let Some(review) = self.of(roster, proposal.round, proposal.payload) {
-            let is_news = review.notarized.send_replace(Some(proposal.clone())).is_none();
-            if let Some(block) = review.block.get().filter(|_| is_news) {
-                self.gauge.lock().notarized(block.inner().transfers().len(), review.seen.elapsed());
-            }
+            review.notarized_at.get_or_init(Instant::now);
+            review.notarized.send_replace(Some(proposal.clone()));
         }
     }
 
     /// Records this node's own proposal as it is sent.
     pub fn proposed(&self, round: Round, commitment: Commitment, height: u64) {
         let review = Review::new(round, commitment, Stage::Valid);
-        self.saw(height, review.seen);
+        self.pace.lock().saw(height, review.seen);
         self.open.lock().insert((round, commitment), review);
         self.announce(round, commitment, Some(height));
     }
@@ -194,11 +210,6 @@ impl Reviews {
             _ = review.verdict() => {}
             () = sleep_until((review.seen + self.timing.block).into()) => {}
         }
-    }
-
-    fn saw(&self, height: u64, at: Instant) {
-        self.pace.lock().saw(height, at);
-        self.gauge.lock().saw(height, at);
     }
 
     fn announce(&self, round: Round, commitment: Commitment, height: Option<u64>) {
@@ -223,6 +234,9 @@ impl Reviews {
             }
             unfinished
         });
+        if let Some(sample) = review.sample() {
+            self.block_size.lock().record(review.round, sample);
+        }
         if !self.guard.has_notarized(review.round) {
             let (epoch, view) = (review.round.epoch().get(), review.round.view().get());
             let reason = review.obstacle.lock().clone();
@@ -288,14 +302,18 @@ impl Reviews {
             let parent = self.blocks.parent(block.header()).await;
             check_parent(&block, &parent)?;
             if block.header().context.round == round {
-                self.saw(block.height(), review.seen);
+                self.pace.lock().saw(block.height(), review.seen);
             }
             review.is_placed.send_replace(true);
             review.waits_for(Abstention::Executing);
+            review.execution_began.get_or_init(Instant::now);
             loop {
                 let ancestors = self.blocks.starting_with(parent.clone());
                 match self.host.execute(block.clone(), roster.set.clone(), ancestors).await {
-                    Verdict::Valid(transition) => break Ok((parent, transition)),
+                    Verdict::Valid(transition) => {
+                        review.executed_at.get_or_init(Instant::now);
+                        break Ok((parent, transition));
+                    }
                     Verdict::Invalid(why) => break Err(why),
                     Verdict::Missing(why) => review.waits_for(why),
                 }

@@ -16,6 +16,7 @@ use tokio::sync::watch;
 
 use crate::{
     Config, Error,
+    block_size::BlockSize,
     blocks::{self, Relay},
     certified::Certified,
     config::Timing,
@@ -30,7 +31,6 @@ use crate::{
     prober::Prober,
     progress::Progress,
     review::Reviews,
-    room::Gauge,
     roster::Schemes,
     routes::Routes,
     status::Status,
@@ -128,7 +128,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             outbox: outbox.clone(),
             progress: progress.clone(),
             pace: Mutex::new(Pace::new(config.block_time)),
-            gauge: Mutex::new(Gauge::new(config.block_time, config.started)),
+            block_size: Mutex::new(BlockSize::new(timing)),
             epochs: genesis.epochs(),
             timing,
             open: Mutex::default(),

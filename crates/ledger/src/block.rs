@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// The most transfers in a block.
-pub const MAX_TRANSFERS: usize = 20_000;
+pub const MAX_TRANSFERS: usize = 40_000;
 
 /// A block. Clones share the transfers.
 #[derive(Clone)]

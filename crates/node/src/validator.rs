@@ -73,8 +73,7 @@ impl Validator {
         slot: Slot,
     ) -> Result<Built, Failure> {
         let pending = self.not_yet_final(parent.clone(), ancestors.clone()).await;
-        let (mempool, room) = (self.mempool.clone(), slot.room);
-        let most = self.state.block_size.lock().candidates(room);
+        let (mempool, most) = (self.mempool.clone(), slot.limit);
         let waiting = move || mempool.candidates_after(&pending, most);
         let executed = self.state.after(parent.clone(), ancestors);
         let (state, candidates) =
@@ -87,15 +86,13 @@ impl Validator {
         let gathered = began.elapsed();
         let (store, tried) = (self.state.store.clone(), candidates.len());
         let (transfers, after) = blocking(move || {
-            let mut transfers = kestrel_mempool::select(&candidates, &accounts);
-            transfers.truncate(room.most);
+            let transfers = kestrel_mempool::select(&candidates, &accounts);
             let before = least_proof(accounts, &transfers, tried);
             let (transition, update) = Transition::compute(before, &transfers)?;
             let version = store.stage(&state, update)?;
             Ok::<_, Failure>((transfers, Staged { version, transition }))
         })
         .await?;
-        self.state.block_size.lock().executed(tried, began, began.elapsed());
         debug!(most, tried, chosen = transfers.len(), ?gathered, took = ?began.elapsed(), "built a block");
 
         let (context, timestamp, changes) = (slot.context, slot.timestamp, self.mempool.changes());

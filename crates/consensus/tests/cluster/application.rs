@@ -32,7 +32,9 @@ pub struct Behaviour {
     pub execution_ms: AtomicU64,
     /// It fills every block, and a full one takes it far longer than a view.
     pub is_swamped: AtomicBool,
-    /// Transfers in each block that it proposes.
+    /// In its turn it lets the view time out, and sends no block.
+    pub stalls: AtomicBool,
+    /// Transfers in each block that it proposes, as far as its slot allows.
     pub transfers: AtomicUsize,
     pub lacks_data: AtomicBool,
     /// It reaches validators, but nobody tells it of blocks that it has missed.
@@ -86,6 +88,10 @@ impl Application for TestNode {
         if self.behaviour.lacks_data.load(SeqCst) {
             return None;
         }
+        if self.behaviour.stalls.load(SeqCst) {
+            return std::future::pending().await;
+        }
+        self.record.lock().limits.push(slot.limit);
         let own = self.behaviour.last_built.lock().take();
         if let Some(own) = own {
             slot.context.parent.1 = commitment(own.clone(), &slot.set).await;
@@ -93,8 +99,8 @@ impl Application for TestNode {
         }
         let lies = self.behaviour.proposes_wrong_root.load(SeqCst);
         let count = match self.behaviour.is_swamped.load(SeqCst) {
-            true => slot.room.most,
-            false => self.behaviour.transfers.load(SeqCst),
+            true => slot.limit,
+            false => self.behaviour.transfers.load(SeqCst).min(slot.limit),
         };
         let transfer = account_key(0).transfer(self.genesis.chain_id(), Address([0; 32]), 1, 0);
         let draft = Draft {

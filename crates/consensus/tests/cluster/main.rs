@@ -12,7 +12,9 @@ mod record;
 
 use std::{fs, path::Path, sync::atomic::Ordering::SeqCst, time::Duration};
 
+use commonware_cryptography::Signer;
 use kestrel_consensus::{Invalid, Missing};
+use kestrel_ledger::{Block, MAX_TRANSFERS};
 use network::{BLOCK_TIME, Network};
 use record::Log;
 use tokio::time::sleep;
@@ -97,6 +99,30 @@ async fn a_chain_too_slow_for_full_blocks_goes_on_with_smaller_ones() {
     let network = running(4, 1000).await;
     (0..4).for_each(|node| network.behaviour(node).is_swamped.store(true, SeqCst));
     network.blocks(10).await;
+}
+
+#[tokio::test]
+async fn a_fast_leader_learns_what_a_slow_quorum_can_take() {
+    let network = running(4, 1000).await;
+    network.behaviour(0).transfers.store(MAX_TRANSFERS, SeqCst);
+    (1..4).for_each(|node| network.behaviour(node).is_swamped.store(true, SeqCst));
+    let key = kestrel_ledger::testing::node_key(0).mesh().public_key();
+    let is_its_own =
+        |block: &Block| block.header().context.leader == key && !block.transfers().is_empty();
+    let count = |log: &Log| log.finals.values().filter(|(block, _)| is_its_own(block)).count();
+    network.until("three of its blocks", |log| count(log) >= 3).await;
+}
+
+#[tokio::test]
+async fn neither_leaders_that_send_no_block_nor_a_halt_shrink_the_next_block() {
+    let mut network = running(7, 1000).await;
+    (0..2).for_each(|node| network.behaviour(node).stalls.store(true, SeqCst));
+    network.blocks(10).await;
+    network.kill(2..5).await;
+    sleep(BLOCK_TIME * 15).await;
+    network.start(2..5);
+    network.blocks(3).await;
+    assert!(network.record.lock().limits.iter().all(|&limit| limit == MAX_TRANSFERS));
 }
 
 #[tokio::test]

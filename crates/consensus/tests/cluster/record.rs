@@ -27,6 +27,8 @@ pub struct Log {
     pub executed: HashSet<(usize, Digest)>,
     /// The parents of the blocks that leaders have built.
     pub built_on: Vec<Digest>,
+    /// The most transfers that each of those blocks was allowed.
+    pub limits: Vec<usize>,
     /// The parents of the blocks that validators were asked to execute.
     pub executed_on: HashSet<Digest>,
     pub notarized: HashMap<(usize, Digest), Instant>,
@@ -59,6 +61,7 @@ impl Record {
             times_to_final: Vec::new(),
             executed: HashSet::new(),
             built_on: Vec::new(),
+            limits: Vec::new(),
             executed_on: HashSet::new(),
             notarized: HashMap::new(),
             votes: HashMap::new(),

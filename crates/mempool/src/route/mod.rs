@@ -18,7 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kestrel_ledger::Transfer;
+use kestrel_ledger::{MAX_TRANSFERS, Transfer};
 use kestrel_net::Peer;
 
 pub(crate) use self::schedule::coming_turns;
@@ -42,7 +42,7 @@ pub(crate) const BATCH: usize = 4096;
 /// The least, for a leader that had no room for the last.
 const LEAST_BATCH: usize = 64;
 /// The most transfers for one turn: its own block's, and those of the blocks not yet final.
-const TURN_LIMIT: usize = 60_000;
+const TURN_LIMIT: usize = 3 * MAX_TRANSFERS;
 
 /// A view of an epoch. Later ones are greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

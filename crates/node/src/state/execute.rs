@@ -196,7 +196,6 @@ impl State {
         let loaded = began.elapsed();
         blocking(move || {
             let (transition, update) = Transition::compute(before, block.transfers())?;
-            self.block_size.lock().executed(block.transfers().len(), began.into(), began.elapsed());
             let (height, transfers) = (block.height(), block.transfers().len());
             tracing::debug!(height, transfers, ?loaded, took = ?began.elapsed(), "executed a block");
             if transition.root() != block.header().state_root {

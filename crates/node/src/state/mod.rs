@@ -9,14 +9,12 @@
 //! | `apply` | moves the head along the final blocks |
 //! | `backlog` | writes their states to the store, while the node already answers from them |
 //! | `catch_up` | decides between replaying a gap and jumping over it |
-//! | `block_size` | says how much a proposer can afford |
 //! | `query` | reads accounts at a final height, or refuses |
 //! | `open` | opens the store while the node is already on duty |
 //! | `upkeep` | syncs and merges the store in the background |
 
 mod apply;
 mod backlog;
-mod block_size;
 mod catch_up;
 mod execute;
 mod open;
@@ -34,7 +32,6 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
 
 use self::backlog::Backlog;
-use self::block_size::BlockSize;
 use self::execute::Runs;
 pub use self::execute::{Failure, Staged};
 pub use self::open::{Opening, open_store};
@@ -60,7 +57,6 @@ pub struct State {
     /// The newest final state, once everyone who follows final blocks has been told of it.
     head: watch::Sender<Option<Version>>,
     runs: Mutex<Runs>,
-    pub block_size: Mutex<BlockSize>,
 }
 
 impl State {
@@ -84,7 +80,6 @@ impl State {
             upstream,
             head,
             runs: Mutex::default(),
-            block_size: Mutex::default(),
         })
     }
 
