@@ -53,6 +53,8 @@ pub struct NodeFacts {
     /// `nullify` exclude each other, so they share a slot.
     signed: HashMap<(u64, u64, bool), Option<Digest>>,
     pub abstentions: Vec<(Time, String)>,
+    /// The heights that it reported as final.
+    pub finals: Vec<(Time, u64)>,
     pub queries: Vec<(Time, Query)>,
     pub statuses: Vec<(Time, Said)>,
     pub usage: Vec<(Time, Usage)>,
@@ -162,6 +164,7 @@ impl Facts {
                 self.proposed.entry(block).or_insert(t);
             }
             Event::Final { height, block, state_root } => {
+                self.nodes[node].finals.push((t, height));
                 self.finalized(t, node, height, (block, state_root));
             }
             Event::Abstain { reason, .. } => self.nodes[node].abstentions.push((t, reason)),

@@ -49,9 +49,13 @@ pub struct Join {
     pub probes_good: Option<f64>,
     /// Once answering and while incomplete. An answer that is not good counts as never.
     pub cold_query_ms: Option<Spread>,
+    /// How often its final height leapt over blocks, once it was on duty.
+    pub jumps: usize,
     pub complete_s: Option<f64>,
     pub audit: Option<Audited>,
     pub fill_mb: f64,
+    /// From its start until it was complete, or else to its end.
+    pub fill_mb_per_s: Option<f64>,
     /// What a fill that was interrupted took beyond the first undisturbed one, as a share of it.
     pub fetched_twice: Option<f64>,
     /// What it took to be complete again, as a share of the first undisturbed fill.
@@ -101,6 +105,9 @@ impl Join {
         for (_, reason) in between(&facts.nodes[stint.node].abstentions, stint.from, progress.end) {
             *abstentions.entry(reason.clone()).or_default() += 1;
         }
+        let finals = between(&facts.nodes[stint.node].finals, duty.unwrap_or(began), progress.end);
+        let filled_until = complete.unwrap_or(progress.end);
+        let fill_mb = megabytes(&progress, filled_until, |said| said.filled);
         let needed_s = facts.run.scenario.watch.streak as Time + GRACE_S;
         Self {
             stint: stint.clone(),
@@ -121,12 +128,19 @@ impl Join {
             full_nodes_vote_delay_ms: delays(full_nodes),
             probes_good: mean(probes.map(|probe| f64::from(probe.good))),
             cold_query_ms: Spread::of(cold),
+            jumps: finals.windows(2).filter(|pair| pair[1].1 > pair[0].1 + 1).count(),
             complete_s: since(complete),
             audit: complete.and_then(|complete| audit(facts, stint, complete)),
-            fill_mb: megabytes(&progress, complete.unwrap_or(progress.end), |said| said.filled),
+            fill_mb,
+            fill_mb_per_s: ratio(fill_mb, filled_until - stint.from),
             fetched_twice: None,
             refill: None,
         }
+    }
+
+    /// How much later its votes are than the full nodes', at one point of their spreads.
+    pub fn vote_lag_ms(&self, at: fn(Spread) -> f64) -> Option<f64> {
+        Some(at(self.vote_delay_ms?) - at(self.full_nodes_vote_delay_ms?))
     }
 
     pub fn on_duty_at(&self) -> Option<Time> {

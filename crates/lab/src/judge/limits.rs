@@ -53,7 +53,10 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
     };
     let windows =
         |figure: fn(&Window) -> Option<f64>| measured.windows.iter().map(figure).collect();
-    let voters = joins().filter(|join| join.stint.validator).map(|join| join.votes_on_time);
+    let voters = |figure: fn(&Join) -> Option<f64>| {
+        joins().filter(|join| join.stint.validator).map(figure).collect()
+    };
+    let fill_rates = joins().filter(|join| join.stint.fill).map(|join| join.fill_mb_per_s);
     let fillers = joins()
         .filter(|join| join.stint.fill && (join.stint.until.is_none() || join.complete_s.is_some()))
         .map(|join| join.complete_s);
@@ -70,7 +73,13 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
     let checks = checks! {
         duty_s AtMost each(|join| join.duty_s);
         complete_s AtMost fillers.collect();
-        votes_on_time AtLeast voters.collect();
+        fill_mb_per_s AtLeast fill_rates.collect();
+        votes_on_time AtLeast voters(|join| join.votes_on_time);
+        vote_p99_ms AtMost voters(|join| Some(join.vote_delay_ms?.p99));
+        vote_p50_over_full_ms AtMost voters(|join| join.vote_lag_ms(|spread| spread.p50));
+        vote_p99_over_full_ms AtMost voters(|join| join.vote_lag_ms(|spread| spread.p99));
+        probes_good AtLeast each(|join| join.probes_good);
+        jumps AtMost each(|join| Some(join.jumps as f64));
         cold_query_p99_ms AtMost any(|join| Some(join.cold_query_ms?.p99));
         fetched_twice AtMost any(|join| join.fetched_twice);
         refill AtMost any(|join| join.refill);
@@ -79,6 +88,7 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
         blocks_before_vote AtMost added(|added| added.blocks_before_vote);
         blocks_per_s AtLeast windows(|window| Some(window.blocks_per_s));
         largest_gap_s AtMost windows(|window| Some(window.largest_gap_s));
+        finality_p50_ms AtMost windows(|window| Some(window.finality_ms?.p50));
         finality_p99_ms AtMost windows(|window| Some(window.finality_ms?.p99));
         finalized AtLeast windows(|window| window.finalized);
         cpu_ms_per_block AtMost windows(|window| window.worst(|cost| cost.cpu_ms_per_block));

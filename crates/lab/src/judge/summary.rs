@@ -19,7 +19,7 @@ fn show(figure: Option<f64>, decimals: usize) -> String {
 }
 
 fn percent(share: Option<f64>) -> String {
-    share.map_or("-".to_owned(), |share| format!("{:.1}%", 100.0 * share))
+    share.map_or("-".to_owned(), |share| format!("{:.2}%", 100.0 * share))
 }
 
 fn spread(spread: Option<Spread>) -> String {
@@ -132,7 +132,14 @@ impl Display for Join {
             percent(self.probes_good),
             spread(self.cold_query_ms)
         )?;
-        writeln!(f, "    fill: {:.1} MB; complete {} s", self.fill_mb, show(self.complete_s, 1))
+        writeln!(
+            f,
+            "    fill: {:.1} MB at {} MB a second; {} jumps; complete {} s",
+            self.fill_mb,
+            show(self.fill_mb_per_s, 1),
+            self.jumps,
+            show(self.complete_s, 1)
+        )
     }
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Dropping it kills the processes and removes their data. So does the death of the lab.
 
+mod build;
 mod child;
 mod claim;
 mod disk;
@@ -39,7 +40,8 @@ pub struct Options {
     /// The node's binary [default: `kestrel` beside this program]
     #[arg(long, value_name = "FILE")]
     kestrel: Option<PathBuf>,
-    /// Another binary for the nodes that start with state, and for making it [default: the same]
+    /// Another binary for the nodes that start with state, and for making it [default: the same,
+    /// or a build with the scenario's `full_features`]
     #[arg(long, value_name = "FILE")]
     kestrel_full: Option<PathBuf>,
     /// Where the nodes' data lives during the run
@@ -84,7 +86,11 @@ impl Local {
             format!("cannot read {}: build it, or pass --kestrel", built.display())
         })?;
         let mut kestrel_full = kestrel.clone();
-        if let Some(built) = &options.kestrel_full {
+        let built = match (&options.kestrel_full, &network.full_features[..]) {
+            (None, features @ [_, ..]) => Some(build::with_features(features)?),
+            (given, _) => given.clone(),
+        };
+        if let Some(built) = &built {
             kestrel_full.set_file_name("kestrel-full");
             fs::copy(built, &kestrel_full)
                 .with_context(|| format!("cannot read {}", built.display()))?;
