@@ -21,6 +21,9 @@ use crate::{
 /// Those who see an edge stamp last see it so much later than the first.
 pub(super) const EDGE_DELAY: Duration = Duration::from_millis(300);
 
+/// How every wrong root begins, so that accomplices and the checker can tell it without any state.
+pub(super) const WRONG_ROOT_MARK: [u8; 8] = [0xbd; 8];
+
 pub(super) struct Leader {
     pub adversary: Arc<Adversary>,
     pub host: Arc<dyn Host>,
@@ -70,13 +73,15 @@ impl Adversary {
     }
 }
 
-/// A block as valid as `block`, with another digest.
-async fn sibling(block: &Block, set: &ValidatorSet) -> Coded {
-    let header = Header { timestamp: block.header().timestamp ^ 1, ..block.header().clone() };
-    let sibling = Arc::new(Block::seal(header, block.transfers().to_vec()));
-    let digest = Block::digest(&sibling).into();
-    let sibling = Digested::precomputed(sibling, digest);
-    Arc::new(CodedBlock::encode(sibling, shard_counts(set), &Sequential).await)
+/// A block as valid as `block`.
+pub(super) fn stamped(block: &Block, timestamp: u64) -> Block {
+    Block::seal(Header { timestamp, ..block.header().clone() }, block.transfers().to_vec())
+}
+
+pub(super) async fn encode(block: Block, set: &ValidatorSet) -> Coded {
+    let digest = Block::digest(&block).into();
+    let block = Digested::precomputed(Arc::new(block), digest);
+    Arc::new(CodedBlock::encode(block, shard_counts(set), &Sequential).await)
 }
 
 impl Host for Leader {
@@ -94,8 +99,9 @@ impl Host for Leader {
         async move {
             let Built { mut block, mut transition } = built.await?;
             if adversary.plan.has(Behaviour::BadRoot, round) {
-                let state_root =
+                let mut state_root =
                     Hash(adversary.plan.dice(Some(Behaviour::BadRoot), round).random());
+                state_root.0[..WRONG_ROOT_MARK.len()].copy_from_slice(&WRONG_ROOT_MARK);
                 block = Block::seal(
                     Header { state_root, ..block.header().clone() },
                     block.transfers().to_vec(),
@@ -103,10 +109,12 @@ impl Host for Leader {
                 transition = Transition::forged(parent.header(), block.header());
                 adversary.plan.did(Behaviour::BadRoot, round);
             }
-            let second = match adversary.plan.has(Behaviour::TwoBlocks, round) {
-                true => Some(sibling(&block, &set).await),
-                false => None,
-            };
+            let mut second = None;
+            if adversary.plan.has(Behaviour::TwoBlocks, round) {
+                let timestamp = block.header().timestamp;
+                second = Some(encode(stamped(&block, timestamp | 1), &set).await);
+                block = stamped(&block, timestamp & !1);
+            }
             *adversary.turn.lock() = Some(Turn { round, stamp: stamp.map(|it| it.0), second });
             Some(Built { block, transition })
         }
@@ -127,7 +135,15 @@ impl Host for Leader {
         if self.adversary.keeps_silent(block.header().context.round) {
             return std::future::ready(Verdict::Missing(Missing::Paths)).boxed();
         }
-        self.host.execute(block, set, line)
+        let (adversary, verdict) =
+            (self.adversary.clone(), self.host.execute(block.clone(), set.clone(), line));
+        async move {
+            if adversary.plan.colludes() {
+                adversary.abet(&block, &set).await;
+            }
+            verdict.await
+        }
+        .boxed()
     }
 
     fn finalized(&self, block: Arc<Block>, proof: Option<Certificate>) -> BoxFuture<'static, ()> {

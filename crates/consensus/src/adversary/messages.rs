@@ -10,7 +10,7 @@ use commonware_cryptography::{Committable, sha256};
 use commonware_p2p::{Recipients, Sender};
 use commonware_parallel::Sequential;
 use commonware_runtime::IoBuf;
-use kestrel_ledger::engine::{self, Commitment, Proposal, Scheme};
+use kestrel_ledger::engine::{Commitment, Proposal, Scheme};
 use rand::RngExt;
 
 use super::{
@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// A vote that did not pass the guard.
-type Unguarded = Vote<Scheme, Commitment>;
+pub(super) type Unguarded = Vote<Scheme, Commitment>;
 
 pub(super) fn vote(scene: &Scene<'_>, mut bytes: IoBuf, letters: &mut Vec<Letter>) -> Option<()> {
     let epoch = Epoch::read(&mut bytes).ok().filter(|epoch| *epoch == scene.roster.epoch)?;
@@ -50,6 +50,10 @@ pub(super) fn vote(scene: &Scene<'_>, mut bytes: IoBuf, letters: &mut Vec<Letter
     let turn = scene.adversary.turn(round);
     if let Some(second) = turn.as_ref().and_then(|turn| turn.second.as_ref()) {
         replace(TwoBlocks, letters, scene.vote_for(&vote, second.commitment())?);
+    } else if let Some([even, odd]) = scene.adversary.twins(round) {
+        let for_even = IoBuf::from((epoch, scene.vote_for(&vote, even)?).encode());
+        letters.iter_mut().for_each(|letter| letter.bytes = for_even.clone());
+        replace(TwoBlocks, letters, scene.vote_for(&vote, odd)?);
     } else if plan.has(ConflictingVotes, round) {
         replace(ConflictingVotes, letters, scene.contradict(&vote)?);
     }
@@ -166,12 +170,7 @@ impl Scene<'_> {
     }
 
     fn signer(&self) -> Option<Scheme> {
-        let namespace = engine::namespace(self.adversary.genesis.chain_id());
-        Scheme::signer(
-            &namespace,
-            self.roster.set.participants(),
-            self.adversary.key.vote().clone(),
-        )
+        self.adversary.signer(&self.roster.set)
     }
 
     /// The same kind of vote, for another block.

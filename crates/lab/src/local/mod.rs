@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use rand::Rng;
 
 pub use self::child::Confine;
-use self::{child::Scratch, claim::Claims, processes::Processes, shim::Shim};
+use self::{child::Scratch, claim::Claims, power::Synced, processes::Processes, shim::Shim};
 use crate::{
     attack::{self, Attack, Kind},
     lab::Lab,
@@ -194,7 +194,10 @@ impl Local {
             Action::Kill { how: Ending::Clean } => self.processes.stop(nodes)?,
             Action::Kill { how: Ending::PowerCut } => {
                 self.processes.kill(nodes);
-                each(&mut |node| power::cut(&self.data(node), &shim()?.sync_log(node)))?;
+                each(&mut |node| {
+                    let synced = self.synced(node).context("its syncs were not logged")?;
+                    synced.cut_power(&self.data(node), rng)
+                })?;
             }
             Action::Pause {} => each(&mut |node| self.processes.signal(node, Signal::SIGSTOP))?,
             Action::Resume {} => each(&mut |node| self.processes.signal(node, Signal::SIGCONT))?,
@@ -254,10 +257,13 @@ impl Local {
         let mut command = Confine::command(kestrel, &self.cores[node], network);
         command.args(["run", "--home"]).arg(self.home(node)).args(launch.arguments());
         if !launch.misbehave.is_empty() {
-            let drawn = kestrel_trie::Key::of(format!("{}/misbehave/{node}", self.seed).as_bytes());
+            let colludes = launch.misbehave.iter().any(|mode| mode == "collude");
+            let who = if colludes { "together".to_owned() } else { node.to_string() };
+            let drawn = kestrel_trie::Key::of(format!("{}/misbehave/{who}", self.seed).as_bytes());
             let seed = drawn.0.first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
             command.arg(format!("--misbehave-seed={seed}"));
         }
+        self.synced(node).iter().try_for_each(|synced| synced.begin(&self.data(node)))?;
         self.shim.iter().for_each(|shim| shim.preload(node, &mut command));
         self.processes.spawn(node, command.stdout(log.try_clone()?).stderr(log))
     }
@@ -296,8 +302,12 @@ impl Local {
     /// The node's data, which must not be in use. What was unsynced in it is forgotten.
     fn data_to_replace(&self, node: Node) -> Result<PathBuf> {
         ensure!(!self.processes.is_running(node), "it is running: kill it first");
-        self.shim.iter().try_for_each(|shim| fs::write(shim.sync_log(node), ""))?;
+        self.synced(node).iter().try_for_each(Synced::forget)?;
         Ok(self.data(node))
+    }
+
+    fn synced(&self, node: Node) -> Option<Synced> {
+        self.shim.as_ref()?.synced(node)
     }
 
     fn snapshot(&self, node: Node) -> PathBuf {

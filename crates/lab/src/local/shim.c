@@ -1,9 +1,10 @@
 // Preloaded into a node, so that the lab can spoil its disk and its clock while it runs.
 //
 // The lab writes `struct faults` into the file that KESTREL_LAB_FAULTS names, and every call here
-// reads it afresh. See shim.rs for the other end. Writes and syncs are logged to the file that
-// KESTREL_LAB_SYNC_LOG names, if any, for power.rs to read.
+// reads it afresh. See shim.rs for the other end. If KESTREL_LAB_SYNCED names a folder, what each
+// sync has made durable is kept there, as power.rs describes.
 #define _GNU_SOURCE
+#include <dirent.h>
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
@@ -28,8 +29,9 @@ struct faults {
 
 static const struct faults none;
 static const volatile struct faults *faults = &none;
-static int sync_log = -1;
+static int synced_folder = -1, sync_log = -1;
 static pthread_mutex_t sync_log_lock = PTHREAD_MUTEX_INITIALIZER;
+static pthread_mutex_t mirror_lock = PTHREAD_MUTEX_INITIALIZER;
 
 __attribute__((constructor)) static void attach(void) {
     const char *path = getenv("KESTREL_LAB_FAULTS");
@@ -38,8 +40,9 @@ __attribute__((constructor)) static void attach(void) {
     if (shared == MAP_FAILED) abort(); // A fault that is silently not made would pass its test.
     faults = shared;
     close(file);
-    path = getenv("KESTREL_LAB_SYNC_LOG");
-    if (path && (sync_log = open(path, O_WRONLY | O_APPEND | O_CREAT, 0600)) < 0) abort();
+    if (!(path = getenv("KESTREL_LAB_SYNCED"))) return;
+    synced_folder = open(path, O_RDONLY | O_DIRECTORY);
+    if ((sync_log = openat(synced_folder, "log", O_WRONLY | O_APPEND | O_CREAT, 0600)) < 0) abort();
 }
 
 #define REAL(name)                                                                                 \
@@ -94,9 +97,55 @@ static void log_sync(const struct stat *synced) {
     pthread_mutex_unlock(&sync_log_lock);
 }
 
+// Calls `visit` for each file in the folder `from` that `to` does not have under the same name.
+static void each_difference(int from, int to, void (*visit)(int, const char *, int)) {
+    DIR *listing = fdopendir(openat(from, ".", O_RDONLY | O_DIRECTORY));
+    if (!listing) abort();
+    for (struct dirent *entry; (entry = readdir(listing));) {
+        struct stat ours, theirs;
+        if (fstatat(from, entry->d_name, &ours, 0) || !S_ISREG(ours.st_mode)) continue;
+        if (fstatat(to, entry->d_name, &theirs, 0) || theirs.st_ino != ours.st_ino)
+            visit(from, entry->d_name, to);
+    }
+    closedir(listing);
+}
+
+// By way of a spare name, so that a kill never leaves a replaced name with no file at all.
+static void add_name(int folder, const char *name, int mirror) {
+    unlinkat(synced_folder, "spare", 0);
+    if (linkat(folder, name, synced_folder, "spare", 0)) {
+        if (errno != ENOENT) abort();
+    } else if (renameat(synced_folder, "spare", mirror, name)) {
+        abort();
+    }
+}
+
+static void drop_name(int mirror, const char *name, int folder) {
+    if (faccessat(folder, name, F_OK, 0)) unlinkat(mirror, name, 0);
+}
+
+// If this is a folder, its mirror gets the names that it has now.
+static void mirror_names(int folder) {
+    struct statx about;
+    int wanted = STATX_TYPE | STATX_INO | STATX_BTIME;
+    if (synced_folder < 0 || statx(folder, "", AT_EMPTY_PATH, wanted, &about)) return;
+    if (!S_ISDIR(about.stx_mode)) return;
+    char name[64];
+    uintmax_t born_ns = about.stx_mask & STATX_BTIME ? about.stx_btime.tv_nsec : 0;
+    snprintf(name, sizeof name, "%ju-%ju", (uintmax_t)about.stx_ino, born_ns);
+    pthread_mutex_lock(&mirror_lock);
+    mkdirat(synced_folder, name, 0700);
+    int mirror = openat(synced_folder, name, O_RDONLY | O_DIRECTORY);
+    each_difference(folder, mirror, add_name);
+    each_difference(mirror, folder, drop_name);
+    close(mirror);
+    pthread_mutex_unlock(&mirror_lock);
+}
+
 static int sync_with(int (*call)(int), int file) {
     struct stat before;
     delay_sync(file);
+    mirror_names(file);
     int logged = is_logged(file, &before), failed = call(file);
     if (logged && !failed) log_sync(&before);
     return failed;

@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Context, Result};
 
-use super::operator;
+use super::{operator, power::Synced};
 use crate::scenario::{Disk, Node};
 
 const SKEW_AT: u64 = 0;
@@ -47,12 +47,12 @@ impl Shim {
 
     pub fn preload(&self, node: Node, command: &mut Command) {
         command.env("LD_PRELOAD", &self.library).env("KESTREL_LAB_FAULTS", &self.faults[node].0);
-        command.envs(self.logs_syncs.then(|| ("KESTREL_LAB_SYNC_LOG", self.sync_log(node))));
+        command.envs(self.synced(node).map(|synced| ("KESTREL_LAB_SYNCED", synced.0)));
     }
 
-    /// Where the node logs its writes and syncs. See [`super::power`].
-    pub fn sync_log(&self, node: Node) -> PathBuf {
-        self.faults[node].0.with_extension("syncs")
+    /// Where the node keeps what its syncs have made durable, if a power cut may need that.
+    pub fn synced(&self, node: Node) -> Option<Synced> {
+        self.logs_syncs.then(|| Synced(self.faults[node].0.with_extension("synced")))
     }
 
     pub fn skew(&self, node: Node, seconds: f64) -> Result<()> {

@@ -105,7 +105,7 @@ pub enum Ending {
     Crash,
     /// SIGTERM, and a wait until the node has stopped by itself.
     Clean,
-    /// SIGKILL, and every file loses what was appended to it since its last sync.
+    /// SIGKILL, and the loss of appends, creations, renames and deletions that were not synced.
     PowerCut,
 }
 
