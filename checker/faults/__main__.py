@@ -13,6 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from fnmatch import fnmatch
 from pathlib import Path
 
+from kestrel_checker.verdict import describe, incomplete_shares
+
 from .draw import LIES, draw
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -23,6 +25,9 @@ SHORT = ["--untimed", "--rate=200", "--set=watch.audit=1000"]
 KEEP_THEIR_WAITS = ["fast-clock"]
 #: The set and the load of `collectors.toml`.
 LARGE = ["network.validators=22", "load.rate=500", "watch.probes=10", "watch.background_probes=4"]
+#: A batch of so many drawn runs fails unless this share of its votes and answers is from incomplete
+#: nodes. A single run may have less by chance.
+BATCH, INCOMPLETE_SHARE = 10, 0.2
 
 
 def parse() -> argparse.Namespace:
@@ -34,6 +39,8 @@ def parse() -> argparse.Namespace:
     add("--seed", default=secrets.token_hex(4), help="of the load, the targets and `random-N`")
     add("--random", type=int, default=1, metavar="N", help="scenarios to draw [default: 1]")
     add("--jobs", type=int, default=max(1, cores // CORES_A_RUN), help="runs at once")
+    add("--share", default="0/1", metavar="I/N", help="only every Nth run, from the Ith on")
+    add("--sum", type=Path, metavar="DIR", help="run nothing, and sum up the results under DIR")
     add("--lab", type=Path, default=ROOT / "target/release/kestrel-lab")
     add("--out", type=Path, default=ROOT / "out/faults")
     add("--scratch", type=Path, help="for the nodes' data")
@@ -44,20 +51,22 @@ def plan(options: argparse.Namespace) -> dict[str, list]:
     """The lab's arguments for each run."""
     files = sorted(path for path in SCENARIOS.glob("*.toml") if not path.stem.startswith("base"))
     runs = {}
-    rounds, sizes = (2, range(8)) if options.short else (3, range(23))
+    rounds, sizes, accounts = (2, range(8), 200_000) if options.short else (3, range(23), 1_000_000)
     sizes = range(22, 23) if options.large else sizes
     for number in range(options.random):
         path, seed = options.out / f"random-{number}.toml", f"{options.seed}/{number}"
-        path.write_text(draw(seed, rounds, SCENARIOS / "base.toml", sizes))
+        path.write_text(draw(seed, rounds, SCENARIOS / "base.toml", sizes, accounts))
         runs[path.stem] = [path]
     runs |= {path.stem: [path] for path in files}
     for mode in [] if options.short else LIES:
         runs[f"liars-{mode}"] = [*runs["liars"], f'--set=timeline.liars.misbehave=["{mode}"]']
-    return {name: run for name, run in runs.items() if any(fnmatch(name, p) for p in options.names)}
+    names = [name for name in runs if any(fnmatch(name, pattern) for pattern in options.names)]
+    first, step = map(int, options.share.split("/"))
+    return {name: runs[name] for name in names[first::step]}
 
 
-def run(name: str, arguments: list, options: argparse.Namespace) -> tuple[bool, dict]:
-    """Whether both the lab and the checker passed it, and the checker's verdict."""
+def run(name: str, arguments: list, options: argparse.Namespace) -> dict:
+    """The checker's verdict, and whether both it and the lab passed the run. Also `result.json`."""
     out, began = options.out / name, time.monotonic()
     shutil.rmtree(out, ignore_errors=True)
     out.mkdir()
@@ -84,23 +93,46 @@ def run(name: str, arguments: list, options: argparse.Namespace) -> tuple[bool, 
         lines.append(f"the record and the logs are in {out}")
     print("\n    ".join(lines), flush=True)
     verdict = out / "verdict.json"
-    return passed, json.loads(verdict.read_text()) if verdict.exists() else {}
+    result = json.loads(verdict.read_text()) if verdict.exists() else {"checked": {}, "broken": {}}
+    result |= {"name": name, "passed": passed}
+    (out / "result.json").write_text(json.dumps(result) + "\n")
+    return result
+
+
+def sum_up(results: list[dict]) -> bool:
+    """Prints the verdict on a batch, and returns whether it passed."""
+
+    def totals(results: list[dict]) -> Counter:
+        return sum((Counter(result["checked"]) for result in results), Counter())
+
+    print(*describe(totals(results)), sep="\n")
+    for result in results:
+        if excused := {what: n for what, n in result["checked"].items() if "excused" in what and n}:
+            print(f"read by hand: {result['name']} has {excused}")
+        if not result["passed"]:
+            print(f"FAILED: {result['name']}", *result["broken"])
+    drawn = [result for result in results if result["name"].startswith("random-")]
+    if 0 < len(drawn) < len(results):
+        print("in the drawn runs alone, " + describe(totals(drawn))[-1])
+    share = min(incomplete_shares(totals(drawn)).values())
+    if is_shallow := len(drawn) >= BATCH and share < INCOMPLETE_SHARE:
+        print(f"FAILED: under {INCOMPLETE_SHARE:.0%} of the drawn runs met partial state")
+    passes = sum(result["passed"] for result in results)
+    print(f"faults: {passes} passed, {len(results) - passes} failed")
+    return 0 < passes == len(results) and not is_shallow
 
 
 def main() -> int:
     options = parse()
+    if options.sum:
+        paths = sorted(options.sum.rglob("result.json"))
+        return 0 if sum_up([json.loads(path.read_text()) for path in paths]) else 1
     options.out, options.lab = options.out.resolve(), options.lab.resolve()
     options.out.mkdir(parents=True, exist_ok=True)
     runs = plan(options)
     print(f"{len(runs)} runs, {options.jobs} at once, with --seed {options.seed}", flush=True)
     with ThreadPoolExecutor(options.jobs) as pool:
-        results = list(pool.map(lambda name: run(name, runs[name], options), runs))
-
-    totals = sum((Counter(verdict.get("checked", {})) for _, verdict in results), Counter())
-    print("checked: " + ", ".join(f"{count:,} {what}" for what, count in totals.items()))
-    passes = sum(passed for passed, _ in results)
-    print(f"faults: {passes} passed, {len(results) - passes} failed")
-    return 0 if results and passes == len(results) else 1
+        return 0 if sum_up(list(pool.map(lambda name: run(name, runs[name], options), runs))) else 1
 
 
 if __name__ == "__main__":

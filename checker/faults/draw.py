@@ -1,44 +1,52 @@
 """Draws a scenario from a seed: a network, and rounds of overlapping faults that it recovers from.
 
-A round keeps returning to a few victims, so that faults pile up on them. `Plan` leaves out whatever
-the promises do not cover.
+A round keeps returning to a few victims, so that faults pile up on them. Half of the validators and
+all followers are joiners, which spend most of the run with part of the state. `Plan` leaves out
+whatever the promises do not cover.
 """
 
 import json
 import random
 from pathlib import Path
 
-from kestrel_checker.timeline import BEHAVIOURS
+from kestrel_checker.timeline import BEHAVIOURS, STATE_LIES
 
 from .plan import EPOCH_BLOCKS, Plan, faulty
 
-LIES = ["corrupt", "omit", "missing", "stall", "drip", "junk", "lure", "stale_head", "forge_head"]
+LIES = [*STATE_LIES, "stale_head", "forge_head"]
+ATTACKS = [*BEHAVIOURS, "bad_root"]
 #: Validators and followers at the start, and how often each network is drawn.
 NETWORKS = {(4, 4): 5, (4, 1): 2, (5, 3): 2, (6, 1): 1, (7, 3): 5, (10, 2): 3, (22, 1): 2}
 #: The load and the probes of `collectors.toml`, for a set of over 20.
 LIGHTER = {"load": {"rate": 500}, "watch": {"probes": 10, "background_probes": 4}}
 #: Just under the most by which the promises let two clocks differ.
 CLOCK_SPREAD_S = 3590
+#: On such a link a million accounts take about ten seconds to fetch, so faults fall into fills.
+JOINER_MBIT_S = 50
 
 
-def draw(seed: str, rounds: int, base: Path, sizes: range) -> str:
+def draw(seed: str, rounds: int, base: Path, sizes: range, most_accounts: int = 1_000_000) -> str:
     """The scenario, as TOML. It begins with a number of validators that is in `sizes`."""
     rng = random.Random(seed)
     networks = {network: weight for network, weight in NETWORKS.items() if network[0] in sizes}
     [(validators, followers)] = rng.choices(list(networks), networks.values())
-    plan = Plan(validators, followers)
+    joining, blank = validators // 2, faulty(frozenset(range(validators)))
+    plan = Plan(validators, followers, blank)
+    faults = Faults(rng, plan, joiners=set(plan.nodes[validators - joining :]))
+    plan.unfilled = set(plan.nodes) - plan.whole
     plan.start(plan.nodes)
     plan.wait(height=5)
-    faults = Faults(rng, plan)
-    for _ in range(rounds):
-        faults.round()
+    plan.await_votes(plan.unfilled)
+    for left in reversed(range(rounds)):
+        faults.round(is_last=left == 0)
     plan.steps.append({"do": "reread", "who": "everyone"})
 
-    network = {"validators": validators, "followers": followers}
-    network["accounts"] = 50_000 if validators > 20 else rng.choice([50_000, 200_000])
+    network = {"validators": validators, "blank": blank, "joining": joining, "followers": followers}
+    network["accounts"] = 200_000 if validators > 20 else rng.choice([200_000, most_accounts])
     network["retain_blocks"] = rng.choice([5, 20, 120])
     network["testnet_args"] = [f"--epoch-blocks={EPOCH_BLOCKS}"]
-    tables = {"network": network, **(LIGHTER if validators > 20 else {})}
+    tables = {"network": network, "links": {"joiner_mbit_s": JOINER_MBIT_S}}
+    tables |= LIGHTER if validators > 20 else {}
     lines = _pairs({"extends": str(base), "about": f"Faults drawn from the seed {seed}"})
     lines += ["timeline = [", *(f"  {{ {', '.join(_pairs(s))} }}," for s in plan.steps), "]"]
     for name, table in tables.items():
@@ -53,8 +61,8 @@ def _pairs(table: dict) -> list[str]:
 class Faults:
     """Draws rounds of faults into a plan."""
 
-    def __init__(self, rng: random.Random, plan: Plan) -> None:
-        self.rng, self.plan = rng, plan
+    def __init__(self, rng: random.Random, plan: Plan, joiners: set[int]) -> None:
+        self.rng, self.plan, self.joiners = rng, plan, joiners
         self.slowest_clock = rng.choice([0, -CLOCK_SPREAD_S // 2, -CLOCK_SPREAD_S])
         self.victims: list[int] = []
         self.weights = {
@@ -69,28 +77,85 @@ class Faults:
             self.lose_disk: 5,
             self.lie: 2,
             self.turn_byzantine: 4,
+            self.eclipse: 2,
             self.change_set: 3,
             self.blackout: 1,
+            self.switch_fill: 4,
             plan.heal: 2,
         }
 
-    def round(self) -> None:
+    def round(self, is_last: bool) -> None:
         rng, plan = self.rng, self.plan
         outsiders = sorted(set(plan.nodes) - plan.members)
+        leaves_behind = rng.random() < 0.4
+        # A set can lose most of its disks only if its successor holds the state.
+        self.fill_up(outsiders if leaves_behind and rng.random() < 0.7 else [])
+        self.thin_out(self.joiners.difference(outsiders if leaves_behind else []))
         self.victims = rng.sample(sorted(plan.members), faulty(plan.members) + 1)
         self.victims += rng.sample(outsiders, min(1, len(outsiders)))
         plan.snapshot([node for node in self.victims if rng.random() < 0.8])
-        if rng.random() < 0.3:
+        opening = rng.random()
+        if opening < 0.3:
             self.turn_byzantine(self.victims[: faulty(plan.members)])
-        if rng.random() < 0.4:
+        elif opening < 0.5:
+            self.starve()
+        if leaves_behind:
             self.leave_behind()
         else:
             self.any_faults(rng.randint(6, 12))
+        self.set_fill([node for node in sorted(plan.unfilled) if is_last or rng.random() < 0.2])
         plan.end_faults()
         if plan.lying:
             # Long enough to miss the limit on duty, while only the liars are left.
             plan.wait(blocks=20)
         plan.recover()
+
+    def thin_out(self, joiners: set[int]) -> None:
+        """Wipes those that are complete. Some then fetch a part of the state, and stop there."""
+        rng, plan = self.rng, self.plan
+        while lost := plan.harm("wipe", joiners & plan.whole):
+            plan.unfilled |= lost
+            plan.start(lost)
+            plan.await_votes(lost)
+        if rng.random() < 0.6 and plan.unfilled:
+            some = rng.sample(sorted(plan.unfilled), min(len(plan.unfilled), faulty(plan.members)))
+            self.set_fill(some)
+            plan.wait(who=some[:1], fill=round(rng.uniform(0.1, 0.6), 2))
+            self.set_fill(some, on=False)
+
+    def fill_up(self, who: list[int]) -> None:
+        if who := sorted(self.plan.unfilled.intersection(who)):
+            self.set_fill(who)
+            self.plan.wait(who=who, until="complete")
+            self.plan.whole.update(who)
+
+    def set_fill(self, who: list[int], on: bool = True) -> None:
+        """Restarts those of them that run."""
+        plan = self.plan
+        plan.unfilled = plan.unfilled.difference(who) if on else plan.unfilled.union(who)
+        if running := sorted(set(who) - plan.stopped):
+            self.stop(running)
+            plan.start(running)
+
+    def switch_fill(self) -> None:
+        """Lets joiners fill for a few seconds, or from now on, or stops their fill."""
+        rng, plan = self.rng, self.plan
+        who = [node for node in sorted(self.joiners - plan.whole) if rng.random() < 0.4]
+        self.set_fill(who)
+        if rng.random() < 0.6:
+            self.any_faults(1)
+            self.set_fill(who, on=False)
+
+    def starve(self) -> None:
+        """For a while no complete node serves state, and up to f of them propose wrong roots."""
+        plan = self.plan
+        plan.kill(servers := sorted(set(plan.nodes) - plan.unfilled))
+        leaders = sorted(plan.members.intersection(servers))
+        plan.start(self.rng.sample(leaders, len(leaders))[:2], ["missing", "bad_root"])
+        plan.start_withholding(servers)
+        plan.wait(seconds=round(self.rng.uniform(10, 20), 2))
+        plan.kill(servers)
+        plan.start(servers)
 
     def any_faults(self, count: int) -> None:
         for fault in self.rng.choices(list(self.weights), self.weights.values(), k=count):
@@ -130,7 +195,9 @@ class Faults:
         return self.rng.sample(pool, self.rng.choice([1, self.rng.randint(1, most)]))
 
     def stop(self, who: list[int] | None = None) -> None:
-        self.plan.kill(who or self.some(), self.rng.choice(["crash", "clean", "power_cut"]))
+        self.plan.kill(
+            self.some() if who is None else who, self.rng.choice(["crash", "clean", "power_cut"])
+        )
 
     def restart(self) -> None:
         self.stop(who := self.some())
@@ -180,9 +247,22 @@ class Faults:
         self._misbehave(self.some(), self.rng.sample([*LIES, "bad_root"], 2))
 
     def turn_byzantine(self, who: list[int] | None = None) -> None:
-        """With a changing mix of all behaviours, or with three at every chance."""
-        modes = self.rng.choice([["byzantine"], ["byzantine"], self.rng.sample(BEHAVIOURS, 3)])
+        """With a changing mix of all behaviours, or three at every chance. Most act as one."""
+        modes = self.rng.choice([["byzantine"], ["byzantine"], self.rng.sample(ATTACKS, 3)])
+        modes = modes + ["collude"] * (self.rng.random() < 0.7)
         self._misbehave(sorted(self.plan.members.intersection(who or self.some())), modes)
+
+    def eclipse(self) -> None:
+        """Up to f honest validators reach only colluders, who say that the chain stands still."""
+        # `starve` sends nothing to the first member.
+        plan, (first, *rest) = self.plan, sorted(self.plan.members)
+        self.rng.shuffle(rest)
+        most = faulty(plan.members)
+        self._misbehave(rest[:most], ["stale_head", "starve", "collude"])
+        victims = [first, *rest[most : most + self.rng.randrange(most)]]
+        others = set(plan.nodes) - plan.lying - set(victims)
+        plan.trouble("partition", victims, **{"from": sorted(others)})
+        plan.wait(seconds=round(self.rng.uniform(7, 12), 2))
 
     def _misbehave(self, who: list[int], modes: list[str]) -> None:
         self.plan.kill(who)

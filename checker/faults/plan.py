@@ -15,7 +15,7 @@ def faulty(members: frozenset[int]) -> int:
 
 
 class Plan:
-    def __init__(self, validators: int, followers: int) -> None:
+    def __init__(self, validators: int, followers: int, blank: int = 0) -> None:
         self.steps: list[dict] = []
         self.nodes = range(validators + followers)
         #: The sets that may be in office, the newest last, and those that surely are not any more.
@@ -34,6 +34,10 @@ class Plan:
         self.wiped: set[int] = set()
         self.spoiled: set[int] = set()
         self.liars: set[int] = set()
+        #: Those that surely hold the whole state of a recent height. One of them is always spared.
+        self.whole = set(range(validators - blank))
+        #: Those that are started with the fill off, and so stay incomplete.
+        self.unfilled: set[int] = set()
 
     @property
     def members(self) -> frozenset[int]:
@@ -46,6 +50,7 @@ class Plan:
         return unable | self.wiped | self.spoiled | self.liars
 
     def wait(self, **until) -> None:
+        self.whole -= self.stopped | self.paused | self.troubled | self.doomed
         self.steps.append({"do": "wait", **until})
 
     def start(self, who: Iterable[int], misbehave: list[str] | None = None) -> None:
@@ -53,9 +58,16 @@ class Plan:
         if misbehave:
             who = self._admit(who, self.liars)
             self.lying |= who
-        self.stopped -= who
-        self.doomed |= who & self.full
-        self._add("start", who, **({"misbehave": misbehave} if misbehave else {}))
+        self._launch(who, **({"misbehave": misbehave} if misbehave else {}))
+
+    def start_withholding(self, who: Iterable[int]) -> None:
+        """Any number may refuse to serve state. The caller ends that before it waits for blocks."""
+        self._launch(set(who) & self.stopped, misbehave=["missing"])
+
+    def await_votes(self, who: Iterable[int]) -> None:
+        """On a chain with no other fault. A disk counts as lost only until its node votes again."""
+        self._add("wait", who, until="working")
+        self.wiped -= set(who)
 
     def kill(self, who: Iterable[int], how: str = "crash") -> None:
         who = set(who) - self.stopped
@@ -98,6 +110,7 @@ class Plan:
         able = {"restore": self.snapshots, "flip": set(self.nodes) - self.wiped}.get(do, self.nodes)
         who = self._admit(set(who) & set(able), self.wiped if do == "wipe" else self.spoiled)
         self.kill(who)
+        self.whole -= who
         self._add(do, who, **settings)
         return who
 
@@ -126,28 +139,42 @@ class Plan:
         self.start(self.nodes)
 
     def recover(self) -> None:
-        """Ends every fault, and waits until every node is on duty and complete."""
+        """Ends every fault, and waits until every node is on duty, and complete if it fills."""
         liars = set(self.lying)
         self.kill(liars)
         self.start(liars)
         if len(self.sets) > 1:
             self.wait(blocks=EPOCH_BLOCKS + 2)
             self._retire_old_sets()
-        self.steps.append({"do": "recover"})
+        self.whole = set(self.nodes) - self.unfilled
+        self._add("probe", self.unfilled)
+        self._add("recover", self.whole)
+        self._add("wait", self.unfilled, until="duty")
         self.wiped, self.spoiled, self.liars = set(), set(), set()
+
+    def _launch(self, who: set[int], **settings) -> None:
+        self.stopped -= who
+        self.doomed |= who & self.full
+        self._add("start", who - self.unfilled, **settings)
+        self._add("start", who & self.unfilled, **settings, fill=False)
 
     def _retire_old_sets(self) -> None:
         self.retired, self.sets = self.retired + self.sets[:-1], self.sets[-1:]
 
     def _is_live(self) -> bool:
-        return all(len(members & self.impaired) <= faulty(members) for members in self.sets)
+        return all(
+            len(members & self.impaired) <= faulty(members) and members & self.whole - self.impaired
+            for members in self.sets
+        )
 
     def _is_assumed(self) -> bool:
-        """Whether the liars and the lost disks are as few as the promises assume."""
+        """Whether the liars and the lost disks are as few as the promises assume, and an honest
+        validator keeps the state."""
         unsound = self.wiped | self.spoiled | self.liars
         in_office = all(
             len(members & self.liars) <= faulty(members)
             and len(members & unsound) < len(members) - 2 * faulty(members)
+            and members & self.whole - unsound
             for members in self.sets
         )
         # At most f members of a retired set missed its end, since the chain was live meanwhile.

@@ -22,6 +22,7 @@ CURRENT_S = 3.5
 class Evidence:
     def __init__(self, record: Record, timeline: Timeline, chain: Chain, replay: Replay) -> None:
         self.record, self.timeline, self.chain, self.replay = record, timeline, chain, replay
+        self._statuses = record.by_node("status")
         #: The first sight anywhere of each block, by its hash in hex.
         self.first_sight: dict[str, dict] = {}
         for event in sorted(record["proposal"] + record["vote"], key=lambda event: event["t"]):
@@ -47,6 +48,24 @@ class Evidence:
         """When an honest node first called that height, or a later one, final."""
         place = bisect_right(self._heads, height - 1)
         return self._final_times[place] if place < len(self._heads) else inf
+
+    def told_of(self, height: int, time: float) -> dict[int, float]:
+        """The nodes that had called that height or a later one final, and when each last did."""
+        said = self.record["final"][: bisect_right(self.record["final"], time, key=_time)]
+        return {event["node"]: event["t"] for event in said if event["height"] >= height}
+
+    def is_incomplete(self, line: dict) -> bool:
+        """Whether the line's node denied being complete, both just before it and just after."""
+        statuses = self._statuses[line["node"]]
+        place = bisect_right(statuses, line["t"], key=_time)
+        around = statuses[max(place - 1, 0) : place + 1]
+        return len(around) == 2 and not any(each["status"]["complete"] for each in around)
+
+    def has_held_state(self, node: int, time: float) -> bool:
+        """Whether the disk that the node has then had ever been complete."""
+        condition = self.timeline.at(time).nodes[node]
+        since = (x for x in self._statuses[node] if condition.harmed < x["t"] <= time)
+        return condition.data in ("old", "flipped") or any(x["status"]["complete"] for x in since)
 
     def vote_key(self, node: int, time: float) -> bytes | None:
         """The key that a node had then, unless it is new and has never been seen to vote."""
@@ -110,6 +129,10 @@ class Evidence:
                     if bls.holds([member.vote_key], *signed):
                         rekeyed = self.timeline.of(vote).rekeyed
                         self._new_keys[vote["node"], rekeyed] = member.vote_key
+
+
+def _time(line: dict) -> float:
+    return line["t"]
 
 
 def who(line: dict) -> str:

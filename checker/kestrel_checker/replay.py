@@ -4,6 +4,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
+from math import inf
 from multiprocessing import get_context
 
 from . import trie
@@ -34,12 +35,16 @@ class Replay:
         self.sent: dict[int, Payment] = {}
         self.flaws: dict[int, str] = {}
         self.final: dict[int, int] = {}
+        self._due: dict[int, float] = {}
         for batch in record["batch"]:
+            serials = range(batch["first"], batch["first"] + len(batch["transfers"]))
+            self._due.update(dict.fromkeys(serials, batch["t"]))
             self.sent.update(enumerate(map(tuple, batch["transfers"]), batch["first"]))
             self.flaws.update((batch["first"] + index, flaw) for index, flaw in batch["flaws"])
 
         #: By height.
         self.blocks: list[list[Payment]] = [[]]
+        self._newest_due = [-inf]
         self._past: dict[int, list[tuple[int, Account]]] = defaultdict(list)
         try:
             for line in record["block"][: chain.height]:
@@ -69,6 +74,10 @@ class Replay:
         founders = self.population.accounts
         return founders + sum(number >= founders for number in self._past)
 
+    def newest_due(self, height: int) -> float:
+        """When the newest transfer up to that block fell due. The block was built later."""
+        return self._newest_due[min(height, self.height)]
+
     def changed_in(self, heights: list[int]) -> set[int]:
         blocks = (self.blocks[height] for height in heights if height <= self.height)
         return {number for block in blocks for payment in block for number in payment[:2]}
@@ -95,6 +104,7 @@ class Replay:
             balance, nonce = read(receiver)
             changed[receiver] = balance + amount, nonce
         self.final.update(dict.fromkeys(serials, self.height + 1))
+        self._newest_due.append(max([self._newest_due[-1], *map(self._due.get, serials)]))
         self.blocks.append([self.sent[serial] for serial in serials])
         for number, account in changed.items():
             self._past[number].append((self.height, account))

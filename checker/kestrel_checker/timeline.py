@@ -10,7 +10,8 @@ from .record import Record
 #: Steps that do nothing to a node.
 PASSIVE = {"wait", "measure", "probe", "audit", "reread", "snapshot", "junk"}
 FAULTS = {"kill", "pause", "wipe", "restore", "flip", "partition", "loss", "disk", "skew"}
-#: With these, no reply for state is of any use.
+#: The ways to spoil a reply for state, and those with which none is of any use.
+STATE_LIES = ("corrupt", "omit", "missing", "stall", "drip", "junk", "lure")
 WITHHOLDING = {"corrupt", "missing", "junk"}
 #: A clock that goes back by more makes a validator start consensus again (docs/consensus.md).
 SET_BACK_S = 2
@@ -64,12 +65,22 @@ class Condition:
     @property
     def byzantine(self) -> bool:
         """Whether it may sign, stamp, send and withhold anything, and report none of it."""
-        return not self.modes.isdisjoint(["byzantine", *BEHAVIOURS])
+        return not self.modes.isdisjoint(["byzantine", "collude", "starve", *BEHAVIOURS])
+
+    @property
+    def lies_about_heads(self) -> bool:
+        """Whether it may attest to an old head. A forged head has no certificate to count by."""
+        return not self.modes.isdisjoint(["byzantine", "stale_head"])
+
+    @property
+    def withholds_state(self) -> bool:
+        spoils = self.modes.intersection(STATE_LIES)
+        return self.always and bool(spoils) and spoils <= WITHHOLDING
 
     @property
     def may_hide_blocks(self) -> bool:
         """Whether, as a leader, it may keep others from voting on time for its block."""
-        return self.byzantine and not self.modes <= {"false_claims", "false_age"}
+        return self.byzantine and not self.modes <= {"false_claims", "false_age", "collude"}
 
     @property
     def troubled(self) -> bool:
@@ -89,14 +100,18 @@ class Period:
     def troubled(self) -> bool:
         return any(node.troubled for node in self.nodes)
 
+    def peers(self, node: int) -> dict[int, Condition]:
+        """The other nodes that can hear a request from this one, and whose reply reaches it."""
+        return {
+            peer: other
+            for peer, other in enumerate(self.nodes)
+            if peer != node and other.active
+            if node not in other.unheard_by and peer not in self.nodes[node].unheard_by
+        }
+
     def useful_peers(self, node: int) -> list[int]:
         """Those from which the node might get state."""
-
-        def useful(peer: int, other: Condition) -> bool:
-            cut = node in other.unheard_by or peer in self.nodes[node].unheard_by
-            return other.active and not cut and not (other.always and other.modes <= WITHHOLDING)
-
-        return [n for n, other in enumerate(self.nodes) if n != node and useful(n, other)]
+        return [peer for peer, other in self.peers(node).items() if not other.withholds_state]
 
 
 class Timeline:

@@ -5,6 +5,18 @@ from collections import Counter, defaultdict
 EXAMPLES = 5
 
 
+def incomplete_shares(counts: Counter[str]) -> dict[str, float]:
+    """The shares of the votes and of the answers that came from incomplete nodes."""
+    kinds = "votes", "answers"
+    return {what: counts[f"{what} of incomplete nodes"] / max(counts[what], 1) for what in kinds}
+
+
+def describe(counts: Counter[str]) -> list[str]:
+    shares = (f"{share:.1%} of {what}" for what, share in incomplete_shares(counts).items())
+    checked = ", ".join(f"{count:,} {what}" for what, count in counts.items() if count)
+    return [f"checked: {checked}", "from incomplete nodes: " + " and ".join(shares)]
+
+
 class Verdict:
     def __init__(self) -> None:
         self.counts: Counter[str] = Counter()
@@ -24,7 +36,7 @@ class Verdict:
         return {"checked": self.counts, "broken": broken, "recoveries": self.recoveries}
 
     def __str__(self) -> str:
-        lines = ["checked: " + ", ".join(f"{n:,} {what}" for what, n in self.counts.items())]
+        lines = describe(self.counts)
         if times := [each["duty_s"] for each in self.recoveries if each["duty_s"] is not None]:
             lines.append(f"slowest return to duty: {max(times):.1f} s")
         for promise, hows in self.broken.items():

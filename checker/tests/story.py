@@ -175,9 +175,9 @@ class Story:
     def last(self, kind: str) -> dict:
         return next(line for line in reversed(self.lines) if line["kind"] == kind)
 
-    def verdict(self):
+    def verdict(self, timed: bool = True):
         ending = [{"t": self.now + 0.1, "kind": "finish"}, {"t": self.now + 0.2, "kind": "end"}]
-        return check(Record(self.lines + ending))
+        return check(Record(self.lines + ending), timed=timed)
 
     def broken(self) -> set[str]:
         return set(self.verdict().broken)

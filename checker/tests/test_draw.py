@@ -45,6 +45,20 @@ def test_the_set_is_changed_only_on_a_live_chain():
     assert 4 not in plan.members
 
 
+def test_the_last_validator_with_the_whole_state_keeps_it():
+    plan = Plan(7, 0, blank=5)
+    plan.start(plan.nodes)
+    assert plan.harm("wipe", [0, 1]) == {0}
+    assert plan.harm("wipe", [6]) == {6}
+
+
+def test_every_fill_is_on_in_the_end():
+    for scenario in SCENARIOS:
+        starts = [step for step in scenario["timeline"] if step["do"] == "start"]
+        fills = {node: step.get("fill", True) for step in starts for node in step["who"]}
+        assert all(fills.values())
+
+
 def test_clocks_differ_by_less_than_an_hour():
     for scenario in SCENARIOS:
         skews = [0] + [step["seconds"] for step in scenario["timeline"] if step["do"] == "skew"]

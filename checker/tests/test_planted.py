@@ -85,6 +85,22 @@ def test_a_copied_root_in_one_vote(story):
     assert story.broken() == {"own-root"}
 
 
+def test_a_copied_root_from_a_leader_that_lies_only_now_and_then(story):
+    story.vote(JOINER, "notarize", Header(story.propose(b"\xbd" * 32, body_digest([]))))
+    story.block()
+    assert story.broken() == {"own-root"}
+
+
+def test_the_share_of_incomplete_nodes_is_counted(story):
+    restart(story, JOINER, "wipe")
+    story.status(JOINER, fill=0.1)
+    story.ask(JOINER, 7)
+    story.status(JOINER, fill=0.2)
+    story.ask(JOINER, 7)
+    story.block()
+    assert story.verdict().counts["answers of incomplete nodes"] == 1
+
+
 def test_a_copied_root_that_becomes_final(story):
     story.block(root=WRONG_ROOT)
     assert story.broken() == {"own-root"}
@@ -106,12 +122,21 @@ def test_a_vote_before_the_sync_to_disk(story, blocks, voters, broken):
     assert story.broken() == broken
 
 
-@pytest.mark.parametrize(("is_leader", "broken"), [(True, set()), (False, {"synced-first"})])
-def test_only_the_leader_s_own_lies_excuse_a_vote_before_the_sync(story, is_leader, broken):
-    while (leader := story.leader(story.view + 1)) == JOINER:
+@pytest.mark.parametrize("is_own", [False, True])
+def test_no_leader_excuses_a_vote_before_the_sync(story, is_own):
+    """The block's transfer is newer than the fault, whatever the block's timestamp says."""
+    while (story.leader(story.view + 1) == JOINER) != is_own:
         story.block()
-    restart(story, leader if is_leader else (leader + 1) % JOINER, misbehave=["byzantine"])
+    if not is_own:
+        restart(story, story.leader(story.view + 1), misbehave=["byzantine"])
     story.step("disk", [JOINER], stuck=True, full=False, under="consensus/recent")
+    story.block()
+    assert story.broken() == {"synced-first"}
+
+
+@pytest.mark.parametrize(("sync_ms", "broken"), [(1, set()), (500, {"synced-first"})])
+def test_a_vote_that_is_faster_than_a_slow_sync(story, sync_ms, broken):
+    story.step("disk", [JOINER], stuck=False, full=False, sync_ms=sync_ms, under="consensus")
     story.block()
     assert story.broken() == broken
 
@@ -135,7 +160,7 @@ def test_a_proof_that_was_not_asked_for(story):
 def test_an_answer_from_a_block_that_is_never_final(story):
     story.ask(JOINER, 7, header=Header(story.propose(story.root(), body_digest([]))))
     story.block()
-    assert story.broken() == {"right-answer"}
+    assert story.broken() == {"right-answer", "final-height"}
 
 
 def test_an_answer_from_a_block_that_is_not_final_yet(story):
@@ -308,16 +333,16 @@ def test_a_wrong_clock_excuses_no_old_answer(story):
     assert story.broken() == {"fresh"}
 
 
-@pytest.mark.parametrize(("cut_off", "broken"), [([JOINER], {"fresh"}), ([1, JOINER], set())])
-def test_an_old_answer_is_excused_only_if_more_than_f_back_it(story, cut_off, broken):
+@pytest.mark.parametrize("modes", [["stale_head"], ["byzantine"]])
+def test_one_liar_that_is_cut_off_with_a_validator_excuses_no_old_answer(story, modes):
     old = story.head
-    restart(story, 1, misbehave=["byzantine"])
-    story.step("partition", cut_off, others=[0, 1, 2][:: len(cut_off)], one_way=False)
+    restart(story, 1, misbehave=modes)
+    story.step("partition", [JOINER], others=[0, 2], one_way=False)
     story.up.remove(JOINER)
     story.blocks(10)
     story.ask(JOINER, 7, header=old)
     story.status(JOINER)
-    assert story.broken() == broken
+    assert story.broken() == {"fresh"}
 
 
 @pytest.mark.parametrize(
@@ -328,14 +353,13 @@ def test_an_old_answer_is_excused_only_if_more_than_f_back_it(story, cut_off, br
         ({0, 1}, [0, 1], None, {"catch-up", "fresh"}),
         ({0}, [0], 8, set()),
         ({0}, [0, 1], 8, {"catch-up", "fresh"}),
-        ({0}, [0, 1], 1, set()),
-        ({0, 1}, [0, 1], 1, {"catch-up"}),
+        ({0}, [0, 1], 1, {"catch-up", "fresh"}),
+        ({0, 1}, [0, 1], 1, {"catch-up", "fresh"}),
     ],
 )
 def test_a_returning_node_may_miss_a_block_only_if_a_quorum_does(
     story, knowing, away, pause_s, broken
 ):
-    """After a short pause it only renews its lease, for which f + 1 are enough."""
     old, before = story.head, len(story.lines)
     story.block()
     story.lines[before:] = [
@@ -355,14 +379,33 @@ def test_a_returning_node_may_miss_a_block_only_if_a_quorum_does(
     assert story.broken() - {"completes"} == broken
 
 
-@pytest.mark.parametrize(("liars", "broken"), [([0], {"fresh"}), ([0, 1], set())])
-def test_liars_about_the_head_excuse_an_old_answer_only_if_they_are_over_f(story, liars, broken):
+@pytest.mark.parametrize(
+    ("liars", "lie", "is_heard", "broken"),
+    [
+        ([0], "stale_head", True, {"fresh"}),
+        ([0, 1], "stale_head", True, set()),
+        ([0, 1], "stale_head", False, {"fresh"}),
+        ([0, 1], "corrupt", True, {"fresh"}),
+        ([0, 1], "forge_head", True, {"fresh"}),
+    ],
+)
+def test_liars_excuse_an_old_answer_only_if_over_f_can_back_it(story, liars, lie, is_heard, broken):
     old = story.head
     for node in liars:
-        restart(story, node, misbehave=["stale_head"])
+        restart(story, node, misbehave=[lie])
+    story.step("partition", [JOINER], others=[2] if is_heard else [0, 1, 2], one_way=True)
+    story.up.remove(JOINER)
     story.blocks(10)
     story.ask(JOINER, 7, header=old)
+    story.status(JOINER)
     assert story.broken() == broken
+
+
+def test_an_old_answer_is_found_also_when_no_time_is_judged(story):
+    old = story.head
+    story.blocks(10)
+    story.ask(JOINER, 7, header=old)
+    assert set(story.verdict(timed=False).broken) == {"fresh"}
 
 
 def ask_fate(story: Story, serial: int, reply: dict) -> None:

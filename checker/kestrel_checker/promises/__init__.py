@@ -10,7 +10,7 @@ JUDGES = [
     votes.old_disks_catch_up,
     answers.answers_are_right,
     answers.heights_are_final,
-    answers.returning_nodes_catch_up,
+    answers.answers_are_fresh,
     saved.everyone_names_one_chain,
     saved.transfers_are_kept,
     stamps.stamps_are_their_leaders_clocks,
@@ -19,10 +19,10 @@ JUDGES = [
     state.verified_state_is_kept,
     state.nothing_is_fetched_twice,
     state.complete_is_true,
+    state.partial_state_is_met,
     recovery.nothing_stops,
 ]
 TIMED_JUDGES = [
-    answers.answers_are_fresh,
     recovery.nodes_return_to_duty,
     recovery.newcomers_do_not_lead,
 ]

@@ -1,20 +1,15 @@
 """What an honest node may say about an account."""
 
 from collections import defaultdict
-from collections.abc import Iterator
-from functools import cache
+from collections.abc import Iterable, Iterator
 from itertools import accumulate
 from math import inf
 
 from .. import trie
 from ..evidence import CURRENT_S, SLACK_S, Evidence, who
 from ..replay import encode
-from ..timeline import Period
 from ..verdict import Verdict
 from ..wire import Invalid, require
-
-#: So long after its lease has ended, a node needs a quorum to answer its poll (docs/network.md).
-RENEWAL_S = 1.0
 
 
 def answers_are_right(evidence: Evidence, verdict: Verdict) -> None:
@@ -36,36 +31,31 @@ def answers_are_right(evidence: Evidence, verdict: Verdict) -> None:
 
 
 def heights_are_final(evidence: Evidence, verdict: Verdict) -> None:
-    """An answer can be right, and still given before anyone could know."""
+    """An answer may be from a block that is never final, or come before anyone could know."""
     earliest = _earliest_finality(evidence)
+    roots = [header.state_root.hex() for header in evidence.chain.headers]
     for query, answer in _answered(evidence):
         height = answer["height"]
-        if 0 < height < len(earliest) and query["t"] + SLACK_S < earliest[height]:
+        if height >= len(roots) or answer["state_root"] != roots[height]:
+            verdict.breaks("final-height", f"{who(query)} answered from a block that is not final")
+        elif height > 0 and query["t"] + SLACK_S < earliest[height]:
             verdict.breaks("final-height", f"{who(query)} answered before {height} was final")
 
 
-def returning_nodes_catch_up(evidence: Evidence, verdict: Verdict) -> None:
-    """After a start or a pause, a node does not answer from the time before it."""
-    for query, answer in _answered_as_current(evidence):
-        woken = min(evidence.timeline.of(query).woken, query["asked"])
-        height, known_by = answer["height"], woken - CURRENT_S - SLACK_S
-        if height >= evidence.head_at(known_by):
-            continue
-        if _is_hidden(evidence, height + 1, known_by) and _is_misled(evidence, query, height):
-            verdict.count("answers from before a block that at most f knew to be final")
-        else:
-            verdict.breaks("catch-up", f"{who(query)} answered from before its return")
-
-
 def answers_are_fresh(evidence: Evidence, verdict: Verdict) -> None:
-    """No answer is older than a node may believe itself current."""
-    for query, answer in _answered_as_current(evidence):
-        is_old = answer["height"] < evidence.head_at(query["asked"] - CURRENT_S - SLACK_S)
-        if is_old and _is_misled(evidence, query, answer["height"]):
-            verdict.count("old answers that f + 1 validators backed")
-        elif is_old:
-            behind = evidence.head_at(query["asked"]) - answer["height"]
-            verdict.breaks("fresh", f"{who(query)} answered from {behind} blocks ago")
+    """No answer is older than a node may believe itself current, least of all after its return."""
+    for query, answer in _answered(evidence):
+        height, since = answer["height"], query["asked"] - CURRENT_S - SLACK_S
+        if query["purpose"] == "audit" or height >= evidence.head_at(since):
+            continue
+        woken = min(evidence.timeline.of(query).woken, query["asked"])
+        if excuse := _excuse(evidence, query, height):
+            verdict.count(f"old answers excused since {excuse}")
+            continue
+        behind = evidence.head_at(query["asked"]) - height
+        verdict.breaks("fresh", f"{who(query)} answered from {behind} blocks ago")
+        if height < evidence.head_at(woken - CURRENT_S - SLACK_S):
+            verdict.breaks("catch-up", f"{who(query)} answered from before its return")
 
 
 def _check(evidence: Evidence, query: dict, answer: dict) -> None:
@@ -95,69 +85,32 @@ def _answered(evidence: Evidence) -> Iterator[tuple[dict, dict]]:
     return ((q, q["reply"]["ok"]) for q in evidence.honest("query") if "ok" in q["reply"])
 
 
-def _answered_as_current(evidence: Evidence) -> Iterator[tuple[dict, dict]]:
-    """Less those that docs/network.md excuses: `stale`, and f + 1 liars."""
+def _excuse(evidence: Evidence, query: dict, height: int) -> str | None:
+    """Why a quorum could tell the node, within its lease, that the chain ends at that height.
 
-    @cache
-    def is_outvoted(time: float, epoch: int) -> bool:
-        """Whether more than f members of that epoch's set then attested to an old head."""
-        nodes, signers = evidence.timeline.at(time).nodes, evidence.chain.set_of(epoch)
-        lying = (n for n, node in enumerate(nodes) if node.active and "stale_head" in node.modes)
-        keys = {evidence.vote_key(node, time) for node in lying}
-        return sum(member.vote_key in keys for member in signers.members) > signers.faulty
-
-    for query, answer in _answered(evidence):
-        next_height = min(answer["height"] + 1, evidence.chain.height)
-        epoch = next_height // evidence.chain.genesis.epoch_blocks
-        time = evidence.timeline.at(query["asked"]).start
-        if query["purpose"] != "audit" and not is_outvoted(time, epoch):
-            yield query, answer
-
-
-def _is_hidden(evidence: Evidence, height: int, time: float) -> bool:
-    """Whether so few validators had called that height final that a quorum may not know of it."""
-    signers = evidence.chain.set_of(height // evidence.chain.genesis.epoch_blocks)
-    finals = (e for e in evidence.record["final"] if e["height"] >= height and e["t"] < time)
-    knowing = {evidence.vote_key(event["node"], event["t"]) for event in finals}
-    return sum(member.vote_key in knowing for member in signers.members) <= signers.faulty
-
-
-def _is_misled(evidence: Evidence, query: dict, height: int) -> bool:
-    """Whether f + 1 validators lied or were cut off with the node, as docs/network.md excuses.
-    If the height was already old when the node came back, a quorum must have done so since."""
+    Each of the quorum must have been in reach, and have lied about heads or known no better. That
+    is beyond the promise only if over f lied, or if at most f honest validators knew better.
+    """
     signers = evidence.chain.set_of((height + 1) // evidence.chain.genesis.epoch_blocks)
     members = {member.vote_key for member in signers.members}
-    node, asked, timeline = query["node"], query["asked"], evidence.timeline
-    ahead = [event for event in evidence.record["final"] if event["height"] > height]
+    node, since = query["node"], query["asked"] - CURRENT_S - SLACK_S
+    told = evidence.told_of(height + 1, since)
 
-    def backers(period: Period, time: float) -> int:
-        """Members in reach that lie, or whose process had not called a later block final yet."""
-        knowing = {e["node"] for e in ahead if period.nodes[e["node"]].started < e["t"] < time}
-        keys = {
-            evidence.vote_key(other, period.start)
-            for other, condition in enumerate(period.nodes)
-            if condition.active
-            and node not in condition.unheard_by
-            and (other not in knowing or not condition.honest)
-        }
-        return len(keys & members)
+    def count(nodes: Iterable[int], time: float) -> int:
+        return len(members.intersection(evidence.vote_key(other, time) for other in nodes))
 
-    back = _back_without_a_lease(evidence, query)
-    polled = (backers(period, period.start) for period in timeline.between(back, query["t"]))
-    if evidence.final_at(height + 1) < back and all(count < signers.quorum for count in polled):
-        return False
-    since = asked - CURRENT_S - SLACK_S
-    cut_off = (period for period in timeline.between(since, asked) if period.nodes[node].unheard_by)
-    return any(backers(period, since) > signers.faulty for period in cut_off)
-
-
-def _back_without_a_lease(evidence: Evidence, query: dict) -> float:
-    """When the node was started, or else woken from a pause that no lease can have outlasted."""
-    condition = evidence.timeline.of(query)
-    asleep = condition.woken - CURRENT_S - RENEWAL_S - SLACK_S
-    before = evidence.timeline.between(asleep, condition.woken)[:-1]
-    is_short = any(period.nodes[query["node"]].active for period in before)
-    return condition.started if is_short else condition.woken
+    for period in evidence.timeline.between(since, query["t"]):
+        reach = period.peers(node) | {node: period.nodes[node]}
+        liars = {other for other, it in reach.items() if it.lies_about_heads}
+        unaware = {other for other, it in reach.items() if told.get(other, -inf) < it.started}
+        if not period.nodes[node].active or count(liars | unaware, period.start) < signers.quorum:
+            continue
+        if count(liars, period.start) > signers.faulty:
+            return "over f validators lied about the head"
+        honest = (other for other in told if not period.nodes[other].lies_about_heads)
+        if count(honest, period.start) <= signers.faulty:
+            return "at most f honest validators knew of the next block"
+    return None
 
 
 def _earliest_finality(evidence: Evidence) -> list[float]:

@@ -58,7 +58,10 @@ def nodes_return_to_duty(evidence: Evidence, verdict: Verdict) -> None:
     votes, queries = evidence.record.by_node("vote"), evidence.record.by_node("query")
     for period, end, limit in _calm_periods(evidence):
         for node, condition in enumerate(period.nodes):
-            if not (condition.active and condition.honest and period.useful_peers(node)):
+            if not (condition.active and condition.honest):
+                continue
+            if not _can_get_state(evidence, period, node):
+                verdict.count("returns excused since nobody in reach had the state")
                 continue
             voting = _voting_from(evidence, node, votes[node], period.start, end)
             answering = _answering_from(evidence, queries[node], period.start, end)
@@ -97,6 +100,11 @@ def newcomers_do_not_lead(evidence: Evidence, verdict: Verdict) -> None:
         if (leader := signers.leader(header.epoch, header.view).vote_key) in resting:
             how = f"block {header.height} has a leader {ages[leader]:.1f} s old"
             verdict.breaks("settles", how)
+
+
+def _can_get_state(evidence: Evidence, period: Period, node: int) -> bool:
+    holders = [node, *period.useful_peers(node)]
+    return any(evidence.has_held_state(holder, period.start + DUTY_S) for holder in holders)
 
 
 def _should_rest(evidence: Evidence, age: float, now: float) -> bool:

@@ -92,6 +92,13 @@ def complete_is_true(evidence: Evidence, verdict: Verdict) -> None:
             verdict.breaks("true-complete", f"{who(audit)} said `complete`, and lacks accounts")
 
 
+def partial_state_is_met(evidence: Evidence, verdict: Verdict) -> None:
+    """Breaks no promise. It counts how much of the evidence is about incomplete nodes."""
+    answers = (query for query in evidence.honest("query") if "ok" in query["reply"])
+    for what, lines in {"votes": evidence.honest("vote"), "answers": answers}.items():
+        verdict.count(f"{what} of incomplete nodes", sum(map(evidence.is_incomplete, lines)))
+
+
 def _changes(evidence: Evidence) -> Iterator[Change]:
     # By disk, because an old one must execute again what the one that it replaced had.
     executed = defaultdict(set)

@@ -2,6 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from math import inf
 
 from .. import bls
 from ..evidence import CURRENT_S, SLACK_S, Evidence, who
@@ -11,6 +12,8 @@ from ..verdict import Verdict
 BLOCK_STORE = "consensus/recent"
 #: Blocks that can be under way beyond the newest that the lab knows to be final.
 IN_FLIGHT = 3
+#: How every wrong root that a misbehaving leader proposes begins (docs/record.md).
+WRONG_ROOT_MARK = "bd" * 8
 
 
 def signatures_hold(evidence: Evidence, verdict: Verdict) -> None:
@@ -39,25 +42,41 @@ def roots_are_computed(evidence: Evidence, verdict: Verdict) -> None:
     for vote in _for_blocks(evidence):
         header = evidence.chain.by_digest.get(bytes.fromhex(vote["block"]))
         if header is None:
-            if _was_proposed_by_a_liar(evidence, vote["block"]):
+            is_marked = vote["state_root"].startswith(WRONG_ROOT_MARK)
+            if is_marked or _was_proposed_by_a_liar(evidence, vote["block"]):
                 verdict.breaks("own-root", f"{who(vote)} voted for a liar's wrong root")
         elif (vote["height"], vote["state_root"]) != (header.height, header.state_root.hex()):
             verdict.breaks("own-root", f"{who(vote)} voted for a final block with another root")
         elif _has_no_state(evidence, vote) and _has_transfers(evidence, header.height):
             verdict.breaks("own-root", f"{who(vote)} voted though nobody can have sent it state")
-    lies = (block for block in evidence.first_sight if _was_proposed_by_a_liar(evidence, block))
-    verdict.count("wrong roots proposed", sum(1 for _ in lies))
+    lies = {block for block in evidence.first_sight if _was_proposed_by_a_liar(evidence, block)}
+    verdict.count("wrong roots proposed", len(lies))
+    for sight in evidence.honest("proposal"):
+        if sight["block"] in lies and evidence.is_incomplete(sight):
+            is_starved = not evidence.timeline.at(sight["t"]).useful_peers(sight["node"])
+            verdict.count("wrong roots shown to starved joiners", is_starved)
 
 
 def blocks_are_synced_first(evidence: Evidence, verdict: Verdict) -> None:
-    """While no sync of its blocks returns, a validator can vote for no new one."""
+    """A validator can vote for a block no sooner than a sync of it can have returned.
+
+    No block is older than its newest transfer. That needs no node's clock and no slack, so it also
+    dates a leader's own blocks, which are built before the time that they bear.
+    """
     for vote in _for_blocks(evidence):
         disk = evidence.timeline.of(vote).disk
-        if not disk or not (disk["stuck"] or disk["full"]):
+        if not disk or not BLOCK_STORE.startswith(disk["under"] or ""):
             continue
-        is_new = vote["height"] > evidence.head_at(disk["since"] + SLACK_S) + IN_FLIGHT
-        is_new = is_new or _came_after(evidence, vote, disk["since"])
-        if is_new and BLOCK_STORE.startswith(disk["under"]):
+        header = evidence.chain.by_digest.get(bytes.fromhex(vote["block"]))
+        born = evidence.replay.newest_due(header.height) if header else -inf
+        is_new = born > disk["since"]
+        if disk["stuck"] or disk["full"]:
+            is_high = vote["height"] > evidence.head_at(disk["since"] + SLACK_S) + IN_FLIGHT
+            is_early = is_new or is_high or _came_after(evidence, vote, disk["since"])
+        else:
+            is_early = is_new and vote["t"] < born + disk["sync_ms"] / 1000
+            verdict.count("votes timed against a slow sync", is_new)
+        if is_early:
             verdict.breaks("synced-first", f"{who(vote)} voted for a block that is not on its disk")
 
 
