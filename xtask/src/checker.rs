@@ -9,6 +9,9 @@ use crate::{
     tools::{cargo, run, target_folder},
 };
 
+/// The short form of the fault scenarios, with the seed that every change is tested with.
+pub const SHORT_FAULTS: [&str; 4] = ["-m", "faults", "--short", "--seed=ci"];
+
 /// The checker's own tests, and the short form of every fault.
 pub fn test() -> Result<()> {
     python(&["-m", "ruff", "format", "--check", "checker"])?;
@@ -16,7 +19,7 @@ pub fn test() -> Result<()> {
     python(&["-m", "pytest", "-q", "checker"])?;
     cargo("build --locked --workspace --all-features")?;
     let (lab, out) = (in_target("--lab", "debug/kestrel-lab")?, in_target("--out", "tmp/faults")?);
-    python(&["-m", "faults", "--short", "--seed=ci", &lab, &out])
+    python(&[&SHORT_FAULTS[..], &[&lab, &out]].concat())
 }
 
 /// Runs fault scenarios on a release build, and judges their records.
@@ -36,7 +39,12 @@ fn in_target(option: &str, path: &str) -> Result<String> {
 }
 
 fn python(arguments: &[&str]) -> Result<()> {
-    let modules = env::current_dir()?.join("checker");
-    let interpreter = interpreter("checker-venv", "checker/requirements.txt")?;
-    run(Command::new(interpreter).args(arguments).env("PYTHONPATH", modules))
+    run(python_command()?.args(arguments))
+}
+
+/// An interpreter that has the checker and all that it needs.
+pub fn python_command() -> Result<Command> {
+    let mut python = Command::new(interpreter("checker-venv", "checker/requirements.txt")?);
+    python.env("PYTHONPATH", env::current_dir()?.join("checker"));
+    Ok(python)
 }

@@ -3,6 +3,7 @@
 mod api;
 mod checker;
 mod fuzz;
+mod mutants;
 mod peers;
 mod python;
 mod tools;
@@ -23,6 +24,7 @@ const USAGE: &str = "usage: cargo xtask COMMAND
   fuzz [--help]     fuzz the decoders
   faults [--help]   run fault scenarios, and judge them with the checker
   check DIR         judge one run's record with the checker
+  mutants [--help]  plant bugs one at a time, and see that a test catches each
   demo              a small network under load, and a blank validator that joins it";
 
 fn main() -> Result<()> {
@@ -36,6 +38,7 @@ fn main() -> Result<()> {
         ["fuzz", rest @ ..] => fuzz::fuzz(rest),
         ["faults", rest @ ..] => checker::faults(rest),
         ["check", rest @ ..] => checker::check(rest),
+        ["mutants", rest @ ..] => mutants::command(rest),
         ["demo"] => demo(),
         _ => bail!(USAGE),
     }
