@@ -10,6 +10,11 @@ touched most chunks, but the touched paths came with the block's witness, and th
 So a restart, a jump and a damaged page need no code of their own. Killed halfway in the lab (4 million accounts), a joiner fetched 0.6% twice.
 
 The size of the state comes from the depth of 64 random keys' verified paths, so no peer can bend it. It sets the depth at which a chunk has about 4,000 leaves.
+At first the fill waited for that estimate, and asked peers for the whole paths. When the last complete node jumped, no peer could give them, and its fill never began, although it and its peers
+held everything between them. Now the sample is read from the node's own store first, and the fill needs no estimate: after one attempt of at most a second it begins with chunks for 65,000 accounts, and
+changes their depth if a later attempt succeeds. The guess errs towards large chunks, which divide themselves. With a guess of a million for 100,000 accounts, and 14 of 15 peers dripping their replies, the simulated fill
+held 6% after 30 s: small chunks came just within their timeout, so the dripping peers counted as sound.
+`faults/only-complete-node-jumps` guards this.
 
 A first version surveyed a fixed number of chunks ahead. With a slow server they went stale and were skipped, and a herd's holdings became too scattered to serve each other. It now looks
 as far ahead as its last 600 ms of requests.
@@ -39,7 +44,7 @@ a small machine 5 ms a MB just when it shakes hands with 300 peers. The price is
 
 ## Yielding the link
 
-Chunks in flight are limited by a window that follows delay. A chunk's time on the network is compared with the best that its peer has done, and the window moves to keep the median excess at 25 ms. Servers
+Chunks in flight are limited by a window that follows delay. A chunk's time on the network is compared with the best that its peer has done, and the window moves to keep the median excess at 20 ms (at 25 ms the slowest simulated query of six seeds took 104 to 139 ms, and at 20 ms 98 to 115, with 96% of the link in use). Servers
 report the time that they kept a request, so that a busy server is not taken for a full link. Simulated as above, with 15 peers and 50 cold queries a second:
 
 | | Complete | Witness p50, p99 | Query p99 | Hedges |

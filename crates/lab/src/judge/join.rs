@@ -56,6 +56,8 @@ pub struct Join {
     pub fill_mb: f64,
     /// From its start until it was complete, or else to its end.
     pub fill_mb_per_s: Option<f64>,
+    /// The longest that it was incomplete and held no more, from the last start of any node on.
+    pub fill_pause_s: Option<f64>,
     /// What a fill that was interrupted took beyond the first undisturbed one, as a share of it.
     pub fetched_twice: Option<f64>,
     /// What it took to be complete again, as a share of the first undisturbed fill.
@@ -133,6 +135,7 @@ impl Join {
             audit: complete.and_then(|complete| audit(facts, stint, complete)),
             fill_mb,
             fill_mb_per_s: ratio(fill_mb, filled_until - stint.from),
+            fill_pause_s: fill_pause(facts, &progress),
             fetched_twice: None,
             refill: None,
         }
@@ -158,6 +161,20 @@ fn megabytes(progress: &Progress, time: Time, counter: impl Fn(&Said) -> u64) ->
     let statuses = progress.statuses.get(..=before).unwrap_or(progress.statuses);
     let first = statuses.first().filter(|_| progress.stint.cause == Cause::Start);
     (first.map_or(0, |(_, said)| counter(said)) as f64 + growth(statuses, counter)) / 1e6
+}
+
+fn fill_pause(facts: &Facts, progress: &Progress) -> Option<f64> {
+    let mut steps = facts.steps.iter();
+    let (from, _) = steps.rfind(|(_, done)| matches!(done.step.action, Action::Start(_)))?;
+    let statuses = between(progress.statuses, *from, progress.end);
+    // Blocks reveal a little state too, so a fill moves only if it also receives something.
+    let moves = statuses.windows(2).filter(|pair| {
+        let (before, after) = (pair[0].1, pair[1].1);
+        after.complete || (after.fill > before.fill && after.filled > before.filled)
+    });
+    let mut times = vec![*from];
+    times.extend(moves.map(|pair| pair[1].0).chain([statuses.last()?.0]));
+    times.windows(2).map(|pair| pair[1] - pair[0]).reduce(f64::max).filter(|_| progress.stint.fill)
 }
 
 /// The first audit after the claim, unless the node was restarted in between.

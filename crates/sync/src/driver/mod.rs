@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_trie::{Fragment, Hole, Key, NodeId, Position};
+use kestrel_trie::{Fragment, Key, Position};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -51,6 +51,8 @@ enum Event {
     /// With whether the peer says that it is complete.
     Replied(CallId, PeerId, bool),
     Looked(CallId, Result<Found, Failure>),
+    /// Random keys, and what the store has of their paths.
+    Sampled(Target, Vec<Key>, Fragment),
     Sized(Option<f64>),
     Surveyed(Option<Survey>),
     Foraged(Option<Survey>),
@@ -174,6 +176,7 @@ impl<T: Transport> Driver<T> {
                 self.lookups.on_reply(now, call, outcome, peers);
             }
             (Event::Imported | Event::CannotStore(None, _), _) => self.is_importing = false,
+            (Event::Sampled(target, keys, held), _) => self.ask_for_sample(now, target, keys, held),
             (Event::Sized(size), Some(fill)) => fill.on_size(now, size),
             (Event::Surveyed(survey), Some(fill)) => fill.on_survey(now, survey),
             (Event::Foraged(survey), Some(fill)) => fill.on_forage(now, survey),
@@ -202,7 +205,7 @@ impl<T: Transport> Driver<T> {
             None => Vec::new(),
         };
         for action in actions {
-            self.do_fill(now, action);
+            self.do_fill(action);
         }
         if !self.is_importing && self.shared.imports.begin_write(now) {
             self.is_importing = true;
@@ -267,9 +270,9 @@ impl<T: Transport> Driver<T> {
         }
     }
 
-    fn do_fill(&mut self, now: Instant, action: fill::Action) {
+    fn do_fill(&mut self, action: fill::Action) {
         match action {
-            fill::Action::Size => self.sample_size(now),
+            fill::Action::Size => self.read_sample(),
             fill::Action::Survey { from, pass, limit } => self.on_worker(SURVEYS, move |store| {
                 let survey = tasks::survey(store, from, pass, limit);
                 let survey =
@@ -291,23 +294,25 @@ impl<T: Transport> Driver<T> {
         }
     }
 
-    /// Looks up random keys from the bare root, like any query.
-    fn sample_size(&mut self, now: Instant) {
+    /// Looks up random keys like any query: first in the store, and then at peers.
+    fn read_sample(&mut self) {
         let keys: Vec<_> = (0..SIZE_SAMPLE).map(|_| Key(self.rng.random())).collect();
-        let (waiter, delivery) = oneshot::channel();
-        let head = self.shared.store.head();
-        let root = head.as_ref().map(|head| Fragment::stub(NodeId::root(head.root())));
-        if let (Some(head), Some(root)) = (head, &root) {
-            let target = Target::of(&head);
-            let (holes, deadline): (Vec<Hole>, _) = (root.holes(&keys), now + SIZE_DEADLINE);
-            let load = Load { waiter, target, need: Need::Size, holes, deadline };
+        self.on_worker(SURVEYS, move |store| {
+            let held = store.head().and_then(|it| Some((Target::of(&it), it.prove(&keys).ok()?)));
+            held.map_or(Event::Sized(None), |(target, held)| Event::Sampled(target, keys, held))
+        });
+    }
+
+    fn ask_for_sample(&mut self, now: Instant, target: Target, keys: Vec<Key>, held: Fragment) {
+        let ((waiter, delivery), holes) = (oneshot::channel(), held.holes(&keys));
+        if !holes.is_empty() {
+            let load =
+                Load { waiter, target, need: Need::Size, holes, deadline: now + SIZE_DEADLINE };
             self.lookups.on_load(now, load, &mut self.peers);
         }
         self.spawn(async move {
-            let (Some(root), Ok(Delivery { pieces, .. })) = (root, delivery.await) else {
-                return Event::Sized(None);
-            };
-            let proof = root.merge(&pieces);
+            let pieces = delivery.await.map(|delivery| delivery.pieces).unwrap_or_default();
+            let proof = held.merge(&pieces);
             Event::Sized(proof.holes(&keys).is_empty().then(|| fill::estimate_size(&proof, &keys)))
         });
     }

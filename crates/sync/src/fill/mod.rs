@@ -18,7 +18,7 @@ use kestrel_trie::{Key, NodeId, Position};
 
 use self::forage::Forage;
 use self::pace::Pace;
-use self::plan::Plan;
+use self::plan::{GUESSED_SIZE, Plan};
 pub(crate) use self::plan::{Pass, estimate_size};
 use self::sources::Sources;
 use crate::check::Failure;
@@ -47,7 +47,7 @@ const LONGEST_REST_AFTER_REFUSING: Duration = Duration::from_secs(2);
 const LONGEST_REST_AFTER_CHEATING: Duration = Duration::from_secs(30);
 
 pub(crate) enum Action {
-    /// Estimate the size of the state, for [`Fill::on_size`].
+    /// Estimate the size of the state, for [`Fill::on_size`], which must be told within a second.
     Size,
     /// List the next incomplete subtrees, for [`Fill::on_survey`].
     Survey { from: Position, pass: Pass, limit: usize },
@@ -129,11 +129,24 @@ struct Flight {
     arrived: bool,
 }
 
+/// What is known of the size of the state, which only decides how large the chunks are.
+#[derive(Clone, Copy)]
+enum Size {
+    Unknown {
+        ask_after: Option<Instant>,
+    },
+    Asked,
+    /// The plan takes it over once no survey is under way.
+    Arrived(f64),
+    Planned,
+}
+
 pub(crate) struct Fill {
     start: Key,
-    /// `None` until the size of the state is known.
+    /// `None` until the first attempt at the size has ended, with or without an estimate.
     plan: Option<Plan>,
-    /// A size or a survey is awaited.
+    size: Size,
+    /// A survey is awaited.
     asking: bool,
     ask_after: Option<Instant>,
     queue: VecDeque<Chunk>,
@@ -156,6 +169,7 @@ impl Fill {
         Self {
             start,
             plan: None,
+            size: Size::Unknown { ask_after: None },
             asking: false,
             ask_after: Some(now + FIRST_VOTE),
             queue: VecDeque::new(),
@@ -184,7 +198,9 @@ impl Fill {
 
     /// The store is complete. If that ends, the fill begins again from the top.
     pub fn on_complete(&mut self) {
-        self.plan = None;
+        if self.plan.take().is_some() && !matches!(self.size, Size::Asked) {
+            self.size = Size::Unknown { ask_after: None };
+        }
         self.queue.clear();
         self.forage.queue.clear();
     }
@@ -198,8 +214,8 @@ impl Fill {
     }
 
     pub fn on_size(&mut self, now: Instant, log_size: Option<f64>) {
-        self.plan = log_size.map(|log_size| Plan::new(log_size, self.start));
-        (self.asking, self.ask_after) = (false, log_size.is_none().then_some(now + PAUSE));
+        self.plan.get_or_insert_with(|| Plan::new(GUESSED_SIZE, self.start));
+        self.size = log_size.map_or(Size::Unknown { ask_after: Some(now + PAUSE) }, Size::Arrived);
     }
 
     pub fn on_survey(&mut self, now: Instant, survey: Option<Survey>) {
@@ -345,6 +361,7 @@ impl Fill {
             actions.push(Action::Fetch(fetch));
         }
         actions.extend(self.next_question(now));
+        actions.extend(self.size_question(now));
         if let Some(depth) = self.plan.as_ref().and_then(Plan::leaves) {
             let wanted = self.wanted(now);
             actions.extend(self.forage.question(now, depth, wanted, || peers.offered()));
@@ -424,15 +441,24 @@ impl Fill {
         self.pace.window() + self.pace.lately(now)
     }
 
+    fn size_question(&mut self, now: Instant) -> Option<Action> {
+        let is_due = matches!(self.size, Size::Unknown { ask_after } if ask_after <= Some(now));
+        (is_due && self.ask_after <= Some(now)).then(|| {
+            self.size = Size::Asked;
+            Action::Size
+        })
+    }
+
     fn next_question(&mut self, now: Instant) -> Option<Action> {
         let wanted = self.wanted(now);
         if self.asking || self.ask_after > Some(now) || self.queue.len() >= wanted {
             return None;
         }
-        let Some(plan) = &mut self.plan else {
-            self.asking = true;
-            return Some(Action::Size);
-        };
+        let plan = self.plan.as_mut()?;
+        if let Size::Arrived(log_size) = self.size {
+            plan.resize(log_size);
+            self.size = Size::Planned;
+        }
         let Some(from) = plan.cursor else {
             // A pass looks for holes in what the last one stored. A trial may never answer.
             if self.queue.is_empty() && self.flights.values().all(|flight| flight.is_trial) {

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use crate::throttle::Throttle;
 
-const TARGET_QUEUE: Duration = Duration::from_millis(25);
+const TARGET_QUEUE: Duration = Duration::from_millis(20);
 const MIN_WINDOW: f64 = 1.0;
 const FIRST_WINDOW: f64 = 2.0;
 /// Enough for a gigabit link to peers that answer in 300 ms.

@@ -10,6 +10,10 @@ const CHUNK_LEVELS: f64 = 12.0;
 /// Keys that are all alike make a deep trie of few leaves.
 const MAX_CHUNK_DEPTH: usize = 32;
 
+/// The size to plan for until it is known. It is low, since chunks that turn out too large merely
+/// come in several replies.
+pub(super) const GUESSED_SIZE: f64 = 16.0;
+
 /// The base-two logarithm of the number of leaves, from how deep some random keys' paths end.
 /// `proof` is verified, so no peer can bend the estimate.
 pub(crate) fn estimate_size(proof: &Fragment, keys: &[Key]) -> f64 {
@@ -49,6 +53,14 @@ impl Plan {
         let first = chunk_depth.saturating_sub(1) % MAX_LEVELS + 1;
         let pass = Pass { depth: 0, down_to: Some(first) };
         Self { chunk_depth, pass, start, cursor: Some(Position::ROOT), wrapped: false }
+    }
+
+    /// Begins again from the top, unless a state of this size has the same chunks.
+    pub fn resize(&mut self, log_size: f64) {
+        let resized = Self::new(log_size, self.start);
+        if resized.chunk_depth != self.chunk_depth {
+            *self = resized;
+        }
     }
 
     /// How many levels to ask of a hole that this pass found at `position`, or `None` for leaves.

@@ -195,3 +195,22 @@ fn a_herd_serves_itself_when_the_one_full_node_has_a_small_budget() {
         assert!(served < 4 * size(&world), "{served} of {}", size(&world));
     });
 }
+
+/// The node has all of an older state, and its peer has only the paths that changed since.
+#[test]
+fn the_last_complete_node_completes_again_after_a_jump() {
+    simulate(async {
+        let world = world(200_000, 1);
+        let (node, peer) = (join(&world, 25_000_000), world.join(config(7, false)));
+        node.syncer.completed().await;
+        for _ in 0..30 {
+            world.chain.grow(200);
+            peer.step().await.unwrap();
+        }
+        world.net.host(0, |host| host.cut_off = true);
+        node.step().await.unwrap();
+        let completed = timeout(3600 * SECOND, node.syncer.completed()).await;
+        assert!(completed.is_ok(), "after an hour it holds {}", node.store.progress());
+        node.audit();
+    });
+}
