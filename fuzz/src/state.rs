@@ -78,6 +78,7 @@ fn hash(tags: &mut impl Iterator<Item = u8>, body: &mut &[u8], at: Position) -> 
 
 fn requests() -> Target {
     let (id, target) = (STATE.id(), wire::Target { height: 0, root: STATE.hash() });
+    let (left, right) = id.position.children();
     let subtree = |shape| Request::Subtree { target, id, shape };
     let seeds = [
         Request::Status,
@@ -85,7 +86,8 @@ fn requests() -> Target {
         Request::Nodes { purpose: Purpose::Query, ids: STATE.top(1).stubs() },
         subtree(Shape::Levels(3)),
         subtree(Shape::Leaves),
-        subtree(Shape::Changes(Digest::new(7, &STATE.leaves()[..30]))),
+        subtree(Shape::Compare(wire::Fingerprints::new(7, &[(left, id.hash), (right, id.hash)]))),
+        subtree(Shape::Changes(wire::Parts(vec![left]), Digest::new(7, &STATE.leaves()[..30]))),
     ];
     let store = fixture::store(MemoryDisk::new());
     Target::new("sync_request", seeds.map(|it| it.encode().into()).into(), move |bytes| {

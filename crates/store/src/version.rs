@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use crate::error::Result;
 use crate::read::cells::Cells;
+use crate::read::region::Region;
 use crate::read::{cut, holes};
 use crate::share::Share;
 use crate::tree::Snapshot;
@@ -126,6 +127,12 @@ impl Version {
             Some(stored) => cut::export(&self.0.cells, &stored, id, most_leaves),
             None => Ok(None),
         }
+    }
+
+    /// The subtree at `position`, for comparing it with another store's. `None` until this version
+    /// is written.
+    pub fn region(&self, position: Position) -> Option<Region> {
+        Some(Region { cells: self.0.cells.clone(), snapshot: self.snapshot()?, position })
     }
 
     /// How long the reads for a proof of `keys` take, with nothing else done.

@@ -2,7 +2,7 @@
 //!
 //! Nothing else in this crate makes a [`Fragment`] from a reply.
 
-use kestrel_trie::{Fragment, Hole, Key, Leaf, Node, NodeId, Position, View};
+use kestrel_trie::{Fragment, Fringe, Hole, Key, Leaf, Node, NodeId, Position, View};
 
 use crate::wire::{self, Body, MAX_LEAVES, MAX_LEVELS, NOT_HELD, Refusal};
 
@@ -86,27 +86,50 @@ fn is_exact(node: Node<'_>, position: Position, keys: &[Key]) -> bool {
     }
 }
 
-/// Checks the reply to a request for the subtree `id`. If that carried a digest, `old` are its
-/// leaves.
-pub(crate) fn subtree(body: Body, id: NodeId, mut old: Vec<Leaf>) -> Result<Fragment, Failure> {
+/// What an asker holds of a subtree whose changes it asks for.
+#[derive(Clone)]
+pub(crate) struct Old {
+    /// The parts that are said not to have changed, in order.
+    pub same: Vec<NodeId>,
+    /// The leaves of the other parts.
+    pub leaves: Vec<Leaf>,
+}
+
+/// Reads the reply to a comparison of so many parts: for each, whether it is said to differ. `None`
+/// if the server cannot compare, and has the subtree or some of it.
+pub(crate) fn differences(body: Body, parts: usize) -> Result<Option<Vec<bool>>, Failure> {
     match body {
-        Body::Fragments(bytes) => {
+        Body::Differences(bits) if bits.is_empty() => Ok(None),
+        Body::Differences(bits) => {
+            wire::decode_differences(&bits, parts).map(Some).map_err(|_| Failure::Lie)
+        }
+        other => Err(unexpected(other)),
+    }
+}
+
+/// Checks the reply to a request for the subtree `id`, or for its changes since `old`.
+pub(crate) fn subtree(body: Body, id: NodeId, old: Option<Old>) -> Result<Fragment, Failure> {
+    match (body, old) {
+        (Body::Fragments(bytes), _) => {
             let mut bytes = &bytes[..];
             let fragment = Fragment::verify_next(&mut bytes, id, MAX_NODES_A_CHUNK);
             fragment.ok().filter(|_| bytes.is_empty()).ok_or(Failure::Lie)
         }
-        Body::Leaves(bytes) if !old.is_empty() => {
-            // Nothing is ever deleted, so the subtree is the old leaves with the new laid over.
-            old.extend(wire::decode_leaves(&bytes).map_err(|_| Failure::Lie)?);
-            old.sort_by_key(|leaf| leaf.key);
+        (Body::Leaves(bytes), Some(Old { same, leaves: old })) => {
+            // Nothing is ever deleted, so the parts are the old leaves with the new laid over.
+            let mut leaves = wire::decode_leaves(&bytes).map_err(|_| Failure::Lie)?;
+            leaves.extend(old);
+            leaves.sort_by_key(|leaf| leaf.key);
+            leaves.dedup_by_key(|leaf| leaf.key);
             // Two made-up keys can ask for 500 nodes. Real ones like them come as a fragment.
-            if 2 * branches(&old, id.position) > MAX_NODES_A_LEAF * old.len() {
+            if 2 * branches(&leaves, id.position) > MAX_NODES_A_LEAF * leaves.len() {
                 return Err(Failure::Mismatch);
             }
-            let rebuilt = Fragment::from_leaves(id.position, &old).map_err(|_| Failure::Lie)?;
+            let fringe = Fringe { leaves: &leaves, stubs: &same };
+            let rebuilt = Fragment::from_fringe(id.position, fringe).ok_or(Failure::Lie)?;
             if rebuilt.hash() == id.hash { Ok(rebuilt) } else { Err(Failure::Mismatch) }
         }
-        other => Err(unexpected(other)),
+        (other, _) => Err(unexpected(other)),
     }
 }
 
@@ -144,7 +167,8 @@ mod tests {
             twins.iter_mut().for_each(|twin| twin.key.0[31] ^= 1);
             let all = Fragment::from_leaves(Position::ROOT, &[&old[..], &twins].concat()).unwrap();
             assert_eq!(2 * branches(all.leaves(), Position::ROOT) + 1, all.root().node_count());
-            subtree(Body::Leaves(wire::encode_leaves(twins.iter())), all.id(), old.clone()).err()
+            let old = Old { same: Vec::new(), leaves: old.clone() };
+            subtree(Body::Leaves(wire::encode_leaves(twins.iter())), all.id(), Some(old)).err()
         };
         assert_eq!(with_twins(3), None);
         assert_eq!(with_twins(100), Some(Failure::Mismatch));

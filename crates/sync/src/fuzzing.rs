@@ -22,5 +22,6 @@ pub fn believed(body: &Body, hole: &Hole, old: &[Leaf]) -> Vec<Fragment> {
     let holes = std::slice::from_ref(hole);
     let found = [Some(64), None].map(|bits| check::paths(body.clone(), holes, bits));
     let pieces = found.into_iter().flatten().flat_map(|found| found.pieces);
-    pieces.chain(check::subtree(body.clone(), hole.id, old.to_vec())).collect()
+    let old = check::Old { same: Vec::new(), leaves: old.to_vec() };
+    pieces.chain(check::subtree(body.clone(), hole.id, Some(old))).collect()
 }

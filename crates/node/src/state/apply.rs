@@ -109,6 +109,7 @@ impl State {
         let situation = Situation {
             head: head.height(),
             tip: tip.height(),
+            transfers: tip.transfers().len(),
             complete: self.store.is_complete() || saved.complete,
             held: self.store.progress().max(saved.share),
             has_next_block: self.chain.block(head.height() + 1).await.is_ok(),

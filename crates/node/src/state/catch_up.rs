@@ -1,13 +1,18 @@
 //! Whether to replay the blocks between the store's head and the tip, or to jump over them.
 //!
-//! A jump puts the node back on duty at once, whatever the gap. But after it the node must find out
-//! what of its state still counts, which takes as long as hashing all of it. A replay keeps
-//! everything and takes about a tenth of a second a block. So the more a node holds, the longer the
-//! gap that it replays.
+//! A jump puts the node back on duty at once, whatever the gap. But the node is then incomplete
+//! until the fill has compared the hash of every cell with a peer's and mended those that differ.
+//! A replay keeps the node complete, and off duty meanwhile. So a gap is replayed if that is quick.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
-/// The longest gaps to replay. A complete node is back on duty within about three seconds.
+/// How long a node that was away may replay. With its start, it is then on duty within 3 s.
+const REPLAY_TIME: Duration = Duration::from_millis(1500);
+/// What fetching and executing a transfer takes: 0.35 s for 15,000 on four cores at 1.5 billion
+/// accounts, and 0.07 s for 3,000 on one core at 20 million.
+const A_TRANSFER: Duration = Duration::from_micros(23);
+/// The longest gaps to replay, however small the blocks are.
 const COMPLETE_GAP: u64 = 24;
 const PARTIAL_GAP: u64 = 16;
 /// With next to nothing held there is nothing to lose. This much is just a late block or two.
@@ -23,6 +28,8 @@ const TRIES: u32 = 3;
 pub struct Situation {
     pub head: u64,
     pub tip: u64,
+    /// How many transfers the tip has, which stands for the blocks before it.
+    pub transfers: usize,
     pub complete: bool,
     /// The share of the state that is held.
     pub held: f64,
@@ -50,10 +57,10 @@ impl Situation {
                 return Step::Replay(self.head + 1..=self.head + 1);
             }
             Self { failures: TRIES.., .. } => 0,
-            Self { complete: true, .. } => COMPLETE_GAP,
+            Self { complete: true, .. } => COMPLETE_GAP.min(self.affordable()),
             Self { failures: 0, held, .. } if *held >= BARE_SHARE => {
                 // The witnesses hang from the head's root, which peers must not have pruned.
-                PARTIAL_GAP.min(self.window)
+                PARTIAL_GAP.min(self.window).min(self.affordable())
             }
             _ => BARE_GAP.min(self.window),
         };
@@ -62,6 +69,13 @@ impl Situation {
         } else {
             Step::Replay(self.head + 1..=self.head + gap.min(BATCH))
         }
+    }
+
+    /// How many blocks can be replayed in good time. A node that has the next one was not away: it
+    /// is running late, and its next blocks are probably executed already.
+    fn affordable(&self) -> u64 {
+        let blocks = REPLAY_TIME.div_duration_f64(A_TRANSFER * self.transfers as u32) as u64;
+        if self.has_next_block { u64::MAX } else { blocks.max(BARE_GAP) }
     }
 }
 
@@ -74,6 +88,7 @@ mod tests {
         Situation {
             head: 100,
             tip: 100 + gap,
+            transfers: 0,
             complete,
             held,
             has_next_block,
@@ -88,6 +103,16 @@ mod tests {
             assert_eq!(behind(1, held).step(), Step::Replay(101..=101));
             assert!(matches!(behind(longest, held).step(), Step::Replay(_)));
             assert_eq!(behind(longest + 1, held).step(), Step::Jump);
+        }
+    }
+
+    #[test]
+    fn few_large_blocks_are_replayed_by_a_node_that_was_away() {
+        for held in [0.5, 1.0] {
+            let large = |gap| Situation { transfers: 15_000, ..behind(gap, held) };
+            assert_eq!(large(4).step(), Step::Replay(101..=104));
+            assert_eq!(large(5).step(), Step::Jump);
+            assert_ne!(Situation { has_next_block: true, ..large(16) }.step(), Step::Jump);
         }
     }
 

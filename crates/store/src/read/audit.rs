@@ -1,11 +1,10 @@
-//! Reading every cell in key order, a slice at a time: to check them, or for their stale leaves.
+//! Reading every cell in key order, a slice at a time, to check them.
 
-use kestrel_trie::{Key, Leaf, NodeId, Position};
+use kestrel_trie::{Key, NodeId};
 
 use super::cells::Cells;
-use crate::cell::MOST_ENTRY_BYTES;
 use crate::error::Result;
-use crate::tree::{Place, Reach, Shape, Snapshot, Ticket};
+use crate::tree::{Place, Shape, Snapshot, Ticket};
 
 /// A report lists at most so many cells.
 const LISTED: usize = 1000;
@@ -59,24 +58,6 @@ pub(crate) fn audit(
         }
     })?;
     Ok(slice.next)
-}
-
-/// The newest value held of each key below `position`, stale or not, until about `most` are in.
-pub(crate) fn leaves(
-    cells: &Cells,
-    snapshot: &Snapshot,
-    position: Position,
-    most: usize,
-) -> Result<Vec<Leaf>> {
-    let mut slice = Slice::new(position.first_key(), most.saturating_mul(MOST_ENTRY_BYTES));
-    snapshot.root().seek(position, Reach::Stale, &mut |place| slice.add(place, true));
-    let mut leaves = Vec::new();
-    cells.decoded(&slice.tickets, &mut |_, cell| {
-        if let Some(cell) = cell.filter(|_| leaves.len() < most) {
-            leaves.extend_from_slice(position.select(&cell.leaves));
-        }
-    })?;
-    Ok(leaves)
 }
 
 struct Slice {

@@ -9,3 +9,4 @@ pub(crate) mod cut;
 pub(crate) mod failure;
 pub(crate) mod holes;
 pub(crate) mod mark;
+pub(crate) mod region;

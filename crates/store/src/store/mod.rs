@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use kestrel_trie::{Fragment, Hash, Leaf, NodeId, Position};
+use kestrel_trie::{Fragment, Hash, NodeId, Position};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::open::Opening;
@@ -21,7 +21,6 @@ use crate::catalog::Catalog;
 use crate::config::Config;
 use crate::error::Result;
 use crate::files::Files;
-use crate::read::audit;
 use crate::read::cells::Cells;
 use crate::read::mark::mark;
 use crate::share::Share;
@@ -211,21 +210,9 @@ impl Store {
         Ok(None)
     }
 
-    /// Whether state from before a jump may be kept, for [`Store::salvage`] to draw on.
+    /// Whether state from before a jump may be kept, for [`Version::region`] to draw on.
     pub fn has_salvage(&self) -> bool {
         self.0.status.lock().has_salvage
-    }
-
-    /// The newest value held of each key below `position`, from before a jump or after it, in
-    /// order, until about `most` are in.
-    ///
-    /// These are guesses at the head's leaves, so that a peer need send only those that differ.
-    /// Empty unless [`Store::has_salvage`].
-    pub fn salvage(&self, position: Position, most: usize) -> Result<Vec<Leaf>> {
-        match self.snapshot().filter(|_| self.has_salvage()) {
-            Some(head) => audit::leaves(&self.0.cells, &head, position, most),
-            None => Ok(Vec::new()),
-        }
     }
 
     /// Never waits for the disk.

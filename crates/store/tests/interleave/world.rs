@@ -138,12 +138,7 @@ impl World {
         }
         let holes = store.missing(Position::ROOT, 256, usize::MAX).unwrap().unwrap().subtrees;
         assert_eq!(store.is_complete(), holes.is_empty());
-        Seen {
-            height: head.height(),
-            held: held.into(),
-            holes,
-            stale: store.salvage(Position::ROOT, usize::MAX).unwrap(),
-        }
+        Seen { height: head.height(), held: held.into(), holes, stale: stale(store) }
     }
 
     /// Remembers the present state as one that may be recovered.
@@ -421,4 +416,10 @@ impl World {
         *self.disk.borrow_mut() = disk;
         HOOK.set(hook);
     }
+}
+
+/// The newest value stored of each key, if any are from before a jump.
+fn stale(store: &Store) -> Vec<Leaf> {
+    let all = store.head().filter(|_| store.has_salvage()).and_then(|it| it.region(Position::ROOT));
+    all.map_or(Vec::new(), |all| all.leaves(&[Position::ROOT], usize::MAX).unwrap().unwrap())
 }

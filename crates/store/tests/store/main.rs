@@ -431,7 +431,8 @@ fn jumps_reuse_what_did_not_change() {
         commit(&source, 10);
         maintain(&store);
     }
-    let stale = store.salvage(Position::ROOT, usize::MAX).unwrap();
+    let stale = store.head().unwrap().region(Position::ROOT).unwrap();
+    let stale = stale.leaves(&[Position::ROOT], usize::MAX).unwrap().unwrap();
     assert_eq!(stale.len(), 20_000);
     assert!(stale.contains(&leaf(0, 10)), "the newest value is the guess");
     assert!(fill(&store, &source.head().unwrap()) < 200);

@@ -1,6 +1,7 @@
 //! One task that feeds events to the lookups and the fill, and starts a task for each action that
 //! they ask for. It makes no protocol decisions, and never blocks.
 
+mod chunk;
 mod tasks;
 
 use std::collections::BTreeMap;

@@ -3,21 +3,19 @@
 use std::sync::Arc;
 
 use kestrel_store::{Error, Limit, Missing, Store};
-use kestrel_trie::{Fragment, Leaf, NodeId, Position};
+use kestrel_trie::{NodeId, Position};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
 use super::Event;
 use crate::check::{self, Failure};
-use crate::fill::{Arrival, Fetch, Pass, Stored, Survey, Want};
+use crate::fill::{Pass, Survey};
 use crate::lookup::Call;
 use crate::peers::{PROBE_TIMEOUT, PeerId, Probe};
 use crate::shared::Shared;
-use crate::wire::{Body, Digest, HeldMap, MAX_LEAVES, Purpose, Reply, Request, Shape, Target};
+use crate::wire::{Body, HeldMap, Purpose, Reply, Request, Target};
 use crate::{Lane, Transport};
 
-/// A digest of fewer leaves saves less than a mismatch would cost.
-const LEAST_SALVAGE: usize = 16;
 /// Peers that are filling get their blocks at different times, and may be this far behind.
 const FORAGE_LAG: u64 = 2;
 
@@ -61,43 +59,7 @@ impl<T: Transport> Line<T> {
         Event::Looked(id, self.counted(outcome.await))
     }
 
-    pub async fn fetch(self, fetch: Fetch, salt: u64) -> Event {
-        let Fetch { target, id, want, .. } = fetch;
-        let outcome = async {
-            let mut reuse = None;
-            if want == Want::Changes {
-                let store = self.shared.store.clone();
-                let read = move || salvage(&store, id.position, salt);
-                reuse = self.shared.workers.run(Purpose::Fill, read).await;
-            }
-            let shape =
-                if let Want::Levels(levels) = want { Shape::Levels(levels) } else { Shape::Leaves };
-            let (old, request) =
-                reuse.unwrap_or((Vec::new(), Request::Subtree { target, id, shape }));
-            let id = if let Request::Subtree { id, .. } = request { id } else { id };
-            let sent = Instant::now();
-            let reply = timeout(fetch.timeout, self.ask(&request)).await;
-            let Reply { took, demand, body, .. } = reply.map_err(|_| Failure::TimedOut)??;
-            let (bytes, latency) = (body.data().len(), sent.elapsed());
-            let took = (!matches!(body, Body::Refused(_))).then_some(took);
-            let arrival = Arrival { bytes, latency, took, demand };
-            let _ = self.events.send(Event::Arrived(id.position, arrival));
-
-            let store = self.shared.store.clone();
-            let keep = move || {
-                let began = Instant::now();
-                Ok(keep(&store, check::subtree(body, id, old)?, want, began))
-            };
-            self.shared.workers.run(Purpose::Fill, keep).await
-        };
-        match self.counted(outcome.await) {
-            Ok(Ok(stored)) => Event::Fetched(id.position, Ok(stored)),
-            Ok(Err(error)) => Event::CannotStore(Some(id.position), error),
-            Err(failure) => Event::Fetched(id.position, Err(failure)),
-        }
-    }
-
-    async fn ask(&self, request: &Request) -> Result<Reply, Failure> {
+    pub async fn ask(&self, request: &Request) -> Result<Reply, Failure> {
         let peer = self.peer.as_ref().ok_or(Failure::Unreachable)?;
         let (purpose, bytes) = (request.purpose(), request.encode());
         let lane = if purpose == Some(Purpose::Fill) { Lane::Bulk } else { Lane::Urgent };
@@ -113,7 +75,7 @@ impl<T: Transport> Line<T> {
         Reply::decode(reply).map_err(|_| Failure::Lie)
     }
 
-    fn counted<V>(&self, outcome: Result<V, Failure>) -> Result<V, Failure> {
+    pub fn counted<V>(&self, outcome: Result<V, Failure>) -> Result<V, Failure> {
         outcome.inspect_err(|failure| {
             tracing::debug!(peer = ?self.peer, ?failure, "a request for state failed");
             let mut stats = self.shared.stats.lock();
@@ -125,28 +87,6 @@ impl<T: Transport> Line<T> {
             }
         })
     }
-}
-
-/// What the store has of a subtree from before a jump, and a request for the rest.
-///
-/// Those leaves include any that the head has gained since the survey, and no change can take one
-/// away. So it is the subtree as it is now that is asked for.
-fn salvage(store: &Store, position: Position, salt: u64) -> Option<(Vec<Leaf>, Request)> {
-    let old = store.salvage(position, MAX_LEAVES).ok().filter(|old| old.len() >= LEAST_SALVAGE)?;
-    let head = store.head()?;
-    let id = head.subtree(position, Limit::Levels(0)).ok()??.id();
-    let shape = Shape::Changes(Digest::new(salt, &old));
-    Some((old, Request::Subtree { target: Target::of(&head), id, shape }))
-}
-
-fn keep(store: &Store, chunk: Fragment, want: Want, began: Instant) -> Result<Stored, Error> {
-    let mut rest = chunk.stubs();
-    if let Want::Levels(levels) = want {
-        rest.retain(|stub| stub.position.depth() < chunk.position().depth() + levels);
-    }
-    let full = chunk.leaves().len() >= MAX_LEAVES / 2;
-    store.import(&[chunk])?;
-    Ok(Stored { rest, full, work: began.elapsed() })
 }
 
 /// The mark pass: the next `limit` incomplete subtrees of the head. `None` if there is no head.

@@ -23,7 +23,7 @@ pub(crate) use self::plan::{Pass, estimate_size};
 use self::sources::Sources;
 use crate::check::Failure;
 use crate::peers::{Fault, PeerId, Peers};
-use crate::wire::{Demand, HeldMap, Refusal, Target};
+use crate::wire::{Demand, HeldMap, MAX_LEAVES, Refusal, Target};
 
 /// All that the fill takes before it is released, less what may then be on its way.
 const ALLOWANCE: u64 = 40_000_000;
@@ -70,7 +70,7 @@ pub(crate) struct Fetch {
 pub(crate) enum Want {
     Levels(usize),
     Leaves,
-    /// Leaves, with a digest of any that are left from before a jump.
+    /// What differs from the state that is left from before a jump.
     Changes,
 }
 
@@ -96,8 +96,8 @@ pub(crate) struct Arrival {
 /// What a stored chunk still lacks of what was asked.
 pub(crate) struct Stored {
     pub rest: Vec<NodeId>,
-    /// It was cut off because it had reached the most leaves that a reply may carry.
-    pub full: bool,
+    /// How many leaves it had, without those of cells that were found unchanged.
+    pub leaves: usize,
     /// How long it kept a thread.
     pub work: Duration,
 }
@@ -291,9 +291,13 @@ impl Fill {
             chunk.origin = Origin::Retry;
         }
         match outcome {
-            Ok(Stored { rest, full, work }) => {
+            Ok(Stored { rest, leaves, work }) => {
                 self.pace.stored(work);
-                if rest.is_empty() || full {
+                if let (Some(plan), Want::Changes) = (&mut self.plan, chunk.want) {
+                    plan.on_mended(position, leaves);
+                }
+                let is_cut_off = leaves >= MAX_LEAVES / 2;
+                if rest.is_empty() || is_cut_off {
                     self.sources.succeeded(peer);
                     chunk.surveyed = now;
                 } else {

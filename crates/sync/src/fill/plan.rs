@@ -7,6 +7,9 @@ use crate::wire::MAX_LEVELS;
 
 /// A chunk has about two to this power leaves: 150 KB, or 6 ms of a 200 Mbit/s link.
 const CHUNK_LEVELS: f64 = 12.0;
+/// Where few cells have changed, a chunk to mend lies up to so many levels higher. Its cells are then
+/// still within the levels that one request can compare.
+const MOST_LEVELS_HIGHER: usize = 4;
 /// Keys that are all alike make a deep trie of few leaves.
 const MAX_CHUNK_DEPTH: usize = 32;
 
@@ -45,6 +48,8 @@ pub(super) struct Plan {
     /// Where the next survey begins, or `None` once the lap is done.
     pub cursor: Option<Position>,
     wrapped: bool,
+    /// How many leaves the whole state has in changed cells, going by the latest chunks.
+    to_mend: Option<f64>,
 }
 
 impl Plan {
@@ -52,7 +57,14 @@ impl Plan {
         let chunk_depth = ((log_size - CHUNK_LEVELS).round() as usize).min(MAX_CHUNK_DEPTH);
         let first = chunk_depth.saturating_sub(1) % MAX_LEVELS + 1;
         let pass = Pass { depth: 0, down_to: Some(first) };
-        Self { chunk_depth, pass, start, cursor: Some(Position::ROOT), wrapped: false }
+        Self {
+            chunk_depth,
+            pass,
+            start,
+            cursor: Some(Position::ROOT),
+            wrapped: false,
+            to_mend: None,
+        }
     }
 
     /// Begins again from the top, unless a state of this size has the same chunks.
@@ -66,9 +78,22 @@ impl Plan {
     /// How many levels to ask of a hole that this pass found at `position`, or `None` for leaves.
     pub fn levels(&self, position: Position) -> Option<usize> {
         let depth = position.depth();
-        let down_to =
-            self.pass.down_to.or((depth < self.chunk_depth).then_some(self.chunk_depth))?;
+        let down_to = self.pass.down_to.or((depth < self.pass.depth).then_some(self.chunk_depth))?;
         Some(down_to.saturating_sub(depth).clamp(1, MAX_LEVELS))
+    }
+
+    /// The chunk at `position` had so many leaves in cells that had changed. The next chunks are
+    /// chosen to have as many of those as a chunk usually has leaves.
+    pub fn on_mended(&mut self, position: Position, leaves: usize) {
+        let sample = leaves as f64 * (position.depth() as f64).exp2();
+        let to_mend = self.to_mend.get_or_insert(sample);
+        *to_mend += (sample - *to_mend) / 4.0;
+        let best = to_mend.max(1.0).log2() - CHUNK_LEVELS;
+        // A margin, since each change of depth leaves a chunk for the next lap.
+        if self.pass.down_to.is_none() && (best - self.pass.depth as f64).abs() > 1.0 {
+            let highest = self.chunk_depth.saturating_sub(MOST_LEVELS_HIGHER);
+            self.pass.depth = (best.round() as usize).clamp(highest, self.chunk_depth);
+        }
     }
 
     /// A survey has covered all before `next`, or the rest of the key space.

@@ -54,3 +54,18 @@ fn a_lap_goes_back_over_the_end_of_the_key_space_and_never_forward() {
     plan.advance(None);
     assert_eq!(plan.cursor, Some(Position::ROOT));
 }
+
+#[test]
+fn chunks_to_mend_are_larger_the_fewer_cells_have_changed() {
+    let mut plan = Plan::new(30.0, Key([0; 32]));
+    while plan.leaves().is_none() {
+        plan.next_pass();
+    }
+    for (changed, depth) in [(0.001, 14), (0.25, 16), (1.0, 18)] {
+        for _ in 0..20 {
+            let leaves = changed * (30.0 - plan.pass.depth as f64).exp2();
+            plan.on_mended(Position::of(&Key([0; 32]), plan.pass.depth), leaves as usize);
+        }
+        assert!(plan.pass.depth.abs_diff(depth) <= 1, "{:?} at {changed}", plan.pass);
+    }
+}

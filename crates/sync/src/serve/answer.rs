@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use kestrel_store::{Error, Limit, Store, Version};
 use kestrel_trie::{Fragment, Key, NodeId};
 
@@ -13,6 +14,8 @@ use crate::wire::{
 const LEVELS_BY_HASH: usize = 4;
 /// The store may overshoot a limit by the rest of a cell.
 const CHUNK: usize = MAX_LEAVES - 512;
+/// A version is compared once it is written, which is a moment after it is final.
+const UNTIL_WRITTEN: Duration = Duration::from_millis(50);
 const HEADER_BYTES: usize = 64;
 /// How long a step goes on taking up further nodes.
 pub(super) const STEP: Duration = Duration::from_millis(1);
@@ -74,13 +77,14 @@ fn subtree(
     id: NodeId,
     shape: &Shape,
 ) -> Result<Body, Error> {
-    if let (Ok(version), Shape::Leaves) = (&version, shape)
-        && let Some(bytes) = version.export(id, CHUNK)?
+    if let Ok(version) = &version
+        && let Some(body) = of_whole_subtree(version, id, shape)?
     {
-        return Ok(Body::Fragments(bytes.into()));
+        return Ok(body);
     }
     let limit = match shape {
         Shape::Levels(levels) => Limit::Levels(*levels),
+        Shape::Compare(_) => Limit::Levels(1),
         _ => Limit::Leaves(CHUNK),
     };
     let found = match &version {
@@ -90,16 +94,36 @@ fn subtree(
     let Some(found) = found.filter(|found| found.id() == id && !found.root().is_stub()) else {
         return Ok(Body::Refused(version.err().unwrap_or(Refusal::NotHeld)));
     };
-    if let Shape::Changes(digest) = shape
-        && found.root().is_whole()
-    {
-        let changed: Vec<_> = found.leaves().iter().filter(|leaf| !digest.contains(leaf)).collect();
-        // With most leaves changed there is little to save, and a false hit is likely.
-        if 4 * changed.len() < 3 * found.leaves().len() {
-            return Ok(Body::Leaves(encode_leaves(changed.into_iter())));
+    // Whoever asks for changes can use the subtree itself, and is told so by an empty comparison.
+    Ok(match shape {
+        Shape::Compare(_) => Body::Differences(Bytes::new()),
+        _ => Body::Fragments(found.encode().into()),
+    })
+}
+
+/// The answer, if the version holds all of the subtree. No leaf is hashed for it.
+fn of_whole_subtree(version: &Version, id: NodeId, shape: &Shape) -> Result<Option<Body>, Error> {
+    Ok(match (shape, version.region(id.position)) {
+        (Shape::Levels(_), _) => None,
+        (Shape::Leaves, _) => version.export(id, CHUNK)?.map(|it| Body::Fragments(it.into())),
+        (_, None) => Some(Body::Refused(Refusal::Busy { retry_after: UNTIL_WRITTEN })),
+        (_, Some(region)) if !region.is_whole(id.hash) => None,
+        (Shape::Compare(theirs), Some(region)) => {
+            Some(Body::Differences(theirs.compare(&region.hashes(theirs.parts())?)))
         }
-    }
-    Ok(Body::Fragments(found.encode().into()))
+        (Shape::Changes(parts, digest), Some(region)) => {
+            region.leaves(&parts.0, CHUNK)?.map(|all| {
+                let changed: Vec<_> = all.iter().filter(|leaf| !digest.contains(leaf)).collect();
+                // With most leaves changed there is little to save, and a false hit is likely.
+                let is_few = 4 * changed.len() < 3 * all.len();
+                Body::Leaves(if is_few {
+                    encode_leaves(changed.into_iter())
+                } else {
+                    encode_leaves(all.iter())
+                })
+            })
+        }
+    })
 }
 
 /// Pieces that do not fit the reply are left for the asker to ask again.

@@ -4,6 +4,7 @@
 //! until it is checked against a hash that the asker held before it asked.
 
 mod digest;
+mod parts;
 mod reply;
 mod request;
 #[cfg(test)]
@@ -14,6 +15,7 @@ use kestrel_store::Version;
 use kestrel_trie::Hash;
 
 pub use digest::Digest;
+pub use parts::{Fingerprints, Parts, decode_differences};
 pub use reply::{Body, Demand, HeldMap, Refusal, Reply, decode_leaves, encode_leaves};
 pub use request::{Asked, Request, Shape};
 

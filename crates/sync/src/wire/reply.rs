@@ -14,6 +14,7 @@ const PRUNED: u8 = 3;
 const BUSY: u8 = 4;
 const NOT_HELD: u8 = 5;
 const NOT_UNDERSTOOD: u8 = 6;
+const DIFFERENCES: u8 = 7;
 
 /// A reply. Everything in it is a claim.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,6 +52,8 @@ pub enum Body {
     Fragments(Bytes),
     /// What [`encode_leaves`] makes of the leaves that a digest lacks.
     Leaves(Bytes),
+    /// What [`Fingerprints::compare`](super::Fingerprints::compare) makes.
+    Differences(Bytes),
     /// No data.
     Refused(Refusal),
 }
@@ -85,10 +88,10 @@ pub enum Refusal {
 pub struct HeldMap(pub [u8; 32]);
 
 impl Body {
-    /// Its fragments or leaves, unchecked.
+    /// Its fragments, leaves or differences, unchecked.
     pub fn data(&self) -> &[u8] {
         match self {
-            Self::Fragments(bytes) | Self::Leaves(bytes) => bytes,
+            Self::Fragments(bytes) | Self::Leaves(bytes) | Self::Differences(bytes) => bytes,
             Self::Status(_) | Self::Refused(_) => &[],
         }
     }
@@ -140,6 +143,7 @@ impl Reply {
             Body::Status(held) => tagged(STATUS, &held.0),
             Body::Fragments(bytes) => tagged(FRAGMENTS, bytes),
             Body::Leaves(bytes) => tagged(LEAVES, bytes),
+            Body::Differences(bytes) => tagged(DIFFERENCES, bytes),
             Body::Refused(Refusal::NotHeld) => tagged(NOT_HELD, &[]),
             Body::Refused(Refusal::NotUnderstood) => tagged(NOT_UNDERSTOOD, &[]),
             Body::Refused(Refusal::Pruned { oldest, newest }) => {
@@ -167,6 +171,7 @@ impl Reply {
             STATUS => Body::Status(HeldMap(get_padded(bytes, 32)?)),
             FRAGMENTS => Body::Fragments(std::mem::take(bytes)),
             LEAVES => Body::Leaves(std::mem::take(bytes)),
+            DIFFERENCES => Body::Differences(std::mem::take(bytes)),
             PRUNED => Body::Refused(Refusal::Pruned {
                 oldest: bytes.try_get_u64()?,
                 newest: bytes.try_get_u64()?,

@@ -4,8 +4,8 @@ use bytes::{Buf, BufMut, Bytes};
 use kestrel_trie::{Hash, Hole, Key, NodeId, Position};
 
 use super::{
-    Digest, MAX_KEYS, MAX_LEAVES, MAX_LEVELS, MAX_REPLY_BYTES, Purpose, Target, VERSION, WireError,
-    check_end, check_version, get_padded,
+    Digest, Fingerprints, MAX_KEYS, MAX_LEAVES, MAX_LEVELS, MAX_REPLY_BYTES, Parts, Purpose,
+    Target, VERSION, WireError, check_end, check_version, get_padded,
 };
 
 /// Among billions of random keys no path is 64 levels long, so 8 bytes of a key find its leaf.
@@ -68,8 +68,10 @@ pub enum Shape {
     Levels(usize),
     /// All of it, or its first [`MAX_LEAVES`].
     Leaves,
-    /// The leaves that are not in this digest of an older copy.
-    Changes(Digest),
+    /// Which of its parts do not have these fingerprints.
+    Compare(Fingerprints),
+    /// The leaves of these parts that are not in this digest of an older copy.
+    Changes(Parts, Digest),
 }
 
 impl Request {
@@ -141,8 +143,13 @@ impl Request {
                 match shape {
                     Shape::Levels(levels) => out.put_slice(&[0, *levels as u8]),
                     Shape::Leaves => out.put_u8(1),
-                    Shape::Changes(digest) => {
+                    Shape::Compare(fingerprints) => {
+                        out.put_u8(3);
+                        fingerprints.encode_into(id.position, &mut out);
+                    }
+                    Shape::Changes(parts, digest) => {
                         out.put_u8(2);
+                        parts.encode_into(id.position, &mut out);
                         digest.encode_into(&mut out);
                     }
                 }
@@ -163,11 +170,10 @@ impl Request {
                 Self::Paths { purpose, target, prefix, holes: get_holes(bytes, prefix)? }
             }
             NODES => Self::Nodes { purpose: get_purpose(bytes)?, ids: get_list(bytes, get_id)? },
-            SUBTREE => Self::Subtree {
-                target: get_target(bytes)?,
-                id: get_id(bytes)?,
-                shape: get_shape(bytes)?,
-            },
+            SUBTREE => {
+                let (target, id) = (get_target(bytes)?, get_id(bytes)?);
+                Self::Subtree { target, id, shape: get_shape(id.position, bytes)? }
+            }
             _ => return Err(WireError::Malformed("unknown request")),
         };
         check_end(bytes)?;
@@ -248,14 +254,15 @@ fn get_holes(bytes: &mut &[u8], prefix: usize) -> Result<Vec<Asked>, WireError> 
     Ok(holes.collect())
 }
 
-fn get_shape(bytes: &mut &[u8]) -> Result<Shape, WireError> {
+fn get_shape(top: Position, bytes: &mut &[u8]) -> Result<Shape, WireError> {
     match bytes.try_get_u8()? {
         0 => match usize::from(bytes.try_get_u8()?) {
             levels @ 1..=MAX_LEVELS => Ok(Shape::Levels(levels)),
             _ => Err(WireError::Malformed("no such number of levels")),
         },
         1 => Ok(Shape::Leaves),
-        2 => Ok(Shape::Changes(Digest::decode(bytes)?)),
+        2 => Ok(Shape::Changes(Parts::decode(top, bytes)?, Digest::decode(bytes)?)),
+        3 => Ok(Shape::Compare(Fingerprints::decode(top, bytes)?)),
         _ => Err(WireError::Malformed("unknown shape")),
     }
 }

@@ -20,6 +20,7 @@ fn id(depth: usize) -> NodeId {
 fn requests() -> Vec<Request> {
     let hole = |depth| Hole { id: id(depth), keys: vec![Key([0xf1; 32])] };
     let subtree = |shape| Request::Subtree { target: TARGET, id: id(12), shape };
+    let parts = [id(24).position, id(24).position.next().unwrap()];
     vec![
         Request::Status,
         Request::paths(Purpose::Witness, TARGET, &[hole(0), hole(9)]),
@@ -27,7 +28,8 @@ fn requests() -> Vec<Request> {
         Request::Nodes { purpose: Purpose::Query, ids: vec![id(0), id(256)] },
         subtree(Shape::Levels(12)),
         subtree(Shape::Leaves),
-        subtree(Shape::Changes(Digest::new(7, &leaves(0..20, 0)))),
+        subtree(Shape::Compare(Fingerprints::new(7, &parts.map(|part| (part, TARGET.root))))),
+        subtree(Shape::Changes(Parts(parts.into()), Digest::new(7, &leaves(0..20, 0)))),
     ]
 }
 
@@ -40,6 +42,7 @@ fn replies() -> Vec<Reply> {
         Body::Refused(Refusal::Busy { retry_after: Duration::from_millis(300) }),
         Body::Refused(Refusal::NotHeld),
         Body::Refused(Refusal::NotUnderstood),
+        Body::Differences(Bytes::from_static(&[0x80])),
     ];
     let (took, demand) = (Duration::from_millis(9), Demand { rate: 7, shared: true });
     bodies.map(|body| Reply { complete: true, took, demand, body }).into()

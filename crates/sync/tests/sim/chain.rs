@@ -129,7 +129,8 @@ impl Chain {
     }
 }
 
-fn apply(store: &Store, changes: &[Leaf]) -> Hash {
+/// Executes a block on a complete store, and returns the new root.
+pub fn apply(store: &Store, changes: &[Leaf]) -> Hash {
     let (head, keys) = (store.head().unwrap(), changes.iter().map(|leaf| leaf.key));
     let update = head.prove(&keys.collect::<Vec<_>>()).unwrap().update(changes).unwrap();
     let next = store.stage(&head, update).unwrap();

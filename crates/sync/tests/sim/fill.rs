@@ -128,6 +128,37 @@ fn after_a_jump_only_the_changed_leaves_are_fetched() {
 }
 
 #[test]
+fn after_a_short_gap_only_the_changed_cells_are_read() {
+    simulate(async {
+        let world = world(400_000, 3);
+        let joiner = join(&world, 25_000_000);
+        run_until(&world, &joiner, 30, || joiner.store.is_complete()).await;
+        let blank = fill_bytes(&joiner);
+        (0..5).for_each(|_| drop(world.chain.grow(100)));
+        joiner.step().await.unwrap();
+        assert!(!joiner.store.is_complete());
+        run_until(&world, &joiner, 30, || joiner.store.is_complete()).await;
+        // A digest of every leaf would be a sixteenth.
+        assert!(fill_bytes(&joiner) - blank < blank / 40);
+        joiner.audit();
+    });
+}
+
+#[test]
+fn one_honest_peer_is_enough_to_mend() {
+    simulate(async {
+        let world = world(100_000, 1);
+        let joiner = join(&world, 25_000_000);
+        joiner.syncer.completed().await;
+        Spoil::ALL.chunks(1).for_each(|modes| _ = world.liar(millis(10), modes, 1.0));
+        (0..5).for_each(|_| drop(world.chain.grow(100)));
+        joiner.step().await.unwrap();
+        timeout(30 * SECOND, joiner.syncer.completed()).await.unwrap();
+        joiner.audit();
+    });
+}
+
+#[test]
 fn a_damaged_page_is_fetched_again() {
     simulate(async {
         let world = world(30_000, 2);

@@ -12,6 +12,7 @@ mod herd;
 mod loads;
 mod lure;
 mod net;
+mod outage;
 mod seeds;
 mod serve;
 mod world;

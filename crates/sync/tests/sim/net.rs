@@ -29,6 +29,8 @@ pub struct Host {
     pub loss: f64,
     pub link_free: Option<Instant>,
     pub served: u64,
+    /// What serving has really taken, although it takes no simulated time.
+    pub cpu: Duration,
     /// Whom it knows, if not everybody.
     pub peers: Option<Vec<Contact<usize>>>,
     /// Between two hosts of one site there is no delay.
@@ -114,7 +116,9 @@ impl Transport for Link {
     ) -> Result<Bytes, Unreachable> {
         self.net.carry(self.from, to, &request).await?;
         let server = self.net.host(to, |host| host.server.clone()).ok_or(Unreachable)?;
-        let mut reply = server.handle(self.from, request).await;
+        let net = self.net.clone();
+        let charge = move |cpu| net.host(to, |host| host.cpu += cpu);
+        let mut reply = kestrel_work::metered(server.handle(self.from, request), charge).await;
         if let Some(demand) = self.net.host(to, |host| host.demand) {
             reply = Reply { demand, ..Reply::decode(reply).unwrap() }.encode();
         }

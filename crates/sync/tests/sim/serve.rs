@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_sync::wire::{Body, Digest, Purpose, Refusal, Reply, Request, Shape, Target};
+use kestrel_sync::wire::{
+    Body, Digest, Fingerprints, Parts, Purpose, Refusal, Reply, Request, Shape, Target,
+};
 use kestrel_sync::{Server, ServerConfig};
 use kestrel_trie::{Fragment, Hash, Key, NodeId, Position};
 use rand::{RngExt, SeedableRng};
@@ -80,11 +82,12 @@ fn any_request_gets_a_bounded_reply() {
             let depth = [0, 8, 256].map(|most| rng.random_range(0..=most))[round % 3];
             let id = NodeId { position: Position::of(&key, depth), hash: target.root };
             let subtree = |shape| Request::Subtree { target, id, shape };
-            let request = match rng.random_range(0..5) {
+            let request = match rng.random_range(0..6) {
                 0 => Request::paths(Purpose::Query, target, &Fragment::stub(id).holes(&keys[..40])),
                 1 => Request::Nodes { purpose: Purpose::Query, ids: vec![id; 3] },
                 2 => subtree(Shape::Levels(rng.random_range(0..14))),
-                3 => subtree(Shape::Changes(Digest::new(0, &[]))),
+                3 => subtree(Shape::Changes(Parts(vec![id.position]), Digest::new(0, &[]))),
+                4 => subtree(Shape::Compare(Fingerprints::new(0, &[(id.position, id.hash)]))),
                 _ => subtree(Shape::Leaves),
             };
             let mut bytes = Vec::from(request.encode());

@@ -1,0 +1,164 @@
+//! Fetching one chunk of the fill: asking a peer, checking its reply, and storing it.
+//!
+//! A subtree of which the store has an older copy is *mended*, in two round trips. First the peer
+//! says which cells differ, going by fingerprints of their hashes. Then it sends those leaves of
+//! these cells that are not in a digest of the old ones. Neither side reads any other cell. The
+//! subtree is rebuilt from the old hashes, the old leaves and the new, and must have its trusted hash.
+
+use std::time::Duration;
+
+use kestrel_store::{Limit, Region, Store};
+use kestrel_trie::{Hash, NodeId, Position};
+use tokio::time::{Instant, timeout};
+
+use super::Event;
+use super::tasks::Line;
+use crate::Transport;
+use crate::check::{self, Failure, Old};
+use crate::fill::{Arrival, Fetch, Stored, Want};
+use crate::wire::{
+    Body, Digest, Fingerprints, MAX_LEAVES, MAX_LEVELS, Parts, Purpose, Reply, Request, Shape,
+    Target,
+};
+
+/// With fewer whole cells to compare, a round trip costs more than it could save.
+const LEAST_TO_COMPARE: usize = 8;
+/// A digest of fewer leaves saves less than a mismatch would cost.
+const LEAST_FOR_A_DIGEST: usize = 16;
+
+/// One chunk on its way.
+struct Job<T: Transport> {
+    line: Line<T>,
+    fetch: Fetch,
+    salt: u64,
+    /// How long it has kept threads.
+    work: Duration,
+}
+
+impl<T: Transport> Line<T> {
+    pub async fn fetch(self, fetch: Fetch, salt: u64) -> Event {
+        let position = fetch.id.position;
+        let mut job = Job { line: self, fetch, salt, work: Duration::ZERO };
+        let outcome = job.run().await;
+        match job.line.counted(outcome) {
+            Ok(Ok(stored)) => Event::Fetched(position, Ok(Stored { work: job.work, ..stored })),
+            Ok(Err(error)) => Event::CannotStore(Some(position), error),
+            Err(failure) => Event::Fetched(position, Err(failure)),
+        }
+    }
+}
+
+impl<T: Transport> Job<T> {
+    async fn run(&mut self) -> Result<Result<Stored, kestrel_store::Error>, Failure> {
+        let want = self.fetch.want;
+        let (shape, old) = match want {
+            Want::Levels(levels) => (Shape::Levels(levels), None),
+            Want::Leaves => (Shape::Leaves, None),
+            Want::Changes => match self.find_changes().await? {
+                Some((shape, old)) => (shape, Some(old)),
+                None => (Shape::Leaves, None),
+            },
+        };
+        let (id, sent) = (self.fetch.id, Instant::now());
+        let Reply { took, demand, body, .. } = self.ask(shape).await?;
+        let (bytes, latency) = (body.data().len(), sent.elapsed());
+        let took = (!matches!(body, Body::Refused(_))).then_some(took);
+        let arrival = Arrival { bytes, latency, took, demand };
+        let _ = self.line.events.send(Event::Arrived(id.position, arrival));
+
+        self.on_worker(move |store| {
+            // The stubs of a rebuilt subtree are the cells that did not change.
+            let is_rebuilt = matches!(body, Body::Leaves(_));
+            let chunk = check::subtree(body, id, old)?;
+            let mut rest = if is_rebuilt { Vec::new() } else { chunk.stubs() };
+            if let Want::Levels(levels) = want {
+                rest.retain(|stub| stub.position.depth() < id.position.depth() + levels);
+            }
+            let stored = Stored { rest, leaves: chunk.leaves().len(), work: Duration::ZERO };
+            Ok(store.import(&[chunk]).map(|()| stored))
+        })
+        .await
+    }
+
+    /// What to ask for, and what the answer is to be laid over. `None` if too little is held.
+    async fn find_changes(&mut self) -> Result<Option<(Shape, Old)>, Failure> {
+        let (position, salt) = (self.fetch.id.position, self.salt);
+        let found = self.on_worker(move |store| OldCopy::find(store, position)).await;
+        let Some(OldCopy { target, id, region, whole, mut wanted }) = found else {
+            return Ok(None);
+        };
+        // The old copy has any leaves that the head has gained since the survey, and no change can
+        // take one away. So it is the subtree as it is now that is asked for.
+        (self.fetch.target, self.fetch.id) = (target, id);
+
+        let mut differences = vec![true; whole.len()];
+        if whole.len() >= LEAST_TO_COMPARE {
+            let reply = self.ask(Shape::Compare(Fingerprints::new(salt, &whole))).await?;
+            let Some(found) = check::differences(reply.body, whole.len())? else { return Ok(None) };
+            differences = found;
+        }
+        Ok(self
+            .on_worker(move |_| {
+                let mut same = Vec::new();
+                for ((position, hash), differs) in whole.into_iter().zip(differences) {
+                    if differs {
+                        wanted.push(position)
+                    } else {
+                        same.push(NodeId { position, hash })
+                    }
+                }
+                wanted.sort_unstable();
+                let leaves = region.leaves(&wanted, MAX_LEAVES).ok().flatten()?;
+                let shape = Shape::Changes(Parts(wanted), Digest::new(salt, &leaves));
+                let is_worth_it = !same.is_empty() || leaves.len() >= LEAST_FOR_A_DIGEST;
+                is_worth_it.then_some((shape, Old { same, leaves }))
+            })
+            .await)
+    }
+
+    async fn ask(&self, shape: Shape) -> Result<Reply, Failure> {
+        let Fetch { target, id, timeout: patience, .. } = self.fetch;
+        let reply = timeout(patience, self.line.ask(&Request::Subtree { target, id, shape })).await;
+        reply.map_err(|_| Failure::TimedOut)?
+    }
+
+    async fn on_worker<V: Send + 'static>(
+        &mut self,
+        work: impl FnOnce(&Store) -> V + Send + 'static,
+    ) -> V {
+        let store = self.line.shared.store.clone();
+        let timed = move || {
+            let began = Instant::now();
+            (work(&store), began.elapsed())
+        };
+        let (value, took) = self.line.shared.workers.run(Purpose::Fill, timed).await;
+        self.work += took;
+        value
+    }
+}
+
+/// What the store has below a node of its head, from before a jump or after it.
+struct OldCopy {
+    target: Target,
+    id: NodeId,
+    region: Region,
+    /// The parts that are stored whole, and may or may not have changed.
+    whole: Vec<(Position, Hash)>,
+    /// All other parts.
+    wanted: Vec<Position>,
+}
+
+impl OldCopy {
+    fn find(store: &Store, position: Position) -> Option<Self> {
+        let head = store.head()?;
+        let id = head.subtree(position, Limit::Levels(0)).ok()??.id();
+        let (region, mut whole, mut wanted) = (head.region(position)?, Vec::new(), Vec::new());
+        for (part, hash) in region.parts(MAX_LEVELS) {
+            match hash.filter(|hash| *hash != Hash::EMPTY) {
+                Some(hash) => whole.push((part, hash)),
+                None => wanted.push(part),
+            }
+        }
+        Some(Self { target: Target::of(&head), id, region, whole, wanted })
+    }
+}
