@@ -1,14 +1,14 @@
-//! What the ledger's checks cost on one core:
-//! `cargo run --release -p kestrel-ledger --example costs [trust|signatures|execution]`.
+//! What the ledger's checks cost, on the cores that `taskset` leaves it:
+//! `cargo run --release -p kestrel-ledger --example costs [trust|signatures|execution|vote]`.
 
-use std::{env, error::Error, hint::black_box, time::Instant};
+use std::{env, error::Error, hint::black_box, sync::Arc, time::Instant};
 
 use kestrel_ledger::{
     Action, Block, Genesis, Handover, Population, Transfer, Trust, ValidatorSet, Wire, all_signed,
     badly_signed, execute, keys,
     testing::{Committee, candidate},
 };
-use kestrel_trie::{Fragment, Hash, Position};
+use kestrel_trie::{Fragment, Fringe, Hash, Key, Leaf, NodeId, Position, Side};
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
@@ -26,6 +26,9 @@ fn main() -> Result {
     }
     if wanted("execution") {
         execution()?;
+    }
+    if wanted("vote") {
+        vote()?;
     }
     Ok(())
 }
@@ -127,4 +130,62 @@ fn execution() -> Result {
         time("  look up from the root for each", || each().collect::<Vec<_>>());
     }
     Ok(())
+}
+
+/// What is left for a vote when a block's 30,000 paths were read three blocks before, in five
+/// batches, among 1.5 billion accounts.
+fn vote() -> Result {
+    const TRANSFERS: usize = 15_000;
+    let (chain, people) = (Committee::new(4, 4, Hash::EMPTY), Population::new("costs", 1 << 30));
+    let transfers = payments(&people, &chain, 4 * TRANSFERS as u64);
+    let indexes =
+        (0..transfers.len() as u64).flat_map(|index| [index, people.accounts - 1 - index]);
+    let state = among_billions(indexes.map(|index| people.leaf(index)).collect())?;
+    let (earlier, block) = transfers.split_at(3 * TRANSFERS);
+
+    let batch = |batch| state.prove(Position::ROOT, &keys(batch)).map(Arc::new);
+    let mut pieces: Vec<_> = block.chunks(TRANSFERS / 5).filter_map(batch).collect();
+    let mut root = state.id();
+    pieces.push(Arc::new(state));
+    for transfers in earlier.chunks(TRANSFERS) {
+        let update = execute(Fragment::gather(root, &keys(transfers), &pieces), transfers)?;
+        root = update.after().id();
+        pieces.push(update.shared().1);
+    }
+    pieces.remove(5);
+
+    let touched = keys(block);
+    let witness = Arc::new(Fragment::gather(root, &touched, &pieces));
+    let changes = execute(witness.clone(), block)?.after().leaves().to_vec();
+    println!("{witness:?}, {} bytes on the wire", witness.encode().len());
+    time("list the block's keys", || keys(block));
+    time("gather their paths from 8 fragments", || Fragment::gather(root, &touched, &pieces));
+    time("  the same by a merge and a cut", || {
+        Fragment::stub(root).merge(&pieces).prove(Position::ROOT, &touched)
+    });
+    time("find that there is no hole", || witness.holes(&touched));
+    time("execute", || execute(witness.clone(), block));
+    time("  look up", || witness.get_many(&touched));
+    time("  the trie's update", || kestrel_trie::Update::new(witness.clone(), &changes));
+    time("encode the witness", || witness.encode());
+    time("ask how many cores there are", std::thread::available_parallelism);
+    Ok(())
+}
+
+/// The paths of `leaves` in a trie that has made-up stubs beside them down to depth 31.
+fn among_billions(mut leaves: Vec<Leaf>) -> Result<Fragment> {
+    fn stubs_beside(position: Position, leaves: &[Leaf], stubs: &mut Vec<NodeId>) {
+        if leaves.is_empty() {
+            stubs.push(NodeId { position, hash: Hash(Key::of(&stubs.len().to_le_bytes()).0) });
+        } else if position.depth() < 31 {
+            let (left, right) = position.split(leaves);
+            stubs_beside(position.child(Side::Left), left, stubs);
+            stubs_beside(position.child(Side::Right), right, stubs);
+        }
+    }
+    leaves.sort_unstable_by_key(|leaf| leaf.key);
+    let mut stubs = Vec::new();
+    stubs_beside(Position::ROOT, &leaves, &mut stubs);
+    let fringe = Fringe { leaves: &leaves, stubs: &stubs };
+    Ok(Fragment::from_fringe(Position::ROOT, fringe).ok_or("the fringe is out of order")?)
 }

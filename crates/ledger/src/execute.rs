@@ -1,6 +1,8 @@
 //! Applies transfers to a piece of the state. The same code runs on a full node and on one that
 //! holds only this block's witness: an account behind a stub is missing, never absent.
 
+use std::sync::Arc;
+
 use kestrel_trie::{Fragment, Holes, Key, Leaf, Lookup, Position, Update};
 
 use crate::{Account, MalformedAccount, Rejection, Transfer};
@@ -34,7 +36,11 @@ pub fn keys(transfers: &[Transfer]) -> Vec<Key> {
 /// # Panics
 ///
 /// If `before` does not hang at the trie's root.
-pub fn execute(before: Fragment, transfers: &[Transfer]) -> Result<Update, ExecuteError> {
+pub fn execute(
+    before: impl Into<Arc<Fragment>>,
+    transfers: &[Transfer],
+) -> Result<Update, ExecuteError> {
+    let before = before.into();
     assert_eq!(before.id().position, Position::ROOT, "a block applies to a whole state");
     let Touched { keys, places } = Touched::by(transfers);
 
@@ -55,7 +61,7 @@ pub fn execute(before: Fragment, transfers: &[Transfer]) -> Result<Update, Execu
 
     let leaf = |(key, account): (Key, Account)| Leaf { key, value: account.to_value() };
     let leaves: Vec<Leaf> = keys.into_iter().zip(accounts).map(leaf).collect();
-    Ok(before.update(&leaves)?)
+    Ok(Update::new(before, &leaves)?)
 }
 
 /// One sort gives the trie its keys in order, and each transfer direct access to its accounts.

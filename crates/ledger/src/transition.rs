@@ -1,5 +1,7 @@
 //! Evidence that this process executed some transfers and hashed the result.
 
+use std::sync::Arc;
+
 use kestrel_trie::{Fragment, Hash, Update};
 
 use crate::{Digest, ExecuteError, Header, Transfer, block::body_digest, execute};
@@ -26,7 +28,7 @@ pub struct Transition {
 impl Transition {
     /// Does what [`execute()`] does, and keeps the evidence.
     pub fn compute(
-        before: Fragment,
+        before: impl Into<Arc<Fragment>>,
         transfers: &[Transfer],
     ) -> Result<(Self, Update), ExecuteError> {
         let update = execute(before, transfers)?;
@@ -56,6 +58,7 @@ impl Transition {
 
 #[cfg(test)]
 mod tests {
+
     use kestrel_trie::{Leaf, NodeId, Position};
 
     use super::*;

@@ -108,6 +108,12 @@ impl State {
         usize::try_from(self.store().memory_bytes / 8).unwrap_or(usize::MAX)
     }
 
+    /// The most memory for the paths of recent and coming blocks: a quarter of the store's, and at
+    /// least what blocks of 6,000 keys need. Blocks of 30,000 among 1.5 billion accounts use 700 MB.
+    pub fn recent_bytes(&self) -> usize {
+        usize::try_from(self.store().memory_bytes / 4).unwrap_or(usize::MAX).max(128 << 20)
+    }
+
     /// What this means for the store.
     pub fn store(&self) -> kestrel_store::Config {
         let usual = kestrel_store::Config::default();

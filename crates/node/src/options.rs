@@ -42,9 +42,10 @@ impl Options {
     }
 
     /// How it fetches state from them.
-    pub(crate) fn syncing(&self, fill: bool) -> kestrel_sync::Config {
+    pub(crate) fn syncing(&self, state: &crate::config::State) -> kestrel_sync::Config {
         kestrel_sync::Config {
-            fill,
+            fill: state.fill,
+            recent_bytes: state.recent_bytes(),
             #[cfg(feature = "baselines")]
             node_by_node: self.baseline == Some(Baseline::NodeByNode),
             ..kestrel_sync::Config::default()

@@ -116,8 +116,6 @@ impl Node {
             chain.holds_genesis().await;
         }
 
-        let server = Server::new(store.clone(), options.serving()).map_err(Error::Thread)?;
-        state_link::serve(&network, server.clone());
         let (own, counted) = (home.key.mesh_key(), store.clone());
         census::serve(&network, own, move || is_whole(&counted));
 
@@ -125,8 +123,10 @@ impl Node {
         let link = StateLink::new(network.clone(), upstream.clone());
         #[cfg(feature = "baselines")]
         let link = if options.stampedes() { link.first_few_only() } else { link };
-        let syncing = options.syncing(config.state.fill);
+        let syncing = options.syncing(&config.state);
         let syncer = Syncer::spawn(store.clone(), link, syncing).map_err(Error::Thread)?;
+        let server = Server::beside(&syncer, options.serving()).map_err(Error::Thread)?;
+        state_link::serve(&network, server.clone());
 
         let backlog = config.state.backlog_bytes();
         let state = State::new(store, syncer, chain.clone(), upstream, backlog, pools);

@@ -45,7 +45,7 @@ impl Validator {
                 Err(Failure::Invalid(_)) => Err(Missing::ParentState.into()),
                 state => state,
             }?;
-            self.state.execute(&block, parent, None).await
+            self.state.execute(&block, parent).await
         };
         let check_signatures = async {
             let (mempool, block) = (self.mempool.clone(), block.clone());
@@ -84,12 +84,12 @@ impl Validator {
             blocking(move || (kestrel_ledger::keys(&candidates), candidates)).await;
         let accounts = self.state.syncer.in_memory(&state, &keys).await;
         let gathered = began.elapsed();
-        let (store, tried) = (self.state.store.clone(), candidates.len());
+        let (syncer, tried) = (self.state.syncer.clone(), candidates.len());
         let (transfers, after) = blocking(move || {
             let transfers = kestrel_mempool::select(&candidates, &accounts);
             let before = least_proof(accounts, &transfers, tried);
             let (transition, update) = Transition::compute(before, &transfers)?;
-            let version = store.stage(&state, update)?;
+            let version = syncer.stage(&state, update)?;
             Ok::<_, Failure>((transfers, Staged { version, transition }))
         })
         .await?;

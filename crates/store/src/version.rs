@@ -89,6 +89,12 @@ impl Version {
         })
     }
 
+    /// As much of [`Version::prove`] as takes no read of the disk: all but the inside of the cells.
+    pub fn prove_without_reading(&self, keys: &[Key]) -> Fragment {
+        let (keys, (stored, layers)) = (sorted(keys), self.layers());
+        self.paths(&layers, &keys, stored.map(|stored| cut::above_cells(&stored, &keys)))
+    }
+
     /// The holes that [`Version::prove`] would leave for `keys`, but for any in cells not yet known
     /// to be damaged. It enters no complete subtree, so peers can be asked before those are read.
     pub fn holes(&self, keys: &[Key]) -> Result<Vec<Hole>> {
@@ -175,8 +181,8 @@ impl Version {
 
     /// `update` starts from this version's root.
     pub(crate) fn child(&self, update: Update) -> Self {
-        let (before, after) = update.into_parts();
-        let (root, before, after) = (after.hash(), Arc::new(before), Arc::new(after));
+        let (before, after) = update.shared();
+        let root = after.hash();
         let mut witnesses = self.0.witnesses.lock();
         if witnesses.len() == WITNESSES {
             witnesses.remove(0);

@@ -13,7 +13,7 @@ use kestrel_store::Store;
 use kestrel_sync::{
     Config, Contact, Lane, Priority, Server, ServerConfig, Syncer, Transport, Unreachable,
 };
-use kestrel_trie::{Key, Leaf, Value};
+use kestrel_trie::{Key, Leaf, Update, Value};
 
 /// A network of one peer, 50 ms away.
 struct OnePeer(Server);
@@ -61,7 +61,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let theirs = full.stage(&first, first.prove(&keys)?.update(&changes)?)?;
     full.finalize(&theirs)?;
     let witness = syncer.load(&head, &keys, Priority::Witness, deadline).await?;
-    let ours = blank.stage(&head, witness.update(&changes)?)?;
+    let ours = blank.stage(&head, Update::new(witness, &changes)?)?;
     blank.finalize(&ours)?;
     assert_eq!(ours.root(), theirs.root());
     println!("{:>8.0?}  the next root is {}", started.elapsed(), ours.root());

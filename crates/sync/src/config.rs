@@ -9,6 +9,8 @@ pub struct Config {
     pub fill: bool,
     /// Beyond this rate, queries that need a peer are refused.
     pub cold_queries_a_second: u32,
+    /// The most memory, in bytes, for the paths of the last few blocks and of those read ahead.
+    pub recent_bytes: usize,
     /// Where the store is read and replies are verified.
     pub threads: Threads,
     /// Decides the choice between peers, and where the fill starts. Random by default.
@@ -16,6 +18,9 @@ pub struct Config {
     /// Fetch paths by hash, a few levels in each round trip.
     #[cfg(feature = "baselines")]
     pub node_by_node: bool,
+    /// Makes the loads' reads slow.
+    #[cfg(feature = "adversary")]
+    pub slow_disk: Option<crate::SlowDisk>,
 }
 
 impl Default for Config {
@@ -23,10 +28,13 @@ impl Default for Config {
         Self {
             fill: true,
             cold_queries_a_second: 4000,
+            recent_bytes: 1 << 30,
             threads: Threads::default(),
             seed: rand::random(),
             #[cfg(feature = "baselines")]
             node_by_node: false,
+            #[cfg(feature = "adversary")]
+            slow_disk: None,
         }
     }
 }

@@ -1,17 +1,21 @@
 //! What lies behind the decoders, for `fuzz/`.
 
+use std::time::Instant;
+
 use kestrel_store::Store;
 use kestrel_trie::{Fragment, Hole, Leaf};
 
 use crate::check;
+use crate::load::local::Local;
 use crate::serve::answer::Draft;
 use crate::wire::{Body, Refusal, Request};
 
 /// What a server answers from the head of its store.
 pub fn answer(store: &Store, request: &Request) -> Body {
     let mut draft = Draft::new(request.clone(), store.head().ok_or(Refusal::NotHeld));
+    let local = Local::new(store.clone(), 0);
     loop {
-        if let Some(body) = draft.step(store).expect("a sound store answers") {
+        if let Some(body) = draft.step(Instant::now(), &local).expect("a sound store answers") {
             return body;
         }
     }

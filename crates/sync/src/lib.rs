@@ -1,7 +1,9 @@
 //! Fetching and serving trie state, for a node that holds little of it or all of it.
 //!
-//! - [`Syncer::load`] gives the proof of some keys under a version: from the store where it is
-//!   held, and the rest from peers in one round trip, striped, hedged and verified.
+//! - [`Syncer::load`] gives the proof of some keys under a version: from memory or the store
+//!   where it is held, and the rest from peers in one round trip, striped, hedged and verified.
+//!   Peers also stand in for a disk that is too slow. Keys that are loaded
+//!   [ahead](Priority::Ahead) of their block leave it nothing to read or fetch.
 //! - [`Queries`] does the same for the single keys of many clients, in batches.
 //! - The same [`Syncer`] fills the store in the background, always under its newest root, and
 //!   yields to loads on the link and on the core.
@@ -23,7 +25,6 @@
 //! |---|---|
 //! | block | A batch of changes that makes one version from the last |
 //! | witness | The proof of a block's keys in the version before it |
-//! | proposal | The first news that a block is coming |
 //! | vote | Whatever the owner must do promptly once it has a witness |
 //! | fill | The background download of what nothing has asked for |
 //! | herd | Many nodes that fill at once |
@@ -48,9 +49,9 @@ mod fill;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod imports;
+mod load;
 mod lookup;
 mod peers;
-mod proof;
 mod queries;
 mod serve;
 mod shared;
@@ -62,12 +63,15 @@ pub mod wire;
 mod workers;
 
 pub use config::Config;
+pub use load::Priority;
+#[cfg(feature = "adversary")]
+pub use load::SlowDisk;
 pub use queries::Queries;
 #[cfg(feature = "adversary")]
 pub use serve::{Misbehave, Spoil};
 pub use serve::{Server, ServerConfig};
 pub use stats::{ServerStats, Stats, Traffic};
-pub use syncer::{Priority, Syncer, Unavailable};
+pub use syncer::{Syncer, Unavailable};
 pub use throttle::TARGET as TARGET_PRESSURE;
 pub use transport::{Contact, Lane, Transport, Unreachable};
 pub use workers::Threads;

@@ -4,17 +4,18 @@
 //! lot. So all that wait share one walk of the store, one request and one proof. A held key never
 //! waits for a peer because its neighbour does, and a lone query waits for nothing.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kestrel_store::Version;
-use kestrel_trie::{Fragment, Key, Lookup};
+use kestrel_trie::{Fragment, Key, Lookup, NodeId};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
-use crate::driver::{self, Delivery};
-use crate::wire::{Purpose, Target};
+use crate::driver::LAST_CALL;
+use crate::load::{Pieces, Read};
 use crate::{Priority, Syncer, Unavailable};
 
 /// More would only be answered late.
@@ -53,7 +54,7 @@ impl Queries {
 
     /// A proof under `version` that settles `key`, and may hold other callers' keys too.
     ///
-    /// What the store holds is read whatever the deadline. In a flood it is refused.
+    /// What the store holds is read from it, or taken from peers if the disk is too slow. In a flood it is refused.
     pub async fn get(
         &self,
         version: Version,
@@ -98,16 +99,21 @@ impl Batches {
 
     /// Answers what is held, and returns how many keys it has begun to fetch.
     async fn answer(&self, version: Version, batch: Vec<Query>) -> usize {
-        let (keys, target) = (sorted_keys(&batch), Target::of(&version));
-        let read = self.syncer.shared.workers.run(Purpose::Query, move || version.prove(&keys));
-        let held = match read.await.map_err(Arc::new) {
-            Ok(held) => Arc::new(held),
+        let Some(deadline) = batch.iter().map(|query| query.deadline).max() else { return 0 };
+        let (keys, root) = (sorted_keys(&batch), NodeId::root(version.root()));
+        let load = self.syncer.prepare(version, Priority::Query, deadline);
+        let mut begun = match load.begin_with(&keys).await {
+            Ok(begun) => begun,
             Err(error) => {
                 batch.into_iter().for_each(|query| query.refuse(Unavailable::Store(error.clone())));
                 return 0;
             }
         };
+        // In this order, since a run that was given up may be read at any moment.
+        let is_read = begun.is_read();
+        let held = Arc::new(Fragment::gather(root, &keys, &begun.pieces().all()));
         let mut cold = settle(batch, &held);
+        let wanted = cold.len();
         let (now, place) = (Instant::now().into_std(), self.fetches.clone().try_acquire_owned());
         let has_room = place.is_ok() && !self.syncer.shared.imports.is_full();
         let admit = || has_room && self.syncer.shared.cold_queries.lock().take(now, 1);
@@ -117,7 +123,16 @@ impl Batches {
         let (asked, syncer) = (cold.len(), self.syncer.clone());
         if asked > 0 {
             tokio::spawn(async move {
-                fetch(&syncer, target, held, cold).await;
+                let keys = sorted_keys(&cold);
+                if is_read {
+                    let holes = held.holes(&keys);
+                    await_rest(&syncer, async { Ok(load.fetch(holes).await) }, held, cold).await;
+                } else {
+                    if asked < wanted {
+                        begun.narrow(&load, &keys);
+                    }
+                    await_rest(&syncer, load.finish(begun), held, cold).await;
+                }
                 drop(place);
             });
         }
@@ -125,28 +140,34 @@ impl Batches {
     }
 }
 
-/// Fills the holes that `held` has for `cold`, and refuses each query as its own time runs out.
-async fn fetch(syncer: &Syncer, target: Target, mut held: Arc<Fragment>, mut cold: Vec<Query>) {
+/// Adds `rest` to what is `held` for `cold`, and refuses each query as its own time runs out.
+async fn await_rest(
+    syncer: &Syncer,
+    rest: impl Future<Output = Read<Pieces>>,
+    mut held: Arc<Fragment>,
+    mut cold: Vec<Query>,
+) {
     cold.sort_by_key(|query| std::cmp::Reverse(query.deadline));
-    let Some(deadline) = cold.first().map(|query| query.deadline) else { return };
-    let holes = held.holes(&sorted_keys(&cold));
-    let mut delivery = syncer.ask(target, Priority::Query, holes, deadline);
-
+    let mut rest = pin!(rest);
     let late = |query: Query, held: &Fragment| {
         syncer.shared.stats.lock().late_loads += 1;
         let partial = held.prove(held.position(), &[query.key]);
         query.refuse(match partial {
-            Some(partial) => Unavailable::Late { missing: 1, partial },
+            Some(partial) => Unavailable::Late { missing: 1, partial: partial.into() },
             None => Unavailable::Overloaded,
         });
     };
     while let Some(soonest) = cold.last().map(|query| query.deadline) {
-        match timeout_at(soonest + driver::LAST_CALL, &mut delivery).await {
-            Ok(Ok(Delivery { pieces, .. })) => {
-                held = Arc::new(held.merge(&pieces));
+        match timeout_at(soonest + LAST_CALL, &mut rest).await {
+            Ok(Ok(pieces)) => {
+                held = Arc::new(held.merge(&pieces.all()));
                 break;
             }
-            Ok(Err(_)) => break,
+            Ok(Err(error)) => {
+                return cold
+                    .into_iter()
+                    .for_each(|it| it.refuse(Unavailable::Store(error.clone())));
+            }
             Err(_) => cold.pop().into_iter().for_each(|query| late(query, &held)),
         }
     }

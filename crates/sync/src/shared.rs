@@ -1,6 +1,7 @@
 //! What a syncer's handles and its driver's tasks have in common.
 
 use std::io;
+use std::sync::Arc;
 
 use kestrel_store::Store;
 use kestrel_work::Urgency;
@@ -9,11 +10,15 @@ use parking_lot::Mutex;
 use crate::config::Config;
 use crate::debt::RateLimit;
 use crate::imports::Imports;
+use crate::load::Reader;
+use crate::load::local::Local;
 use crate::stats::Stats;
 use crate::workers::Workers;
 
 pub(crate) struct Shared {
     pub store: Store,
+    pub local: Arc<Local>,
+    pub reader: Reader,
     pub workers: Workers,
     pub imports: Imports,
     pub stats: Mutex<Stats>,
@@ -27,7 +32,9 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn new(store: Store, config: &Config) -> io::Result<Self> {
         Ok(Self {
+            local: Local::new(store.clone(), config.recent_bytes),
             store,
+            reader: Reader::start(config)?,
             workers: Workers::start("sync", config.threads, Urgency::Answer)?,
             imports: Imports::default(),
             stats: Mutex::default(),

@@ -42,6 +42,8 @@ pub struct Stats {
     pub mismatches: u64,
     /// Loads that missed their deadline.
     pub late_loads: u64,
+    /// Loads that asked peers for held state, because the disk was too slow.
+    pub disk_races: u64,
     /// Queries refused because too many came.
     pub shed_queries: u64,
     /// Peers with nothing against them, now.

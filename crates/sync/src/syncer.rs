@@ -4,40 +4,15 @@ use std::io;
 use std::sync::Arc;
 
 use kestrel_store::{Store, Version};
-use kestrel_trie::{Fragment, Hole, Key, NodeId};
-use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, timeout_at};
+use kestrel_trie::{Fragment, Key, Update};
+use tokio::sync::{mpsc, watch};
+use tokio::time::Instant;
 
-use crate::driver::{self, Command, Delivery};
-use crate::lookup::{Load, Need};
-use crate::proof::{self, Part};
+use crate::driver::{self, Command};
+use crate::load::{Load, Priority};
 use crate::shared::Shared;
 use crate::wire::{Purpose, Target};
 use crate::{Config, Stats, Transport};
-
-/// Putting together the proof of so few keys takes less than handing it to a thread.
-const FEW_KEYS: usize = 8;
-
-/// Who waits for a load.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Priority {
-    /// A block. The caller will stage the result, so it is not stored here unless it comes too
-    /// late.
-    Witness,
-    /// A block that has yet to be proposed. The result is kept in memory for the loads that follow.
-    Ahead,
-    /// A client. Refused in a flood, and otherwise stored.
-    Query,
-}
-
-impl Priority {
-    fn need(self) -> Need {
-        match self {
-            Self::Witness | Self::Ahead => Need::Witness,
-            Self::Query => Need::Query,
-        }
-    }
-}
 
 /// Why a load has no proof. None of these says anything of the keys, and all may pass.
 #[derive(Debug, thiserror::Error)]
@@ -48,7 +23,7 @@ pub enum Unavailable {
         /// How many keys are not settled.
         missing: usize,
         /// The proof as far as it is known.
-        partial: Fragment,
+        partial: Arc<Fragment>,
     },
     /// Too many queries are waiting.
     #[error("too many queries are waiting")]
@@ -67,7 +42,7 @@ impl From<kestrel_store::Error> for Unavailable {
 /// Loads proofs from the store and from peers, and fills the store. It stops with its last clone.
 #[derive(Clone)]
 pub struct Syncer {
-    pub(crate) commands: mpsc::UnboundedSender<Command>,
+    commands: mpsc::UnboundedSender<Command>,
     complete: watch::Receiver<bool>,
     pub(crate) shared: Arc<Shared>,
 }
@@ -84,86 +59,54 @@ impl Syncer {
 
     /// The least proof of `keys` under `version`, with no hole on any of their paths.
     ///
-    /// What the store holds is read from it, whatever the deadline. The rest is asked of peers in
-    /// one round trip, and verified. If the deadline passes or the future is dropped, whatever
-    /// still arrives is stored.
+    /// What recent loads and blocks have left in memory is used first. What the store holds is
+    /// read from it, whatever the deadline, or taken from peers if the disk is too slow. The rest is
+    /// asked of peers in one round trip, and verified. If the deadline passes or the future is
+    /// dropped, whatever still arrives is stored, unless it was loaded ahead.
+    ///
+    /// A key may be the first 8 bytes of one, padded with zeros. Its path is the whole key's.
     pub async fn load(
         &self,
         version: &Version,
         keys: &[Key],
         priority: Priority,
         deadline: impl Into<Instant>,
-    ) -> Result<Fragment, Unavailable> {
-        let (started, deadline, purpose) =
-            (Instant::now(), deadline.into(), priority.need().purpose());
-        let (workers, target) = (&self.shared.workers, Target::of(version));
-        let ask = |holes| self.ask(target, priority, holes, deadline);
+    ) -> Result<Arc<Fragment>, Unavailable> {
         if priority == Priority::Query
             && !self.shared.store.is_complete()
             && (self.shared.imports.is_full()
-                || !self.shared.cold_loads.lock().take(started.into_std(), keys.len()))
+                || !self.shared.cold_loads.lock().take(Instant::now().into_std(), keys.len()))
         {
             return Err(self.overloaded());
         }
-        let (count, keys, most) = (keys.len(), keys.to_vec(), workers.width(purpose));
-        let is_small = count <= FEW_KEYS;
-        let cut = move || proof::runs(keys, most);
-        let runs = if is_small { cut() } else { workers.run(purpose, cut).await };
-
-        // Reading what is held of a block takes about as long as the round trip, so they overlap.
-        let mut early = None;
-        if !is_small && !self.shared.store.is_complete() {
-            let version = version.clone();
-            let holes = workers.map(purpose, runs.clone(), move |keys| version.holes(&keys)).await;
-            let holes = holes.into_iter().collect::<Result<Vec<_>, _>>()?;
-            let holes: Vec<_> = holes.into_iter().flatten().collect();
-            early = (!holes.is_empty()).then(|| ask(holes));
+        let load = self.prepare(version.clone(), priority, deadline.into());
+        match load.run(keys.to_vec()).await.map_err(Unavailable::Store)? {
+            (proof, 0) => Ok(proof),
+            (partial, missing) => {
+                self.shared.stats.lock().late_loads += 1;
+                Err(Unavailable::Late { missing, partial })
+            }
         }
-        let (asked, version) = (started.elapsed(), version.clone());
-        let parts = workers.map(purpose, runs, move |keys| Part::read(&version, keys)).await;
-        let mut parts = parts.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let (read, mut arrived) = (started.elapsed(), None);
-
-        // An early request may be followed by one more, for damage that only the read has met.
-        let mut is_last = false;
-        while holes(&parts).next().is_some() && !is_last {
-            is_last = early.is_none();
-            let delivery = early.take().unwrap_or_else(|| ask(holes(&parts).cloned().collect()));
-            let delivery = timeout_at(deadline + driver::LAST_CALL, delivery).await;
-            let Ok(Ok(Delivery { pieces, .. })) = delivery else { break };
-            arrived = Some(started.elapsed());
-            let merge = move |part: Part| part.merge(&pieces);
-            parts = if is_small {
-                parts.into_iter().map(merge).collect()
-            } else {
-                workers.map(purpose, parts, merge).await
-            };
-            is_last |= Instant::now() >= deadline;
-        }
-
-        let (missing, is_one) = (holes(&parts).map(|hole| hole.keys.len()).sum(), parts.len() == 1);
-        let join = move || proof::join(parts);
-        let proof = if is_one { join() } else { workers.run(purpose, join).await };
-        if priority != Priority::Query && arrived.is_some() {
-            let (height, done) = (target.height, started.elapsed());
-            tracing::debug!(height, count, missing, ?asked, ?read, ?arrived, ?done, "a witness");
-        }
-        if missing > 0 {
-            self.shared.stats.lock().late_loads += 1;
-            return Err(Unavailable::Late { missing, partial: proof });
-        }
-        Ok(proof)
     }
 
-    /// What is known of the paths of `keys` under `version` without asking a peer.
+    /// The least proof of `keys` under `version`, as far as recent loads and blocks have left it in
+    /// memory. It waits for no disk, peer or other load.
     pub async fn in_memory(&self, version: &Version, keys: &[Key]) -> Fragment {
-        let (version, keys) = (version.clone(), keys.to_vec());
-        let root = Fragment::stub(NodeId::root(version.root()));
-        self.shared
-            .workers
-            .run(Purpose::Witness, move || version.prove(&keys))
-            .await
-            .unwrap_or(root)
+        let (local, target, mut keys) =
+            (self.shared.local.clone(), Target::of(version), keys.to_vec());
+        let gather = move || {
+            keys.sort_unstable();
+            local.gather(target, &keys, &[])
+        };
+        self.shared.workers.run(Purpose::Witness, gather).await
+    }
+
+    /// [`Store::stage`], which also keeps the update's paths in memory. They lead from the new root
+    /// to the paths that were loaded under earlier ones, which are of no use to it otherwise.
+    pub fn stage(&self, parent: &Version, update: Update) -> Result<Version, kestrel_store::Error> {
+        // Before the version can be found, so that no peer's request for it goes to the disk.
+        self.shared.local.recent.lock().add_block(parent.height() + 1, &update);
+        self.shared.store.stage(parent, update)
     }
 
     /// Lets the fill begin at once, and go past its first 40 MB. Until then it is held back, so
@@ -199,27 +142,18 @@ impl Syncer {
         *self.shared.stats.lock()
     }
 
-    /// Starts fetching `holes`. The result comes by `deadline`, or within [`driver::LAST_CALL`].
-    pub(crate) fn ask(
-        &self,
-        target: Target,
-        priority: Priority,
-        holes: Vec<Hole>,
-        deadline: Instant,
-    ) -> oneshot::Receiver<Delivery> {
-        let (waiter, delivery) = oneshot::channel();
-        let load =
-            Load { waiter, target, need: priority.need(), holes, deadline: deadline.into_std() };
-        let _ = self.commands.send(Command::Load(load));
-        delivery
+    pub(crate) fn prepare(&self, version: Version, priority: Priority, deadline: Instant) -> Load {
+        Load {
+            shared: self.shared.clone(),
+            commands: self.commands.clone(),
+            version,
+            priority,
+            deadline,
+        }
     }
 
     pub(crate) fn overloaded(&self) -> Unavailable {
         self.shared.stats.lock().shed_queries += 1;
         Unavailable::Overloaded
     }
-}
-
-fn holes(parts: &[Part]) -> impl Iterator<Item = &Hole> {
-    parts.iter().flat_map(|part| &part.holes)
 }

@@ -21,90 +21,97 @@ pub enum Threads {
     Inline,
 }
 
+impl Threads {
+    /// Inline it is always the same, so that a seed replays on any machine.
+    pub(crate) fn cores(self) -> usize {
+        match self {
+            Self::Dedicated => thread::available_parallelism().map_or(1, usize::from),
+            Self::Inline => 3,
+        }
+    }
+}
+
 /// Enough to verify and store several gigabits a second.
 const MOST_FILL_THREADS: usize = 8;
 
 type Task = Box<dyn FnOnce() + Send>;
 
-/// Callers bound how much they submit. The threads end with the last clone.
+/// Threads of one urgency. Callers bound how much they submit. The threads end with the last clone.
 #[derive(Clone)]
-pub(crate) struct Workers {
+pub(crate) struct Pool {
     /// `None` for inline work.
-    pools: Option<[flume::Sender<Task>; 3]>,
-    cores: usize,
+    tasks: Option<flume::Sender<Task>>,
+    threads: usize,
 }
 
-impl Workers {
-    /// Witnesses are as urgent as votes and the fill is background work. `queries` lie between.
-    pub fn start(name: &str, threads: Threads, queries: Urgency) -> io::Result<Self> {
-        if threads == Threads::Inline {
-            // Always the same, so that a seed replays on any machine.
-            return Ok(Self { pools: None, cores: 3 });
+impl Pool {
+    pub fn start(name: &str, kind: Threads, threads: usize, urgency: Urgency) -> io::Result<Self> {
+        if kind == Threads::Inline {
+            return Ok(Self { tasks: None, threads });
         }
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let pools = Some([
-            pool(format!("{name}-witness"), cores.clamp(2, 8), Urgency::Vote)?,
-            pool(format!("{name}-query"), cores.div_ceil(2).min(4), queries)?,
-            pool(format!("{name}-fill"), cores.min(MOST_FILL_THREADS), Urgency::Background)?,
-        ]);
-        Ok(Self { pools, cores })
+        let (sender, tasks) = flume::unbounded::<Task>();
+        for _ in 0..threads {
+            let tasks = tasks.clone();
+            thread::Builder::new().name(name.into()).spawn(move || {
+                urgency.adopt();
+                tasks.into_iter().for_each(|task| task());
+            })?;
+        }
+        Ok(Self { tasks: Some(sender), threads })
     }
 
-    /// How many threads do the fill's work.
-    pub fn fill_threads(&self) -> usize {
-        self.cores.min(MOST_FILL_THREADS)
-    }
-
-    /// Into how many parts one piece of work is worth dividing.
-    pub fn width(&self, purpose: Purpose) -> usize {
-        if purpose == Purpose::Witness { self.cores.min(8) } else { 1 }
-    }
-
-    /// Does `work` on each item, side by side.
-    pub async fn map<I: Send + 'static, T: Send + 'static>(
-        &self,
-        purpose: Purpose,
-        items: Vec<I>,
-        work: impl Fn(I) -> T + Clone + Send + 'static,
-    ) -> Vec<T> {
-        let each = items.into_iter().map(move |item| {
-            let work = work.clone();
-            self.run(purpose, move || work(item))
-        });
-        futures::future::join_all(each).await
+    pub fn threads(&self) -> usize {
+        self.threads
     }
 
     /// Work whose future is dropped before its turn is not done.
-    pub async fn run<T: Send + 'static>(
-        &self,
-        purpose: Purpose,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        let Some(pools) = &self.pools else { return work() };
+    pub async fn run<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let Some(tasks) = &self.tasks else { return work() };
         let (done, result) = oneshot::channel();
-        let _ = pools[purpose as usize].send(Box::new(move || {
+        let _ = tasks.send(Box::new(move || {
             if !done.is_closed() {
                 let _ = done.send(work());
             }
         }));
         result.await.expect("a worker panicked")
     }
+}
+
+/// A pool for each purpose.
+#[derive(Clone)]
+pub(crate) struct Workers([Pool; 3]);
+
+impl Workers {
+    /// Witnesses are as urgent as votes and the fill is background work. `queries` lie between.
+    pub fn start(name: &str, kind: Threads, queries: Urgency) -> io::Result<Self> {
+        let cores = kind.cores();
+        let pool = |purpose, threads, urgency| {
+            Pool::start(&format!("{name}-{purpose}"), kind, threads, urgency)
+        };
+        Ok(Self([
+            pool("witness", cores.clamp(2, 8), Urgency::Vote)?,
+            pool("query", cores.div_ceil(2).min(4), queries)?,
+            pool("fill", cores.min(MOST_FILL_THREADS), Urgency::Background)?,
+        ]))
+    }
+
+    /// How many threads do the fill's work.
+    pub fn fill_threads(&self) -> usize {
+        self.0[Purpose::Fill as usize].threads
+    }
+
+    /// As [`Pool::run`].
+    pub async fn run<T: Send + 'static>(
+        &self,
+        purpose: Purpose,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.0[purpose as usize].run(work).await
+    }
 
     /// A clock that runs while the calling thread does. Inline work takes no time, as in a
     /// simulation.
     pub fn cpu_time(&self) -> Duration {
-        if self.pools.is_some() { kestrel_work::cpu_time() } else { Duration::ZERO }
+        if self.0[0].tasks.is_some() { kestrel_work::cpu_time() } else { Duration::ZERO }
     }
-}
-
-fn pool(name: String, threads: usize, urgency: Urgency) -> io::Result<flume::Sender<Task>> {
-    let (sender, tasks) = flume::unbounded::<Task>();
-    for _ in 0..threads {
-        let tasks = tasks.clone();
-        thread::Builder::new().name(name.clone()).spawn(move || {
-            urgency.adopt();
-            tasks.into_iter().for_each(|task| task());
-        })?;
-    }
-    Ok(sender)
 }

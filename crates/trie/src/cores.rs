@@ -3,7 +3,7 @@
 use std::thread;
 
 /// Fewer keys are not worth a thread, whose result must be copied once more.
-const KEYS_A_THREAD: usize = 4000;
+const KEYS_A_THREAD: usize = 2500;
 
 /// How many threads should share the work on so many keys.
 pub fn threads_for(keys: usize) -> usize {
@@ -25,9 +25,21 @@ pub fn side_by_side<P: Copy + Send, T: Send>(
         let start = |part| (part, thread::Builder::new().spawn_scoped(scope, move || work(part)));
         let helpers: Vec<_> = parts.map(start).collect();
         let rest = helpers.into_iter().map(|(part, helper)| match helper {
-            Ok(helper) => helper.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+            Ok(helper) => finished(helper),
             Err(_) => work(part),
         });
         first.map(work).into_iter().chain(rest).collect()
     })
+}
+
+/// Does `first` on this thread and `second` on another, if one can be had.
+pub(crate) fn both<A, B: Send>(first: impl FnOnce() -> A, second: impl Fn() -> B + Sync) -> (A, B) {
+    thread::scope(|scope| {
+        let helper = thread::Builder::new().spawn_scoped(scope, &second);
+        (first(), helper.map_or_else(|_| second(), finished))
+    })
+}
+
+fn finished<T>(helper: thread::ScopedJoinHandle<'_, T>) -> T {
+    helper.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

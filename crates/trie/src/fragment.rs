@@ -77,6 +77,11 @@ impl Fragment {
         stubs
     }
 
+    /// The memory that its nodes and leaves fill.
+    pub fn used_bytes(&self) -> usize {
+        size_of_val(&self.slots[..]) + size_of_val(&self.leaves[..])
+    }
+
     /// The heap memory that it holds, for caches to count.
     pub fn heap_bytes(&self) -> usize {
         self.slots.capacity() * size_of::<Slot>() + self.leaves.capacity() * size_of::<Leaf>()

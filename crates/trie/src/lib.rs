@@ -7,7 +7,8 @@
 //! All partial state has one shape, the [`Fragment`]: a piece of the trie whose fringe is leaves,
 //! empty subtrees, and *stubs*, the bare hashes of subtrees left out. A stored cell, a block's
 //! witness, a chunk of a download and a query's proof are all fragments, with one encoding, one
-//! check ([`Fragment::verify`]) and one [`merge`](Fragment::merge).
+//! check ([`Fragment::verify`]), and one way to combine them: whole by [`merge`](Fragment::merge),
+//! or along the paths of some keys by [`gather`](Fragment::gather).
 //!
 //! Missing data is an ordinary result: [`Lookup::Missing`] is not [`Lookup::Absent`], and a batch
 //! that runs into stubs names all of them at once as [`Holes`].
@@ -39,6 +40,7 @@ mod decode;
 mod encoder;
 mod fragment;
 mod fringe;
+mod gather;
 mod hash;
 mod leaf;
 mod merge;

@@ -1,19 +1,20 @@
 //! Computing new nodes: a subtree from its leaves, or many changes from the touched paths alone.
 
-use std::thread;
+use std::sync::Arc;
 
+use crate::cores::both;
 use crate::leaf::{in_key_order, split};
 use crate::waves::{Wave, Waves};
 use crate::{Fragment, Holes, Leaf, Node, Position, View, threads_for};
 
 /// A fragment, and what some changes made of it.
 ///
-/// Only [`Fragment::update`] makes one, so `after` was computed from `before`. It reveals all that
+/// Only an [update](Fragment::update) makes one, so `after` was computed from `before`. It reveals all that
 /// `before` did and still holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Update {
-    before: Fragment,
-    after: Fragment,
+    before: Arc<Fragment>,
+    after: Arc<Fragment>,
 }
 
 /// A leaf was given for a subtree that its key does not pass through.
@@ -42,14 +43,7 @@ impl Fragment {
     /// # Panics
     /// If a key is outside the fragment's position.
     pub fn update(self, changes: &[Leaf]) -> Result<Update, Holes> {
-        let changes = in_key_order(changes);
-        let inside = self.position.select(&changes).len();
-        assert_eq!(inside, changes.len(), "a change is outside the fragment");
-        let threads = threads_for(changes.len());
-        match updated(self.root(), self.position, &changes, threads) {
-            Some(after) => Ok(Update { after, before: self }),
-            None => Err(Holes(self.holes_of(&changes))),
-        }
+        Update::new(self.into(), changes)
     }
 }
 
@@ -79,13 +73,11 @@ fn divide(
     };
     let ((left_at, right_at), (left_changes, right_changes)) =
         (position.children(), position.split(changes));
-    let right_side = || updated(right, right_at, right_changes, threads / 2);
-    let (left, right) = thread::scope(|scope| {
-        let helper = thread::Builder::new().spawn_scoped(scope, right_side);
-        let left = divide(waves, left, left_at, left_changes, threads / 2);
-        let join = |helper: thread::ScopedJoinHandle<_>| helper.join().expect("it does not panic");
-        left.zip(helper.map_or_else(|_| right_side(), join))
-    })?;
+    let (left, right) = both(
+        || divide(waves, left, left_at, left_changes, threads.div_ceil(2)),
+        || updated(right, right_at, right_changes, threads / 2),
+    );
+    let (left, right) = left.zip(right)?;
     let right = waves.push(right.root());
     Some(waves.join(left, right))
 }
@@ -115,6 +107,17 @@ fn apply(waves: &mut Waves, node: Node<'_>, depth: usize, changes: &[Leaf]) -> O
 }
 
 impl Update {
+    /// [`Fragment::update`] of a fragment that others hold too.
+    pub fn new(before: Arc<Fragment>, changes: &[Leaf]) -> Result<Self, Holes> {
+        let changes = in_key_order(changes);
+        let inside = before.position.select(&changes).len();
+        assert_eq!(inside, changes.len(), "a change is outside the fragment");
+        match updated(before.root(), before.position, &changes, threads_for(changes.len())) {
+            Some(after) => Ok(Self { before, after: after.into() }),
+            None => Err(Holes(before.holes_of(&changes))),
+        }
+    }
+
     /// The state that it started from.
     pub fn before(&self) -> &Fragment {
         &self.before
@@ -125,8 +128,13 @@ impl Update {
         &self.after
     }
 
+    /// `before` and `after`, for whoever keeps them without a copy.
+    pub fn shared(&self) -> (Arc<Fragment>, Arc<Fragment>) {
+        (self.before.clone(), self.after.clone())
+    }
+
     /// `before` and `after`.
     pub fn into_parts(self) -> (Fragment, Fragment) {
-        (self.before, self.after)
+        (Arc::unwrap_or_clone(self.before), Arc::unwrap_or_clone(self.after))
     }
 }

@@ -76,6 +76,12 @@ fn a_trie_too_large_to_be_hashed_at_once_has_the_same_root() {
     assert_eq!(over_the_wire(&full).hash().0, reference::root(&map));
     let changes = Vec::from_iter((6000..15_000).map(|n| leaf(n, n / 7)));
     extend(&mut map, &changes);
+    let (keys, halves) = (keys_of(&changes), changes.chunks(5000).map(keys_of));
+    let halves: Vec<_> = halves.filter_map(|keys| full.prove(Position::ROOT, &keys)).collect();
+    assert_eq!(
+        Some(Fragment::gather(full.id(), &keys, &halves)),
+        full.prove(Position::ROOT, &keys)
+    );
     assert_eq!(full.update(&changes).unwrap().after().hash().0, reference::root(&map));
 }
 
@@ -174,6 +180,24 @@ proptest! {
         let proofs: Vec<_> = sets.iter().map(|keys| full.prove(Position::ROOT, keys).unwrap()).collect();
         let union = full.prove(Position::ROOT, &sets.concat()).unwrap();
         prop_assert_eq!(Fragment::stub(full.id()).merge(&proofs), union);
+    }
+
+    #[test]
+    fn gathering_is_merging_and_then_cutting(
+        all in leaves(150),
+        changes in leaves(20),
+        sets in vec((any::<bool>(), 0..6usize, vec(key(), 1..12)), 0..8),
+        keys in vec(key(), 0..30),
+    ) {
+        let (old, new) = both(&all).0.update(&changes).unwrap().into_parts();
+        let piece = |(is_new, depth, keys): &(bool, usize, Vec<Key>)| {
+            if *is_new { &new } else { &old }.prove(Position::of(&keys[0], *depth), keys)
+        };
+        let mut pieces: Vec<_> = sets.iter().filter_map(piece).collect();
+        pieces.extend(new.prove(Position::ROOT, &keys_of(&changes)));
+        let keys = [keys, sets.iter().flat_map(|set| set.2.iter().step_by(2).copied()).collect()].concat();
+        let merged = Fragment::stub(new.id()).merge(&pieces);
+        prop_assert_eq!(Some(Fragment::gather(new.id(), &keys, &pieces)), merged.prove(Position::ROOT, &keys));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::{runtime, task::JoinHandle};
 
 use self::meter::on_this_meter;
-pub use self::meter::{cpu_time, metered};
+pub use self::meter::{awake_time, cpu_time, metered};
 
 /// Who waits for a piece of work. The shares are those of a core that one voting thread wants too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,7 +3,7 @@
 //! Each piece of work is reported by the thread that did it, so nothing is lost when the task is
 //! dropped meanwhile.
 
-use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
+use std::{fs::File, future::poll_fn, os::unix::fs::FileExt, pin::pin, sync::Arc, time::Duration};
 
 use rustix::time::{ClockId, clock_gettime};
 
@@ -16,6 +16,20 @@ tokio::task_local! {
 /// A clock that runs while the calling thread does.
 pub fn cpu_time() -> Duration {
     Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default()
+}
+
+/// A clock that runs unless the calling thread sleeps, as it does for a disk. Only Linux tells how
+/// long a thread has waited for a core, so elsewhere this is [`cpu_time`].
+pub fn awake_time() -> Duration {
+    thread_local! {
+        static STATISTICS: Option<File> = File::open("/proc/thread-self/schedstat").ok();
+    }
+    let waited = |file: &Option<File>| {
+        let mut text = [0; 64];
+        let length = file.as_ref()?.read_at(&mut text, 0).ok()?;
+        str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()
+    };
+    cpu_time() + Duration::from_nanos(STATISTICS.with(waited).unwrap_or(0))
 }
 
 /// Runs `task`, and calls `report` with the CPU time of each of its polls, and of each piece of

@@ -1,6 +1,7 @@
 //! Kestrel's store and sync, with one peer and nothing to vote on.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -120,7 +121,8 @@ struct Partial {
 
 impl Partial {
     async fn load(&self, keys: &[Key], priority: Priority) -> Result<Fragment> {
-        Ok(self.syncer.load(&self.head, keys, priority, Instant::now() + PATIENCE).await?)
+        let proof = self.syncer.load(&self.head, keys, priority, Instant::now() + PATIENCE).await?;
+        Ok(Arc::unwrap_or_clone(proof))
     }
 }
 

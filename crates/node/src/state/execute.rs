@@ -13,7 +13,7 @@ use kestrel_consensus::{Ancestors, Invalid, Missing};
 use kestrel_ledger::{Block, Digest, ExecuteError, Header, Transition};
 use kestrel_store::Version;
 use kestrel_sync::{Priority, Unavailable};
-use kestrel_trie::{Fragment, Key};
+use kestrel_trie::Key;
 use kestrel_work::blocking;
 use tokio::time::{Instant, timeout};
 
@@ -107,18 +107,15 @@ impl Runs {
 impl State {
     /// The state after `block`, computed from `parent`, the state after its parent. It has the root
     /// that the block names. Signatures are not checked here.
-    ///
-    /// `ahead` may reveal the block's paths as they were under an earlier root.
     pub async fn execute(
         self: &Arc<Self>,
         block: &Arc<Block>,
         parent: Version,
-        ahead: Option<Arc<Fragment>>,
     ) -> Result<Staged, Failure> {
         let outcome = {
             let mut runs = self.runs.lock();
             runs.get(block).unwrap_or_else(|| {
-                let outcome = self.clone().run(block.clone(), parent, ahead).boxed().shared();
+                let outcome = self.clone().run(block.clone(), parent).boxed().shared();
                 tokio::spawn(outcome.clone());
                 runs.insert(block, outcome.clone());
                 outcome
@@ -172,7 +169,7 @@ impl State {
             }
         };
         for block in unexecuted.iter().rev() {
-            state = self.execute(block, state, None).await?.version;
+            state = self.execute(block, state).await?.version;
         }
         Ok(state)
     }
@@ -185,14 +182,10 @@ impl State {
         Ok(kept.ok_or(Missing::Overtaken)?)
     }
 
-    async fn run(
-        self: Arc<Self>,
-        block: Arc<Block>,
-        parent: Version,
-        ahead: Option<Arc<Fragment>>,
-    ) -> Result<Staged, Failure> {
+    async fn run(self: Arc<Self>, block: Arc<Block>, parent: Version) -> Result<Staged, Failure> {
         let began = Instant::now();
-        let before = self.witness(&block, &parent, ahead).await?;
+        let (keys, block) = blocking(move || (block.keys(), block)).await;
+        let before = self.syncer.load(&parent, &keys, Priority::Witness, began + PATIENCE).await?;
         let loaded = began.elapsed();
         blocking(move || {
             let (transition, update) = Transition::compute(before, block.transfers())?;
@@ -201,32 +194,8 @@ impl State {
             if transition.root() != block.header().state_root {
                 return Err(Invalid::Root.into());
             }
-            Ok(Staged { version: self.store.stage(&parent, update)?, transition })
+            Ok(Staged { version: self.syncer.stage(&parent, update)?, transition })
         })
         .await
-    }
-
-    async fn witness(
-        &self,
-        block: &Arc<Block>,
-        parent: &Version,
-        ahead: Option<Arc<Fragment>>,
-    ) -> Result<Fragment, Failure> {
-        let (block, version) = (block.clone(), parent.clone());
-        let (keys, held) = blocking(move || {
-            let keys = block.keys();
-            // A hole was not touched since the earlier root, so what filled it then fills it now.
-            let held = ahead.and_then(|ahead| {
-                let merged = version.prove(&keys).ok()?.merge(&[ahead]);
-                merged.prove(merged.position(), &keys).filter(|p| p.holes(&keys).is_empty())
-            });
-            (keys, held)
-        })
-        .await;
-        if let Some(held) = held {
-            return Ok(held);
-        }
-        let deadline = Instant::now() + PATIENCE;
-        Ok(self.syncer.load(parent, &keys, Priority::Witness, deadline).await?)
     }
 }

@@ -87,7 +87,9 @@ impl State {
     pub async fn read_some(&self, keys: &[Key]) -> Option<(u64, Fragment)> {
         let head = self.head()?;
         match self.syncer.load(&head, keys, Priority::Query, Instant::now() + DEADLINE).await {
-            Ok(partial) | Err(Unavailable::Late { partial, .. }) => Some((head.height(), partial)),
+            Ok(partial) | Err(Unavailable::Late { partial, .. }) => {
+                Some((head.height(), Arc::unwrap_or_clone(partial)))
+            }
             Err(_) => None,
         }
     }

@@ -32,6 +32,20 @@ pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Result<
     Ok(parts[0].merge(&parts[1..]))
 }
 
+/// The paths of sorted `keys` down to the cells, which are stubs.
+pub(crate) fn above_cells(snapshot: &Snapshot, keys: &[Key]) -> Fragment {
+    let Plan { steps, tickets, .. } = Plan::new(snapshot.root(), Want::Keys(keys), usize::MAX);
+    let builder = Builder::new(Position::ROOT);
+    let mut assembly = Assembly { builder, steps: steps.into_iter(), open: Vec::new() };
+    for ticket in tickets {
+        assembly.next_cell();
+        assembly.builder.push_hash(ticket.id.hash);
+        assembly.close();
+    }
+    assembly.next_cell();
+    assembly.builder.finish()
+}
+
 /// How long [`prove`] would take if it only read.
 #[cfg(feature = "bench")]
 pub(crate) fn time_bare_reads(

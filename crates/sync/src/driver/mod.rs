@@ -45,6 +45,8 @@ pub(crate) type Waiter = oneshot::Sender<Delivery>;
 
 pub(crate) struct Delivery {
     pub pieces: Arc<Vec<Fragment>>,
+    /// Whether they fill every hole.
+    pub whole: bool,
 }
 
 enum Event {
@@ -194,6 +196,11 @@ impl<T: Transport> Driver<T> {
         if !is_complete {
             self.refresh(now);
         }
+        self.lookups
+            .abandon(|need, waiter| waiter.is_closed() && (is_complete || need == Need::Ahead));
+        if is_complete {
+            self.lookups.yield_to_busy_peers(now, &mut self.peers);
+        }
         for action in self.lookups.poll(now, &mut self.peers) {
             self.do_lookup(action);
         }
@@ -261,10 +268,11 @@ impl<T: Transport> Driver<T> {
             }
             lookup::Action::Deliver { waiter, need, pieces, whole } => {
                 let pieces = Arc::new(pieces);
-                let delivery = Delivery { pieces: pieces.clone() };
+                let delivery = Delivery { pieces: pieces.clone(), whole };
                 let taken = waiter.is_some_and(|waiter| waiter.send(delivery).is_ok());
                 // A whole witness that reached its caller is stored with its block.
-                if !(need == Need::Witness && whole && taken) {
+                let is_stored_later = need == Need::Witness && whole && taken;
+                if !is_stored_later && need != Need::Ahead && !self.shared.store.is_complete() {
                     self.shared.imports.push(pieces);
                 }
             }

@@ -43,18 +43,21 @@ impl<T: Transport> Line<T> {
     }
 
     pub async fn look_up(self, call: Call) -> Event {
-        let Call { id, purpose, target, holes, by_hash, .. } = call;
-        let request = if by_hash {
+        let Call { id, need, target, holes, by_hash, .. } = call;
+        let purpose = need.purpose();
+        let mut request = if by_hash {
             Request::Nodes { purpose, ids: holes.iter().map(|hole| hole.id).collect() }
         } else {
             Request::paths(purpose, target, &holes)
         };
-        let bits =
-            if let Request::Paths { prefix, .. } = request { Some(8 * prefix) } else { None };
+        let mut bits = None;
+        if let Request::Paths { is_held, prefix, .. } = &mut request {
+            (*is_held, bits) = (self.shared.store.is_complete(), Some(8 * *prefix));
+        }
         let outcome = async {
             let Reply { complete, body, .. } = self.ask(&request).await?;
             let _ = self.events.send(Event::Replied(id, self.id, complete));
-            self.shared.workers.run(purpose, move || check::paths(body, &holes, bits)).await
+            self.shared.workers.run(need.threads(), move || check::paths(body, &holes, bits)).await
         };
         Event::Looked(id, self.counted(outcome.await))
     }

@@ -89,7 +89,7 @@ impl<W> Job<W> {
         job.by_hash = by_hash;
         let is_witness = job.need == Need::Witness;
         let choices = if is_witness { peers.for_witness(now) } else { peers.for_lookup(now) };
-        let chosen = stripe::choose(choices, job.keys);
+        let chosen = stripe::choose(choices, job.keys, job.need);
         job.stripes = stripe::cut(holes, chosen.len()).into_iter().map(Stripe::new).collect();
         for (index, &choice) in (0..job.stripes.len()).zip(chosen.iter().cycle()) {
             job.call(now, index, choice, actions);
@@ -142,6 +142,20 @@ impl<W> Job<W> {
     pub fn sample(&self) -> Option<(Target, Hole)> {
         let served = self.root_served && self.stripes.is_empty();
         Some((self.target, self.sample.clone().filter(|_| served)?))
+    }
+
+    pub fn waiter(&self) -> Option<&W> {
+        self.waiter.as_ref()
+    }
+
+    /// Gives up its calls, and blames nobody.
+    pub fn cancel(self, actions: &mut Vec<Action<W>>) {
+        let calls = self.stripes.iter().flat_map(|stripe| &stripe.calls);
+        actions.extend(calls.map(|call| Action::Cancel(call.id)));
+    }
+
+    pub fn stop_asking(&mut self, now: Instant) {
+        self.deadline = self.deadline.min(now);
     }
 
     pub fn is_over(&self, now: Instant) -> bool {
@@ -341,8 +355,8 @@ impl<W> Job<W> {
         let by_hash = self.by_hash || self.refusers.contains(&peer);
         let stripe = &mut self.stripes[index];
         let (holes, hedge) = (stripe.holes.clone(), !stripe.calls.is_empty());
-        let (purpose, target) = (self.need.purpose(), self.target);
-        actions.push(Action::Call(Call { id, peer, purpose, target, holes, by_hash, hedge }));
+        let (need, target) = (self.need, self.target);
+        actions.push(Action::Call(Call { id, peer, need, target, holes, by_hash, hedge }));
 
         let call = Pending::new(now, id, choice, stripe.holes.clone(), self.keys);
         stripe.calls.push(Pending { by_hash, ..call });

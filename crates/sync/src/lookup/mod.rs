@@ -20,6 +20,8 @@ use crate::wire::{Purpose, Target};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Need {
     Witness,
+    /// A witness that may never be wanted, and is not stored.
+    Ahead,
     Query,
     /// The fill's estimate of the state's size. It is as urgent as a witness, but belongs to no
     /// block, so any peer will do and what it brings is stored.
@@ -29,6 +31,12 @@ pub(crate) enum Need {
 impl Need {
     pub fn purpose(self) -> Purpose {
         if self == Self::Query { Purpose::Query } else { Purpose::Witness }
+    }
+
+    /// Whose threads do its work here. A peer treats paths that are read ahead as a witness, since
+    /// it has them in memory and a vote will need them within the second.
+    pub fn threads(self) -> Purpose {
+        if self == Self::Ahead { Purpose::Query } else { self.purpose() }
     }
 }
 
@@ -50,7 +58,7 @@ pub(crate) struct CallId(u64, u32);
 pub(crate) struct Call {
     pub id: CallId,
     pub peer: PeerId,
-    pub purpose: Purpose,
+    pub need: Need,
     pub target: Target,
     pub holes: Arc<[Hole]>,
     /// Ask for nodes by position and hash, which needs no root but takes several round trips.
@@ -95,6 +103,23 @@ impl<W> Lookups<W> {
         let (id, load) =
             (self.job_id(), Load { waiter: Some(waiter), target, need, holes, deadline });
         self.jobs.insert(id, Job::start(id, now, load, self.by_hash, peers, &mut self.actions));
+    }
+
+    /// Ends the jobs whose waiters have gone and whose results are `useless` without them.
+    pub fn abandon(&mut self, useless: impl Fn(Need, &W) -> bool) {
+        let is_useless =
+            |job: &Job<W>| job.waiter().is_some_and(|waiter| useless(job.need, waiter));
+        for (_, job) in self.jobs.extract_if(.., |_, job| is_useless(job)) {
+            job.cancel(&mut self.actions);
+        }
+    }
+
+    /// For a node that can read everything itself: once every peer has said that it is busy, asking
+    /// again would only add to their work, so jobs deliver what they have.
+    pub fn yield_to_busy_peers(&mut self, now: Instant, peers: &mut Peers) {
+        if !self.jobs.is_empty() && peers.for_lookup(now).is_empty() {
+            self.jobs.values_mut().for_each(|job| job.stop_asking(now));
+        }
     }
 
     /// A reply is here, and is being checked.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kestrel_trie::Hole;
 
+use super::Need;
 use crate::peers::Choice;
 use crate::wire::MAX_KEYS;
 
@@ -14,6 +15,8 @@ pub(super) const MANY_KEYS: usize = 8192;
 const MIN_STRIPES_FOR_MANY: usize = 3;
 /// Less than this is not worth a message of its own.
 const MIN_KEYS: usize = 128;
+/// The same for paths that are fetched ahead, several times for each block.
+const MIN_KEYS_AHEAD: usize = 512;
 /// About how many keys' paths a connection that has been idle carries in its first round trip.
 const KEYS_IN_FIRST_WINDOW: f64 = 128.0;
 /// What a key costs a server that is busy with the same block.
@@ -46,14 +49,15 @@ pub(super) fn combine(mut holes: Vec<Hole>) -> Vec<Hole> {
 ///
 /// Another stripe means less work for each server and fewer rounds of TCP's slow start on each
 /// connection, but the batch is as slow as its farthest peer.
-pub(super) fn choose(mut choices: Vec<Choice>, keys: usize) -> Vec<Choice> {
+pub(super) fn choose(mut choices: Vec<Choice>, keys: usize, need: Need) -> Vec<Choice> {
     let best = choices.iter().map(|choice| choice.rank).min();
     choices.retain(|choice| Some(choice.rank) == best);
     let least = choices.iter().map(|choice| choice.crowding).fold(f64::INFINITY, f64::min);
     let distance =
         |choice: &Choice| choice.round_trip + A_MEGABYTE.mul_f64(choice.crowding - least);
     choices.sort_by_key(|choice| distance(choice).mul_f64(choice.jitter));
-    choices.truncate(keys.div_ceil(MIN_KEYS).min(MAX_STRIPES));
+    let fewest_keys = if need == Need::Ahead { MIN_KEYS_AHEAD } else { MIN_KEYS };
+    choices.truncate(keys.div_ceil(fewest_keys).min(MAX_STRIPES));
     // No vote waits for a node that spares its peers, and in a herd their loads add up.
     if choices.iter().all(|choice| choice.spared) && choices.iter().any(|it| it.crowding > 0.0) {
         return choices;
@@ -113,7 +117,8 @@ mod tests {
             crowding,
             jitter: 1.0,
         };
-        let first = |near| choose(vec![choice(0, 1, near), choice(1, 50, 3.0)], 1)[0].peer;
+        let first =
+            |near| choose(vec![choice(0, 1, near), choice(1, 50, 3.0)], 1, Need::Witness)[0].peer;
         assert_eq!([first(4.0), first(7.0)], [PeerId(0), PeerId(1)]);
     }
 

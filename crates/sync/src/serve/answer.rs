@@ -6,6 +6,7 @@ use bytes::Bytes;
 use kestrel_store::{Error, Limit, Store, Version};
 use kestrel_trie::{Fragment, Key, NodeId};
 
+use crate::load::local::Local;
 use crate::wire::{
     Asked, Body, MAX_LEAVES, MAX_REPLY_BYTES, NOT_HELD, Refusal, Request, Shape, encode_leaves,
 };
@@ -17,6 +18,8 @@ const CHUNK: usize = MAX_LEAVES - 512;
 /// A version is compared once it is written, which is a moment after it is final.
 const UNTIL_WRITTEN: Duration = Duration::from_millis(50);
 const HEADER_BYTES: usize = 64;
+/// When to ask again a node whose disk is slow. By then it may have the paths from its own peers.
+const DISK_IS_SLOW: Duration = Duration::from_millis(200);
 /// How long a step goes on taking up further nodes.
 pub(super) const STEP: Duration = Duration::from_millis(1);
 
@@ -38,10 +41,14 @@ impl Draft {
     }
 
     /// Does the next step, and returns the answer if that was the last.
-    pub fn step(&mut self, store: &Store) -> Result<Option<Body>, Error> {
+    pub fn step(&mut self, now: Instant, local: &Local) -> Result<Option<Body>, Error> {
+        let store = &local.store;
         Ok(Some(match (&self.request, self.version.clone()) {
             (Request::Status, _) => Body::Refused(Refusal::NotUnderstood),
-            (Request::Paths { holes, .. }, Ok(version)) => paths(&version, holes)?,
+            (Request::Paths { holes, is_held, .. }, Ok(version)) => {
+                let may_read = local.sources.lock().may_read_for_peer(now, *is_held);
+                paths(local, &version, holes, may_read)?
+            }
             (Request::Paths { .. }, Err(refusal)) => Body::Refused(refusal),
             (Request::Subtree { id, shape, .. }, version) => subtree(store, version, *id, shape)?,
             (Request::Nodes { ids, .. }, _) => {
@@ -65,10 +72,14 @@ impl Draft {
     }
 }
 
-fn paths(version: &Version, holes: &[Asked]) -> Result<Body, Error> {
-    let keys: Vec<Key> = holes.iter().flat_map(|hole| &hole.keys).copied().collect();
-    let proof = version.prove(&keys)?;
-    Ok(fragments(holes.iter().map(|hole| proof.prove(hole.position, &hole.keys))))
+fn paths(local: &Local, version: &Version, holes: &[Asked], may_read: bool) -> Result<Body, Error> {
+    let mut keys: Vec<Key> = holes.iter().flat_map(|hole| &hole.keys).copied().collect();
+    keys.sort_unstable();
+    keys.dedup();
+    Ok(match local.prove(version, &keys, may_read)? {
+        Some(proof) => fragments(holes.iter().map(|hole| proof.prove(hole.position, &hole.keys))),
+        None => Body::Refused(Refusal::Busy { retry_after: DISK_IS_SLOW }),
+    })
 }
 
 fn subtree(

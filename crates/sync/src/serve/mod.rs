@@ -29,6 +29,8 @@ use self::answer::Draft;
 use self::budget::{Budget, Class, Cost, Payer, Ticket};
 use self::cache::{Cache, Question};
 use self::meter::Meter;
+use crate::Syncer;
+use crate::load::local::Local;
 use crate::stats::ServerStats;
 use crate::wire::{Body, HeldMap, Purpose, Refusal, Reply, Request, Target};
 use crate::workers::{Threads, Workers};
@@ -77,6 +79,7 @@ pub struct Server(Arc<Inner>);
 
 struct Inner {
     store: Store,
+    local: Arc<Local>,
     budget: Mutex<Budget>,
     /// One for each class, so that a member never waits for work that a stranger asked for.
     builders: [Builder; 2],
@@ -94,12 +97,23 @@ struct Builder {
 impl Server {
     /// Fails only if it cannot start its threads.
     pub fn new(store: Store, config: ServerConfig) -> io::Result<Self> {
+        Self::of(Local::new(store, 0), config)
+    }
+
+    /// A server of the store that `syncer` loads from. Paths that the syncer has in memory or is
+    /// reading are not read again, and a disk that is too slow for the syncer is spared.
+    pub fn beside(syncer: &Syncer, config: ServerConfig) -> io::Result<Self> {
+        Self::of(syncer.shared.local.clone(), config)
+    }
+
+    fn of(local: Arc<Local>, config: ServerConfig) -> io::Result<Self> {
         let builder = |name| {
             let workers = Workers::start(name, config.threads, Urgency::Soon)?;
             io::Result::Ok(Builder { workers, cache: Mutex::default() })
         };
         Ok(Self(Arc::new(Inner {
-            store,
+            store: local.store.clone(),
+            local,
             budget: Mutex::new(Budget::new(config.bytes_a_second, config.cores)),
             builders: [builder("serve")?, builder("guest")?],
             meter: Mutex::default(),
@@ -281,13 +295,14 @@ impl Bill {
     /// Does a step of the work, if the caller can pay. Returns as [`Inner::build`], unless more
     /// steps are needed.
     fn step(&self, draft: &mut Draft) -> Option<Result<Body, Body>> {
-        let Inner { store, budget, stats, .. } = &*self.server;
+        let Inner { local, budget, stats, .. } = &*self.server;
         let allowed = budget.lock().may_go_on(now(), &self.ticket.lock());
         if let Err(wait) = allowed {
             return Some(Err(draft.cut_short().unwrap_or_else(|| self.server.refuse(wait))));
         }
         let began = self.workers().cpu_time();
-        let body = draft.step(store).inspect_err(|error| tracing::warn!(%error, "cannot serve"));
+        let body =
+            draft.step(now(), local).inspect_err(|error| tracing::warn!(%error, "cannot serve"));
         let cpu = self.workers().cpu_time().saturating_sub(began);
         self.charge(Cost { bytes: 0, cpu });
         stats.lock().cpu += cpu;

@@ -13,6 +13,9 @@ const SHORT_PREFIX: usize = 8;
 /// A hole this deep means that someone searched for keys that are alike, and whole keys are sent.
 const SUSPECT_DEPTH: usize = 48;
 
+/// A flag beside the length of the prefix.
+const IS_HELD: u8 = 0x80;
+
 const STATUS: u8 = 0;
 const PATHS: u8 = 1;
 const NODES: u8 = 2;
@@ -29,6 +32,8 @@ pub enum Request {
         purpose: Purpose,
         /// Whose holes they are.
         target: Target,
+        /// The asker holds them itself, on a disk that is slow.
+        is_held: bool,
         /// How many bytes of each key are sent.
         prefix: usize,
         /// No two neighbours have the same position.
@@ -84,7 +89,7 @@ impl Request {
             position: hole.id.position,
             keys: hole.keys.iter().map(cut).collect(),
         });
-        Self::Paths { purpose, target, prefix, holes: holes.collect() }
+        Self::Paths { purpose, target, is_held: false, prefix, holes: holes.collect() }
     }
 
     /// Who waits for it, unless it is a probe.
@@ -121,10 +126,10 @@ impl Request {
         let mut out = vec![VERSION];
         match self {
             Self::Status => out.put_u8(STATUS),
-            Self::Paths { purpose, target, prefix, holes } => {
+            Self::Paths { purpose, target, is_held, prefix, holes } => {
                 out.put_slice(&[PATHS, *purpose as u8]);
                 put_target(&mut out, target);
-                out.put_u8(*prefix as u8);
+                out.put_u8(*prefix as u8 | (u8::from(*is_held) * IS_HELD));
                 for hole in holes {
                     for key in &hole.keys {
                         put_depth(&mut out, hole.position.depth());
@@ -166,8 +171,9 @@ impl Request {
             STATUS => Self::Status,
             PATHS => {
                 let (purpose, target) = (get_purpose(bytes)?, get_target(bytes)?);
-                let prefix = usize::from(bytes.try_get_u8()?);
-                Self::Paths { purpose, target, prefix, holes: get_holes(bytes, prefix)? }
+                let byte = bytes.try_get_u8()?;
+                let (is_held, prefix) = (byte & IS_HELD != 0, usize::from(byte & !IS_HELD));
+                Self::Paths { purpose, target, is_held, prefix, holes: get_holes(bytes, prefix)? }
             }
             NODES => Self::Nodes { purpose: get_purpose(bytes)?, ids: get_list(bytes, get_id)? },
             SUBTREE => {

@@ -69,6 +69,13 @@ impl Chain {
         Self { store, lagging, state: Mutex::new(state) }
     }
 
+    /// A disk with all of the state before the first block.
+    pub fn first_state(&self) -> MemoryDisk {
+        let disk = MemoryDisk::new();
+        open(disk.clone(), 4).load(self.state.lock().genesis.iter().copied()).unwrap();
+        disk
+    }
+
     pub fn tip(&self) -> Block {
         self.state.lock().blocks.last().unwrap().clone()
     }

@@ -49,7 +49,7 @@ fn a_witness_takes_one_round_trip_over_several_near_peers() {
 
         assert!(started.elapsed() < ROUND_TRIP * 3 / 2);
         let full = world.chain.store.version(head.root()).unwrap().prove(&keys).unwrap();
-        assert_eq!(proof.unwrap(), full);
+        assert_eq!(*proof.unwrap(), full);
         let traffic = joiner.syncer.stats().witness;
         assert_eq!(traffic.calls, 4);
         assert!(traffic.sent < 10 * 4000 && traffic.received < full.encode().len() as u64 + 2000);

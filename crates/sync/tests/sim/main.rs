@@ -4,6 +4,7 @@
 //! depend on the machine.
 #![allow(clippy::unwrap_used)]
 
+mod ahead;
 mod chain;
 mod figures;
 mod fill;
@@ -15,4 +16,5 @@ mod net;
 mod outage;
 mod seeds;
 mod serve;
+mod slow_disks;
 mod world;

@@ -7,10 +7,10 @@ use kestrel_store::{MemoryDisk, Store};
 use kestrel_sync::{
     Config, Misbehave, Priority, Queries, Server, ServerConfig, Spoil, Syncer, Threads, Unavailable,
 };
-use kestrel_trie::Key;
+use kestrel_trie::{Key, Update};
 use tokio::time::{Instant, sleep};
 
-use crate::chain::{self, Chain};
+use crate::chain::{self, Block, Chain};
 use crate::net::Net;
 
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -109,14 +109,20 @@ impl Joiner {
         if tip.height > head.height() + MOST_REPLAYED {
             self.store.jump(tip.height, tip.root).unwrap();
         } else if let Some(block) = self.chain.block(head.height() + 1) {
-            let keys = block.keys();
-            assert_eq!(head.holes(&keys).unwrap(), head.prove(&keys).unwrap().holes(&keys));
-            let witness =
-                self.syncer.load(&head, &keys, Priority::Witness, started + SECOND).await?;
-            let next = self.store.stage(&head, witness.update(&block.changes).unwrap()).unwrap();
-            assert_eq!(next.root(), block.root, "a joiner computed a wrong root");
-            self.store.finalize(&next).unwrap();
+            return self.execute(&block).await;
         }
+        chain::maintain(&self.store);
+        Ok(started.elapsed())
+    }
+
+    /// Executes `block`, which follows the head. Returns how long that took.
+    pub async fn execute(&self, block: &Block) -> Result<Duration, Unavailable> {
+        let (head, keys, started) = (self.store.head().unwrap(), block.keys(), Instant::now());
+        assert_eq!(head.holes(&keys).unwrap(), head.prove(&keys).unwrap().holes(&keys));
+        let witness = self.syncer.load(&head, &keys, Priority::Witness, started + SECOND).await?;
+        let next = self.syncer.stage(&head, Update::new(witness, &block.changes).unwrap()).unwrap();
+        assert_eq!(next.root(), block.root, "a joiner computed a wrong root");
+        self.store.finalize(&next).unwrap();
         chain::maintain(&self.store);
         Ok(started.elapsed())
     }

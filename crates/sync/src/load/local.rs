@@ -1,0 +1,125 @@
+//! What a node can prove without asking anyone. Its syncer and its server share this.
+
+use std::sync::Arc;
+
+use kestrel_store::{Error, Store, Version};
+use kestrel_trie::{Fragment, Hole, Key, NodeId};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::reading::Run;
+use super::recent::{Prefixes, Recent};
+use super::source::Sources;
+use crate::wire::Target;
+
+pub(crate) struct Local {
+    pub store: Store,
+    pub recent: Mutex<Recent>,
+    pub sources: Mutex<Sources>,
+    under_way: Mutex<Vec<UnderWay>>,
+}
+
+/// A load whose result will be kept.
+#[derive(Clone)]
+struct UnderWay {
+    height: u64,
+    keys: Prefixes,
+    runs: Arc<[Arc<Run>]>,
+    /// Closed when the load ends.
+    ended: watch::Receiver<()>,
+}
+
+/// A load counts as under way until this is dropped.
+pub(crate) struct Announced<'a>(&'a Local, watch::Sender<()>);
+
+impl Drop for Announced<'_> {
+    fn drop(&mut self) {
+        let own = self.1.subscribe();
+        self.0.under_way.lock().retain(|load| !load.ended.same_channel(&own));
+    }
+}
+
+/// What a load has to do beyond gathering what is in memory.
+pub(crate) struct Needs {
+    /// The keys to read or fetch.
+    pub keys: Vec<Key>,
+    /// Other loads that are bringing the rest.
+    pub others: Vec<watch::Receiver<()>>,
+}
+
+impl Local {
+    pub fn new(store: Store, recent_bytes: usize) -> Arc<Self> {
+        let recent = Recent::new(recent_bytes).into();
+        Arc::new(Self { store, recent, sources: Mutex::default(), under_way: Mutex::default() })
+    }
+
+    pub fn announce(&self, height: u64, keys: Prefixes, runs: Arc<[Arc<Run>]>) -> Announced<'_> {
+        let (sender, ended) = watch::channel(());
+        self.under_way.lock().push(UnderWay { height, keys, runs, ended });
+        Announced(self, sender)
+    }
+
+    /// What is lacking for the sorted `keys`.
+    ///
+    /// Another load is waited for only if at least half of its keys are wanted here. Otherwise
+    /// one that a false hint began could hold up a block with which it shares a single key.
+    pub fn needs(&self, target: Target, keys: &[Key]) -> Needs {
+        // In this order, a load that ends meanwhile is seen at least once.
+        let (under_way, recent) = (self.under_way.lock().clone(), self.recent.lock().clone());
+        let (mut cover, mut others) = (recent.cover(target, keys), Vec::new());
+        for load in under_way {
+            let is_worth_it = 2 * load.keys.take_from(&mut keys.to_vec()) >= load.keys.len();
+            if is_worth_it && cover.take(load.height, &load.keys) {
+                others.push(load.ended);
+            }
+        }
+        Needs { keys: cover.rest, others }
+    }
+
+    /// The least proof of the sorted `keys`, as far as memory and the `fresh` pieces have it.
+    pub fn gather(&self, target: Target, keys: &[Key], fresh: &[&Fragment]) -> Fragment {
+        let recent = self.recent.lock().clone();
+        let kept = recent.cover(target, keys).pieces();
+        let pieces: Vec<_> = kept.iter().map(Arc::as_ref).chain(fresh.iter().copied()).collect();
+        Fragment::gather(NodeId::root(target.root), keys, &pieces)
+    }
+
+    /// The least proof of the sorted `keys` for a peer. What this node has read or is reading for
+    /// itself is not read again. `None` if it would take a read, and not `may_read`. It blocks.
+    pub fn prove(
+        &self,
+        version: &Version,
+        keys: &[Key],
+        may_read: bool,
+    ) -> Result<Option<Fragment>, Error> {
+        let (under_way, recent) = (self.under_way.lock().clone(), self.recent.lock().clone());
+        let (mut cover, mut runs) = (recent.cover(Target::of(version), keys), Vec::new());
+        for load in &under_way {
+            runs.extend(load.runs.iter().filter(|run| cover.take(load.height, &run.prefixes)));
+        }
+        if cover.rest.len() == keys.len() {
+            return may_read.then(|| version.prove(keys)).transpose();
+        }
+        let (rest, mut pieces) = (std::mem::take(&mut cover.rest), cover.pieces());
+        if !may_read && !rest.is_empty() {
+            return Ok(None);
+        }
+        let held =
+            runs.iter().filter_map(|run| if may_read { run.read().ok() } else { run.held() });
+        pieces.extend(held.map(|held| held.paths.clone()));
+        if !rest.is_empty() {
+            pieces.push(version.prove(&rest)?.into());
+        }
+        let proof = Fragment::gather(NodeId::root(version.root()), keys, &pieces);
+        let lacking = keys_behind(proof.holes(keys));
+        if lacking.is_empty() {
+            return Ok(Some(proof));
+        }
+        let read = may_read.then(|| version.prove(&lacking)).transpose()?;
+        Ok(read.map(|read| proof.merge(&[read])))
+    }
+}
+
+pub(crate) fn keys_behind(holes: Vec<Hole>) -> Vec<Key> {
+    holes.into_iter().flat_map(|hole| hole.keys).collect()
+}

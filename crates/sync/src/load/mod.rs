@@ -1,0 +1,305 @@
+//! How a set of keys becomes a verified proof.
+//!
+//! Each key's path comes from the first of these that has it:
+//!
+//! 1. Memory ([`recent`]), or another load that is under way ([`local`]).
+//! 2. The store ([`reading`]), unless its disk would be late ([`source`]).
+//! 3. Peers, which are asked for the rest of each path in one round trip (`lookup`).
+//!
+//! One walk then gathers the proof from all those pieces.
+
+pub(crate) mod local;
+mod priority;
+mod reading;
+mod recent;
+#[cfg(feature = "adversary")]
+mod slow_disk;
+mod source;
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use kestrel_store::Version;
+use kestrel_trie::{Fragment, Hole, Key};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use self::local::{Needs, keys_behind};
+pub use self::priority::Priority;
+pub(crate) use self::reading::{Read, Reader};
+use self::reading::{Reading, Run};
+use self::recent::Prefixes;
+#[cfg(feature = "adversary")]
+pub use self::slow_disk::SlowDisk;
+use self::source::{Outcome, PEERS_PATIENCE, Plan, WATCH};
+use crate::driver::{Command, Delivery, LAST_CALL};
+use crate::lookup;
+use crate::shared::Shared;
+use crate::wire::Target;
+
+/// Work on so few keys takes less than handing it to a thread.
+const FEW_KEYS: usize = 8;
+
+/// Verified fragments, in the batches in which they came.
+#[derive(Clone, Default)]
+pub(crate) struct Pieces {
+    read: Vec<Arc<Fragment>>,
+    fetched: Vec<Arc<Vec<Fragment>>>,
+}
+
+impl Pieces {
+    pub fn all(&self) -> Vec<&Fragment> {
+        let fetched = self.fetched.iter().flat_map(|batch| batch.iter());
+        self.read.iter().map(Arc::as_ref).chain(fetched).collect()
+    }
+}
+
+/// One caller's wish for paths under one version.
+#[derive(Clone)]
+pub(crate) struct Load {
+    pub shared: Arc<Shared>,
+    pub commands: mpsc::UnboundedSender<Command>,
+    pub version: Version,
+    pub priority: Priority,
+    /// No peer is waited for beyond this.
+    pub deadline: Instant,
+}
+
+/// A load that has read what the store holds, or has found the disk too slow.
+pub(crate) struct Begun {
+    reading: Reading,
+    /// The holes, if they were asked for before the reading.
+    asked: Option<oneshot::Receiver<Delivery>>,
+    /// Whether the disk was tried, and seen to be late.
+    was_late: bool,
+}
+
+impl Begun {
+    pub fn is_read(&self) -> bool {
+        self.reading.unread().next().is_none()
+    }
+
+    /// Leaves only the sorted `keys` to be finished.
+    pub fn narrow(&mut self, load: &Load, keys: &[Key]) {
+        self.reading = Reading::new(Run::split(&load.version, keys), load.priority, 1);
+    }
+
+    /// What has been read.
+    pub fn pieces(&self) -> Pieces {
+        let held = self.reading.runs.iter().filter_map(|run| run.held());
+        Pieces { read: held.map(|held| held.paths.clone()).collect(), fetched: Vec::new() }
+    }
+}
+
+impl Load {
+    /// The least proof of `keys`, and how many of them it leaves unsettled.
+    pub async fn run(&self, mut keys: Vec<Key>) -> Read<(Arc<Fragment>, usize)> {
+        let (began, local, target) = (Instant::now(), &self.shared.local, self.target());
+        let (shared, version) = (self.shared.clone(), self.version.clone());
+        let (keys, Needs { keys: lacking, others }, runs) = self
+            .compute(keys.len(), move || {
+                keys.sort_unstable();
+                keys.dedup();
+                let needs = shared.local.needs(target, &keys);
+                let runs = Run::split(&version, &needs.keys);
+                (Arc::<[Key]>::from(keys), needs, runs)
+            })
+            .await;
+        let is_kept = self.priority != Priority::Query && !keys.is_empty();
+        let _announced =
+            is_kept.then(|| local.announce(target.height, Prefixes::of(keys.iter()), runs.clone()));
+
+        let awaited = others.len();
+        let others = others.into_iter().map(|mut load| async move { load.changed().await });
+        let own = async { self.finish(self.begin(runs).await?).await };
+        let (pieces, _) = tokio::join!(biased; own, timeout_at(self.deadline, join_all(others)));
+        let (mut pieces, obtained) = (pieces?, began.elapsed());
+        let (mut proof, mut unsettled) = self.gather(&keys, pieces.clone()).await;
+
+        // Memory or another load may have had less than it seemed, or the reading has met damage.
+        let may_settle = Instant::now() < self.deadline || lacking.len() < keys.len();
+        let again = if may_settle { unsettled.len() } else { 0 };
+        if again > 0 {
+            pieces = self.finish(self.begin(Run::split(&self.version, &unsettled)).await?).await?;
+            pieces.read.push(proof);
+            (proof, unsettled) = self.gather(&keys, pieces).await;
+        }
+        if is_kept {
+            let settled = keys.iter().filter(|key| unsettled.binary_search(key).is_err());
+            let settled = Prefixes::of(settled);
+            local.recent.lock().add_paths(target.height, settled, proof.clone());
+            tracing::debug!(
+                height = target.height, priority = ?self.priority, keys = keys.len(),
+                lacking = lacking.len(), awaited, again, ?obtained, took = ?began.elapsed(),
+                "loaded paths"
+            );
+        }
+        Ok((proof, unsettled.len()))
+    }
+
+    /// [`Self::begin`] for sorted keys.
+    pub async fn begin_with(&self, keys: &[Key]) -> Read<Begun> {
+        self.begin(Run::split(&self.version, keys)).await
+    }
+
+    /// Reads `runs`, unless the disk is or becomes too slow.
+    async fn begin(&self, runs: Arc<[Arc<Run>]>) -> Read<Begun> {
+        let (began, Shared { local, reader, .. }) = (Instant::now(), &*self.shared);
+        let plan = local.sources.lock().plan(began.into_std(), self.priority);
+        // Reading what is held of a block takes about as long as a round trip, so they overlap.
+        let asks_first =
+            self.priority == Priority::Witness && runs.len() > 1 && !local.store.is_complete();
+        let reading = Reading::new(runs, self.priority, 1 + u32::from(asks_first));
+        let (mut asked, mut was_late) = (None, false);
+        if plan != Plan::PeersFirst {
+            let read = async {
+                if asks_first {
+                    asked = self.ask(reading.holes(reader).await?);
+                }
+                reading.finish(reader).await
+            };
+            let mut read = pin!(read);
+            while !was_late {
+                match timeout(WATCH, &mut read).await {
+                    Ok(read) => {
+                        read?;
+                        break;
+                    }
+                    Err(_) => {
+                        was_late =
+                            plan == Plan::DiskFirst && reading.progress().is_late(began.elapsed());
+                    }
+                }
+            }
+        }
+        Ok(Begun { reading, asked, was_late })
+    }
+
+    /// Gets whatever was not read or not held, as far as peers deliver it by the deadline.
+    pub async fn finish(&self, mut begun: Begun) -> Read<Pieces> {
+        let raced = if begun.is_read() { None } else { self.race(&begun).await? };
+        let mut pieces = begun.pieces();
+        if let Some(raced) = raced {
+            pieces.read.extend(raced.read);
+            pieces.fetched.extend(raced.fetched);
+        } else if begun.asked.is_none() {
+            let held = begun.reading.runs.iter().filter_map(|run| run.held());
+            begun.asked = self.ask(held.flat_map(|held| held.holes.iter().cloned()).collect());
+        }
+        pieces.fetched.extend(self.delivered(begun.asked).await);
+        Ok(pieces)
+    }
+
+    /// What peers deliver of `holes` by the deadline.
+    pub async fn fetch(&self, holes: Vec<Hole>) -> Pieces {
+        Pieces { read: Vec::new(), fetched: Vec::from_iter(self.delivered(self.ask(holes)).await) }
+    }
+
+    async fn delivered(
+        &self,
+        asked: Option<oneshot::Receiver<Delivery>>,
+    ) -> Option<Arc<Vec<Fragment>>> {
+        Some(timeout_at(self.deadline + LAST_CALL, asked?).await.ok()?.ok()?.pieces)
+    }
+
+    /// Races peers against the disk for the unread runs. `None` if the disk read them all first.
+    async fn race(&self, Begun { reading, was_late, .. }: &Begun) -> Read<Option<Pieces>> {
+        let Shared { local, reader, stats, .. } = &*self.shared;
+        let (began, raced) = (Instant::now(), reading.unread().count());
+        let disk_waits = local.sources.lock().begin_race(began.into_std(), self.priority);
+        stats.lock().disk_races += 1;
+        let ended = |outcome| {
+            let now = Instant::now().into_std();
+            if let Some(term) = local.sources.lock().end_race(now, self.priority, outcome) {
+                tracing::warn!(?term, "the disk reads too slowly, so state is taken from peers");
+            }
+        };
+        let keys = reading.unread().flat_map(|run| run.keys.iter().copied()).collect();
+        let mut peers = pin!(self.fetch_below_memory(keys));
+        let mut answer = None;
+        if disk_waits {
+            answer = timeout(PEERS_PATIENCE, &mut peers).await.ok();
+        }
+        let (mut disk, disk_began) = (pin!(reading.finish(reader)), Instant::now());
+        let answer = match answer {
+            Some(answer) => answer,
+            None => tokio::select! {
+                biased;
+                answer = peers => answer,
+                read = &mut disk => {
+                    let is_late = *was_late || disk_began.elapsed() > WATCH;
+                    ended(if is_late { Outcome::DiskWon } else { Outcome::DiskRecovered });
+                    return read.map(|()| None);
+                }
+            },
+        };
+        if answer.is_none() {
+            ended(Outcome::DiskWon);
+            disk.await?;
+        } else if 2 * reading.unread().count() >= raced {
+            ended(Outcome::PeersWon);
+        }
+        Ok(answer)
+    }
+
+    /// The paths of sorted `keys` without any read of the disk. `None` unless peers deliver all.
+    async fn fetch_below_memory(&self, keys: Vec<Key>) -> Option<Pieces> {
+        let version = self.version.clone();
+        let top = move || {
+            let top = version.prove_without_reading(&keys);
+            (top.holes(&keys), top)
+        };
+        let (holes, top) = self.shared.workers.run(self.priority.need().threads(), top).await;
+        let mut pieces = Pieces { read: vec![top.into()], fetched: Vec::new() };
+        if !holes.is_empty() {
+            let delivery = self.ask(holes)?.await.ok().filter(|delivery| delivery.whole)?;
+            pieces.fetched.push(delivery.pieces);
+        }
+        Some(pieces)
+    }
+
+    /// Starts fetching `holes`, if there are any and there is time. The result comes by the
+    /// deadline, or within [`LAST_CALL`].
+    fn ask(&self, holes: Vec<Hole>) -> Option<oneshot::Receiver<Delivery>> {
+        if holes.is_empty() || Instant::now() >= self.deadline {
+            return None;
+        }
+        let ((waiter, delivery), deadline) = (oneshot::channel(), self.deadline.into_std());
+        let load = lookup::Load {
+            waiter,
+            target: self.target(),
+            need: self.priority.need(),
+            holes,
+            deadline,
+        };
+        self.commands.send(Command::Load(load)).ok().map(|()| delivery)
+    }
+
+    /// The proof from memory and `pieces`, and the keys that it does not settle.
+    async fn gather(&self, keys: &Arc<[Key]>, pieces: Pieces) -> (Arc<Fragment>, Vec<Key>) {
+        let (shared, target, keys) = (self.shared.clone(), self.target(), keys.clone());
+        self.compute(keys.len(), move || {
+            let proof = shared.local.gather(target, &keys, &pieces.all());
+            let unsettled = keys_behind(proof.holes(&keys));
+            (proof.into(), unsettled)
+        })
+        .await
+    }
+
+    /// Does `work` on so many keys, which must not wait for the disk.
+    async fn compute<T: Send + 'static>(
+        &self,
+        keys: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if keys <= FEW_KEYS {
+            return work();
+        }
+        self.shared.workers.run(self.priority.need().threads(), work).await
+    }
+
+    fn target(&self) -> Target {
+        Target::of(&self.version)
+    }
+}

@@ -1,0 +1,163 @@
+//! Reading many keys from the store in short runs, on threads that may wait for the disk.
+//!
+//! A run is read once, by whoever needs it first: the load itself, or the server for a peer that
+//! wants the same block. Dropping a reading leaves on the disk only the runs that have begun.
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use kestrel_store::{Error, Version};
+use kestrel_trie::{Fragment, Hole, Key};
+use kestrel_work::{Urgency, awake_time};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::priority::Priority;
+use super::recent::Prefixes;
+use super::source::Progress;
+use crate::Config;
+use crate::workers::Pool;
+
+/// Enough to keep a disk's queue full, and read in about 4 ms.
+const KEYS_A_RUN: usize = 256;
+
+pub(crate) type Read<T> = Result<T, Arc<Error>>;
+
+/// Neighbouring keys, and their paths once they have been read.
+pub(crate) struct Run {
+    version: Version,
+    pub keys: Vec<Key>,
+    pub prefixes: Prefixes,
+    held: OnceLock<Read<Held>>,
+}
+
+/// What the store has of a run.
+pub(crate) struct Held {
+    pub paths: Arc<Fragment>,
+    pub holes: Vec<Hole>,
+}
+
+impl Run {
+    pub fn split(version: &Version, sorted: &[Key]) -> Arc<[Arc<Self>]> {
+        let run = |keys: &[Key]| Self {
+            version: version.clone(),
+            keys: keys.to_vec(),
+            prefixes: Prefixes::of(keys.iter()),
+            held: OnceLock::new(),
+        };
+        sorted.chunks(KEYS_A_RUN).map(run).map(Arc::new).collect()
+    }
+
+    /// Reads it, unless another thread has or is about to have. It blocks.
+    pub fn read(&self) -> Read<&Held> {
+        let held = self.held.get_or_init(|| {
+            let paths = self.version.prove(&self.keys)?;
+            Ok(Held { holes: paths.holes(&self.keys), paths: paths.into() })
+        });
+        held.as_ref().map_err(Arc::clone)
+    }
+
+    pub fn held(&self) -> Option<&Held> {
+        self.held.get()?.as_ref().ok()
+    }
+}
+
+/// The threads that read. Verifying and hashing have others, which a stalled disk cannot take.
+pub(crate) struct Reader {
+    /// By priority.
+    pools: [Pool; 3],
+    #[cfg(feature = "adversary")]
+    slow_disk: Option<super::slow_disk::SlowDisk>,
+}
+
+impl Reader {
+    pub fn start(config: &Config) -> io::Result<Self> {
+        let (threads, cores) = (config.threads, config.threads.cores());
+        Ok(Self {
+            pools: [
+                Pool::start("read-witness", threads, cores.clamp(2, 8), Urgency::Vote)?,
+                Pool::start("read-ahead", threads, cores.min(8), Urgency::Answer)?,
+                Pool::start("read-query", threads, cores.div_ceil(2).min(4), Urgency::Answer)?,
+            ],
+            #[cfg(feature = "adversary")]
+            slow_disk: config.slow_disk.clone(),
+        })
+    }
+
+    /// The result of `work`, how long it took, and for how much of that its thread was asleep.
+    async fn step<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        run: Arc<Run>,
+        work: fn(&Run) -> T,
+    ) -> (T, Duration, Duration) {
+        #[cfg(feature = "adversary")]
+        if let Some(disk) = &self.slow_disk {
+            let (began, counted) = (Instant::now(), run.clone());
+            let unread = move || counted.held().map_or(counted.keys.len(), |_| 0);
+            return (disk.run(unread, move || work(&run)).await, began.elapsed(), began.elapsed());
+        }
+        let timed = move || {
+            let (began, awake) = (Instant::now(), awake_time());
+            let (result, took) = (work(&run), began.elapsed());
+            (result, took, took.saturating_sub(awake_time().saturating_sub(awake)))
+        };
+        self.pools[priority as usize].run(timed).await
+    }
+}
+
+/// The runs of one load.
+pub(crate) struct Reading {
+    pub runs: Arc<[Arc<Run>]>,
+    priority: Priority,
+    progress: Mutex<Progress>,
+}
+
+impl Reading {
+    /// Its progress is counted as a share of so many `passes` over the runs.
+    pub fn new(runs: Arc<[Arc<Run>]>, priority: Priority, passes: u32) -> Self {
+        let progress = Progress { steps: passes * runs.len() as u32, ..Progress::default() };
+        Self { runs, priority, progress: progress.into() }
+    }
+
+    pub fn progress(&self) -> Progress {
+        *self.progress.lock()
+    }
+
+    pub fn unread(&self) -> impl Iterator<Item = &Arc<Run>> {
+        self.runs.iter().filter(|run| run.held().is_none())
+    }
+
+    /// Reads the runs that have not been read.
+    pub async fn finish(&self, reader: &Reader) -> Read<()> {
+        self.pass(reader, self.unread().cloned().collect(), |run| run.read().map(drop)).await?;
+        Ok(())
+    }
+
+    /// The holes that reading would find. This is quicker, as it enters no complete subtree.
+    pub async fn holes(&self, reader: &Reader) -> Read<Vec<Hole>> {
+        let find = |run: &Run| Ok(run.version.holes(&run.keys)?);
+        Ok(self.pass(reader, self.runs.to_vec(), find).await?.into_iter().flatten().collect())
+    }
+
+    async fn pass<T: Send + 'static>(
+        &self,
+        reader: &Reader,
+        runs: Vec<Arc<Run>>,
+        work: fn(&Run) -> Read<T>,
+    ) -> Read<Vec<T>> {
+        let threads = reader.pools[self.priority as usize].threads();
+        let step = move |run: Arc<Run>| async move {
+            let (result, took, asleep) = reader.step(self.priority, run, work).await;
+            let progress = &mut *self.progress.lock();
+            progress.done += 1;
+            progress.took += took;
+            progress.asleep += asleep;
+            result
+        };
+        // Few enough that the runs of another load soon get their turn.
+        stream::iter(runs).map(step).buffer_unordered(2 * threads).try_collect().await
+    }
+}

@@ -1,0 +1,182 @@
+//! Whether a load turns first to the disk or to peers. Told the time; does no I/O.
+//!
+//! A load reads the disk. If that is going to be late, it asks peers for what is still unread, and
+//! takes whichever comes first. The winner of such a race is then used alone for a while, and for
+//! longer each time that it wins again:
+//!
+//! - After peers have won, the disk is left to the writes that a vote waits for.
+//! - After the disk has won, peers are left alone. They are probably as slow, and need no more work.
+
+use std::time::{Duration, Instant};
+
+use super::priority::Priority;
+
+/// How long a disk is watched before it is judged, and how often after that.
+pub(crate) const WATCH: Duration = Duration::from_millis(200);
+/// What a vote's second, or an answer's, leaves for reading.
+const IN_TIME: Duration = Duration::from_millis(600);
+/// How long peers that won the last race may take, before the disk is read as well.
+pub(crate) const PEERS_PATIENCE: Duration = Duration::from_millis(400);
+
+const FIRST_TERM: Duration = Duration::from_secs(2);
+/// Each new try of a slow disk puts one vote at risk, so those become rare.
+const LONGEST_FOR_PEERS: Duration = Duration::from_secs(128);
+/// A try of peers costs only them, and a disk that is late needs them soon.
+const LONGEST_FOR_DISK: Duration = Duration::from_secs(8);
+/// A win that comes later than this after the last term has ended starts from the first again.
+const REMEMBERED: Duration = Duration::from_secs(10);
+
+/// How a load starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Plan {
+    /// The disk, and peers too if it is late.
+    DiskFirst,
+    DiskAlone,
+    PeersFirst,
+}
+
+/// How a race ended.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Outcome {
+    /// Peers delivered while the disk had at least half of the way to go.
+    PeersWon,
+    /// The disk was late and still first, or peers failed.
+    DiskWon,
+    /// Peers were late, and the disk was quick.
+    DiskRecovered,
+}
+
+/// How far the reading of a load has come.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Progress {
+    pub steps: u32,
+    pub done: u32,
+    /// Summed over the steps that are done.
+    pub took: Duration,
+    /// The part of `took` that was spent waiting for the disk, and not for a core.
+    pub asleep: Duration,
+}
+
+impl Progress {
+    /// Whether the disk will make it late. A node that is short of cores does not turn to peers:
+    /// they execute the same block, and are probably as short.
+    pub fn is_late(&self, elapsed: Duration) -> bool {
+        elapsed * self.steps > IN_TIME * self.done && 2 * self.asleep >= self.took
+    }
+}
+
+/// A time for which one source is used alone.
+#[derive(Clone, Copy, Default)]
+struct Term {
+    ends: Option<Instant>,
+    length: Duration,
+}
+
+impl Term {
+    fn is_on(&self, now: Instant) -> bool {
+        self.ends > Some(now)
+    }
+
+    fn is_recent(&self, now: Instant) -> bool {
+        self.ends.is_some_and(|ends| now < ends + REMEMBERED)
+    }
+
+    /// Returns whether a term began. Races that end within one do not lengthen it.
+    fn renew(&mut self, now: Instant, longest: Duration) -> bool {
+        if self.is_on(now) {
+            return false;
+        }
+        self.length = if self.is_recent(now) { longest.min(4 * self.length) } else { FIRST_TERM };
+        self.ends = Some(now + self.length);
+        true
+    }
+}
+
+/// The races of one kind of load.
+#[derive(Default)]
+struct Record {
+    peers: Term,
+    disk: Term,
+    last_began: Option<Instant>,
+}
+
+/// Blocks and queries are judged apart. A disk may be the quicker for one key and far too slow for
+/// a block, and a query may be late only because it stood behind a block that was not.
+#[derive(Default)]
+pub(crate) struct Sources {
+    blocks: Record,
+    queries: Record,
+}
+
+impl Sources {
+    pub fn plan(&mut self, now: Instant, priority: Priority) -> Plan {
+        let spares_disk = self.blocks.peers.is_on(now);
+        match self.record(priority) {
+            record if record.disk.is_on(now) => Plan::DiskAlone,
+            record if record.peers.is_on(now) || spares_disk => Plan::PeersFirst,
+            _ => Plan::DiskFirst,
+        }
+    }
+
+    /// A race begins. Returns whether the disk should wait, because peers have lately won.
+    pub fn begin_race(&mut self, now: Instant, priority: Priority) -> bool {
+        self.record(priority).last_began = Some(now);
+        self.blocks.peers.is_recent(now) || self.record(priority).peers.is_recent(now)
+    }
+
+    /// Returns for how long peers now come first, if that is news.
+    pub fn end_race(
+        &mut self,
+        now: Instant,
+        priority: Priority,
+        outcome: Outcome,
+    ) -> Option<Duration> {
+        let Record { peers, disk, .. } = self.record(priority);
+        match outcome {
+            Outcome::PeersWon => {
+                return peers.renew(now, LONGEST_FOR_PEERS).then_some(peers.length);
+            }
+            Outcome::DiskWon => _ = disk.renew(now, LONGEST_FOR_DISK),
+            Outcome::DiskRecovered => {}
+        }
+        *peers = Term::default();
+        None
+    }
+
+    /// Whether the disk may be read for another node's block or query. A node that takes its own
+    /// paths from peers reads for nobody. One that has lately been late reads only for those who
+    /// have no disk to turn to, so slow disks do not add to each other's work.
+    pub fn may_read_for_peer(&self, now: Instant, peer_holds_it: bool) -> bool {
+        let was_late = self.blocks.last_began.is_some_and(|began| now < began + REMEMBERED);
+        !(self.blocks.peers.is_on(now) || (was_late && peer_holds_it))
+    }
+
+    fn record(&mut self, priority: Priority) -> &mut Record {
+        if priority == Priority::Query { &mut self.queries } else { &mut self.blocks }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reading_is_late_only_if_it_waits_for_the_disk() {
+        let late = |done, asleep| {
+            Progress { steps: 100, done, took: WATCH, asleep: WATCH * asleep / 10 }.is_late(WATCH)
+        };
+        assert_eq!([late(10, 9), late(50, 9), late(10, 1)], [true, false, false]);
+        assert!(Progress { steps: 1, ..Progress::default() }.is_late(WATCH));
+    }
+
+    #[test]
+    fn a_query_that_the_disk_wins_does_not_keep_blocks_from_peers() {
+        let (mut sources, now) = (Sources::default(), Instant::now());
+        sources.end_race(now, Priority::Witness, Outcome::PeersWon);
+        sources.end_race(now, Priority::Query, Outcome::DiskWon);
+        assert_eq!(
+            [Priority::Ahead, Priority::Query].map(|it| sources.plan(now, it)),
+            [Plan::PeersFirst, Plan::DiskAlone]
+        );
+    }
+}

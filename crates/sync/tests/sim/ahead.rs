@@ -1,0 +1,117 @@
+//! Paths that are loaded before their block, and served from memory.
+
+use std::sync::Arc;
+
+use kestrel_sync::{Priority, Server};
+use kestrel_trie::{Key, Lookup, Position, Update};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::chain::{Block, Chain};
+use crate::world::{Joiner, SECOND, World, config, millis, server_config, simulate};
+
+fn world() -> World {
+    let world = World::new(1, Chain::new(1, 100_000, 8, 0.0));
+    (0..4).for_each(|_| _ = world.honest(millis(100)));
+    world
+}
+
+/// Loads the first 8 bytes of each key under the head.
+async fn hint(node: &Joiner, keys: &[Key]) {
+    let prefixes: Vec<_> = keys.iter().map(|key| Position::of(key, 64).first_key()).collect();
+    let (head, deadline) = (node.store.head().unwrap(), Instant::now() + SECOND);
+    node.syncer.load(&head, &prefixes, Priority::Ahead, deadline).await.unwrap();
+}
+
+#[test]
+fn a_block_that_was_hinted_three_blocks_before_needs_no_peer() {
+    simulate(async {
+        let world = world();
+        let joiner = world.join(config(1, false));
+        let blocks = [(); 4].map(|()| world.chain.grow(6000));
+        for keys in blocks[3].keys().chunks(2000) {
+            hint(&joiner, keys).await;
+        }
+        for _ in 0..3 {
+            joiner.execute(&blocks[joiner.height() as usize]).await.unwrap();
+        }
+        let (head, keys, before) =
+            (joiner.store.head().unwrap(), blocks[3].keys(), joiner.syncer.stats());
+        let least = world.chain.store.version(head.root()).unwrap().prove(&keys).unwrap();
+        assert_eq!(joiner.syncer.in_memory(&head, &keys).await, least);
+        joiner.execute(&blocks[3]).await.unwrap();
+        assert_eq!(joiner.syncer.stats().witness, before.witness);
+    });
+}
+
+#[test]
+fn keys_that_no_hint_named_are_fetched_alone_and_a_hint_on_its_way_is_not_fetched_again() {
+    simulate(async {
+        let world = world();
+        let joiner = world.join(config(1, false));
+        let keys = world.chain.grow(2000).keys();
+        let block = async {
+            sleep(millis(50)).await;
+            let before = joiner.syncer.stats().witness;
+            assert!(joiner.step().await.unwrap() < millis(150));
+            let after = joiner.syncer.stats().witness;
+            assert!(after.calls == before.calls + 1 && after.sent < before.sent + 100);
+        };
+        tokio::join!(hint(&joiner, &keys[3..]), block);
+    });
+}
+
+#[test]
+fn a_false_hint_holds_up_no_block_and_is_never_stored() {
+    simulate(async {
+        let world = world();
+        let joiner = world.join(config(1, false));
+        let (head, keys) = (joiner.store.head().unwrap(), world.chain.grow(10).keys());
+        let false_keys: Vec<_> =
+            (0..20_000).map(|_| world.chain.random_key()).chain([keys[0]]).collect();
+        let block = async {
+            sleep(millis(1)).await;
+            let needed = Instant::now() + SECOND;
+            let before = joiner.syncer.stats().witness.calls;
+            let load = joiner.syncer.load(&head, &keys[..1], Priority::Witness, needed);
+            let asked = async {
+                sleep(millis(1)).await;
+                assert_eq!(joiner.syncer.stats().witness.calls, before + 1);
+            };
+            tokio::join!(load, asked).0.unwrap();
+        };
+        tokio::join!(hint(&joiner, &false_keys), block);
+        let others: Vec<_> = (0..100).map(|_| world.chain.random_key()).collect();
+        assert!(timeout(millis(10), hint(&joiner, &others)).await.is_err());
+        sleep(5 * SECOND).await;
+        assert!(head.prove(&false_keys).unwrap().root().is_stub());
+        assert!(head.prove(&others).unwrap().root().is_stub());
+    });
+}
+
+#[test]
+fn a_hint_is_still_good_after_a_rival_block_has_changed_its_keys() {
+    simulate(async {
+        let world = world();
+        let joiner = world.join(config(1, false));
+        let (head, Block { changes, .. }) = (joiner.store.head().unwrap(), world.chain.grow(500));
+        let keys: Vec<_> = changes.iter().map(|leaf| leaf.key).collect();
+        hint(&joiner, &keys).await;
+        let paths = Arc::new(joiner.syncer.in_memory(&head, &keys).await);
+        joiner.syncer.stage(&head, Update::new(paths.clone(), &changes).unwrap()).unwrap();
+        assert_eq!(joiner.syncer.in_memory(&head, &keys).await, *paths);
+        assert!(!paths.get_many(&keys).contains(&Lookup::Missing));
+    });
+}
+
+#[test]
+fn a_node_serves_what_it_has_loaded_without_its_store() {
+    simulate(async {
+        let world = world();
+        let (first, second) = (world.join(config(1, false)), world.join(config(2, false)));
+        let server = Server::beside(&first.syncer, server_config()).unwrap();
+        world.net.host(first.host, |host| host.server = Some(server));
+        hint(&first, &world.chain.grow(2000).keys()).await;
+        (0..4).for_each(|host| world.net.host(host, |host| host.server = None));
+        second.step().await.unwrap();
+    });
+}
