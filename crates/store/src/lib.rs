@@ -79,6 +79,6 @@ pub use disk::{Disk, File, Folder, snapshot};
 pub use error::Error;
 pub use read::audit::Report;
 pub use read::region::Region;
-pub use store::{Missing, Opening, Saved, Stats, Store};
+pub use store::{Missing, Opening, Saved, Search, Stats, Store};
 pub use version::Version;
 pub use want::Limit;

@@ -109,11 +109,13 @@ impl Version {
     /// What is held from `position` down, within `limit`. `None` if no node is known to be there.
     pub fn subtree(&self, position: Position, limit: Limit) -> Result<Option<Fragment>> {
         let (stored, layers) = self.layers();
+        let is_only_stored = stored.is_some() && layers.is_empty();
         let stored = stored.map(|stored| cut::subtree(&self.0.cells, &stored, position, limit));
-        let stored = match stored.transpose()? {
-            Some(found) if layers.is_empty() => return Ok(found),
-            stored => stored.flatten(),
-        };
+        let (stored, reached) = stored.transpose()?.flatten().unzip();
+        if is_only_stored {
+            return Ok(stored);
+        }
+        let limit = reached.unwrap_or(limit);
         let path = self.prove(&[position.first_key()])?;
         let Some(hash) = path.node(position).map(|node| node.hash()) else { return Ok(None) };
         let newer = layers.iter().filter_map(|layer| layer.node(position));

@@ -7,7 +7,8 @@ use kestrel_trie::{Key, Position};
 pub enum Limit {
     /// So many levels of branches.
     Levels(usize),
-    /// From the left, until about so many leaves and holes are in.
+    /// From the left, until about so many leaves and holes are in. Stale leaves, which a cell may
+    /// have below its holes, count although they are left out.
     Leaves(usize),
 }
 

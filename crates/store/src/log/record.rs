@@ -3,7 +3,7 @@
 //! They are applied from their bytes, by the same code when they are written and in recovery.
 
 use bytes::{Buf, BufMut};
-use kestrel_trie::{Hash, Key, Position};
+use kestrel_trie::{Hash, Position};
 
 use crate::share::Share;
 
@@ -121,13 +121,6 @@ impl<'a> Path<'a> {
     #[inline]
     pub fn depth(self) -> usize {
         self.0[1].into()
-    }
-
-    /// Its ancestor at `depth`, which is no deeper than it is.
-    pub fn position(self, depth: usize) -> Position {
-        let (mut key, length) = (Key([0; 32]), depth.div_ceil(8));
-        key.0[..length].copy_from_slice(&self.0[2..2 + length]);
-        Position::of(&key, depth)
     }
 
     /// Whether it is below the right child of its ancestor at `depth`.

@@ -60,23 +60,28 @@ pub(crate) fn time_bare_reads(
     done.into_iter().collect::<Result<()>>().map(|()| began.elapsed())
 }
 
-/// What is held from `position` down. `None` if no node is known to be there.
+/// What is held from `position` down, and the limit up to which nothing held was left out. That is
+/// lower than `limit` if stale leaves used it up. `None` if no node is known to be there.
 pub(crate) fn subtree(
     cells: &Cells,
     snapshot: &Snapshot,
     position: Position,
     limit: Limit,
-) -> Result<Option<Fragment>> {
+) -> Result<Option<(Fragment, Limit)>> {
     let plan = snapshot.root().seek(position, Reach::Current, &mut |place| {
         let is_above = place.position != position;
         let limit = if is_above { Limit::Leaves(usize::MAX) } else { limit };
         (place.position, Plan::new(place, Want::Limit(limit), usize::MAX))
     });
     let Some((top, plan)) = plan else { return Ok(None) };
+    let left_out = plan.left_out;
     let found = plan.assemble(cells, Builder::new(top))?;
+    let read = found.leaves().len() + found.root().stub_count() - left_out;
     Ok(match limit {
-        Limit::Leaves(most) if top == position && found.leaves().len() <= most => Some(found),
-        _ => found.node(position).map(|node| limited(node, position, limit)),
+        Limit::Leaves(most) if top == position && found.leaves().len() <= most => {
+            Some((found, Limit::Leaves(if left_out > 0 { read.min(most) } else { most })))
+        }
+        _ => found.node(position).map(|node| (limited(node, position, limit), limit)),
     })
 }
 
@@ -123,7 +128,7 @@ pub(crate) fn export(
         // It may be inside a cell.
         let is_it = |found: &Fragment| found.id() == id && found.root().is_whole();
         let found = subtree(cells, snapshot, id.position, Limit::Leaves(most.max(256)))?;
-        return Ok(found.filter(is_it).map(|found| found.encode()));
+        return Ok(found.map(|(found, _)| found).filter(is_it).map(|found| found.encode()));
     };
     let (mut leaves, mut ends, mut is_sound) = (Vec::<Leaf>::new(), vec![0], true);
     cells.decoded(&whole.tickets, &mut |_, cell| {
@@ -157,8 +162,10 @@ struct Plan<'k> {
     steps: Vec<Step<'k>>,
     tickets: Vec<Ticket>,
     most_cells: usize,
-    /// The cells and holes so far have at least so many leaves and stubs.
+    /// The cells and holes so far have at least so many leaves and stubs, stale ones included.
     taken: usize,
+    /// The stubs that stand for what was not wanted.
+    left_out: usize,
 }
 
 enum Step<'k> {
@@ -170,7 +177,8 @@ enum Step<'k> {
 
 impl<'k> Plan<'k> {
     fn new(place: Place<'_>, want: Want<'k>, most_cells: usize) -> Self {
-        let mut plan = Self { steps: Vec::new(), tickets: Vec::new(), most_cells, taken: 0 };
+        let mut plan =
+            Self { steps: Vec::new(), tickets: Vec::new(), most_cells, taken: 0, left_out: 0 };
         plan.add(place, want);
         plan
     }
@@ -182,7 +190,9 @@ impl<'k> Plan<'k> {
             Want::Limit(Limit::Levels(levels)) => (false, levels == 0),
         };
         if is_spent || self.tickets.len() == self.most_cells {
-            return self.steps.push(Step::Hash(place.hash()));
+            let hash = place.hash();
+            self.left_out += usize::from(hash != Hash::EMPTY);
+            return self.steps.push(Step::Hash(hash));
         }
         if let Want::Keys(keys) = want {
             place.prefetch(keys);
@@ -196,9 +206,10 @@ impl<'k> Plan<'k> {
             }
             // The last level shows a lone leaf, and a longer base has more than one.
             Shape::Cell(cell) if !is_last_level || cell.base_bytes() <= 2 * MOST_ENTRY_BYTES => {
-                // The bytes of a cell with holes may be stale.
-                let is_whole = cell.missing == Share::NONE;
-                self.taken += if is_whole { cell.base_bytes() / MOST_ENTRY_BYTES } else { 1 };
+                // A cell with holes may have all of its entries in its edits. Stale ones count too,
+                // since they are as much work.
+                let edits = if cell.missing == Share::NONE { 0 } else { cell.edit_bytes() };
+                self.taken += (cell.base_bytes() + edits) / MOST_ENTRY_BYTES;
                 self.steps.push(Step::Cell(want));
                 self.tickets.push(cell.ticket());
             }

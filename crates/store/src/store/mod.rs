@@ -7,16 +7,18 @@ mod commit;
 mod load;
 mod open;
 mod scrub;
+mod search;
 mod upkeep;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use kestrel_trie::{Fragment, Hash, NodeId, Position};
+use kestrel_trie::{Hash, NodeId, Position};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::open::Opening;
+pub use self::search::Search;
 use crate::catalog::Catalog;
 use crate::config::Config;
 use crate::error::Result;
@@ -24,9 +26,8 @@ use crate::files::Files;
 use crate::read::cells::Cells;
 use crate::read::mark::mark;
 use crate::share::Share;
-use crate::tree::{Reach, Snapshot};
+use crate::tree::Snapshot;
 use crate::version::Version;
-use crate::want::Limit;
 use crate::writer::Writer;
 
 /// Sizes now, and counts since the store was opened.
@@ -182,32 +183,6 @@ impl Store {
         let Some(snapshot) = head.snapshot() else { return Ok(None) };
         let found = mark(&self.0.cells, &snapshot, from, depth, limit)?;
         Ok(Some(Missing { head, subtrees: found.into_iter().map(|(id, _)| id).collect() }))
-    }
-
-    /// What is held from a node down, within `limit`, under whichever version has that node.
-    ///
-    /// It compares one hash in memory for each version. If the node is inside a cell, it also reads
-    /// that cell once for each value that the cell had.
-    pub fn node(&self, id: NodeId, limit: Limit) -> Result<Option<Fragment>> {
-        let versions: Vec<Version> = self.0.catalog.read().versions().cloned().collect();
-        let mut tried = Vec::new();
-        for version in versions {
-            if let Some(stored) = version.snapshot() {
-                let nearest = &mut |place: crate::tree::Place<'_>| (place.id(), place.missing());
-                match stored.root().seek(id.position, Reach::Current, nearest) {
-                    Some((found, _)) if found == id => {}
-                    Some(cell) if cell.0.position != id.position && !tried.contains(&cell) => {
-                        tried.push(cell);
-                    }
-                    _ => continue,
-                }
-            }
-            let is_it = |found: &Fragment| found.id() == id && !found.root().is_stub();
-            if version.subtree(id.position, Limit::Levels(1))?.is_some_and(|top| is_it(&top)) {
-                return version.subtree(id.position, limit);
-            }
-        }
-        Ok(None)
     }
 
     /// Whether state from before a jump may be kept, for [`Version::region`] to draw on.

@@ -4,66 +4,20 @@
 //! Nothing here is ever freed or moved, so an old value of a node stays meaningful, and keeping
 //! those is all that old versions need. A merge makes a new index in place of this one.
 
-use std::collections::VecDeque;
 use std::num::NonZeroU16;
 use std::sync::Arc;
 
 use bytes::Buf;
-use kestrel_trie::{Hash, Position};
+use kestrel_trie::Hash;
 use prefetch_index::prefetch_index;
 
+use super::history::{History, is_kept};
+use super::node::Trail;
+pub(crate) use super::node::{Address, Branch, Kind, Node};
 use crate::files::CellFile;
 use crate::log::frame::Records;
-use crate::log::record::{Change, Content, Path};
+use crate::log::record::{Change, Content};
 use crate::share::Share;
-
-#[derive(Clone, Copy)]
-pub(crate) struct Node {
-    pub hash: Hash,
-    pub missing: Share,
-    pub kind: Kind,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) enum Kind {
-    /// Its children are next to each other, and after it.
-    Branch {
-        children: u32,
-        masked: bool,
-    },
-    Cell(Address),
-}
-
-/// Where the bytes of a cell are.
-#[derive(Clone, Copy)]
-pub(crate) struct Address {
-    /// Counts the index's files from 1. It means nothing if there is no base.
-    file: NonZeroU16,
-    pub length: u16,
-    offset: u32,
-    /// Where its newest link in the overlay ends, or 0.
-    edits: u32,
-}
-
-/// The memory of a large state is mostly these.
-const _: () = assert!(size_of::<Node>() == 48);
-
-impl Address {
-    const NOWHERE: Self = Self { file: NonZeroU16::MIN, length: 0, offset: 0, edits: 0 };
-}
-
-impl Node {
-    pub const EMPTY: Self =
-        Self { hash: Hash::EMPTY, missing: Share::NONE, kind: Kind::Cell(Address::NOWHERE) };
-}
-
-/// What a node was before the frame `sequence` changed it. Hashes that follow from those of the
-/// children are not kept, which saves nine tenths.
-pub(crate) struct Undo {
-    pub sequence: u64,
-    pub position: Position,
-    pub node: Node,
-}
 
 /// How frames are applied.
 #[derive(Clone, Copy)]
@@ -74,14 +28,21 @@ pub(crate) enum Mode {
     Bulk,
 }
 
+/// A node on the way from the top of a range to a change.
+#[derive(Clone, Copy)]
+struct Step {
+    at: u32,
+    parent: u32,
+    level: u16,
+}
+
 /// A link of the overlay is some edits and then this many bytes: where the cell's previous link
 /// ends, the length of these edits, and the length of all the cell's edits so far.
 const LINK_BYTES: usize = 8;
 
 pub(crate) struct Index {
     pub nodes: Vec<Node>,
-    /// Oldest first.
-    pub undo: VecDeque<Undo>,
+    pub history: History,
     overlay: Vec<u8>,
     files: Vec<Arc<CellFile>>,
     /// The run that it was read from, which recovery needs even if no cell is left there.
@@ -95,8 +56,8 @@ impl Index {
     pub fn new(origin: Option<Arc<CellFile>>, nodes: usize) -> Self {
         let mut nodes = Vec::with_capacity(nodes);
         nodes.push(Node::EMPTY);
-        let (undo, overlay, files) = Default::default();
-        Self { nodes, undo, overlay, files, origin, base_bytes: 0 }
+        let (history, overlay, files) = Default::default();
+        Self { nodes, history, overlay, files, origin, base_bytes: 0 }
     }
 
     pub fn overlay_bytes(&self) -> usize {
@@ -142,14 +103,17 @@ impl Index {
         let children = self.nodes.len() as u32;
         grow(&mut self.nodes, 2);
         self.nodes.extend([Node::EMPTY; 2]);
-        self.set_kind(at, Kind::Branch { children, masked: false });
+        self.set_kind(
+            at,
+            Kind::Branch(Branch { children, masked: false, trail: Trail::default() }),
+        );
         children
     }
 
     /// Gives a branch this hash whatever its children's are, or with `None` ends that.
     pub fn set_mask(&mut self, at: u32, mask: Option<Hash>) {
         let node = &mut self.nodes[at as usize];
-        if let Kind::Branch { masked, .. } = &mut node.kind {
+        if let Kind::Branch(Branch { masked, .. }) = &mut node.kind {
             *masked = mask.is_some();
             (node.hash, node.missing) = (mask.unwrap_or(node.hash), Share::ALL);
         }
@@ -196,56 +160,69 @@ impl Index {
 
     /// Applies one frame's records for this range, whose top is at `depth`.
     pub fn apply(&mut self, depth: usize, records: Records<'_>, mode: Mode) {
-        let (old_nodes, mut above) = (self.nodes.len() as u32, Vec::new());
-        let remember = |index: &mut Self, at: u32, path: Path<'_>, depth| {
-            if matches!(mode, Mode::Live { .. }) && at < old_nodes {
-                let (position, node) = (path.position(depth), index.nodes[at as usize]);
-                if index.undo.len() == index.undo.capacity() {
-                    index.undo.reserve_exact(index.undo.len() / 4 + 16);
-                }
-                index.undo.push_back(Undo { sequence: records.sequence(), position, node });
-            }
-        };
+        let (is_live, mut above) = (matches!(mode, Mode::Live { .. }), Vec::new());
+        // Only nodes that are older than this frame have a value to remember.
+        let old_nodes = if is_live { self.nodes.len() as u32 } else { 0 };
+        if is_live {
+            self.history.begin(records.sequence(), self.nodes[0]);
+        }
         // A record that does not fit the tree can come only after a gap in the log.
         'records: for (path, change) in records.iter().filter(|(path, _)| path.depth() >= depth) {
-            let mut at = 0;
+            let mut step = Step { at: 0, parent: 0, level: 0 };
             for depth in depth..path.depth() {
-                let children = match (self.nodes[at as usize].kind, change) {
-                    (Kind::Branch { children, .. }, _) => children,
+                let children = match (self.nodes[step.at as usize].kind, change) {
+                    (Kind::Branch(Branch { children, .. }), _) => children,
                     (Kind::Cell(_), Change::Mask(_)) => continue 'records,
                     (Kind::Cell(_), Change::Cell { .. }) => {
-                        remember(self, at, path, depth);
-                        self.divide(at)
+                        self.remember(step, old_nodes);
+                        self.divide(step.at)
                     }
                 };
-                if let Mode::Live { .. } = mode {
-                    above.push(at);
+                if is_live {
+                    above.push(step);
                 }
-                at = children + u32::from(path.turns_right(depth));
+                let at = children + u32::from(path.turns_right(depth));
+                step = Step { at, parent: step.at, level: step.level + 1 };
             }
-            remember(self, at, path, path.depth());
-            match (change, self.nodes[at as usize].kind) {
-                (Change::Mask(mask), Kind::Branch { .. }) => {
-                    self.set_mask(at, mask);
-                    above.push(at);
+            self.remember(step, old_nodes);
+            match (change, self.nodes[step.at as usize].kind) {
+                (Change::Mask(mask), Kind::Branch(Branch { .. })) => {
+                    self.set_mask(step.at, mask);
+                    above.push(step);
                 }
                 (Change::Cell { hash, missing, content }, Kind::Cell(_)) => {
-                    self.set_content(at, content, records);
-                    let node = &mut self.nodes[at as usize];
+                    self.set_content(step.at, content, records);
+                    let node = &mut self.nodes[step.at as usize];
                     (node.hash, node.missing) = (hash, missing);
                 }
                 _ => {}
             }
         }
         if let Mode::Live { floor } = mode {
-            above.sort_unstable();
-            above.dedup();
+            above.sort_unstable_by_key(|step| step.at);
+            above.dedup_by_key(|step| step.at);
             // Children come after their parents.
-            above.into_iter().rev().for_each(|at| self.rehash_node(at as usize));
-            while self.undo.pop_front_if(|undo| undo.sequence <= floor).is_some() {}
-            if self.undo.capacity() > 4 * self.undo.len() {
-                self.undo.shrink_to(2 * self.undo.len());
+            for step in above.into_iter().rev() {
+                if is_kept(step.level.into()) {
+                    self.remember(step, old_nodes);
+                }
+                if let Kind::Branch(Branch { trail, .. }) = &mut self.nodes[step.at as usize].kind {
+                    self.history.stamp(trail);
+                }
+                self.rehash_node(step.at as usize);
             }
+            self.history.forget_before(floor);
+        }
+    }
+
+    /// Puts a node's value into the history, unless it is new or the top, which a frame keeps.
+    #[inline]
+    fn remember(&mut self, Step { at, parent, .. }: Step, old_nodes: u32) {
+        let node = self.nodes[at as usize];
+        if (1..old_nodes).contains(&at)
+            && let Kind::Branch(branch) = &mut self.nodes[parent as usize].kind
+        {
+            self.history.remember(&mut branch.trail, at != branch.children, node);
         }
     }
 
@@ -275,7 +252,7 @@ impl Index {
 
     #[inline]
     fn rehash_node(&mut self, at: usize) {
-        if let Kind::Branch { children, masked: false } = self.nodes[at].kind {
+        if let Kind::Branch(Branch { children, masked: false, .. }) = self.nodes[at].kind {
             let first = children as usize;
             let hash = Hash::of_branch(&self.nodes[first].hash, &self.nodes[first + 1].hash);
             self.set_sum(at, first, hash);
@@ -293,7 +270,9 @@ impl Index {
         const AT_ONCE: usize = 256;
         for some in level.chunks(AT_ONCE) {
             let branch = |at: &u32| match self.nodes[*at as usize].kind {
-                Kind::Branch { children, masked: false } => Some((*at as usize, children as usize)),
+                Kind::Branch(Branch { children, masked: false, .. }) => {
+                    Some((*at as usize, children as usize))
+                }
                 _ => None,
             };
             let branches: Vec<_> = some.iter().filter_map(branch).collect();
@@ -308,7 +287,7 @@ impl Index {
     #[inline]
     fn children(&self, at: u32) -> Option<u32> {
         match self.nodes[at as usize].kind {
-            Kind::Branch { children, .. } => Some(children),
+            Kind::Branch(Branch { children, .. }) => Some(children),
             Kind::Cell(_) => None,
         }
     }
@@ -324,7 +303,7 @@ impl Index {
         let mut walks: Vec<_> = paths.map(|path| (path, 0)).collect();
         while !walks.is_empty() {
             walks.retain_mut(|(path, at)| match self.nodes[*at as usize].kind {
-                Kind::Branch { children, .. } => {
+                Kind::Branch(Branch { children, .. }) => {
                     // Two nodes lie on up to three lines of the cache, and the third is the next's.
                     (0..3).for_each(|next| prefetch_index(&self.nodes, children as usize + next));
                     *at = children + u32::from(turns_right(path, depth));
@@ -354,7 +333,7 @@ impl Index {
     fn copy(&mut self, to: u32, source: &Self, from: u32) {
         let node = source.nodes[from as usize];
         match node.kind {
-            Kind::Branch { children, masked } => {
+            Kind::Branch(Branch { children, masked, .. }) => {
                 let copies = self.divide(to);
                 self.set_mask(to, masked.then_some(node.hash));
                 self.copy(copies, source, children);

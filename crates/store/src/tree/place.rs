@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use kestrel_trie::{Hash, Key, NodeId, Position, Side};
 
-use super::index::{self, Address, Index, Undo};
+use super::history::{Later, is_kept};
+use super::index::{self, Address, Index};
 use super::top::{self, Top};
 use crate::files::CellFile;
 use crate::share::Share;
@@ -36,8 +37,20 @@ pub(crate) struct Place<'a> {
 #[derive(Clone, Copy)]
 enum At<'a> {
     Top(&'a Top, u64),
-    /// With what later frames replaced here and below, by position and then oldest first.
-    Index(&'a Index, u32, &'a [&'a Undo]),
+    Range(InRange<'a>),
+}
+
+/// A node of a range, as it was before some frames.
+#[derive(Clone, Copy)]
+struct InRange<'a> {
+    index: &'a Index,
+    at: u32,
+    level: u16,
+    /// Its oldest kept value from those frames, or else the present one. That has the right kind
+    /// and mask, but a branch on a level that is not kept may have a later hash.
+    node: &'a index::Node,
+    /// Empty once it is known that they changed nothing below.
+    later: Later,
 }
 
 pub(crate) enum Shape<'a> {
@@ -96,11 +109,8 @@ impl<'a> Place<'a> {
     pub fn hash(self) -> Hash {
         match self.at {
             At::Top(top, _) => top.hash,
-            At::Index(index, at, []) => index.nodes[at as usize].hash,
-            At::Index(index, at, undone) => match self.then(index, at, undone) {
-                (_, Some([left, right])) => Hash::of_branch(&left.hash(), &right.hash()),
-                (node, None) => node.hash,
-            },
+            At::Range(at) if at.is_exact() => at.node.hash,
+            At::Range(at) => at.computed_hash(),
         }
     }
 
@@ -108,11 +118,8 @@ impl<'a> Place<'a> {
     pub fn missing(self) -> Share {
         match self.at {
             At::Top(top, _) => top.missing,
-            At::Index(index, at, []) => index.nodes[at as usize].missing,
-            At::Index(index, at, undone) => match self.then(index, at, undone) {
-                (_, Some([left, right])) => Share::mean(left.missing(), right.missing()),
-                (node, None) => node.missing,
-            },
+            At::Range(at) if at.is_exact() => at.node.missing,
+            At::Range(at) => at.computed_missing(),
         }
     }
 
@@ -132,14 +139,13 @@ impl<'a> Place<'a> {
             }
             At::Top(Top { kind: top::Kind::Range(range), .. }, sequence) => {
                 let index = range.read();
-                let later = index.undo.iter().rev().take_while(|undo| undo.sequence > sequence);
-                let mut undone: Vec<&Undo> = later.collect();
-                undone.reverse();
-                undone.sort_by_key(|undo| undo.position);
-                let place = Place { position: self.position, at: At::Index(&index, 0, &undone) };
-                visit(place, place.shape(&index, 0, &undone))
+                let top = InRange::top(&index, sequence);
+                visit(
+                    Place { position: self.position, at: At::Range(top) },
+                    top.shape(self.position),
+                )
             }
-            At::Index(index, at, undone) => visit(self, self.shape(index, at, undone)),
+            At::Range(at) => visit(self, at.shape(self.position)),
         }
     }
 
@@ -176,57 +182,70 @@ impl<'a> Place<'a> {
             }
         })
     }
+}
+
+impl<'a> InRange<'a> {
+    fn top(index: &'a Index, sequence: u64) -> Self {
+        let (later, node) =
+            index.history.after(sequence).unwrap_or((Later::default(), &index.nodes[0]));
+        Self { index, at: 0, level: 0, node, later }
+    }
+
+    /// Whether `node` also has the right hash and missing share.
+    #[inline]
+    fn is_exact(&self) -> bool {
+        self.later.is_empty()
+            || is_kept(self.level.into())
+            || !matches!(self.node.kind, index::Kind::Branch(index::Branch { masked: false, .. }))
+    }
+
+    fn computed_hash(self) -> Hash {
+        let hash = |it: Self| if it.is_exact() { it.node.hash } else { it.computed_hash() };
+        let [left, right] = self.children().map(hash);
+        Hash::of_branch(&left, &right)
+    }
+
+    fn computed_missing(self) -> Share {
+        let missing =
+            |it: Self| if it.is_exact() { it.node.missing } else { it.computed_missing() };
+        let [left, right] = self.children().map(missing);
+        Share::mean(left, right)
+    }
 
     #[inline]
-    fn shape(self, index: &'a Index, at: u32, undone: &'a [&'a Undo]) -> Shape<'a> {
-        let (node, below) = self.rewind(index, at, undone);
-        match node.kind {
-            index::Kind::Branch { children, masked } => {
-                Shape::Branch { children: self.children(index, children, below), masked }
+    fn shape(self, position: Position) -> Shape<'a> {
+        let index::Node { hash, missing, kind } = *self.node;
+        match kind {
+            index::Kind::Branch(index::Branch { masked, .. }) => {
+                let ([left, right], positions) = (self.children(), position.children());
+                let place = |position, at| Place { position, at: At::Range(at) };
+                let children = [place(positions.0, left), place(positions.1, right)];
+                Shape::Branch { children, masked }
             }
             index::Kind::Cell(address) => {
-                let id = NodeId { position: self.position, hash: node.hash };
-                Shape::Cell(CellAt { id, missing: node.missing, index, address })
+                let id = NodeId { position, hash };
+                Shape::Cell(CellAt { id, missing, index: self.index, address })
             }
         }
     }
 
-    /// The node as it was, and its children if its hash must be computed from theirs.
-    fn then(
-        self,
-        index: &'a Index,
-        at: u32,
-        undone: &'a [&'a Undo],
-    ) -> (&'a index::Node, Option<[Self; 2]>) {
-        let (node, below) = self.rewind(index, at, undone);
-        match node.kind {
-            index::Kind::Branch { children, masked: false } if !below.is_empty() => {
-                (node, Some(self.children(index, children, below)))
-            }
-            _ => (node, None),
-        }
-    }
-
-    /// The oldest value that was replaced here, or else the present one, and what is undone below.
     #[inline]
-    fn rewind(
-        self,
-        index: &'a Index,
-        at: u32,
-        undone: &'a [&'a Undo],
-    ) -> (&'a index::Node, &'a [&'a Undo]) {
-        let count = undone.iter().take_while(|undo| undo.position == self.position).count();
-        let (here, below) = undone.split_at(count);
-        (here.first().map_or(&index.nodes[at as usize], |undo| &undo.node), below)
-    }
-
-    #[inline]
-    fn children(self, index: &'a Index, first: u32, undone: &'a [&'a Undo]) -> [Self; 2] {
-        let (left, right) = self.position.children();
-        let (before, after) = undone.split_at(undone.partition_point(|undo| undo.position < right));
-        [
-            Self { position: left, at: At::Index(index, first, before) },
-            Self { position: right, at: At::Index(index, first + 1, after) },
-        ]
+    fn children(self) -> [Self; 2] {
+        let Self { index, later, .. } = self;
+        let index::Kind::Branch(index::Branch { children, trail, .. }) =
+            index.nodes[self.at as usize].kind
+        else {
+            unreachable!("a branch stays a branch for as long as its index lives");
+        };
+        let kept = if later.is_empty() { [None; 2] } else { index.history.children(trail, later) };
+        std::array::from_fn(|side| {
+            let at = children + side as u32;
+            let present = &index.nodes[at as usize];
+            let may_have_changed = !later.is_empty()
+                && matches!(present.kind, index::Kind::Branch(index::Branch { trail, .. })
+                    if index.history.may_have_changed(trail, later));
+            let later = if may_have_changed { later } else { Later::default() };
+            Self { index, at, level: self.level + 1, node: kept[side].unwrap_or(present), later }
+        })
     }
 }

@@ -163,7 +163,8 @@ impl Top {
     fn divided(index: &Index, at: u32, own: Age, range_nodes: usize) -> Arc<Self> {
         let node = index.nodes[at as usize];
         match node.kind {
-            index::Kind::Branch { children, masked } if index.count(at) > range_nodes => {
+            index::Kind::Branch(branch) if index.count(at) > range_nodes => {
+                let index::Branch { children, masked, .. } = branch;
                 let side = |at| Self::divided(index, at, own, range_nodes);
                 Self::of_branch(
                     [side(children), side(children + 1)],
@@ -218,7 +219,7 @@ impl Top {
             Kind::Range(range) => range.read(),
         };
         let (halves, masked) = match index.nodes[0].kind {
-            index::Kind::Branch { children, masked } => {
+            index::Kind::Branch(index::Branch { children, masked, .. }) => {
                 ([index.subtree(children), index.subtree(children + 1)], masked)
             }
             index::Kind::Cell(_) => ([(); 2].map(|()| Index::new(index.origin.clone(), 1)), false),

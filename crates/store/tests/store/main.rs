@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod old_versions;
 mod races;
 mod recovery;
 
