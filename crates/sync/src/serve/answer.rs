@@ -1,9 +1,10 @@
 //! Builds the answer to one request from the store, in short steps. Each step blocks.
 
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kestrel_store::{Error, Limit, Store, Version};
+use kestrel_store::{Error, Limit, Search, Store, Version};
 use kestrel_trie::{Fragment, Key, NodeId};
 
 use crate::load::local::Local;
@@ -20,7 +21,7 @@ const UNTIL_WRITTEN: Duration = Duration::from_millis(50);
 const HEADER_BYTES: usize = 64;
 /// When to ask again a node whose disk is slow. By then it may have the paths from its own peers.
 const DISK_IS_SLOW: Duration = Duration::from_millis(200);
-/// How long a step goes on taking up further nodes.
+/// How long a step goes on to further versions and nodes.
 pub(super) const STEP: Duration = Duration::from_millis(1);
 
 /// An answer that is being built.
@@ -33,11 +34,13 @@ pub(crate) struct Draft {
     version: Result<Version, Refusal>,
     /// For each of the first nodes that were asked for by hash, what was found.
     found: Vec<Option<Fragment>>,
+    /// For the next of them, or for a subtree under a version that this node does not have.
+    search: Option<Search>,
 }
 
 impl Draft {
     pub fn new(request: Request, version: Result<Version, Refusal>) -> Self {
-        Self { request, version, found: Vec::new() }
+        Self { request, version, found: Vec::new(), search: None }
     }
 
     /// Does the next step, and returns the answer if that was the last.
@@ -50,12 +53,22 @@ impl Draft {
                 paths(local, &version, holes, may_read)?
             }
             (Request::Paths { .. }, Err(refusal)) => Body::Refused(refusal),
-            (Request::Subtree { id, shape, .. }, version) => subtree(store, version, *id, shape)?,
+            (Request::Subtree { id, shape, .. }, Ok(version)) => subtree(&version, *id, shape)?,
+            (Request::Subtree { id, shape, .. }, Err(refusal)) => {
+                match search(store, &mut self.search, *id, Instant::now() + STEP)? {
+                    Poll::Ready(Some(version)) => subtree(&version, *id, shape)?,
+                    Poll::Ready(None) => Body::Refused(refusal),
+                    Poll::Pending => return Ok(None),
+                }
+            }
             (Request::Nodes { ids, .. }, _) => {
-                let began = Instant::now();
+                let (until, limit) = (Instant::now() + STEP, Limit::Levels(LEVELS_BY_HASH));
                 for id in &ids[self.found.len()..] {
-                    self.found.push(store.node(*id, Limit::Levels(LEVELS_BY_HASH))?);
-                    if began.elapsed() >= STEP && self.found.len() < ids.len() {
+                    let Poll::Ready(version) = search(store, &mut self.search, *id, until)? else {
+                        return Ok(None);
+                    };
+                    self.found.push(version.map_or(Ok(None), |it| it.subtree(id.position, limit))?);
+                    if Instant::now() >= until && self.found.len() < ids.len() {
                         return Ok(None);
                     }
                 }
@@ -72,6 +85,26 @@ impl Draft {
     }
 }
 
+/// Begins or goes on with the search for a version that holds `id`, and pauses at `until`.
+fn search(
+    store: &Store,
+    paused: &mut Option<Search>,
+    id: NodeId,
+    until: Instant,
+) -> Result<Poll<Option<Version>>, Error> {
+    let mut search = paused.take().unwrap_or_else(|| store.search(id));
+    while let Some(found) = search.next().transpose()? {
+        if found.is_some() {
+            return Ok(Poll::Ready(found));
+        }
+        if Instant::now() >= until {
+            *paused = Some(search);
+            return Ok(Poll::Pending);
+        }
+    }
+    Ok(Poll::Ready(None))
+}
+
 fn paths(local: &Local, version: &Version, holes: &[Asked], may_read: bool) -> Result<Body, Error> {
     let mut keys: Vec<Key> = holes.iter().flat_map(|hole| &hole.keys).copied().collect();
     keys.sort_unstable();
@@ -82,15 +115,8 @@ fn paths(local: &Local, version: &Version, holes: &[Asked], may_read: bool) -> R
     })
 }
 
-fn subtree(
-    store: &Store,
-    version: Result<Version, Refusal>,
-    id: NodeId,
-    shape: &Shape,
-) -> Result<Body, Error> {
-    if let Ok(version) = &version
-        && let Some(body) = of_whole_subtree(version, id, shape)?
-    {
+fn subtree(version: &Version, id: NodeId, shape: &Shape) -> Result<Body, Error> {
+    if let Some(body) = of_whole_subtree(version, id, shape)? {
         return Ok(body);
     }
     let limit = match shape {
@@ -98,12 +124,9 @@ fn subtree(
         Shape::Compare(_) => Limit::Levels(1),
         _ => Limit::Leaves(CHUNK),
     };
-    let found = match &version {
-        Ok(version) => version.subtree(id.position, limit)?,
-        Err(_) => store.node(id, limit)?,
-    };
+    let found = version.subtree(id.position, limit)?;
     let Some(found) = found.filter(|found| found.id() == id && !found.root().is_stub()) else {
-        return Ok(Body::Refused(version.err().unwrap_or(Refusal::NotHeld)));
+        return Ok(Body::Refused(Refusal::NotHeld));
     };
     // Whoever asks for changes can use the subtree itself, and is told so by an empty comparison.
     Ok(match shape {
