@@ -11,7 +11,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::{Duration, Instant, SystemTime},
 };
 
@@ -44,6 +44,7 @@ use crate::{
     pace::Pace,
     progress::Progress,
     roster::Roster,
+    status::Status,
 };
 
 /// Shards travel ahead of votes, so a notarized block is most likely being decoded right now.
@@ -61,6 +62,7 @@ pub(crate) struct Reviews {
     pub progress: Arc<Progress>,
     pub pace: Mutex<Pace>,
     pub block_size: Mutex<BlockSize>,
+    pub status: Arc<Status>,
     pub epochs: Epochs,
     pub timing: Timing,
     pub open: Mutex<BTreeMap<(Round, Commitment), Arc<Review>>>,
@@ -235,7 +237,9 @@ impl Reviews {
             unfinished
         });
         if let Some(sample) = review.sample() {
-            self.block_size.lock().record(review.round, sample);
+            let mut block_size = self.block_size.lock();
+            block_size.record(review.round, sample);
+            self.status.block_limit.store(block_size.limit(0), Relaxed);
         }
         if !self.guard.has_notarized(review.round) {
             let (epoch, view) = (review.round.epoch().get(), review.round.view().get());

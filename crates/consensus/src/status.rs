@@ -12,6 +12,7 @@ pub(crate) struct Status {
     pub voting: AtomicBool,
     pub settling: AtomicBool,
     pub connected: AtomicUsize,
+    pub block_limit: AtomicUsize,
     pub turn: watch::Sender<Option<Turn>>,
     pub bytes_sent: AtomicU64,
     pub bytes_received: AtomicU64,

@@ -86,7 +86,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         progress: progress.clone(),
         outbox: outbox.clone(),
         connected: mesh.connected,
-        status,
+        status: status.clone(),
     };
     let sorters = Arc::new(Sorters::default());
     members.follow(&me, &genesis, tip.borrow().as_ref());
@@ -129,6 +129,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             progress: progress.clone(),
             pace: Mutex::new(Pace::new(config.block_time)),
             block_size: Mutex::new(BlockSize::new(timing)),
+            status: status.clone(),
             epochs: genesis.epochs(),
             timing,
             open: Mutex::default(),

@@ -65,14 +65,16 @@ pub fn execute(
 }
 
 /// One sort gives the trie its keys in order, and each transfer direct access to its accounts.
-struct Touched {
-    keys: Vec<Key>,
+pub struct Touched {
+    /// Ascending and distinct.
+    pub keys: Vec<Key>,
     /// For each transfer, where its sender and its recipient stand in `keys`.
-    places: Vec<[usize; 2]>,
+    pub places: Vec<[usize; 2]>,
 }
 
 impl Touched {
-    fn by(transfers: &[Transfer]) -> Self {
+    /// The accounts that `transfers` name.
+    pub fn by(transfers: &[Transfer]) -> Self {
         let named = transfers.iter().flat_map(|transfer| [transfer.from.key(), transfer.to.key()]);
         let mut uses: Vec<(Key, usize)> = named.zip(0..).collect();
         uses.sort_unstable_by(|(a, _), (b, _)| prefix(a).cmp(&prefix(b)).then_with(|| a.cmp(b)));

@@ -38,7 +38,7 @@ pub use certificate::{
 pub use change::{Action, Approval, Change, ChangeError, Governance, MAX_CHANGES, MAX_GOVERNORS};
 pub use endpoint::{Endpoint, EndpointError};
 pub use epochs::Epochs;
-pub use execute::{ExecuteError, execute, keys};
+pub use execute::{ExecuteError, Touched, execute, keys};
 pub use genesis::{Genesis, GenesisError};
 pub use header::{Header, HeaderError};
 pub use ids::{

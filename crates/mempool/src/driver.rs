@@ -37,6 +37,9 @@ pub trait Host: Send + Sync + 'static {
     /// Asked often, on async threads.
     fn round(&self) -> Option<Round>;
 
+    /// The most transfers that the node would now put in a block.
+    fn block_limit(&self) -> usize;
+
     /// A final height that [`Mempool::on_final`] has been told of, the newer the better, and a
     /// proof of as many of these accounts there as can be had without costing a vote.
     fn accounts<'a>(&'a self, addresses: &'a [Address]) -> BoxFuture<'a, Option<(u64, Fragment)>>;
@@ -57,7 +60,7 @@ impl Mempool {
         let (mempool, serving) = (self.clone(), host.clone());
         let runtime = Handle::current();
         network.register(SERVICE, move |caller, _, request| {
-            mempool.clone().serve(caller, request, serving.round(), runtime.clone())
+            mempool.clone().serve(caller, request, serving.clone(), runtime.clone())
         });
         let mempool = self.clone();
         tokio::spawn(async move {
@@ -72,13 +75,13 @@ impl Mempool {
         self,
         caller: Caller,
         request: Bytes,
-        voting_in: Option<Round>,
+        host: Arc<dyn Host>,
         runtime: Handle,
     ) -> Bytes {
         self.0.forwarding.lock().bytes_received += request.len() as u64;
         let Some(forwarded) = Forwarded::decode(request) else { return Bytes::new() };
         let declined = |standing| Receipt { standing, taken: 0, pause: Duration::ZERO };
-        let receipt = match voting_in {
+        let receipt = match host.round() {
             None => declined(Standing::Absent),
             Some(round) if round > forwarded.round => declined(Standing::Over),
             // This thread serves votes too, so the pool is locked only on others.
@@ -86,6 +89,7 @@ impl Mempool {
                 // A set, so that the work ends when the caller has gone.
                 let mut work = JoinSet::new();
                 let relay = async move {
+                    self.0.pool.lock().set_block_limit(host.block_limit());
                     let taken = self.relay(caller, forwarded).await;
                     let pause = pause_for(self.0.pool.lock().origins());
                     Receipt { standing: Standing::Coming, taken, pause }
@@ -148,11 +152,11 @@ impl Mempool {
     }
 
     async fn deliver(&self, network: &Network, parcel: Parcel) -> (Turn, Option<Receipt>) {
-        let Parcel { turn, transfers, with_changes } = parcel;
+        let Parcel { turn, transfers, backlog, with_changes } = parcel;
         let Some(leader) = &turn.leader else { return (turn, None) };
         let changes = if with_changes { self.own_changes() } else { Vec::new() };
         let count = transfers.len() as u64;
-        let request = Forwarded { round: turn.round, changes, transfers }.encode();
+        let request = Forwarded { round: turn.round, backlog, changes, transfers }.encode();
         {
             let mut forwarding = self.0.forwarding.lock();
             forwarding.calls += 1;

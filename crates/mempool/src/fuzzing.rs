@@ -20,6 +20,6 @@ pub fn message(bytes: &[u8]) -> Option<Vec<u8>> {
 /// A call that carries these, and its receipt.
 pub fn messages(changes: Vec<Change>, transfers: Vec<Transfer>) -> Vec<Vec<u8>> {
     let (taken, pause) = (transfers.len(), Duration::from_millis(20));
-    let call = Forwarded { round: Round { epoch: 1, view: 2 }, changes, transfers };
+    let call = Forwarded { round: Round { epoch: 1, view: 2 }, backlog: taken, changes, transfers };
     vec![call.encode().into(), Receipt { standing: Standing::Coming, taken, pause }.encode().into()]
 }

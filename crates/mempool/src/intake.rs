@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use kestrel_ledger::{Change, Transfer, all_signed, badly_signed};
+use kestrel_ledger::{Change, Transfer};
 use kestrel_net::{Caller, address_block};
 
 use crate::{
@@ -63,7 +63,7 @@ impl Mempool {
             .unzip();
         let mut verdicts: Vec<_> = batch.iter().map(|it| pool.rejection(it)).collect();
         drop(pool);
-        for bad in badly_signed(self.0.genesis.chain_id(), &unchecked) {
+        for bad in self.0.signatures.bad(&unchecked) {
             verdicts[places[bad]] = Some(Rejection::BadSignature);
         }
 
@@ -88,10 +88,10 @@ impl Mempool {
     /// turn. An honest peer has checked all that it sends, so one bad signature ends the work.
     pub(crate) async fn relay(&self, caller: Caller, forwarded: Forwarded) -> usize {
         let (intake, origin, mempool) = (&self.0.peers, address_block(caller.ip), self.clone());
+        let Forwarded { backlog, changes, transfers, .. } = forwarded;
         let sort_out = move || {
-            let Forwarded { changes, transfers, .. } = forwarded;
             let authorized = changes.into_iter().all(|change| mempool.relay_change(change));
-            authorized.then(|| mempool.offer(origin, &transfers))
+            authorized.then(|| mempool.offer(origin, backlog, &transfers))
         };
         let Some(mut offer) = intake.work(sort_out).await else { return 0 };
         let on_credit = self.take_credit(caller, offer.new.len());
@@ -102,23 +102,23 @@ impl Mempool {
         }
         let Self(shared) = self.clone();
         let keep = move || {
-            if !all_signed(shared.genesis.chain_id(), &offer.new) {
+            if !shared.signatures.all_hold(&offer.new) {
                 return 0;
             }
             if !on_credit && !offer.new.is_empty() {
                 shared.credit.lock().insert(caller, CREDIT * offer.new.len().min(SAMPLE));
             }
             let (indices, batch): (Vec<_>, Vec<_>) = offer.transfers.into_iter().unzip();
-            let done = shared.pool.lock().add_relayed(origin, &batch);
+            let done = shared.pool.lock().add_relayed(origin, backlog, &batch);
             indices.get(done).copied().unwrap_or(offer.end)
         };
         intake.work(keep).await
     }
 
-    fn offer(&self, origin: Origin, transfers: &[Transfer]) -> Offer {
+    fn offer(&self, origin: Origin, backlog: usize, transfers: &[Transfer]) -> Offer {
         let mut offer = Offer { transfers: Vec::new(), new: Vec::new(), end: transfers.len() };
         let (batch, pool) = (identify(transfers), self.0.pool.lock());
-        let room = pool.relay_room(origin);
+        let room = pool.relay_room(origin, backlog);
         for (index, it) in batch.into_iter().enumerate().filter(|(_, it)| !pool.is_void(&it.1)) {
             if !pool.holds(&it) {
                 if offer.new.len() == room {

@@ -8,7 +8,7 @@
 //! Nothing here is durable: an accepted transfer is lost with its node, unless a leader has it.
 //!
 //! `pool` (what is held), `route` (who gets it, and when), `changes` and `select` are plain logic.
-//! `mempool` puts them behind a lock, `intake` and `screen` decide what gets in, and `driver`
+//! `mempool` puts them behind a lock, `intake`, `screen` and `signatures` decide what gets in, and `driver`
 //! connects them to the network.
 
 mod changes;
@@ -25,6 +25,7 @@ mod recent;
 mod route;
 mod screen;
 mod select;
+mod signatures;
 #[cfg(test)]
 mod simulation;
 #[cfg(test)]

@@ -1,13 +1,9 @@
 //! The handle that the rest of a node holds.
 
-use std::{
-    collections::HashSet,
-    sync::{Arc, OnceLock, Weak},
-};
+use std::sync::{Arc, OnceLock, Weak};
 
 use kestrel_ledger::{
     Block, Change, ChangeError, Genesis, MAX_VALIDATORS, Transfer, TransferId, ValidatorSet,
-    all_signed,
 };
 use kestrel_net::Caller;
 use parking_lot::Mutex;
@@ -16,9 +12,10 @@ use tokio::sync::Notify;
 use crate::{
     Config, Counts, Fate, Forwarding, Host,
     changes::Changes,
-    pool::{Identified, Pool},
+    pool::{Identified, Pending, Pool},
     recent::Recent,
     screen::Intake,
+    signatures::Signatures,
 };
 
 /// A node's mempool. Clones share it. It takes transfers at once, and forwards them from
@@ -29,6 +26,7 @@ pub struct Mempool(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub genesis: Genesis,
     pub pool: Mutex<Pool>,
+    pub signatures: Signatures,
     pub changes: Mutex<Changes>,
     /// The newest final block, and the set that signs its child.
     pub head: Mutex<(Arc<Block>, ValidatorSet)>,
@@ -49,6 +47,7 @@ impl Mempool {
         Self(Arc::new(Shared {
             genesis: genesis.clone(),
             pool: Mutex::new(Pool::new(config)),
+            signatures: Signatures::new(*genesis.chain_id()),
             changes: Mutex::default(),
             head: Mutex::new((genesis.block().clone(), genesis.validators().clone())),
             forwarding: Mutex::default(),
@@ -92,18 +91,19 @@ impl Mempool {
     /// Up to `limit` transfers for [`crate::select()`], once their accounts are loaded. Some may be
     /// in blocks that are not final yet: see [`Self::candidates_after`].
     pub fn candidates(&self, limit: usize) -> Vec<Transfer> {
-        self.0.pool.lock().candidates(limit)
+        self.candidates_after(&[], limit)
     }
 
     /// The same for a child of `pending` blocks. Their transfers are still held, since those blocks
     /// may yet lose, but they are the oldest and would otherwise take all the places.
     pub fn candidates_after(&self, pending: &[Arc<Block>], limit: usize) -> Vec<Transfer> {
-        let transfers = pending.iter().flat_map(|block| block.transfers());
-        let used: HashSet<_> = transfers.map(|transfer| (transfer.from, transfer.nonce)).collect();
-        let mut candidates = self.candidates(limit + used.len());
-        candidates.retain(|transfer| !used.contains(&(transfer.from, transfer.nonce)));
-        candidates.truncate(limit);
-        candidates
+        let mut nonces = Pending::default();
+        nonces.reserve(pending.iter().map(|block| block.transfers().len()).sum());
+        for transfer in pending.iter().flat_map(|block| block.transfers()) {
+            let next = nonces.entry(transfer.from).or_default();
+            *next = transfer.nonce.saturating_add(1).max(*next);
+        }
+        self.0.pool.lock().candidates(&nonces, limit)
     }
 
     /// The changes to offer a block, ascending by serial number.
@@ -116,14 +116,10 @@ impl Mempool {
         self.0.changes.lock().own().to_vec()
     }
 
-    /// Whether every signature holds. Those that the pool has checked are not checked again.
-    /// Blocks the thread.
+    /// Whether every signature of a block holds. Those that were checked lately are not checked
+    /// again. Blocks the thread, uses every core, and does not wait for the pool.
     pub fn all_signed(&self, transfers: &[Transfer]) -> bool {
-        let mut unchecked = identify(transfers);
-        let pool = self.0.pool.lock();
-        unchecked.retain(|transfer| !pool.holds(transfer));
-        drop(pool);
-        all_signed(self.0.genesis.chain_id(), unchecked.iter().map(|(_, transfer)| transfer))
+        self.0.signatures.all_hold_in_parallel(transfers)
     }
 
     /// How many transfers are held.

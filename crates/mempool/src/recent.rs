@@ -1,6 +1,8 @@
 //! A map that remembers its latest entries in bounded memory.
 
-use std::{collections::HashMap, hash::Hash};
+use std::hash::Hash;
+
+use foldhash::HashMap;
 
 /// Keeps at least the last `generation` insertions, and at most twice as many.
 ///
@@ -14,7 +16,7 @@ pub(crate) struct Recent<K, V> {
 
 impl<K: Eq + Hash, V: Copy> Recent<K, V> {
     pub fn new(generation: usize) -> Self {
-        Self { young: HashMap::new(), old: HashMap::new(), generation }
+        Self { young: HashMap::default(), old: HashMap::default(), generation }
     }
 
     pub fn get(&self, key: &K) -> Option<V> {

@@ -11,9 +11,10 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    thread,
 };
 
-use kestrel_ledger::{Account, Address, Transfer, badly_signed};
+use kestrel_ledger::{Account, Address, Transfer};
 use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
 
@@ -23,11 +24,11 @@ use crate::{Full, Mempool, select::account};
 pub(crate) const SAMPLE: usize = 4;
 /// How many transfers that seem useless are looked at for each final block, on average.
 const WASTE_A_BLOCK: usize = 1024;
-/// Batches that are worked on at once.
-const WORKERS: usize = 2;
+/// At least so many batches are worked on at once.
+const LEAST_WORKERS: usize = 2;
 
 /// One way into the pool. Clients and peers each have their own, so that a flood from one side does
-/// not hold up the other, or take every core.
+/// not hold up the other, and each may use half of the cores.
 pub(crate) struct Intake {
     workers: Arc<Semaphore>,
     wasted: AtomicUsize,
@@ -42,7 +43,9 @@ pub(crate) struct Accounts {
 
 impl Intake {
     pub fn new() -> Self {
-        Self { workers: Arc::new(Semaphore::new(WORKERS)), wasted: AtomicUsize::new(0) }
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        let workers = LEAST_WORKERS.max(cores / 2);
+        Self { workers: Arc::new(Semaphore::new(workers)), wasted: AtomicUsize::new(0) }
     }
 
     /// Runs `work` on a blocking thread. Its slot is held until it ends, even if the caller gives up.
@@ -85,8 +88,8 @@ impl Mempool {
         let mut good = sample.len();
         // To check all of a small batch, as the caller will, costs no more than this.
         if good >= needed && new.len() > SAMPLE {
-            let chain = *self.0.genesis.chain_id();
-            good -= intake.work(move || badly_signed(&chain, &sample).len()).await;
+            let Self(shared) = self.clone();
+            good -= intake.work(move || shared.signatures.bad(&sample).len()).await;
         }
         if good >= needed {
             Ok(accounts)

@@ -1,8 +1,6 @@
 //! Chooses a block's transfers, given the state that the block builds on.
 
-use std::collections::HashMap;
-
-use kestrel_ledger::{Account, Address, MAX_TRANSFERS, Transfer};
+use kestrel_ledger::{Account, Address, MAX_TRANSFERS, Touched, Transfer};
 use kestrel_trie::{Fragment, Lookup};
 
 /// Those of `candidates` that apply to `parent` in order, up to a full block.
@@ -10,30 +8,19 @@ use kestrel_trie::{Fragment, Lookup};
 /// The parent need not be final: what it already holds has a used nonce there, and is passed over.
 /// So is a transfer with an account that `parent` does not reveal. The result always executes.
 pub fn select(candidates: &[Transfer], parent: &Fragment) -> Vec<Transfer> {
-    let mut accounts = revealed(candidates, parent);
-    let mut apply = |transfer: &Transfer| {
-        let read = |address| accounts.get(address).copied();
-        let from = read(&transfer.from)?.debit(transfer).ok()?;
-        let to = if transfer.to == transfer.from { from } else { read(&transfer.to)? };
-        let to = to.credit(transfer.amount).ok()?;
-        accounts.extend([(transfer.from, from), (transfer.to, to)]);
+    // One walk in the order of the keys. A large witness is too big for the processor's cache, and
+    // a walk for each key would miss it at every level.
+    let Touched { keys, places } = Touched::by(candidates);
+    let mut accounts: Vec<_> = parent.get_many(&keys).into_iter().map(read).collect();
+    let apply = |(transfer, [from, to]): (&Transfer, [usize; 2])| {
+        let debited = accounts[from]?.debit(transfer).ok()?;
+        let recipient = if to == from { debited } else { accounts[to]? };
+        let credited = recipient.credit(transfer.amount).ok()?;
+        accounts[from] = Some(debited);
+        accounts[to] = Some(credited);
         Some(*transfer)
     };
-    candidates.iter().filter_map(&mut apply).take(MAX_TRANSFERS).collect()
-}
-
-/// The accounts of `transfers` that `state` reveals, found in one walk in the order of the keys. A
-/// large witness is too big for the processor's cache, and a walk for each key would miss it at
-/// every level.
-fn revealed(transfers: &[Transfer], state: &Fragment) -> HashMap<Address, Account> {
-    let addresses = transfers.iter().flat_map(|transfer| [transfer.from, transfer.to]);
-    let mut named: Vec<_> = addresses.map(|address| (address.key(), address)).collect();
-    named.sort_unstable_by_key(|(key, _)| *key);
-    let (keys, addresses): (Vec<_>, Vec<_>) = named.into_iter().unzip();
-    let mut accounts = HashMap::with_capacity(keys.len());
-    let found = addresses.into_iter().zip(state.get_many(&keys));
-    accounts.extend(found.filter_map(|(address, found)| Some((address, read(found)?))));
-    accounts
+    candidates.iter().zip(places).filter_map(apply).take(MAX_TRANSFERS).collect()
 }
 
 /// An account as transfers see it, if `state` reveals it.

@@ -10,7 +10,7 @@ use std::{
 };
 
 use kestrel_ledger::{
-    Block, MAX_TRANSFERS, MeshKey, Transfer, execute,
+    Block, MAX_TRANSFERS, MeshKey, execute,
     testing::{Committee, candidate},
 };
 use kestrel_net::Peer;
@@ -20,10 +20,10 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Config, Round,
-    pool::{Identified, Pool},
-    route::{Receipt, Router, Standing, Turn, coming_turns, pause_for},
+    pool::{Identified, Pending, Pool},
+    route::{Parcel, Receipt, Router, Standing, Turn, coming_turns, pause_for},
     select,
-    testing::{pay, state},
+    testing::{address, pay, state},
 };
 
 const SENDERS: u64 = 2000;
@@ -38,6 +38,10 @@ struct Case {
     followers: usize,
     /// Every so many blocks, a leader takes transfers and then leaves them all out.
     censor_every: u64,
+    /// The most transfers in a block.
+    block_limit: usize,
+    /// No block is made for so many seconds at the start, and the busiest sender keeps to one node.
+    halt: u64,
     rate: u64,
     seconds: u64,
 }
@@ -54,7 +58,7 @@ enum Happening {
     Cut,
     Enter(Round),
     Final(Box<Block>, Vec<Identified>),
-    Call { from: usize, to: usize, turn: Turn, transfers: Vec<Transfer> },
+    Call { from: usize, to: usize, parcel: Parcel },
     Reply { to: usize, turn: Turn, receipt: Option<Receipt> },
 }
 
@@ -64,6 +68,8 @@ struct Figures {
     p50_ms: u64,
     p99_ms: u64,
     worst_ms: u64,
+    /// The median wait of the busiest sender, who sends a tenth of all.
+    busiest_p50_ms: u64,
     copies: f64,
     calls_a_second: u64,
     busiest_leader_calls_a_second: u64,
@@ -74,7 +80,7 @@ fn one_way_ms(from: usize, to: usize) -> u64 {
 }
 
 fn run(case: Case) -> Figures {
-    let Case { validators, down, followers, censor_every, rate, seconds } = case;
+    let Case { validators, down, followers, censor_every, block_limit, halt, rate, seconds } = case;
     let mut accounts: Fragment = state((0..SENDERS).map(|index| (index, 1 << 40, 0)));
     let mut chain = Committee::new(validators, 20, accounts.id().hash);
     let (genesis, set) = (chain.genesis().clone(), chain.set().clone());
@@ -98,6 +104,8 @@ fn run(case: Case) -> Figures {
     let (mut nonces, mut sent, mut waits) = (vec![0; SENDERS as usize], HashMap::new(), Vec::new());
     let (mut dialled, mut calls, mut copies) = (HashSet::new(), HashMap::<_, u64>::new(), 0);
 
+    let (busiest, mut busiest_waits) = (address(0), Vec::new());
+
     for ms in 0..1000 * (seconds + 8) {
         let now = start + Duration::from_millis(ms);
         let due = agenda.remove(&ms).unwrap_or_default();
@@ -110,7 +118,7 @@ fn run(case: Case) -> Figures {
             match happening {
                 Happening::Enter(entered) => {
                     (round, replan) = (entered, true);
-                    let slot = 1000 * (chain.head().height() + 1);
+                    let slot = 1000 * (halt + chain.head().height() + 1);
                     match leader(round) < live {
                         true => after(slot.saturating_sub(ms), Happening::Cut),
                         false => after(100, Happening::Enter(next_view(round))),
@@ -118,9 +126,9 @@ fn run(case: Case) -> Figures {
                 }
                 Happening::Cut => {
                     let height = chain.head().height() + 1;
-                    let limit =
-                        if height.is_multiple_of(censor_every) { 0 } else { 2 * MAX_TRANSFERS };
-                    let chosen = select(&nodes[leader(round)].pool.candidates(limit), &accounts);
+                    let limit = if height.is_multiple_of(censor_every) { 0 } else { block_limit };
+                    let pool = &nodes[leader(round)].pool;
+                    let chosen = select(&pool.candidates(&Pending::default(), limit), &accounts);
                     accounts = execute(accounts, &chosen).unwrap().after().clone();
                     let chosen = chosen.iter().map(|it| (it.id(), *it)).collect();
                     let mut header = chain.step().block.header().clone();
@@ -132,21 +140,24 @@ fn run(case: Case) -> Figures {
                     after(delay, Happening::Enter(next));
                 }
                 Happening::Final(block, transfers) => {
-                    waits
-                        .extend(transfers.iter().map(|(id, _)| ms - sent.remove(id).unwrap_or(ms)));
+                    for (id, transfer) in &transfers {
+                        let wait = ms - sent.remove(id).unwrap_or(ms);
+                        waits.push(wait);
+                        busiest_waits.extend((transfer.from == busiest).then_some(wait));
+                    }
                     for node in &mut nodes {
                         node.pool.on_final(block.height(), &transfers);
                         node.head = Block::clone(&block);
                     }
                     replan = true;
                 }
-                Happening::Call { from, to, turn, transfers } => {
+                Happening::Call { from, to, parcel: Parcel { turn, transfers, backlog, .. } } => {
                     *calls.entry((to, ms / 1000)).or_default() += 1;
                     let (pool, origin) = (&mut nodes[to].pool, (from as u32).to_be_bytes().into());
                     let batch: Vec<_> = transfers.iter().map(|it| (it.id(), *it)).collect();
                     let (standing, taken) = match round > turn.round {
                         true => (Standing::Over, 0),
-                        false => (Standing::Coming, pool.add_relayed(origin, &batch)),
+                        false => (Standing::Coming, pool.add_relayed(origin, backlog, &batch)),
                     };
                     let receipt =
                         Some(Receipt { standing, taken, pause: pause_for(pool.origins()) });
@@ -164,7 +175,9 @@ fn run(case: Case) -> Figures {
             let sender = (SENDERS as f64).powf(random.random()) as u64 - 1;
             let transfer = pay(sender, random.random_range(0..SENDERS), 1, nonces[sender as usize]);
             nonces[sender as usize] += 1;
-            nodes[random.random_range(entries.clone())].pool.submit(&[transfer]).unwrap();
+            let drawn = random.random_range(entries.clone());
+            let entry = if halt > 0 && sender == 0 { entries.start } else { drawn };
+            nodes[entry].pool.submit(&[transfer]).unwrap();
             sent.insert(transfer.0, ms);
         }
         for from in entries.clone() {
@@ -177,15 +190,14 @@ fn run(case: Case) -> Figures {
                 continue;
             }
             for parcel in node.router.poll(now, &node.legs, &node.pool, 0) {
-                let (turn, transfers) = (parcel.turn, parcel.transfers);
+                let turn = parcel.turn.clone();
                 let to = index_of[turn.leader.as_ref().unwrap()];
                 let trips = if dialled.insert((from, to)) { 3 } else { 1 };
-                copies += transfers.len();
+                copies += parcel.transfers.len();
                 match to < live {
-                    true => after(
-                        trips * one_way_ms(from, to),
-                        Happening::Call { from, to, turn, transfers },
-                    ),
+                    true => {
+                        after(trips * one_way_ms(from, to), Happening::Call { from, to, parcel })
+                    }
                     false => after(3000, Happening::Reply { to: from, turn, receipt: None }),
                 }
             }
@@ -195,10 +207,12 @@ fn run(case: Case) -> Figures {
     assert!(sent.is_empty(), "{} transfers never became final in {case:?}", sent.len());
     assert!(nodes.iter().all(|node| node.pool.counts().outbox == 0));
     waits.sort_unstable();
+    busiest_waits.sort_unstable();
     let figures = Figures {
         p50_ms: waits[waits.len() / 2],
         p99_ms: waits[waits.len() * 99 / 100],
         worst_ms: waits[waits.len() - 1],
+        busiest_p50_ms: busiest_waits[busiest_waits.len() / 2],
         copies: (100 * copies / waits.len()) as f64 / 100.0,
         calls_a_second: calls.values().sum::<u64>() / seconds,
         busiest_leader_calls_a_second: calls.into_values().max().unwrap_or(0),
@@ -207,8 +221,13 @@ fn run(case: Case) -> Figures {
     figures
 }
 
+fn plain(validators: usize, rate: u64, seconds: u64) -> Case {
+    let (censor_every, block_limit) = (u64::MAX, MAX_TRANSFERS);
+    Case { validators, down: 0, followers: 0, censor_every, block_limit, halt: 0, rate, seconds }
+}
+
 fn check_cases(validators: usize, rate: u64, seconds: u64) {
-    let plain = Case { validators, down: 0, followers: 0, censor_every: u64::MAX, rate, seconds };
+    let plain = plain(validators, rate, seconds);
     let down = (validators - 1) / 3;
     for case in [plain, Case { down, ..plain }, Case { down, followers: 4, ..plain }] {
         let figures = run(case);
@@ -225,6 +244,13 @@ fn every_transfer_is_soon_final_among_seven() {
 #[test]
 fn every_transfer_is_soon_final_among_a_hundred() {
     check_cases(100, 300, 25);
+}
+
+#[test]
+fn behind_a_backlog_a_busy_sender_on_one_node_waits_about_as_long_as_the_rest() {
+    let figures = run(Case { block_limit: 400, halt: 10, ..plain(50, 300, 40) });
+    assert!(figures.busiest_p50_ms < figures.p50_ms * 3 / 2, "{figures:?}");
+    assert!(figures.worst_ms < 20_000, "{figures:?}");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use kestrel_net::ServiceId;
 
 use crate::route::{BATCH, Receipt, Round, Standing};
 
-/// A header can hold as many changes as a call, so its bound covers those and the round.
+/// A header can hold as many changes as a call, so its bound covers those and the numbers.
 const MAX_CALL_SIZE: usize = Header::MAX_SIZE + BATCH * Transfer::SIZE;
 const RECEIPT_SIZE: usize = u8::SIZE + 2 * u16::SIZE;
 
@@ -19,19 +19,23 @@ pub(crate) const SERVICE: ServiceId =
 /// What a node sends a leader for its turn. Nothing in it is checked yet.
 pub(crate) struct Forwarded {
     pub round: Round,
+    /// How many transfers it says are in its outbox.
+    pub backlog: usize,
     pub changes: Vec<Change>,
     pub transfers: Vec<Transfer>,
 }
 
 impl Forwarded {
     pub fn encode(self) -> Bytes {
-        (self.round.epoch, self.round.view, self.changes, self.transfers).encode()
+        let backlog = u32::try_from(self.backlog).unwrap_or(u32::MAX);
+        (self.round.epoch, self.round.view, backlog, self.changes, self.transfers).encode()
     }
 
     pub fn decode(bytes: Bytes) -> Option<Self> {
-        let limits = ((), (), ((..=MAX_CHANGES).into(), ()), ((..=BATCH).into(), ()));
-        let (epoch, view, changes, transfers) = Decode::decode_cfg(bytes, &limits).ok()?;
-        Some(Self { round: Round { epoch, view }, changes, transfers })
+        let limits = ((), (), (), ((..=MAX_CHANGES).into(), ()), ((..=BATCH).into(), ()));
+        let (epoch, view, backlog, changes, transfers): (_, _, u32, _, _) =
+            Decode::decode_cfg(bytes, &limits).ok()?;
+        Some(Self { round: Round { epoch, view }, backlog: backlog as usize, changes, transfers })
     }
 }
 

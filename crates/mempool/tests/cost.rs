@@ -3,7 +3,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a test")]
 
-use std::{collections::BTreeMap, time::Instant};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use kestrel_ledger::{
     Account, Block, MAX_TRANSFERS, keys,
@@ -14,7 +14,7 @@ use kestrel_trie::{Fragment, Leaf, Position};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const SENDERS: usize = 100_000;
+const SENDERS: usize = 400_000;
 
 #[tokio::test]
 #[ignore = "a measurement"]
@@ -25,7 +25,7 @@ async fn cost_of_a_block() {
         senders.iter().map(|key| Leaf { key: key.address().key(), value }).collect();
     leaves.sort_by_key(|leaf| leaf.key);
 
-    for (size, blocks) in [(3000, 150), (MAX_TRANSFERS, 25)] {
+    for (size, backlog, blocks) in [(3000, 0, 100), (30_000, 0, 15), (MAX_TRANSFERS, 200_000, 15)] {
         let mut state = Fragment::from_leaves(Position::ROOT, &leaves).unwrap();
         let mut chain = Committee::new(4, 60, state.id().hash);
         let (mempool, id) =
@@ -35,20 +35,22 @@ async fn cost_of_a_block() {
         let mut note = |what, began: Instant| {
             times.entry(what).or_default().push(1000.0 * began.elapsed().as_secs_f64());
         };
-        for _ in 0..blocks {
+        let mut pending = Vec::new();
+        for block in 0..blocks {
             let mut pay = |_| {
                 let [from, to] = [(); 2].map(|()| random.random_range(0..SENDERS));
                 nonces[from] += 1;
                 senders[from].transfer(id.chain_id(), senders[to].address(), 1, nonces[from] - 1)
             };
-            let transfers: Vec<_> = (0..size).map(&mut pay).collect();
+            let transfers: Vec<_> =
+                (0..size + if block == 0 { backlog } else { 0 }).map(&mut pay).collect();
             let began = Instant::now();
             for batch in transfers.chunks(300) {
                 mempool.submit(batch.to_vec()).await.unwrap();
             }
             note("submit, in batches of 300", began);
             let began = Instant::now();
-            let candidates = mempool.candidates(2 * MAX_TRANSFERS);
+            let candidates = mempool.candidates_after(&pending, size);
             note("candidates", began);
             let parent = state.prove(Position::ROOT, &keys(&candidates)).unwrap();
             let began = Instant::now();
@@ -59,17 +61,20 @@ async fn cost_of_a_block() {
             note("all_signed, all held", began);
             state = kestrel_ledger::execute(state, &chosen).unwrap().into_parts().1;
             let block = Block::seal(chain.step().block.header().clone(), chosen);
-            let began = Instant::now();
-            mempool.on_final(&block);
-            note("on_final", began);
-            let began = Instant::now();
-            assert!(mempool.all_signed(block.transfers()));
+            let (stranger, began) = (Mempool::new(&id, Config::default()), Instant::now());
+            assert!(stranger.all_signed(block.transfers()));
             note("all_signed, none held", began);
+            // Each block is built while its parent is not final yet.
+            for parent in std::mem::replace(&mut pending, vec![Arc::new(block)]) {
+                let began = Instant::now();
+                mempool.on_final(&parent);
+                note("on_final", began);
+            }
         }
         for (what, mut times) in times {
             times.sort_by(f64::total_cmp);
-            let (median, worst) = (times[times.len() / 2], times[times.len() - 1]);
-            println!("{size} transfers, {what}: median {median:.2} ms, worst {worst:.2} ms");
+            let (least, median) = (times[0], times[times.len() / 2]);
+            println!("{size} + {backlog} waiting, {what}: least {least:.2} ms, median {median:.2}");
         }
     }
 }

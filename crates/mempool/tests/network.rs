@@ -7,7 +7,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use commonware_codec::Encode;
 use futures::future::BoxFuture;
 use kestrel_ledger::{
-    Account, Action, Address, Change, Tip, Transfer,
+    Account, Action, Address, Change, MAX_TRANSFERS, Tip, Transfer,
     testing::{Committee, account_key, candidate, node_key},
 };
 use kestrel_mempool::{Admission, Config, Fate, Full, Host, Mempool, Round};
@@ -33,6 +33,10 @@ impl Node {
 impl Host for Node {
     fn round(&self) -> Option<Round> {
         self.voting.then(|| Round { epoch: 0, view: self.height() + 1 })
+    }
+
+    fn block_limit(&self) -> usize {
+        MAX_TRANSFERS
     }
 
     fn accounts(&self, _: &[Address]) -> BoxFuture<'_, Option<(u64, Fragment)>> {
@@ -88,7 +92,7 @@ impl Cluster {
     /// Calls node 0 as a forwarding peer would, for view 9 of epoch 0.
     async fn forward(&self, changes: &[Change], transfers: &[Transfer]) {
         let (from, to) = (&self.networks[FOLLOWER], self.networks[0].address());
-        let request = (0u64, 9u64, changes.to_vec(), transfers.to_vec()).encode();
+        let request = (0u64, 9u64, 0u32, changes.to_vec(), transfers.to_vec()).encode();
         from.call(to, ServiceId::new("mempool"), Lane::Urgent, request).await.unwrap();
     }
 

@@ -147,6 +147,10 @@ impl Host for Backend {
         self.turn().filter(|_| leads).map(|Turn { epoch, view, .. }| Round { epoch, view })
     }
 
+    fn block_limit(&self) -> usize {
+        self.consensus.get().map_or(0, |consensus| consensus.block_limit())
+    }
+
     fn accounts<'a>(&'a self, addresses: &'a [Address]) -> BoxFuture<'a, Option<(u64, Fragment)>> {
         let keys: Vec<_> = addresses.iter().map(Address::key).collect();
         Box::pin(async move { self.state.read_some(&keys).await })

@@ -7,8 +7,10 @@ use kestrel_work::{Pool, Urgency};
 pub struct Pools {
     /// The API and its queries.
     pub answering: Pool,
-    /// Writing the state after final blocks, and passing transfers between mempools.
+    /// Writing the state after final blocks.
     pub storing: Pool,
+    /// Passing transfers between mempools.
+    pub forwarding: Pool,
     /// Indexing the transfers of final blocks.
     pub indexing: Pool,
 }
@@ -20,6 +22,7 @@ impl Pools {
         Ok(Self {
             answering: Pool::start("answering", Urgency::Answer, cores)?,
             storing: Pool::start("storing", Urgency::Soon, one)?,
+            forwarding: Pool::start("forwarding", Urgency::Soon, one)?,
             indexing: Pool::start("indexing", Urgency::Background, one)?,
         })
     }

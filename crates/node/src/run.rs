@@ -133,7 +133,7 @@ impl Node {
         let (lag, answers, consensus) = Default::default();
         let backend =
             Backend { own, state, network, server, mempool, disk, lag, answers, consensus };
-        let entered = pools.storing.handle().enter();
+        let entered = pools.forwarding.handle().enter();
         backend.mempool.start(backend.network.clone(), own, chain.tip(), backend.clone());
         drop(entered);
         let indexed = config.chain.indexed_blocks.get();

@@ -69,7 +69,7 @@ impl Flood {
         let link = async |to: SocketAddr, index: u32, turn: &Mutex<usize>| {
             loop {
                 let _ = match (connect(own_address(index), to).await, self.junk.port) {
-                    (Ok(stream), Port::State) => self.forward(stream, turn).await,
+                    (Ok(stream), Port::State) => self.forward(stream, index, turn).await,
                     (Ok(stream), Port::Api) => self.post(stream).await,
                     (Err(error), _) => Err(error),
                 };
@@ -89,12 +89,17 @@ impl Flood {
 
     /// Calls as a forwarding peer would, for a turn that is never over. `turn` holds how much of
     /// the stock this node has taken from a greedy flood.
-    async fn forward(&self, stream: TcpStream, turn: &Mutex<usize>) -> Result<()> {
+    async fn forward(&self, stream: TcpStream, index: u32, turn: &Mutex<usize>) -> Result<()> {
+        // The most that lies can win: one address claims all, and the others keep equal shares.
+        let backlog = if index == 0 { u32::MAX } else { 0 };
         let (sender, connection) = h2::client::handshake(stream).await?;
         let offer = async |batch: Vec<Transfer>| -> Result<usize> {
             let head = state_port::request(&self.chain, "mempool").body(())?;
             let (reply, mut out) = sender.clone().ready().await?.send_request(head, false)?;
-            out.send_data((u64::MAX, u64::MAX, Vec::<Change>::new(), batch).encode(), true)?;
+            out.send_data(
+                (u64::MAX, u64::MAX, backlog, Vec::<Change>::new(), batch).encode(),
+                true,
+            )?;
             let mut reply = reply.await?.into_body();
             let receipt = reply.data().await.context("no receipt")??;
             reply.flow_control().release_capacity(receipt.len())?;

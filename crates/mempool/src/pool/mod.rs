@@ -8,26 +8,21 @@
 //! Callers check signatures before they add anything.
 
 mod review;
+mod shares;
 mod shelves;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 
 use kestrel_ledger::{Address, MAX_TRANSFERS, Transfer, TransferId};
 
-pub(crate) use self::shelves::Origin;
 use self::shelves::{Entry, Shelf, Shelves};
+pub(crate) use self::{shares::Pending, shelves::Origin};
 use crate::{Config, Counts, Dropped, Fate, Full, Rejection, recent::Recent, screen::Accounts};
 
 /// Blocks for which a leader keeps what a peer sent ahead of its turn.
 const RELAYED_BLOCKS: u64 = 8;
-/// How many blocks' worth a leader takes from its peers. A lone peer gets half, which covers two
-/// blocks that are not final yet, and the leader's own. To take a whole backlog would have every
-/// leader check it again, so that the chain got slower the further it was behind.
-const BLOCKS_TAKEN: usize = 6;
-/// What counts as a block's worth however small the recent ones were.
-const LEAST_BLOCK: usize = 3000;
 /// For so many blocks the pool remembers who was paid, since the accounts that it is shown may be
 /// that much older than its newest block.
 const PAID_BLOCKS: usize = 2;
@@ -50,8 +45,8 @@ pub(crate) struct Pool {
     height: u64,
     /// Final blocks seen. Unlike the height, it does not leap when the node jumps to the head.
     clock: u64,
-    /// The size of the largest recent block. It shrinks by an eighth with each smaller one.
-    block_size: usize,
+    /// The most transfers that this node would put in a block.
+    block_limit: usize,
     review: review::Progress,
 }
 
@@ -66,7 +61,7 @@ impl Pool {
             paid_since: 0,
             height: 0,
             clock: 0,
-            block_size: LEAST_BLOCK,
+            block_limit: MAX_TRANSFERS,
             review: review::Progress::default(),
             config,
         }
@@ -87,7 +82,7 @@ impl Pool {
 
     /// Whether these very bytes are being forwarded already.
     pub fn forwards(&self, transfer: &Identified) -> bool {
-        self.holds(transfer) && self.shelves.indexed(&transfer.0).shelf == Shelf::Outbox
+        self.holds(transfer) && self.shelves.shelf_of(&transfer.0) == Some(Shelf::Outbox)
     }
 
     /// Whether no later block can hold the transfer, as far as that is plain without its account.
@@ -105,7 +100,7 @@ impl Pool {
         let batch: Vec<_> = batch
             .iter()
             .filter(|(id, transfer)| !self.is_used(transfer) && self.finals.get(id).is_none())
-            .filter(|(id, _)| self.shelves.get(id).is_none_or(|held| held.shelf != Shelf::Outbox))
+            .filter(|(id, _)| self.shelves.shelf_of(id) != Some(Shelf::Outbox))
             .collect();
         let mut growth = HashMap::<Address, usize>::new();
         for (_, transfer) in &batch {
@@ -135,48 +130,35 @@ impl Pool {
         Ok(())
     }
 
+    /// Notes the most transfers that this node would now put in a block.
+    pub fn set_block_limit(&mut self, limit: usize) {
+        self.block_limit = limit;
+    }
+
     /// Keeps a peer's transfers for our turn, and returns how many from the front it is done with.
-    pub fn add_relayed(&mut self, origin: Origin, batch: &[Identified]) -> usize {
-        for (done, (id, transfer)) in batch.iter().enumerate() {
-            match self.shelves.get(id).map(|entry| entry.shelf) {
-                Some(Shelf::Outbox | Shelf::Parked) => continue,
+    /// `backlog` is how many it says that it has in all.
+    pub fn add_relayed(&mut self, origin: Origin, backlog: usize, batch: &[Identified]) -> usize {
+        let (mut room, mut done) = (self.relay_room(origin, backlog), 0);
+        for (id, transfer) in batch {
+            match self.shelves.shelf_of(id) {
+                Some(Shelf::Outbox | Shelf::Parked) => {}
                 // Sent again, so for a later turn: it starts its time afresh.
                 Some(Shelf::Relayed(_)) => self.shelves.renew(id, self.clock),
-                None if self.relay_room(origin) == 0 => return done,
+                None if room == 0 => break,
                 None => {
                     let sender = self.shelves.senders.get(&transfer.from);
                     let fits = sender.is_none_or(|sender| sender.relayed < self.config.per_sender);
                     if fits && !self.is_void(transfer) {
-                        self.make_relay_room();
                         self.put(*id, *transfer, Shelf::Relayed(origin), self.clock);
+                        room -= 1;
                     }
                 }
             }
+            done += 1;
         }
-        batch.len()
-    }
-
-    /// A peer may hold as much as is still free, or else an equal share. Each greedy address takes
-    /// half of what is free, so a few of them would leave nothing.
-    pub fn relay_room(&self, origin: Origin) -> usize {
-        let Shelves { relayed, origins, .. } = &self.shelves;
-        let held = origins.get(&origin).map_or(0, |places| places.len());
-        // One share stays free for a peer that has yet to call.
-        let share = self.most_relayed() / (origins.len() + usize::from(held == 0) + 1);
-        self.most_relayed().saturating_sub(relayed.len()).max(share).saturating_sub(held)
-    }
-
-    fn most_relayed(&self) -> usize {
-        self.config.capacity.min(BLOCKS_TAKEN * self.block_size)
-    }
-
-    /// The peer that loses an entry has over its share, and offers it again for a later turn.
-    fn make_relay_room(&mut self) {
-        if self.shelves.relayed.len() >= self.most_relayed()
-            && let Some(id) = self.shelves.last_of_largest_origin()
-        {
-            self.shelves.take(&id);
-        }
+        self.shelves.origins.entry(origin).and_modify(|peer| peer.backlog = backlog);
+        self.trim_relayed();
+        done
     }
 
     /// Removes what a final block settled, and wakes what it may have unblocked.
@@ -189,7 +171,6 @@ impl Pool {
         self.clock += 1;
         let remembered = self.paid_since.max(height.saturating_sub(PAID_BLOCKS as u64));
         self.paid_since = if skipped { height } else { remembered };
-        self.block_size = transfers.len().max(self.block_size * 7 / 8).max(LEAST_BLOCK);
         for (id, _) in transfers {
             self.finals.insert(*id, height);
             self.shelves.take(id);
@@ -206,9 +187,9 @@ impl Pool {
             let senders: Vec<_> = self.shelves.senders.keys().copied().collect();
             senders.iter().for_each(|address| self.account_changed(address));
         }
-        let is_old =
-            |id: &TransferId| self.shelves.indexed(id).since + RELAYED_BLOCKS <= self.clock;
-        let old: Vec<_> = self.shelves.relayed.values().copied().filter(is_old).collect();
+        let relayed = self.shelves.origins.values().flat_map(|peer| peer.line.values());
+        let old = relayed.filter(|entry| entry.since + RELAYED_BLOCKS <= self.clock);
+        let old: Vec<_> = old.map(|entry| entry.id).collect();
         for id in old {
             self.shelves.take(&id);
         }
@@ -218,45 +199,13 @@ impl Pool {
     /// The outbox after a place in it, oldest first, with each entry's place.
     pub fn outbox_after(&self, place: u64) -> impl Iterator<Item = (u64, &Transfer)> {
         let rest = self.shelves.outbox.range(place + 1..);
-        rest.map(|(place, id)| (*place, &self.shelves.indexed(id).transfer))
-    }
-
-    /// Up to `limit` transfers for a block, each sender's in the order of their nonces.
-    ///
-    /// When they do not all fit, each forwarding peer gets an equal share, oldest first.
-    pub fn candidates(&self, limit: usize) -> Vec<Transfer> {
-        // A line of senders for each peer, and one for our own clients.
-        let mut lines = Vec::<VecDeque<Address>>::new();
-        let mut line_of = HashMap::new();
-        let own = self.shelves.outbox.values();
-        for id in own.take(limit).chain(self.shelves.relayed.values()) {
-            let entry = self.shelves.indexed(id);
-            let line = *line_of.entry(entry.shelf).or_insert_with(|| {
-                lines.push(VecDeque::new());
-                lines.len() - 1
-            });
-            lines[line].push_back(entry.transfer.from);
-        }
-        // The lines take turns. A sender's place in one goes to the lowest nonce that it has left.
-        let (mut lines, mut queues, mut chosen) =
-            (VecDeque::from(lines), HashMap::new(), Vec::new());
-        while chosen.len() < limit
-            && let Some(mut line) = lines.pop_front()
-        {
-            let Some(address) = line.pop_front() else { continue };
-            let queue = queues
-                .entry(address)
-                .or_insert_with(|| self.shelves.senders[&address].active.iter());
-            chosen.extend(queue.next().map(|(_, id)| self.shelves.indexed(id).transfer));
-            lines.push_back(line);
-        }
-        chosen
+        rest.map(|(place, entry)| (*place, &entry.transfer))
     }
 
     pub fn fate(&self, id: &TransferId) -> Option<Fate> {
-        match (self.finals.get(id), self.shelves.get(id)) {
+        match (self.finals.get(id), self.shelves.shelf_of(id)) {
             (Some(height), _) => Some(Fate::Final { height }),
-            (None, Some(Entry { shelf: Shelf::Parked, .. })) => Some(Fate::Parked),
+            (None, Some(Shelf::Parked)) => Some(Fate::Parked),
             (None, Some(_)) => Some(Fate::Pending),
             (None, None) => self.dropped.get(id).map(Fate::Dropped),
         }
@@ -266,7 +215,7 @@ impl Pool {
         Counts {
             outbox: self.shelves.outbox.len(),
             parked: self.shelves.parked.len(),
-            relayed: self.shelves.relayed.len(),
+            relayed: self.shelves.relayed(),
         }
     }
 
@@ -276,11 +225,11 @@ impl Pool {
     }
 
     fn put(&mut self, id: TransferId, transfer: Transfer, shelf: Shelf, born: u64) {
-        self.shelves.put(id, Entry { transfer, shelf, since: self.clock, born }, self.height);
+        self.shelves.put(Entry { id, transfer, shelf, since: self.clock, born }, self.height);
     }
 
     fn discard(&mut self, id: TransferId, why: Dropped) {
-        let own = |entry: Entry| !matches!(entry.shelf, Shelf::Relayed(_));
+        let own = |entry: Box<Entry>| !matches!(entry.shelf, Shelf::Relayed(_));
         if self.shelves.take(&id).is_some_and(own) {
             self.dropped.insert(id, why);
         }
@@ -306,7 +255,7 @@ impl Pool {
     fn trim_sender(&mut self, address: &Address) {
         while let Some(sender) = self.shelves.senders.get(address)
             && sender.own() > self.config.per_sender
-            && let Some(&(_, id)) = sender.parked.last()
+            && let Some(&(_, id)) = sender.parked.back()
         {
             self.discard(id, Dropped::Evicted);
         }
@@ -315,9 +264,9 @@ impl Pool {
     /// Evicts the longest parked entries until the pool is within its bound.
     fn trim(&mut self) {
         while self.shelves.outbox.len() + self.shelves.parked.len() > self.config.capacity
-            && let Some((_, &id)) = self.shelves.parked.first_key_value()
+            && let Some(entry) = self.shelves.parked.values().next()
         {
-            self.discard(id, Dropped::Evicted);
+            self.discard(entry.id, Dropped::Evicted);
         }
     }
 }

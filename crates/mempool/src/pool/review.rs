@@ -70,8 +70,7 @@ impl Pool {
 
     /// Adds the senders of the lingering entries after `place`, and returns the last one's place.
     fn gather(&self, mut place: u64, limit: usize, senders: &mut HashSet<Address>) -> u64 {
-        for (next, id) in self.shelves.outbox.range(place + 1..) {
-            let entry = self.shelves.indexed(id);
+        for (next, entry) in self.shelves.outbox.range(place + 1..) {
             if !self.lingers(entry) || senders.len() == limit {
                 break;
             }
@@ -128,7 +127,7 @@ impl Pool {
     pub(super) fn account_changed(&mut self, address: &Address) {
         let Some(sender) = self.shelves.senders.get_mut(address) else { return };
         sender.changed_at = self.height;
-        if let Some(&(first, _)) = sender.parked.first() {
+        if let Some(&(first, _)) = sender.parked.front() {
             self.wake(address, self.nonces.get(address).unwrap_or(first));
         }
     }
@@ -138,16 +137,16 @@ impl Pool {
     pub(super) fn wake(&mut self, address: &Address, nonce: u64) {
         let Some(sender) = self.shelves.senders.get(address) else { return };
         let reach = nonce.saturating_add(self.config.per_sender as u64);
-        let from = sender.parked.range((nonce, TransferId([0; 32]))..);
+        let from = sender.parked.range(sender.parked.partition_point(|(held, _)| *held < nonce)..);
         let woken: Vec<_> = from.take_while(|(nonce, _)| *nonce <= reach).copied().collect();
         woken.into_iter().for_each(|(_, id)| self.move_to(id, Shelf::Outbox));
     }
 
     pub(super) fn expire_parked(&mut self) {
-        while let Some((_, &id)) = self.shelves.parked.first_key_value()
-            && self.shelves.indexed(&id).since + self.config.parked_blocks <= self.clock
+        while let Some(entry) = self.shelves.parked.values().next()
+            && entry.since + self.config.parked_blocks <= self.clock
         {
-            self.discard(id, Dropped::Expired);
+            self.discard(entry.id, Dropped::Expired);
         }
     }
 

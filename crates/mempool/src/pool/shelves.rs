@@ -3,15 +3,16 @@
 //! Every entry is on exactly one shelf, in the order in which it was put there, and in its
 //! sender's queue, in the order of nonces. Only `put` and `take` change any of it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, hash_map};
+use std::collections::{BTreeMap, VecDeque, hash_map};
 
+use foldhash::HashMap;
 use kestrel_ledger::{Address, Transfer, TransferId};
 
 /// Tells one forwarding peer from another. Anything finer, a peer could make up at will.
 pub(crate) type Origin = std::net::IpAddr;
 
 /// Where an entry is kept, which says what the node owes it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Shelf {
     /// From our own client, and forwarded until it is final.
     Outbox,
@@ -22,6 +23,7 @@ pub(super) enum Shelf {
 }
 
 pub(super) struct Entry {
+    pub id: TransferId,
     pub transfer: Transfer,
     pub shelf: Shelf,
     /// The pool's clock when it was put on this shelf, or when a peer last sent it.
@@ -30,8 +32,19 @@ pub(super) struct Entry {
     pub born: u64,
 }
 
-/// One sender's entries, by nonce.
-pub(super) type Queue = BTreeSet<(u64, TransferId)>;
+/// A shelf's entries by their *place*, a number that only grows. To walk one takes no lookups.
+pub(super) type Line = BTreeMap<u64, Box<Entry>>;
+
+/// What one peer has forwarded.
+#[derive(Default)]
+pub(super) struct Relayed {
+    pub line: Line,
+    /// How many transfers it last said were waiting in its outbox.
+    pub backlog: usize,
+}
+
+/// One sender's entries, sorted by nonce. Nearly all come at the back and leave at the front.
+pub(super) type Queue = VecDeque<(u64, TransferId)>;
 
 #[derive(Default)]
 pub(super) struct Sender {
@@ -46,88 +59,93 @@ pub(super) struct Sender {
 
 #[derive(Default)]
 pub(super) struct Shelves {
-    /// Each with its *place*, a number that only grows, by which its shelf is ordered.
-    entries: HashMap<TransferId, (u64, Entry)>,
+    places: HashMap<TransferId, (Shelf, u64)>,
     pub senders: HashMap<Address, Sender>,
-    pub outbox: BTreeMap<u64, TransferId>,
-    pub parked: BTreeMap<u64, TransferId>,
-    pub relayed: BTreeMap<u64, TransferId>,
-    /// The places of the relayed entries that came from each peer.
-    pub origins: HashMap<Origin, BTreeSet<u64>>,
+    pub outbox: Line,
+    pub parked: Line,
+    /// The peers that have entries here.
+    pub origins: HashMap<Origin, Relayed>,
     last_place: u64,
 }
 
 impl Shelves {
+    pub fn shelf_of(&self, id: &TransferId) -> Option<Shelf> {
+        self.places.get(id).map(|(shelf, _)| *shelf)
+    }
+
     pub fn get(&self, id: &TransferId) -> Option<&Entry> {
-        self.entries.get(id).map(|(_, entry)| entry)
+        let (shelf, place) = self.places.get(id)?;
+        let line = match shelf {
+            Shelf::Outbox => &self.outbox,
+            Shelf::Parked => &self.parked,
+            Shelf::Relayed(origin) => &self.origins[origin].line,
+        };
+        Some(&line[place])
     }
 
     /// The entry of an id that was just read from an index.
     pub fn indexed(&self, id: &TransferId) -> &Entry {
-        &self.entries[id].1
+        self.get(id).expect("the indexes agree")
     }
 
-    /// The newest entry of the peer that has the most.
-    pub fn last_of_largest_origin(&self) -> Option<TransferId> {
-        let largest = self.origins.values().max_by_key(|places| places.len())?;
-        Some(self.relayed[largest.last()?])
+    /// How many entries came from peers.
+    pub fn relayed(&self) -> usize {
+        self.places.len() - self.outbox.len() - self.parked.len()
     }
 
     /// Gives a held entry more time, and leaves it in its place.
     pub fn renew(&mut self, id: &TransferId, since: u64) {
-        self.entries.entry(*id).and_modify(|(_, entry)| entry.since = since);
+        if let Some(&(shelf, place)) = self.places.get(id) {
+            self.line(shelf).entry(place).and_modify(|entry| entry.since = since);
+        }
     }
 
     /// Puts an entry on its shelf, in place of any with the same id. It goes to the end, unless it
     /// was in line already as a peer's.
-    pub fn put(&mut self, id: TransferId, entry: Entry, height: u64) {
+    pub fn put(&mut self, entry: Entry, height: u64) {
         self.last_place += 1;
-        let place = match (self.entries.get(&id), entry.shelf) {
-            (Some((place, Entry { shelf: Shelf::Relayed(_), .. })), Shelf::Outbox) => *place,
+        let place = match (self.places.get(&entry.id), entry.shelf) {
+            (Some((Shelf::Relayed(_), place)), Shelf::Outbox) => *place,
             _ => self.last_place,
         };
-        self.take(&id);
+        self.take(&entry.id);
         let sender = self.senders.entry(entry.transfer.from);
         let sender = sender.or_insert_with(|| Sender { changed_at: height, ..Sender::default() });
-        let (queue, shelf) = match entry.shelf {
-            Shelf::Outbox => (&mut sender.active, &mut self.outbox),
-            Shelf::Parked => (&mut sender.parked, &mut self.parked),
-            Shelf::Relayed(origin) => {
-                sender.relayed += 1;
-                self.origins.entry(origin).or_default().insert(place);
-                (&mut sender.active, &mut self.relayed)
-            }
-        };
-        queue.insert((entry.transfer.nonce, id));
-        shelf.insert(place, id);
-        self.entries.insert(id, (place, entry));
+        sender.relayed += usize::from(matches!(entry.shelf, Shelf::Relayed(_)));
+        let (queue, key) = (sender.queue(entry.shelf), (entry.transfer.nonce, entry.id));
+        // Most senders have one entry, and the queue would make room for four.
+        queue.reserve_exact(usize::from(queue.is_empty()));
+        queue.insert(queue.partition_point(|held| *held < key), key);
+        self.places.insert(entry.id, (entry.shelf, place));
+        self.line(entry.shelf).insert(place, Box::new(entry));
     }
 
-    pub fn take(&mut self, id: &TransferId) -> Option<Entry> {
-        let (place, entry) = self.entries.remove(id)?;
+    pub fn take(&mut self, id: &TransferId) -> Option<Box<Entry>> {
+        let (shelf, place) = self.places.remove(id)?;
+        let line = self.line(shelf);
+        let entry = line.remove(&place).expect("the indexes agree");
+        if let (Shelf::Relayed(origin), true) = (shelf, line.is_empty()) {
+            self.origins.remove(&origin);
+        }
         let hash_map::Entry::Occupied(mut slot) = self.senders.entry(entry.transfer.from) else {
             unreachable!("every entry has a sender")
         };
         let sender = slot.get_mut();
-        let (queue, shelf) = match entry.shelf {
-            Shelf::Outbox => (&mut sender.active, &mut self.outbox),
-            Shelf::Parked => (&mut sender.parked, &mut self.parked),
-            Shelf::Relayed(origin) => {
-                sender.relayed -= 1;
-                let held = self.origins.get_mut(&origin).expect("every origin is counted");
-                held.remove(&place);
-                if held.is_empty() {
-                    self.origins.remove(&origin);
-                }
-                (&mut sender.active, &mut self.relayed)
-            }
-        };
-        queue.remove(&(entry.transfer.nonce, *id));
-        shelf.remove(&place);
+        sender.relayed -= usize::from(matches!(shelf, Shelf::Relayed(_)));
+        let queue = sender.queue(shelf);
+        queue.remove(queue.partition_point(|held| *held < (entry.transfer.nonce, *id)));
         if sender.active.is_empty() && sender.parked.is_empty() {
             slot.remove();
         }
         Some(entry)
+    }
+
+    fn line(&mut self, shelf: Shelf) -> &mut Line {
+        match shelf {
+            Shelf::Outbox => &mut self.outbox,
+            Shelf::Parked => &mut self.parked,
+            Shelf::Relayed(origin) => &mut self.origins.entry(origin).or_default().line,
+        }
     }
 }
 
@@ -135,5 +153,9 @@ impl Sender {
     /// How many of its entries came from our own clients.
     pub fn own(&self) -> usize {
         self.active.len() - self.relayed + self.parked.len()
+    }
+
+    fn queue(&mut self, shelf: Shelf) -> &mut Queue {
+        if shelf == Shelf::Parked { &mut self.parked } else { &mut self.active }
     }
 }

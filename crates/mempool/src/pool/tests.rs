@@ -14,6 +14,15 @@ impl Pool {
         self.add_own(batch, &Accounts::default())
     }
 
+    /// As from a peer that has nothing more.
+    fn relay(&mut self, origin: Origin, batch: &[Identified]) -> usize {
+        self.add_relayed(origin, batch.len(), batch)
+    }
+
+    fn first(&self, limit: usize) -> Vec<Transfer> {
+        self.candidates(&Pending::default(), limit)
+    }
+
     fn finalize(&mut self, transfers: &[Identified]) {
         self.on_final(self.height + 1, transfers);
     }
@@ -38,9 +47,9 @@ impl Pool {
 fn nonces_from_different_places_come_out_in_order() {
     let mut pool = Pool::new(CONFIG);
     pool.submit(&[pay(1, 9, 1, 2)]).unwrap();
-    pool.add_relayed(peer(1), &[pay(1, 9, 1, 3), pay(1, 9, 1, 0)]);
-    pool.add_relayed(peer(2), &[pay(1, 9, 1, 1), pay(1, 9, 1, 2)]);
-    let nonces: Vec<_> = pool.candidates(100).iter().map(|transfer| transfer.nonce).collect();
+    pool.relay(peer(1), &[pay(1, 9, 1, 3), pay(1, 9, 1, 0)]);
+    pool.relay(peer(2), &[pay(1, 9, 1, 1), pay(1, 9, 1, 2)]);
+    let nonces: Vec<_> = pool.first(100).iter().map(|transfer| transfer.nonce).collect();
     assert_eq!(nonces, [0, 1, 2, 3]);
 }
 
@@ -67,8 +76,8 @@ fn a_final_block_settles_a_nonce_for_all_its_rivals() {
     assert_eq!(pool.rejection(&sent[0]), None);
     assert_eq!(pool.rejection(&sent[1]), Some(Rejection::StaleNonce));
     pool.submit(&sent[..1]).unwrap();
-    assert_eq!(pool.add_relayed(peer(1), &sent[..2]), 2);
-    assert_eq!(pool.candidates(100), [sent[2].1]);
+    assert_eq!(pool.relay(peer(1), &sent[..2]), 2);
+    assert_eq!(pool.first(100), [sent[2].1]);
 }
 
 #[test]
@@ -111,7 +120,7 @@ fn a_review_sorts_the_stale_the_valid_and_the_blocked() {
     let stale = Fate::Dropped(Dropped::StaleNonce);
     assert_eq!(pool.fates(&sent), [stale, Fate::Pending, Fate::Parked, Fate::Parked]);
     assert_eq!(pool.outbox_after(0).count(), 1);
-    assert_eq!(pool.candidates(100), [sent[1].1]);
+    assert_eq!(pool.first(100), [sent[1].1]);
 }
 
 #[test]
@@ -183,7 +192,7 @@ fn junk_that_fills_the_pool_gives_way_within_the_same_block() {
     let valid = pay(1, 9, 1, 0);
     pool.submit(&[valid]).unwrap();
     assert_eq!(pool.counts(), Counts { outbox: 1, parked: CONFIG.capacity - 1, relayed: 0 });
-    assert_eq!(pool.candidates(100), [valid.1]);
+    assert_eq!(pool.first(100), [valid.1]);
 }
 
 #[test]
@@ -214,10 +223,10 @@ fn waking_junk_again_and_again_does_not_keep_it() {
 fn a_flooding_peer_leaves_others_room_in_the_pool_and_in_the_block() {
     let mut pool = Pool::new(CONFIG);
     let flood: Vec<_> = (100..200).map(|from| pay(from, 9, 1, 0)).collect();
-    assert_eq!(pool.add_relayed(peer(1), &flood), 20);
+    assert_eq!(pool.relay(peer(1), &flood), 20);
     let honest: Vec<_> = (0..4).map(|from| pay(from, 9, 1, 0)).collect();
-    assert_eq!(pool.add_relayed(peer(2), &honest), 4);
-    let block = pool.candidates(8);
+    assert_eq!(pool.relay(peer(2), &honest), 4);
+    let block = pool.first(8);
     assert!(block.len() == 8 && honest.iter().all(|(_, transfer)| block.contains(transfer)));
     pool.pass(RELAYED_BLOCKS);
     assert!(pool.counts() == Counts::default() && pool.origins() == 0);
@@ -225,26 +234,49 @@ fn a_flooding_peer_leaves_others_room_in_the_pool_and_in_the_block() {
 }
 
 #[test]
-fn many_flooding_addresses_leave_a_latecomer_an_equal_share() {
-    let mut pool = Pool::new(CONFIG);
-    for address in 0..8 {
-        let from = 100 * (1 + u64::from(address));
-        let flood: Vec<_> = (from..from + 40).map(|from| pay(from, 9, 1, 0)).collect();
-        pool.add_relayed(peer(address), &flood);
+fn many_flooding_addresses_leave_a_latecomer_an_equal_share_whatever_they_claim() {
+    let mut pool = Pool::new(Config { capacity: 400, ..CONFIG });
+    for address in 0..9 {
+        let from = 1000 * (1 + u64::from(address));
+        let flood: Vec<_> = (from..from + 400).map(|from| pay(from, 9, 1, 0)).collect();
+        pool.add_relayed(peer(address), 8usize.pow(address.into()) << 8, &flood);
+        assert!(pool.counts().relayed <= 400);
     }
-    let honest: Vec<_> = (0..10).map(|from| pay(from, 9, 1, 0)).collect();
-    assert_eq!(pool.add_relayed(peer(9), &honest), 4);
-    assert_eq!(pool.counts().relayed, CONFIG.capacity);
+    let honest: Vec<_> = (0..50).map(|from| pay(from, 9, 1, 0)).collect();
+    assert_eq!(pool.relay(peer(9), &honest), 20);
+    let block = pool.first(100);
+    assert!(honest[..5].iter().all(|(_, transfer)| block.contains(transfer)));
 }
 
 #[test]
-fn a_leader_takes_a_few_blocks_worth_of_a_backlog() {
+fn a_leader_takes_three_blocks_worth_of_a_backlog() {
     let mut pool = Pool::new(Config::default());
-    assert_eq!(pool.relay_room(peer(1)), BLOCKS_TAKEN * LEAST_BLOCK);
-    pool.finalize(&(0..5000).map(|from| pay(from, 9, 1, 0)).collect::<Vec<_>>());
-    assert_eq!(pool.relay_room(peer(1)), BLOCKS_TAKEN * 5000);
-    pool.pass(10);
-    assert_eq!(pool.relay_room(peer(1)), BLOCKS_TAKEN * LEAST_BLOCK);
+    assert_eq!(pool.relay_room(peer(1), 1 << 20), 3 * MAX_TRANSFERS);
+    pool.set_block_limit(10_000);
+    assert_eq!(pool.relay_room(peer(1), 1 << 20), 30_000);
+}
+
+#[test]
+fn a_peer_with_a_long_backlog_gets_more_of_the_room_and_of_the_block() {
+    let mut pool = Pool::new(Config { capacity: 2000, per_sender: 1000, ..CONFIG });
+    for quiet in 1..10 {
+        let sent: Vec<_> = (0..100).map(|nonce| pay(quiet, 99, 1, nonce)).collect();
+        pool.add_relayed(peer(quiet as u8), 1000, &sent);
+    }
+    let busy: Vec<_> = (0..1000).map(|nonce| pay(0, 99, 1, nonce)).collect();
+    assert_eq!(pool.add_relayed(peer(0), 9000, &busy), 500);
+    // Its part is a half, and each of the nine others has a tenth.
+    assert_eq!(pool.first(280).iter().filter(|it| it.from == address(0)).count(), 100);
+}
+
+#[test]
+fn what_pending_blocks_hold_takes_no_turn_and_neither_do_its_rivals() {
+    let mut pool = Pool::new(CONFIG);
+    let sent =
+        [pay(1, 9, 1, 0), pay(1, 9, 2, 0), pay(2, 9, 1, 0), pay(1, 9, 1, 1), pay(3, 9, 1, 0)];
+    pool.relay(peer(1), &sent);
+    let pending = [(address(1), 1), (address(2), 1)].into_iter().collect();
+    assert_eq!(pool.candidates(&pending, 2), [sent[3].1, sent[4].1]);
 }
 
 #[test]
@@ -278,25 +310,25 @@ fn a_new_transfer_is_parked_only_by_an_account_that_nobody_has_paid_since() {
 fn a_transfer_that_is_sent_again_keeps_its_place() {
     let mut pool = Pool::new(CONFIG);
     let sent: Vec<_> = (1..9).map(|from| pay(from, 99, 1, 0)).collect();
-    pool.add_relayed(peer(1), &sent);
+    pool.relay(peer(1), &sent);
     pool.pass(RELAYED_BLOCKS - 1);
-    pool.add_relayed(peer(2), &sent[..1]);
-    assert_eq!(pool.candidates(1), [sent[0].1]);
+    pool.relay(peer(2), &sent[..1]);
+    assert_eq!(pool.first(1), [sent[0].1]);
     pool.pass(1);
-    assert_eq!(pool.candidates(100), [sent[0].1], "only the one sent again has more time");
+    assert_eq!(pool.first(100), [sent[0].1], "only the one sent again has more time");
 
     let later = pay(20, 99, 1, 0);
     for batch in [[later], [sent[0]], [later]] {
         pool.submit(&batch).unwrap();
     }
-    assert_eq!(pool.candidates(100), [sent[0].1, later.1]);
+    assert_eq!(pool.first(100), [sent[0].1, later.1]);
 }
 
 #[test]
 fn one_senders_long_queue_does_not_take_another_peers_share_of_a_block() {
     let mut pool = Pool::new(CONFIG);
-    pool.add_relayed(peer(1), &Vec::from_iter((100..110).map(|nonce| pay(1, 9, 1, nonce))));
-    pool.add_relayed(peer(2), &[pay(2, 9, 1, 0), pay(3, 9, 1, 0)]);
-    let senders: Vec<_> = pool.candidates(4).iter().map(|transfer| transfer.from).collect();
-    assert_eq!(senders, [1, 2, 1, 3].map(address));
+    pool.relay(peer(1), &Vec::from_iter((100..110).map(|nonce| pay(1, 9, 1, nonce))));
+    pool.relay(peer(2), &[pay(2, 9, 1, 0), pay(3, 9, 1, 0)]);
+    let senders: Vec<_> = pool.first(4).iter().map(|transfer| transfer.from).collect();
+    assert_eq!(senders, [2, 3, 1, 1].map(address));
 }

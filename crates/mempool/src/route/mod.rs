@@ -38,7 +38,9 @@ const RETRY: Duration = Duration::from_millis(500);
 const LATER_GATHER: u32 = 5;
 const LONGEST_GATHER: Duration = Duration::from_secs(1);
 /// The most transfers in one call.
-pub(crate) const BATCH: usize = 4096;
+pub(crate) const BATCH: usize = 16_384;
+/// The most in a turn's first call. Batches double for as long as the leader takes them whole.
+const FIRST_BATCH: usize = 4096;
 /// The least, for a leader that had no room for the last.
 const LEAST_BATCH: usize = 64;
 /// The most transfers for one turn: its own block's, and those of the blocks not yet final.
@@ -84,6 +86,8 @@ pub(crate) struct Receipt {
 pub(crate) struct Parcel {
     pub turn: Turn,
     pub transfers: Vec<Transfer>,
+    /// How many are in the outbox, by which the leader sets our share.
+    pub backlog: usize,
     /// Whether the pending changes of the validator set go along.
     pub with_changes: bool,
 }
@@ -96,7 +100,7 @@ struct Delivery {
     /// The place in the outbox up to which the leader has everything.
     cursor: u64,
     delivered: usize,
-    /// A smaller batch than the most, once the leader has left part of one.
+    /// The next batch's size, once the leader has taken a whole one or left part of one.
     batch: Option<usize>,
     /// The revision of the pending changes that the leader has.
     revision: u64,
@@ -181,7 +185,7 @@ impl Delivery {
         self.delivered += taken;
         self.revision = call.revision;
 
-        let took_whole_batch = taken == self.batch.unwrap_or(BATCH);
+        let took_whole_batch = taken == self.batch.unwrap_or(FIRST_BATCH);
         let ran_out_of_room = taken < call.places.len();
         if took_whole_batch || ran_out_of_room {
             self.batch = Some((2 * taken).clamp(LEAST_BATCH, BATCH));
@@ -193,10 +197,10 @@ impl Delivery {
         } else {
             Some(call.began + pause.min(RETRY))
         };
-        // Only the largest batch spares a later turn its wait. A smaller one means that the leader
+        // Only a large batch spares a later turn its wait. A smaller one means that the leader
         // was short of room, and until it is the first in line there is no hurry to fill it again.
         let gather = LONGEST_GATHER.min(LATER_GATHER * pause);
-        self.later_not_before = (1..BATCH).contains(&taken).then(|| call.began + gather);
+        self.later_not_before = (1..FIRST_BATCH).contains(&taken).then(|| call.began + gather);
     }
 
     /// Whether a call may begin.
@@ -220,7 +224,8 @@ impl Delivery {
         if let Some((pool, newest)) = load
             && self.standing != Some(Standing::Absent)
         {
-            let room = self.batch.unwrap_or(BATCH).min(TURN_LIMIT.saturating_sub(self.delivered));
+            let room =
+                self.batch.unwrap_or(FIRST_BATCH).min(TURN_LIMIT.saturating_sub(self.delivered));
             let waiting = pool.outbox_after(self.cursor).take(room);
             (places, transfers) = waiting.map(|(place, transfer)| (place, *transfer)).unzip();
             revision = newest;
@@ -230,7 +235,8 @@ impl Delivery {
             return None;
         }
         self.call = Some(Call { began: now, places, revision });
-        Some(Parcel { turn: turn.clone(), transfers, with_changes })
+        let backlog = load.map_or(0, |(pool, _)| pool.counts().outbox);
+        Some(Parcel { turn: turn.clone(), transfers, backlog, with_changes })
     }
 }
 

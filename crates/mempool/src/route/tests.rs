@@ -107,14 +107,14 @@ fn what_a_full_leader_did_not_take_comes_again() {
 
 #[test]
 fn a_full_leader_is_offered_little_until_it_has_room_again() {
-    let mut bench = Bench::new(BATCH as u64);
+    let mut bench = Bench::new(FIRST_BATCH as u64);
     bench.turns.truncate(1);
     let parcel = bench.router.poll(bench.now, &[bench.turns.clone()], &bench.pool, 0).remove(0);
     let receipt = Receipt { standing: Standing::Coming, taken: 0, pause: Duration::ZERO };
     bench.router.on_receipt(bench.now, &parcel.turn, Some(receipt));
     let sent = bench.run(1000, COMING);
     assert_eq!(sent[..2], [(1, LEAST_BATCH), (1, 2 * LEAST_BATCH)]);
-    assert_eq!(sent.iter().map(|(_, count)| count).sum::<usize>(), BATCH);
+    assert_eq!(sent.iter().map(|(_, count)| count).sum::<usize>(), FIRST_BATCH);
 }
 
 #[test]
