@@ -35,6 +35,7 @@ pub fn targets() -> Vec<Target> {
         Target::canonical("mempool_message", forwarded, mempool::message),
         Target::canonical("consensus_probe", consensus::probes(), consensus::probe),
         Target::canonical("consensus_piece", consensus::pieces(), consensus::piece),
+        Target::canonical("consensus_hint", consensus::hints(), consensus::hint),
         Target::new("consensus_mesh", mesh_messages(), mesh_message),
     ]
 }

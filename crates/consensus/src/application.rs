@@ -3,14 +3,15 @@
 use std::{future::Future, sync::Arc, time::Instant};
 
 use kestrel_ledger::{Block, Certificate, Digest, Transition, ValidatorSet, engine::Context};
-use kestrel_trie::Hash;
+use kestrel_trie::{Hash, Key};
+use tokio::sync::mpsc::UnboundedSender;
 
 use crate::{Abstention, Ancestors, Verdict};
 
 /// The node, as consensus sees it.
 ///
 /// The async methods run on the runtime that called [`spawn`](crate::spawn), several at a time.
-/// `propose` and `execute` may be dropped at any await. The others run on consensus's own threads
+/// `propose`, `read_ahead` and `execute` may be dropped at any await. The others run on consensus's own threads
 /// and must return at once.
 pub trait Application: Send + Sync + 'static {
     /// Returns once the tip is about the newest there is. Nothing is signed before. This must not
@@ -28,6 +29,10 @@ pub trait Application: Send + Sync + 'static {
         ancestors: Ancestors,
         slot: Slot,
     ) -> impl Future<Output = Option<Built>> + Send;
+
+    /// Gets ready for the next block, whose leader has hinted that it will touch keys with the same
+    /// first 64 bits as these. That may be false. A few such calls run at a time.
+    fn read_ahead(&self, keys: Vec<Key>) -> impl Future<Output = ()> + Send;
 
     /// Checks a block's header and signatures, and computes its state root from verified data.
     /// `set` signs the block. `ancestors` begins with the parent, which it always has at hand.
@@ -72,6 +77,9 @@ pub struct Slot {
     /// How long to wait for the transfers' accounts. It is the cut, unless the turn came without
     /// notice. A smaller block is better than a late one.
     pub deadline: Instant,
+    /// Tells the other validators of keys that the block is likely to touch. Send each key once, in
+    /// a few batches of up to [`MAX_HINT_KEYS`](crate::MAX_HINT_KEYS).
+    pub hints: UnboundedSender<Vec<Key>>,
 }
 
 /// A block that this node built, with the evidence that it computed the block's root.

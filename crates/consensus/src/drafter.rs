@@ -14,6 +14,7 @@ use commonware_consensus::types::{Round, View};
 use commonware_utils::SystemTimeExt;
 use kestrel_ledger::{Transition, engine::Context};
 use parking_lot::Mutex;
+use tokio::sync::mpsc::unbounded_channel;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -109,6 +110,7 @@ impl Drafter {
         let due = pace.lock().due(parent.height(), asked);
         let cut = due.checked_sub(pace.lock().build_time()).map_or(asked, |cut| cut.max(asked));
         let failed_views = context.round.view().get().saturating_sub(context.parent.0.get() + 1);
+        let (round, (hints, mut to_hint)) = (context.round, unbounded_channel());
         let slot = Slot {
             context,
             set: self.roster.set.clone(),
@@ -116,6 +118,7 @@ impl Drafter {
             limit: block_size.lock().limit(failed_views),
             cut,
             deadline: cut.max(asked + timing.reading()),
+            hints,
         };
         let deadline = slot.deadline;
         let parent_executed = async {
@@ -123,7 +126,16 @@ impl Drafter {
             Instant::now()
         };
         let propose = host.propose(parent.clone(), blocks.ancestors_of(parent.clone()), slot);
-        let (built, parent_executed) = tokio::join!(propose, parent_executed);
+        let hint = async {
+            while let Some(keys) = to_hint.recv().await {
+                self.reviews.hints.send(&self.roster, round, &keys);
+            }
+            std::future::pending().await
+        };
+        let (built, parent_executed) = tokio::select! {
+            done = futures::future::join(propose, parent_executed) => done,
+            never = hint => never,
+        };
         let Built { block, transition } = built?;
         let block = blocks.encode(block, &self.roster.set).await;
         Some(Draft { block, transition, due, took: deadline.max(parent_executed).elapsed() })

@@ -2,12 +2,15 @@
 
 use commonware_coding::Scheme;
 use commonware_consensus::marshal::coding::types::coding_config_for_participants;
+use commonware_cryptography::{Signer, ed25519::PrivateKey};
 use commonware_parallel::Sequential;
 use kestrel_ledger::engine::{Coding, round};
+use kestrel_trie::Key;
 
 use crate::{
     blocks::pieces::{self, Audience, Piece},
     fence::Claim,
+    hints::wire::Hint,
     prober::Message,
 };
 
@@ -43,4 +46,18 @@ pub fn pieces() -> Vec<Vec<u8>> {
         pieces::Message::Piece(piece, None),
     ];
     messages.map(|message| message.encode().as_ref().to_vec()).into()
+}
+
+/// A hint. Gives the encoding of what it took.
+pub fn hint(bytes: &[u8]) -> Option<Vec<u8>> {
+    let hint = Hint::decode(bytes.to_vec().into())?;
+    assert_eq!(hint.keys().len(), hint.key_count());
+    Some(hint.encode().as_ref().to_vec())
+}
+
+/// A short one, and one whose length takes two bytes.
+pub fn hints() -> Vec<Vec<u8>> {
+    let keys: Vec<_> = (0..130).map(|index| Key::of(&[index])).collect();
+    let sign = |keys| Hint::sign(&PrivateKey::from_seed(1), b"hint", round(3, 200), 2, keys);
+    [&keys[..1], &keys].map(|keys| sign(keys).encode().as_ref().to_vec()).into()
 }

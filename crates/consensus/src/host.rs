@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture};
 use kestrel_ledger::{Block, Certificate, ValidatorSet};
+use kestrel_trie::Key;
 use tokio::{runtime, task::JoinSet};
 
 use crate::{Ancestors, Application, Built, Event, Slot, Verdict};
@@ -17,6 +18,7 @@ type Call<T> = BoxFuture<'static, T>;
 pub(crate) trait Host: Send + Sync {
     fn caught_up(&self) -> Call<()>;
     fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Call<Option<Built>>;
+    fn read_ahead(&self, keys: Vec<Key>) -> Call<()>;
     fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Call<Verdict>;
     fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) -> Call<()>;
     fn observe(&self, event: Event);
@@ -58,6 +60,10 @@ impl<A: Application> Host for Hosted<A> {
 
     fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Call<Option<Built>> {
         self.call(|node| async move { node.propose(parent, ancestors, slot).await })
+    }
+
+    fn read_ahead(&self, keys: Vec<Key>) -> Call<()> {
+        self.call(|node| async move { node.read_ahead(keys).await })
     }
 
     fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Call<Verdict> {

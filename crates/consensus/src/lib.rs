@@ -26,6 +26,7 @@
 //! | `review`, `certified` | take a proposal from first sight to a vote or an abstention |
 //! | `guard`, `fence`, `prober` | decide what may be signed, and ask the others what that takes |
 //! | `blocks` | spreads, stores and fetches blocks, and hands over the final ones |
+//! | `hints` | passes on the keys that the coming leader will touch, to be read before its block exists |
 //! | `mesh`, `outbox` | connections between validators, and what goes out on them |
 //! | `routes`, `newcomers`, `presence` | in a large set: who works for all, who is spared, who is alive though unheard |
 //! | `pace`, `block_size`, `clock` | when a block is due; how large it may be; noticing that the wall clock was set back |
@@ -50,6 +51,7 @@ mod fence;
 pub mod fuzzing;
 mod guard;
 mod handle;
+mod hints;
 mod host;
 mod mesh;
 mod newcomers;
@@ -72,4 +74,5 @@ pub use config::Config;
 pub use damage::{is_damage, report_damage};
 pub use error::Error;
 pub use handle::{Handle, spawn};
+pub use hints::wire::MAX_HINT_KEYS;
 pub use verdict::{Abstention, Invalid, Missing, Verdict};

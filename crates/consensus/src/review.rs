@@ -38,6 +38,7 @@ use crate::{
     config::Timing,
     fence::Allowance,
     guard::{Executed, Guard},
+    hints::Hints,
     host::Host,
     mesh::MAX_CLOCK_SKEW,
     outbox::Outbox,
@@ -59,6 +60,7 @@ pub(crate) struct Reviews {
     pub blocks: Blocks,
     pub guard: Arc<Guard>,
     pub outbox: Arc<Outbox>,
+    pub hints: Arc<Hints>,
     pub progress: Arc<Progress>,
     pub pace: Mutex<Pace>,
     pub block_size: Mutex<BlockSize>,
@@ -309,6 +311,7 @@ impl Reviews {
                 self.pace.lock().saw(block.height(), review.seen);
             }
             review.is_placed.send_replace(true);
+            self.hints.proposed(round, block.transfers().len());
             review.waits_for(Abstention::Executing);
             review.execution_began.get_or_init(Instant::now);
             loop {

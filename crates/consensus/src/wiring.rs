@@ -24,6 +24,7 @@ use crate::{
     engines::{Engines, Sorters},
     fence::Marks,
     guard::Guard,
+    hints::Hints,
     host::Host,
     mesh::{self, Members},
     outbox::Outbox,
@@ -68,6 +69,9 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
     routes.started(me.clone(), config.started);
     let relay =
         Arc::new(Relay::new(mesh.pieces.0, routes.clone(), progress.clone(), timing.pieces()));
+    let hints =
+        Arc::new(Hints::new(mesh.hints.0, routes.clone(), progress.clone(), key.clone(), &genesis));
+    let hinted = hints.clone().listen(mesh.hints.1, host.clone(), mesh.blocker.clone());
     let outbox = Arc::new(Outbox {
         votes: mesh.votes.0,
         certificates: mesh.certificates.0,
@@ -126,6 +130,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             blocks: started.blocks,
             guard,
             outbox: outbox.clone(),
+            hints,
             progress: progress.clone(),
             pace: Mutex::new(Pace::new(config.block_time)),
             block_size: Mutex::new(BlockSize::new(timing)),
@@ -168,6 +173,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         failed = sorters.certificates.run(mesh.certificates.1, |_, _| {}) => failed,
         failed = sorters.requests.run(mesh.certificate_requests.1, |_, _| {}) => failed,
         failed = relay.listen(mesh.pieces.1) => failed,
+        failed = hinted => failed,
         failed = prober.run(mesh.probes) => failed,
         failed = chain => failed,
         never = catch_up => never,

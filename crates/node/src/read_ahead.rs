@@ -4,12 +4,14 @@
 //! chosen, the leader looks into its mempool a few times and loads the keys that are new. The
 //! syncer keeps those paths in memory. A transfer whose paths have not come by the cut is left to
 //! the next leader, so a slow disk or a slow peer makes a block smaller, and not later.
+//!
+//! Each load is also a hint, on which the other validators load the same keys.
 
 use std::collections::{HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kestrel_consensus::Slot;
+use kestrel_consensus::{MAX_HINT_KEYS, Slot};
 use kestrel_ledger::{Address, Transfer};
 use kestrel_trie::Key;
 use kestrel_work::blocking;
@@ -19,8 +21,6 @@ use tracing::debug;
 
 use crate::state::State;
 
-/// The most keys in one load. A backlog is read in several, so that the cut finds part of it ready.
-const BATCH: usize = 8192;
 /// So many loads run at once, which keeps a disk or a link busy while one of them is being hashed.
 const LOADS: usize = 3;
 /// The longest time between two looks into the mempool.
@@ -44,6 +44,7 @@ pub async fn until_cut<T>(
         while loads.len() < LOADS
             && let Some(keys) = reading.next_batch()
         {
+            let _ = slot.hints.send(keys.clone());
             let (state, began) = (state.clone(), Instant::now());
             loads.spawn(async move {
                 state.read_ahead(&keys).await;
@@ -111,9 +112,10 @@ impl Reading {
         Self { candidates, ..self }
     }
 
-    /// The next keys to load, sorted. What waits is divided into batches of equal size.
+    /// The next keys to load, sorted. A backlog is divided into equal batches, so that the cut
+    /// finds some of them ready.
     fn next_batch(&mut self) -> Option<Vec<Key>> {
-        let size = self.waiting.len().checked_div(self.waiting.len().div_ceil(BATCH))?;
+        let size = self.waiting.len().checked_div(self.waiting.len().div_ceil(MAX_HINT_KEYS))?;
         let mut batch: Vec<_> = self.waiting.drain(..size).collect();
         batch.sort_unstable();
         Some(batch)

@@ -9,7 +9,7 @@ use kestrel_consensus::{
 };
 use kestrel_ledger::{Block, Certificate, Draft, Genesis, Transfer, Transition, ValidatorSet};
 use kestrel_mempool::Mempool;
-use kestrel_trie::{Fragment, Position};
+use kestrel_trie::{Fragment, Key, Position};
 use kestrel_work::blocking;
 use tracing::{debug, warn};
 
@@ -120,6 +120,15 @@ impl Application for Validator {
     async fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Option<Built> {
         let built = self.build(parent, ancestors, slot).await;
         built.inspect_err(|reason| debug!(%reason, "passing the turn")).ok()
+    }
+
+    async fn read_ahead(&self, keys: Vec<Key>) {
+        // A node that is catching up would read under a root that is too old to be of use.
+        if self.state.is_ready() {
+            let began = Instant::now();
+            self.state.read_ahead(&keys).await;
+            debug!(keys = keys.len(), took = ?began.elapsed(), "read a hint");
+        }
     }
 
     async fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Verdict {

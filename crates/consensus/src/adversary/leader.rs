@@ -7,7 +7,7 @@ use commonware_cryptography::Digested;
 use commonware_parallel::Sequential;
 use futures::{FutureExt, future::BoxFuture};
 use kestrel_ledger::{Block, Certificate, Header, Transition, ValidatorSet};
-use kestrel_trie::Hash;
+use kestrel_trie::{Hash, Key};
 use rand::RngExt;
 
 use super::{Adversary, Behaviour};
@@ -95,6 +95,7 @@ impl Host for Leader {
             (self.adversary.clone(), slot.context.round, slot.set.clone());
         let stamp = adversary.stamp(round, slot.timestamp);
         slot.timestamp = stamp.map_or(slot.timestamp, |(_, stamp)| stamp);
+        slot.hints = adversary.hints(round, slot.hints);
         let built = self.host.propose(parent.clone(), ancestors, slot);
         async move {
             let Built { mut block, mut transition } = built.await?;
@@ -119,6 +120,10 @@ impl Host for Leader {
             Some(Built { block, transition })
         }
         .boxed()
+    }
+
+    fn read_ahead(&self, keys: Vec<Key>) -> BoxFuture<'static, ()> {
+        self.host.read_ahead(keys)
     }
 
     fn caught_up(&self) -> BoxFuture<'static, ()> {

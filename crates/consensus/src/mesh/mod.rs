@@ -57,7 +57,7 @@ const MAX_MESSAGE: usize = Block::MAX_SIZE + 4096;
 /// make an honest validator look faulty.
 const BLOCKED_FOR: Duration = Duration::from_secs(10);
 /// What one peer may send in a block's time, on all channels together. An honest one sends at most
-/// three votes and three certificates a view, a piece or two, and a few repeats while a view fails.
+/// three votes and three certificates a view, a piece or two, four hints, and a few repeats while a view fails.
 const MESSAGES_A_BLOCK: u32 = 32;
 
 pub(crate) struct Mesh {
@@ -67,6 +67,7 @@ pub(crate) struct Mesh {
     pub pieces: (Outlet, Inlet),
     pub block_requests: (Outlet, Inlet),
     pub probes: (Outlet, Inlet),
+    pub hints: (Outlet, Inlet),
     pub blocker: Oracle<PublicKey>,
     pub connected: Connected,
     /// Must be polled for peers to be dialed.
@@ -135,6 +136,7 @@ pub(crate) fn start(
     let block_requests = (block_replies.bounded(backlogs), block_requests);
     let probes = register(5, NZU32!(200), NZU32!(4));
     let pulses = register(6, NZU32!(20), NZU32!(2));
+    let hints = register(7, NZU32!(100), NZU32!(8));
 
     let running = network.start();
     let (publish, connected) = watch::channel(Arc::from([]));
@@ -153,6 +155,7 @@ pub(crate) fn start(
         pieces,
         block_requests,
         probes,
+        hints,
         blocker: oracle,
         connected,
         task: task.boxed(),

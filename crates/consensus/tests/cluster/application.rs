@@ -36,6 +36,8 @@ pub struct Behaviour {
     pub stalls: AtomicBool,
     /// Transfers in each block that it proposes, as far as its slot allows.
     pub transfers: AtomicUsize,
+    /// It hints one key in each of its turns.
+    pub hints: AtomicBool,
     pub lacks_data: AtomicBool,
     /// It reaches validators, but nobody tells it of blocks that it has missed.
     pub is_uninformed: AtomicBool,
@@ -53,6 +55,13 @@ pub struct TestNode {
     pub record: Arc<Record>,
     pub behaviour: Arc<Behaviour>,
     pub tip: watch::Sender<Option<Tip>>,
+}
+
+/// What the leader of `view` hints. Only its first 64 bits are set, so it arrives as it is.
+pub fn hinted_key(view: u64) -> Key {
+    let mut key = Key([0; 32]);
+    key.0[..8].copy_from_slice(&view.to_be_bytes());
+    key
 }
 
 pub fn root_after(parent: Digest) -> Hash {
@@ -97,6 +106,10 @@ impl Application for TestNode {
             slot.context.parent.1 = commitment(own.clone(), &slot.set).await;
             parent = own;
         }
+        if self.behaviour.hints.load(SeqCst) {
+            let _ = slot.hints.send(vec![hinted_key(slot.context.round.view().get())]);
+            tokio::time::sleep_until(slot.cut.into()).await;
+        }
         let lies = self.behaviour.proposes_wrong_root.load(SeqCst);
         let count = match self.behaviour.is_swamped.load(SeqCst) {
             true => slot.limit,
@@ -119,6 +132,10 @@ impl Application for TestNode {
             *self.behaviour.last_built.lock() = Some(Arc::new(block.clone()));
         }
         Some(Built { transition: Transition::forged(parent.header(), block.header()), block })
+    }
+
+    async fn read_ahead(&self, keys: Vec<Key>) {
+        self.record.lock().hinted.entry(self.index).or_default().extend(keys);
     }
 
     async fn execute(&self, block: Arc<Block>, set: ValidatorSet, mut line: Ancestors) -> Verdict {

@@ -6,6 +6,7 @@
 mod application;
 mod byzantine;
 mod figures;
+mod hints;
 mod mesh;
 mod network;
 mod record;

@@ -8,6 +8,7 @@ use std::{
 
 use kestrel_consensus::{Abstention, Event, Step};
 use kestrel_ledger::{Block, Certificate, Change, Digest, Genesis, Tip, Trust};
+use kestrel_trie::Key;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::application::root_after;
@@ -24,6 +25,8 @@ pub struct Log {
     pub proposed: HashMap<Digest, Instant>,
     /// For each node and block, the time from then until it was final there.
     pub times_to_final: Vec<Duration>,
+    /// The keys that each node was asked to read ahead.
+    pub hinted: HashMap<usize, Vec<Key>>,
     pub executed: HashSet<(usize, Digest)>,
     /// The parents of the blocks that leaders have built.
     pub built_on: Vec<Digest>,
@@ -59,6 +62,7 @@ impl Record {
             delivered: HashMap::new(),
             proposed: HashMap::new(),
             times_to_final: Vec::new(),
+            hinted: HashMap::new(),
             executed: HashSet::new(),
             built_on: Vec::new(),
             limits: Vec::new(),
