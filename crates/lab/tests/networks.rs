@@ -132,6 +132,23 @@ fn a_joiner_carries_the_quorum_with_the_fill_off() {
 }
 
 #[test]
+fn a_joiner_needs_no_true_hints_and_its_own_blocks_have_transfers() {
+    const JOINER: u64 = 4;
+    let run = run("hints");
+    let (mut proposed, mut with_transfers) = (HashSet::new(), HashSet::new());
+    for line in run.record() {
+        // Only a node's own proposals come with a height.
+        let event = &line["event"];
+        if line["node"] == JOINER && event["type"] == "proposal" && event["height"].is_u64() {
+            proposed.insert(event["block"].clone());
+        } else if line["kind"] == "block" && line["transfers"][0].is_u64() {
+            with_transfers.insert(line["block"]["hash"].clone());
+        }
+    }
+    assert!(!proposed.is_disjoint(&with_transfers), "{proposed:?}");
+}
+
+#[test]
 fn wiped_nodes_restart_a_halted_chain() {
     run("halted").assert_audited(3);
 }

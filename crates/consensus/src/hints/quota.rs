@@ -85,8 +85,8 @@ mod tests {
     #[test]
     fn a_turn_gets_twice_the_keys_of_recent_blocks_and_a_few_messages() {
         let mut quota = Quota::new();
-        quota.proposed(round(1, 9), 15_000);
-        assert_eq!(flood(&mut quota, 10, 5000), 60_000);
+        quota.proposed(round(1, 9), 5000);
+        assert_eq!(flood(&mut quota, 10, 5000), 20_000);
         assert_eq!(flood(&mut quota, 11, 1), usize::from(MAX_HINTS));
         (0..99).for_each(|_| quota.proposed(round(1, 9), 0));
         assert_eq!(flood(&mut quota, 12, 4096), MAX_HINT_KEYS);
