@@ -311,7 +311,7 @@ impl Reviews {
                 self.pace.lock().saw(block.height(), review.seen);
             }
             review.is_placed.send_replace(true);
-            self.hints.proposed(round, block.transfers().len());
+            self.hints.proposed(round);
             review.waits_for(Abstention::Executing);
             review.execution_began.get_or_init(Instant::now);
             loop {
@@ -330,6 +330,8 @@ impl Reviews {
         let store = async { Ok(self.blocks.store(round, coded.clone()).await) };
         let ((parent, transition), synced) = futures::try_join!(execute, store)?;
         let executed = Executed::new(&synced, parent.header(), transition).ok_or(Invalid::Root)?;
+
+        self.hints.executed(block.transfers().len());
 
         // Clocks differ, so ours may hold back our part in a notarization and nothing after it.
         if block.header().timestamp > (SystemTime::now() + MAX_CLOCK_SKEW).epoch_millis() {

@@ -5,7 +5,7 @@
 //! the block arrives, and votes later.
 //!
 //! - **Who.** A hint is signed by the leader of its turn, which must be one of the next few.
-//! - **How much.** A turn has a [quota](quota) of messages and of keys.
+//! - **How much.** A turn has a [quota] of messages and of keys.
 //! - **When.** A hint is read from the opening of its turn, when this node has finished with the
 //!   block before, until the turn's block arrives. So false hints take time from no other turn.
 //! - **Which way.** In a small set the leader sends to everyone. A large set is divided into groups
@@ -68,7 +68,7 @@ impl Hints {
             progress,
             key,
             namespace: namespace(genesis),
-            quota: Mutex::new(Quota::new()),
+            quota: Mutex::default(),
             sent: Mutex::new((Round::zero(), 0)),
             readers: Semaphore::new(READ_AT_ONCE),
         }
@@ -94,11 +94,18 @@ impl Hints {
         self.send_to(roster, to.into_iter(), hint.encode());
     }
 
-    /// Records that the block of `round` is here, and has so many transfers.
-    pub fn proposed(&self, round: Round, transfers: usize) {
+    /// Records that the block of `round` is here, so that no more of its hints are read.
+    pub fn proposed(&self, round: Round) {
         let mut quota = self.quota.lock();
-        self.progress.current().inspect(|(_, now)| quota.forget_before(*now));
-        quota.proposed(round, transfers);
+        if let Some((_, now)) = self.progress.current() {
+            quota.forget_before(now);
+        }
+        quota.proposed(round);
+    }
+
+    /// Records that a block of so many transfers was valid.
+    pub fn executed(&self, transfers: usize) {
+        self.quota.lock().executed(transfers);
     }
 
     /// Takes the others' hints, passes them on, and has `host` read them.

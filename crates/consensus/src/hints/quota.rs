@@ -12,6 +12,7 @@ const VIEWS_AHEAD: u64 = 8;
 /// A turn's hints may name the keys of a block that is so many times as large as the recent ones.
 const GROWTH: usize = 2;
 
+#[derive(Default)]
 pub(super) struct Quota {
     /// The transfers in the largest recent block. It shrinks by an eighth with each smaller one.
     block_size: Option<usize>,
@@ -28,10 +29,6 @@ struct Spent {
 }
 
 impl Quota {
-    pub fn new() -> Self {
-        Self { block_size: None, turns: BTreeMap::new() }
-    }
-
     /// Whether a node that is in round `now` would take this hint of so many keys.
     pub fn allows(&self, now: Round, round: Round, number: u8, keys: usize) -> bool {
         let ahead = round.view().get().checked_sub(now.view().get());
@@ -52,8 +49,12 @@ impl Quota {
     }
 
     /// Records that the block of `round` is here.
-    pub fn proposed(&mut self, round: Round, transfers: usize) {
+    pub fn proposed(&mut self, round: Round) {
         self.turns.entry(round).or_default().is_proposed = true;
+    }
+
+    /// Records the size of a valid block. Any leader can make a large one that is not valid.
+    pub fn executed(&mut self, transfers: usize) {
         self.block_size = Some(transfers.max(self.block_size.unwrap_or(0) * 7 / 8));
     }
 
@@ -84,18 +85,18 @@ mod tests {
 
     #[test]
     fn a_turn_gets_twice_the_keys_of_recent_blocks_and_a_few_messages() {
-        let mut quota = Quota::new();
-        quota.proposed(round(1, 9), 5000);
+        let mut quota = Quota::default();
+        quota.executed(5000);
         assert_eq!(flood(&mut quota, 10, 5000), 20_000);
         assert_eq!(flood(&mut quota, 11, 1), usize::from(MAX_HINTS));
-        (0..99).for_each(|_| quota.proposed(round(1, 9), 0));
+        (0..99).for_each(|_| quota.executed(0));
         assert_eq!(flood(&mut quota, 12, 4096), MAX_HINT_KEYS);
     }
 
     #[test]
     fn only_turns_that_are_soon_to_come_get_any() {
-        let mut quota = Quota::new();
-        quota.proposed(round(1, 11), 100);
+        let mut quota = Quota::default();
+        quota.proposed(round(1, 11));
         let taken = [9, 10, 11, 18, 19].map(|view| flood(&mut quota, view, 1) > 0);
         assert_eq!(taken, [false, true, false, true, false]);
         assert!(!quota.allows(round(1, 10), round(2, 12), 0, 1));
