@@ -1,7 +1,7 @@
 //! The cell: a small subtree, which is the unit that is stored, read and checked against its hash.
 //!
 //! A cell's bytes are a list of *edits*, which are applied in order to nothing. Those in a file are
-//! its *base* and end with a checksum. Later ones wait in memory until a merge.
+//! its *base* and end with a checksum. Later ones, which only set leaves, wait in memory until a merge.
 //!
 //! A stub in a cell is a hole. Whatever the cell has below a stub is *stale*: it was verified under
 //! an earlier root, and counts again wherever its hash turns out to be the same.
@@ -14,7 +14,6 @@ use twox_hash::XxHash3_64;
 const PUT: u8 = 0;
 const PATCH: u8 = 64;
 const STUB: u8 = 254;
-const UNSTUB: u8 = 255;
 
 const CHECKSUM_BYTES: usize = 4;
 /// No leaf or stub takes more.
@@ -54,15 +53,11 @@ impl<'a> Editor<'a> {
         self.out.extend_from_slice(value.as_bytes());
     }
 
-    pub fn stub(&mut self, id: &NodeId) {
-        self.position(STUB, id.position);
-        self.out.extend_from_slice(&id.hash.0);
-    }
-
-    fn position(&mut self, kind: u8, position: Position) {
-        self.out.push(kind);
-        self.out.put_u16_le(position.depth() as u16);
-        self.out.extend_from_slice(&position.prefix()[self.known..]);
+    fn stub(&mut self, NodeId { position, hash }: &NodeId) {
+        let [low, high] = (position.depth() as u16).to_le_bytes();
+        self.out.extend_from_slice(&[STUB, low, high]);
+        position.prefix()[self.known..].iter().for_each(|byte| self.out.push(*byte));
+        self.out.extend_from_slice(&hash.0);
     }
 
     /// The edits that make this fringe from nothing.
@@ -94,8 +89,9 @@ impl<'a> Editor<'a> {
         }
     }
 
-    /// The edits that make `new` from `old`. `None` if a leaf would have to go.
+    /// The edits that make `new` from `old`. `None` if a leaf would have to go, or the stubs differ.
     pub fn difference(&mut self, old: &Cell, new: &Cell) -> Option<()> {
+        (old.stubs == new.stubs).then_some(())?;
         let mut rest = &old.leaves[..];
         for leaf in &new.leaves {
             let same_key = rest.first().filter(|old| old.key == leaf.key);
@@ -103,16 +99,6 @@ impl<'a> Editor<'a> {
                 self.put(leaf);
             }
         }
-        let mut old_stubs = old.stubs.iter().peekable();
-        for stub in &new.stubs {
-            while let Some(gone) = old_stubs.next_if(|old| old.position < stub.position) {
-                self.position(UNSTUB, gone.position);
-            }
-            if old_stubs.next_if(|old| old.position == stub.position) != Some(stub) {
-                self.stub(stub);
-            }
-        }
-        old_stubs.for_each(|gone| self.position(UNSTUB, gone.position));
         rest.is_empty().then_some(())
     }
 }
@@ -122,11 +108,22 @@ impl Cell {
         Fringe { leaves: &self.leaves, stubs: &self.stubs }
     }
 
+    pub fn clear(&mut self) {
+        self.leaves.clear();
+        self.stubs.clear();
+    }
+
+    /// Adds entries that come after all of its own.
+    #[inline]
+    pub fn extend(&mut self, fringe: Fringe<'_>) {
+        self.leaves.extend_from_slice(fringe.leaves);
+        self.stubs.extend_from_slice(fringe.stubs);
+    }
+
     /// Becomes the cell at `position` that has this base and these edits. `None` if they are
     /// damaged.
     pub fn decode(&mut self, position: Position, base: &[u8], edits: &[u8]) -> Option<()> {
-        self.leaves.clear();
-        self.stubs.clear();
+        self.clear();
         if !base.is_empty() {
             let (body, sum) = base.split_last_chunk::<CHECKSUM_BYTES>()?;
             (checksum(body) == u32::from_le_bytes(*sum)).then_some(())?;
@@ -155,15 +152,13 @@ impl Cell {
                     let path = key(&mut bytes, end)?;
                     self.leaf_with_prefix(&path, end)?.value = value(&mut bytes, kind - PATCH)?;
                 }
-                STUB | UNSTUB => {
+                STUB => {
                     let depth = usize::from(bytes.try_get_u16_le().ok()?);
                     let position = Position::of(&key(&mut bytes, depth.div_ceil(8))?, depth);
-                    let at = self.find_stub(position).inspect(|at| _ = self.stubs.remove(*at));
-                    if kind == STUB {
-                        let hash = Hash(bytes.split_off(..32)?.try_into().ok()?);
-                        self.stubs.insert(at.unwrap_or_else(|at| at), NodeId { position, hash });
-                    }
+                    let hash = Hash(bytes.split_off(..32)?.try_into().ok()?);
+                    self.stubs.push(NodeId { position, hash });
                 }
+                _ => return None,
             }
         }
         Some(())
@@ -183,13 +178,6 @@ impl Cell {
     fn leaf_with_prefix(&mut self, path: &Key, length: usize) -> Option<&mut Leaf> {
         let at = self.leaves.partition_point(|leaf| leaf.key < *path);
         self.leaves.get_mut(at).filter(|leaf| leaf.key.0[..length] == path.0[..length])
-    }
-
-    fn find_stub(&self, position: Position) -> Result<usize, usize> {
-        if self.stubs.last().is_none_or(|last| last.position < position) {
-            return Err(self.stubs.len());
-        }
-        self.stubs.binary_search_by_key(&position, |stub| stub.position)
     }
 }
 

@@ -1,6 +1,6 @@
 //! What the owner chooses, and every size that follows from it.
 
-use kestrel_trie::Node;
+use kestrel_trie::{Fringe, Position};
 
 use crate::cell::MOST_ENTRY_BYTES;
 use crate::tree::index;
@@ -35,44 +35,69 @@ const SMALL_CELL_BYTES: usize = 900;
 /// A subtree of more never is, so that keys ground into one cell cannot make it slow to check.
 const LARGE_CELL_BYTES: usize = 5120;
 /// A cell whose edits come to more is written anew, so that a hot key cannot make it slow to read.
-pub(crate) const MOST_EDIT_BYTES: usize = 1400;
+const MOST_EDIT_BYTES: usize = 1400;
 /// Bytes merged for each byte logged. The log then holds this fraction of the state, and a restart
 /// reads that much.
 pub(crate) const MERGE_PACE: u64 = 12;
 /// A restart brings back so many versions behind the head. Each costs a replay with hashing.
 const RESTORED_VERSIONS: usize = 16;
 
-// A cell's length is stored in 15 bits. The longest has as many stale entries as an overfull cell,
-// and as many others as a new one, where each was counted as 32 bytes.
-const _: () = assert!(LARGE_CELL_BYTES / 4 * 9 / 32 * MOST_ENTRY_BYTES + MOST_EDIT_BYTES < 32_000);
+/// About what a leaf without its value, or a stub, takes in a cell.
+const ENTRY_BYTES: usize = 33;
+
+// A cell's length is stored in 15 bits. The longest is an overfull one with all the edits that it
+// may take, below one more stub, where each entry is as long as can be.
+const _: () = assert!(
+    (LARGE_CELL_BYTES / 4 * 5 / ENTRY_BYTES + 1) * MOST_ENTRY_BYTES + MOST_EDIT_BYTES < 32_000
+);
 
 impl Config {
-    /// The most bytes that a new cell at this depth has. Cells are small down to the depth at which
-    /// their hashes would take half of the memory.
-    pub(crate) fn cell_bytes(&self, depth: usize) -> usize {
-        let affordable = self.memory_bytes / 2 / (2 * size_of::<index::Node>() as u64);
-        let is_deep = depth >= affordable.max(1).ilog2() as usize;
-        if is_deep { LARGE_CELL_BYTES } else { SMALL_CELL_BYTES }
+    /// The depth at which the hashes of the cells would take half of the memory.
+    fn affordable_depth(&self) -> usize {
+        let cells = self.memory_bytes / 2 / (2 * size_of::<index::Node>() as u64);
+        cells.max(1).ilog2() as usize
     }
 
-    /// Whether a cell that is there already must be divided. The margin keeps a cell near the limit
-    /// from being written again with every change.
-    pub(crate) fn is_overfull(&self, bytes: usize, depth: usize) -> bool {
-        bytes > self.cell_bytes(depth) / 4 * 5
+    /// The most bytes that a new cell at this depth has.
+    fn cell_bytes(&self, depth: usize) -> usize {
+        if depth >= self.affordable_depth() { LARGE_CELL_BYTES } else { SMALL_CELL_BYTES }
     }
 
-    /// Whether all that `node` reveals is to be one cell.
-    pub(crate) fn fits_cell(&self, node: Node<'_>, depth: usize) -> bool {
-        const ENTRY_BYTES: usize = 33;
-        let (leaves, most) = (node.leaves(), self.cell_bytes(depth));
-        let fixed = ENTRY_BYTES * (leaves.len() + node.stub_count());
+    /// A cell that has more must be divided. The margin keeps a cell near the limit from being
+    /// written again with every change.
+    fn overfull_bytes(&self, depth: usize) -> usize {
+        self.cell_bytes(depth) / 4 * 5
+    }
+
+    /// Whether a cell with a base of so many bytes may have so many bytes of edits.
+    pub(crate) fn takes_edits(&self, base: usize, edits: usize, cell: Position) -> bool {
+        edits <= MOST_EDIT_BYTES && base <= self.overfull_bytes(cell.depth())
+    }
+
+    /// Whether these leaves and stubs are to be one cell. A branch is never undone, so a cell with
+    /// holes gets the margin: the stubs that a jump adds should not divide it.
+    pub(crate) fn fits_cell(&self, Fringe { leaves, stubs }: Fringe<'_>, depth: usize) -> bool {
+        let most =
+            if stubs.is_empty() { self.cell_bytes(depth) } else { self.overfull_bytes(depth) };
+        let fixed = ENTRY_BYTES * (leaves.len() + stubs.len());
         let values = || leaves.iter().map(|leaf| leaf.value.as_bytes().len()).sum::<usize>();
         fixed <= most && fixed + values() <= most
     }
 
-    /// The most nodes that one range has in memory: about two segments' worth of cells of 2 KB.
-    pub(crate) fn range_nodes(&self) -> usize {
-        (self.file_bytes as usize / 340).max(3)
+    /// The most nodes that a range at this depth has in memory: about two segments' worth of cells
+    /// of 2 KB.
+    ///
+    /// A range that is divided is copied, and old versions keep the original. A fill makes all ranges
+    /// grow together, so those above the depth that the memory affords are divided while still small.
+    pub(crate) fn range_nodes(&self, depth: usize) -> usize {
+        let most = (self.file_bytes as usize / 340).max(3);
+        let is_deep = depth + (most / 2).ilog2() as usize >= self.affordable_depth();
+        if is_deep { most } else { (most / 4).max(3) }
+    }
+
+    /// A change is divided into parts of at least so many paths.
+    pub(crate) fn paths_a_part(&self) -> usize {
+        (self.file_bytes as usize >> 15).max(4)
     }
 
     /// A merge rewrites one range, or as many as fit in so many bytes.

@@ -10,10 +10,16 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use kestrel_trie::Position;
 use parking_lot::Mutex;
+use twox_hash::XxHash3_64;
 
+use crate::config::Config;
 use crate::disk::{Disk, File};
 use crate::error::{Error, Result};
+
+/// New cells go to heaps for at most 2 to this power ranges of keys.
+const MOST_STRIPE_LEVELS: u32 = 4;
 
 /// The name of a file. Runs sort from the oldest to the newest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,6 +105,34 @@ impl CellFile {
     }
 }
 
+/// Cells that were written to a heap together.
+#[derive(Clone)]
+pub(crate) struct Extent {
+    pub heap: Arc<CellFile>,
+    pub span: Span,
+}
+
+/// What the log says of an extent.
+#[derive(Clone, Copy)]
+pub(crate) struct Span {
+    pub heap: u32,
+    pub offset: u32,
+    pub length: u32,
+    pub checksum: u64,
+}
+
+impl Span {
+    /// Its heap, if the cells reached the disk. A power cut may keep a frame and lose them.
+    pub fn intact_in(&self, files: &Files) -> Result<Option<Arc<CellFile>>> {
+        let end = u64::from(self.offset) + u64::from(self.length);
+        let heap = files.get(Name::Heap(self.heap)).filter(|heap| end <= heap.bytes());
+        let Some(heap) = heap else { return Ok(None) };
+        let mut cells = vec![0; self.length as usize];
+        let is_read = heap.handle.read(self.offset.into(), &mut cells)?;
+        Ok((is_read && XxHash3_64::oneshot(&cells) == self.checksum).then_some(heap))
+    }
+}
+
 pub(crate) struct Files {
     pub disk: Box<dyn Disk>,
     list: Mutex<List>,
@@ -111,9 +145,11 @@ pub(crate) struct Files {
 #[derive(Default)]
 struct List {
     files: BTreeMap<Name, Arc<CellFile>>,
+    /// The size of them all.
+    bytes: u64,
     last_number: u32,
-    /// The one that takes new cells.
-    heap: Option<Name>,
+    /// The numbers of the heaps that take new cells, by the range of keys that each is for.
+    open_heaps: BTreeMap<Position, u32>,
     /// Every [`Name::Synced`] that is on the disk.
     synced: Vec<Name>,
 }
@@ -161,28 +197,40 @@ impl Files {
         Ok(())
     }
 
-    /// Writes cells to the end of a heap, and returns where they are. Callers do not wait for each
+    /// Writes cells that all lie below `position` to the end of a heap. Callers do not wait for each
     /// other's writes.
-    pub fn append(&self, cells: &[u8], heap_bytes: u64) -> Result<(Arc<CellFile>, u32)> {
+    ///
+    /// A heap stays until every range with a cell in it has been merged, and until then those cells
+    /// take their room twice. So a large store keeps a heap open for each of several ranges.
+    pub fn append(&self, cells: &[u8], position: Position, config: &Config) -> Result<Extent> {
         let mut list = self.list.lock();
-        let open = list.heap.and_then(|name| list.files.get(&name).cloned());
-        let heap = match open.filter(|heap| heap.bytes() < heap_bytes) {
-            Some(heap) => heap,
+        let heaps = (list.bytes / config.heap_bytes() / 4).max(1);
+        let depth = heaps.ilog2().min(MOST_STRIPE_LEVELS) as usize;
+        let stripe = position.ancestor(if position.depth() >= depth { depth } else { 0 });
+        let with_room = |number: &u32| {
+            let heap = list.files.get(&Name::Heap(*number))?;
+            (heap.bytes() < config.heap_bytes()).then(|| (*number, heap.clone()))
+        };
+        let (number, heap) = match list.open_heaps.get(&stripe).and_then(with_room) {
+            Some(open) => open,
             None => {
-                let name = Name::Heap(list.next_number());
-                list.heap = Some(name);
-                list.add(name, 0, self.create(name)?)
+                let number = list.next_number();
+                list.open_heaps.insert(stripe, number);
+                (number, list.add(Name::Heap(number), 0, self.create(Name::Heap(number))?))
             }
         };
         let offset = heap.bytes.fetch_add(cells.len() as u64, Relaxed);
+        list.bytes += cells.len() as u64;
         drop(list);
-        self.write(&*heap.handle, offset, cells).inspect_err(|_| self.close_heap())?;
-        Ok((heap, u32::try_from(offset).expect("a heap is smaller than 4 GB")))
+        self.write(&*heap.handle, offset, cells).inspect_err(|_| self.close_heaps())?;
+        let end = u32::try_from(offset + cells.len() as u64).expect("a heap has under 4 GB");
+        let (length, checksum) = (cells.len() as u32, XxHash3_64::oneshot(cells));
+        Ok(Extent { heap, span: Span { heap: number, offset: end - length, length, checksum } })
     }
 
-    /// The next cells go to a new heap, so that this one can be deleted once it is merged.
-    pub fn close_heap(&self) {
-        self.list.lock().heap = None;
+    /// The next cells go to new heaps, so that the present ones can be deleted once they are merged.
+    pub fn close_heaps(&self) {
+        self.list.lock().open_heaps.clear();
     }
 
     /// Writes a run durably. It gets its name last, so a run that has one is whole.
@@ -232,6 +280,7 @@ impl Files {
         else {
             return Ok(());
         };
+        list.bytes -= file.1.bytes();
         drop(list);
         self.remove(name, file.1.bytes())
     }
@@ -258,7 +307,7 @@ impl Files {
 
     /// The size of all runs and heaps.
     pub fn bytes(&self) -> u64 {
-        self.list.lock().files.values().map(|file| file.bytes()).sum()
+        self.list.lock().bytes
     }
 }
 
@@ -268,11 +317,12 @@ fn is_unused(file: &Arc<CellFile>, sequence: u64) -> bool {
 
 impl List {
     fn next_number(&mut self) -> u32 {
-        self.last_number = self.last_number.wrapping_add(1);
+        self.last_number = self.last_number.wrapping_add(1).max(1);
         self.last_number
     }
 
     fn add(&mut self, name: Name, bytes: u64, handle: Arc<dyn File>) -> Arc<CellFile> {
+        self.bytes += bytes;
         let last_use = if let Name::Run { sequence, .. } = name { sequence } else { 0 };
         let (bytes, last_frame, last_use) = (bytes.into(), 0.into(), last_use.into());
         let file = CellFile { name, handle, bytes, last_frame, last_use };

@@ -6,10 +6,12 @@ use kestrel_trie::{Fragment, Fringe, Hash, Position};
 use twox_hash::XxHash3_64;
 
 use crate::cell::{Cell, Editor};
+use crate::cores::Cores;
 use crate::disk::Disk;
+use crate::draft::{Drafter, Target};
 use crate::files::Files;
-use crate::log::frame::{Extent, Frame, Header};
-use crate::log::record::{Change, Path};
+use crate::log::frame::{Frame, Header};
+use crate::log::record::{Batch, Change, Path};
 use crate::read::audit::{Report, audit};
 use crate::read::cells::Cells;
 use crate::run::Outline;
@@ -17,7 +19,6 @@ use crate::share::Share;
 use crate::tree::Snapshot;
 use crate::tree::index::Mode;
 use crate::tree::top::Top;
-use crate::write::graft::{News, graft};
 use crate::{Config, MemoryDisk, Store};
 
 const CONFIG: Config =
@@ -43,8 +44,12 @@ fn edits_of(fringe: Fringe<'_>) -> Vec<u8> {
 }
 
 /// The records of a frame, which are applied twice to an empty tree. Every cell is then read.
-pub fn records(records: &[u8]) -> Option<()> {
-    let mut top = Top::empty();
+pub fn records(mut records: &[u8]) -> Option<()> {
+    let (mut top, mut batch) = (Top::empty(), Batch::default());
+    while !records.is_empty() {
+        let (path, change) = (Path::of(records), Change::decode(&mut records)?);
+        batch.push(path.position(), change);
+    }
     for sequence in 1..=2 {
         let header = Header {
             sequence,
@@ -56,10 +61,9 @@ pub fn records(records: &[u8]) -> Option<()> {
             missing: Share::ALL,
             salvage: false,
             suspect: false,
-            cells: Extent::default(),
         };
-        let frame = Frame::new(header, records.to_vec().into(), None)?;
-        top = top.apply(0, &[frame.records()], Mode::Live { floor: 0 }, CONFIG.range_nodes());
+        let (frame, mode) = (Frame::new(header, batch.clone(), &[]), Mode::Live { floor: 0 });
+        top = top.apply(0, &[(&frame, frame.records())], mode, &CONFIG, Cores::ONE);
     }
     read_all(top)
 }
@@ -79,8 +83,10 @@ pub fn levels(mut records: &[u8]) -> Option<usize> {
 /// The records that import the fragment into an empty store.
 pub fn records_of(fragment: &Fragment) -> Option<Vec<u8>> {
     let empty = Snapshot { sequence: Arc::new(0), top: Top::empty() };
-    let news = News { root: fragment.hash(), pieces: &[fragment], update: None };
-    Some(graft(&Cells::default(), &CONFIG, &empty, news).ok()?.records)
+    let target = Target { root: fragment.hash(), pieces: &[fragment], update: None };
+    let (files, cells) = (&Files::new(Box::new(MemoryDisk::new()), &[]), &Cells::default());
+    let draft = Drafter { config: &CONFIG, files, cells, cores: Cores::ONE }.draft(&empty, target);
+    Some(draft.ok()?.records.all().encoded().flatten().copied().collect())
 }
 
 /// A run without its last checksum. Every cell is then read.
@@ -89,8 +95,8 @@ pub fn run(bytes: &[u8]) -> Option<()> {
     let start = u32::from_le_bytes(footer[0]) as usize + u32::from_le_bytes(footer[1]) as usize;
     let bytes = [bytes, &XxHash3_64::oneshot(bytes.get(start..)?).to_le_bytes()].concat();
     let file = Files::new(Box::new(MemoryDisk::new()), &[]).write_run(1, &bytes).ok()?;
-    let run = Outline::read(&file).ok()??.decode(CONFIG.range_nodes()).ok()??;
-    read_all(Top::empty().with_run(0, run.position, run.subtree, &run.masks).rehashed(false))
+    let run = Outline::read(&file).ok()??.decode(&CONFIG).ok()??;
+    read_all(Top::empty().with_run(0, run.position, run.subtree, &run.masks).rehashed(Cores::ONE))
 }
 
 /// The first run of a store that has loaded the fragment's leaves, in that form.

@@ -43,17 +43,20 @@
 //!
 //! From the bottom up, each using only those before it:
 //!
-//! 1. `disk` and `files` keep bytes, and know no trie.
+//! 1. `disk` and `files` keep bytes, and `cores` shares work between threads.
 //! 2. `cell` and `log` are the formats of a cell and of a change.
 //! 3. `tree` is all that is in memory, and `run` is a subtree of it in a file.
-//! 4. `read` and `write` hold the walks, which change nothing.
-//! 5. `writer` makes the changes, and `recover` makes them again after a restart.
+//! 4. `read` cuts fragments out of it, `draft` works out a change's records, and `merge` makes a
+//!    new run. None of them changes what a reader sees.
+//! 5. `writer` commits a draft to the log and the tree, and `recover` does so again after a restart.
 //! 6. `version`, `catalog` and `store` keep the versions and take the locks.
 
 mod catalog;
 mod cell;
 mod config;
+mod cores;
 mod disk;
+mod draft;
 mod error;
 mod files;
 #[cfg(feature = "fuzzing")]
@@ -61,6 +64,7 @@ pub mod fuzzing;
 #[cfg(feature = "layout")]
 pub mod layout;
 mod log;
+mod merge;
 mod read;
 mod recover;
 mod run;
@@ -69,7 +73,6 @@ mod store;
 mod tree;
 mod version;
 mod want;
-mod write;
 mod writer;
 
 pub use config::Config;

@@ -6,12 +6,10 @@
 //! merges that came between them.
 
 use std::collections::VecDeque;
-use std::io;
 use std::sync::Arc;
 
-use rayon::prelude::*;
-
 use crate::config::Config;
+use crate::cores::Cores;
 use crate::error::Result;
 use crate::files::{CellFile, Files, Name};
 use crate::log::frame::{Frame, Header};
@@ -23,14 +21,6 @@ use crate::writer::Writer;
 
 /// So many segments are in memory at once.
 const SEGMENTS_A_WAVE: usize = 64;
-const MOST_THREADS: usize = 8;
-
-/// Threads that have the caller's priority, for about so many pieces of work.
-pub(crate) fn pool(work: usize) -> io::Result<rayon::ThreadPool> {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let threads = cores.min(MOST_THREADS).min(work).max(1);
-    rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(io::Error::other)
-}
 
 /// The writer as it was after the log's last frame. `runs` are sorted.
 ///
@@ -45,27 +35,26 @@ pub(crate) fn recover(
     let (last, mut segments) = (log.last, Vec::from(log.segments.clone()));
     segments.retain(|segment| last.is_some_and(|last| segment.end > last.start));
     let writer = Writer::new(config, log);
-    let mut recovery = Recovery { files, config, writer, runs: VecDeque::new(), is_whole: true };
-    pool(runs.len() + segments.len())?.install(|| {
+    Cores::share(runs.len() + segments.len(), |cores| {
+        let mut recovery =
+            Recovery { files, config, cores, writer, runs: VecDeque::new(), is_whole: true };
         recovery.prefetch(segments.chunks(SEGMENTS_A_WAVE).next())?;
         recovery.read_runs(&runs)?;
         let top = recovery.with_runs(Top::empty(), last.map_or(u64::MAX, |last| last.restore));
         match last {
-            Some(last) => recovery.replay(top, &segments, &last),
-            None => {
-                recovery.writer.restart_at(recovery.writer.log.synced, top.rehashed(true));
-                Ok(())
-            }
+            Some(last) => recovery.replay(top, &segments, &last)?,
+            None => recovery.writer.restart_at(recovery.writer.log.synced, top.rehashed(cores)),
         }
-    })?;
-    let Recovery { mut writer, is_whole, .. } = recovery;
-    writer.is_suspect = !is_whole || last.is_some_and(|last| last.suspect);
-    Ok(writer)
+        let Recovery { mut writer, is_whole, .. } = recovery;
+        writer.is_suspect = !is_whole || last.is_some_and(|last| last.suspect);
+        Ok(writer)
+    })
 }
 
 struct Recovery<'a> {
     files: &'a Files,
     config: Config,
+    cores: Cores,
     writer: Writer,
     /// Those that are not in the tree yet, each with its frame, oldest first.
     runs: VecDeque<(u64, Run)>,
@@ -74,9 +63,9 @@ struct Recovery<'a> {
 
 impl Recovery<'_> {
     fn read_runs(&mut self, files: &[Arc<CellFile>]) -> Result<()> {
-        let range_nodes = self.config.range_nodes();
-        let read = |file| Outline::read(file)?.map_or(Ok(None), |it| it.decode(range_nodes));
-        let runs: Vec<Option<Run>> = files.par_iter().map(read).collect::<Result<_>>()?;
+        let config = &self.config;
+        let read = |file: &_| Outline::read(file)?.map_or(Ok(None), |it| it.decode(config));
+        let runs = self.cores.map(files, read).into_iter().collect::<Result<Vec<_>>>()?;
         for (file, run) in files.iter().zip(runs) {
             let (Some(run), Name::Run { sequence, .. }) = (run, file.name) else {
                 tracing::warn!(file = %file.name, "a file of the state is damaged");
@@ -99,8 +88,9 @@ impl Recovery<'_> {
     }
 
     fn replay(&mut self, top: Arc<Top>, segments: &[Segment], last: &Header) -> Result<()> {
+        let cores = self.cores;
         // The runs that are left go in after the tree's hashes have been computed.
-        self.runs.iter_mut().for_each(|(_, run)| run.subtree = run.subtree.rehashed(true));
+        self.runs.iter_mut().for_each(|(_, run)| run.subtree = run.subtree.rehashed(cores));
 
         // The tree, until the oldest version is reached and the writer takes over.
         let (mut bulk, mut next) = (Some(top), last.start);
@@ -115,46 +105,50 @@ impl Recovery<'_> {
             let middle = frames.partition_point(|frame| frame.header.sequence <= last.restore);
             let (old, new) = frames.split_at(middle);
             if let Some(top) = &mut bulk {
-                let records: Vec<_> = old.iter().map(Frame::records).collect();
-                *top = top.apply(0, &records, Mode::Bulk, self.config.range_nodes());
+                let records: Vec<_> = old.iter().map(|frame| (frame, frame.records())).collect();
+                *top = top.apply(0, &records, Mode::Bulk, &self.config, cores);
             }
             if let Some(top) = bulk.take_if(|_| next > last.restore) {
                 // The last frame asks for these, even if the window is now too short to hold them.
                 let until = last.sequence.min(last.restore + 1);
                 top.each_range(&mut |index| index.files().for_each(|file| file.keep_for(until)));
                 match old.last().filter(|frame| frame.header.sequence == last.restore) {
-                    Some(frame) => self.writer.advance(&frame.header, top.rehashed(true)),
-                    None => self.writer.restart_at(last.restore, top.rehashed(true)),
+                    Some(frame) => self.writer.advance(&frame.header, top.rehashed(cores)),
+                    None => self.writer.restart_at(last.restore, top.rehashed(cores)),
                 }
             }
             for frame in new {
                 // A run is older than the frame only if its own frame is lost.
                 let top = self.with_runs(self.writer.stored.top.clone(), frame.header.sequence - 1);
-                let top = self.writer.replayed(&top, frame);
+                let top = self.writer.replayed(&top, frame, cores);
                 let top = self.with_runs(top, frame.header.sequence);
                 self.writer.advance(&frame.header, top);
             }
         }
         if next <= last.sequence {
-            let top = bulk.map_or(self.writer.stored.top.clone(), |top| top.rehashed(true));
+            let top = bulk.map_or(self.writer.stored.top.clone(), |top| top.rehashed(cores));
             self.writer.advance(last, top);
             self.is_whole = false;
         }
         Ok(())
     }
 
-    /// The frames of these segments, from `start` on.
-    fn read(&self, segments: &[Segment], start: u64) -> Result<Vec<Frame>> {
+    /// The frames of these segments from `start` on, or what is left of them.
+    fn read(&mut self, segments: &[Segment], start: u64) -> Result<Vec<Frame>> {
         let files = self.files;
-        let read = |segment: &Segment| -> Result<Vec<Frame>> {
-            let frames = segment.read(files)?.into_iter().filter(|it| it.0.sequence >= start);
-            let frame = |(header, records): (Header, _)| {
-                Frame::new(header, records, header.cells.file(files))
-            };
-            Ok(frames.filter_map(frame).collect())
+        let read = |segment: &Segment| -> Result<(bool, Vec<Frame>)> {
+            let mut found = segment.read(files)?;
+            found.retain(|frame| frame.header.sequence >= start);
+            let is_whole = found.iter().all(|frame| frame.is_whole);
+            Ok((is_whole, found.into_iter().filter_map(|found| found.frame(files)).collect()))
         };
-        let frames: Vec<_> = segments.par_iter().map(read).collect::<Result<_>>()?;
-        Ok(frames.into_iter().flatten().collect())
+        let mut frames = Vec::new();
+        for segment in self.cores.map(segments, read) {
+            let (is_whole, more) = segment?;
+            self.is_whole &= is_whole;
+            frames.extend(more);
+        }
+        Ok(frames)
     }
 
     /// Lets the disk read the next wave while the cores apply this one.

@@ -17,6 +17,7 @@ use kestrel_trie::{Fragment, Fringe, Hash, NodeId, Position};
 use twox_hash::XxHash3_64;
 
 use crate::cell::{Cell, Editor};
+use crate::config::Config;
 use crate::error::Result;
 use crate::files::{CellFile, Name};
 use crate::share::Share;
@@ -119,8 +120,8 @@ impl Outline {
         Ok(is_sound.then(|| Self { file: file.clone(), bytes, lengths, has_sound_hashes }))
     }
 
-    /// Its subtree, in ranges of at most so many nodes. `None` if it is malformed.
-    pub fn decode(&self, range_nodes: usize) -> Result<Option<Run>> {
+    /// Its subtree. `None` if it is malformed.
+    pub fn decode(&self, config: &Config) -> Result<Option<Run>> {
         let Name::Run { sequence, .. } = self.file.name else { return Ok(None) };
         let (hashes, rest) = self.bytes.split_at(self.lengths[1]);
         let (tags, rest) = rest.split_at(self.lengths[2]);
@@ -136,7 +137,7 @@ impl Outline {
             extras: &rest[..self.lengths[3]],
             offset: 0,
             age: Age::of_run(sequence),
-            range_nodes,
+            config,
         };
         Ok(decoder.run())
     }
@@ -151,7 +152,7 @@ struct Decoder<'a> {
     extras: &'a [u8],
     offset: u32,
     age: Age,
-    range_nodes: usize,
+    config: &'a Config,
 }
 
 impl Decoder<'_> {
@@ -167,8 +168,8 @@ impl Decoder<'_> {
     }
 
     fn top(&mut self, position: Position) -> Option<Arc<Top>> {
-        let mut awaited = 1;
-        let end = self.tags.iter().take(self.range_nodes).position(|tag| {
+        let (mut awaited, most) = (1, self.config.range_nodes(position.depth()));
+        let end = self.tags.iter().take(most).position(|tag| {
             awaited += if u16::from_le_bytes(*tag) >= MASKED { 1 } else { -1 };
             awaited == 0
         });

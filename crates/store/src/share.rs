@@ -1,6 +1,6 @@
 //! How much of a subtree is missing, as a part of its range of keys.
 
-use kestrel_trie::{Fringe, Node, Position, View};
+use kestrel_trie::{Fringe, Node, NodeId, Position, View};
 
 /// A fraction from 0 to 1. It is rounded up, so that zero means that nothing at all is missing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +29,17 @@ impl Share {
         }
         if fringe.uncover(position).0.is_some() {
             return Self::ALL;
+        }
+        // Nothing has to be rounded then, so the stubs that are not stale can simply be added up.
+        let levels = |stub: &NodeId| stub.position.depth() - position.depth();
+        if fringe.stubs.iter().all(|stub| levels(stub) < 32) {
+            let (mut sum, mut last) = (0, None::<&NodeId>);
+            for stub in fringe.stubs {
+                if last.is_none_or(|last| !last.position.contains(&stub.position)) {
+                    (sum, last) = (sum + (Self::ALL.0 >> levels(stub)), Some(stub));
+                }
+            }
+            return Self(sum);
         }
         let ([left, right], at) = (fringe.split(position), position.children());
         Self::mean(Self::of_fringe(left, at.0), Self::of_fringe(right, at.1))

@@ -3,22 +3,23 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
 use kestrel_trie::Hash;
+use parking_lot::Mutex;
 
 use crate::config::{Config, MERGE_PACE};
+use crate::cores::Cores;
+use crate::draft::Draft;
 use crate::error::{Error, Result};
-use crate::files::{CellFile, Files};
+use crate::files::Files;
 use crate::log::Log;
-use crate::log::frame::{Extent, Frame, Header};
-use crate::read::mark::missing_after;
+use crate::log::frame::{Frame, Header};
+use crate::log::record::{Change, Records};
+use crate::merge::Aim;
 use crate::run::Run;
 use crate::share::Share;
-use crate::tree::Snapshot;
 use crate::tree::index::Mode;
 use crate::tree::top::{CLEAN, Top};
-use crate::write::graft::Draft;
-use crate::write::merge::Aim;
+use crate::tree::{Place, Shape, Snapshot};
 
 /// A version as it was when it last was the head.
 #[derive(Clone)]
@@ -27,22 +28,18 @@ pub(crate) struct Restorable {
     pub snapshot: Snapshot,
 }
 
-/// A draft whose cells are in a heap. That takes no lock, so a fill never holds up a block.
-pub(crate) struct Prepared {
-    records: Vec<u8>,
-    cells: Extent,
-    heap: Option<Arc<CellFile>>,
-    is_block: bool,
+type Frames = Mutex<Vec<Arc<Frame>>>;
+
+/// What a draft or a merge works from without the writer's lock, and what it has missed.
+pub(crate) struct Watch {
+    pub snapshot: Snapshot,
+    frames: Arc<Frames>,
 }
 
-impl Prepared {
-    pub fn new(draft: Draft, files: &Files, config: &Config) -> Result<Self> {
-        let Draft { records, cells, is_block } = draft;
-        if cells.is_empty() {
-            return Ok(Self { records, cells: Extent::default(), heap: None, is_block });
-        }
-        let (heap, offset) = files.append(&cells, config.heap_bytes())?;
-        Ok(Self { records, cells: Extent::of(&heap, offset, &cells), heap: Some(heap), is_block })
+impl Watch {
+    /// Those that were committed after the snapshot, oldest first.
+    pub fn frames(&self) -> Vec<Arc<Frame>> {
+        self.frames.lock().clone()
     }
 }
 
@@ -55,9 +52,9 @@ pub(crate) struct Writer {
     pub restorable: VecDeque<Restorable>,
     /// The sequence numbers of all snapshots that somebody may hold, in order.
     pins: Vec<Weak<u64>>,
-    /// The frames since the merge that is under way took its snapshot.
-    merging: Option<Vec<Frame>>,
-    /// Bytes that merging may write, earned by those that the log took.
+    /// Each new frame is added to these, for as long as their [`Watch`] lives.
+    watches: Vec<Weak<Frames>>,
+    /// Bytes that merging may write, earned by those that blocks added to the log.
     credit: u64,
     /// Every change up to this frame is to be merged, because a file has rotted.
     renew_through: u64,
@@ -77,7 +74,7 @@ impl Writer {
             stored: Snapshot { sequence: Arc::new(0), top: Top::empty() },
             restorable: VecDeque::new(),
             pins: Vec::new(),
-            merging: None,
+            watches: Vec::new(),
             credit: 0,
             renew_through: 0,
             most_missing: Share::ALL,
@@ -87,18 +84,38 @@ impl Writer {
         }
     }
 
+    pub fn watch(&mut self) -> Watch {
+        let watch = Watch { snapshot: self.stored.clone(), frames: Arc::default() };
+        self.watches.retain(|watch| watch.strong_count() > 0);
+        self.watches.push(Arc::downgrade(&watch.frames));
+        watch
+    }
+
     /// Writes the frame that makes the head this height and root. If that fails nothing has changed.
-    pub fn commit(&mut self, files: &Files, height: u64, root: Hash, it: Prepared) -> Result<()> {
+    pub fn commit(
+        &mut self,
+        files: &Files,
+        height: u64,
+        root: Hash,
+        draft: Draft,
+        cores: Cores,
+    ) -> Result<()> {
         if self.is_poisoned {
             return Err(Error::Poisoned);
         }
+        let Draft { records, extents, is_block, .. } = draft;
         let (sequence, top) = (*self.stored.sequence + 1, self.stored.top.clone());
-        if self.is_head(height, root) && it.records.is_empty() {
+        if self.is_head(height, root) && records.all().is_empty() {
             return Ok(());
         }
         let oldest = self.still_restorable(height, root).next().map(|it| &it.snapshot);
         let restore = oldest.map_or(sequence, |oldest| *oldest.sequence);
-        let is_jump = top.hash != root && !it.is_block;
+        let is_jump = top.hash != root && !is_block;
+        // A block leaves a complete state complete, and there the walk would cost the most.
+        let missing = match is_block && top.missing == Share::NONE {
+            true => Share::NONE,
+            false => missing_after(Some(self.stored.root()), 0, records.all(), cores),
+        };
         let header = Header {
             sequence,
             synced: self.log.synced,
@@ -106,32 +123,29 @@ impl Writer {
             start: restore.min(oldest.map_or(top.unmerged, |oldest| oldest.top.unmerged)),
             height,
             root,
-            missing: top.missing,
+            missing,
             salvage: self.has_salvage || (is_jump && top.hash != Hash::EMPTY),
             suspect: self.is_suspect,
-            cells: it.cells,
         };
-        let records = Bytes::from(it.records);
-        let mut frame = Frame::new(header, records.clone(), it.heap).expect("it was just encoded");
-        // A block leaves a complete state complete, and there the walk would cost the most.
-        if !it.is_block || top.missing != Share::NONE {
-            frame.header.missing = missing_after(Some(self.stored.root()), 0, frame.records());
-        }
-        let bytes = self.log.append(files, frame.header, &records, self.config.file_bytes)?;
-        self.credit = self.credit.saturating_add(MERGE_PACE * bytes);
+        let bytes =
+            self.log.append(files, header, records.all(), &extents, self.config.file_bytes)?;
+        // To rewrite what a fill has just written would only slow the fill.
+        self.credit = self.credit.saturating_add(if is_block { MERGE_PACE * bytes } else { 0 });
 
-        let top = self.replayed(&top, &frame);
-        self.advance(&frame.header, top);
+        let frame = Arc::new(Frame::new(header, records, &extents));
+        let top = self.replayed(&top, &frame, cores);
+        self.advance(&header, top);
         assert_eq!(self.stored.top.hash, root, "the records do not give the root");
-        self.merging.iter_mut().zip([frame]).for_each(|(since, frame)| since.push(frame));
+        let watches = self.watches.iter().filter_map(Weak::upgrade);
+        watches.for_each(|frames| frames.lock().push(frame.clone()));
         Ok(())
     }
 
     /// What the frame makes of `top`, whose older versions stay readable.
-    pub fn replayed(&mut self, top: &Arc<Top>, frame: &Frame) -> Arc<Top> {
+    pub fn replayed(&mut self, top: &Arc<Top>, frame: &Frame, cores: Cores) -> Arc<Top> {
         self.pins.retain(|pin| pin.strong_count() > 0);
         let floor = self.pins.iter().find_map(Weak::upgrade).map_or(0, |sequence| *sequence);
-        top.apply(0, &[frame.records()], Mode::Live { floor }, self.config.range_nodes())
+        top.apply(0, &[(frame, frame.records())], Mode::Live { floor }, &self.config, cores)
     }
 
     /// `top` is the tree after the frame with this header. After a gap in the log it may not have
@@ -177,8 +191,7 @@ impl Writer {
     /// Whether a merge is due, and why.
     ///
     /// The log decides how long a restart takes. Once it has a quarter of its steady size, merging goes
-    /// on at a fixed pace. A joiner lets it grow longer: to rewrite what a fill has just written
-    /// would only slow the fill.
+    /// on at a fixed pace.
     pub fn merge_due(&mut self, files: &Files) -> Option<Aim> {
         let (top, config) = (&self.stored.top, &self.config);
         if self.is_suspect || self.restorable.is_empty() || top.unmerged == CLEAN {
@@ -189,11 +202,10 @@ impl Writer {
         }
         // Cells that were replaced or never used take room, and hardly any of it in the log.
         if files.heap_bytes_from(top.unmerged) > 2 * top.sizes.bases + config.file_bytes {
-            files.close_heap();
+            files.close_heaps();
             return Some(Aim::Log);
         }
-        let least = if top.missing == Share::NONE { 0 } else { config.memory_bytes };
-        let allowed = (top.sizes.bases / MERGE_PACE / 4).max(2 * config.file_bytes).max(least);
+        let allowed = (top.sizes.bases / MERGE_PACE / 4).max(2 * config.file_bytes);
         let logged = self.log.bytes_from(top.unmerged);
         if logged <= allowed && top.unmerged > self.renew_through {
             self.credit = 0;
@@ -203,19 +215,12 @@ impl Writer {
         (self.credit >= cost || logged > allowed.max(top.sizes.bases)).then_some(Aim::Log)
     }
 
-    /// Returns the snapshot to merge from. [`Self::end_merge`] must follow.
-    pub fn begin_merge(&mut self) -> Snapshot {
-        self.merging = Some(Vec::new());
-        self.stored.clone()
-    }
-
-    /// Puts the run, if one was written, into the head, with what has changed there meanwhile.
-    pub fn end_merge(&mut self, run: Option<Run>) {
-        let since = self.merging.take().unwrap_or_default();
-        let Some(Run { position, masks, subtree }) = run else { return };
+    /// Puts a run that was made from the watch's snapshot into the head, with what has changed there
+    /// meanwhile.
+    pub fn take_run(&mut self, Run { position, masks, subtree }: Run, watch: &Watch) {
         self.credit = self.credit.saturating_sub(subtree.sizes.bases);
         let top = self.stored.top.with_run(0, position, subtree, &masks);
-        let top = since.iter().fold(top, |top, frame| self.replayed(&top, frame));
+        let top = watch.frames().iter().fold(top, |top, it| self.replayed(&top, it, Cores::ONE));
         let (old, new) = (&self.stored.top, &top);
         assert_eq!((new.hash, new.missing), (old.hash, old.missing), "a merge changed the state");
         self.replace_top(top);
@@ -234,5 +239,34 @@ impl Writer {
     fn replace_top(&mut self, top: Arc<Top>) {
         self.stored.top = top;
         self.restorable.back_mut().into_iter().for_each(|head| head.snapshot = self.stored.clone());
+    }
+}
+
+/// How much of the subtree at `depth` will be missing once `records` are applied. `place` is `None`
+/// below a cell that they divide.
+fn missing_after(
+    place: Option<Place<'_>>,
+    depth: usize,
+    records: Records<'_>,
+    cores: Cores,
+) -> Share {
+    if records.is_empty() {
+        return place.map_or(Share::NONE, Place::missing);
+    }
+    let ((top, sides), cores) = (records.split(depth), cores.for_records(records.len()));
+    let below = |places: [Option<Place<'_>>; 2]| {
+        let side = |at: usize| missing_after(places[at], depth + 1, sides[at], cores);
+        let [left, right] = cores.both(side);
+        Share::mean(left, right)
+    };
+    match (top, place) {
+        (Some(Change::Cell { missing, .. }), _) => missing,
+        (Some(Change::Mask(Some(_))), _) => Share::ALL,
+        (_, None) => below([None; 2]),
+        (_, Some(place)) => place.open(|_, shape| match shape {
+            Shape::Branch { masked: true, .. } if top.is_none() => Share::ALL,
+            Shape::Branch { children, .. } => below(children.map(Some)),
+            Shape::Cell(_) => below([None; 2]),
+        }),
     }
 }

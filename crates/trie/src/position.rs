@@ -1,9 +1,21 @@
 //! Where a node is.
 
-use std::fmt;
+use std::{array, fmt};
 
 use crate::leaf::split;
 use crate::{Hash, Key, Side};
+
+/// For each depth, a key whose first so many bits are set. Positions are computed from these a whole
+/// key at a time: to change one byte and then copy the key would stall the processor.
+static MASKS: [[u8; 32]; Position::MAX_DEPTH + 1] = {
+    let (mut masks, mut bit) = ([[0; 32]; Position::MAX_DEPTH + 1], 0);
+    while bit < Position::MAX_DEPTH {
+        masks[bit + 1] = masks[bit];
+        masks[bit + 1][bit / 8] |= 0x80 >> (bit % 8);
+        bit += 1;
+    }
+    masks
+};
 
 /// The path from the root to a node: a prefix of every key below it.
 ///
@@ -28,12 +40,7 @@ impl Position {
     #[inline]
     pub fn of(key: &Key, depth: usize) -> Self {
         assert!(depth <= Self::MAX_DEPTH);
-        let mut bits = key.0;
-        if let Some((partial, rest)) = bits[depth / 8..].split_first_mut() {
-            *partial &= !(0xff >> (depth % 8));
-            rest.fill(0);
-        }
-        Self { bits: Key(bits), depth: depth as u16 }
+        Self { bits: Key(array::from_fn(|at| key.0[at] & MASKS[depth][at])), depth: depth as u16 }
     }
 
     /// Reads what [`Self::prefix`] and [`Self::depth`] gave. `None` for any other bytes.
@@ -69,11 +76,13 @@ impl Position {
     /// At [`Self::MAX_DEPTH`].
     #[inline]
     #[must_use]
-    pub fn child(mut self, side: Side) -> Self {
-        let depth = self.depth();
-        self.bits.0[depth / 8] |= u8::from(side == Side::Right) << (7 - depth % 8);
-        self.depth += 1;
-        self
+    pub fn child(self, side: Side) -> Self {
+        let (above, below) = (&MASKS[self.depth()], &MASKS[self.depth() + 1]);
+        let bits = match side {
+            Side::Left => self.bits,
+            Side::Right => Key(array::from_fn(|at| self.bits.0[at] | (above[at] ^ below[at]))),
+        };
+        Self { bits, depth: self.depth + 1 }
     }
 
     /// The left child and the right.
@@ -97,12 +106,11 @@ impl Position {
     /// Whether the path of `key` passes through here.
     #[inline]
     pub fn covers(&self, key: &Key) -> bool {
-        let (whole, rest) = (self.depth() / 8, self.depth() % 8);
-        self.bits.0[..whole] == key.0[..whole]
-            && (rest == 0 || (self.bits.0[whole] ^ key.0[whole]) >> (8 - rest) == 0)
+        Self::of(key, self.depth()).bits == self.bits
     }
 
     /// Whether `other` is this position or below it.
+    #[inline]
     pub fn contains(&self, other: &Self) -> bool {
         self.depth <= other.depth && self.covers(&other.first_key())
     }

@@ -1,16 +1,24 @@
 //! A frame of the log: one atomic change of the store, as a header and records in pre-order.
+//!
+//! On the disk a frame is cut into *slices* of about a sector. Each repeats the header and has its
+//! own checksum, so a sector that rots costs only the records that were in it. The first slice also
+//! lists the frame's extents.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use kestrel_trie::Hash;
 use twox_hash::XxHash3_64;
 
-use super::record::{Change, Path};
-use crate::files::{CellFile, Files, Name};
+use super::record::{Batch, Change, Content, Records};
+use crate::files::{CellFile, Extent, Files, Name, Span};
 use crate::share::Share;
 
-const HEADER_BYTES: usize = 117;
+/// A slice ends with the first record that takes it past so many bytes.
+const SLICE_BYTES: usize = 4096;
+const SLICE_HEADER_BYTES: usize = 117;
+const SPAN_BYTES: usize = 20;
 const SALVAGE: u8 = 1;
 const SUSPECT: u8 = 2;
 
@@ -33,64 +41,104 @@ pub(crate) struct Header {
     pub salvage: bool,
     /// Whether a frame or a run was lost, and the cells have not all been hashed since.
     pub suspect: bool,
-    pub cells: Extent,
 }
 
-/// Where in a heap the cells are that a frame's records name.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Extent {
-    pub heap: u32,
-    pub offset: u32,
-    pub length: u32,
-    pub checksum: u64,
+/// A frame that is ready to be applied.
+pub(crate) struct Frame {
+    pub header: Header,
+    bytes: Bytes,
+    /// Where in the bytes each record starts.
+    starts: Vec<u32>,
+    /// Those that its records name, but for any that merges have made needless and that are gone.
+    heaps: Vec<Arc<CellFile>>,
 }
 
-impl Extent {
-    pub fn of(heap: &CellFile, offset: u32, cells: &[u8]) -> Self {
-        let Name::Heap(heap) = heap.name else { unreachable!("cells are appended to heaps") };
-        Self { heap, offset, length: cells.len() as u32, checksum: XxHash3_64::oneshot(cells) }
+impl Frame {
+    pub fn new(header: Header, records: Batch, extents: &[Extent]) -> Self {
+        let (bytes, starts) = records.into_parts();
+        let mut frame = Self { header, bytes: bytes.into(), starts, heaps: Vec::new() };
+        extents.iter().for_each(|extent| frame.use_heap(extent.heap.clone()));
+        frame
     }
 
-    pub fn file(&self, files: &Files) -> Option<Arc<CellFile>> {
-        (self.length > 0).then(|| files.get(Name::Heap(self.heap))).flatten()
+    pub fn records(&self) -> Records<'_> {
+        Records::new(&self.bytes, &self.starts)
     }
 
-    /// Whether the cells reached the disk. A power cut may keep a frame and lose them.
-    pub fn is_intact(&self, files: &Files) -> std::io::Result<bool> {
-        let end = u64::from(self.offset) + u64::from(self.length);
-        let Some(heap) = self.file(files).filter(|heap| end <= heap.bytes()) else {
-            return Ok(self.length == 0);
-        };
-        let mut cells = vec![0; self.length as usize];
-        Ok(heap.handle.read(self.offset.into(), &mut cells)?
-            && XxHash3_64::oneshot(&cells) == self.checksum)
+    pub fn heap(&self, number: u32) -> Option<&Arc<CellFile>> {
+        self.heaps.iter().find(|heap| heap.name == Name::Heap(number))
+    }
+
+    fn use_heap(&mut self, heap: Arc<CellFile>) {
+        if !self.heaps.iter().any(|known| Arc::ptr_eq(known, &heap)) {
+            heap.use_for(self.header.sequence);
+            self.heaps.push(heap);
+        }
     }
 }
 
-impl Header {
-    /// The bytes of the frame that has these records.
-    pub fn frame(&self, records: &[u8]) -> Vec<u8> {
-        let mut out = Vec::with_capacity(HEADER_BYTES + records.len());
+/// The bytes of the frame that has this header, these records, and its cells in these extents.
+pub(crate) fn encode(header: Header, records: Records<'_>, extents: &[Extent]) -> Vec<u8> {
+    let mut body = Vec::with_capacity(SPAN_BYTES * extents.len() + records.most_bytes());
+    for Extent { span: Span { heap, offset, length, checksum }, .. } in extents {
+        [heap, offset, length].into_iter().for_each(|field| body.put_u32_le(*field));
+        body.put_u64_le(*checksum);
+    }
+    let (mut ends, mut start) = (Vec::new(), 0);
+    for record in records.encoded() {
+        if body.len() - start >= SLICE_BYTES {
+            start = body.len();
+            ends.push(start);
+        }
+        body.put_slice(record);
+    }
+    ends.push(body.len());
+
+    let mut out = Vec::with_capacity(body.len() + SLICE_HEADER_BYTES * ends.len());
+    let (attempt, count, mut start) = (XxHash3_64::oneshot(&body), ends.len() as u32, 0);
+    for (number, end) in (0..).zip(ends) {
+        let spans = if number == 0 { extents.len() as u32 } else { 0 };
+        let body = &body[std::mem::replace(&mut start, end)..end];
+        Slice { header, attempt, number, count, spans }.encode(body, &mut out);
+    }
+    out
+}
+
+/// What comes before each part of a frame's bytes.
+#[derive(Clone, Copy)]
+struct Slice {
+    header: Header,
+    /// A checksum of the whole frame. A write that failed may have left slices of another frame
+    /// with the same header.
+    attempt: u64,
+    /// It is this one, from 0, of so many.
+    number: u32,
+    count: u32,
+    /// Its body starts with so many extents.
+    spans: u32,
+}
+
+impl Slice {
+    fn encode(&self, body: &[u8], out: &mut Vec<u8>) {
+        let (Self { header, attempt, number, count, spans }, start) = (*self, out.len());
         out.put_u64_le(0);
-        for field in [self.sequence, self.synced, self.restore, self.start, self.height] {
+        for field in [header.sequence, header.synced, header.restore, header.start, header.height] {
             out.put_u64_le(field);
         }
-        out.put_slice(&self.root.0);
-        out.put_u8((SALVAGE * u8::from(self.salvage)) | (SUSPECT * u8::from(self.suspect)));
-        let Extent { heap, offset, length, checksum } = self.cells;
-        for field in [self.missing.to_bits(), heap, offset, length, records.len() as u32] {
+        out.put_slice(&header.root.0);
+        out.put_u8((SALVAGE * u8::from(header.salvage)) | (SUSPECT * u8::from(header.suspect)));
+        for field in [header.missing.to_bits(), number, count, spans, body.len() as u32] {
             out.put_u32_le(field);
         }
-        out.put_u64_le(checksum);
-        out.put_u64_le(XxHash3_64::oneshot(records));
-        let checksum = XxHash3_64::oneshot(&out[8..]);
-        out[..8].copy_from_slice(&checksum.to_le_bytes());
-        out.put_slice(records);
-        out
+        out.put_u64_le(attempt);
+        out.put_u64_le(XxHash3_64::oneshot(body));
+        let checksum = XxHash3_64::oneshot(&out[start + 8..]);
+        out[start..start + 8].copy_from_slice(&checksum.to_le_bytes());
+        out.put_slice(body);
     }
 
-    /// Also gives the length and the checksum of the records.
-    fn decode(bytes: &[u8; HEADER_BYTES]) -> Option<(Self, usize, u64)> {
+    /// Also gives the length and the checksum of the body.
+    fn decode(bytes: &[u8; SLICE_HEADER_BYTES]) -> Option<(Self, usize, u64)> {
         let mut bytes = &bytes[..];
         let (checksum, checked) = (bytes.get_u64_le(), bytes);
         let [sequence, synced, restore, start, height] = [(); 5].map(|()| bytes.get_u64_le());
@@ -99,8 +147,8 @@ impl Header {
             return None;
         }
         let (root, flags) = (Hash(*bytes.split_off(..32)?.first_chunk()?), bytes.get_u8());
-        let [missing, heap, offset, length, records] = [(); 5].map(|()| bytes.get_u32_le());
-        let header = Self {
+        let [missing, number, count, spans, length] = [(); 5].map(|()| bytes.get_u32_le());
+        let header = Header {
             sequence,
             synced,
             restore,
@@ -110,96 +158,84 @@ impl Header {
             missing: Share::from_bits(missing)?,
             salvage: flags & SALVAGE != 0,
             suspect: flags & SUSPECT != 0,
-            cells: Extent { heap, offset, length, checksum: bytes.get_u64_le() },
         };
-        Some((header, records as usize, bytes.get_u64_le()))
+        let slice = Self { header, attempt: bytes.get_u64_le(), number, count, spans };
+        Some((slice, length as usize, bytes.get_u64_le()))
+    }
+
+    fn follows(&self, other: &Self) -> bool {
+        (self.header, self.attempt) == (other.header, other.attempt) && self.number > other.number
     }
 }
 
-/// The intact frames of a segment, each with its records. After a damaged header it looks for
-/// the next one, so that one flipped bit costs one frame.
-pub(crate) fn frames(mut segment: Bytes) -> impl Iterator<Item = (Header, Bytes)> {
+/// The intact slices of a segment, each with the range of its body. After a damaged header it
+/// looks for the next one.
+fn slices(segment: &[u8]) -> impl Iterator<Item = (Slice, Range<usize>)> {
+    let mut end = 0;
     let next = move || {
-        let found = |(at, bytes)| Some((at, Header::decode(bytes)?));
-        let (at, (header, length, checksum)) =
-            segment.array_windows().enumerate().find_map(found)?;
-        segment.advance(at + HEADER_BYTES);
-        let records = (length <= segment.len()).then(|| segment.split_to(length))?;
-        Some((XxHash3_64::oneshot(&records) == checksum).then_some((header, records)))
+        let found = |(at, bytes)| Some((at, Slice::decode(bytes)?));
+        let (at, (slice, length, checksum)) =
+            segment[end..].array_windows().enumerate().find_map(found)?;
+        let body = end + at + SLICE_HEADER_BYTES..end + at + SLICE_HEADER_BYTES + length;
+        let is_intact = segment.get(body.clone()).map(XxHash3_64::oneshot) == Some(checksum);
+        end = if is_intact { body.end } else { body.start };
+        Some(is_intact.then_some((slice, body)))
     };
     std::iter::from_fn(next).flatten()
 }
 
-/// A frame that is ready to be applied.
-pub(crate) struct Frame {
+/// As much of a frame as was found in a segment.
+pub(crate) struct Found {
     pub header: Header,
-    records: Bytes,
-    starts: Vec<u32>,
-    /// `None` if it has no cells, or a merge has made them needless and the heap is gone.
-    heap: Option<Arc<CellFile>>,
+    /// Whether no slice is lost.
+    pub is_whole: bool,
+    /// Where its cells were written.
+    pub spans: Vec<Span>,
+    segment: Bytes,
+    /// The parts of the segment that are its records.
+    records: Vec<Range<usize>>,
 }
 
-impl Frame {
+impl Found {
+    /// The frames of which a segment has any intact slice, in the order in which they lie there.
+    pub fn all_in(segment: Bytes) -> Vec<Self> {
+        let slices = Vec::from_iter(slices(&segment));
+        let frames = slices.chunk_by(|(earlier, _), (later, _)| later.follows(earlier));
+        frames.filter_map(|slices| Self::of(&segment, slices)).collect()
+    }
+
+    fn of(segment: &Bytes, slices: &[(Slice, Range<usize>)]) -> Option<Self> {
+        let (Slice { header, count, spans, .. }, body) = slices[0].clone();
+        let listed = segment[body].get(..SPAN_BYTES * spans as usize)?;
+        let span = |mut bytes: &[u8]| {
+            let [heap, offset, length] = [(); 3].map(|()| bytes.get_u32_le());
+            Span { heap, offset, length, checksum: bytes.get_u64_le() }
+        };
+        let mut records = Vec::from_iter(slices.iter().map(|(_, body)| body.clone()));
+        records[0].start += listed.len();
+        let (is_whole, spans) =
+            (slices.len() == count as usize, listed.chunks(SPAN_BYTES).map(span));
+        Some(Self { header, is_whole, spans: spans.collect(), segment: segment.clone(), records })
+    }
+
     /// `None` if a record is malformed.
-    pub fn new(header: Header, records: Bytes, heap: Option<Arc<CellFile>>) -> Option<Self> {
-        let (mut starts, mut rest) = (Vec::new(), &records[..]);
-        while !rest.is_empty() {
-            starts.push((records.len() - rest.len()) as u32);
-            Change::decode(&mut rest)?;
+    pub fn frame(self, files: &Files) -> Option<Frame> {
+        let (mut starts, mut heaps) = (Vec::new(), Vec::new());
+        for range in self.records {
+            let mut rest = &self.segment[range.clone()];
+            while !rest.is_empty() {
+                starts.push(u32::try_from(range.end - rest.len()).ok()?);
+                if let Change::Cell { content: Content::Stored(address), .. } =
+                    Change::decode(&mut rest)?
+                    && heaps.last() != Some(&address.heap)
+                {
+                    heaps.push(address.heap);
+                }
+            }
         }
-        heap.iter().for_each(|heap| heap.use_for(header.sequence));
-        Some(Self { header, records, starts, heap })
-    }
-
-    pub fn records(&self) -> Records<'_> {
-        Records { frame: self, starts: &self.starts }
-    }
-
-    fn at(&self, start: u32) -> &[u8] {
-        &self.records[start as usize..]
-    }
-}
-
-/// The records of one frame that lie in one subtree.
-#[derive(Clone, Copy)]
-pub(crate) struct Records<'a> {
-    frame: &'a Frame,
-    starts: &'a [u32],
-}
-
-impl<'a> Records<'a> {
-    pub fn sequence(&self) -> u64 {
-        self.frame.header.sequence
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.starts.is_empty()
-    }
-
-    /// The heap, and the offset in it from which these records count.
-    pub fn heap(&self) -> Option<(&'a Arc<CellFile>, u32)> {
-        Some((self.frame.heap.as_ref()?, self.frame.header.cells.offset))
-    }
-
-    /// The change of the subtree's top, which is at `depth`, and the records on each side of it.
-    pub fn split(mut self, depth: usize) -> (Option<Change<'a>>, [Self; 2]) {
-        let path = |start: &u32| Path::of(self.frame.at(*start));
-        let top = self.starts.first().filter(|start| path(start).depth() == depth);
-        let top =
-            top.and_then(|_| Change::decode(&mut self.frame.at(*self.starts.split_off_first()?)));
-        let middle = self.starts.partition_point(|start| !path(start).turns_right(depth));
-        let (left, right) = self.starts.split_at(middle);
-        (top, [Self { starts: left, ..self }, Self { starts: right, ..self }])
-    }
-
-    pub fn paths(self) -> impl Iterator<Item = Path<'a>> {
-        self.starts.iter().map(move |start| Path::of(self.frame.at(*start)))
-    }
-
-    pub fn iter(self) -> impl Iterator<Item = (Path<'a>, Change<'a>)> {
-        self.starts.iter().filter_map(move |start| {
-            let mut bytes = self.frame.at(*start);
-            Some((Path::of(bytes), Change::decode(&mut bytes)?))
-        })
+        let mut frame = Frame { header: self.header, bytes: self.segment, starts, heaps: vec![] };
+        let heaps = heaps.into_iter().filter_map(|number| files.get(Name::Heap(number)));
+        heaps.for_each(|heap| frame.use_heap(heap));
+        Some(frame)
     }
 }

@@ -10,12 +10,14 @@ pub(crate) mod tail;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
-use self::frame::Header;
+use self::frame::{Found, Header};
+use self::record::Records;
 use crate::disk::File;
 use crate::error::Result;
-use crate::files::{Files, Name};
+use crate::files::{Extent, Files, Name};
+
+/// The most that a disk loses at once.
+const SECTOR_BYTES: usize = 4096;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Segment {
@@ -26,20 +28,25 @@ pub(crate) struct Segment {
 }
 
 impl Segment {
-    /// Its intact frames, in order.
-    pub fn read(&self, files: &Files) -> Result<Vec<(Header, Bytes)>> {
+    /// Its frames in order, or what is left of them.
+    pub fn read(&self, files: &Files) -> Result<Vec<Found>> {
         let file = files.disk.open(&Name::Segment(self.first).to_string())?;
         let mut bytes = vec![0; self.bytes as usize];
         if !file.read(0, &mut bytes)? {
-            return Ok(Vec::new());
+            for (offset, sector) in (0..).step_by(SECTOR_BYTES).zip(bytes.chunks_mut(SECTOR_BYTES))
+            {
+                if !file.read(offset, sector)? {
+                    sector.fill(0);
+                }
+            }
         }
-        let mut next = self.first;
-        let is_next = |(header, _): &(Header, _)| {
+        let (mut frames, mut next) = (Found::all_in(bytes.into()), self.first);
+        frames.retain(|Found { header, .. }| {
             let is_next = (next..self.end).contains(&header.sequence);
             next = if is_next { header.sequence + 1 } else { next };
             is_next
-        };
-        Ok(frame::frames(bytes.into()).filter(is_next).collect())
+        });
+        Ok(frames)
     }
 }
 
@@ -61,7 +68,8 @@ impl Log {
         &mut self,
         files: &Files,
         header: Header,
-        records: &[u8],
+        records: Records<'_>,
+        extents: &[Extent],
         segment_bytes: u64,
     ) -> Result<u64> {
         let has_room = self.segments.back().is_some_and(|last| last.bytes < segment_bytes);
@@ -74,12 +82,11 @@ impl Log {
                 self.open.insert(file).clone()
             }
         };
-        let (frame, segment) = (header.frame(records), self.segments.back_mut());
+        let (frame, segment) = (frame::encode(header, records, extents), self.segments.back_mut());
         let segment = segment.expect("a segment is open");
         files.write(&*file, segment.bytes, &frame)?;
         (segment.end, segment.bytes) = (header.sequence + 1, segment.bytes + frame.len() as u64);
-        let heap = header.cells.file(files).map(|heap| heap.handle.clone());
-        for file in heap.into_iter().chain([file]) {
+        for file in extents.iter().map(|extent| extent.heap.handle.clone()).chain([file]) {
             if !self.unsynced.iter().any(|other| Arc::ptr_eq(other, &file)) {
                 self.unsynced.push(file);
             }

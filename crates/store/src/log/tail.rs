@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::frame::Header;
+use super::frame::{Found, Header};
 use super::{Log, Segment};
 use crate::error::Result;
 use crate::files::{Files, Name};
@@ -35,9 +35,9 @@ impl Log {
 
         let mut headers = BTreeMap::new();
         for segment in log.segments.iter().rev() {
-            for (header, _) in segment.read(files)? {
+            for Found { header, is_whole, spans, .. } in segment.read(files)? {
                 synced = synced.max(header.synced);
-                headers.insert(header.sequence, header);
+                headers.extend(is_whole.then_some((header.sequence, (header, spans))));
             }
             // A process that was killed may have left it in the kernel's cache alone.
             files.disk.open(&Name::Segment(segment.first).to_string())?.sync()?;
@@ -45,13 +45,12 @@ impl Log {
                 break;
             }
         }
-        log.last = headers.range(..=synced).next_back().map(|(_, header)| *header);
+        log.last = headers.range(..=synced).next_back().map(|(_, (header, _))| *header);
         let mut heaps = BTreeMap::new();
-        for header in (synced + 1..).map_while(|sequence| headers.get(&sequence)) {
-            if !header.cells.is_intact(files)? {
-                break;
-            }
-            heaps.extend(header.cells.file(files).map(|heap| (heap.name, heap)));
+        for (header, spans) in (synced + 1..).map_while(|sequence| headers.get(&sequence)) {
+            let intact = spans.iter().map(|span| span.intact_in(files));
+            let Some(intact) = intact.collect::<Result<Option<Vec<_>>>>()? else { break };
+            heaps.extend(intact.into_iter().map(|heap| (heap.name, heap)));
             log.last = Some(*header);
         }
         heaps.values().try_for_each(|heap| heap.handle.sync())?;

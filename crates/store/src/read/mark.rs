@@ -5,8 +5,6 @@ use kestrel_trie::{Node, NodeId, Position, View};
 
 use super::cells::Cells;
 use crate::error::Result;
-use crate::log::frame::Records;
-use crate::log::record::Change;
 use crate::share::Share;
 use crate::tree::{Place, Shape, Snapshot, Ticket};
 
@@ -29,30 +27,6 @@ pub(crate) fn mark(
     mark.found.sort_unstable_by_key(|(id, _)| id.position);
     mark.found.truncate(limit);
     Ok(mark.found)
-}
-
-/// How much of the subtree at `depth` will be missing once `records` are applied. `place` is `None`
-/// below a cell that they divide.
-pub(crate) fn missing_after(place: Option<Place<'_>>, depth: usize, records: Records<'_>) -> Share {
-    if records.is_empty() {
-        return place.map_or(Share::NONE, Place::missing);
-    }
-    let (top, [left, right]) = records.split(depth);
-    let below = |places: [Option<Place<'_>>; 2]| {
-        let [left, right] = [(places[0], left), (places[1], right)]
-            .map(|(place, records)| missing_after(place, depth + 1, records));
-        Share::mean(left, right)
-    };
-    match (top, place) {
-        (Some(Change::Cell { missing, .. }), _) => missing,
-        (Some(Change::Mask(Some(_))), _) => Share::ALL,
-        (_, None) => below([None; 2]),
-        (_, Some(place)) => place.open(|_, shape| match shape {
-            Shape::Branch { masked: true, .. } if top.is_none() => Share::ALL,
-            Shape::Branch { children, .. } => below(children.map(Some)),
-            Shape::Cell(_) => below([None; 2]),
-        }),
-    }
 }
 
 struct Mark {

@@ -1,17 +1,28 @@
 //! Changing the head. Each change is one frame of the log, so a crash leaves all of it or none.
+//!
+//! A change is drafted with no lock held, so a block and any number of imports are drafted side by
+//! side. Each then takes the writer's lock for as long as it takes to append its records to the log
+//! and apply them to the tree. Readers see the new head only after that.
 
 use std::borrow::Borrow;
 use std::sync::Arc;
 
 use kestrel_trie::{Fragment, Hash, NodeId, Update};
+use parking_lot::MutexGuard;
 
-use super::{Saved, Store};
+use super::{Saved, Shared, Store};
+use crate::cores::Cores;
+use crate::draft::{Drafter, Target};
 use crate::error::{Error, Result};
+use crate::merge::Caller;
 use crate::version::{Staged, Version};
-use crate::write::graft::{News, graft};
-use crate::writer::{Prepared, Writer};
+use crate::writer::Writer;
+
+/// Fewer paths are not worth a thread.
+const PATHS_A_THREAD: usize = 1000;
 
 /// What makes a version the head, or adds to the head.
+#[derive(Default)]
 pub(super) struct Change {
     pieces: Vec<Arc<Fragment>>,
     update: Option<Staged>,
@@ -37,7 +48,8 @@ impl Store {
         Ok(version)
     }
 
-    /// Makes a staged child of the head the head, and drops its rivals.
+    /// Makes a staged child of the head the head, and drops its rivals. A large block is stored on
+    /// several cores. If [`Store::maintain`] has fallen far behind, this first does some of its work.
     ///
     /// It survives the process at once, and a power cut after a later [`Store::maintain`] or
     /// [`Store::flush`].
@@ -79,7 +91,8 @@ impl Store {
     /// Keeps whatever `pieces` reveal that fills a hole of the head, and passes over the rest.
     ///
     /// They may hang anywhere, nest, and come from any version: a node is taken only where the head
-    /// names its position and hash.
+    /// names its position and hash. Many threads may import at once. If [`Store::maintain`] has
+    /// fallen behind, this first does some of its work.
     pub fn import<P: Borrow<Fragment>>(&self, pieces: &[P]) -> Result<()> {
         let pieces: Vec<&Fragment> = pieces.iter().map(Borrow::borrow).collect();
         if self.is_opening()
@@ -90,27 +103,21 @@ impl Store {
             deferred.extend(self.head().map(|version| Deferred { version, change }));
             return Ok(());
         }
-        // The cells are made and written beside the blocks' writer, which takes only the records.
-        let _importing = self.0.importing.lock();
-        self.mend()?;
-        let Some(seen) = self.head().and_then(|head| head.snapshot()) else { return Ok(()) };
-        let news = |root| News { root, pieces: &pieces, update: None };
-        let draft = graft(&self.0.cells, &self.0.config, &seen, news(seen.top.hash))?;
-        let prepared = Prepared::new(draft, &self.0.files, &self.0.config)?;
-
-        let mut writer = self.0.writer.lock();
-        let Some(head) = self.head() else { return Ok(()) };
-        if writer.stored.sequence == seen.sequence {
-            writer.commit(&self.0.files, head.height(), head.root(), prepared)?;
-        } else {
-            self.write(&mut writer, head.height(), news(head.root()))?;
+        self.make_room(Caller::Import)?;
+        if self.head().is_none() {
+            return Ok(());
         }
-        self.publish_head(&writer);
-        Ok(())
+        let head = || self.head().expect("a store never loses its head");
+        self.commit(&pieces, None, head, |writer| self.publish_head(writer))
     }
 
     pub(super) fn staged(&self) -> Vec<Version> {
         self.0.catalog.read().staged.clone()
+    }
+
+    pub(super) fn drafter(&self, cores: Cores) -> Drafter<'_> {
+        let Shared { config, files, cells, .. } = &*self.0;
+        Drafter { config, files, cells, cores }
     }
 
     /// Makes the version that `decide` names, given the present head, the new head.
@@ -118,38 +125,72 @@ impl Store {
         &self,
         decide: impl FnOnce(Option<Version>) -> Result<(Version, Change)>,
     ) -> Result<Version> {
-        self.mend()?;
-        let (mut deferred, mut writer) = (self.0.deferred.lock(), self.0.writer.lock());
+        self.make_room(Caller::Block)?;
+        let mut deferred = self.0.deferred.lock();
         let (version, change) = decide(self.head())?;
+        // Freeing the versions that leave takes time, so it is done after the locks are released.
+        let mut gone = Vec::new();
+        let mut show = || {
+            if self.head().is_none_or(|head| head != version) {
+                gone = self.0.catalog.write().advance(version.clone(), self.0.config.retain);
+            }
+        };
         match &mut *deferred {
-            Some(deferred) => deferred.push(Deferred { version: version.clone(), change }),
-            None => self.change(&mut writer, &version, &change)?,
+            None => self.change(&version, &change, show)?,
+            Some(deferred) => {
+                deferred.push(Deferred { version: version.clone(), change });
+                show();
+            }
         }
-        let is_new = self.head().is_none_or(|head| head != version);
-        let retain = self.0.config.retain;
-        let gone = is_new.then(|| self.0.catalog.write().advance(version.clone(), retain));
-        self.publish(&writer);
-        drop((deferred, writer));
-        drop(gone);
+        drop(deferred);
         Ok(version)
     }
 
+    /// Stores `version`, and calls `show` before any other change can follow it.
+    ///
     /// First the log, then memory: nobody sees a version that the next start would not.
-    pub(super) fn change(&self, writer: &mut Writer, version: &Version, it: &Change) -> Result<()> {
-        let pieces: Vec<&Fragment> = it.pieces.iter().map(Arc::as_ref).collect();
-        let update = it.update.as_ref().map(|update| [&*update.before, &*update.after]);
-        self.write(
-            writer,
-            version.height(),
-            News { root: version.root(), pieces: &pieces, update },
-        )?;
-        version.store(writer.stored.clone());
-        Ok(())
+    pub(super) fn change(
+        &self,
+        version: &Version,
+        change: &Change,
+        show: impl FnOnce() + Send,
+    ) -> Result<()> {
+        let pieces: Vec<&Fragment> = change.pieces.iter().map(Arc::as_ref).collect();
+        let update = change.update.as_ref().map(|update| [&*update.before, &*update.after]);
+        let publish = |writer: &Writer| {
+            version.store(writer.stored.clone());
+            show();
+            self.publish(writer);
+        };
+        self.commit(&pieces, update, || version.clone(), publish)
     }
 
-    pub(super) fn write(&self, writer: &mut Writer, height: u64, news: News<'_>) -> Result<()> {
-        let draft = graft(&self.0.cells, &self.0.config, &writer.stored, news)?;
-        let prepared = Prepared::new(draft, &self.0.files, &self.0.config)?;
-        writer.commit(&self.0.files, height, news.root, prepared)
+    /// Drafts a change beside all others, and commits it under the writer's lock.
+    ///
+    /// `head` gives the version that is to be the head. For an import, that may become another while
+    /// the draft is made.
+    fn commit(
+        &self,
+        pieces: &[&Fragment],
+        update: Option<[&Fragment; 2]>,
+        head: impl Fn() -> Version + Send,
+        publish: impl FnOnce(&Writer) + Send,
+    ) -> Result<()> {
+        let target = move |head: &Version| Target { root: head.root(), pieces, update };
+        Cores::share(target(&head()).paths() / PATHS_A_THREAD, move |cores| {
+            let (drafter, mut writer) = (self.drafter(cores), self.0.writer.lock());
+            let (watch, then) = (writer.watch(), head());
+            let unlocked = || drafter.draft(&watch.snapshot, target(&then));
+            let mut draft = MutexGuard::unlocked(&mut writer, unlocked)?;
+
+            let (frames, now) = (watch.frames(), head());
+            if !frames.is_empty() {
+                draft = drafter.revise(&draft, &frames, &writer.stored, target(&now))?;
+            }
+            writer.commit(&self.0.files, now.height(), now.root(), draft, cores)?;
+            publish(&writer);
+            drop(writer);
+            Ok(())
+        })
     }
 }

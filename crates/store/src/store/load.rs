@@ -8,14 +8,13 @@ use rayon::prelude::*;
 
 use super::Store;
 use crate::config::Config;
+use crate::cores::{Cores, pool};
+use crate::draft::Draft;
 use crate::error::{Error, Result};
-use crate::recover::pool;
 use crate::run::{Run, RunWriter};
 use crate::share::Share;
 use crate::tree::top::Top;
 use crate::version::Version;
-use crate::write::graft::Draft;
-use crate::writer::Prepared;
 
 /// About what a leaf takes in a run.
 const LEAF_BYTES: usize = 40;
@@ -63,8 +62,7 @@ impl Store {
         let (head, nothing) = (Version::bare(self.0.cells.clone(), 0, top.hash), Draft::default());
         let before = std::mem::replace(&mut writer.stored.top, top);
         writer.is_suspect = false;
-        let committed = Prepared::new(nothing, &self.0.files, config)
-            .and_then(|nothing| writer.commit(&self.0.files, 0, head.root(), nothing));
+        let committed = writer.commit(&self.0.files, 0, head.root(), nothing, Cores::ONE);
         committed.inspect_err(|_| writer.stored.top = before)?;
         head.store(writer.stored.clone());
         self.0.catalog.write().advance(head.clone(), config.retain);
@@ -74,17 +72,15 @@ impl Store {
 
 /// Pushes a whole subtree, as cells.
 fn push(run: &mut RunWriter, config: &Config, node: Node<'_>, position: Position) {
+    let fringe = Fringe { leaves: node.leaves(), stubs: &[] };
     match node.view() {
-        View::Branch(left, right) if !config.fits_cell(node, position.depth()) => {
+        View::Branch(left, right) if !config.fits_cell(fringe, position.depth()) => {
             let at = position.children();
             run.push_branch(None);
             push(run, config, left, at.0);
             push(run, config, right, at.1);
         }
-        _ => {
-            let fringe = Fringe { leaves: node.leaves(), stubs: &[] };
-            run.push_cell(NodeId { position, hash: node.hash() }, Share::NONE, fringe);
-        }
+        _ => run.push_cell(NodeId { position, hash: node.hash() }, Share::NONE, fringe),
     }
 }
 

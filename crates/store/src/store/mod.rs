@@ -1,6 +1,6 @@
 //! The store, and what can be asked of it without waiting for a writer.
 //!
-//! Locks are taken in the order `upkeep`, `importing`, `deferred`, `writer`, and then any other.
+//! Locks are taken in the order `upkeep`, `deferred`, `writer`, and then any other.
 //! Those others are held only to look at or change memory, never across I/O.
 
 mod commit;
@@ -87,9 +87,7 @@ struct Shared {
     cells: Arc<Cells>,
     /// Whoever holds this may sync, merge and delete files.
     upkeep: Mutex<()>,
-    /// Imports take turns, since two that overlap would each make the other start again.
-    importing: Mutex<()>,
-    /// `None` once the store has opened.
+    /// Whoever holds this may make another version the head. `None` once the store has opened.
     deferred: Mutex<Option<Vec<commit::Deferred>>>,
     writer: Mutex<Writer>,
     catalog: RwLock<Catalog>,

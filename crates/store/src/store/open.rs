@@ -4,9 +4,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 
-use super::commit::Deferred;
+use super::commit::{Change, Deferred};
 use super::{Saved, Shared, Status, Store};
 use crate::catalog::Catalog;
 use crate::config::Config;
@@ -17,11 +17,10 @@ use crate::log::Log;
 use crate::recover::recover;
 use crate::share::Share;
 use crate::version::Version;
-use crate::write::graft::News;
 use crate::writer::Writer;
 
 /// Changes whenever the meaning of any stored byte does.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 /// Formats 1 and 2 had such a file, and none with the format's number.
 const FORMAT_2_FILES: [&str; 2] = ["checkpoint.0", "checkpoint.1"];
 
@@ -85,7 +84,6 @@ impl Store {
             files,
             cells,
             upkeep: Mutex::default(),
-            importing: Mutex::default(),
             deferred: Mutex::new(Some(Vec::new())),
             writer: Mutex::new(Writer::new(config, Log::default())),
             catalog: RwLock::new(catalog),
@@ -134,8 +132,9 @@ impl Opening {
         if let Some(head) = &head {
             // What is left has another root, so it counts as stale, as after a jump.
             if writer.restorable.is_empty() {
-                let news = News { root: head.root(), pieces: &[], update: None };
-                store.write(&mut writer, head.height(), news)?;
+                MutexGuard::unlocked(&mut writer, || {
+                    store.change(head, &Change::default(), || ())
+                })?;
             }
             head.store(writer.stored.clone());
             let mut catalog = shared.catalog.write();
@@ -147,9 +146,11 @@ impl Opening {
             }
         }
         writer.most_missing = writer.missing();
+        drop(writer);
         for Deferred { version, change } in deferred.take().unwrap_or_default() {
-            store.change(&mut writer, &version, &change)?;
+            store.change(&version, &change, || ())?;
         }
+        let writer = shared.writer.lock();
         store.publish(&writer);
         let mut status = shared.status.lock();
         (status.saved, status.is_opening) = (Saved::of(writer.most_missing), false);

@@ -4,25 +4,22 @@
 //! read. So the whole head is read, a slice at a time, until a lap ends without any damage. A
 //! damaged cell becomes a hole, which the fill then fetches like any other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use kestrel_trie::{Hash, Key, Position};
+use kestrel_trie::{Key, NodeId, Position};
 use parking_lot::Mutex;
 
 use super::Store;
-use crate::cell::Editor;
+use crate::cores::Cores;
+use crate::draft::collides;
 use crate::error::Result;
 use crate::files::{CellFile, Name};
 use crate::log::Segment;
-use crate::log::record::{Change, Content, Record};
 use crate::read::audit::{Report, audit};
 use crate::run::Outline;
-use crate::share::Share;
-use crate::tree::{Reach, Shape};
-use crate::write::graft::Draft;
-use crate::writer::Prepared;
+use crate::tree::{Reach, Shape, Snapshot};
 
 const BYTES_A_SLICE: usize = 1 << 20;
 
@@ -112,8 +109,11 @@ impl Store {
         Ok(match file {
             Needed::Segment(segment, start) => {
                 let frames = segment.read(&self.0.files)?;
-                let found =
-                    frames.iter().map(|(header, _)| header.sequence).filter(|it| it >= start);
+                let found = frames
+                    .iter()
+                    .filter(|it| it.is_whole)
+                    .map(|it| it.header.sequence)
+                    .filter(|it| it >= start);
                 (!found.eq(segment.first.max(*start)..segment.end))
                     .then_some(Name::Segment(segment.first))
             }
@@ -145,15 +145,28 @@ impl Store {
     /// Turns the damaged cells that readers met into holes, so that the fill sees them.
     pub(super) fn mend(&self) -> Result<()> {
         let cells = &self.0.cells;
-        if cells.damaged.lock().is_empty() || self.is_opening() {
-            return Ok(());
+        while !cells.damaged.lock().is_empty() && !self.is_opening() && self.head().is_some() {
+            let (damaged, watch) = (cells.damaged.lock().clone(), self.0.writer.lock().watch());
+            let lost = self.still_damaged(&watch.snapshot, &damaged)?;
+            let draft = self.drafter(Cores::ONE).holes(&lost)?;
+
+            let mut writer = self.0.writer.lock();
+            let Some(head) = self.head() else { break };
+            if !collides(&draft.records, &watch.frames()) {
+                writer.commit(&self.0.files, head.height(), head.root(), draft, Cores::ONE)?;
+                self.publish_head(&writer);
+                cells.damaged.lock().retain(|position| !damaged.contains(position));
+                break;
+            }
         }
-        let mut writer = self.0.writer.lock();
-        let Some(head) = self.head() else { return Ok(()) };
-        // The damage may have been in an old version, so the head's cell is read again.
-        let (damaged, mut tickets) = (cells.damaged.lock().clone(), Vec::new());
-        for &position in &damaged {
-            writer.stored.root().seek(position, Reach::Stale, &mut |place| {
+        Ok(())
+    }
+
+    /// The damage may have been in an old version, so the head's cells there are read again.
+    fn still_damaged(&self, head: &Snapshot, at: &BTreeSet<Position>) -> Result<Vec<NodeId>> {
+        let (mut tickets, mut lost) = (Vec::new(), Vec::new());
+        for &position in at {
+            head.root().seek(position, Reach::Stale, &mut |place| {
                 place.open(|_, shape| match shape {
                     Shape::Cell(cell) if cell.id.position == position => {
                         tickets.push(cell.ticket())
@@ -162,24 +175,9 @@ impl Store {
                 })
             });
         }
-        let mut draft = Draft::default();
-        cells.verified(&tickets, &mut |number, node| {
-            if node.is_some() {
-                return;
-            }
-            let (id, mut edits) = (tickets[number].id, Vec::new());
-            let mut missing = Share::NONE;
-            if id.hash != Hash::EMPTY {
-                Editor::new(id.position, &mut edits).stub(&id);
-                missing = Share::ALL;
-            }
-            let change = Change::Cell { hash: id.hash, missing, content: Content::Inline(&edits) };
-            Record { position: id.position, change }.encode(&mut draft.records);
+        self.0.cells.verified(&tickets, &mut |number, node| {
+            lost.extend(node.is_none().then_some(tickets[number].id));
         })?;
-        let prepared = Prepared::new(draft, &self.0.files, &self.0.config)?;
-        writer.commit(&self.0.files, head.height(), head.root(), prepared)?;
-        self.publish_head(&writer);
-        cells.damaged.lock().retain(|position| !damaged.contains(position));
-        Ok(())
+        Ok(lost)
     }
 }

@@ -1,11 +1,12 @@
 //! Durability, merging, and giving disk back.
 
 use super::{Saved, Store};
+use crate::cores::Cores;
 use crate::error::{Error, Result};
 use crate::files::Name;
+use crate::merge::{Caller, Unit};
 use crate::run::{Outline, Run};
 use crate::tree::Snapshot;
-use crate::write::merge::Unit;
 
 impl Store {
     /// Syncs what was written, and does a slice of repair or merging, of some tens of milliseconds.
@@ -35,6 +36,22 @@ impl Store {
         }
         let _upkeep = self.0.upkeep.lock();
         self.sync()
+    }
+
+    /// Comes before a change. It mends damage, and merges for as long as the edits in memory are too
+    /// far over their budget for this caller.
+    pub(super) fn make_room(&self, caller: Caller) -> Result<()> {
+        let config = &self.0.config;
+        let must_wait = || self.snapshot().is_some_and(|head| caller.must_wait(&head.top, config));
+        self.mend()?;
+        while must_wait() && !self.is_opening() {
+            let _upkeep = self.0.upkeep.lock();
+            if must_wait() && !self.merge()? {
+                break;
+            }
+            self.mend()?;
+        }
+        Ok(())
     }
 
     /// The order that makes a power cut safe: sync the frames and their cells, sync the names of
@@ -72,19 +89,20 @@ impl Store {
     fn merge(&self) -> Result<bool> {
         let mut writer = self.0.writer.lock();
         let Some(aim) = writer.merge_due(&self.0.files) else { return Ok(false) };
-        let (snapshot, is_synced) =
-            (writer.begin_merge(), *writer.stored.sequence == writer.log.synced);
+        let (watch, is_synced) = (writer.watch(), *writer.stored.sequence == writer.log.synced);
         drop(writer);
 
-        let unit = Unit::choose(&snapshot.top, aim, self.0.config.run_bytes());
         // A run must never be on the disk without the frames that it includes.
-        let run = if is_synced { Ok(()) } else { self.sync() };
-        let mut run = run.and_then(|()| self.write_run(&unit, &snapshot));
-
-        let mut writer = self.0.writer.lock();
-        writer.end_merge(run.as_mut().ok().and_then(Option::take));
-        self.publish_head(&writer);
-        run.map(|_| true)
+        if !is_synced {
+            self.sync()?;
+        }
+        let unit = Unit::choose(&watch.snapshot.top, aim, self.0.config.run_bytes());
+        if let Some(run) = self.write_run(&unit, &watch.snapshot)? {
+            let mut writer = self.0.writer.lock();
+            writer.take_run(run, &watch);
+            self.publish_head(&writer);
+        }
+        Ok(true)
     }
 
     /// `None` if a cell is damaged, or the run did not read back.
@@ -98,8 +116,8 @@ impl Store {
     pub(super) fn keep_run(&self, sequence: u64, bytes: &[u8]) -> Result<Option<Run>> {
         let file = self.0.files.write_run(sequence, bytes)?;
         let Some(outline) = Outline::read(&file)? else { return Ok(None) };
-        let run = outline.decode(self.0.config.range_nodes())?;
+        let run = outline.decode(&self.0.config)?;
         self.0.files.spare_cache(&[file], self.0.config.page_cache_bytes);
-        Ok(run.map(|run| Run { subtree: run.subtree.rehashed(false), ..run }))
+        Ok(run.map(|run| Run { subtree: run.subtree.rehashed(Cores::ONE), ..run }))
     }
 }

@@ -15,8 +15,8 @@ use super::history::{History, is_kept};
 use super::node::Trail;
 pub(crate) use super::node::{Address, Branch, Kind, Node};
 use crate::files::CellFile;
-use crate::log::frame::Records;
-use crate::log::record::{Change, Content};
+use crate::log::frame::Frame;
+use crate::log::record::{Change, Content, Records};
 use crate::share::Share;
 
 /// How frames are applied.
@@ -159,12 +159,12 @@ impl Index {
     }
 
     /// Applies one frame's records for this range, whose top is at `depth`.
-    pub fn apply(&mut self, depth: usize, records: Records<'_>, mode: Mode) {
+    pub fn apply(&mut self, depth: usize, frame: &Frame, records: Records<'_>, mode: Mode) {
         let (is_live, mut above) = (matches!(mode, Mode::Live { .. }), Vec::new());
         // Only nodes that are older than this frame have a value to remember.
         let old_nodes = if is_live { self.nodes.len() as u32 } else { 0 };
         if is_live {
-            self.history.begin(records.sequence(), self.nodes[0]);
+            self.history.begin(frame.header.sequence, self.nodes[0]);
         }
         // A record that does not fit the tree can come only after a gap in the log.
         'records: for (path, change) in records.iter().filter(|(path, _)| path.depth() >= depth) {
@@ -191,7 +191,7 @@ impl Index {
                     above.push(step);
                 }
                 (Change::Cell { hash, missing, content }, Kind::Cell(_)) => {
-                    self.set_content(step.at, content, records);
+                    self.set_content(step.at, content, frame);
                     let node = &mut self.nodes[step.at as usize];
                     (node.hash, node.missing) = (hash, missing);
                 }
@@ -226,16 +226,12 @@ impl Index {
         }
     }
 
-    fn set_content(&mut self, at: u32, content: Content<'_>, records: Records<'_>) {
+    fn set_content(&mut self, at: u32, content: Content<'_>, frame: &Frame) {
         match content {
             Content::Edited(edits) => self.add_edits(at, edits),
-            Content::Inline(edits) => {
-                self.set_base(at, None, 0);
-                self.add_edits(at, edits);
-            }
-            Content::Stored { offset, length } => {
-                let base = records.heap().map(|(heap, start)| (heap, start.wrapping_add(offset)));
-                self.set_base(at, base, length);
+            Content::Stored(address) => {
+                let heap = frame.heap(address.heap).filter(|_| address.length > 0);
+                self.set_base(at, heap.map(|heap| (heap, address.offset)), address.length);
             }
         }
     }

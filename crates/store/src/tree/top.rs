@@ -7,8 +7,10 @@ use kestrel_trie::{Hash, Position, Side};
 use parking_lot::RwLock;
 
 use super::index::{self, Index, Mode};
-use crate::log::frame::Records;
-use crate::log::record::Change;
+use crate::config::Config;
+use crate::cores::Cores;
+use crate::log::frame::Frame;
+use crate::log::record::{Change, Records};
 use crate::share::Share;
 
 /// Stands for "no frame" where the oldest of some frames is meant.
@@ -112,60 +114,63 @@ impl Top {
         matches!(self.kind, Kind::Branch { masked: true, .. }).then_some(self.hash)
     }
 
-    /// What `frames`, oldest first, make of this node at `depth`. Older tops stay readable only in
-    /// [`Mode::Live`]. [`Mode::Bulk`] uses the cores of the current thread pool.
+    /// What `frames`, oldest first, make of this node at `depth`. Each comes with its records for
+    /// this subtree. Older tops stay readable only in [`Mode::Live`].
     pub fn apply(
         self: &Arc<Self>,
         depth: usize,
-        frames: &[Records<'_>],
+        frames: &[(&Frame, Records<'_>)],
         mode: Mode,
-        range_nodes: usize,
+        config: &Config,
+        cores: Cores,
     ) -> Arc<Self> {
-        let mut own = self.own;
+        let (mut own, count) = (self.own, frames.iter().map(|it| it.1.len()).sum::<usize>());
         match &self.kind {
-            _ if frames.iter().all(Records::is_empty) => self.clone(),
+            _ if count == 0 => self.clone(),
             Kind::Range(range) => {
                 let mut index = range.write();
-                let new = frames.iter().filter(|records| records.sequence() > own.as_of);
-                index.prefetch(depth, new.flat_map(|it| it.paths()), |it, at| it.turns_right(at));
-                for records in frames.iter().filter(|it| !it.is_empty() && own.admit(it.sequence()))
-                {
-                    index.apply(depth, *records, mode);
+                let new = frames.iter().filter(|(frame, _)| frame.header.sequence > own.as_of);
+                index.prefetch(depth, new.flat_map(|it| it.1.paths()), |it, at| it.turns_right(at));
+                for (frame, records) in frames {
+                    if !records.is_empty() && own.admit(frame.header.sequence) {
+                        index.apply(depth, frame, *records, mode);
+                    }
                 }
-                if index.nodes.len() > range_nodes {
+                if index.nodes.len() > config.range_nodes(depth) {
                     let index = parking_lot::RwLockWriteGuard::downgrade(index);
-                    return Self::divided(&index, 0, own, range_nodes);
+                    return Self::divided(&index, 0, depth, own, config);
                 }
                 drop(index);
                 Self::of_range(range.clone(), own)
             }
             Kind::Branch { children, .. } => {
                 let (mut mask, mut sides) = (self.mask(), [Vec::new(), Vec::new()]);
-                for records in frames {
+                for (frame, records) in frames {
                     // A cell here was divided later, and the frame that did so gives all its parts.
                     let (top, below) = records.split(depth);
                     if let Some(Change::Mask(new)) = top
-                        && own.admit(records.sequence())
+                        && own.admit(frame.header.sequence)
                     {
                         mask = new;
                     }
                     for (side, records) in sides.iter_mut().zip(below) {
-                        side.extend((!records.is_empty()).then_some(records));
+                        side.extend((!records.is_empty()).then_some((*frame, records)));
                     }
                 }
-                let side = |at: usize| children[at].apply(depth + 1, &sides[at], mode, range_nodes);
-                Self::of_branch(both(matches!(mode, Mode::Bulk), side), mask, own)
+                let side =
+                    |at: usize| children[at].apply(depth + 1, &sides[at], mode, config, cores);
+                Self::of_branch(cores.for_records(count).both(side), mask, own)
             }
         }
     }
 
-    /// The subtree `at` of `index`, as ranges of at most so many nodes.
-    fn divided(index: &Index, at: u32, own: Age, range_nodes: usize) -> Arc<Self> {
+    /// The subtree `at` of `index`, which is at `depth`, as ranges that are small enough.
+    fn divided(index: &Index, at: u32, depth: usize, own: Age, config: &Config) -> Arc<Self> {
         let node = index.nodes[at as usize];
         match node.kind {
-            index::Kind::Branch(branch) if index.count(at) > range_nodes => {
+            index::Kind::Branch(branch) if index.count(at) > config.range_nodes(depth) => {
                 let index::Branch { children, masked, .. } = branch;
-                let side = |at| Self::divided(index, at, own, range_nodes);
+                let side = |at| Self::divided(index, at, depth + 1, own, config);
                 Self::of_branch(
                     [side(children), side(children + 1)],
                     masked.then_some(node.hash),
@@ -176,15 +181,15 @@ impl Top {
         }
     }
 
-    /// The same tree with every hash computed, on this thread or on those of the current pool.
-    pub fn rehashed(&self, in_parallel: bool) -> Arc<Self> {
+    /// The same tree with every hash computed.
+    pub fn rehashed(&self, cores: Cores) -> Arc<Self> {
         match &self.kind {
             Kind::Range(range) => {
                 range.write().rehash();
                 Self::of_range(range.clone(), self.own)
             }
             Kind::Branch { children, .. } => {
-                let children = both(in_parallel, |at| children[at].rehashed(in_parallel));
+                let children = cores.both(|at| children[at].rehashed(cores));
                 Self::of_branch(children, self.mask(), self.own)
             }
         }
@@ -246,9 +251,4 @@ impl Top {
             Kind::Branch { children, .. } => children.iter().for_each(|it| it.each_range(visit)),
         }
     }
-}
-
-/// What `side` makes of 0 and of 1.
-fn both(in_parallel: bool, side: impl Fn(usize) -> Arc<Top> + Sync) -> [Arc<Top>; 2] {
-    if in_parallel { rayon::join(|| side(0), || side(1)).into() } else { [side(0), side(1)] }
 }

@@ -592,11 +592,11 @@ fn the_bytes_on_disk_are_pinned() {
     let names: Vec<_> =
         paths.iter().map(|path| path.file_name().unwrap().to_str().unwrap()).collect();
     let run = "0000000000000001-00000001.run";
-    assert_eq!(names, ["3.format", run, "00000002.heap", "0000000000000001.log"]);
+    assert_eq!(names, ["4.format", run, "00000002.heap", "0000000000000001.log"]);
     let bytes: Vec<u8> = paths.iter().flat_map(|path| fs::read(path).unwrap()).collect();
     assert_eq!(
         Hash(Sha256::digest(bytes).into()).to_string(),
-        "328d883939f7b682ec7561b570825219ec95fce28983699d515cce513e251c6f"
+        "b45a36acc8018bd005726c3539a77db103982ce142d0b1a0bb8c4e89231aa9af"
     );
 }
 

@@ -83,6 +83,8 @@ fn a_lost_heap_is_damage_like_any_other() {
     }
     drop(store);
     names(&disk, "heap").iter().for_each(|heap| disk.remove(heap).unwrap());
+    // Otherwise the power cut below may bring the heap back.
+    disk.sync().unwrap();
 
     let head = source.head().unwrap();
     let store = open(&disk.after_power_loss(0), EAGER);

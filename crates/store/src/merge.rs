@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use kestrel_trie::{Hash, Position};
 
+use crate::config::Config;
 use crate::error::Result;
 use crate::read::cells::Cells;
 use crate::run::RunWriter;
@@ -21,6 +22,27 @@ pub(crate) enum Aim {
     Log,
     /// To free memory: the subtree with the most edits for its size.
     Memory,
+}
+
+/// Who would add to the edits in memory.
+#[derive(Clone, Copy)]
+pub(crate) enum Caller {
+    Import,
+    Block,
+}
+
+impl Caller {
+    /// Whether it has to wait for a merge. Merging is due as soon as the edits are over their
+    /// budget. Imports wait first, which leaves the disk and the cores to the merge and the blocks.
+    pub fn must_wait(self, top: &Top, config: &Config) -> bool {
+        const LEAST_MARGIN_BYTES: u64 = 1 << 20;
+        let margin = (config.overlay_bytes() / 32).max(LEAST_MARGIN_BYTES);
+        let margins = match self {
+            Self::Import => 1,
+            Self::Block => 2,
+        };
+        top.sizes.overlay > config.overlay_bytes() + margins * margin
+    }
 }
 
 /// A subtree to merge.

@@ -1,0 +1,175 @@
+//! Drafting a change: working out its records, and writing the cells that they name.
+//!
+//! A draft is made from a snapshot, with no lock held, and changes nothing that a reader sees.
+//! Finalizing a block, importing and jumping are all drafted alike:
+//!
+//! 1. The top few levels of the tree are walked, which divides the change into *parts*, one for
+//!    each range of keys. Parts share nothing, so they are drafted on all cores.
+//! 2. For each part, [`graft`] walks on down to the cells, and [`cell`] rewrites those that need it.
+//!
+//! Other changes may be committed meanwhile. Records at different places in the tree do not affect
+//! each other, so [`Drafter::revise`] keeps each part that no such change has met. It drafts the
+//! others again, and even those keep the complete cells that they have written.
+
+mod cell;
+mod graft;
+mod sources;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kestrel_trie::{Fragment, Hash, NodeId, Position};
+
+use self::cell::{Rewriter, Written};
+use self::graft::{Goal, Walk};
+use self::sources::Sources;
+use crate::config::Config;
+use crate::cores::Cores;
+use crate::error::Result;
+use crate::files::{Extent, Files};
+use crate::log::frame::Frame;
+use crate::log::record::{Batch, Change, Content};
+use crate::read::cells::Cells;
+use crate::share::Share;
+use crate::tree::{Reach, Snapshot};
+
+/// A change has at most 2 to this power parts.
+const MOST_PART_LEVELS: usize = 6;
+
+/// All that is known of the head that a change leads to.
+#[derive(Clone, Copy)]
+pub(crate) struct Target<'a> {
+    pub root: Hash,
+    /// They may hang anywhere, overlap, and come from any version.
+    pub pieces: &'a [&'a Fragment],
+    /// The paths that a block touched, before it and after it.
+    pub update: Option<[&'a Fragment; 2]>,
+}
+
+impl Target<'_> {
+    /// About how many paths it has. A whole subtree counts as one, since it is stored without any
+    /// look at the cells that it replaces.
+    pub fn paths(&self) -> usize {
+        let paths = |it: &Fragment| it.leaves().len().min(it.root().stub_count()).max(1);
+        let changed = self.update.map_or(0, |[_, after]| after.leaves().len());
+        changed + self.pieces.iter().copied().map(paths).sum::<usize>()
+    }
+}
+
+/// A frame that lacks only its header.
+#[derive(Default)]
+pub(crate) struct Draft {
+    /// In pre-order.
+    pub records: Batch,
+    /// Where the cells are that the records name.
+    pub extents: Vec<Extent>,
+    /// Whether it follows from the head by an update, which leaves no new hole.
+    pub is_block: bool,
+    /// By their positions.
+    parts: BTreeMap<Position, Arc<Part>>,
+}
+
+/// The records for one subtree.
+struct Part {
+    /// The subtree's hash before them and after them.
+    hashes: [Hash; 2],
+    records: Batch,
+    extent: Option<Extent>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Drafter<'a> {
+    pub config: &'a Config,
+    pub files: &'a Files,
+    pub cells: &'a Cells,
+    pub cores: Cores,
+}
+
+impl Drafter<'_> {
+    /// What makes `target` of `old`.
+    pub fn draft(&self, old: &Snapshot, target: Target<'_>) -> Result<Draft> {
+        self.revise(&Draft::default(), &[], old, target)
+    }
+
+    /// The same, given an `earlier` draft that was made before `frames` led to `old`.
+    pub fn revise(
+        &self,
+        earlier: &Draft,
+        frames: &[Arc<Frame>],
+        old: &Snapshot,
+        target: Target<'_>,
+    ) -> Result<Draft> {
+        let mut pieces = target.pieces.to_vec();
+        pieces.sort_by_key(|piece| piece.position());
+        let levels = (target.paths() / self.config.paths_a_part()).max(1).ilog2() as usize;
+        let mut walk = Walk::until(levels.min(MOST_PART_LEVELS), *self.config);
+        walk.node(old.root(), target.root, Sources::new(&pieces, target.update));
+
+        let (mut parts, mut goals) = (BTreeMap::new(), Vec::new());
+        for goal in walk.parts {
+            let position = goal.old.position;
+            match earlier.parts.get(&position).filter(|part| part.still_meets(&goal, frames)) {
+                Some(part) => drop(parts.insert(position, part.clone())),
+                None => goals.push(goal),
+            }
+        }
+        let dropped = earlier.parts.iter().filter(|(position, _)| !parts.contains_key(*position));
+        let written: Written = dropped.flat_map(|(_, part)| part.complete_cells()).collect();
+        let part = |goal: &Goal<'_>| Ok((goal.old.position, self.part(old, goal, &written)?));
+        let new = self.cores.map(&goals, part).into_iter().collect::<Result<Vec<_>>>()?;
+
+        let mut extents = earlier.extents.clone();
+        extents.extend(new.iter().filter_map(|(_, part)| part.extent.clone()));
+        parts.extend(new.into_iter().map(|(position, part)| (position, Arc::new(part))));
+        let mut records = walk.records;
+        records.extend(parts.values().map(|part| &part.records));
+        records.sort();
+        Ok(Draft { records, extents, is_block: target.update.is_some(), parts })
+    }
+
+    /// Makes each of these cells, which are damaged, a hole.
+    pub fn holes(&self, ids: &[NodeId]) -> Result<Draft> {
+        let written = Written::new();
+        let mut rewriter = Rewriter::new(self.config, Batch::default(), &written);
+        ids.iter().for_each(|id| rewriter.hole(*id));
+        let (records, extent) = rewriter.finish(self.files)?;
+        Ok(Draft { records, extents: Vec::from_iter(extent), ..Draft::default() })
+    }
+
+    fn part(&self, old: &Snapshot, goal: &Goal<'_>, written: &Written) -> Result<Part> {
+        let mut walk = Walk::until(usize::MAX, *self.config);
+        old.root().seek(goal.old.position, Reach::Stale, &mut |place| {
+            walk.node(place, goal.want, goal.sources.clone());
+        });
+        let Walk { records, replaced, changed, tickets, .. } = walk;
+        let mut rewriter = Rewriter::new(self.config, records, written);
+        replaced.iter().for_each(|goal| rewriter.rewrite(goal, None));
+        self.cells.decoded(&tickets, &mut |number, cell| {
+            let (goal, bytes) = &changed[number];
+            rewriter.rewrite(goal, cell.map(|cell| (cell, *bytes)));
+        })?;
+        let (records, extent) = rewriter.finish(self.files)?;
+        Ok(Part { hashes: [goal.old.hash, goal.want], records, extent })
+    }
+}
+
+impl Part {
+    /// Whether its records are still right, now that `frames` have been committed.
+    fn still_meets(&self, goal: &Goal<'_>, frames: &[Arc<Frame>]) -> bool {
+        self.hashes == [goal.old.hash, goal.want] && !collides(&self.records, frames)
+    }
+
+    fn complete_cells(&self) -> impl Iterator<Item = (NodeId, Content<'static>)> {
+        self.records.all().iter().filter_map(|(path, change)| match change {
+            Change::Cell { hash, missing: Share::NONE, content: Content::Stored(address) } => {
+                Some((NodeId { position: path.position(), hash }, Content::Stored(address)))
+            }
+            _ => None,
+        })
+    }
+}
+
+/// Whether any of the frames has changed a node that these records change, or one above or below it.
+pub(crate) fn collides(records: &Batch, frames: &[Arc<Frame>]) -> bool {
+    frames.iter().any(|frame| records.all().overlap(frame.records(), 0))
+}

@@ -1,0 +1,117 @@
+//! What the fragments of a change know at one position, as a walk goes down the trie.
+
+use kestrel_trie::{Fragment, Hash, Node, Position, Side, View};
+use smallvec::SmallVec;
+
+/// The nodes that fragments have at the walk's position. Fragments come from any version, so the
+/// nodes' hashes differ. Stubs tell nothing, and are left out.
+#[derive(Clone, Default)]
+pub(super) struct Sources<'a> {
+    /// That of the block's paths before the block, and that after it.
+    before: Option<Node<'a>>,
+    after: Option<Node<'a>>,
+    /// Those of the other fragments.
+    others: SmallVec<[Node<'a>; 1]>,
+    /// The fragments that hang further down, in order.
+    below: &'a [&'a Fragment],
+}
+
+impl<'a> Sources<'a> {
+    /// At the root. `pieces` are sorted by position.
+    pub fn new(pieces: &'a [&'a Fragment], update: Option<[&'a Fragment; 2]>) -> Self {
+        let [before, after] = update.map_or([None; 2], |both| both.map(|it| shown(it.root())));
+        let mut sources = Self { before, after, others: SmallVec::new(), below: pieces };
+        sources.take_pieces_at(Position::ROOT);
+        sources
+    }
+
+    pub fn of_update(before: Node<'a>, after: Node<'a>) -> Self {
+        Self { before: shown(before), after: shown(after), ..Self::default() }
+    }
+
+    /// Those at the two children of `position`.
+    #[inline]
+    pub fn split(&self, position: Position) -> [Self; 2] {
+        let (before, after) = (children(self.before), children(self.after));
+        let mut sides =
+            [0, 1].map(|side| Self { before: before[side], after: after[side], ..Self::default() });
+        for node in &self.others {
+            for (side, child) in sides.iter_mut().zip(children(Some(*node))) {
+                child.into_iter().for_each(|child| side.others.push(child));
+            }
+        }
+        if !self.below.is_empty() {
+            let right = position.child(Side::Right);
+            let middle = self.below.partition_point(|piece| piece.position() < right);
+            (sides[0].below, sides[1].below) = self.below.split_at(middle);
+            sides[0].take_pieces_at(position.child(Side::Left));
+            sides[1].take_pieces_at(right);
+        }
+        sides
+    }
+
+    /// A node that has this hash, and that reveals all of its subtree if any does.
+    #[inline]
+    pub fn revealing(&self, hash: Hash) -> Option<Node<'a>> {
+        let whole = self.others.iter().find(|node| node.is_whole() && node.hash() == hash);
+        let mut any = [&self.after, &self.before].into_iter().flatten().chain(&self.others);
+        whole.or_else(|| any.find(|node| node.hash() == hash)).copied()
+    }
+
+    /// The hashes of the children of the branch that has this hash.
+    #[inline]
+    pub fn children_of(&self, hash: Hash) -> Option<[Hash; 2]> {
+        match self.revealing(hash)?.view() {
+            View::Branch(left, right) => Some([left.hash(), right.hash()]),
+            _ => None,
+        }
+    }
+
+    /// The block's nodes before it and after it, if it turned the one hash into the other.
+    #[inline]
+    pub fn update(&self, from: Hash, to: Hash) -> Option<[Node<'a>; 2]> {
+        let (before, after) = self.before.zip(self.after)?;
+        (before.hash() == from && after.hash() == to).then_some([before, after])
+    }
+
+    /// The block's node after it.
+    pub fn after(&self) -> Option<Node<'a>> {
+        self.after
+    }
+
+    /// Whether they know nothing that could add to a subtree with this hash.
+    #[inline]
+    pub fn add_nothing_to(&self, hash: Hash) -> bool {
+        let mut nodes = [&self.after, &self.before].into_iter().flatten().chain(&self.others);
+        self.below.is_empty() && nodes.all(|node| node.node_count() == 1 && node.hash() != hash)
+    }
+
+    /// How many fragments have anything here or below. A block's paths count as one, since those
+    /// after it reveal all that those before it did.
+    #[inline]
+    pub fn count(&self) -> usize {
+        usize::from(self.after.is_some()) + self.others.len() + self.below.len()
+    }
+
+    fn take_pieces_at(&mut self, position: Position) {
+        while let [piece, rest @ ..] = self.below
+            && piece.position() == position
+        {
+            self.others.extend(shown(piece.root()));
+            self.below = rest;
+        }
+    }
+}
+
+#[inline]
+fn shown(node: Node<'_>) -> Option<Node<'_>> {
+    (!node.is_stub()).then_some(node)
+}
+
+#[inline]
+fn children(node: Option<Node<'_>>) -> [Option<Node<'_>>; 2] {
+    match node.map(|node| node.view()) {
+        Some(View::Branch(left, right)) => [shown(left), shown(right)],
+        _ => [None; 2],
+    }
+}
