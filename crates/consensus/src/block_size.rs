@@ -9,9 +9,12 @@
 //!   that sends no block, and a halt, give no sample at all.
 //! - Validators that are too slow for their blocks make every sample low, also if the views fail.
 //! - A slow leader goes by its own speed, and a fast one by the quorum's.
-//! - Until there are four samples, a block may be full.
+//! - Until there is a sample, a block may be full.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use commonware_consensus::types::Round;
 use kestrel_ledger::MAX_TRANSFERS;
@@ -25,9 +28,6 @@ const UTILIZATION: f64 = 0.9;
 /// Added to each sample for what even an empty block costs. Without it, slow links or slow syncs
 /// alone would shrink blocks to nothing.
 const OVERHEAD: usize = 1000;
-/// Leaders too slow to finish any block give no sample. So the limit is halved for each run of so
-/// many failed views, which a third of the leaders cause once in 500,000 blocks.
-const FAILED_VIEWS: u64 = 12;
 /// Little enough for any machine that can execute an empty block.
 const LEAST: usize = 250;
 
@@ -46,20 +46,27 @@ pub(crate) struct BlockSize {
     timing: Timing,
     /// The size that each of the latest samples suggests. A leader has one for each turn at most.
     sizes: BTreeMap<Round, usize>,
+    /// When the latest proposal was recorded, or else when this validator started.
+    last_proposal: Instant,
 }
 
 impl BlockSize {
-    pub fn new(timing: Timing) -> Self {
-        Self { timing, sizes: BTreeMap::new() }
+    pub fn new(timing: Timing, started: Instant) -> Self {
+        Self { timing, sizes: BTreeMap::new(), last_proposal: started }
     }
 
     /// Learns from the proposal of `round`.
-    pub fn record(&mut self, round: Round, sample: Sample) {
-        let took = sample.notarization.max(2 * sample.execution);
+    pub fn record(&mut self, round: Round, sample: Sample, now: Instant) {
+        self.last_proposal = now;
+        // A prompt notarization is mostly latency, and understates what the quorum can do. The best
+        // of several samples makes up for that, but a new chain would begin with small blocks.
+        let quorum_counts = self.sizes.len() == SAMPLES || sample.notarization > self.timing.block;
+        let quorum = if quorum_counts { sample.notarization } else { Duration::ZERO };
+        let took = quorum.max(2 * sample.execution);
         let speedup = UTILIZATION * self.timing.block.div_duration_f64(took);
         let size = ((sample.transfers + OVERHEAD) as f64 * speedup) as usize;
         // A block that is mostly overhead can show that more would fit, but not that less would.
-        if sample.transfers >= OVERHEAD || size > self.limit(0) {
+        if sample.transfers >= OVERHEAD || size.min(MAX_TRANSFERS) > self.best() {
             self.sizes.insert(round, size);
         }
         if self.sizes.len() > SAMPLES {
@@ -67,12 +74,22 @@ impl BlockSize {
         }
     }
 
-    /// The most transfers for a block, if so many views have failed since its parent's.
-    pub fn limit(&self, failed_views: u64) -> usize {
-        let best = self.sizes.values().max().filter(|_| self.sizes.len() == SAMPLES);
-        let best = best.map_or(MAX_TRANSFERS, |&best| best.min(MAX_TRANSFERS));
-        let halvings = u32::try_from(failed_views / FAILED_VIEWS).unwrap_or(u32::MAX);
-        best.checked_shr(halvings).unwrap_or(0).max(LEAST)
+    /// The size that the best of the samples suggests.
+    pub fn best(&self) -> usize {
+        self.sizes.values().max().map_or(MAX_TRANSFERS, |&best| best.clamp(LEAST, MAX_TRANSFERS))
+    }
+
+    /// The most transfers for a block that is begun `now`, so many failed views after its parent's.
+    ///
+    /// Leaders that are too slow to finish any block give no sample. So from the fourth in a row that
+    /// lets its view time out, each halves the size, for this block only. A leader that is skipped
+    /// takes no time and a halt takes no views, so neither counts.
+    pub fn limit(&self, failed_views: u64, now: Instant) -> usize {
+        let silence = now.saturating_duration_since(self.last_proposal);
+        let timeouts = failed_views.min(silence.div_duration_f64(self.timing.leader()) as u64);
+        let halvings =
+            timeouts.saturating_sub(SAMPLES as u64 - 1).min(MAX_TRANSFERS.ilog2().into());
+        (self.best() >> halvings).max(LEAST)
     }
 }
 
@@ -88,6 +105,7 @@ mod tests {
     struct Chain {
         size: BlockSize,
         view: u64,
+        now: Instant,
         own_cost: u32,
         quorum_cost: u32,
         latency: Duration,
@@ -95,8 +113,8 @@ mod tests {
 
     impl Chain {
         fn new(own_cost: u32, quorum_cost: u32) -> Self {
-            let latency = Duration::from_millis(200);
-            Self { size: BlockSize::new(TIMING), view: 0, own_cost, quorum_cost, latency }
+            let (now, latency) = (Instant::now(), Duration::from_millis(200));
+            Self { size: BlockSize::new(TIMING, now), view: 0, now, own_cost, quorum_cost, latency }
         }
 
         /// A proposal that its leader held back by `delay`. Returns whether it was notarized.
@@ -106,43 +124,50 @@ mod tests {
             let [execution, notarization] =
                 [work(self.own_cost), needed].map(|it| it.min(TIMING.certification()));
             self.view += 1;
-            self.size.record(round(0, self.view), Sample { transfers, execution, notarization });
+            self.now += notarization;
+            let sample = Sample { transfers, execution, notarization };
+            self.size.record(round(0, self.view), sample, self.now);
             notarization == needed
         }
 
         /// So many views behind a backlog. Returns how many failed.
         fn drain(&mut self, views: usize) -> usize {
-            (0..views).filter(|_| !self.propose(self.size.limit(0), Duration::ZERO)).count()
+            (0..views).filter(|_| !self.propose(self.size.best(), Duration::ZERO)).count()
         }
     }
 
     #[test]
     fn a_new_or_idle_chain_takes_a_full_block() {
         let mut chain = Chain::new(5, 5);
-        assert_eq!(chain.size.limit(0), MAX_TRANSFERS);
+        assert_eq!(chain.size.best(), MAX_TRANSFERS);
         (0..100).for_each(|view| assert!(chain.propose(view * 9, Duration::ZERO)));
-        assert_eq!(chain.size.limit(0), MAX_TRANSFERS);
+        assert_eq!(chain.size.best(), MAX_TRANSFERS);
     }
 
     #[test]
-    fn leaders_that_send_no_block_do_not_shrink_the_next() {
+    fn the_first_small_block_of_a_new_chain_does_not_hold_back_the_second() {
+        let mut chain = Chain::new(10, 10);
+        chain.propose(OVERHEAD, Duration::ZERO);
+        assert_eq!(chain.size.best(), MAX_TRANSFERS);
+    }
+
+    #[test]
+    fn a_few_leaders_that_send_no_block_do_not_shrink_the_next_nor_do_absent_ones_or_a_halt() {
         let mut chain = Chain::new(5, 5);
-        for stallers in 0..FAILED_VIEWS {
-            chain.view += stallers;
-            assert_eq!(chain.size.limit(stallers), MAX_TRANSFERS);
-            chain.drain(1);
-        }
+        chain.drain(1);
+        let limit = |views, seconds| chain.size.limit(views, chain.now + TIMING.block * seconds);
+        assert_eq!([limit(3, 9), limit(30, 3), limit(3, 600)], [MAX_TRANSFERS; 3]);
     }
 
     #[test]
     fn nor_do_three_in_four_whose_blocks_are_late_or_fail() {
         let mut chain = Chain::new(5, 5);
         for _ in 0..10 {
+            chain.drain(1);
             for (transfers, seconds) in [(OVERHEAD, 2), (OVERHEAD, 9), (MAX_TRANSFERS, 9)] {
                 chain.propose(transfers, Duration::from_secs(seconds));
-                assert_eq!(chain.size.limit(3), MAX_TRANSFERS);
+                assert_eq!(chain.size.best(), MAX_TRANSFERS);
             }
-            chain.drain(1);
         }
     }
 
@@ -150,22 +175,24 @@ mod tests {
     fn a_longer_run_of_them_is_forgotten_within_four_blocks() {
         let mut chain = Chain::new(5, 5);
         (0..10).for_each(|_| assert!(!chain.propose(OVERHEAD, Duration::from_secs(9))));
-        assert!(chain.size.limit(0) < OVERHEAD);
+        assert!(chain.size.best() < OVERHEAD);
         chain.drain(4);
-        assert_eq!(chain.size.limit(0), MAX_TRANSFERS);
+        assert_eq!(chain.size.best(), MAX_TRANSFERS);
     }
 
     #[test]
     fn a_chain_too_slow_for_full_blocks_settles_at_a_size_that_does_not_fail() {
         for cost in [100, 300, 1000] {
             let mut chain = Chain::new(cost, cost);
-            assert!((4..=8).contains(&chain.drain(20)));
+            chain.drain(12);
             assert_eq!(chain.drain(100), 0);
-            assert!(
-                chain.size.limit(0) * cost as usize > 400_000,
-                "and it keeps the machines busy"
-            );
+            assert!(chain.size.best() * cost as usize > 400_000, "and it keeps the machines busy");
         }
+    }
+
+    #[test]
+    fn one_block_that_fails_is_enough_to_teach_a_new_chain() {
+        assert_eq!(Chain::new(100, 100).drain(100), 1);
     }
 
     #[test]
@@ -173,7 +200,7 @@ mod tests {
         let settled = |own, quorum| {
             let mut chain = Chain::new(own, quorum);
             chain.drain(100);
-            chain.size.limit(0)
+            chain.size.best()
         };
         assert!((14_000..16_000).contains(&settled(5, 50)));
         assert!((9_000..10_000).contains(&settled(50, 5)));
@@ -183,13 +210,17 @@ mod tests {
     fn latency_alone_does_not_shrink_blocks_to_nothing() {
         let mut chain = Chain { latency: Duration::from_millis(1100), ..Chain::new(5, 5) };
         chain.drain(1000);
-        assert!(chain.size.limit(0) > 4000);
+        assert!(chain.size.best() > 4000);
     }
 
     #[test]
-    fn blocks_shrink_while_no_leader_finishes_one() {
-        let size = BlockSize::new(TIMING);
-        assert_eq!(size.limit(FAILED_VIEWS), MAX_TRANSFERS / 2);
-        assert_eq!(size.limit(u64::MAX), LEAST);
+    fn blocks_shrink_while_no_leader_finishes_one_and_only_so_long() {
+        let mut chain = Chain::new(5, 5);
+        let after =
+            |views: u32| chain.size.limit(views.into(), chain.now + TIMING.leader() * views);
+        assert_eq!([4, 5, 1000].map(after), [MAX_TRANSFERS / 2, MAX_TRANSFERS / 4, LEAST]);
+        chain.now += TIMING.leader() * 1000;
+        chain.propose(LEAST, Duration::ZERO);
+        assert_eq!(chain.size.limit(0, chain.now), MAX_TRANSFERS);
     }
 }

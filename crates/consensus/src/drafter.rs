@@ -115,7 +115,7 @@ impl Drafter {
             context,
             set: self.roster.set.clone(),
             timestamp: (SystemTime::now() + due.saturating_duration_since(asked)).epoch_millis(),
-            limit: block_size.lock().limit(failed_views),
+            limit: block_size.lock().limit(failed_views, asked),
             cut,
             deadline: cut.max(asked + timing.reading()),
             hints,

@@ -240,8 +240,8 @@ impl Reviews {
         });
         if let Some(sample) = review.sample() {
             let mut block_size = self.block_size.lock();
-            block_size.record(review.round, sample);
-            self.status.block_limit.store(block_size.limit(0), Relaxed);
+            block_size.record(review.round, sample, Instant::now());
+            self.status.block_limit.store(block_size.best(), Relaxed);
         }
         if !self.guard.has_notarized(review.round) {
             let (epoch, view) = (review.round.epoch().get(), review.round.view().get());
