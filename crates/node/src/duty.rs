@@ -81,7 +81,9 @@ impl Duty {
         }
     }
 
+    /// A deadline that is missed by far says no more against background work than one just missed.
     fn report(&self, pressure: f64) {
+        let pressure = pressure.min(1.0);
         self.syncer.report_pressure(pressure);
         self.server.report_pressure(pressure);
     }

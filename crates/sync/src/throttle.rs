@@ -16,6 +16,8 @@ const HALVINGS: f64 = 10.0;
 const DOUBLINGS_A_SECOND: f64 = 2.0;
 /// A node whose votes are late for other reasons must still become complete, and serve others.
 const LEAST_SHARE: f64 = 1.0 / 16.0;
+/// A queue that is beyond its bound lowers even that, by the square of its pressure up to this.
+const MOST_PRESSURE: f64 = 4.0;
 /// A report limits growth until the next block's has surely come.
 const REMEMBERED: Duration = Duration::from_millis(1500);
 
@@ -33,7 +35,7 @@ impl Default for Throttle {
 }
 
 impl Throttle {
-    /// From [`LEAST_SHARE`] to 1, as of the last call that was told the time.
+    /// Above 0 and at most 1, as of the last call that was told the time.
     pub fn share(&self) -> f64 {
         self.share
     }
@@ -43,17 +45,18 @@ impl Throttle {
         self.reports.front().map_or(0.0, |(_, pressure)| *pressure)
     }
 
-    /// `used` is the share that the work really took lately. A limit above that changes nothing,
-    /// so it comes down twice as fast.
+    /// `used` is the share that the work really took lately. A cut starts from there, since a lower
+    /// limit that is still above it would change nothing. Work that took next to nothing is not
+    /// the cause, and loses no more than the cut.
     pub fn report(&mut self, now: Instant, pressure: f64, used: f64) {
         self.advance(now);
-        let pressure = pressure.clamp(0.0, 1.0);
-        if pressure > TARGET {
-            let cut = (HALVINGS * (TARGET - pressure)).exp2();
-            self.share = (used.clamp(self.share * cut, self.share) * cut).max(LEAST_SHARE);
-        }
         while self.reports.pop_back_if(|(_, earlier)| *earlier <= pressure).is_some() {}
         self.reports.push_back((now, pressure));
+        if pressure > TARGET {
+            let from = if used > LEAST_SHARE { self.share.min(used) } else { self.share };
+            let least = LEAST_SHARE / self.pressure().clamp(1.0, MOST_PRESSURE).powi(2);
+            self.share = (from * (HALVINGS * (TARGET - pressure)).exp2()).max(least);
+        }
     }
 
     /// Lets the share grow for the time that has passed.
@@ -81,7 +84,7 @@ mod tests {
         for _ in 0..2000 {
             let pressure = idle + cost * throttle.share() + rng.random_range(0.0..0.2);
             missed += usize::from(pressure >= 1.0);
-            throttle.report(now, pressure, throttle.share());
+            throttle.report(now, pressure.min(1.0), throttle.share());
             now += Duration::from_secs(1);
             throttle.advance(now);
             shares += throttle.share();
@@ -99,6 +102,13 @@ mod tests {
     fn work_that_would_make_votes_late_gets_what_they_can_spare() {
         let (share, missed) = run(0.3, 0.8);
         assert!((0.25..0.5).contains(&share) && missed <= 1, "{share} {missed}");
+    }
+
+    #[test]
+    fn a_queue_far_beyond_its_bound_all_but_stops_the_work() {
+        let (mut throttle, now) = (Throttle::default(), Instant::now());
+        [9.0, 0.8].into_iter().for_each(|pressure| throttle.report(now, pressure, 1.0));
+        assert_eq!(throttle.share(), LEAST_SHARE / 16.0);
     }
 
     #[test]

@@ -31,7 +31,7 @@ struct Job<T: Transport> {
     line: Line<T>,
     fetch: Fetch,
     salt: u64,
-    /// How long it has kept threads.
+    /// The CPU time that it has taken.
     work: Duration,
 }
 
@@ -126,10 +126,10 @@ impl<T: Transport> Job<T> {
         &mut self,
         work: impl FnOnce(&Store) -> V + Send + 'static,
     ) -> V {
-        let store = self.line.shared.store.clone();
+        let shared = self.line.shared.clone();
         let timed = move || {
-            let began = Instant::now();
-            (work(&store), began.elapsed())
+            let began = shared.workers.cpu_time();
+            (work(&shared.store), shared.workers.cpu_time().saturating_sub(began))
         };
         let (value, took) = self.line.shared.workers.run(Purpose::Fill, timed).await;
         self.work += took;

@@ -98,7 +98,7 @@ pub(crate) struct Stored {
     pub rest: Vec<NodeId>,
     /// How many leaves it had, without those of cells that were found unchanged.
     pub leaves: usize,
-    /// How long it kept a thread.
+    /// Its CPU time.
     pub work: Duration,
 }
 
@@ -292,7 +292,7 @@ impl Fill {
         }
         match outcome {
             Ok(Stored { rest, leaves, work }) => {
-                self.pace.stored(work);
+                self.pace.stored(now, work);
                 if let (Some(plan), Want::Changes) = (&mut self.plan, chunk.want) {
                     plan.on_mended(position, leaves);
                 }

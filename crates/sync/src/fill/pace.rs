@@ -6,9 +6,8 @@
 //! - **The link.** TCP alone would keep its queue full. So the window of chunks in flight follows
 //!   delay: it grows while they come about as fast as they ever have from their peers, and shrinks
 //!   once they queue for longer than [`TARGET_QUEUE`].
-//! - **Cores and disk.** A chunk is charged the time for which it kept a thread, whether that
-//!   computed or waited. Requests are spaced so that this time stays within the share that the
-//!   [`Throttle`] allows.
+//! - **Cores and disk.** Requests are spaced so that the CPU time of their chunks stays within the
+//!   share of the cores that the [`Throttle`] allows. What is written falls with it.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -23,6 +22,7 @@ const MAX_WINDOW: f64 = 256.0;
 /// The median of so many delays is used, so no one peer can move the window.
 const SAMPLES: usize = 5;
 const LATELY: Duration = Duration::from_millis(600);
+const A_BLOCK_OR_TWO: Duration = Duration::from_secs(2);
 /// Time lost between two polls may be made up to this much.
 const SLACK: Duration = Duration::from_millis(5);
 /// Chunks that may wait for each thread, so that the link keeps running while a block has the cores.
@@ -40,8 +40,12 @@ pub(super) struct Pace {
     last_full: Option<Instant>,
     /// Those that verify and store chunks.
     threads: usize,
-    /// How long a chunk keeps one of them, smoothed.
+    /// The CPU time of a chunk, smoothed.
     work: Duration,
+    /// When each chunk of the last [`A_BLOCK_OR_TWO`] was stored, and its CPU time.
+    stored: VecDeque<(Instant, Duration)>,
+    /// Since the last line of the log.
+    longest_queue: Duration,
     throttle: Throttle,
 }
 
@@ -56,6 +60,8 @@ impl Pace {
             last_full: None,
             threads,
             work: Duration::ZERO,
+            stored: VecDeque::new(),
+            longest_queue: Duration::ZERO,
             throttle: Throttle::default(),
         }
     }
@@ -112,20 +118,23 @@ impl Pace {
         self.queued.push_back(queued);
 
         // Over one round trip this moves the window to what would have met the target.
-        let spare = TARGET_QUEUE.as_secs_f64() - self.queueing_delay().as_secs_f64();
+        let delay = self.queueing_delay();
+        self.longest_queue = self.longest_queue.max(delay);
+        let spare = TARGET_QUEUE.as_secs_f64() - delay.as_secs_f64();
         let step = (spare / self.latency.max(TARGET_QUEUE).as_secs_f64()).max(-0.5);
         if step < 0.0 || self.last_full.is_some_and(|at| now < at + 2 * self.latency) {
             self.window = (self.window + step).clamp(MIN_WINDOW, MAX_WINDOW);
         }
     }
 
-    /// A chunk has kept a thread for so long.
-    pub fn stored(&mut self, work: Duration) {
+    /// A chunk has taken so much CPU time.
+    pub fn stored(&mut self, now: Instant, work: Duration) {
+        self.stored.push_back((now, work));
         self.work = (31 * self.work + work) / 32;
     }
 
     pub fn on_pressure(&mut self, now: Instant, pressure: f64) {
-        let used = self.threads_used(now) / self.threads as f64;
+        let used = self.cores_used(now) / self.threads as f64;
         self.throttle.report(now, pressure, used);
     }
 
@@ -136,15 +145,17 @@ impl Pace {
     }
 
     pub fn log(&mut self, now: Instant, in_flight: usize, backlog: usize, queue: usize) {
+        let (cores, longest) = (self.cores_used(now), std::mem::take(&mut self.longest_queue));
         tracing::debug!(
             chunks_a_second = (self.lately(now) as f64 / LATELY.as_secs_f64()) as u64,
             window = self.window(),
             in_flight,
             latency_ms = self.latency.as_millis(),
             queueing_ms = self.queueing_delay().as_millis(),
+            longest_ms = longest.as_millis(),
             pressure = format_args!("{:.2}", self.throttle.pressure()),
             share = format_args!("{:.2}", self.throttle.share()),
-            threads_used = format_args!("{:.2}", self.threads_used(now)),
+            cores = format_args!("{cores:.2}"),
             work_us = self.work.as_micros(),
             backlog,
             queue,
@@ -158,8 +169,9 @@ impl Pace {
         sorted.get(sorted.len() / 2).copied().unwrap_or_default()
     }
 
-    fn threads_used(&mut self, now: Instant) -> f64 {
-        self.lately(now) as f64 * self.work.div_duration_f64(LATELY)
+    fn cores_used(&mut self, now: Instant) -> f64 {
+        while self.stored.pop_front_if(|(at, _)| now > *at + A_BLOCK_OR_TWO).is_some() {}
+        self.stored.iter().map(|(_, work)| work).sum::<Duration>().div_duration_f64(A_BLOCK_OR_TWO)
     }
 }
 
@@ -168,7 +180,7 @@ mod tests {
     use super::*;
 
     /// The chunks that are asked for in the last of five seconds, on a link without limit, if each
-    /// keeps one of four threads for 10 ms.
+    /// takes one of four cores for 10 ms.
     fn rate_under(pressure: f64) -> usize {
         let (mut pace, start, mut sent) = (Pace::new(4), Instant::now(), 0);
         for tick in 0..5000 {
@@ -180,7 +192,7 @@ mod tests {
             if pace.may_send(now, pace.window() - 1, 0) {
                 pace.sent(now);
                 pace.arrived(now, Duration::from_millis(50), Duration::ZERO);
-                pace.stored(Duration::from_millis(10));
+                pace.stored(now, Duration::from_millis(10));
                 sent += 1;
             }
         }
