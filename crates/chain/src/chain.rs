@@ -1,9 +1,10 @@
 //! The handle that the rest of a node holds.
 
 use std::{
+    mem::replace,
     ops::RangeInclusive,
     path::PathBuf,
-    sync::{Arc, Once, atomic::Ordering::Relaxed},
+    sync::{Arc, atomic::Ordering::Relaxed},
 };
 
 use kestrel_ledger::{
@@ -50,7 +51,6 @@ pub struct Config {
 #[derive(Clone)]
 pub struct Chain {
     pub(crate) shared: Arc<Shared>,
-    backfill: Arc<Once>,
     runtime: Handle,
     closed: CancellationToken,
 }
@@ -97,6 +97,8 @@ impl Chain {
             relayed: Default::default(),
             avoided: Mutex::default(),
             gaps: Default::default(),
+            may_backfill: Default::default(),
+            missing_blocks: Default::default(),
             conflict: Default::default(),
             #[cfg(feature = "adversary")]
             adversary: Mutex::default(),
@@ -105,8 +107,8 @@ impl Chain {
         shared.archive.drop_below(shared.floor()).map_err(disk)?;
         shared.set_lineage(lineage);
         serve::register(&shared);
-        let (backfill, closed) = (Arc::new(Once::new()), CancellationToken::new());
-        let chain = Self { shared, backfill, runtime: Handle::current(), closed };
+        let chain = Self { shared, runtime: Handle::current(), closed: CancellationToken::new() };
+        chain.spawn(history::backfill(chain.shared.clone()));
         chain.spawn(follow::run(chain.shared.clone()));
         chain.spawn(poll::start(chain.shared.clone()));
         let this = chain.clone();
@@ -220,9 +222,18 @@ impl Chain {
         }
     }
 
-    /// From now on, fetches whatever the archive lacks, newest first and at a low rate.
-    pub fn start_backfill(&self) {
-        self.backfill.call_once(|| self.spawn(history::backfill(self.shared.clone())));
+    /// While it is allowed, whatever the archive lacks is fetched, newest first and at a low rate.
+    /// At first it is not.
+    pub fn allow_backfill(&self, is_allowed: bool) {
+        self.shared.may_backfill.send_if_modified(|was| replace(was, is_allowed) != is_allowed);
+    }
+
+    /// How many old blocks are still to be fetched, and their bytes if they are like the newest.
+    pub fn missing_history(&self) -> (u64, u64) {
+        let (blocks, recent) =
+            (self.shared.missing_blocks.load(Relaxed), self.shared.recent.lock());
+        let bytes: usize = recent.values().map(|record| record.bytes().len()).sum();
+        (blocks, blocks.saturating_mul((bytes / recent.len().max(1)) as u64))
     }
 
     /// Waits for proof that two blocks are final at one height, upon which the node must stop.

@@ -3,7 +3,11 @@
 //! A gap is always filled from the top, and each block must be the parent by hash of one that is
 //! held. So not even a quorum of retired keys can slip a block into the history.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    ops::RangeInclusive,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{
@@ -112,6 +116,8 @@ async fn fill(
             match shared.blocking(move |shared| shared.take_ancestors(&encoded, expected)).await {
                 Ok(records) => {
                     above = records.last().map_or(above, |lowest| lowest.block.header().clone());
+                    let fewer = |missing: u64| Some(missing.saturating_sub(records.len() as u64));
+                    let _ = shared.missing_blocks.fetch_update(Relaxed, Relaxed, fewer);
                     if !shared.save(records).await.written().await {
                         return Err(Absent::NotYet);
                     }
@@ -165,12 +171,29 @@ fn sources(shared: &Shared) -> Vec<Peer> {
     peers.into_iter().map(|info| info.peer).collect()
 }
 
-/// Keeps the archive whole, as far back as the operator wants it.
+/// Keeps the archive whole, as far back as the operator wants it, whenever that is allowed. What
+/// is missing is counted also while it is not, so that the operator sees the cost beforehand.
 pub(crate) async fn backfill(shared: Arc<Shared>) {
-    let mut retry = FIRST_RETRY;
+    let (mut retry, mut allowed) = (FIRST_RETRY, shared.may_backfill.subscribe());
     loop {
-        if fetch_past_sets(&shared).await && fill_down_to(&shared, 1, BACKGROUND).await.is_ok() {
+        count_missing(&shared).await;
+        if !*allowed.borrow_and_update() {
+            tokio::select! {
+                _ = allowed.changed() => {}
+                () = shared.gaps.notified() => sleep(FIRST_RETRY).await,
+            }
+            continue;
+        }
+        let fetch = async {
+            fetch_past_sets(&shared).await && fill_down_to(&shared, 1, BACKGROUND).await.is_ok()
+        };
+        let is_whole = tokio::select! {
+            is_whole = fetch => is_whole,
+            _ = allowed.changed() => continue,
+        };
+        if is_whole {
             retry = FIRST_RETRY;
+            shared.missing_blocks.store(0, Relaxed);
             shared.gaps.notified().await;
             // Whoever needs the blocks of a fresh gap is fetching them already.
             sleep(FIRST_RETRY).await;
@@ -179,6 +202,15 @@ pub(crate) async fn backfill(shared: Arc<Shared>) {
             retry = LAST_RETRY.min(retry * 2);
         }
     }
+}
+
+async fn count_missing(shared: &Arc<Shared>) {
+    let (mut top, mut missing) = (shared.height(), 0);
+    while let Some(gap) = shared.newest_gap(shared.floor()..=top).await {
+        missing += gap.end() - gap.start() + 1;
+        top = gap.start() - 1;
+    }
+    shared.missing_blocks.store(missing, Relaxed);
 }
 
 /// Fetches the handovers from before a pinned checkpoint. True once they are all here.

@@ -4,7 +4,10 @@ use std::{
     collections::BTreeMap,
     io,
     ops::RangeInclusive,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64},
+    },
     time::Duration,
 };
 
@@ -64,6 +67,10 @@ pub(crate) struct Shared {
     pub(crate) avoided: Mutex<Avoided>,
     /// Signalled when the archive may have gained a gap.
     pub(crate) gaps: Notify,
+    /// Whether gaps may be fetched in the background now.
+    pub(crate) may_backfill: watch::Sender<bool>,
+    /// How many of the blocks that it is to keep the archive lacks.
+    pub(crate) missing_blocks: AtomicU64,
     pub(crate) conflict: SetOnce<Conflict>,
     #[cfg(feature = "adversary")]
     pub(crate) adversary: Mutex<crate::adversary::Adversary>,

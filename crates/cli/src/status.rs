@@ -76,6 +76,12 @@ fn render(Overview { status, held, votes, .. }: &Overview) -> String {
         status.connected_validators.map(|count| ("mesh", format!("{count} other validators"))),
     );
     rows.push(("mempool", format!("{} transfers", status.pending_transfers)));
+    if status.history_blocks_left > 0 {
+        let (blocks, gigabytes) =
+            (status.history_blocks_left, status.history_bytes_left as f64 / 1e9);
+        let when = if status.complete { "being fetched" } else { "to fetch after the state" };
+        rows.push(("history", format!("{blocks} old blocks {when}, about {gigabytes:.1} GB")));
+    }
     rows.extend(status.disk.map(|space| ("disk", disk(space))));
     let votes = if status.role == Role::Validator { &votes[..] } else { &[] };
     let votes = &votes[votes.len().saturating_sub(WIDTH)..];

@@ -7,7 +7,7 @@ use kestrel_ledger::MeshKey;
 use kestrel_sync::{Server, Syncer, TARGET_PRESSURE};
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tracing::info;
 
 use crate::state::State;
@@ -24,6 +24,7 @@ const PROMPT_VOTES: u32 = 3;
 const SETTLING: Duration = Duration::from_secs(5);
 /// A node that cannot vote, as on a halted chain, must still become complete.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
+const CHECK_COMPLETE: Duration = Duration::from_millis(500);
 
 /// Watches how close this node's votes and blocks come to their deadlines.
 pub struct Duty {
@@ -88,7 +89,7 @@ impl Duty {
         self.server.report_pressure(pressure);
     }
 
-    /// Lets the fill go once the node is on duty, and the history once the state is complete.
+    /// Lets the fill go once the node is on duty, and the history whenever the state is complete.
     pub async fn release_background_work(&self, state: &State, own: MeshKey) {
         let started = Instant::now();
         let on_duty = async {
@@ -103,6 +104,10 @@ impl Duty {
         state.syncer.release_fill();
         state.syncer.completed().await;
         info!(after = ?started.elapsed(), "the state is complete");
-        state.chain.start_backfill();
+        // A jump or damage makes it incomplete again, and the fill then has the link to itself.
+        loop {
+            state.chain.allow_backfill(state.store.is_complete());
+            sleep(CHECK_COMPLETE).await;
+        }
     }
 }

@@ -59,8 +59,10 @@ async fn history_is_backfilled_with_proofs_and_repaired() {
         source.chain.add(tip.block.clone(), certificate).await.unwrap();
     }
     let joiner = world.start(FOLLOWER, Options::default());
-    joiner.chain.start_backfill();
+    eventually(async || joiner.chain.missing_history().0 == 60).await;
+    joiner.chain.allow_backfill(true);
     eventually(async || holds_all(&joiner, &world).await).await;
+    eventually(async || joiner.chain.missing_history() == (0, 0)).await;
     for tip in &world.tips {
         let proof = joiner.chain.proof(tip.height()).await.unwrap();
         assert_eq!(Trust::new(world.genesis()).verify_final(&proof), Ok(tip.block.header()));
@@ -79,7 +81,7 @@ async fn a_bound_tells_dropped_from_not_yet() {
     world.grow(30);
     let _source = world.start_full(0).await;
     let node = world.start(FOLLOWER, Options { keep_blocks: Some(10), ..Options::default() });
-    node.chain.start_backfill();
+    node.chain.allow_backfill(true);
     eventually(async || node.chain.block(21).await.is_ok()).await;
     assert_eq!(node.chain.block(20).await, Err(Absent::Dropped));
     assert_eq!(node.chain.fetch(20..=30).await, Err(Absent::Dropped));
@@ -109,7 +111,7 @@ async fn a_pinned_node_ignores_retired_keys_and_still_serves_the_old_handovers()
     drop(forger);
 
     pinned.network.add_peers([honest.network.address().clone()]);
-    pinned.chain.start_backfill();
+    pinned.chain.allow_backfill(true);
     eventually(async || holds_all(&pinned, &world).await).await;
     assert!(pinned.chain.proof(1).await.is_ok_and(|proof| proof.headers.len() == 1));
     drop(honest);

@@ -57,10 +57,17 @@ pub struct Status {
     pub connected_validators: Option<u64>,
     /// The bytes that the fill has received since the start.
     pub fill_bytes: u64,
-    /// The recent growth of `fill`, in shares of the state a second.
+    /// The growth of `fill` over the latest part of the fill, in shares of the state a second.
     pub fill_rate: f64,
     /// When the state would be complete at that rate. Null unless it is growing.
     pub fill_seconds_left: Option<f64>,
+    /// Old blocks that it will fetch, at up to 4 MB a second, while its state is complete.
+    /// `history_blocks` in its settings bounds them.
+    #[serde(default)]
+    pub history_blocks_left: u64,
+    /// What those would take of the link and the disk, if they were as large as the newest.
+    #[serde(default)]
+    pub history_bytes_left: u64,
     /// Transfers in its mempool.
     pub pending_transfers: u64,
     /// The room on the disk that holds its data. Null until it has looked.

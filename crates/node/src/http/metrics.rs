@@ -125,6 +125,8 @@ fn register_status(registry: &mut Registry, api: &Api) {
     gauge("unwritten_blocks", "Final blocks whose state is waiting to be written", unwritten);
     let behind = status.behind_ms.unwrap_or(0) as f64 / 1000.0;
     gauge("behind_seconds", "How long its state has not followed the chain, from 10 s on", behind);
+    let history = status.history_bytes_left as f64;
+    gauge("history_left_bytes", "An estimate of the old blocks that it will fetch", history);
     gauge("peers", "Peers connected for state and history", status.peers as f64);
     if let Some(height) = status.height {
         gauge("height", "The final height that its state has reached", height as f64);

@@ -147,10 +147,10 @@ impl Api {
         let mut tips = chain.tip();
         let node = Node { backend: Box::new(backend), chain, index, network };
         assert!(self.0.node.set(node).is_ok(), "a node is attached once");
-        // Each block must be seen when it comes, and not only when somebody asks.
+        // The age of a block and the fill's speed must be watched, and not only when somebody asks.
         let api = Arc::downgrade(&self.0);
         tokio::spawn(async move {
-            while api.upgrade().map(|api| Self(api).block_age()).is_some()
+            while api.upgrade().map(|api| Self(api).status()).is_some()
                 && tips.changed().await.is_ok()
             {}
         });

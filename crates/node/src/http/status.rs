@@ -27,6 +27,7 @@ impl Api {
             status = node.backend.status();
             status.peers = node.network.peers().iter().filter(|peer| peer.connected).count() as u64;
             status.block_age_ms = self.block_age().map(|age| age.as_millis() as u64);
+            (status.history_blocks_left, status.history_bytes_left) = node.chain.missing_history();
             let rate = self.0.fill_rate.lock().observe(Instant::now(), status.fill);
             let growing = !status.complete && rate > 0.0;
             status.fill_rate = if growing { rate } else { 0.0 };
