@@ -14,6 +14,7 @@ pub struct Config {
     /// in order to fit. A small state takes about 12 bytes a leaf, whatever this says.
     pub memory_bytes: u64,
     /// A state that is larger is read past the operating system's cache, which would only churn.
+    /// The cells of recently used keys then stay in a part of `memory_bytes`.
     pub page_cache_bytes: u64,
     /// The size of a segment of the log. Other files are a few times as large.
     pub file_bytes: u64,
@@ -112,6 +113,11 @@ impl Config {
     /// Memory for edits that have not been merged.
     pub(crate) fn overlay_bytes(&self) -> u64 {
         self.memory_bytes / 4
+    }
+
+    /// Memory for recently read cells. The most holds those of five blocks of 30,000 keys.
+    pub(crate) fn cache_bytes(&self) -> u64 {
+        (self.memory_bytes / 8).min(256 << 20)
     }
 
     pub(crate) fn restored_versions(&self) -> usize {

@@ -22,7 +22,7 @@ use crate::error::{Error, Result};
 const MOST_STRIPE_LEVELS: u32 = 4;
 
 /// The name of a file. Runs sort from the oldest to the newest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Name {
     /// An empty file, whose name says how to read the others.
     Format(u32),
@@ -87,9 +87,14 @@ pub(crate) struct CellFile {
     last_frame: AtomicU64,
     /// Recovery needs it in order to bring back any version before this frame.
     last_use: AtomicU64,
+    bypasses_page_cache: AtomicBool,
 }
 
 impl CellFile {
+    pub fn bypasses_page_cache(&self) -> bool {
+        self.bypasses_page_cache.load(Relaxed)
+    }
+
     pub fn bytes(&self) -> u64 {
         self.bytes.load(Relaxed)
     }
@@ -294,7 +299,10 @@ impl Files {
     /// Has runs that nobody is reading bypass the cache, if the files are too large for it.
     pub fn spare_cache(&self, runs: &[Arc<CellFile>], page_cache_bytes: u64) {
         if self.bytes() > page_cache_bytes {
-            runs.iter().for_each(|run| run.handle.bypass_cache());
+            for run in runs {
+                run.handle.bypass_cache();
+                run.bypasses_page_cache.store(true, Relaxed);
+            }
         }
     }
 
@@ -325,7 +333,14 @@ impl List {
         self.bytes += bytes;
         let last_use = if let Name::Run { sequence, .. } = name { sequence } else { 0 };
         let (bytes, last_frame, last_use) = (bytes.into(), 0.into(), last_use.into());
-        let file = CellFile { name, handle, bytes, last_frame, last_use };
+        let file = CellFile {
+            name,
+            handle,
+            bytes,
+            last_frame,
+            last_use,
+            bypasses_page_cache: false.into(),
+        };
         self.files.entry(name).insert_entry(Arc::new(file)).get().clone()
     }
 }

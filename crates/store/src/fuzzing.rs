@@ -84,7 +84,7 @@ pub fn levels(mut records: &[u8]) -> Option<usize> {
 pub fn records_of(fragment: &Fragment) -> Option<Vec<u8>> {
     let empty = Snapshot { sequence: Arc::new(0), top: Top::empty() };
     let target = Target { root: fragment.hash(), pieces: &[fragment], update: None };
-    let (files, cells) = (&Files::new(Box::new(MemoryDisk::new()), &[]), &Cells::default());
+    let (files, cells) = (&Files::new(Box::new(MemoryDisk::new()), &[]), &Cells::new(0));
     let draft = Drafter { config: &CONFIG, files, cells, cores: Cores::ONE }.draft(&empty, target);
     Some(draft.ok()?.records.all().encoded().flatten().copied().collect())
 }
@@ -109,7 +109,7 @@ pub fn run_of(fragment: &Fragment) -> Option<Vec<u8>> {
 
 fn read_all(top: Arc<Top>) -> Option<()> {
     let (snapshot, from) = (Snapshot { sequence: Arc::new(2), top }, Position::ROOT.first_key());
-    audit(&Cells::default(), &snapshot, from, usize::MAX, &mut Report::default()).ok().map(drop)
+    audit(&Cells::new(0), &snapshot, from, usize::MAX, &mut Report::default()).ok().map(drop)
 }
 
 /// The name and the bytes of each file.

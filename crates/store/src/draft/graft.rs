@@ -121,8 +121,10 @@ impl<'a> Walk<'a> {
         if goal.sources.revealing(goal.want).is_some_and(|node| node.is_whole()) {
             self.replaced.push(goal);
         } else {
+            // A block's cells were read a moment ago, to execute it.
+            let is_for_key = goal.sources.after().is_some();
             self.changed.push((goal, CellBytes::of(cell)));
-            self.tickets.push(cell.ticket());
+            self.tickets.push(Ticket { is_for_key, ..cell.ticket() });
         }
     }
 

@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 use crate::cell::Cell;
 use crate::disk::parallel::{Read, Reader};
 use crate::error::Result;
+use crate::read::cache::CellCache;
 use crate::read::failure::Failure;
 use crate::share::Share;
-use crate::tree::Ticket;
+use crate::tree::{Base, Ticket};
 
 /// Cells that follow each other in a file are read as one, up to about so many bytes. A chunk of
 /// a fill is then several reads, and its first cells are decoded while the rest arrive.
@@ -19,8 +20,8 @@ const LONGEST_READ: usize = 40 << 10;
 /// So many leaves and stubs are hashed side by side, and stay in the processor's cache.
 const ENTRIES_A_BATCH: usize = 700;
 
-#[derive(Default)]
 pub(crate) struct Cells {
+    pub cache: CellCache,
     reader: Reader,
     pub failure: Failure,
     /// Cells that failed a check, until the writer has looked at the head's cell there.
@@ -32,6 +33,12 @@ pub(crate) struct Cells {
 }
 
 impl Cells {
+    pub fn new(cache_bytes: u64) -> Self {
+        let (reader, failure, damaged, trusted_from, reads, damaged_reads) = Default::default();
+        let cache = CellCache::new(cache_bytes);
+        Self { cache, reader, failure, damaged, trusted_from, reads, damaged_reads }
+    }
+
     /// Calls `visit` with the number and the content of each cell in turn, or `None` if it is
     /// damaged. Only a checksum vouches for the content.
     pub fn decoded(
@@ -39,33 +46,38 @@ impl Cells {
         tickets: &[Ticket],
         visit: &mut dyn FnMut(usize, Option<&Cell>),
     ) -> Result<()> {
+        let cached: Vec<_> = tickets.iter().map(|ticket| self.cache.get(ticket)).collect();
+        let to_read =
+            |number: usize| tickets[number].base.as_ref().filter(|_| cached[number].is_none());
         let (mut cell, mut next) = (Cell::default(), 0);
-        let mut give = |number: usize, base: Option<&[u8]>| {
-            let Ticket { id, missing, edits, .. } = &tickets[number];
+        // `bytes` are what is left of the read that serves this cell, if one does.
+        let mut give = |number: usize, bytes: &mut Option<&[u8]>| {
+            let ticket @ Ticket { id, missing, edits, .. } = &tickets[number];
+            let read = to_read(number).map(|it| bytes.as_mut()?.split_off(..it.length.into()));
+            let base = read.unwrap_or(Some(cached[number].as_deref().unwrap_or_default()));
             let is_sound = base.and_then(|base| cell.decode(id.position, base, edits)).is_some()
                 && Share::of_fringe(cell.fringe(), id.position) == *missing
-                && !has_lost_its_base(&tickets[number], &cell);
+                && !has_lost_its_base(ticket, &cell);
             if !is_sound {
                 self.report(id.position);
+            } else if let Some(Some(base)) = read {
+                self.cache.offer(ticket, base);
             }
             visit(number, is_sound.then_some(&cell));
         };
-        let (reads, ends) = coalesce(tickets);
+        let (reads, ends) = coalesce((0..tickets.len()).map(to_read));
         self.reads.fetch_add(reads.len() as u64, Relaxed);
         let mut ends = ends.into_iter();
         let done = self.reader.read(&reads, &mut |mut bytes| {
             let end = ends.next().expect("each read has an end");
-            for (number, ticket) in tickets.iter().enumerate().take(end).skip(next) {
-                let base = ticket.base.as_ref().map(|base| usize::from(base.length));
-                give(number, base.map_or(Some(&[]), |length| bytes.as_mut()?.split_off(..length)));
-            }
+            (next..end).for_each(|number| give(number, &mut bytes));
             next = end;
         });
         if let Err(error) = done {
             self.failure.note(&tickets[next..ends.next().unwrap_or(next)]);
             return Err(error.into());
         }
-        (next..tickets.len()).for_each(|number| give(number, Some(&[])));
+        (next..tickets.len()).for_each(|number| give(number, &mut None));
         Ok(())
     }
 
@@ -102,7 +114,8 @@ impl Cells {
 
     #[cfg(feature = "bench")]
     pub fn read_and_discard(&self, tickets: &[Ticket]) -> Result<()> {
-        Ok(self.reader.read(&coalesce(tickets).0, &mut |_| {})?)
+        let bases = tickets.iter().map(|ticket| ticket.base.as_ref());
+        Ok(self.reader.read(&coalesce(bases).0, &mut |_| {})?)
     }
 
     fn report(&self, position: Position) {
@@ -120,11 +133,11 @@ fn has_lost_its_base(Ticket { id, missing, base, .. }: &Ticket, cell: &Cell) -> 
     base.is_none() && *missing == Share::NONE && hash() != Some(id.hash)
 }
 
-/// The reads for `tickets`, and for each the number after the last ticket that it serves.
-fn coalesce(tickets: &[Ticket]) -> (Vec<Read<'_>>, Vec<usize>) {
+/// The reads for `bases`, and for each the number after the last base that it serves.
+fn coalesce<'a>(bases: impl Iterator<Item = Option<&'a Base>>) -> (Vec<Read<'a>>, Vec<usize>) {
     let (mut reads, mut ends) = (Vec::<Read<'_>>::new(), Vec::new());
-    for (number, ticket) in tickets.iter().enumerate() {
-        let Some(base) = &ticket.base else { continue };
+    for (number, base) in bases.enumerate() {
+        let Some(base) = base else { continue };
         let (file, offset) = (&*base.file.handle, u64::from(base.offset));
         let continued = reads.pop_if(|last| {
             std::ptr::addr_eq(last.file, file)

@@ -211,7 +211,8 @@ impl<'k> Plan<'k> {
                 let edits = if cell.missing == Share::NONE { 0 } else { cell.edit_bytes() };
                 self.taken += (cell.base_bytes() + edits) / MOST_ENTRY_BYTES;
                 self.steps.push(Step::Cell(want));
-                self.tickets.push(cell.ticket());
+                let is_for_key = matches!(want, Want::Keys(_));
+                self.tickets.push(Ticket { is_for_key, ..cell.ticket() });
             }
             _ => {
                 self.taken += 1;

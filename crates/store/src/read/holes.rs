@@ -61,7 +61,7 @@ fn in_tree<'k>(
             in_tree(left, keys.0, holes, partial);
             in_tree(right, keys.1, holes, partial);
         }
-        Shape::Cell(cell) => partial.extend([(cell.ticket(), keys)]),
+        Shape::Cell(cell) => partial.extend([(cell.ticket_for_key(), keys)]),
     });
 }
 

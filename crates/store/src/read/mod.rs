@@ -4,6 +4,7 @@
 //! together.
 
 pub(crate) mod audit;
+mod cache;
 pub(crate) mod cells;
 pub(crate) mod cut;
 pub(crate) mod failure;

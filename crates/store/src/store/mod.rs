@@ -41,6 +41,8 @@ pub struct Stats {
     pub log_bytes: u64,
     /// Memory that the head's hashes and edits take.
     pub memory_bytes: u64,
+    /// Memory that recently read cells take.
+    pub cache_bytes: u64,
     /// Everything written.
     pub written_bytes: u64,
     /// The part of that which merges wrote.
@@ -197,6 +199,7 @@ impl Store {
             head_bytes: sizes.map_or(0, |sizes| sizes.bases),
             log_bytes: status.log_bytes,
             memory_bytes: sizes.map_or(0, |sizes| sizes.nodes + sizes.overlay),
+            cache_bytes: cells.cache.bytes(),
             written_bytes: files.written_bytes.load(Relaxed),
             merged_bytes: status.merged_bytes,
             freed_bytes: files.freed_bytes.load(Relaxed),

@@ -14,6 +14,7 @@ use crate::disk::{Disk, Folder};
 use crate::error::{Error, Result};
 use crate::files::{CellFile, Files, Name};
 use crate::log::Log;
+use crate::read::cells::Cells;
 use crate::recover::recover;
 use crate::share::Share;
 use crate::version::Version;
@@ -73,7 +74,7 @@ impl Store {
         }
         files.disk.sync()?;
 
-        let (cells, mut catalog) = (Arc::default(), Catalog::default());
+        let (cells, mut catalog) = (Arc::new(Cells::new(config.cache_bytes())), Catalog::default());
         let last = log.last.filter(|_| !has_lost_frames);
         let head = last.map(|last| Version::bare(Arc::clone(&cells), last.height, last.root));
         catalog.kept.extend(head.clone());

@@ -79,6 +79,8 @@ pub(crate) struct Ticket {
     pub missing: Share,
     pub base: Option<Base>,
     pub edits: Vec<u8>,
+    /// The cell is wanted for a key and not for a scan, so it may well be wanted again soon.
+    pub is_for_key: bool,
 }
 
 #[derive(Clone)]
@@ -100,7 +102,17 @@ impl CellAt<'_> {
     pub fn ticket(&self) -> Ticket {
         let (base, length) = (self.index.base(self.address), self.address.length);
         let base = base.map(|(file, offset)| Base { file: file.clone(), offset, length });
-        Ticket { id: self.id, missing: self.missing, base, edits: self.index.edits(self.address) }
+        Ticket {
+            id: self.id,
+            missing: self.missing,
+            base,
+            edits: self.index.edits(self.address),
+            is_for_key: false,
+        }
+    }
+
+    pub fn ticket_for_key(&self) -> Ticket {
+        Ticket { is_for_key: true, ..self.ticket() }
     }
 }
 
