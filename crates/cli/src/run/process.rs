@@ -1,6 +1,6 @@
 //! Settings of the whole process, to be made before it has threads.
 
-use std::{io, os::fd::RawFd};
+use std::{ffi::c_long, io, os::fd::RawFd};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -19,7 +19,14 @@ pub fn allow_many_files() {
 
 /// Each block needs the same megabytes as the last. Were they given back to the system meanwhile,
 /// it would have to clear and map them again, on the way to a vote.
+///
+/// By default the allocator gives back 32 MiB and more at once, and moves a vector that grows past
+/// that size to fresh memory. The paths of a block of 15,000 transfers are larger.
 pub fn keep_freed_memory() {
-    const MILLISECONDS: std::ffi::c_long = 10_000;
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, MILLISECONDS);
+    use mimalloc::{option_set, sys};
+    const MILLISECONDS: c_long = 10_000;
+    const LARGEST_KEPT_KIB: c_long = 1 << 20;
+    option_set(sys::mi_option_purge_delay, MILLISECONDS);
+    option_set(sys::mi_option_arena_purge_immediate_size, LARGEST_KEPT_KIB);
+    option_set(sys::mi_option_remap_threshold, LARGEST_KEPT_KIB);
 }
