@@ -11,7 +11,7 @@ use crate::{Abstention, Ancestors, Verdict};
 /// The node, as consensus sees it.
 ///
 /// The async methods run on the runtime that called [`spawn`](crate::spawn), several at a time.
-/// `propose`, `read_ahead` and `execute` may be dropped at any await. The others run on consensus's own threads
+/// All but `finalized` may be dropped at any await. The others run on consensus's own threads
 /// and must return at once.
 pub trait Application: Send + Sync + 'static {
     /// Returns once the tip is about the newest there is. Nothing is signed before. This must not
@@ -29,6 +29,15 @@ pub trait Application: Send + Sync + 'static {
         ancestors: Ancestors,
         slot: Slot,
     ) -> impl Future<Output = Option<Built>> + Send;
+
+    /// Gets ready to propose a grandchild of a block that this node has executed, with up to
+    /// `limit` transfers. The call is dropped when the block between them arrives.
+    fn expect_turn(
+        &self,
+        grandparent: Arc<Block>,
+        ancestors: Ancestors,
+        limit: usize,
+    ) -> impl Future<Output = ()> + Send;
 
     /// Gets ready for the next block, whose leader has hinted that it will touch keys with the same
     /// first 64 bits as these. That may be false. A few such calls run at a time.

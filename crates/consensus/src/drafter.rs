@@ -2,8 +2,8 @@
 //!
 //! A turn opens only when a quorum has executed the parent. To begin then would put the slowest
 //! voter, its vote's flight and the building in a row. So the next live leader begins as soon as
-//! the parent is here, and reads its own block's accounts while it executes the parent. A draft for a turn that comes out otherwise is dropped: it
-//! was neither stored nor signed.
+//! the parent is here, and reads its own block's accounts while it executes the parent. A draft for
+//! a turn that comes out otherwise is dropped: it was neither stored nor signed.
 
 use std::{
     sync::Arc,
@@ -14,7 +14,7 @@ use commonware_consensus::types::{Round, View};
 use commonware_utils::SystemTimeExt;
 use kestrel_ledger::{Transition, engine::Context};
 use parking_lot::Mutex;
-use tokio::sync::mpsc::unbounded_channel;
+use tokio::{sync::mpsc::unbounded_channel, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -38,6 +38,8 @@ struct Early {
     /// The latest turn that the engine has opened. It is too late to begin early for it.
     opened: Round,
     work: Option<(Context, AbortOnDropHandle<Option<Draft>>)>,
+    /// The application's work for a turn after next, and the round of that turn's grandparent.
+    expecting: Option<(Round, AbortOnDropHandle<Option<()>>)>,
 }
 
 /// A block that is executed and cut into shards.
@@ -51,26 +53,51 @@ pub(crate) struct Draft {
 
 impl Drafter {
     pub fn new(reviews: Arc<Reviews>, roster: Roster) -> Self {
-        let early = Early { opened: Round::zero(), work: None };
+        let early = Early { opened: Round::zero(), work: None, expecting: None };
         Self { reviews, roster, early: Arc::new(Mutex::new(early)) }
     }
 
-    /// This node's turn, if it is the next after `round` but for leaders that are absent or new.
-    fn turn_after(&self, round: Round) -> Option<Round> {
+    /// This node's next turn after `round`, and how many others lead before it that are neither
+    /// absent nor new.
+    fn turn_after(&self, round: Round) -> Option<(usize, Round)> {
         let (me, Reviews { outbox, timing, .. }) = (self.roster.me()?, &*self.reviews);
         let newcomers = outbox.routes.newcomers(&self.roster, timing.settling());
         let views = (1..=VIEWS_AHEAD).map(|ahead| round.view().get() + ahead);
-        let mut turns = views.map(|view| self.roster.turn(view));
+        let turns = views.map(|view| self.roster.turn(view));
         let is_there =
             |leader| leader == me || outbox.routes.is_connected(&self.roster.voters()[leader]);
-        let is_live = |leader| is_there(leader) && !newcomers.contains(&leader);
-        let next = turns.find(|turn| is_live(turn.leader))?;
-        (next.leader == me).then(|| Round::new(round.epoch(), View::new(next.view)))
+        let live = turns.filter(|turn| is_there(turn.leader) && !newcomers.contains(&turn.leader));
+        let (others, own) = live.enumerate().find(|(_, turn)| turn.leader == me)?;
+        Some((others, Round::new(round.epoch(), View::new(own.view))))
     }
 
-    /// Begins on a child of the block under `review`, if this node leads next.
+    /// Begins on a child or a grandchild of the block under `review`, if this node is to lead then.
     pub fn follow(&self, review: Arc<Review>) {
-        let Some(turn) = self.turn_after(review.round) else { return };
+        match self.turn_after(review.round) {
+            Some((0, turn)) => self.begin(turn, review),
+            Some((1, _)) => self.expect_turn(review),
+            _ => {}
+        }
+    }
+
+    fn expect_turn(&self, review: Arc<Review>) {
+        let (mut early, round) = (self.early.lock(), review.round);
+        if early.expecting.as_ref().is_some_and(|(begun, _)| *begun >= round) {
+            return;
+        }
+        let reviews = self.reviews.clone();
+        let work = tokio::spawn(async move {
+            let Reviews { host, blocks, block_size, timing, .. } = &*reviews;
+            let block = review.placed_block().await?.inner_shared();
+            review.verdict().await.filter(|is_valid| *is_valid)?;
+            let limit = block_size.lock().limit(0, Instant::now());
+            let expect = host.expect_turn(block.clone(), blocks.ancestors_of(block), limit);
+            timeout(timing.grace(), expect).await.ok()
+        });
+        early.expecting = Some((round, AbortOnDropHandle::new(work)));
+    }
+
+    fn begin(&self, turn: Round, review: Arc<Review>) {
         let (leader, view) = (self.roster.leader(turn).clone(), review.round.view());
         let context = Context { round: turn, leader, parent: (view, review.commitment) };
         let mut early = self.early.lock();
@@ -106,6 +133,7 @@ impl Drafter {
 
     async fn build(self, context: Context, parent: Coded) -> Option<Draft> {
         let Reviews { host, blocks, pace, block_size, timing, .. } = &*self.reviews;
+        self.early.lock().expecting = None;
         let (asked, parent) = (Instant::now(), parent.inner_shared());
         let due = pace.lock().due(parent.height(), asked);
         let cut = due.checked_sub(pace.lock().build_time()).map_or(asked, |cut| cut.max(asked));

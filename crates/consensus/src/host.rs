@@ -18,6 +18,7 @@ type Call<T> = BoxFuture<'static, T>;
 pub(crate) trait Host: Send + Sync {
     fn caught_up(&self) -> Call<()>;
     fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Call<Option<Built>>;
+    fn expect_turn(&self, grandparent: Arc<Block>, ancestors: Ancestors, limit: usize) -> Call<()>;
     fn read_ahead(&self, keys: Vec<Key>) -> Call<()>;
     fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Call<Verdict>;
     fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) -> Call<()>;
@@ -60,6 +61,10 @@ impl<A: Application> Host for Hosted<A> {
 
     fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Call<Option<Built>> {
         self.call(|node| async move { node.propose(parent, ancestors, slot).await })
+    }
+
+    fn expect_turn(&self, grandparent: Arc<Block>, ancestors: Ancestors, limit: usize) -> Call<()> {
+        self.call(|node| async move { node.expect_turn(grandparent, ancestors, limit).await })
     }
 
     fn read_ahead(&self, keys: Vec<Key>) -> Call<()> {

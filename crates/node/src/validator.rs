@@ -9,7 +9,7 @@ use kestrel_consensus::{
 };
 use kestrel_ledger::{Block, Certificate, Draft, Genesis, Transfer, Transition, ValidatorSet};
 use kestrel_mempool::Mempool;
-use kestrel_trie::{Fragment, Key, Position};
+use kestrel_trie::{Fragment, Key};
 use kestrel_work::blocking;
 use tracing::{debug, warn};
 
@@ -109,7 +109,7 @@ fn least_proof(proof: Fragment, chosen: &[Transfer], candidates: usize) -> Fragm
     if chosen.len() == candidates {
         return proof;
     }
-    proof.prove(Position::ROOT, &kestrel_ledger::keys(chosen)).unwrap_or(proof)
+    Fragment::gather(proof.id(), &kestrel_ledger::keys(chosen), &[&proof])
 }
 
 impl Application for Validator {
@@ -122,12 +122,23 @@ impl Application for Validator {
         built.inspect_err(|reason| debug!(%reason, "passing the turn")).ok()
     }
 
+    async fn expect_turn(&self, grandparent: Arc<Block>, ancestors: Ancestors, limit: usize) {
+        // The parent will probably take the oldest transfers, and as many as the grandparent did.
+        let (mempool, passed_over) = (self.mempool.clone(), grandparent.transfers().len());
+        let pending = self.not_yet_final(grandparent, ancestors).await;
+        let waiting = move || {
+            let candidates = mempool.candidates_after(&pending, passed_over + limit);
+            candidates.into_iter().skip(passed_over).collect()
+        };
+        read_ahead::before_parent(&self.state, waiting).await;
+    }
+
     async fn read_ahead(&self, keys: Vec<Key>) {
         // A node that is catching up would read under a root that is too old to be of use.
         if self.state.is_ready() {
-            let began = Instant::now();
-            self.state.read_ahead(&keys).await;
-            debug!(keys = keys.len(), took = ?began.elapsed(), "read a hint");
+            let (count, began) = (keys.len(), Instant::now());
+            self.state.read_ahead(keys).await;
+            debug!(keys = count, took = ?began.elapsed(), "read a hint");
         }
     }
 

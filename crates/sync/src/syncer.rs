@@ -89,6 +89,19 @@ impl Syncer {
         }
     }
 
+    /// Brings the paths of `keys` into memory, as far as the deadline allows, for a block that may
+    /// come a few heights after `version`. Those that have just been loaded cost nothing.
+    pub async fn read_ahead(&self, version: &Version, mut keys: Vec<Key>, deadline: Instant) {
+        let (local, target) = (self.shared.local.clone(), Target::of(version));
+        let lacking = move || {
+            keys.sort_unstable();
+            let recent = local.recent.lock().clone();
+            recent.lacking_soon(target, &keys)
+        };
+        let keys = self.shared.workers.run(Priority::Ahead.need().threads(), lacking).await;
+        let _ = self.load(version, &keys, Priority::Ahead, deadline).await;
+    }
+
     /// The least proof of `keys` under `version`, as far as recent loads and blocks have left it in
     /// memory. It waits for no disk, peer or other load.
     pub async fn in_memory(&self, version: &Version, keys: &[Key]) -> Fragment {

@@ -122,6 +122,15 @@ impl Host for Leader {
         .boxed()
     }
 
+    fn expect_turn(
+        &self,
+        block: Arc<Block>,
+        line: Ancestors,
+        limit: usize,
+    ) -> BoxFuture<'static, ()> {
+        self.host.expect_turn(block, line, limit)
+    }
+
     fn read_ahead(&self, keys: Vec<Key>) -> BoxFuture<'static, ()> {
         self.host.read_ahead(keys)
     }

@@ -134,6 +134,8 @@ impl Application for TestNode {
         Some(Built { transition: Transition::forged(parent.header(), block.header()), block })
     }
 
+    async fn expect_turn(&self, _: Arc<Block>, _: Ancestors, _: usize) {}
+
     async fn read_ahead(&self, keys: Vec<Key>) {
         self.record.lock().hinted.entry(self.index).or_default().extend(keys);
     }

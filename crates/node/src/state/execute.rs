@@ -127,9 +127,9 @@ impl State {
     /// Brings the paths of `keys` into memory, for a block that has yet to be proposed.
     ///
     /// They are read under the head. Whatever later blocks change of them, those blocks reveal.
-    pub async fn read_ahead(&self, keys: &[Key]) {
+    pub async fn read_ahead(&self, keys: Vec<Key>) {
         let Some(head) = self.head() else { return };
-        let _ = self.syncer.load(&head, keys, Priority::Ahead, Instant::now() + PATIENCE).await;
+        self.syncer.read_ahead(&head, keys, Instant::now() + PATIENCE).await;
     }
 
     /// Remembers the state after a block that this node built.

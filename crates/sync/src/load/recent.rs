@@ -16,6 +16,8 @@ use crate::wire::Target;
 
 /// For how many blocks a path is kept. That is enough for a node that replays six at once.
 const KEPT_HEIGHTS: u64 = 5;
+/// A path is loaded ahead for a block that is up to so many heights after the version.
+const AHEAD_HEIGHTS: u64 = 3;
 /// For how many blocks a peer that is behind can be served the paths that a block replaced.
 const REPLACED_HEIGHTS: u64 = 2;
 
@@ -121,6 +123,12 @@ impl Recent {
         while let Some(oldest) = self.entries.pop_front_if(|_| bytes > self.most_bytes) {
             bytes -= oldest.bytes();
         }
+    }
+
+    /// Those of the sorted `keys` that may not be in memory a few blocks after `target`.
+    pub fn lacking_soon(mut self, target: Target, keys: &[Key]) -> Vec<Key> {
+        self.entries.retain(|entry| entry.height + KEPT_HEIGHTS >= target.height + AHEAD_HEIGHTS);
+        self.cover(target, keys).rest
     }
 
     /// Chooses fragments for the sorted `keys` under `target`, the newest first.
