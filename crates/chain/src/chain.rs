@@ -51,6 +51,9 @@ pub struct Config {
 #[derive(Clone)]
 pub struct Chain {
     pub(crate) shared: Arc<Shared>,
+    /// The honest services, for an adversary to wrap.
+    #[cfg_attr(not(feature = "adversary"), expect(dead_code))]
+    pub(crate) services: (Arc<serve::Server>, Arc<poll::Callers>),
     runtime: Handle,
     closed: CancellationToken,
 }
@@ -96,21 +99,23 @@ impl Chain {
             consensus_heard: Mutex::default(),
             relayed: Default::default(),
             avoided: Mutex::default(),
+            aggregators: Mutex::default(),
+            aggregates: Default::default(),
             gaps: Default::default(),
             may_backfill: Default::default(),
             missing_blocks: Default::default(),
             conflict: Default::default(),
-            #[cfg(feature = "adversary")]
-            adversary: Mutex::default(),
         });
         // Before any write, so that keeping fewer blocks is a way out of a full disk.
         shared.archive.drop_below(shared.floor()).map_err(disk)?;
         shared.set_lineage(lineage);
-        serve::register(&shared);
-        let chain = Self { shared, runtime: Handle::current(), closed: CancellationToken::new() };
+        let callers = poll::register(&shared.network);
+        let services = (serve::register(&shared), callers.clone());
+        let (runtime, closed) = (Handle::current(), CancellationToken::new());
+        let chain = Self { shared, services, runtime, closed };
         chain.spawn(history::backfill(chain.shared.clone()));
         chain.spawn(follow::run(chain.shared.clone()));
-        chain.spawn(poll::start(chain.shared.clone()));
+        chain.spawn(poll::run(chain.shared.clone(), callers));
         let this = chain.clone();
         chain.spawn(async move {
             this.caught_up().await;
@@ -203,6 +208,11 @@ impl Chain {
         self.shared.is_current()
     }
 
+    /// Whether this validator now asks the others for their word directly, on behalf of other nodes.
+    pub fn is_aggregator(&self) -> bool {
+        self.shared.aggregates.load(Relaxed)
+    }
+
     /// Whether this node is a follower that gets its blocks from other followers.
     pub fn is_relayed(&self) -> bool {
         self.shared.relayed.load(Relaxed) && !self.shared.network.is_validator()
@@ -246,13 +256,7 @@ impl Chain {
         self.closed.cancel();
     }
 
-    /// Starts lying about the head.
-    #[cfg(feature = "adversary")]
-    pub fn misbehave(&self, modes: crate::Misbehave) {
-        self.shared.adversary.lock().modes = modes;
-    }
-
-    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+    pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.runtime.spawn(self.closed.clone().run_until_cancelled_owned(task));
     }
 }

@@ -7,6 +7,9 @@ use tokio::time::Instant;
 
 use crate::wire::Slot;
 
+/// A validator set this small may be asked whole by every node.
+pub(crate) const SMALL_SET: usize = 32;
+
 /// How long a request for a new header may wait for one.
 pub(crate) const LONG_POLL: Duration = Duration::from_secs(4);
 

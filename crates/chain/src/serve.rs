@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use kestrel_ledger::{Handover, Tip, Wire};
+use kestrel_ledger::{Handover, MeshKey, Tip, Wire};
 use kestrel_net::{Caller, Lane, Origin, Rations};
 use kestrel_safety::Word;
 use parking_lot::Mutex;
@@ -19,7 +19,7 @@ use crate::{
     shared::Shared,
     wire::{
         BLOCK_BYTES, BLOCKS, BlocksRequest, HANDOVER_BYTES, HEAD, HeadReply, HeadRequest,
-        MAX_BLOCKS, MAX_HANDOVERS, Slot, Want,
+        MAX_BLOCKS, MAX_HANDOVERS, Nonce, Slot, Want,
     },
 };
 
@@ -38,7 +38,7 @@ const READERS: usize = 2;
 /// A caller that would wait longer for its turn is sent elsewhere.
 const QUEUE_TIME: Duration = Duration::from_secs(1);
 
-struct Server {
+pub(crate) struct Server {
     shared: Arc<Shared>,
     relay: Mutex<Relay>,
     urgent: Rations,
@@ -47,7 +47,7 @@ struct Server {
     validators_reading: Arc<Semaphore>,
 }
 
-pub(crate) fn register(shared: &Arc<Shared>) {
+pub(crate) fn register(shared: &Arc<Shared>) -> Arc<Server> {
     let server = Arc::new(Server {
         shared: shared.clone(),
         relay: Mutex::default(),
@@ -64,18 +64,23 @@ pub(crate) fn register(shared: &Arc<Shared>) {
             server.head(caller, request).await
         }
     });
+    let blocks = server.clone();
     shared.network.register(BLOCKS, move |caller, lane, request| {
-        let server = server.clone();
+        let server = blocks.clone();
         async move {
             let Ok(request) = BlocksRequest::decode(request) else { return Bytes::new() };
             encode_list(server.blocks(caller, lane, request).await.iter())
         }
     });
+    server
 }
 
 impl Server {
-    async fn head(&self, caller: Caller, request: HeadRequest) -> Bytes {
+    pub(crate) async fn head(&self, caller: Caller, request: HeadRequest) -> Bytes {
         let (shared, HeadRequest { epoch, after, want }) = (&self.shared, request);
+        if let (Want::Attestation(_), Some(key)) = (want, caller.validator) {
+            shared.aggregators.lock().insert(MeshKey(key), Instant::now());
+        }
         let claimed =
             matches!(want, Want::Feed | Want::Blocks).then(|| self.slot(caller, Relay::claim));
         let fed = claimed == Some(Slot::Granted);
@@ -116,13 +121,8 @@ impl Server {
             let held = |height| shared.remembered(height).map(|record| record.bytes().clone());
             reply.records = collect_records(BlocksRequest { top, bottom }, held);
         }
-        #[cfg(feature = "adversary")]
-        let blank = !shared.adversary.lock().spoil(&mut reply, tip, with_blocks) && blank;
         if let Want::Attestation(nonce) = want {
-            reply.head.take_if(|head| head.header.height <= after);
-            let (chain, height) = (shared.genesis.chain_id(), reply.height().max(after));
-            let word = Word { height, blank };
-            reply.signature = Some(word_signature(word, &shared.key, chain, &nonce));
+            attest(shared, &mut reply, after, blank, &nonce);
         }
         reply
     }
@@ -164,6 +164,19 @@ impl Server {
         };
         self.shared.blocking(read).await
     }
+}
+
+/// Signs that nothing is final above the reply's head, or above the caller's tip if that is higher.
+pub(crate) fn attest(
+    shared: &Shared,
+    reply: &mut HeadReply,
+    after: u64,
+    blank: bool,
+    nonce: &Nonce,
+) {
+    reply.head.take_if(|head| head.header.height <= after);
+    let word = Word { height: reply.height().max(after), blank };
+    reply.signature = Some(word_signature(word, &shared.key, shared.genesis.chain_id(), nonce));
 }
 
 fn kibibytes(bytes: usize) -> u32 {

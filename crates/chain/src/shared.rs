@@ -1,7 +1,7 @@
 //! What the chain's tasks share, and how they read and write blocks.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap},
     io,
     ops::RangeInclusive,
     sync::{
@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kestrel_ledger::{Certified, Genesis, NodeKey, Tip};
+use kestrel_ledger::{Certified, Genesis, MeshKey, NodeKey, Tip};
 use kestrel_net::{Network, Peer};
 use kestrel_safety::{Freshness, Word};
 use parking_lot::Mutex;
@@ -26,9 +26,8 @@ use crate::{
     Absent, Conflict,
     archive::{Archive, Lookup},
     blank::Blank,
-    limits::Avoided,
+    limits::{Avoided, SMALL_SET},
     lineage::Lineage,
-    poll::SMALL_SET,
     record::Record,
 };
 
@@ -65,6 +64,10 @@ pub(crate) struct Shared {
     /// Whether the peer that last answered a request for a block is a follower.
     pub(crate) relayed: AtomicBool,
     pub(crate) avoided: Mutex<Avoided>,
+    /// The validators that have lately asked for this node's word, and when each last did.
+    pub(crate) aggregators: Mutex<HashMap<MeshKey, Instant>>,
+    /// Whether this node is an aggregator itself.
+    pub(crate) aggregates: AtomicBool,
     /// Signalled when the archive may have gained a gap.
     pub(crate) gaps: Notify,
     /// Whether gaps may be fetched in the background now.
@@ -72,8 +75,6 @@ pub(crate) struct Shared {
     /// How many of the blocks that it is to keep the archive lacks.
     pub(crate) missing_blocks: AtomicU64,
     pub(crate) conflict: SetOnce<Conflict>,
-    #[cfg(feature = "adversary")]
-    pub(crate) adversary: Mutex<crate::adversary::Adversary>,
 }
 
 /// A write under way.

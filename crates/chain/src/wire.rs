@@ -8,9 +8,11 @@ use kestrel_net::ServiceId;
 
 use crate::{
     framing::{Malformed, Reader, Writer, parse},
-    poll::Nonce,
     record::Record,
 };
+
+/// What a poll's signatures cover, to show that they are new.
+pub(crate) type Nonce = [u8; 32];
 
 /// The most handovers in a reply, and the size after which no more are added.
 pub(crate) const MAX_HANDOVERS: usize = 256;

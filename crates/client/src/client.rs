@@ -56,6 +56,11 @@ impl Client {
         self.json(self.get("/v1/overview")).await
     }
 
+    /// The node's metrics, as text for Prometheus.
+    pub async fn metrics(&self) -> Result<String, Error> {
+        String::from_utf8(self.bytes(self.get("/metrics")).await?).map_err(Error::malformed)
+    }
+
     /// An account at a final height.
     pub async fn account(
         &self,

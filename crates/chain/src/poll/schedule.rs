@@ -1,206 +1,269 @@
-//! When to poll, and through whom. No I/O: time is an argument.
+//! When to poll, and through whom. No I/O: time is an argument. Nothing here bears on safety.
 //!
-//! Polls follow each other on a timer, well before the lease runs out, and blocks play no part. So
-//! a late block starts no poll and ends no lease. Nothing here bears on safety.
+//! A node acts on the lease that it has left, and blocks play no part:
+//!
+//! | Left of 3.5 s | It |
+//! |---|---|
+//! | [`RENEW_AT`] | asks a relay that was on time before, or hedges if it has none. An aggregator asks the members |
+//! | [`HEDGE_AT`] | hedges: asks a third of the aggregators and a few other peers, and more at each step |
+//! | [`REDRAW_AT`] | also draws again for being an aggregator, as the [`lottery`](super::lottery) says |
+//!
+//! An answer that comes late leaves little lease, so it calls off none of this. Callers make a node
+//! poll sooner, and it hedges for them too if they are kept waiting.
+//!
+//! Three rules bound the load, however late the network is. A node takes one step in each [`STEP`].
+//! It never has two calls open to one relay. And only aggregators ask a large set directly.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use kestrel_net::Peer;
+use kestrel_safety::LEASE;
+use rand::{Rng, seq::SliceRandom};
 use tokio::time::Instant;
 
-/// How many members of a set ask the others directly, on behalf of all nodes.
-const AGGREGATORS: usize = 16;
-/// From a poll that succeeded to the next.
-const RENEWAL: Duration = Duration::from_millis(1500);
-/// The same while callers wait. It bounds the work that they can cause.
-const GATHERING: Duration = Duration::from_millis(500);
-/// From a poll that is still unanswered to the next.
-const HEDGE: Duration = Duration::from_secs(1);
-/// From a poll that failed to the next. It grows to [`HEDGE`], so that a crowd of nodes that are
-/// not current does not bury the few validators that are up.
+use super::lottery::Draw;
+use crate::limits::SMALL_SET;
+
+/// How long a call may take before its relay counts as late: two relays' waits for their next step.
+const PATIENCE: Duration = STEP.saturating_mul(2);
+/// The least time between a node's steps. It bounds the work that its callers can cause.
+const STEP: Duration = Duration::from_millis(500);
+/// The same after a call has failed, as when nodes start together. It grows to [`STEP`].
 const FIRST_RETRY: Duration = Duration::from_millis(100);
-/// Hundreds of followers that start together may take seconds to connect, and then to dial a third
-/// of a large set is the worst that they can do.
-const FOLLOWER_PATIENCE: Duration = Duration::from_secs(12);
 
-/// The aggregators' indices in a set of this size.
-pub(super) fn aggregators(members: usize) -> impl Iterator<Item = usize> {
-    let count = members.min(AGGREGATORS);
-    (0..count).map(move |place| place * members / count)
-}
+const RENEW_AT: Duration = HEDGE_AT.saturating_add(PATIENCE);
+const HEDGE_AT: Duration = Duration::from_millis(1250);
+const REDRAW_AT: Duration = HEDGE_AT.saturating_sub(STEP);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Role {
-    Aggregator,
-    Validator,
-    Follower,
-}
-
-impl Role {
-    pub(super) fn of(members: usize, index: Option<usize>) -> Self {
-        match index {
-            Some(index) if aggregators(members).any(|it| it == index) => Self::Aggregator,
-            Some(_) => Self::Validator,
-            None => Self::Follower,
-        }
-    }
-}
+/// An aggregator asks the members at least once in this time, and is forgotten if it does not.
+pub(super) const AGGREGATOR_SILENCE: Duration =
+    LEASE.saturating_sub(RENEW_AT).saturating_add(PATIENCE);
+/// How many peers that are not known to aggregate are asked in one hedge.
+const OTHER_PEERS: usize = 4;
+/// The same in the first step, on which a joiner's duty waits. It is dialling them anyway.
+const FIRST_PEERS: usize = 16;
+/// How long a relay's record is kept.
+const MEMORY: Duration = Duration::from_secs(300);
 
 /// A way to get the validators' word.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(super) enum Source {
+pub(super) enum Source<P> {
     /// From the validators themselves.
     Direct,
     /// Through this peer.
-    Relay(Peer),
-    /// Through an aggregator that is drawn at random.
-    AnyAggregator,
-    /// Through a connected peer that is drawn at random, for a node that can reach few others.
-    AnyPeer,
+    Relay(P),
 }
 
-pub(super) struct Schedule {
-    role: Role,
-    is_small_set: bool,
-    started: Instant,
-    /// When the newest poll began, and the newest that succeeded.
-    began: Option<Instant>,
-    succeeded: Option<Instant>,
-    /// Whether a source of the newest poll has failed.
+/// What is known of a possible relay, the most promising first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Kind {
+    /// A validator that has lately asked for this node's word. Any liar can do that.
+    Aggregator,
+    Validator,
+    Follower,
+    /// Still being dialled.
+    Unconnected,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Record {
+    OnTime,
+    /// Or it failed.
+    Late,
+}
+
+/// The polls of one node while one validator set is the newest. `P` names a peer.
+pub(super) struct Schedule<P, R> {
+    members: usize,
+    /// `None` for a follower.
+    draw: Option<Draw>,
+    /// The end of the lease. It is the start, until a poll has succeeded.
+    expires: Instant,
+    last_step: Option<Instant>,
+    /// Whether a call of that step has failed.
     has_failed: bool,
-    /// Polls begun since any source succeeded.
-    failures: u32,
-    /// Polls begun since a source of the preferred kind succeeded.
-    misses: u32,
-    /// The relay that last succeeded, until it is tried again.
-    relay: Option<Peer>,
-    is_asking_directly: bool,
+    /// The first step since the newest that succeeded.
+    trying_since: Option<Instant>,
+    /// The calls that are open, oldest first, each with the time of its step.
+    calls: Vec<(Source<P>, Instant)>,
+    /// How each relay did when it was last asked, and when that was known.
+    records: BTreeMap<P, (Record, Instant)>,
+    rng: R,
 }
 
-impl Schedule {
-    /// `started` is when the node did.
-    pub(super) fn new(role: Role, is_small_set: bool, started: Instant) -> Self {
+impl<P: Clone + Ord, R: Rng> Schedule<P, R> {
+    pub(super) fn new(members: usize, is_member: bool, now: Instant, mut rng: R) -> Self {
         Self {
-            role,
-            is_small_set,
-            started,
-            began: None,
-            succeeded: None,
+            members,
+            draw: is_member.then(|| Draw::new(members, now, &mut rng)),
+            expires: now,
+            last_step: None,
             has_failed: false,
-            failures: 0,
-            misses: 0,
-            relay: None,
-            is_asking_directly: false,
+            trying_since: None,
+            calls: Vec::new(),
+            records: BTreeMap::new(),
+            rng,
         }
     }
 
-    /// When the next poll is to begin.
-    pub(super) fn due(&self, has_callers: bool) -> Instant {
-        let Some(began) = self.began else { return self.started };
-        let wait = match self.succeeded {
-            Some(asked) if asked == began && has_callers => GATHERING,
-            Some(asked) if asked == began => RENEWAL,
-            _ if self.has_failed => {
-                HEDGE.min(FIRST_RETRY.mul_f64(1.5f64.powi(self.failures.min(8) as i32 - 1)))
-            }
-            _ => HEDGE,
-        };
-        began + wait
+    pub(super) fn is_aggregator(&self) -> bool {
+        self.draw.is_some_and(|draw| draw.has_won)
     }
 
-    /// Begins a poll, and returns the sources to try at once. Each must be [`Self::ended`].
-    pub(super) fn begin(&mut self, is_current: bool, now: Instant) -> Vec<Source> {
-        let relay = self.relay.take().map(Source::Relay);
-        let mut sources = Vec::new();
-        let directly = if self.role == Role::Aggregator {
-            if self.misses > 0 {
-                sources.push(relay.unwrap_or(Source::AnyPeer));
+    /// When to take the next [`Self::step`]. Callers are new if they came since the last.
+    pub(super) fn due(&self, has_new_callers: bool) -> Instant {
+        let Some(last) = self.last_step else { return self.expires };
+        let wanted = match self.trying_since {
+            Some(since) if self.has_failed || self.calls.is_empty() => {
+                return last + ((last - since) / 2).clamp(FIRST_RETRY, STEP);
             }
-            true
-        } else {
-            sources.push(relay.unwrap_or(Source::AnyAggregator));
-            if self.misses >= 2 || (self.misses == 1 && self.is_small_set) {
-                sources.push(Source::AnyPeer);
-            } else if !is_current && !self.is_small_set {
-                sources.push(Source::AnyAggregator);
-            }
-            let is_patient = self.role == Role::Follower && now < self.started + FOLLOWER_PATIENCE;
-            if self.is_small_set {
-                !is_current || self.misses > 0
-            } else {
-                self.misses >= 3 && !is_patient
-            }
+            _ if has_new_callers => last,
+            Some(since) => self.when_left(HEDGE_AT).min(since + PATIENCE),
+            None => self.when_left(RENEW_AT),
         };
-        if directly && !std::mem::replace(&mut self.is_asking_directly, true) {
+        wanted.max(last + STEP)
+    }
+
+    /// Returns the sources to ask now, on one new nonce. `relays` names each peer once.
+    pub(super) fn step(&mut self, mut relays: Vec<(P, Kind)>, now: Instant) -> Vec<Source<P>> {
+        let aggregators = relays.iter().filter(|(_, kind)| *kind == Kind::Aggregator).count();
+        let is_lapsing = now >= self.when_left(REDRAW_AT);
+        if self.draw.is_some_and(|draw| draw.has_expired(is_lapsing, aggregators, now)) {
+            self.draw = Some(Draw::new(self.members, now, &mut self.rng));
+        }
+        let trying_since = *self.trying_since.get_or_insert(now);
+        let is_late = now >= self.when_left(HEDGE_AT).min(trying_since + PATIENCE);
+
+        self.rank(&mut relays, now);
+        let mut sources = Vec::new();
+        if self.is_aggregator() || (is_late && self.members <= SMALL_SET) {
             sources.push(Source::Direct);
         }
-        (self.began, self.has_failed) = (Some(now), false);
-        self.failures = self.failures.saturating_add(1);
-        self.misses = self.misses.saturating_add(1);
+        let is_proven = |peer| matches!(self.records.get(peer), Some((Record::OnTime, _)));
+        let is_guessing = sources.is_empty() && !relays.first().is_some_and(|it| is_proven(&it.0));
+        if is_late || is_guessing {
+            // Liars may be most of those that claim to aggregate, so no fixed number would do.
+            let (claimed, others): (Vec<_>, _) =
+                relays.into_iter().partition(|(_, kind)| *kind == Kind::Aggregator);
+            let claimed = claimed.into_iter().take(aggregators.div_ceil(3));
+            let hedge = claimed.chain(others.into_iter().take(if self.last_step.is_none() {
+                FIRST_PEERS
+            } else {
+                OTHER_PEERS
+            }));
+            sources.extend(hedge.map(|(peer, _)| Source::Relay(peer)));
+        } else if sources.is_empty() {
+            sources.extend(relays.into_iter().next().map(|(peer, _)| Source::Relay(peer)));
+        }
+        self.calls.extend(sources.iter().map(|source| (source.clone(), now)));
+        (self.last_step, self.has_failed) = (Some(now), false);
         sources
     }
 
-    /// A source of the poll that began at `asked` has given evidence, or has failed.
-    pub(super) fn ended(&mut self, source: Source, asked: Instant, succeeded: bool) {
-        let is_direct = source == Source::Direct;
-        self.is_asking_directly &= !is_direct;
-        if !succeeded {
-            self.has_failed |= self.began == Some(asked);
-            return;
+    /// A call of the step at `asked` has given evidence. That ends every call of that step and
+    /// of earlier ones.
+    pub(super) fn succeeded(&mut self, source: &Source<P>, asked: Instant, now: Instant) {
+        self.expires = self.expires.max(asked + LEASE);
+        for (ended, asked) in self.calls.extract_if(.., |(_, it)| *it <= asked) {
+            let is_winner = ended == *source;
+            match ended {
+                Source::Relay(peer) if now >= asked + PATIENCE => {
+                    self.records.insert(peer, (Record::Late, now));
+                }
+                Source::Relay(peer) if is_winner => {
+                    self.records.insert(peer, (Record::OnTime, now));
+                }
+                _ => {}
+            }
         }
-        (self.succeeded, self.failures) = (self.succeeded.max(Some(asked)), 0);
-        if is_direct == (self.role == Role::Aggregator) {
-            self.misses = 0;
+        self.trying_since = self.calls.first().map(|(_, asked)| *asked);
+    }
+
+    /// A call of the step at `asked` has ended without evidence.
+    pub(super) fn failed(&mut self, source: &Source<P>, asked: Instant, now: Instant) {
+        let ended = self.calls.extract_if(.., |it| (&it.0, it.1) == (source, asked)).next();
+        self.has_failed |= self.last_step == Some(asked);
+        if let Some((Source::Relay(peer), _)) = ended {
+            self.records.insert(peer, (Record::Late, now));
         }
-        if let Source::Relay(peer) = source {
-            self.relay.get_or_insert(peer);
-        }
+    }
+
+    /// Leaves the relays that may be asked, the best first, and equals in a random order. Those that
+    /// were late come after the others, and take turns. One that was on time comes before the
+    /// untried of its kind, most of which may be liars.
+    fn rank(&mut self, relays: &mut Vec<(P, Kind)>, now: Instant) {
+        self.records.retain(|_, (_, since)| now < *since + MEMORY);
+        let is_open =
+            |peer: &P| self.calls.iter().any(|it| matches!(&it.0, Source::Relay(to) if to == peer));
+        relays.retain(|(peer, _)| !is_open(peer));
+        relays.shuffle(&mut self.rng);
+        relays.sort_by_cached_key(|(peer, kind)| {
+            let record = self.records.get(peer);
+            let late_at = record.filter(|it| it.0 == Record::Late).map(|it| it.1);
+            (*kind == Kind::Unconnected, late_at, *kind, record.is_none())
+        });
+    }
+
+    fn when_left(&self, left: Duration) -> Instant {
+        self.expires - left
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use kestrel_safety::LEASE;
+    use rand::{SeedableRng, rngs::StdRng};
 
     use super::*;
 
-    fn relay() -> Source {
-        Source::Relay("127.0.0.1:1".parse().unwrap())
+    fn relays() -> Vec<(usize, Kind)> {
+        let kind = |peer| if peer < 9 { Kind::Aggregator } else { Kind::Validator };
+        (0..25).map(|peer| (peer, kind(peer))).collect()
+    }
+
+    /// A follower of a large set whose lease began at `start`.
+    fn current(start: Instant) -> Schedule<usize, StdRng> {
+        let mut schedule = Schedule::new(300, false, start, StdRng::seed_from_u64(0));
+        let sources = schedule.step(relays(), start);
+        schedule.succeeded(&sources[0], start, start);
+        schedule
     }
 
     #[test]
-    fn a_node_keeps_to_one_relay_and_has_time_for_another_before_its_lease_ends() {
+    fn a_node_asks_one_relay_and_then_several_while_it_still_has_a_lease() {
         let start = Instant::now();
-        let mut schedule = Schedule::new(Role::Validator, false, start);
-        schedule.begin(false, start);
-        schedule.ended(relay(), start, true);
-        assert_eq!(schedule.begin(true, schedule.due(false)), [relay()]);
+        let mut schedule = current(start);
+        assert_eq!(schedule.step(relays(), schedule.due(false)).len(), 1);
         let hedge = schedule.due(false);
-        assert_eq!(schedule.begin(true, hedge), [Source::AnyAggregator]);
-        assert!(hedge + HEDGE <= start + LEASE);
+        assert_eq!(schedule.step(relays(), hedge).len(), 3 + OTHER_PEERS);
+        assert_eq!(hedge + HEDGE_AT, start + LEASE);
     }
 
     #[test]
-    fn a_node_asks_directly_only_while_relays_fail() {
-        let start = Instant::now();
-        let mut schedule = Schedule::new(Role::Validator, false, start);
-        let mut asks_directly = |relays_work: bool| {
-            let now = schedule.due(false);
-            let is_direct = schedule.begin(true, now).contains(&Source::Direct);
-            schedule.ended(relay(), now, relays_work);
-            schedule.ended(Source::Direct, now, is_direct);
-            is_direct
-        };
-        let asked = [false, false, false, false, true, true].map(&mut asks_directly);
-        assert_eq!(asked, [false, false, false, true, true, false]);
+    fn an_answer_that_comes_as_its_lease_ends_calls_off_no_hedge() {
+        let mut schedule = current(Instant::now());
+        let asked = schedule.due(false);
+        let (late, now) = (schedule.step(relays(), asked).remove(0), asked + LEASE - STEP);
+        schedule.succeeded(&late, asked, now);
+        assert!(schedule.due(false) <= now);
+        let hedge = schedule.step(relays(), now);
+        assert!(hedge.len() > 1 && !hedge.contains(&late));
+    }
+
+    #[test]
+    fn silent_relays_are_each_asked_once_and_a_large_set_never_directly() {
+        let mut schedule = current(Instant::now());
+        let asked: Vec<_> =
+            (0..100).flat_map(|_| schedule.step(relays(), schedule.due(true))).collect();
+        assert_eq!(asked.len(), relays().len());
+        assert!(!asked.contains(&Source::Direct));
     }
 
     #[test]
     fn callers_cannot_make_an_aggregator_poll_more_than_twice_a_second() {
         let start = Instant::now();
-        let mut schedule = Schedule::new(Role::Aggregator, false, start);
-        assert_eq!(schedule.begin(true, start), [Source::Direct]);
-        schedule.ended(Source::Direct, start, true);
-        assert_eq!(schedule.due(true), start + GATHERING);
+        let mut schedule = Schedule::new(4, true, start, StdRng::seed_from_u64(0));
+        schedule.step(relays(), start);
+        schedule.succeeded(&Source::Direct, start, start);
+        assert_eq!(schedule.due(true), start + STEP);
+        assert_eq!(schedule.step(relays(), start + STEP), [Source::Direct]);
     }
 }

@@ -2,14 +2,15 @@
 //!
 //! It covers the asker's nonce, so an old word cannot be passed off as a new one.
 
-use commonware_cryptography::{
-    Signer, Verifier,
-    ed25519::{PublicKey, Signature},
-};
+use std::collections::HashSet;
+
+use commonware_cryptography::{BatchEntry, BatchVerifier, Signer, ed25519::Signature};
+use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
+use commonware_parallel::Sequential;
 use kestrel_ledger::{ChainId, NodeKey, ValidatorSet, Wire};
 use kestrel_safety::Word;
 
-pub(crate) type Nonce = [u8; 32];
+use crate::wire::Nonce;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct SignedWord {
@@ -37,14 +38,49 @@ impl SignedWord {
                 word: Word { height, blank },
                 signature: signature.clone(),
             })
-            .find(|signed| signed.holds(set, chain, nonce))
+            .find(|signed| {
+                signed.decode(set).is_some_and(|(key, signature)| {
+                    key.verify(
+                        namespace(signed.word),
+                        &message(signed.word, chain, nonce),
+                        &signature,
+                    )
+                })
+            })
     }
 
-    pub(super) fn holds(&self, set: &ValidatorSet, chain: &ChainId, nonce: &Nonce) -> bool {
-        let key = set.get(self.signer).and_then(|it| PublicKey::from_bytes(&it.mesh_key.0).ok());
-        let (namespace, message) = (namespace(self.word), message(self.word, chain, nonce));
-        key.is_some_and(|key| key.verify(namespace, &message, &self.signature))
+    /// The signer's key and the signature, as the library that checks transfers takes them.
+    fn decode(&self, set: &ValidatorSet) -> Option<(VerifyingKey, signing::Signature)> {
+        let key = Wire::from_bytes(&set.get(self.signer)?.mesh_key.0).ok()?;
+        Some((key, Wire::from_bytes(&self.signature).ok()?))
     }
+}
+
+/// Whether the words are of different members, and all their signatures hold.
+pub(super) fn all_hold(
+    words: &[SignedWord],
+    set: &ValidatorSet,
+    chain: &ChainId,
+    nonce: &Nonce,
+) -> bool {
+    let mut signers = HashSet::new();
+    let claim = |it: &SignedWord| {
+        let (key, signature) = it.decode(set).filter(|_| signers.insert(it.signer))?;
+        Some((namespace(it.word), message(it.word, chain, nonce), key, signature))
+    };
+    words.iter().map(claim).collect::<Option<Vec<_>>>().is_some_and(|claims| {
+        VerifyingKey::verify_batch(
+            &mut rand::rng(),
+            &claims,
+            |_, (namespace, message, public_key, signature)| BatchEntry {
+                namespace,
+                message,
+                public_key,
+                signature,
+            },
+            &Sequential,
+        )
+    })
 }
 
 pub(crate) fn word_signature(
@@ -88,5 +124,22 @@ mod tests {
             assert_eq!(heard(me, chain, [3; 32], 7), None);
             assert_eq!(heard(me, chain, nonce, 8), None);
         }
+    }
+
+    #[test]
+    fn words_hold_together_only_if_each_does_and_no_signer_repeats() {
+        let set = Committee::new(4, 10, kestrel_trie::Hash([1; 32])).set().clone();
+        let (chain, nonce) = (ChainId([1; 32]), [2; 32]);
+        let [first, second] = [0, 1].map(|number| {
+            let (key, word) = (node_key(number), Word { height: 7, blank: number == 0 });
+            let signature = word_signature(word, &key, &chain, &nonce);
+            SignedWord { signer: set.index_of(&key.mesh_key()).unwrap(), word, signature }
+        });
+        let holds =
+            |other: &SignedWord| all_hold(&[first.clone(), other.clone()], &set, &chain, &nonce);
+        assert!(holds(&second));
+        assert!(!holds(&first));
+        assert!(!holds(&SignedWord { word: first.word, ..second.clone() }));
+        assert!(!holds(&SignedWord { signer: 4, ..second }));
     }
 }

@@ -3,27 +3,27 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use kestrel_safety::LEASE;
 use tokio::time::{Instant, interval, sleep};
 
 use crate::world::{FOLLOWER, Node, Options, World, eventually};
 
-/// The validators with the indices that `runs`, in the order of the set.
-async fn start_validators(world: &mut World, runs: impl Fn(usize) -> bool) -> Vec<Node> {
-    let set = world.committee.set().clone();
-    let index_of = |key| set.index_of(&kestrel_ledger::testing::node_key(key).mesh_key()).unwrap();
-    let mut keys: Vec<_> = (0..set.len()).filter(|key| runs(index_of(*key))).collect();
-    keys.sort_by_key(|key| index_of(*key));
+async fn start_validators(world: &mut World) -> Vec<Node> {
     let mut nodes = Vec::new();
-    for key in keys {
+    for key in 0..world.committee.set().len() {
         nodes.push(world.start_founder(key).await);
     }
     nodes
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_large_set_becomes_current_although_every_aggregator_is_down() {
+async fn a_large_set_finds_new_aggregators_when_a_third_goes_down_with_the_old_ones() {
     let mut world = World::of(49);
-    let mut nodes = start_validators(&mut world, |index| index % 3 != 0 || index == 48).await;
+    let mut nodes = start_validators(&mut world).await;
+    eventually(async || nodes.iter().all(|node| node.chain.is_current())).await;
+    nodes.sort_by_cached_key(|node| node.chain.is_aggregator());
+    nodes.truncate(33);
+    sleep(LEASE).await;
     nodes.push(world.start(FOLLOWER, Options::default()));
     eventually(async || nodes.iter().all(|node| node.chain.is_current())).await;
 }
@@ -31,7 +31,7 @@ async fn a_large_set_becomes_current_although_every_aggregator_is_down() {
 #[tokio::test(flavor = "multi_thread")]
 async fn nobody_is_current_with_less_than_a_quorum() {
     let mut world = World::of(48);
-    let mut nodes = start_validators(&mut world, |_| true).await;
+    let mut nodes = start_validators(&mut world).await;
     eventually(async || nodes.iter().all(|node| node.chain.is_current())).await;
     let earlier = world.start(FOLLOWER, Options::default());
     eventually(async || earlier.chain.is_current()).await;
@@ -51,7 +51,7 @@ async fn nobody_is_current_with_less_than_a_quorum() {
 async fn cost_of_being_current() {
     const SECONDS: u64 = 20;
     let mut world = World::of(100);
-    let mut nodes = start_validators(&mut world, |_| true).await;
+    let mut nodes = start_validators(&mut world).await;
     nodes.extend((0..150).map(|index| world.start(FOLLOWER + index, Options::default())));
     for (phase, blocks) in [("starting", true), ("running", true), ("halted", false)] {
         let sent = || nodes.iter().map(|node| node.network.traffic().sent).collect::<Vec<_>>();

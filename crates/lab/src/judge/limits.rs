@@ -92,6 +92,7 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
         finality_p50_ms AtMost windows(|window| Some(window.finality_ms?.p50));
         finality_p99_ms AtMost windows(|window| Some(window.finality_ms?.p99));
         finalized AtLeast windows(|window| window.finalized);
+        refused AtMost windows(|window| window.refused);
         cpu_ms_per_block AtMost windows(|window| window.worst(|cost| cost.cpu_ms_per_block));
         heap_mb AtMost windows(|window| window.worst(|cost| cost.peak_heap_mb));
         state_growth AtMost windows(|window| window.worst(|cost| cost.state_growth));

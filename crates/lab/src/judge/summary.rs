@@ -147,12 +147,13 @@ impl Display for Window {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(
             f,
-            "{} ({:.0} s): {:.3} blocks and {:.0} transfers a second, largest gap {:.2} s, finality {}",
+            "{} ({:.0} s): {:.3} blocks and {:.0} transfers a second, largest gap {:.2} s, {}% of queries refused, finality {}",
             self.name,
             self.until - self.from,
             self.blocks_per_s,
             self.transfers_per_s,
             self.largest_gap_s,
+            show(self.refused.map(|share| 100.0 * share), 2),
             spread(self.finality_ms),
         )?;
         writeln!(

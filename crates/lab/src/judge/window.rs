@@ -8,9 +8,12 @@ use super::{
     stats::{NEVER_MS, Spread, between, growth, max, mean, ratio},
 };
 use crate::{
-    record::{Time, Usage},
-    scenario::Node,
+    record::{Purpose, Reply, Time, Usage},
+    scenario::{Action, Node},
 };
+
+/// How long a node that was started or resumed may refuse. The limit on duty covers that time.
+const WAKING_S: Time = 5.0;
 
 #[derive(Debug, Serialize)]
 pub struct Window {
@@ -25,6 +28,8 @@ pub struct Window {
     pub finalized: Option<f64>,
     /// From due to final, for the transfers that fell due in it.
     pub finality_ms: Option<Spread>,
+    /// The share of queries that got no answer from honest nodes that were up.
+    pub refused: Option<f64>,
     /// The most that a node other than a joiner sent, over their mean.
     pub busiest_server: Option<f64>,
     pub nodes: Vec<Cost>,
@@ -94,6 +99,7 @@ impl Window {
             transfers_per_s: transfers / (until - from),
             finalized: ratio(transfers, waits.len() as f64),
             finality_ms: Spread::of(waits),
+            refused: refused(facts, from, until),
             busiest_server: max(served()).zip(mean(served())).and_then(|(a, b)| ratio(a, b)),
             nodes,
         })
@@ -154,6 +160,29 @@ impl Cost {
                 .and_then(|(last, middle)| ratio(last - middle, middle)),
         })
     }
+}
+
+fn refused(facts: &Facts, from: Time, until: Time) -> Option<f64> {
+    let (mut asked, mut refused) = (0.0, 0.0);
+    for (node, own) in facts.nodes.iter().enumerate() {
+        let steps = facts.steps.iter().filter(|(_, done)| done.nodes.contains(&node));
+        // Each time that it came up or went down.
+        let changes = steps.filter_map(|(t, done)| match done.step.action {
+            Action::Start(_) | Action::Resume {} => Some((*t, true)),
+            Action::Kill { .. } | Action::Pause {} => Some((*t, false)),
+            _ => None,
+        });
+        let changes: Vec<_> = changes.collect();
+        for (ended, query) in &own.queries {
+            let last = changes.iter().rfind(|(t, _)| t <= ended);
+            let was_up = last.is_some_and(|(t, up)| *up && query.asked >= t + WAKING_S);
+            if was_up && (from..until).contains(&query.asked) && query.purpose != Purpose::Audit {
+                asked += 1.0;
+                refused += f64::from(!matches!(query.reply, Reply::Ok(_)));
+            }
+        }
+    }
+    ratio(refused, asked)
 }
 
 /// Blocks a second. A block under way at either end counts in part, or a window of 30 s could not

@@ -24,6 +24,8 @@ pub struct Roster {
     same: Vec<Node>,
     /// Only the network knows this, so the caller looks it up before a step that needs it.
     pub leader: Option<Node>,
+    /// The same.
+    pub aggregators: Vec<Node>,
 }
 
 impl Roster {
@@ -35,6 +37,7 @@ impl Roster {
             liars: BTreeSet::new(),
             same: Vec::new(),
             leader: None,
+            aggregators: Vec::new(),
         }
     }
 
@@ -81,11 +84,8 @@ impl Roster {
             Group::Joiners => joiners.collect(),
             Group::Full => (0..joiners.start).collect(),
             Group::Leader => vec![self.leader.context("no node says who leads")?],
-            Group::Third => {
-                let able = |node: &Node| self.validators.contains(node) && !joiners.contains(node);
-                let faulty = self.validators.len().saturating_sub(1) / 3;
-                self.running().into_iter().filter(able).sample(rng, faulty)
-            }
+            Group::Third => self.third(&[], rng),
+            Group::Aggregators => self.third(&self.aggregators, rng),
             Group::Any => self.running().into_iter().sample(rng, 1),
             Group::Running => self.running(),
             Group::Honest => {
@@ -95,6 +95,21 @@ impl Roster {
             Group::Paused => self.living(Life::Paused),
             Group::Same => self.same.clone(),
         })
+    }
+
+    /// How many validators may be faulty.
+    pub fn faults(&self) -> usize {
+        self.validators.len().saturating_sub(1) / 3
+    }
+
+    /// That many: the `chosen`, and running validators that are no joiners.
+    fn third(&self, chosen: &[Node], rng: &mut impl Rng) -> Vec<Node> {
+        let joiners = self.network.joiners();
+        let able = |node: &Node| {
+            self.validators.contains(node) && !joiners.contains(node) && !chosen.contains(node)
+        };
+        let others = self.running().into_iter().filter(able);
+        [chosen, &others.sample(rng, self.faults().saturating_sub(chosen.len()))].concat()
     }
 
     pub fn running(&self) -> Vec<Node> {
@@ -150,6 +165,8 @@ mod tests {
         assert_eq!(resolve(&roster, "'joiners'").unwrap(), [6, 7]);
         assert_eq!(resolve(&roster, "['killed', 0, 1]").unwrap(), [0, 1]);
         assert_eq!(resolve(&roster, "'third'").unwrap(), [0, 2]);
+        roster.aggregators = vec![0, 6];
+        assert_eq!(resolve(&roster, "'aggregators'").unwrap(), [0, 6]);
         assert_eq!(resolve(&roster, "{ of = 'full', except = 5, count = 2 }").unwrap(), [3, 4]);
         assert!(resolve(&roster, "{ of = 'killed', count = 2 }").is_err());
         assert!(resolve(&roster, "8").is_err());

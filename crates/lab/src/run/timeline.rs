@@ -32,6 +32,8 @@ const CLOSING_PATIENCE: Duration = Duration::from_secs(60);
 /// Every probe has ended by then.
 const LAST_PROBES: Duration = Duration::from_millis(2100);
 const READY_PATIENCE_S: Time = 30.0;
+/// Longer than any aggregator's term.
+const AGGREGATORS_PATIENCE_S: Time = 180.0;
 const AUDITS_AT_ONCE: usize = 32;
 
 /// Who does things to the nodes.
@@ -226,10 +228,32 @@ impl<'a> Director<'a> {
     }
 
     async fn resolve(&mut self, target: &Target) -> Result<Vec<Node>> {
-        if target.names_leader() {
+        if target.names(Group::Leader) {
             self.roster.leader = self.leader().await;
         }
+        if target.names(Group::Aggregators) {
+            self.roster.aggregators = self.aggregators().await?;
+        }
         self.roster.resolve(target, &mut self.rng)
+    }
+
+    /// Their number varies, so this waits for a moment at which a fault may take them all.
+    async fn aggregators(&self) -> Result<Vec<Node>> {
+        let deadline = self.lab.now() + AGGREGATORS_PATIENCE_S;
+        let aggregates = async |node: Node| {
+            let metrics = self.lab.nodes[node].client.metrics().await?;
+            anyhow::Ok(metrics.contains("\nkestrel_poll_aggregator 1").then_some(node))
+        };
+        loop {
+            let found = try_join_all(self.roster.running().into_iter().map(aggregates)).await?;
+            let found: Vec<_> = found.into_iter().flatten().collect();
+            if (1..=self.roster.faults()).contains(&found.len()) {
+                narrate::say(&self.lab, format_args!("{} aggregate", narrate::list(&found)));
+                return Ok(found);
+            }
+            ensure!(self.lab.now() < deadline, "{} validators aggregate polls", found.len());
+            sleep(Duration::from_millis(500)).await;
+        }
     }
 
     async fn leader(&self) -> Option<Node> {

@@ -42,6 +42,8 @@ pub enum Group {
     Leader,
     /// As many validators as may be faulty, drawn from the running ones that are not joiners.
     Third,
+    /// As many validators as may be faulty: all that now aggregate polls, and others as in `Third`.
+    Aggregators,
     /// One running node, drawn at random.
     Any,
     Running,
@@ -55,12 +57,12 @@ pub enum Group {
 }
 
 impl Target {
-    pub fn names_leader(&self) -> bool {
+    pub fn names(&self, wanted: Group) -> bool {
         match self {
             Self::Node(_) => false,
-            Self::Group(group) => *group == Group::Leader,
-            Self::Union(targets) => targets.iter().any(Self::names_leader),
-            Self::Part(part) => part.except.iter().chain([&part.of]).any(Self::names_leader),
+            Self::Group(group) => *group == wanted,
+            Self::Union(targets) => targets.iter().any(|it| it.names(wanted)),
+            Self::Part(part) => part.except.iter().chain([&part.of]).any(|it| it.names(wanted)),
         }
     }
 }

@@ -143,6 +143,8 @@ fn register_status(registry: &mut Registry, api: &Api) {
         let time = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(age).as_secs_f64();
         gauge("block_time_seconds", "When the newest final block came, by this node's clock", time);
     }
+    let aggregates = api.0.node.get().is_some_and(|node| node.chain.is_aggregator());
+    gauge("poll_aggregator", "1 while it polls the validators for other nodes", aggregates.into());
     if let Some(tip) = api.0.node.get().and_then(|node| node.chain.tip().borrow().clone()) {
         let transfers = tip.block.transfers().len();
         gauge("block_transfers", "Transfers in the newest final block", transfers as f64);

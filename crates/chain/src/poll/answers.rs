@@ -1,0 +1,100 @@
+//! The reply of the service `poll`. No I/O.
+//!
+//! A *level* is a list of nonces: a relay's own and its callers'. The relay polls on the hash of the
+//! level, directly or through a further relay. Signatures on a hash that includes a caller's nonce
+//! were made after the caller drew it, so they are as good as answers to that nonce itself.
+
+use bytes::{Buf, BufMut, Bytes};
+use commonware_cryptography::{Hasher, Sha256};
+use kestrel_ledger::MAX_VALIDATORS;
+use kestrel_safety::Word;
+
+use super::{queue::MAX_STRANGERS, word::SignedWord};
+use crate::{
+    framing::{Malformed, Reader, Writer, parse},
+    wire::Nonce,
+};
+
+/// The most relays between a node and the validators.
+pub(super) const MAX_LEVELS: usize = 5;
+const MAX_LEVEL_BYTES: usize = size_of::<Nonce>() * (1 + MAX_STRANGERS + MAX_VALIDATORS);
+pub(super) const WORD_BYTES: usize = 2 + 8 + 1 + 64;
+pub(super) const MAX_BYTES: usize =
+    8 + MAX_LEVELS * (4 + MAX_LEVEL_BYTES) + MAX_VALIDATORS * (4 + WORD_BYTES);
+
+/// Validators' words, and the levels that lead from a nonce to the hash that they signed.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Answers {
+    pub(super) levels: Vec<Bytes>,
+    pub(super) words: Vec<SignedWord>,
+}
+
+impl Answers {
+    /// The hash at the top of the levels, if it depends on `nonce`.
+    pub(super) fn signed_nonce(&self, nonce: Nonce) -> Option<Nonce> {
+        self.levels.iter().try_fold(nonce, |below, level| {
+            level.chunks(below.len()).any(|listed| listed == below).then(|| hash(level))
+        })
+    }
+
+    /// The reply to the callers in `level`, given these answers to its hash.
+    pub(super) fn passed_on(mut self, level: Bytes) -> Bytes {
+        self.levels.insert(0, level);
+        self.encode()
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        let mut out = Writer::default();
+        out.list(self.levels.iter());
+        out.list(self.words.iter().map(|SignedWord { signer, word, signature }| {
+            let mut bytes = Vec::with_capacity(WORD_BYTES);
+            bytes.put_u16(*signer as u16);
+            bytes.put_u64(word.height);
+            bytes.put_u8(word.blank.into());
+            bytes.put_slice(signature);
+            bytes
+        }));
+        out.finish()
+    }
+
+    pub(crate) fn decode(bytes: Bytes) -> Result<Self, Malformed> {
+        let word = |mut bytes: Bytes| {
+            let (signer, height) = (bytes.try_get_u16()?.into(), bytes.try_get_u64()?);
+            let blank = *[false, true].get(usize::from(bytes.try_get_u8()?)).ok_or(Malformed)?;
+            Ok(SignedWord { signer, word: Word { height, blank }, signature: parse(&bytes)? })
+        };
+        let mut reader = Reader::new(bytes);
+        let levels = reader.list(MAX_LEVELS)?;
+        let words = reader.list(MAX_VALIDATORS)?.into_iter().map(word);
+        let words = words.collect::<Result<_, Malformed>>()?;
+        reader.end().map(|()| Self { levels, words })
+    }
+}
+
+/// Whether a relay may pass on answers that have so many levels.
+///
+/// A liar can add levels to true answers, so that they serve its caller and nobody behind that. So a
+/// validator, which can reach an aggregator or one of its callers, leaves room for three more.
+pub(super) fn may_pass_on(levels: usize, is_member: bool) -> bool {
+    levels + if is_member { 3 } else { 1 } <= MAX_LEVELS
+}
+
+/// The nonce on which a level is polled.
+pub(super) fn hash(level: &[u8]) -> Nonce {
+    Sha256::hash(&[b"kestrel/poll/v1", level]).0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn answers_that_passed_two_relays_lead_only_from_the_callers_nonce() {
+        let near = Bytes::from([[1; 32], [8; 32]].concat());
+        let far = Bytes::from([hash(&near), [9; 32]].concat());
+        let pass = |answers: Answers, level| Answers::decode(answers.passed_on(level));
+        let answers = pass(pass(Answers::default(), far.clone()).unwrap(), near).unwrap();
+        assert_eq!(answers.signed_nonce([1; 32]), Some(hash(&far)));
+        assert_eq!(answers.signed_nonce([2; 32]), None);
+    }
+}

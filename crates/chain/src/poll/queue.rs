@@ -1,0 +1,120 @@
+//! The callers that wait for a node's polls. No I/O.
+//!
+//! A caller is part of every poll that the node begins while it waits, so whichever of those first
+//! succeeds answers it. Each validator has a place of its own. Strangers share theirs by origin:
+//! when all are taken, the origin that holds most gives one up.
+
+use std::{collections::HashMap, net::IpAddr};
+
+use kestrel_net::Origin;
+
+/// The most callers that are not validators.
+pub(super) const MAX_STRANGERS: usize = 256;
+
+/// Marks the callers that were waiting when a poll began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Ticket(u64);
+
+/// `T` is what it takes to answer a caller. One that loses its place is dropped.
+pub(super) struct Queue<T> {
+    /// In the order of arrival.
+    waiting: Vec<(Ticket, Origin, T)>,
+    newest: Ticket,
+    /// The newest caller that is part of a poll.
+    included: Ticket,
+}
+
+impl<T> Default for Queue<T> {
+    fn default() -> Self {
+        Self { waiting: Vec::new(), newest: Ticket(0), included: Ticket(0) }
+    }
+}
+
+impl<T> Queue<T> {
+    /// Adds a caller, and returns the one that has to make way, which may be the same.
+    pub(super) fn join(&mut self, origin: Origin, caller: T) -> Option<T> {
+        let displaced = match origin {
+            Origin::Validator(_) => self.waiting.iter().position(|it| it.1 == origin),
+            Origin::Stranger(_) => None,
+        };
+        self.newest.0 += 1;
+        self.waiting.push((self.newest, origin, caller));
+        Some(self.waiting.remove(displaced.or_else(|| self.surplus())?).2)
+    }
+
+    /// If there are too many strangers, the newest caller of an origin that holds most places.
+    fn surplus(&self) -> Option<usize> {
+        let strangers = self.waiting.iter().enumerate().filter_map(|(at, it)| match it.1 {
+            Origin::Stranger(block) => Some((at, block)),
+            Origin::Validator(_) => None,
+        });
+        strangers.clone().nth(MAX_STRANGERS)?;
+        let mut held = HashMap::<IpAddr, usize>::new();
+        let counted = strangers.map(|(at, block)| {
+            (*held.entry(block).and_modify(|count| *count += 1).or_insert(1), at)
+        });
+        counted.max().map(|(_, at)| at)
+    }
+
+    /// Frees the places of those that have hung up.
+    pub(super) fn retain(&mut self, is_waiting: impl Fn(&T) -> bool) {
+        self.waiting.retain(|it| is_waiting(&it.2));
+    }
+
+    pub(super) fn has_new_callers(&self) -> bool {
+        self.waiting.last().is_some_and(|it| it.0 > self.included)
+    }
+
+    /// Begins a poll for all who wait.
+    pub(super) fn begin(&mut self) -> (Ticket, impl Iterator<Item = &T>) {
+        self.included = self.newest;
+        (self.newest, self.waiting.iter().map(|it| &it.2))
+    }
+
+    /// Removes the callers that are part of the poll with this ticket.
+    pub(super) fn finish(&mut self, ticket: Ticket) -> Vec<T> {
+        self.waiting.extract_if(.., |it| it.0 <= ticket).map(|it| it.2).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stranger(host: u8) -> Origin {
+        Origin::Stranger([10, 0, 0, host].into())
+    }
+
+    #[test]
+    fn one_origin_may_fill_the_places_but_gives_way_to_every_other() {
+        let mut queue = Queue::default();
+        let flood = |queue: &mut Queue<_>| {
+            (0..1000).filter(|_| queue.join(stranger(0), "flood").is_none()).count()
+        };
+        assert_eq!(flood(&mut queue), MAX_STRANGERS);
+        for host in 1..=200 {
+            assert_eq!(queue.join(stranger(host), "honest"), Some("flood"));
+        }
+        assert_eq!(flood(&mut queue), 0);
+        assert_eq!(queue.begin().1.filter(|it| **it == "honest").count(), 200);
+    }
+
+    #[test]
+    fn a_validator_has_one_place_which_no_stranger_takes() {
+        let (mut queue, validator) = (Queue::default(), Origin::Validator([7; 32]));
+        assert_eq!([1, 2].map(|call| queue.join(validator, call)), [None, Some(1)]);
+        assert!((0..1000).all(|host| queue.join(stranger(host as u8), 0) != Some(2)));
+    }
+
+    #[test]
+    fn a_poll_answers_only_those_that_came_before_it() {
+        let mut queue = Queue::default();
+        queue.join(stranger(1), "early");
+        let first = queue.begin().0;
+        assert!(!queue.has_new_callers());
+        queue.join(stranger(1), "late");
+        assert!(queue.has_new_callers());
+        let second = queue.begin().0;
+        assert_eq!([queue.finish(first), queue.finish(second)], [["early"], ["late"]]);
+    }
+}
