@@ -94,6 +94,8 @@ pub fn stints(facts: &Facts) -> Vec<Stint> {
                     state.paused = true;
                     None
                 }
+                // A node with few reads to be had is still expected on duty.
+                Action::Disk(disk) if disk.only_caps() => continue,
                 Action::Partition { .. } | Action::Disk(_) | Action::Skew { .. } => {
                     cut_off.insert(node);
                     None

@@ -10,12 +10,14 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <pthread.h>
+#include <stdarg.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
@@ -24,7 +26,8 @@ struct faults {
     int64_t skew_ns;
     int64_t sync_ms;       // added to each sync; negative: until the fault ends
     int64_t full;          // writes fail with ENOSPC
-    char prefix[PATH_MAX]; // of the paths that the two above apply to
+    int64_t operations;    // a second, for reads and syncs together; 0: no limit
+    char prefix[PATH_MAX]; // of the paths that the three above apply to
 };
 
 static const struct faults none;
@@ -58,7 +61,27 @@ static int is_affected(int file) {
     return readlink(link, path, sizeof path - 1) > 0 && !strncmp(path, prefix, strlen(prefix));
 }
 
+// Waits for so many operations to pass a disk that does them in turn.
+static void queue_for_disk(int64_t count) {
+    static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
+    static int64_t free_at;
+    int64_t rate = faults->operations;
+    struct timespec time;
+    if (!rate) return;
+    REAL(clock_gettime)(CLOCK_MONOTONIC, &time);
+    int64_t now = time.tv_sec * 1000000000LL + time.tv_nsec;
+    pthread_mutex_lock(&lock);
+    int64_t done = free_at = (free_at > now ? free_at : now) + count * 1000000000LL / rate;
+    pthread_mutex_unlock(&lock);
+    time = (struct timespec){done / 1000000000, done % 1000000000};
+    while (clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &time, NULL) == EINTR) continue;
+}
+
+static int is_capped(int file) { return faults->operations && is_affected(file); }
+
 static void delay_sync(int file) {
+    // The data, the journal and its commit each wait for the last.
+    for (int turn = 0; turn < 3 && is_capped(file); turn++) queue_for_disk(3);
     if (!faults->sync_ms || !is_affected(file)) return;
     for (int64_t waited = 0; faults->sync_ms < 0 || waited < faults->sync_ms; waited += 5)
         usleep(5000);
@@ -180,6 +203,28 @@ ssize_t pwritev2(int file, const struct iovec *parts, int count, off_t offset, i
     int syncs = flags & (RWF_SYNC | RWF_DSYNC);
     if (syncs) delay_sync(file);
     return WRITE(syncs, REAL(pwritev2)(file, parts, count, offset, flags));
+}
+
+ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {
+    if (is_capped(file)) queue_for_disk(1);
+    return REAL(pread64)(file, bytes, count, offset);
+}
+
+ssize_t preadv2(int file, const struct iovec *parts, int count, off_t offset, int flags) {
+    if (!is_capped(file)) return REAL(preadv2)(file, parts, count, offset, flags);
+    errno = EAGAIN; // The node calls this only to ask the page cache.
+    return -1;
+}
+
+// The node gives io_uring nothing but reads of its state.
+long syscall(long number, ...) {
+    long with[6];
+    va_list list;
+    va_start(list, number);
+    for (int index = 0; index < 6; index++) with[index] = va_arg(list, long);
+    va_end(list);
+    if (number == SYS_io_uring_enter && (unsigned)with[1]) queue_for_disk((unsigned)with[1]);
+    return REAL(syscall)(number, with[0], with[1], with[2], with[3], with[4], with[5]);
 }
 
 int clock_gettime(clockid_t clock, struct timespec *now) {

@@ -17,7 +17,7 @@ use crate::scenario::{Disk, Node};
 
 const SKEW_AT: u64 = 0;
 const DISK_AT: u64 = 8;
-const PREFIX_AT: u64 = 24;
+const PREFIX_AT: u64 = 32;
 const SIZE: u64 = PREFIX_AT + 4096;
 const FOREVER: i64 = -1;
 
@@ -66,7 +66,13 @@ impl Shim {
         let prefix = home.join(data.file_name().unwrap_or_default()).join(&disk.under);
         self.set(node, PREFIX_AT, &[prefix.as_os_str().as_bytes(), &[0]].concat())?;
         let sync_ms = if disk.stuck { FOREVER } else { disk.sync_ms.into() };
-        self.set(node, DISK_AT, &[sync_ms, disk.full.into()].map(i64::to_ne_bytes).concat())
+        self.set(
+            node,
+            DISK_AT,
+            &[sync_ms, disk.full.into(), disk.operations_per_s.into()]
+                .map(i64::to_ne_bytes)
+                .concat(),
+        )
     }
 
     pub fn heal(&self) -> Result<()> {

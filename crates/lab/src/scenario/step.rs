@@ -119,8 +119,17 @@ pub struct Disk {
     pub sync_ms: u32,
     /// No sync returns.
     pub stuck: bool,
+    /// Reads and syncs share one queue of so many operations a second, and no read is cached.
+    pub operations_per_s: u32,
     /// Only the files whose path in the node's data begins with this.
     pub under: String,
+}
+
+impl Disk {
+    /// Whether nothing is wrong but for the number of operations a second.
+    pub fn only_caps(&self) -> bool {
+        self.operations_per_s > 0 && !self.full && !self.stuck && self.sync_ms == 0
+    }
 }
 
 /// A flood from a stranger who spends nothing.
