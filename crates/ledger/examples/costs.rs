@@ -168,6 +168,17 @@ fn vote() -> Result {
     time("  look up", || witness.get_many(&touched));
     time("  the trie's update", || kestrel_trie::Update::new(witness.clone(), &changes));
     time("encode the witness", || witness.encode());
+    let holes = witness.top(20).holes(&touched);
+    time("serve the paths below depth 20, in requests of 1,024 holes", || {
+        let mut reply = Vec::new();
+        for holes in holes.chunks(1024) {
+            let keys: Vec<_> = holes.iter().flat_map(|hole| hole.keys.clone()).collect();
+            let proof = Fragment::gather(root, &keys, &pieces);
+            let paths = holes.iter().filter_map(|hole| proof.prove(hole.id.position, &hole.keys));
+            paths.for_each(|paths| paths.encode_into(&mut reply));
+        }
+        reply
+    });
     time("ask how many cores there are", std::thread::available_parallelism);
     Ok(())
 }

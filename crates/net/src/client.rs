@@ -56,6 +56,7 @@ pub(crate) struct Client {
 struct Link {
     sender: SetOnce<Option<SendRequest<Bytes>>>,
     pass: OnceLock<HeaderValue>,
+    initial_window: OnceLock<usize>,
     calls: AtomicUsize,
     last_call: Mutex<Instant>,
     first_call: Notify,
@@ -116,6 +117,10 @@ impl Client {
         wire::read_body(response.into_body(), service.max_reply, |_| Ok(())).await
     }
 
+    pub(crate) fn initial_window(&self, peer: &Peer) -> Option<usize> {
+        self.links.lock().get(&(peer.clone(), Lane::Urgent))?.initial_window.get().copied()
+    }
+
     /// Finds or starts the connection, and counts a call on it.
     fn begin(self: &Arc<Self>, peer: &Peer, lane: Lane) -> InFlight {
         let mut links = self.links.lock();
@@ -123,6 +128,7 @@ impl Client {
             let link = Arc::new(Link {
                 sender: SetOnce::new(),
                 pass: OnceLock::new(),
+                initial_window: OnceLock::new(),
                 calls: AtomicUsize::new(0),
                 last_call: Mutex::new(Instant::now()),
                 first_call: Notify::new(),
@@ -156,6 +162,7 @@ impl Client {
         let hearsay = self.directory.note(|book| book.hearsay(peer));
         let stream = socket::dial(peer, hearsay.map(|depth| (&self.resolver, depth))).await?;
         let socket = stream.peer_addr()?;
+        let _ = link.initial_window.set(socket::initial_window(&stream)?);
         self.directory.note(|book| book.resolved(peer, socket));
         let (stream, activity) = Metered::new(stream, self.counters.clone());
         // Windows as large as any reply, so that none waits for the reader's permission.

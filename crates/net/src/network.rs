@@ -98,6 +98,12 @@ impl Network {
         self.discovery.client.call(peer, service, lane, request).await
     }
 
+    /// About how many bytes of a reply the urgent connection to `peer` carries in one round trip
+    /// while it is new. `None` if there is no such connection.
+    pub fn initial_window(&self, peer: &Peer) -> Option<usize> {
+        self.discovery.client.initial_window(peer)
+    }
+
     /// The working set: connected peers, nearest first, and then those still being dialled.
     pub fn peers(&self) -> Vec<PeerInfo> {
         self.discovery.directory.note(|book| book.working_set())

@@ -33,6 +33,13 @@ const RECEIVE_BUFFER: u32 = 4 << 20;
 /// A herd dials all at once.
 const BACKLOG: u32 = 4096;
 
+/// TCP's initial window, in segments (RFC 6928).
+const INITIAL_WINDOW: usize = 10;
+#[cfg(target_os = "linux")]
+const WITHOUT_BBR: &str = "the kernel refused BBR congestion control, so this node's replies to \
+    joiners may take seconds where packets are lost. Run `modprobe tcp_bbr`, add `bbr` to \
+    net.ipv4.tcp_allowed_congestion_control, and restart the node";
+
 /// Bytes on all of a node's state connections since its start, framing included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
@@ -75,6 +82,11 @@ pub(crate) fn set_receive_buffer(stream: &TcpStream, buffer: ReceiveBuffer) {
     if large_buffers_allowed() {
         let _ = socket2::SockRef::from(stream).set_recv_buffer_size(buffer as usize);
     }
+}
+
+/// About how many bytes the peer can send in the first round trip of this connection.
+pub(crate) fn initial_window(stream: &TcpStream) -> io::Result<usize> {
+    Ok(INITIAL_WINDOW * socket2::SockRef::from(stream).tcp_mss()? as usize)
 }
 
 /// Connects to whichever of the peer's addresses answers first.
@@ -126,10 +138,13 @@ fn open(address: SocketAddr) -> io::Result<TcpSocket> {
     }
     #[cfg(target_os = "linux")]
     {
-        // Both are optimizations that a kernel may lack. Loss-based congestion control falls back
-        // to slow start after every idle second, which is the gap between two blocks.
+        // Loss-based congestion control falls back to slow start after every idle second, which is
+        // the gap between two blocks.
         let options = socket2::SockRef::from(&socket);
-        let _ = options.set_tcp_congestion(b"bbr");
+        if let Err(error) = options.set_tcp_congestion(b"bbr") {
+            static SAID: std::sync::Once = std::sync::Once::new();
+            SAID.call_once(|| tracing::warn!(%error, "{WITHOUT_BBR}"));
+        }
         // Unsent data stays with us, where it can be cancelled or overtaken.
         let _ = options.set_tcp_notsent_lowat(crate::wire::FRAME_SIZE);
     }

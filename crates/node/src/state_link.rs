@@ -85,6 +85,10 @@ impl Transport for StateLink {
         self.upstream.source()
     }
 
+    fn initial_window(&self, peer: &Peer) -> Option<usize> {
+        self.network.initial_window(peer)
+    }
+
     fn exchange(&self, peer: &Peer) {
         self.network.shun(peer);
     }

@@ -22,6 +22,8 @@ const PROBE_EVERY: Duration = Duration::from_secs(3);
 const MAX_PROBES: usize = 32;
 /// With fewer good peers than this, lost ones are probed eagerly and useless ones are exchanged.
 const ENOUGH_PEERS: usize = 8;
+/// As many as a witness has stripes.
+const MAX_WARMED: usize = 12;
 const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(100);
 const FIRST_SHUN: Duration = Duration::from_millis(250);
 const MAX_STRIKES: u32 = 8;
@@ -75,6 +77,7 @@ struct Peer {
     spared: bool,
     demand: Demand,
     probing: bool,
+    is_warmed: bool,
     next_probe: Option<Instant>,
     /// Whether it delivered the last thing asked of it.
     delivers: bool,
@@ -125,12 +128,18 @@ pub(crate) struct Choice {
 pub(crate) struct Peers {
     all: BTreeMap<PeerId, Peer>,
     upstream: Option<PeerId>,
+    warmed: usize,
     rng: ChaCha8Rng,
 }
 
 impl Peers {
     pub fn new(seed: u64) -> Self {
-        Self { all: BTreeMap::new(), upstream: None, rng: ChaCha8Rng::seed_from_u64(seed) }
+        Self {
+            all: BTreeMap::new(),
+            upstream: None,
+            warmed: 0,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+        }
     }
 
     /// Replaces the list of peers, and keeps what is known of those that stay.
@@ -197,6 +206,15 @@ impl Peers {
             peer.settled = partial.and(peer.partial).unwrap_or_default();
             (peer.link, peer.partial, peer.demand) = (Link::Up, partial, demand);
         });
+    }
+
+    /// Whether to warm the connection to a peer that has just been probed. Those that answer first
+    /// are the nearest, and will be asked for witnesses.
+    pub fn take_cold(&mut self, now: Instant, id: PeerId) -> bool {
+        let is_cold = |peer: &&mut Peer| !peer.is_warmed && !peer.spared && peer.rank(now) == 0;
+        let Some(peer) = self.all.get_mut(&id).filter(is_cold) else { return false };
+        (peer.is_warmed, self.warmed) = (true, self.warmed + 1);
+        self.warmed <= MAX_WARMED
     }
 
     /// Everyone who may be asked for something urgent.

@@ -122,6 +122,11 @@ impl Syncer {
         self.shared.store.stage(parent, update)
     }
 
+    /// Whether the disk has lately been too slow for the paths of a block.
+    pub fn is_disk_slow(&self) -> bool {
+        self.shared.local.sources.lock().was_late(Instant::now().into_std())
+    }
+
     /// Lets the fill begin at once, and go past its first 40 MB. Until then it is held back, so
     /// that it cannot delay what the node starts with. Call it once the node votes and answers.
     pub fn release_fill(&self) {

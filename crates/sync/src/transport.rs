@@ -22,6 +22,12 @@ pub trait Transport: Send + Sync + 'static {
         None
     }
 
+    /// How many bytes of a reply a new urgent connection to this peer carries in one round trip, if
+    /// it has a slow start as TCP does. The connection is then warmed before the first witness.
+    fn initial_window(&self, _peer: &Self::Peer) -> Option<usize> {
+        None
+    }
+
     /// A hint that this peer lies or holds too little, and that a stranger would do better.
     fn exchange(&self, _peer: &Self::Peer) {}
 

@@ -112,6 +112,7 @@ impl State {
             complete: self.store.is_complete() || saved.complete,
             held: self.store.progress().max(saved.share),
             has_next_block: self.chain.block(head.height() + 1).await.is_ok(),
+            disk_is_slow: self.syncer.is_disk_slow(),
             window,
             failures,
         };

@@ -18,6 +18,8 @@ const PARTIAL_GAP: u64 = 16;
 /// With next to nothing held there is nothing to lose. This much is just a late block or two.
 const BARE_GAP: u64 = 3;
 const BARE_SHARE: f64 = 0.01;
+/// Further than a crash can set back the state of a node that was voting.
+const BEYOND_A_CRASH: u64 = 64;
 /// Blocks whose witnesses are fetched as one.
 const BATCH: u64 = 6;
 /// Failed replays before a jump is the lesser evil.
@@ -35,6 +37,8 @@ pub struct Situation {
     pub held: f64,
     /// Whether this node's own archive has the block after the head.
     pub has_next_block: bool,
+    /// Whether the disk has lately been too slow for a block's reads.
+    pub disk_is_slow: bool,
     /// How many versions peers can be expected to keep.
     pub window: u64,
     /// Replays from this head that failed although peers were in reach.
@@ -52,6 +56,9 @@ impl Situation {
     pub fn step(&self) -> Step {
         let gap = self.tip - self.head;
         let longest = match self {
+            // Peers have pruned the witnesses that would stand in for the disk, so it would only
+            // fall further behind.
+            Self { disk_is_slow: true, .. } if gap > self.window.max(BEYOND_A_CRASH) => 0,
             // Were every complete node to jump after a power cut, nobody would hold the new root.
             Self { complete: true, has_next_block: true, .. } => {
                 return Step::Replay(self.head + 1..=self.head + 1);
@@ -92,6 +99,7 @@ mod tests {
             complete,
             held,
             has_next_block,
+            disk_is_slow: false,
             window: 120,
             failures: 0,
         }
@@ -120,6 +128,14 @@ mod tests {
     fn a_complete_node_never_jumps_over_a_block_that_it_has() {
         let after_a_power_cut = Situation { has_next_block: true, failures: 9, ..behind(500, 1.0) };
         assert_eq!(after_a_power_cut.step(), Step::Replay(101..=101));
+    }
+
+    #[test]
+    fn a_slow_disk_replays_for_as_long_as_peers_have_the_witnesses() {
+        let slow = |gap| Situation { has_next_block: true, disk_is_slow: true, ..behind(gap, 1.0) };
+        assert_eq!(slow(120).step(), Step::Replay(101..=101));
+        assert_eq!(slow(121).step(), Step::Jump);
+        assert_eq!(Situation { window: 5, ..slow(40) }.step(), Step::Replay(101..=101));
     }
 
     #[test]

@@ -169,7 +169,12 @@ impl<T: Transport> Driver<T> {
         }
         let peers = &mut self.peers;
         match (event, &mut self.fill) {
-            (Event::Probed(peer, answer), _) => peers.probed(now, peer, answer),
+            (Event::Probed(peer, answer), _) => {
+                peers.probed(now, peer, answer);
+                if !self.shared.store.is_complete() && peers.take_cold(now, peer) {
+                    self.tasks.spawn(self.line(peer).warm());
+                }
+            }
             (Event::Replied(call, peer, complete), _) => {
                 peers.claims(peer, complete);
                 self.lookups.on_arrival(call);

@@ -42,6 +42,16 @@ impl<T: Transport> Line<T> {
         Event::Probed(self.id, answer)
     }
 
+    /// Takes the urgent connection through its slow start, if it has one.
+    pub async fn warm(self) {
+        if let Some(window) =
+            self.peer.as_ref().and_then(|peer| self.transport.initial_window(peer))
+        {
+            let request = Request::Padding { window: window.try_into().unwrap_or(u32::MAX) };
+            let _ = timeout(PROBE_TIMEOUT, self.ask(&request)).await;
+        }
+    }
+
     pub async fn look_up(self, call: Call) -> Event {
         let Call { id, need, target, holes, by_hash, .. } = call;
         let purpose = need.purpose();

@@ -73,6 +73,8 @@ pub(crate) struct Begun {
     asked: Option<oneshot::Receiver<Delivery>>,
     /// Whether the disk was tried, and seen to be late.
     was_late: bool,
+    /// Whether it has lately lost to peers.
+    doubted: bool,
 }
 
 impl Begun {
@@ -82,7 +84,8 @@ impl Begun {
 
     /// Leaves only the sorted `keys` to be finished.
     pub fn narrow(&mut self, load: &Load, keys: &[Key]) {
-        self.reading = Reading::new(Run::split(&load.version, keys), load.priority, 1);
+        self.reading =
+            Reading::new(Run::split(&load.version, keys), load.priority, 1, self.doubted);
     }
 
     /// What has been read.
@@ -147,10 +150,11 @@ impl Load {
     async fn begin(&self, runs: Arc<[Arc<Run>]>) -> Read<Begun> {
         let (began, Shared { local, reader, .. }) = (Instant::now(), &*self.shared);
         let plan = local.sources.lock().plan(began.into_std(), self.priority);
+        let doubted = local.sources.lock().doubts_disk(began.into_std(), self.priority);
         // Reading what is held of a block takes about as long as a round trip, so they overlap.
         let asks_first =
             self.priority == Priority::Witness && runs.len() > 1 && !local.store.is_complete();
-        let reading = Reading::new(runs, self.priority, 1 + u32::from(asks_first));
+        let reading = Reading::new(runs, self.priority, 1 + u32::from(asks_first), doubted);
         let (mut asked, mut was_late) = (None, false);
         if plan != Plan::PeersFirst {
             let read = async {
@@ -173,7 +177,7 @@ impl Load {
                 }
             }
         }
-        Ok(Begun { reading, asked, was_late })
+        Ok(Begun { reading, asked, was_late, doubted })
     }
 
     /// Gets whatever was not read or not held, as far as peers deliver it by the deadline.
@@ -204,10 +208,10 @@ impl Load {
     }
 
     /// Races peers against the disk for the unread runs. `None` if the disk read them all first.
-    async fn race(&self, Begun { reading, was_late, .. }: &Begun) -> Read<Option<Pieces>> {
+    async fn race(&self, Begun { reading, was_late, doubted, .. }: &Begun) -> Read<Option<Pieces>> {
         let Shared { local, reader, stats, .. } = &*self.shared;
         let (began, raced) = (Instant::now(), reading.unread().count());
-        let disk_waits = local.sources.lock().begin_race(began.into_std(), self.priority);
+        local.sources.lock().begin_race(began.into_std(), self.priority);
         stats.lock().disk_races += 1;
         let ended = |outcome| {
             let now = Instant::now().into_std();
@@ -218,7 +222,7 @@ impl Load {
         let keys = reading.unread().flat_map(|run| run.keys.iter().copied()).collect();
         let mut peers = pin!(self.fetch_below_memory(keys));
         let mut answer = None;
-        if disk_waits {
+        if *doubted {
             answer = timeout(PEERS_PATIENCE, &mut peers).await.ok();
         }
         let (mut disk, disk_began) = (pin!(reading.finish(reader)), Instant::now());

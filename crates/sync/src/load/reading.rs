@@ -7,7 +7,8 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kestrel_store::{Error, Version};
 use kestrel_trie::{Fragment, Hole, Key};
 use kestrel_work::{Urgency, awake_time};
@@ -116,9 +117,11 @@ pub(crate) struct Reading {
 }
 
 impl Reading {
-    /// Its progress is counted as a share of so many `passes` over the runs.
-    pub fn new(runs: Arc<[Arc<Run>]>, priority: Priority, passes: u32) -> Self {
-        let progress = Progress { steps: passes * runs.len() as u32, ..Progress::default() };
+    /// Its progress is counted as a share of so many `passes` over the runs. A disk that is
+    /// `doubted` gets one run at a time until it has been quick.
+    pub fn new(runs: Arc<[Arc<Run>]>, priority: Priority, passes: u32, doubted: bool) -> Self {
+        let steps = passes * runs.len() as u32;
+        let progress = Progress { steps, is_congested: doubted, ..Progress::default() };
         Self { runs, priority, progress: progress.into() }
     }
 
@@ -149,15 +152,16 @@ impl Reading {
         work: fn(&Run) -> Read<T>,
     ) -> Read<Vec<T>> {
         let threads = reader.pools[self.priority as usize].threads();
-        let step = move |run: Arc<Run>| async move {
-            let (result, took, asleep) = reader.step(self.priority, run, work).await;
-            let progress = &mut *self.progress.lock();
-            progress.done += 1;
-            progress.took += took;
-            progress.asleep += asleep;
-            result
-        };
-        // Few enough that the runs of another load soon get their turn.
-        stream::iter(runs).map(step).buffer_unordered(2 * threads).try_collect().await
+        let (mut runs, mut steps, mut results) =
+            (runs.into_iter(), FuturesUnordered::new(), Vec::new());
+        loop {
+            // Reads cannot be taken back from a disk, and a vote's sync would wait behind them all.
+            let most = if self.progress().is_congested { 1 } else { 2 * threads };
+            let more = runs.by_ref().take(most.saturating_sub(steps.len()));
+            steps.extend(more.map(|run| reader.step(self.priority, run, work)));
+            let Some((result, took, asleep)) = steps.next().await else { return Ok(results) };
+            self.progress.lock().on_step(took, asleep);
+            results.push(result?);
+        }
     }
 }

@@ -55,9 +55,18 @@ pub(crate) struct Progress {
     pub took: Duration,
     /// The part of `took` that was spent waiting for the disk, and not for a core.
     pub asleep: Duration,
+    /// Whether the disk is taken to be full with one step, and more would only queue.
+    pub is_congested: bool,
 }
 
 impl Progress {
+    pub fn on_step(&mut self, took: Duration, asleep: Duration) {
+        self.done += 1;
+        self.took += took;
+        self.asleep += asleep;
+        self.is_congested = asleep > WATCH / 4;
+    }
+
     /// Whether the disk will make it late. A node that is short of cores does not turn to peers:
     /// they execute the same block, and are probably as short.
     pub fn is_late(&self, elapsed: Duration) -> bool {
@@ -118,9 +127,12 @@ impl Sources {
         }
     }
 
-    /// A race begins. Returns whether the disk should wait, because peers have lately won.
-    pub fn begin_race(&mut self, now: Instant, priority: Priority) -> bool {
+    pub fn begin_race(&mut self, now: Instant, priority: Priority) {
         self.record(priority).last_began = Some(now);
+    }
+
+    /// Whether peers have lately won. The disk is then given little at once, and waits in a race.
+    pub fn doubts_disk(&mut self, now: Instant, priority: Priority) -> bool {
         self.blocks.peers.is_recent(now) || self.record(priority).peers.is_recent(now)
     }
 
@@ -147,8 +159,12 @@ impl Sources {
     /// paths from peers reads for nobody. One that has lately been late reads only for those who
     /// have no disk to turn to, so slow disks do not add to each other's work.
     pub fn may_read_for_peer(&self, now: Instant, peer_holds_it: bool) -> bool {
-        let was_late = self.blocks.last_began.is_some_and(|began| now < began + REMEMBERED);
-        !(self.blocks.peers.is_on(now) || (was_late && peer_holds_it))
+        !(self.blocks.peers.is_on(now) || (self.was_late(now) && peer_holds_it))
+    }
+
+    /// Whether the disk has lately been too slow for a block.
+    pub fn was_late(&self, now: Instant) -> bool {
+        self.blocks.last_began.is_some_and(|began| now < began + REMEMBERED)
     }
 
     fn record(&mut self, priority: Priority) -> &mut Record {
@@ -163,7 +179,14 @@ mod tests {
     #[test]
     fn a_reading_is_late_only_if_it_waits_for_the_disk() {
         let late = |done, asleep| {
-            Progress { steps: 100, done, took: WATCH, asleep: WATCH * asleep / 10 }.is_late(WATCH)
+            Progress {
+                steps: 100,
+                done,
+                took: WATCH,
+                asleep: WATCH * asleep / 10,
+                is_congested: false,
+            }
+            .is_late(WATCH)
         };
         assert_eq!([late(10, 9), late(50, 9), late(10, 1)], [true, false, false]);
         assert!(Progress { steps: 1, ..Progress::default() }.is_late(WATCH));

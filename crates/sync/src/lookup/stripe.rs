@@ -17,10 +17,13 @@ const MIN_STRIPES_FOR_MANY: usize = 3;
 const MIN_KEYS: usize = 128;
 /// The same for paths that are fetched ahead, several times for each block.
 const MIN_KEYS_AHEAD: usize = 512;
-/// About how many keys' paths a connection that has been idle carries in its first round trip.
-const KEYS_IN_FIRST_WINDOW: f64 = 128.0;
-/// What a key costs a server that is busy with the same block.
-const SERVER_SECONDS_A_KEY: f64 = 20e-6;
+/// What a key costs a server that is reading the same block.
+const SERVER_SECONDS_A_KEY: f64 = 30e-6;
+/// A peer's part is asked for in requests of about so many keys. It reads those side by side, and
+/// the first is on the link, and then verified, while it reads the last.
+const KEYS_A_REQUEST: usize = 1024;
+/// Unless more are needed to fit [`MAX_KEYS`]. A server limits what one caller may have open.
+const MAX_REQUESTS_A_PEER: usize = 4;
 /// In a herd, a peer counts as so much farther for each megabyte a second that it serves.
 const A_MEGABYTE: Duration = Duration::from_millis(20);
 
@@ -47,8 +50,7 @@ pub(super) fn combine(mut holes: Vec<Hole>) -> Vec<Hole> {
 
 /// The best-ranked peers over which `keys` are expected to arrive soonest.
 ///
-/// Another stripe means less work for each server and fewer rounds of TCP's slow start on each
-/// connection, but the batch is as slow as its farthest peer.
+/// Another peer means less work for each, but the batch is as slow as the farthest.
 pub(super) fn choose(mut choices: Vec<Choice>, keys: usize, need: Need) -> Vec<Choice> {
     let best = choices.iter().map(|choice| choice.rank).min();
     choices.retain(|choice| Some(choice.rank) == best);
@@ -66,9 +68,7 @@ pub(super) fn choose(mut choices: Vec<Choice>, keys: usize, need: Need) -> Vec<C
     let expected = |stripes: &usize| {
         let farthest = choices[..*stripes].iter().map(distance).max();
         let share = keys as f64 / *stripes as f64;
-        let rounds = 1.0 + 0.5 * (share / KEYS_IN_FIRST_WINDOW).max(1.0).log2();
-        farthest.unwrap_or_default().mul_f64(rounds)
-            + Duration::from_secs_f64(share * SERVER_SECONDS_A_KEY)
+        farthest.unwrap_or_default() + Duration::from_secs_f64(share * SERVER_SECONDS_A_KEY)
     };
     let fewest = if keys > MANY_KEYS { MIN_STRIPES_FOR_MANY } else { 1 };
     let stripes = (fewest.min(choices.len()).max(1)..=choices.len()).min_by_key(expected);
@@ -76,11 +76,12 @@ pub(super) fn choose(mut choices: Vec<Choice>, keys: usize, need: Need) -> Vec<C
     choices
 }
 
-/// Cuts `holes` into `stripes` runs of as many keys, or more runs if those would not fit a request.
+/// Cuts `holes` into runs of as many keys, and as many runs for each of `peers`.
 /// Neighbouring keys stay together, so that two replies share only the path between them.
-pub(super) fn cut(holes: Vec<Hole>, stripes: usize) -> Vec<Vec<Hole>> {
-    let (keys, stripes) = (count_keys(&holes), stripes.max(1));
-    let share = keys.div_ceil(keys.div_ceil(MAX_KEYS).next_multiple_of(stripes).max(1));
+pub(super) fn cut(holes: Vec<Hole>, peers: usize) -> Vec<Vec<Hole>> {
+    let (keys, peers) = (count_keys(&holes), peers.max(1));
+    let wanted = (keys / KEYS_A_REQUEST).min(MAX_REQUESTS_A_PEER * peers);
+    let share = keys.div_ceil(wanted.max(keys.div_ceil(MAX_KEYS)).next_multiple_of(peers).max(1));
     let (mut runs, mut run, mut room) = (Vec::new(), Vec::new(), share);
     for mut hole in holes {
         while hole.keys.len() > room {

@@ -9,7 +9,8 @@ use kestrel_trie::{Fragment, Key, NodeId};
 
 use crate::load::local::Local;
 use crate::wire::{
-    Asked, Body, MAX_LEAVES, MAX_REPLY_BYTES, NOT_HELD, Refusal, Request, Shape, encode_leaves,
+    Asked, Body, MAX_LEAVES, MAX_PADDING, MAX_REPLY_BYTES, NOT_HELD, Refusal, Request, Shape,
+    encode_leaves,
 };
 
 /// What a node asked for by hash comes with: as much as a 16-way node holds.
@@ -18,6 +19,8 @@ const LEVELS_BY_HASH: usize = 4;
 const CHUNK: usize = MAX_LEAVES - 512;
 /// A version is compared once it is written, which is a moment after it is final.
 const UNTIL_WRITTEN: Duration = Duration::from_millis(50);
+/// A path from the root has about 500 bytes, and a witness comes in up to 12 stripes.
+const PADDING_A_KEY: usize = 40;
 const HEADER_BYTES: usize = 64;
 /// When to ask again a node whose disk is slow. By then it may have the paths from its own peers.
 const DISK_IS_SLOW: Duration = Duration::from_millis(200);
@@ -51,6 +54,11 @@ impl Draft {
             (Request::Paths { holes, is_held, .. }, Ok(version)) => {
                 let may_read = local.sources.lock().may_read_for_peer(now, *is_held);
                 paths(local, &version, holes, may_read)?
+            }
+            (Request::Padding { window }, _) => {
+                let stripe =
+                    MAX_PADDING.min(local.recent.lock().newest_block_keys() * PADDING_A_KEY);
+                Body::Fragments(vec![0; if stripe > *window as usize { stripe } else { 0 }].into())
             }
             (Request::Paths { .. }, Err(refusal)) => Body::Refused(refusal),
             (Request::Subtree { id, shape, .. }, Ok(version)) => subtree(&version, *id, shape)?,

@@ -182,7 +182,11 @@ impl Inner {
     }
 
     async fn respond(self: &Arc<Self>, payer: Payer, request: Request, raw: &[u8]) -> Body {
-        let unit = if matches!(request, Request::Subtree { .. }) { A_CHUNK } else { A_KEY };
+        let unit = if matches!(request, Request::Subtree { .. } | Request::Padding { .. }) {
+            A_CHUNK
+        } else {
+            A_KEY
+        };
         let items = request.items().max(1);
         let least = if matches!(request, Request::Nodes { .. }) { answer::STEP } else { unit.cpu };
         let estimate = Cost { bytes: unit.bytes * items, cpu: least.max(unit.cpu * items as u32) };
