@@ -24,9 +24,6 @@ use crate::{
     roster::Roster,
 };
 
-/// With a third of the leaders absent, a longer run of them comes once in 6,000 blocks.
-const VIEWS_AHEAD: u64 = 8;
-
 #[derive(Clone)]
 pub(crate) struct Drafter {
     reviews: Arc<Reviews>,
@@ -60,13 +57,8 @@ impl Drafter {
     /// This node's next turn after `round`, and how many others lead before it that are neither
     /// absent nor new.
     fn turn_after(&self, round: Round) -> Option<(usize, Round)> {
-        let (me, Reviews { outbox, timing, .. }) = (self.roster.me()?, &*self.reviews);
-        let newcomers = outbox.routes.newcomers(&self.roster, timing.settling());
-        let views = (1..=VIEWS_AHEAD).map(|ahead| round.view().get() + ahead);
-        let turns = views.map(|view| self.roster.turn(view));
-        let is_there =
-            |leader| leader == me || outbox.routes.is_connected(&self.roster.voters()[leader]);
-        let live = turns.filter(|turn| is_there(turn.leader) && !newcomers.contains(&turn.leader));
+        let (me, routes) = (self.roster.me()?, &self.reviews.outbox.routes);
+        let live = routes.turns_after(&self.roster, round);
         let (others, own) = live.enumerate().find(|(_, turn)| turn.leader == me)?;
         Some((others, Round::new(round.epoch(), View::new(own.view))))
     }

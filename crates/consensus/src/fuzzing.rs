@@ -42,6 +42,7 @@ pub fn pieces() -> Vec<Vec<u8>> {
     let audience = Audience { relay: 2, relays: 6, reach: 4 };
     let messages = [
         pieces::Message::Want(round),
+        pieces::Message::Whole(round, vec![7; 40].into()),
         pieces::Message::Piece(piece.clone(), Some(audience)),
         pieces::Message::Piece(piece, None),
     ];

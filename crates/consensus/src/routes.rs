@@ -14,10 +14,12 @@ use commonware_consensus::types::Round;
 use commonware_cryptography::ed25519::PublicKey;
 use parking_lot::Mutex;
 
-use crate::{Step, config::Timing, mesh::Connected, newcomers::Newcomers, roster::Roster};
+use crate::{Step, Turn, config::Timing, mesh::Connected, newcomers::Newcomers, roster::Roster};
 
 /// A validator counts as prompt while it has signed one of so many latest certificates.
 const CERTIFICATES_REMEMBERED: u64 = 8;
+/// With a third of the leaders absent, a longer run of them comes once in 6,000 blocks.
+const VIEWS_AHEAD: u64 = 8;
 /// Places between the starts of two jobs. A prime, so that small sets take turns too.
 const STRIDE: u64 = 37;
 /// For a set whose size is a multiple of that, where the same few would get every job.
@@ -91,21 +93,17 @@ impl Routes {
         self.connected.borrow().binary_search(validator).is_ok()
     }
 
+    /// The next few turns after `round`, but for those of leaders that are absent or new.
+    pub fn turns_after(&self, roster: &Roster, round: Round) -> impl Iterator<Item = Turn> {
+        let newcomers = self.newcomers(roster, self.timing.settling());
+        let turns = (1..=VIEWS_AHEAD).map(move |ahead| roster.turn(round.view().get() + ahead));
+        turns.filter(move |it| self.is_there(roster, it.leader) && !newcomers.contains(&it.leader))
+    }
+
     /// The indices of this node and its peers, in the order in which they take on `job`.
     pub fn draw(&self, roster: &Roster, round: Round, job: Job) -> Vec<usize> {
-        let (place, spared_until) = match job {
-            Job::Collect(step) => (step as u64, self.timing.probation()),
-            Job::Relay => (3, self.timing.filling()),
-        };
-        let mut newcomers = self.newcomers(roster, spared_until);
-        let (voters, me) = (roster.voters(), roster.me());
-        let size = voters.len() as u64;
-        let stride = if size.is_multiple_of(STRIDE) { OTHER_STRIDE } else { STRIDE };
-        let start = (round.view().get() % size * 4 + place) * stride;
-        let mut drawn: Vec<_> = (start..start + size)
-            .map(|place| roster.turn(place).leader)
-            .filter(|&index| Some(index) == me || self.is_connected(&voters[index]))
-            .collect();
+        let (mut drawn, mut newcomers) = self.candidates(roster, round, job);
+        let voters = roster.voters();
         // A third of the relays must be sound, and every faulty validator may be among the old.
         if matches!(job, Job::Relay) && drawn.len() < newcomers.len() + 2 * roster.set.faults() {
             newcomers.clear();
@@ -114,6 +112,35 @@ impl Routes {
             (newcomers.binary_search(index).is_ok(), !self.is_prompt(&voters[*index]))
         });
         drawn
+    }
+
+    /// The earliest place that this node can have in another's [`Self::draw`], if the two disagree
+    /// only on whether to put the new and the slow last.
+    pub fn earliest_place(&self, roster: &Roster, round: Round, job: Job) -> usize {
+        let (candidates, newcomers) = self.candidates(roster, round, job);
+        let before = candidates.into_iter().take_while(|&index| Some(index) != roster.me());
+        let is_preferred = |index: &usize| {
+            newcomers.binary_search(index).is_err() && self.is_prompt(&roster.voters()[*index])
+        };
+        before.filter(is_preferred).count()
+    }
+
+    /// This node and its peers in the order that the view and the job fix, and the newcomers.
+    fn candidates(&self, roster: &Roster, round: Round, job: Job) -> (Vec<usize>, Vec<usize>) {
+        let (place, spared_until) = match job {
+            Job::Collect(step) => (step as u64, self.timing.probation()),
+            Job::Relay => (3, self.timing.filling()),
+        };
+        let size = roster.voters().len() as u64;
+        let stride = if size.is_multiple_of(STRIDE) { OTHER_STRIDE } else { STRIDE };
+        let start = (round.view().get() % size * 4 + place) * stride;
+        let order = (start..start + size).map(|place| roster.turn(place).leader);
+        let present = order.filter(|&index| self.is_there(roster, index));
+        (present.collect(), self.newcomers(roster, spared_until))
+    }
+
+    fn is_there(&self, roster: &Roster, index: usize) -> bool {
+        Some(index) == roster.me() || self.is_connected(&roster.voters()[index])
     }
 }
 

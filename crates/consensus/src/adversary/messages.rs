@@ -103,7 +103,14 @@ pub(super) fn certificate(
 
 pub(super) fn piece(scene: &Scene<'_>, bytes: IoBuf, letters: &mut Vec<Letter>) -> Option<()> {
     let message = pieces::Message::decode(bytes, scene.roster.set.len())?;
-    let pieces::Message::Piece(piece, audience) = message else { return None };
+    let (piece, audience) = match message {
+        pieces::Message::Piece(piece, audience) => (piece, audience),
+        pieces::Message::Whole(round, _) => {
+            scene.withhold((WithholdPieces, round), letters, 0);
+            return Some(());
+        }
+        pieces::Message::Want(_) => return None,
+    };
     let round = piece.round;
     scene.rank(round, letters);
     let replace = |behaviour, letters: &mut [Letter], from, other| {

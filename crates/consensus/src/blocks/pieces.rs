@@ -3,8 +3,10 @@
 //! A block is coded into one shard for each validator, of which any third rebuilds it. Sent singly
 //! they would be hundreds of small packets for everyone. So the leader gives each of a few dozen
 //! *relays* a piece of several shards, and names an audience for it, such that every validator gets
-//! a quarter more pieces than it needs.
+//! a quarter more pieces than it needs. The next leader is also sent the block whole, since it has the
+//! least time to wait for a relay.
 
+use bytes::Bytes;
 use commonware_codec::{Buf, Encode, Error, FixedSize, Read, ReadExt};
 use commonware_coding::{Config, Scheme};
 use commonware_consensus::{marshal::coding::types::coding_config_for_participants, types::Round};
@@ -55,6 +57,12 @@ pub(crate) struct Audience {
 }
 
 impl Audience {
+    /// No larger a part of the set than a leader names that is connected to `peers` validators.
+    pub(super) fn at_most(self, cut: Cut, peers: u16) -> Self {
+        let (relays, reach) = (self.relays.max(cut.pieces.min(peers)), self.reach.min(cut.ample()));
+        Self { relays, reach, ..self }
+    }
+
     pub fn includes(self, validator: usize) -> bool {
         let place = (validator + usize::from(self.relay)).checked_rem(self.relays.into());
         place.is_some_and(|place| place < self.reach.into())
@@ -76,12 +84,15 @@ pub(crate) enum Message {
     Piece(Piece, Option<Audience>),
     /// To a relay, from a validator that is short of pieces.
     Want(Round),
+    /// From the leader to the next one: the encoding of its block, not yet checked.
+    Whole(Round, Bytes),
 }
 
 impl Message {
     pub fn encode(self) -> IoBuf {
         match self {
             Self::Want(round) => (0u8, round).encode(),
+            Self::Whole(round, block) => (2u8, round, block).encode(),
             Self::Piece(Piece { round, commitment, first, shards }, audience) => {
                 let audience = audience.map(|it| (it.relay, it.relays, it.reach));
                 (1u8, round, commitment, first, audience, shards).encode()
@@ -114,6 +125,9 @@ impl Message {
                 let width = usize::from(Cut::of(counts).width);
                 let shards = Vec::read_cfg(bytes, &((width..=width).into(), (counts, MAX_CODED)))?;
                 Ok(Self::Piece(Piece { round, commitment, first, shards }, audience))
+            }
+            (2, round) => {
+                Ok(Self::Whole(round, Bytes::read_cfg(bytes, &(..=Block::MAX_SIZE).into())?))
             }
             (tag, _) => Err(Error::InvalidEnum(tag)),
         }

@@ -1,7 +1,10 @@
 //! Carries a block's [pieces](super::pieces) from the leader, through relays, to everyone.
 //!
 //! A relay passes on one piece a view, from that view's leader, unchecked and without waiting for
-//! the engine. A validator that is still short after a while asks the other relays, and in the end
+//! the engine. It does so only if it was drawn for that view, and to no larger an audience than an
+//! honest leader names, so a faulty leader cannot make everyone upload.
+//!
+//! A validator that is still short after a while asks the other relays, and in the end
 //! everyone. So dead or lying relays cost time, as long as a third of them are sound.
 
 use std::{
@@ -11,7 +14,9 @@ use std::{
     time::Duration,
 };
 
-use commonware_consensus::types::Round;
+use bytes::Bytes;
+use commonware_codec::{DecodeExt, Encode};
+use commonware_consensus::{marshal::coding::types::CodedBlock, types::Round};
 use commonware_cryptography::{Committable, ed25519::PublicKey};
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_parallel::{Rayon, Strategy};
@@ -24,6 +29,7 @@ use tokio::{sync::watch, time::sleep};
 use super::{
     Coded,
     assembly::Assembly,
+    digested,
     pieces::{Audience, Cut, Message, Piece},
     shard_counts,
 };
@@ -50,6 +56,8 @@ pub(crate) struct Relay<S = Outlet> {
     patience: Duration,
     received: watch::Sender<HashMap<PublicKey, VecDeque<Received>>>,
     passed: Mutex<BTreeMap<Round, Passed>>,
+    /// What the leaders of nearby views have sent as their blocks.
+    whole: watch::Sender<BTreeMap<Round, Bytes>>,
 }
 
 type Received = (Arc<Piece>, Option<Audience>);
@@ -66,8 +74,8 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         progress: Arc<Progress>,
         patience: Duration,
     ) -> Self {
-        let (received, passed) = Default::default();
-        Self { outlet, routes, progress, patience, received, passed }
+        let (received, passed, whole) = Default::default();
+        Self { outlet, routes, progress, patience, received, passed, whole }
     }
 
     pub async fn listen(&self, mut inlet: Inlet) -> Result<Infallible, Error> {
@@ -79,21 +87,27 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
 
     fn receive(&self, peer: PublicKey, bytes: IoBuf) {
         let Some((roster, now)) = self.progress.current() else { return };
+        let is_near = |round: Round| round.view().get().abs_diff(now.view().get()) <= VIEWS_AHEAD;
         match Message::decode(bytes, roster.set.len()) {
             Some(Message::Piece(piece, audience)) => {
                 let received = (Arc::new(piece), audience);
-                let view = received.0.round.view().get();
-                if view.abs_diff(now.view().get()) <= VIEWS_AHEAD {
+                if is_near(received.0.round) {
                     self.pass_on(&roster, &peer, &received);
                 }
                 self.keep(peer, received);
             }
             Some(Message::Want(round)) => self.answer(round, peer),
-            None => {}
+            Some(Message::Whole(round, block)) if leads(&roster, round, &peer) => {
+                self.whole.send_modify(|whole| {
+                    whole.entry(round).or_insert(block);
+                    whole.retain(|&round, _| round.epoch() == now.epoch() && is_near(round));
+                });
+            }
+            Some(Message::Whole(..)) | None => {}
         }
     }
 
-    /// Sends each relay its piece of our own block.
+    /// Sends each relay its piece of our own block, and then the next leader all of it.
     pub fn spread(&self, round: Round, block: &Coded, strategy: &Rayon) {
         let Some((roster, _)) = self.progress.current() else { return };
         let (commitment, cut) = (block.commitment(), Cut::of(block.config()));
@@ -108,9 +122,15 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
             let message = Message::Piece(piece, Some(Audience { relay, relays, reach }));
             self.send(Recipients::One(peer), message.encode());
         }
+        if let Some(next) = self.routes.turns_after(&roster, round).next()
+            && !is_left_out(&roster, round, next.leader)
+        {
+            let message = Message::Whole(round, block.inner().encode());
+            self.send(Recipients::One(roster.voters()[next.leader].clone()), message.encode());
+        }
     }
 
-    /// Waits for enough pieces of a proposal. `None` if they do not make its block.
+    /// Waits for a proposal's block, whole or in pieces. `None` if the pieces do not make it.
     pub async fn gather(
         &self,
         roster: &Roster,
@@ -120,11 +140,21 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
     ) -> Option<Coded> {
         let assembly = Mutex::new(Assembly::new(commitment));
         tokio::select! {
+            Some(block) = self.whole(round, commitment, strategy) => return Some(block),
             () = self.fill(roster, round, commitment, &assembly) => {}
             never = self.ask(roster, round, Cut::of(commitment.config()), &assembly) => match never {},
         }
         let assembly = assembly.into_inner();
         strategy.spawn(Block::MAX_SIZE, |strategy| assembly.finish(&strategy)).await
+    }
+
+    /// Waits for what the leader sends as its whole block. `None` if that is not the one it proposed.
+    async fn whole(&self, round: Round, commitment: Commitment, strategy: &Rayon) -> Option<Coded> {
+        let mut whole = self.whole.subscribe();
+        let bytes = whole.wait_for(|whole| whole.contains_key(&round)).await.ok()?[&round].clone();
+        let block = strategy.spawn(bytes.len(), |_| Block::decode(bytes)).await.ok()?;
+        let block = CodedBlock::encode(digested(block.into()), commitment.config(), strategy).await;
+        (block.commitment() == commitment).then(|| block.into())
     }
 
     async fn fill(
@@ -210,11 +240,11 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         let (round, Some(audience)) = (piece.round, audience) else { return };
         let mut passed = self.passed.lock();
         let is_old = passed.len() == PASSED && passed.keys().all(|kept| round < *kept);
-        let is_from_leader = round.epoch() == roster.epoch && roster.leader(round) == from;
         let fits = piece.commitment.config() == shard_counts(&roster.set);
-        if !is_from_leader || !fits || is_old || passed.contains_key(&round) {
+        if !leads(roster, round, from) || !fits || is_old || passed.contains_key(&round) {
             return;
         }
+        let Some(audience) = self.agreed(roster, round, *audience) else { return };
         let to = (roster.voters().iter().enumerate())
             .filter(|&(index, _)| audience.includes(index) && !is_left_out(roster, round, index))
             .map(|(_, validator)| validator.clone());
@@ -224,6 +254,18 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         if passed.len() > PASSED {
             passed.pop_first();
         }
+    }
+
+    /// The part of the audience that this node will serve, or `None` if it is no relay in `round`.
+    fn agreed(&self, roster: &Roster, round: Round, audience: Audience) -> Option<Audience> {
+        if self.routes.is_direct(roster) {
+            return Some(audience);
+        }
+        let cut = Cut::of(shard_counts(&roster.set));
+        // A quarter more, since the leader may have passed over validators that seem sound from here.
+        let places = usize::from(cut.pieces + cut.pieces / 4);
+        let is_drawn = self.routes.earliest_place(roster, round, Job::Relay) < places;
+        is_drawn.then(|| audience.at_most(cut, roster.set.quorum() as u16 - 1))
     }
 
     /// Each peer gets our piece once at most.
@@ -239,6 +281,10 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
     fn send(&self, to: Recipients<PublicKey>, message: IoBuf) -> Vec<PublicKey> {
         self.outlet.clone().send(to, message, true)
     }
+}
+
+fn leads(roster: &Roster, round: Round, validator: &PublicKey) -> bool {
+    round.epoch() == roster.epoch && roster.leader(round) == validator
 }
 
 /// Neither this node nor the leader is to be sent a piece, or asked for one.

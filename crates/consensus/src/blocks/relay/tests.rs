@@ -1,11 +1,11 @@
-//! One relay of seven validators, against others that lie.
+//! One relay, against others that lie.
 
 use std::time::Instant;
 
 use commonware_consensus::marshal::coding::types::CodedBlock;
 use commonware_parallel::Sequential;
 use futures::FutureExt;
-use kestrel_ledger::{engine::round, testing::Committee};
+use kestrel_ledger::{Header, engine::round, testing::Committee};
 use kestrel_trie::Hash;
 
 use super::*;
@@ -23,7 +23,11 @@ struct Bench {
 impl Bench {
     /// In view 1.
     fn new() -> Self {
-        let committee = Committee::new(SIZE as usize, 100, Hash([0; 32]));
+        Self::among(SIZE as usize)
+    }
+
+    fn among(validators: usize) -> Self {
+        let committee = Committee::new(validators, 100, Hash([0; 32]));
         let (genesis, set) = (committee.genesis(), committee.set());
         let roster = Roster::first_of(&committee);
         let progress = Arc::new(Progress::new(Arc::default()));
@@ -41,7 +45,8 @@ impl Bench {
     }
 
     fn piece(&self, view: u64, first: u16) -> Piece {
-        let shards = vec![self.block.shards(&Sequential)[usize::from(first)].clone()];
+        let width = Cut::of(self.block.config()).width.into();
+        let shards = self.block.shards(&Sequential)[first.into()..][..width].into();
         Piece { round: round(0, view), commitment: self.block.commitment(), first, shards }
     }
 
@@ -104,4 +109,44 @@ fn newcomers_relay_too_unless_half_of_the_rest_are_sure_to_be_sound() {
     assert_ne!(draws(), even);
     start(3);
     assert_eq!(draws(), even);
+}
+
+#[test]
+fn among_300_a_piece_is_passed_on_only_by_a_drawn_relay_and_to_an_honest_audience() {
+    let bench = Bench::among(300);
+    let Bench { relay, roster, .. } = &bench;
+    relay.routes.record(roster.voters().iter());
+    let everyone = Audience { relay: 0, relays: 1, reach: u16::MAX };
+    let mut relayed = 0;
+    for view in 1..=300 {
+        let round = round(0, view);
+        let piece = (Arc::new(bench.piece(view, 0)), Some(everyone));
+        relay.pass_on(roster, roster.leader(round), &piece);
+        relayed += usize::from(bench.has_passed_on(view));
+
+        let drawn = relay.routes.draw(roster, round, Job::Relay);
+        let is_drawn = drawn[..=60].contains(&roster.me().unwrap());
+        assert!(!is_drawn || bench.has_passed_on(view));
+        if let Some(audience) = relay.agreed(roster, round, everyone) {
+            assert_eq!((0..300).filter(|&index| audience.includes(index)).count(), 125);
+        }
+    }
+    assert!((60..=80).contains(&relayed), "a relay in {relayed} views of 300");
+}
+
+#[tokio::test]
+async fn a_whole_block_counts_only_from_its_leader_and_only_if_it_is_the_one_proposed() {
+    let strategy = Rayon::new(std::num::NonZero::<usize>::MIN).unwrap();
+    let (round, Bench { roster, block, .. }) = (round(0, 1), Bench::new());
+    let outcome = async |from: &PublicKey, sent: &Block| {
+        let Bench { relay, .. } = Bench::new();
+        relay.receive(from.clone(), Message::Whole(round, sent.encode()).encode());
+        let is_held = relay.whole.borrow().contains_key(&round);
+        is_held.then_some(())?;
+        Some(relay.whole(round, block.commitment(), &strategy).await.is_some())
+    };
+    let other = Block::seal(Header { timestamp: 7, ..block.inner().header().clone() }, Vec::new());
+    assert_eq!(outcome(roster.leader(round), block.inner()).await, Some(true));
+    assert_eq!(outcome(roster.leader(round), &other).await, Some(false));
+    assert_eq!(outcome(roster.leader(self::round(0, 2)), block.inner()).await, None);
 }
