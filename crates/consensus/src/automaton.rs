@@ -163,7 +163,10 @@ impl Reporter for Adapter {
                 progress.pass(roster, Certificate::Notarization(notarization.clone()));
             }
             Activity::Nullification(nullification) => {
-                progress.pass(roster, Certificate::Nullification(nullification.clone()));
+                let entry = Certificate::Nullification(nullification.clone());
+                if let Some(took) = progress.pass(roster, entry) {
+                    self.reviews.block_size.lock().view_failed(took);
+                }
             }
             Activity::Finalization(finalization) => {
                 self.reviews.notarized(roster, &finalization.proposal);

@@ -11,10 +11,7 @@
 //! - A slow leader goes by its own speed, and a fast one by the quorum's.
 //! - Until there is a sample, a block may be full.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use commonware_consensus::types::Round;
 use kestrel_ledger::MAX_TRANSFERS;
@@ -46,18 +43,28 @@ pub(crate) struct BlockSize {
     timing: Timing,
     /// The size that each of the latest samples suggests. A leader has one for each turn at most.
     sizes: BTreeMap<Round, usize>,
-    /// When the latest proposal was recorded, or else when this validator started.
-    last_proposal: Instant,
+    /// Views that have timed out since a block last reached this node.
+    timeouts: u32,
 }
 
 impl BlockSize {
-    pub fn new(timing: Timing, started: Instant) -> Self {
-        Self { timing, sizes: BTreeMap::new(), last_proposal: started }
+    pub fn new(timing: Timing) -> Self {
+        Self { timing, sizes: BTreeMap::new(), timeouts: 0 }
+    }
+
+    /// Notes that a leader's block has reached this node.
+    pub fn saw_block(&mut self) {
+        self.timeouts = 0;
+    }
+
+    /// Notes that a view was given up after so long. One whose leader was skipped is shorter than a
+    /// timeout, and a halt is longer.
+    pub fn view_failed(&mut self, took: Duration) {
+        self.timeouts += u32::from((self.timing.block..self.timing.halt()).contains(&took));
     }
 
     /// Learns from the proposal of `round`.
-    pub fn record(&mut self, round: Round, sample: Sample, now: Instant) {
-        self.last_proposal = now;
+    pub fn record(&mut self, round: Round, sample: Sample) {
         // A prompt notarization is mostly latency, and understates what the quorum can do. The best
         // of several samples makes up for that, but a new chain would begin with small blocks.
         let quorum_counts = self.sizes.len() == SAMPLES || sample.notarization > self.timing.block;
@@ -79,16 +86,12 @@ impl BlockSize {
         self.sizes.values().max().map_or(MAX_TRANSFERS, |&best| best.clamp(LEAST, MAX_TRANSFERS))
     }
 
-    /// The most transfers for a block that is begun `now`, so many failed views after its parent's.
+    /// The most transfers for a block that is begun now.
     ///
     /// Leaders that are too slow to finish any block give no sample. So from the fourth in a row that
-    /// lets its view time out, each halves the size, for this block only. A leader that is skipped
-    /// takes no time and a halt takes no views, so neither counts.
-    pub fn limit(&self, failed_views: u64, now: Instant) -> usize {
-        let silence = now.saturating_duration_since(self.last_proposal);
-        let timeouts = failed_views.min(silence.div_duration_f64(self.timing.leader()) as u64);
-        let halvings =
-            timeouts.saturating_sub(SAMPLES as u64 - 1).min(MAX_TRANSFERS.ilog2().into());
+    /// lets its view time out, each halves the size, until a block comes.
+    pub fn limit(&self) -> usize {
+        let halvings = self.timeouts.saturating_sub(SAMPLES as u32 - 1).min(MAX_TRANSFERS.ilog2());
         (self.best() >> halvings).max(LEAST)
     }
 }
@@ -105,7 +108,6 @@ mod tests {
     struct Chain {
         size: BlockSize,
         view: u64,
-        now: Instant,
         own_cost: u32,
         quorum_cost: u32,
         latency: Duration,
@@ -113,8 +115,8 @@ mod tests {
 
     impl Chain {
         fn new(own_cost: u32, quorum_cost: u32) -> Self {
-            let (now, latency) = (Instant::now(), Duration::from_millis(200));
-            Self { size: BlockSize::new(TIMING, now), view: 0, now, own_cost, quorum_cost, latency }
+            let latency = Duration::from_millis(200);
+            Self { size: BlockSize::new(TIMING), view: 0, own_cost, quorum_cost, latency }
         }
 
         /// A proposal that its leader held back by `delay`. Returns whether it was notarized.
@@ -124,9 +126,8 @@ mod tests {
             let [execution, notarization] =
                 [work(self.own_cost), needed].map(|it| it.min(TIMING.certification()));
             self.view += 1;
-            self.now += notarization;
             let sample = Sample { transfers, execution, notarization };
-            self.size.record(round(0, self.view), sample, self.now);
+            self.size.record(round(0, self.view), sample);
             notarization == needed
         }
 
@@ -155,8 +156,10 @@ mod tests {
     fn a_few_leaders_that_send_no_block_do_not_shrink_the_next_nor_do_absent_ones_or_a_halt() {
         let mut chain = Chain::new(5, 5);
         chain.drain(1);
-        let limit = |views, seconds| chain.size.limit(views, chain.now + TIMING.block * seconds);
-        assert_eq!([limit(3, 9), limit(30, 3), limit(3, 600)], [MAX_TRANSFERS; 3]);
+        let halt = TIMING.block * 15;
+        let views = [[TIMING.leader(); 3], [halt; 3], [TIMING.block / 5; 3]];
+        views.as_flattened().iter().for_each(|&took| chain.size.view_failed(took));
+        assert_eq!(chain.size.limit(), MAX_TRANSFERS);
     }
 
     #[test]
@@ -215,12 +218,13 @@ mod tests {
 
     #[test]
     fn blocks_shrink_while_no_leader_finishes_one_and_only_so_long() {
-        let mut chain = Chain::new(5, 5);
-        let after =
-            |views: u32| chain.size.limit(views.into(), chain.now + TIMING.leader() * views);
-        assert_eq!([4, 5, 1000].map(after), [MAX_TRANSFERS / 2, MAX_TRANSFERS / 4, LEAST]);
-        chain.now += TIMING.leader() * 1000;
-        chain.propose(LEAST, Duration::ZERO);
-        assert_eq!(chain.size.limit(0, chain.now), MAX_TRANSFERS);
+        let mut size = BlockSize::new(TIMING);
+        let after = |views| {
+            (0..views).for_each(|_| size.view_failed(TIMING.leader()));
+            size.limit()
+        };
+        assert_eq!([4, 1, 1000].map(after), [MAX_TRANSFERS / 2, MAX_TRANSFERS / 4, LEAST]);
+        size.saw_block();
+        assert_eq!(size.limit(), MAX_TRANSFERS);
     }
 }

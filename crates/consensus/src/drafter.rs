@@ -82,7 +82,7 @@ impl Drafter {
             let Reviews { host, blocks, block_size, timing, .. } = &*reviews;
             let block = review.placed_block().await?.inner_shared();
             review.verdict().await.filter(|is_valid| *is_valid)?;
-            let limit = block_size.lock().limit(0, Instant::now());
+            let limit = block_size.lock().limit();
             let expect = host.expect_turn(block.clone(), blocks.ancestors_of(block), limit);
             timeout(timing.grace(), expect).await.ok()
         });
@@ -129,13 +129,12 @@ impl Drafter {
         let (asked, parent) = (Instant::now(), parent.inner_shared());
         let due = pace.lock().due(parent.height(), asked);
         let cut = due.checked_sub(pace.lock().build_time()).map_or(asked, |cut| cut.max(asked));
-        let failed_views = context.round.view().get().saturating_sub(context.parent.0.get() + 1);
         let (round, (hints, mut to_hint)) = (context.round, unbounded_channel());
         let slot = Slot {
             context,
             set: self.roster.set.clone(),
             timestamp: (SystemTime::now() + due.saturating_duration_since(asked)).epoch_millis(),
-            limit: block_size.lock().limit(failed_views, asked),
+            limit: block_size.lock().limit(),
             cut,
             deadline: cut.max(asked + timing.reading()),
             hints,

@@ -90,8 +90,9 @@ impl Progress {
         self.announce(roster, 1);
     }
 
-    /// Moves past the view that `certificate` ends, unless this node is past it already.
-    pub fn pass(&self, roster: &Roster, certificate: Entry) {
+    /// Moves past the view that `certificate` ends, unless this node is past it already. Returns
+    /// how long it was in the view that it leaves.
+    pub fn pass(&self, roster: &Roster, certificate: Entry) -> Option<Duration> {
         let next = Round::new(roster.epoch, certificate.round().view().next());
         let moved = self.state.send_if_modified(|state| {
             if next <= state.round {
@@ -103,9 +104,10 @@ impl Progress {
             state.entered = Instant::now();
             true
         });
-        if moved {
+        moved.then(|| {
             self.announce(roster, next.view().get());
-        }
+            self.state.borrow().previous_view_took
+        })
     }
 
     pub fn finalize(&self, round: Round) {

@@ -240,7 +240,7 @@ impl Reviews {
         });
         if let Some(sample) = review.sample() {
             let mut block_size = self.block_size.lock();
-            block_size.record(review.round, sample, Instant::now());
+            block_size.record(review.round, sample);
             self.status.block_limit.store(block_size.best(), Relaxed);
         }
         if !self.guard.has_notarized(review.round) {
@@ -310,6 +310,7 @@ impl Reviews {
             if block.header().context.round == round {
                 self.pace.lock().saw(block.height(), review.seen);
             }
+            self.block_size.lock().saw_block();
             review.is_placed.send_replace(true);
             self.hints.proposed(round);
             review.waits_for(Abstention::Executing);

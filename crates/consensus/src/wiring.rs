@@ -133,7 +133,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             hints,
             progress: progress.clone(),
             pace: Mutex::new(Pace::new(config.block_time)),
-            block_size: Mutex::new(BlockSize::new(timing, config.started)),
+            block_size: Mutex::new(BlockSize::new(timing)),
             status: status.clone(),
             epochs: genesis.epochs(),
             timing,
