@@ -26,11 +26,15 @@ const HEADER_BYTES: usize = 64;
 const DISK_IS_SLOW: Duration = Duration::from_millis(200);
 /// How long a step goes on to further versions and nodes.
 pub(super) const STEP: Duration = Duration::from_millis(1);
+/// A path under a version that is more blocks old than this costs several times as much.
+const RECENT_BLOCKS: u64 = 4;
+const OLD_PATHS_A_STEP: usize = 256;
 
 /// An answer that is being built.
 ///
-/// Paths and subtrees take one step, whose work is bounded by the size of its reply. To look for a
-/// node by hash can take long and yield nothing, so those take as many steps as they need.
+/// A subtree and recent paths take one step, whose work is bounded by the size of its reply. Old
+/// paths take several. To look for a node by hash can take long and yield nothing, so that takes as
+/// many steps as it needs.
 pub(crate) struct Draft {
     request: Request,
     /// The one that the request names, or else why this node does not have that.
@@ -39,11 +43,21 @@ pub(crate) struct Draft {
     found: Vec<Option<Fragment>>,
     /// For the next of them, or for a subtree under a version that this node does not have.
     search: Option<Search>,
+    paths: Option<Paths>,
+}
+
+/// The proof of a request's keys, in parts.
+struct Paths {
+    /// Sorted.
+    keys: Vec<Key>,
+    /// Each part is the proof of so many of them.
+    keys_a_step: usize,
+    parts: Vec<Fragment>,
 }
 
 impl Draft {
     pub fn new(request: Request, version: Result<Version, Refusal>) -> Self {
-        Self { request, version, found: Vec::new(), search: None }
+        Self { request, version, found: Vec::new(), search: None, paths: None }
     }
 
     /// Does the next step, and returns the answer if that was the last.
@@ -53,7 +67,8 @@ impl Draft {
             (Request::Status, _) => Body::Refused(Refusal::NotUnderstood),
             (Request::Paths { holes, is_held, .. }, Ok(version)) => {
                 let may_read = local.sources.lock().may_read_for_peer(now, *is_held);
-                paths(local, &version, holes, may_read)?
+                let paths = self.paths.get_or_insert_with(|| Paths::new(store, &version, holes));
+                return paths.step(local, &version, holes, may_read);
             }
             (Request::Padding { window }, _) => {
                 let stripe =
@@ -113,14 +128,37 @@ fn search(
     Ok(Poll::Ready(None))
 }
 
-fn paths(local: &Local, version: &Version, holes: &[Asked], may_read: bool) -> Result<Body, Error> {
-    let mut keys: Vec<Key> = holes.iter().flat_map(|hole| &hole.keys).copied().collect();
-    keys.sort_unstable();
-    keys.dedup();
-    Ok(match local.prove(version, &keys, may_read)? {
-        Some(proof) => fragments(holes.iter().map(|hole| proof.prove(hole.position, &hole.keys))),
-        None => Body::Refused(Refusal::Busy { retry_after: DISK_IS_SLOW }),
-    })
+impl Paths {
+    fn new(store: &Store, version: &Version, holes: &[Asked]) -> Self {
+        let mut keys: Vec<Key> = holes.iter().flat_map(|hole| &hole.keys).copied().collect();
+        keys.sort_unstable();
+        keys.dedup();
+        let is_old = store.head().is_some_and(|it| version.height() + RECENT_BLOCKS < it.height());
+        let keys_a_step = if is_old { OLD_PATHS_A_STEP } else { keys.len() };
+        Self { keys, keys_a_step, parts: Vec::new() }
+    }
+
+    fn step(
+        &mut self,
+        local: &Local,
+        version: &Version,
+        holes: &[Asked],
+        may_read: bool,
+    ) -> Result<Option<Body>, Error> {
+        let rest = &self.keys[self.parts.len() * self.keys_a_step..];
+        let (keys, rest) = rest.split_at(rest.len().min(self.keys_a_step));
+        let Some(mut proof) = local.prove(version, keys, may_read)? else {
+            return Ok(Some(Body::Refused(Refusal::Busy { retry_after: DISK_IS_SLOW })));
+        };
+        if !rest.is_empty() {
+            self.parts.push(proof);
+            return Ok(None);
+        }
+        if !self.parts.is_empty() {
+            proof = proof.merge(&self.parts);
+        }
+        Ok(Some(fragments(holes.iter().map(|hole| proof.prove(hole.position, &hole.keys)))))
+    }
 }
 
 fn subtree(version: &Version, id: NodeId, shape: &Shape) -> Result<Body, Error> {

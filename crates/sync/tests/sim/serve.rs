@@ -114,3 +114,16 @@ fn a_stranger_that_claims_to_be_urgent_spends_nothing_of_what_witnesses_have() {
         assert!(matches!(ask(&server, 1, &paths(head, &keys[..1])).await, Body::Fragments(_)));
     });
 }
+
+#[test]
+fn paths_under_an_old_version_come_in_several_steps_and_are_the_same() {
+    simulate(async {
+        let chain = Chain::new(3, 5000, 20, 0.0);
+        let genesis = Target::of(&chain.store.head().unwrap());
+        let request = paths(genesis, &chain.keys()[..1100]);
+        let server = || Server::new(chain.store.clone(), server_config()).unwrap();
+        let Body::Fragments(at_the_head) = ask(&server(), 0, &request).await else { panic!() };
+        (0..10).for_each(|_| drop(chain.grow(100)));
+        assert_eq!(ask(&server(), 0, &request).await.data(), &at_the_head[..]);
+    });
+}
