@@ -169,21 +169,25 @@ fn a_killed_lab_leaves_no_process_and_no_data() {
         let commands = processes.filter_map(|process| process.cmdline().ok());
         commands.filter(|words| ours(words) && words.contains(&"--home".to_owned())).count()
     };
+    // A process has no command line while it calls `exec`, so what has held is not asked again.
     let eventually = |holds: &dyn Fn() -> bool| {
         let deadline = Instant::now() + Duration::from_secs(120);
-        while !holds() && Instant::now() < deadline {
+        while Instant::now() < deadline {
+            if holds() {
+                return true;
+            }
             thread::sleep(Duration::from_millis(50));
         }
-        holds()
+        false
     };
     let mut command = lab("base", out.path());
     command.args(["--set", "timeline=[{ do = 'start', who = 0 }, { do = 'wait', seconds = 120 }]"]);
     let mut lab =
         command.arg("--scratch").arg(scratch.path()).stderr(Stdio::null()).spawn().unwrap();
-    let started = eventually(&|| nodes() == 1);
+    let started = eventually(&|| nodes() > 0);
     lab.kill().unwrap();
     lab.wait().unwrap();
-    assert!(
-        started && eventually(&|| nodes() == 0 && scratch.path().read_dir().unwrap().count() == 0)
-    );
+    assert!(started, "the node never ran");
+    assert!(eventually(&|| nodes() == 0), "the node outlived the lab");
+    assert!(eventually(&|| scratch.path().read_dir().unwrap().count() == 0), "its data is left");
 }
