@@ -52,7 +52,7 @@ pub(crate) fn register(shared: &Arc<Shared>) -> Arc<Server> {
         shared: shared.clone(),
         relay: Mutex::default(),
         urgent: Rations::new("the service of new blocks", URGENT_RATE, URGENT_RATE),
-        bulk: Rations::new("the service of history", BULK_RATE, BULK_RATE),
+        bulk: Rations::for_bulk(BULK_RATE, BULK_RATE),
         strangers_reading: Arc::new(Semaphore::new(READERS)),
         validators_reading: Arc::new(Semaphore::new(READERS)),
     });

@@ -49,8 +49,8 @@ pub struct UnderWay {
 }
 
 struct Debts {
-    /// For the log.
-    name: &'static str,
+    /// What the log says is flooded, if being used up is a sign of that.
+    name: Option<&'static str>,
     unit: Duration,
     /// When all that was spent will have been paid for.
     paid_at: Instant,
@@ -79,6 +79,14 @@ impl Rations {
         Self { strangers, validators }
     }
 
+    /// For work of which honest callers take all that they can get, so that the log says nothing
+    /// when they have to wait.
+    pub fn for_bulk(strangers: u32, validators: u32) -> Self {
+        let [strangers, validators] =
+            [strangers, validators].map(|rate| Arc::new(Ration::with_name(None, rate)));
+        Self { strangers, validators }
+    }
+
     /// The one that an origin spends from.
     pub fn of(&self, origin: Origin) -> &Arc<Ration> {
         match origin {
@@ -91,6 +99,10 @@ impl Rations {
 impl Ration {
     /// `name` is what the log says is flooded.
     pub fn new(name: &'static str, units_a_second: u32) -> Self {
+        Self::with_name(Some(name), units_a_second)
+    }
+
+    fn with_name(name: Option<&'static str>, units_a_second: u32) -> Self {
         let (now, unit) = (Instant::now(), Duration::from_secs(1) / units_a_second);
         let (origins, queue) = Default::default();
         Self(Mutex::new(Debts {
@@ -125,9 +137,10 @@ impl Ration {
             let parts = others as u32 + 1 + (FAVOUR - 1) * debts.favoured;
             let own_parts = if debt.favoured_until > now { FAVOUR } else { 1 };
             debt.paid_at = debt.paid_at.max(now) + cost * parts / own_parts;
-            if debt.paid_at > now + OWN_BURST && now >= debts.next_warning {
+            let is_news = debt.paid_at > now + OWN_BURST && now >= debts.next_warning;
+            if let Some(name) = debts.name.filter(|_| is_news) {
                 debts.next_warning = now + WARN_EVERY;
-                tracing::warn!(%origin, "{} is flooded; heavy callers must wait", debts.name);
+                tracing::warn!(%origin, "{name} is flooded; heavy callers must wait");
             }
         }
     }
