@@ -109,7 +109,12 @@ def _changes(evidence: Evidence) -> Iterator[Change]:
     for line in evidence.honest("status"):
         if line["status"]["height"] is None:
             continue
-        earlier, last[line["node"]] = last.get(line["node"]), line
+        earlier = last.get(line["node"])
+        if earlier and line["status"].get("opening"):
+            # It cannot say yet. Its first word afterwards is held against its last word before.
+            complete = earlier["status"]["complete"] and line["status"]["fill"] >= 1 - ROUNDING
+            line = {**line, "status": {**line["status"], "complete": complete}}
+        last[line["node"]] = line
         if earlier is None:
             continue
         condition = evidence.timeline.of(line)

@@ -117,6 +117,7 @@ fn fill(status: &Status) -> String {
     let percent = (status.fill * 1000.0).floor().min(999.0) / 10.0;
     match status.fill_seconds_left {
         _ if status.complete => "complete".into(),
+        _ if status.opening => "being read from the disk".into(),
         Some(left) => {
             format!("{percent:.1}% held, {:.2}% a second, {left:.0} s left", status.fill_rate * 1e2)
         }

@@ -78,7 +78,9 @@ fn total(parts: &[(&str, Traffic)]) -> Traffic {
 impl http::Backend for Backend {
     fn status(&self) -> Status {
         let (state, turn) = (&self.state, self.turn());
-        let complete = is_whole(&state.store);
+        // In this order, a store that opens meanwhile is never shown as open and incomplete.
+        let opening = state.store.is_opening();
+        let complete = !opening && is_whole(&state.store);
         let fill = state.store.saved().share;
         // A jump reaches the store first, and what it lost must not be told of the height before.
         let head = state.head().map(|head| match state.store.head() {
@@ -96,6 +98,7 @@ impl http::Backend for Backend {
             state_root: head.as_ref().map(|head| head.root()),
             voting: behind.is_none() && self.consensus.get().is_some_and(Handle::voting),
             complete,
+            opening,
             fill,
             bytes_received: mesh.received + sockets.received,
             bytes_sent: mesh.sent + sockets.sent,

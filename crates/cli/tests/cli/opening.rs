@@ -63,6 +63,10 @@ fn assert_whole(shell: &Shell) {
 #[test]
 fn a_node_votes_and_answers_while_its_store_opens_and_then_lacks_nothing() {
     let (shell, node, _peers, _load, gate) = serves_while_opening(2);
+    // It cannot know yet whether its files are sound, so no removal may count on it.
+    assert_eq!(status(&shell, 0)["complete"], false);
+    let census = shell.ok("validator list --ask --home net/node1");
+    assert_eq!(census.lines().filter(|line| line.ends_with("  complete")).count(), 2, "{census}");
     drop(gate);
     eventually(|| shell.read("net/node0.log").contains(OPENED));
     await_blocks(&shell, 0, 3);

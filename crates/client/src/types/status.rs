@@ -21,6 +21,10 @@ pub struct Status {
     pub voting: bool,
     /// Whether it holds the whole state.
     pub complete: bool,
+    /// Whether it is still reading its disk after a start. Meanwhile `complete` is false, and
+    /// `fill` is what it had saved before.
+    #[serde(default)]
+    pub opening: bool,
     /// The share of the state that it holds, from 0 to 1.
     pub fill: f64,
     /// All peer traffic received since the start.

@@ -39,8 +39,9 @@ use crate::pools::Pools;
 use crate::upstream::Upstream;
 
 /// Whether the store has all of the state on its disk, and no reason to think any of it damaged.
+/// Until it has opened, that is only what its log says.
 pub fn is_whole(store: &Store) -> bool {
-    store.saved().complete && !store.is_suspect()
+    !store.is_opening() && store.saved().complete && !store.is_suspect()
 }
 
 /// Shared by consensus, the API and the task that applies final blocks.
