@@ -2,17 +2,17 @@
 //!
 //! A node acts on the lease that it has left, and blocks play no part:
 //!
-//! | Left of 3.5 s | It |
-//! |---|---|
-//! | [`RENEW_AT`] | asks a relay that was on time before, or hedges if it has none. An aggregator asks the members |
-//! | [`HEDGE_AT`] | hedges: asks a third of the aggregators and a few other peers, and more at each step |
-//! | [`REDRAW_AT`] | also draws again for being an aggregator, as the [`lottery`](super::lottery) says |
+//! - At [`RENEW_AT`] it asks a relay that was on time before. An aggregator asks the members.
+//! - At [`HEDGE_AT`], or if it has no such relay, it *hedges*: it asks a third of the aggregators and
+//!   a few other peers, and as many more at each step.
+//! - At [`REDRAW_AT`] it also draws again in the [`lottery`](super::lottery) for aggregators.
 //!
 //! An answer that comes late leaves little lease, so it calls off none of this. Callers make a node
 //! poll sooner, and it hedges for them too if they are kept waiting.
 //!
-//! Three rules bound the load, however late the network is. A node takes one step in each [`STEP`].
-//! It never has two calls open to one relay. And only aggregators ask a large set directly.
+//! Three rules bound the load, however late the network is. A node takes one step in each [`STEP`],
+//! but for a few quick retries. It never has two calls open to one relay. And only aggregators ask a
+//! large set directly.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -64,11 +64,14 @@ pub(super) enum Kind {
     Unconnected,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// How a relay did when it was last asked, the best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Record {
     OnTime,
-    /// Or it failed.
-    Late,
+    /// It was late, but no other relay did better.
+    Slow,
+    /// It gave no answer of any use, or none in time.
+    Failed,
 }
 
 /// The polls of one node while one validator set is the newest. `P` names a peer.
@@ -85,7 +88,7 @@ pub(super) struct Schedule<P, R> {
     trying_since: Option<Instant>,
     /// The calls that are open, oldest first, each with the time of its step.
     calls: Vec<(Source<P>, Instant)>,
-    /// How each relay did when it was last asked, and when that was known.
+    /// Each with the time when it was made.
     records: BTreeMap<P, (Record, Instant)>,
     rng: R,
 }
@@ -134,26 +137,27 @@ impl<P: Clone + Ord, R: Rng> Schedule<P, R> {
         let is_late = now >= self.when_left(HEDGE_AT).min(trying_since + PATIENCE);
 
         self.rank(&mut relays, now);
-        let mut sources = Vec::new();
-        if self.is_aggregator() || (is_late && self.members <= SMALL_SET) {
-            sources.push(Source::Direct);
-        }
-        let is_proven = |peer| matches!(self.records.get(peer), Some((Record::OnTime, _)));
-        let is_guessing = sources.is_empty() && !relays.first().is_some_and(|it| is_proven(&it.0));
-        if is_late || is_guessing {
+        let is_first = self.last_step.is_none();
+        // Followers may be thousands, so they ask even a small set only once.
+        let may_ask_all = self.members <= SMALL_SET && (self.draw.is_some() || is_first);
+        let is_direct = self.is_aggregator() || (is_late && may_ask_all);
+        let best = relays.first().and_then(|(peer, _)| self.records.get(peer));
+        if !is_late && is_direct {
+            relays.clear();
+        } else if !is_late && matches!(best, Some((Record::OnTime, _))) {
+            relays.truncate(1);
+        } else {
+            let (mut others, mut claimed): (Vec<_>, _) =
+                relays.into_iter().partition(|(_, kind)| *kind != Kind::Aggregator);
             // Liars may be most of those that claim to aggregate, so no fixed number would do.
-            let (claimed, others): (Vec<_>, _) =
-                relays.into_iter().partition(|(_, kind)| *kind == Kind::Aggregator);
-            let claimed = claimed.into_iter().take(aggregators.div_ceil(3));
-            let hedge = claimed.chain(others.into_iter().take(if self.last_step.is_none() {
-                FIRST_PEERS
-            } else {
-                OTHER_PEERS
-            }));
-            sources.extend(hedge.map(|(peer, _)| Source::Relay(peer)));
-        } else if sources.is_empty() {
-            sources.extend(relays.into_iter().next().map(|(peer, _)| Source::Relay(peer)));
+            claimed.truncate(aggregators.div_ceil(3));
+            others.truncate(if is_first { FIRST_PEERS } else { OTHER_PEERS });
+            relays = [claimed, others].concat();
         }
+
+        let relays = relays.into_iter().map(|(peer, _)| Source::Relay(peer));
+        let sources: Vec<_> =
+            is_direct.then_some(Source::Direct).into_iter().chain(relays).collect();
         self.calls.extend(sources.iter().map(|source| (source.clone(), now)));
         (self.last_step, self.has_failed) = (Some(now), false);
         sources
@@ -164,15 +168,14 @@ impl<P: Clone + Ord, R: Rng> Schedule<P, R> {
     pub(super) fn succeeded(&mut self, source: &Source<P>, asked: Instant, now: Instant) {
         self.expires = self.expires.max(asked + LEASE);
         for (ended, asked) in self.calls.extract_if(.., |(_, it)| *it <= asked) {
-            let is_winner = ended == *source;
-            match ended {
-                Source::Relay(peer) if now >= asked + PATIENCE => {
-                    self.records.insert(peer, (Record::Late, now));
-                }
-                Source::Relay(peer) if is_winner => {
-                    self.records.insert(peer, (Record::OnTime, now));
-                }
-                _ => {}
+            let record = match (ended == *source, now < asked + PATIENCE) {
+                (true, true) => Record::OnTime,
+                (true, false) => Record::Slow,
+                (false, true) => continue,
+                (false, false) => Record::Failed,
+            };
+            if let Source::Relay(peer) = ended {
+                self.records.insert(peer, (record, now));
             }
         }
         self.trying_since = self.calls.first().map(|(_, asked)| *asked);
@@ -183,12 +186,12 @@ impl<P: Clone + Ord, R: Rng> Schedule<P, R> {
         let ended = self.calls.extract_if(.., |it| (&it.0, it.1) == (source, asked)).next();
         self.has_failed |= self.last_step == Some(asked);
         if let Some((Source::Relay(peer), _)) = ended {
-            self.records.insert(peer, (Record::Late, now));
+            self.records.insert(peer, (Record::Failed, now));
         }
     }
 
     /// Leaves the relays that may be asked, the best first, and equals in a random order. Those that
-    /// were late come after the others, and take turns. One that was on time comes before the
+    /// were slow or failed come after the others, and take turns. One that was on time comes before the
     /// untried of its kind, most of which may be liars.
     fn rank(&mut self, relays: &mut Vec<(P, Kind)>, now: Instant) {
         self.records.retain(|_, (_, since)| now < *since + MEMORY);
@@ -198,8 +201,8 @@ impl<P: Clone + Ord, R: Rng> Schedule<P, R> {
         relays.shuffle(&mut self.rng);
         relays.sort_by_cached_key(|(peer, kind)| {
             let record = self.records.get(peer);
-            let late_at = record.filter(|it| it.0 == Record::Late).map(|it| it.1);
-            (*kind == Kind::Unconnected, late_at, *kind, record.is_none())
+            let setback = record.filter(|it| it.0 != Record::OnTime).copied();
+            (*kind == Kind::Unconnected, setback, *kind, record.is_none())
         });
     }
 
@@ -246,6 +249,29 @@ mod tests {
         assert!(schedule.due(false) <= now);
         let hedge = schedule.step(relays(), now);
         assert!(hedge.len() > 1 && !hedge.contains(&late));
+    }
+
+    #[test]
+    fn one_slow_peer_among_silent_ones_is_soon_asked_first() {
+        let peers = || (0..24).map(|peer| (peer, Kind::Validator)).collect();
+        let (mut schedule, slow) = (current(Instant::now()), Source::Relay(7));
+        let steps_until_asked = [(); 10].map(|()| {
+            let mut step = || {
+                let now = schedule.due(false);
+                schedule.step(peers(), now).contains(&slow).then_some(now)
+            };
+            let (steps, asked) = (1..).find_map(|steps| Some((steps, step()?))).unwrap();
+            schedule.succeeded(&slow, asked, asked + PATIENCE);
+            steps
+        });
+        assert_eq!(steps_until_asked[7..], [1; 3]);
+    }
+
+    #[test]
+    fn a_follower_asks_a_small_set_directly_only_at_its_start() {
+        let mut schedule = Schedule::new(20, false, Instant::now(), StdRng::seed_from_u64(0));
+        let step = |()| schedule.step(relays(), schedule.due(false)).contains(&Source::Direct);
+        assert_eq!([(); 3].map(step), [true, false, false]);
     }
 
     #[test]
