@@ -18,8 +18,10 @@ impl Fragment {
         below.sort_by_key(|piece| piece.position);
 
         let nodes = below.iter().map(|piece| piece.slots.len()).sum::<usize>() + self.slots.len();
+        let leaves =
+            below.iter().map(|piece| piece.leaves.len()).sum::<usize>() + self.leaves.len();
         let mut merge = Merge {
-            builder: Builder::with_capacity(self.position, nodes, self.leaves.len()),
+            builder: Builder::with_capacity(self.position, nodes, leaves),
             others: above.iter().filter_map(|piece| piece.node(self.position)).collect(),
         };
         merge.node(self.root(), self.position, 0, &below);
