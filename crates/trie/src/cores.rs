@@ -1,7 +1,6 @@
 //! Sharing the work on many keys between cores. A small batch never leaves its thread.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::{iter, thread};
+use std::thread;
 
 /// Fewer keys are not worth a thread, whose result must be copied once more.
 const KEYS_A_THREAD: usize = 2500;
@@ -33,25 +32,12 @@ pub fn side_by_side<P: Copy + Send, T: Send>(
     })
 }
 
-/// What `work` makes of each part, in order, on so many `threads`. Each takes the next part when it
-/// is free, so one whose core is busy with other work holds up the rest by one part at most.
-pub(crate) fn share<P: Sync, T: Send>(
-    parts: &[P],
-    threads: usize,
-    work: impl Fn(&P) -> T + Sync,
-) -> Vec<T> {
-    let next = AtomicUsize::new(0);
-    let take = || Some(next.fetch_add(1, Relaxed)).filter(|index| *index < parts.len());
-    let each =
-        |_| iter::from_fn(take).map(|index| (index, work(&parts[index]))).collect::<Vec<_>>();
-    let mut done: Vec<_> = side_by_side(0..threads, each).into_iter().flatten().collect();
-    done.sort_unstable_by_key(|(index, _)| *index);
-    done.into_iter().map(|(_, result)| result).collect()
-}
-
-/// How many levels below its top a trie is cut into the parts that so many threads [`share`].
-pub(crate) fn levels_for(threads: usize) -> usize {
-    (8 * threads).ilog2() as usize
+/// Does `first` on this thread and `second` on another, if one can be had.
+pub(crate) fn both<A, B: Send>(first: impl FnOnce() -> A, second: impl Fn() -> B + Sync) -> (A, B) {
+    thread::scope(|scope| {
+        let helper = thread::Builder::new().spawn_scoped(scope, &second);
+        (first(), helper.map_or_else(|_| second(), finished))
+    })
 }
 
 fn finished<T>(helper: thread::ScopedJoinHandle<'_, T>) -> T {

@@ -6,7 +6,7 @@
 
 use std::borrow::Borrow;
 
-use crate::cores::{levels_for, share, threads_for};
+use crate::cores::{both, threads_for};
 use crate::leaf::{in_key_order, split};
 use crate::{Builder, Fragment, Hash, Key, Node, NodeId, Position, View};
 
@@ -27,13 +27,7 @@ impl Fragment {
         let keys = in_key_order(keys);
         let keys = id.position.select(&keys);
         let place = Place { position: id.position, hash: id.hash, keys, pieces: &below };
-        let threads = threads_for(keys.len());
-        if threads == 1 {
-            return Gather::run(place, nodes, usize::MAX).0;
-        }
-        let (top, parts) = Gather::run(place, nodes, id.position.depth() + levels_for(threads));
-        let part = |(place, nodes): &(_, Vec<_>)| Gather::run(*place, nodes.clone(), usize::MAX).0;
-        top.merge(&share(&parts, threads, part))
+        gathered(place, nodes, threads_for(keys.len()))
     }
 }
 
@@ -48,34 +42,25 @@ struct Place<'a> {
     pieces: &'a [&'a Fragment],
 }
 
-/// A subtree that is left to be built apart, and the nodes at its top of the pieces from above.
-type Part<'a> = (Place<'a>, Vec<Node<'a>>);
-
 struct Gather<'a> {
     builder: Builder,
     /// A stack with a run for each level being walked: the pieces' nodes at that position, less
     /// their stubs.
     nodes: Vec<Node<'a>>,
-    /// Subtrees at this depth become stubs, and are listed in `parts`.
-    last_depth: usize,
-    parts: Vec<Part<'a>>,
+}
+
+/// `nodes` are those at `place` of the pieces that hang above it.
+fn gathered<'a>(place: Place<'a>, nodes: Vec<Node<'a>>, threads: usize) -> Fragment {
+    let (position, keys) = (place.position, place.keys.len());
+    let builder = Builder::with_capacity(position, NODES_A_KEY * keys, keys);
+    let mut gather = Gather { builder, nodes };
+    gather.push(place, 0, threads);
+    gather.builder.finish()
 }
 
 impl<'a> Gather<'a> {
-    fn run(place: Place<'a>, nodes: Vec<Node<'a>>, last_depth: usize) -> (Fragment, Vec<Part<'a>>) {
-        let keys = if last_depth == usize::MAX { place.keys.len() } else { 0 };
-        let builder = Builder::with_capacity(place.position, NODES_A_KEY * keys, keys);
-        let mut gather = Self { builder, nodes, last_depth, parts: Vec::new() };
-        gather.push(place, 0);
-        (gather.builder.finish(), gather.parts)
-    }
-
     /// Pushes the proof at `place`. `nodes[run..]` are at its position, and are popped.
-    fn push(&mut self, mut place: Place<'a>, run: usize) {
-        if place.position.depth() == self.last_depth {
-            self.parts.push((place, self.nodes.split_off(run)));
-            return self.builder.push_hash(place.hash);
-        }
+    fn push(&mut self, mut place: Place<'a>, run: usize, threads: usize) {
         while let [piece, rest @ ..] = place.pieces
             && piece.position == place.position
         {
@@ -83,28 +68,42 @@ impl<'a> Gather<'a> {
             place.pieces = rest;
         }
         let reveals = |node: &&Node<'_>| node.hash() == place.hash && !node.is_stub();
-        let (end, is_alone) =
-            (self.nodes.len(), self.nodes.len() == run + 1 && place.pieces.is_empty());
+        let is_alone = self.nodes.len() == run + 1 && place.pieces.is_empty();
         match self.nodes[run..].iter().find(reveals).map(|node| (*node, node.view())) {
             None => self.builder.push_hash(place.hash),
             Some(_) if place.keys.is_empty() => self.builder.push_hash(place.hash),
             Some((node, _)) if is_alone && is_path(node, place) => self.builder.push(node),
             Some((_, View::Branch(left, right))) => {
-                for (side, child) in
-                    place.children([left.hash(), right.hash()]).into_iter().enumerate()
-                {
-                    if child.keys.is_empty() {
-                        self.builder.push_hash(child.hash);
-                    } else {
-                        self.descend(run..end, side);
-                        self.push(child, end);
-                    }
-                }
+                self.push_sides(place.children([left.hash(), right.hash()]), run, threads);
                 self.builder.push_branch(place.hash);
             }
             Some((node, _)) => self.builder.push(node),
         }
         self.nodes.truncate(run);
+    }
+
+    /// The right side goes to another thread for as long as there are `threads` to spare.
+    fn push_sides(&mut self, [left, right]: [Place<'a>; 2], run: usize, threads: usize) {
+        let end = self.nodes.len();
+        if threads < 2 {
+            for (side, place) in [left, right].into_iter().enumerate() {
+                if place.keys.is_empty() {
+                    self.builder.push_hash(place.hash);
+                } else {
+                    self.descend(run..end, side);
+                    self.push(place, end, 1);
+                }
+            }
+            return;
+        }
+        self.descend(run..end, 1);
+        let nodes = self.nodes.split_off(end);
+        self.descend(run..end, 0);
+        let ((), right) = both(
+            || self.push(left, end, threads.div_ceil(2)),
+            || gathered(right, nodes.clone(), threads / 2),
+        );
+        self.builder.push(right.root());
     }
 
     /// Adds the run of `nodes` that are the left (0) or right (1) children of those in `parents`.

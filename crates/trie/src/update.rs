@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::cores::{levels_for, share};
+use crate::cores::both;
 use crate::leaf::{in_key_order, split};
 use crate::waves::{Wave, Waves};
 use crate::{Fragment, Holes, Leaf, Node, Position, View, threads_for};
@@ -47,70 +47,39 @@ impl Fragment {
     }
 }
 
-/// A subtree, and the changes to it.
-#[derive(Clone, Copy)]
-struct Part<'a> {
-    node: Node<'a>,
+fn updated(
+    node: Node<'_>,
     position: Position,
-    changes: &'a [Leaf],
-}
-
-impl Part<'_> {
-    /// With room for the new leaves, since to grow would be to copy everything.
-    fn waves(self) -> Waves {
-        let Self { node, position, changes } = self;
-        Waves::new(
-            position,
-            node.node_count() + 3 * changes.len(),
-            node.leaves().len() + changes.len(),
-        )
-    }
-
-    fn updated(&self) -> Option<Fragment> {
-        let mut waves = self.waves();
-        apply(&mut waves, self.node, self.position.depth(), self.changes)?;
-        Some(waves.finish().finish())
-    }
-
-    /// Its two sides, unless it is a part for one thread: no branch, or at `last_depth`.
-    fn sides(self, last_depth: usize) -> Option<[Self; 2]> {
-        let View::Branch(left, right) = self.node.view() else { return None };
-        let (at, changes) = (self.position.children(), self.position.split(self.changes));
-        (self.position.depth() < last_depth).then_some([
-            Self { node: left, position: at.0, changes: changes.0 },
-            Self { node: right, position: at.1, changes: changes.1 },
-        ])
-    }
-}
-
-fn on_all_cores(whole: Part<'_>) -> Option<Fragment> {
-    fn list<'a>(part: Part<'a>, last_depth: usize, parts: &mut Vec<Part<'a>>) {
-        match part.sides(last_depth) {
-            Some(sides) => sides.into_iter().for_each(|side| list(side, last_depth, parts)),
-            None => parts.push(part),
-        }
-    }
-    fn join(
-        waves: &mut Waves,
-        part: Part<'_>,
-        last_depth: usize,
-        done: &mut impl Iterator<Item = Option<Fragment>>,
-    ) -> Option<Wave> {
-        let Some(sides) = part.sides(last_depth) else {
-            return Some(waves.push(done.next()??.root()));
-        };
-        let [left, right] = sides.map(|side| join(waves, side, last_depth, done));
-        Some(waves.join(left?, right?))
-    }
-    let threads = threads_for(whole.changes.len());
-    if threads == 1 {
-        return whole.updated();
-    }
-    let (last_depth, mut parts) = (whole.position.depth() + levels_for(threads), Vec::new());
-    list(whole, last_depth, &mut parts);
-    let (mut waves, done) = (whole.waves(), share(&parts, threads, Part::updated));
-    join(&mut waves, whole, last_depth, &mut done.into_iter())?;
+    changes: &[Leaf],
+    threads: usize,
+) -> Option<Fragment> {
+    // With room for the new leaves, since to grow would be to copy everything.
+    let nodes = node.node_count() + 3 * changes.len();
+    let mut waves = Waves::new(position, nodes, node.leaves().len() + changes.len());
+    divide(&mut waves, node, position, changes, threads)?;
     Some(waves.finish().finish())
+}
+
+/// [`apply`], with the right side on another thread for as long as there are `threads` to spare.
+fn divide(
+    waves: &mut Waves,
+    node: Node<'_>,
+    position: Position,
+    changes: &[Leaf],
+    threads: usize,
+) -> Option<Wave> {
+    let (View::Branch(left, right), 2..) = (node.view(), threads) else {
+        return apply(waves, node, position.depth(), changes);
+    };
+    let ((left_at, right_at), (left_changes, right_changes)) =
+        (position.children(), position.split(changes));
+    let (left, right) = both(
+        || divide(waves, left, left_at, left_changes, threads.div_ceil(2)),
+        || updated(right, right_at, right_changes, threads / 2),
+    );
+    let (left, right) = left.zip(right)?;
+    let right = waves.push(right.root());
+    Some(waves.join(left, right))
 }
 
 /// Gives up at the first stub in the way.
@@ -143,11 +112,7 @@ impl Update {
         let changes = in_key_order(changes);
         let inside = before.position.select(&changes).len();
         assert_eq!(inside, changes.len(), "a change is outside the fragment");
-        match on_all_cores(Part {
-            node: before.root(),
-            position: before.position,
-            changes: &changes,
-        }) {
+        match updated(before.root(), before.position, &changes, threads_for(changes.len())) {
             Some(after) => Ok(Self { before, after: after.into() }),
             None => Err(Holes(before.holes_of(&changes))),
         }
