@@ -83,7 +83,7 @@ pub struct Slot {
     pub limit: usize,
     /// When to choose the transfers, for the block to be ready in time.
     pub cut: Instant,
-    /// How long to wait for the transfers' accounts. It is the cut, unless the turn came without
+    /// Until when to read the transfers' accounts. It is the cut, unless the turn came without
     /// notice. A smaller block is better than a late one.
     pub deadline: Instant,
     /// Tells the other validators of keys that the block is likely to touch. Send each key once, in
@@ -98,6 +98,8 @@ pub struct Built {
     pub block: Block,
     /// Consensus passes the turn unless this confirms the block.
     pub transition: Transition,
+    /// When its transfers were chosen. The next [`Slot::cut`] allows for the time since.
+    pub cut: Instant,
 }
 
 /// A view and its leader.

@@ -63,7 +63,7 @@ impl Timing {
 
     /// For a leader to read the accounts of its transfers, if its turn came without notice.
     pub fn reading(self) -> Duration {
-        self.block * 3 / 10
+        self.block / 5
     }
 
     /// For a proposal's pieces to follow it, before more are asked for.

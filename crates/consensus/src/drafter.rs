@@ -44,7 +44,7 @@ pub(crate) struct Draft {
     pub block: Coded,
     pub transition: Transition,
     pub due: Instant,
-    /// From when it had its parent's state and its accounts.
+    /// From when its transfers were chosen.
     pub took: Duration,
 }
 
@@ -139,24 +139,18 @@ impl Drafter {
             deadline: cut.max(asked + timing.reading()),
             hints,
         };
-        let deadline = slot.deadline;
-        let parent_executed = async {
-            self.reviews.let_finish(parent.digest()).await;
-            Instant::now()
-        };
-        let propose = host.propose(parent.clone(), blocks.ancestors_of(parent.clone()), slot);
+        let propose = host.propose(parent.clone(), blocks.ancestors_of(parent), slot);
         let hint = async {
             while let Some(keys) = to_hint.recv().await {
                 self.reviews.hints.send(&self.roster, round, &keys);
             }
             std::future::pending().await
         };
-        let (built, parent_executed) = tokio::select! {
-            done = futures::future::join(propose, parent_executed) => done,
+        let Built { block, transition, cut } = tokio::select! {
+            built = propose => built?,
             never = hint => never,
         };
-        let Built { block, transition } = built?;
         let block = blocks.encode(block, &self.roster.set).await;
-        Some(Draft { block, transition, due, took: deadline.max(parent_executed).elapsed() })
+        Some(Draft { block, transition, due, took: cut.elapsed() })
     }
 }

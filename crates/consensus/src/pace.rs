@@ -72,7 +72,7 @@ impl Pace {
 
     /// Records how long a block took to build and store.
     pub fn built_in(&mut self, took: Duration) {
-        self.build_time = (self.build_time + took.min(self.block_time / 2)) / 2;
+        self.build_time = (self.build_time + took.min(self.block_time.mul_f64(1.0 - MIN_GAP))) / 2;
     }
 }
 

@@ -7,7 +7,9 @@ use kestrel_chain::AddError;
 use kestrel_consensus::{
     Ancestors, Application, Built, Event, Invalid, Missing, Slot, Step, Verdict,
 };
-use kestrel_ledger::{Block, Certificate, Draft, Genesis, Transfer, Transition, ValidatorSet};
+use kestrel_ledger::{
+    Block, Certificate, Draft, Genesis, Touched, Transfer, Transition, ValidatorSet,
+};
 use kestrel_mempool::Mempool;
 use kestrel_trie::{Fragment, Key};
 use kestrel_work::blocking;
@@ -80,8 +82,10 @@ impl Validator {
             read_ahead::until_cut(&self.state, &slot, waiting, executed).await;
         let (state, began) = (state?, Instant::now());
 
+        let (syncer, version) = (self.state.syncer.clone(), state.clone());
         let (keys, candidates) =
-            blocking(move || (kestrel_ledger::keys(&candidates), candidates)).await;
+            blocking(move || only_read(candidates, |keys| syncer.not_in_memory(&version, keys)))
+                .await;
         let accounts = self.state.syncer.in_memory(&state, &keys).await;
         let gathered = began.elapsed();
         let (syncer, tried) = (self.state.syncer.clone(), candidates.len());
@@ -100,8 +104,24 @@ impl Validator {
         let draft = Draft { context, timestamp, state_root: transition.root(), transfers, changes };
         let block = Block::child(parent.header(), &slot.set, &self.genesis, draft);
         self.state.built(&block, after);
-        Ok(Built { block, transition })
+        Ok(Built { block, transition, cut: began })
     }
+}
+
+/// Those `candidates` that have none of their keys among the `unread`, and the keys that they have.
+fn only_read(
+    candidates: Vec<Transfer>,
+    unread: impl FnOnce(&[Key]) -> Vec<Key>,
+) -> (Vec<Key>, Vec<Transfer>) {
+    let Touched { keys, places } = Touched::by(&candidates);
+    let unread = unread(&keys);
+    if unread.is_empty() {
+        return (keys, candidates);
+    }
+    let is_read = |place: &usize| unread.binary_search(&keys[*place]).is_err();
+    let read = candidates.into_iter().zip(places).filter(|(_, places)| places.iter().all(is_read));
+    let read: Vec<_> = read.map(|(transfer, _)| transfer).collect();
+    (kestrel_ledger::keys(&read), read)
 }
 
 /// Cuts the proof of all the candidates down to that of the `chosen`.
@@ -123,13 +143,10 @@ impl Application for Validator {
     }
 
     async fn expect_turn(&self, grandparent: Arc<Block>, ancestors: Ancestors, limit: usize) {
-        // The parent will probably take the oldest transfers, and as many as the grandparent did.
-        let (mempool, passed_over) = (self.mempool.clone(), grandparent.transfers().len());
+        // The parent will take the first of them, and probably as many as the grandparent did.
+        let (mempool, most) = (self.mempool.clone(), grandparent.transfers().len() + limit);
         let pending = self.not_yet_final(grandparent, ancestors).await;
-        let waiting = move || {
-            let candidates = mempool.candidates_after(&pending, passed_over + limit);
-            candidates.into_iter().skip(passed_over).collect()
-        };
+        let waiting = move || mempool.candidates_after(&pending, most);
         read_ahead::before_parent(&self.state, waiting).await;
     }
 

@@ -102,6 +102,12 @@ impl Syncer {
         let _ = self.load(version, &keys, Priority::Ahead, deadline).await;
     }
 
+    /// Those of the sorted `keys` that [`Self::in_memory`] would probably not settle. It blocks.
+    pub fn not_in_memory(&self, version: &Version, keys: &[Key]) -> Vec<Key> {
+        let recent = self.shared.local.recent.lock().clone();
+        recent.cover(Target::of(version), keys).rest
+    }
+
     /// The least proof of `keys` under `version`, as far as recent loads and blocks have left it in
     /// memory. It waits for no disk, peer or other load.
     pub async fn in_memory(&self, version: &Version, keys: &[Key]) -> Fragment {

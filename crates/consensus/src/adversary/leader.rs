@@ -98,7 +98,7 @@ impl Host for Leader {
         slot.hints = adversary.hints(round, slot.hints);
         let built = self.host.propose(parent.clone(), ancestors, slot);
         async move {
-            let Built { mut block, mut transition } = built.await?;
+            let Built { mut block, mut transition, cut } = built.await?;
             if adversary.plan.has(Behaviour::BadRoot, round) {
                 let mut state_root =
                     Hash(adversary.plan.dice(Some(Behaviour::BadRoot), round).random());
@@ -117,7 +117,7 @@ impl Host for Leader {
                 block = stamped(&block, timestamp & !1);
             }
             *adversary.turn.lock() = Some(Turn { round, stamp: stamp.map(|it| it.0), second });
-            Some(Built { block, transition })
+            Some(Built { block, transition, cut })
         }
         .boxed()
     }

@@ -131,7 +131,11 @@ impl Application for TestNode {
         if self.behaviour.builds_on_its_own.load(SeqCst) {
             *self.behaviour.last_built.lock() = Some(Arc::new(block.clone()));
         }
-        Some(Built { transition: Transition::forged(parent.header(), block.header()), block })
+        Some(Built {
+            transition: Transition::forged(parent.header(), block.header()),
+            block,
+            cut: std::time::Instant::now(),
+        })
     }
 
     async fn expect_turn(&self, _: Arc<Block>, _: Ancestors, _: usize) {}

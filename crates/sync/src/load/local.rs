@@ -7,6 +7,7 @@ use kestrel_trie::{Fragment, Hole, Key, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::priority::Priority;
 use super::reading::Run;
 use super::recent::{Prefixes, Recent};
 use super::source::Sources;
@@ -61,14 +62,15 @@ impl Local {
 
     /// What is lacking for the sorted `keys`.
     ///
-    /// Another load is waited for only if at least half of its keys are wanted here. Otherwise
+    /// A block waits for another load only if it wants at least half of that one's keys. Otherwise
     /// one that a false hint began could hold up a block with which it shares a single key.
-    pub fn needs(&self, target: Target, keys: &[Key]) -> Needs {
+    pub fn needs(&self, target: Target, keys: &[Key], priority: Priority) -> Needs {
         // In this order, a load that ends meanwhile is seen at least once.
         let (under_way, recent) = (self.under_way.lock().clone(), self.recent.lock().clone());
         let (mut cover, mut others) = (recent.cover(target, keys), Vec::new());
         for load in under_way {
-            let is_worth_it = 2 * load.keys.take_from(&mut keys.to_vec()) >= load.keys.len();
+            let is_worth_it = priority == Priority::Ahead
+                || 2 * load.keys.take_from(&mut keys.to_vec()) >= load.keys.len();
             if is_worth_it && cover.take(load.height, &load.keys) {
                 others.push(load.ended);
             }

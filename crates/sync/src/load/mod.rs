@@ -99,12 +99,13 @@ impl Load {
     /// The least proof of `keys`, and how many of them it leaves unsettled.
     pub async fn run(&self, mut keys: Vec<Key>) -> Read<(Arc<Fragment>, usize)> {
         let (began, local, target) = (Instant::now(), &self.shared.local, self.target());
-        let (shared, version) = (self.shared.clone(), self.version.clone());
+        let (shared, version, priority) =
+            (self.shared.clone(), self.version.clone(), self.priority);
         let (keys, Needs { keys: lacking, others }, runs) = self
             .compute(keys.len(), move || {
                 keys.sort_unstable();
                 keys.dedup();
-                let needs = shared.local.needs(target, &keys);
+                let needs = shared.local.needs(target, &keys, priority);
                 let runs = Run::split(&version, &needs.keys);
                 (Arc::<[Key]>::from(keys), needs, runs)
             })
