@@ -152,8 +152,8 @@ impl Version {
 
     /// The paths of `keys`, as far as `layers` and a proof under the nearest stored root have them.
     fn paths(&self, layers: &[Arc<Fragment>], keys: &[Key], stored: Option<Fragment>) -> Fragment {
-        let newer = layers.iter().filter_map(|layer| layer.prove(Position::ROOT, keys));
-        Fragment::stub(NodeId::root(self.root())).merge(&newer.chain(stored).collect::<Vec<_>>())
+        let pieces: Vec<&Fragment> = layers.iter().map(Arc::as_ref).chain(&stored).collect();
+        Fragment::gather(NodeId::root(self.root()), keys, &pieces)
     }
 
     /// The nearest stored trie, and all else that may know a part of this version: what the staged

@@ -3,63 +3,68 @@
 //! A file's bytes never change, so nothing here is ever out of date: edits are laid over a cached
 //! base as over one from the disk, and the result is checked in the same way. Scans neither fill
 //! the cache nor look in it. So a fill or a merge evicts nothing, and an audit sees the real disk.
+//!
+//! The least recently used cell goes first. So a cell is not read twice unless about as many bytes
+//! as the cache holds were used in between.
 
 use std::sync::Arc;
 
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
+use lru::LruCache;
+use parking_lot::Mutex;
 
 use crate::files::Name;
 use crate::tree::Ticket;
 
-/// The part of the cache for cells that were used more than once, which cold keys cannot evict.
-/// The rest keeps each new cell from the reading ahead of its block until that block is stored.
-const HOT_SHARE: f64 = 0.5;
-const USUAL_CELL_BYTES: u64 = 1600;
 /// What the cache and the allocator add to a cell.
 const OVERHEAD_BYTES: u64 = 200;
+/// Each has a lock of its own.
 const SHARDS: usize = 16;
 
 /// A file, and an offset in it.
 type Location = (Name, u32);
 
-pub(crate) struct CellCache(Cache<Location, Arc<[u8]>, ByLength>);
+pub(crate) struct CellCache {
+    shards: [Mutex<Shard>; SHARDS],
+    bytes_a_shard: u64,
+}
 
-#[derive(Clone)]
-struct ByLength;
-
-impl Weighter<Location, Arc<[u8]>> for ByLength {
-    fn weight(&self, _: &Location, base: &Arc<[u8]>) -> u64 {
-        base.len() as u64 + OVERHEAD_BYTES
-    }
+struct Shard {
+    bases: LruCache<Location, Arc<[u8]>>,
+    bytes: u64,
 }
 
 impl CellCache {
     pub fn new(bytes: u64) -> Self {
-        let options = OptionsBuilder::new()
-            .weight_capacity(bytes)
-            .estimated_items_capacity((bytes / USUAL_CELL_BYTES).max(1) as usize)
-            .hot_allocation(HOT_SHARE)
-            .shards(SHARDS)
-            .build()
-            .expect("these options are valid for any size");
-        let (hasher, lifecycle) = (DefaultHashBuilder::default(), DefaultLifecycle::default());
-        Self(Cache::with_options(options, ByLength, hasher, lifecycle))
+        let shard = |_| Mutex::new(Shard { bases: LruCache::unbounded(), bytes: 0 });
+        Self { shards: std::array::from_fn(shard), bytes_a_shard: bytes / SHARDS as u64 }
     }
 
     pub fn get(&self, ticket: &Ticket) -> Option<Arc<[u8]>> {
-        self.0.get(&location(ticket)?)
+        let location = location(ticket)?;
+        self.shard(location).lock().bases.get(&location).cloned()
     }
 
     /// `base` was read for this ticket, and its checksum was right.
     pub fn offer(&self, ticket: &Ticket, base: &[u8]) {
-        if let Some(location) = location(ticket) {
-            self.0.insert(location, base.into());
+        let Some(location) = location(ticket) else { return };
+        let (base, weight) = (Arc::from(base), |base: &[u8]| base.len() as u64 + OVERHEAD_BYTES);
+        let shard = &mut *self.shard(location).lock();
+        shard.bytes += weight(&base);
+        shard.bytes -= shard.bases.put(location, base).map_or(0, |same| weight(&same));
+        while shard.bytes > self.bytes_a_shard
+            && let Some((_, oldest)) = shard.bases.pop_lru()
+        {
+            shard.bytes -= weight(&oldest);
         }
     }
 
     pub fn bytes(&self) -> u64 {
-        self.0.weight()
+        self.shards.iter().map(|shard| shard.lock().bytes).sum()
+    }
+
+    fn shard(&self, (_, offset): Location) -> &Mutex<Shard> {
+        // Cells may all have lengths that are multiples of 16, so the offset's bits are mixed.
+        &self.shards[(offset.wrapping_mul(0x9e37_79b9) >> 16) as usize % SHARDS]
     }
 }
 
