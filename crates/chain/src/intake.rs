@@ -212,6 +212,7 @@ impl Shared {
                 set,
                 next_set,
             }));
+            self.network.on_block(record.bytes().len());
             freshness.advanced(header.height, Instant::now());
             if header.height > before + 1 {
                 self.gaps.notify_one();

@@ -1,7 +1,7 @@
 //! What a node gives to a crowd of followers. No I/O: time is an argument.
 //!
 //! Followers can get nearly everything from each other, so all validators together give a crowd of
-//! them a fixed rate, whatever its size. Every reply counts against it, and only bulk data waits for
+//! them one rate, which grows with the blocks and not with the crowd. Every reply counts against it, and only bulk data waits for
 //! it. A few followers are no crowd, and have the services' own budgets to themselves.
 //!
 //! A follower gives much more, but has a rate too: one that is many others' neighbour would fill its
@@ -16,9 +16,12 @@ use tokio::time::Instant;
 
 use crate::{Caller, Lane};
 
-/// Bytes a second from all validators. With 300 that is under half of what each sends for consensus.
-const IN_ALL: f64 = 75e6;
-/// Bytes a second from a follower, for each core: twice what a member of a herd takes.
+/// All validators together give so many times a block's size each second. With 300 that is under
+/// half of what each sends for consensus.
+const BLOCKS_IN_ALL: f64 = 170.0;
+/// And at least so many bytes a second, which is the same at 3,000 transfers a block.
+const LEAST_IN_ALL: f64 = 75e6;
+/// Bytes a second from a follower, for each core: half of a modest link.
 const A_CORE: f64 = 12e6;
 const CROWD: usize = 6;
 /// Longer than a follower that lacks state goes without a probe.
@@ -39,6 +42,8 @@ pub(crate) struct Allowance {
     cores: usize,
     /// The size of the validator set, if this node is in it.
     validators: Option<usize>,
+    /// Smoothed over about ten blocks.
+    block_bytes: f64,
     paid_at: Option<Instant>,
     seen: [Option<Instant>; BINS],
     hasher: RandomState,
@@ -49,6 +54,7 @@ impl Allowance {
         Self {
             cores,
             validators: None,
+            block_bytes: 0.0,
             paid_at: None,
             seen: [None; BINS],
             hasher: RandomState::new(),
@@ -59,11 +65,16 @@ impl Allowance {
         self.validators = validators;
     }
 
+    pub(crate) fn on_block(&mut self, bytes: usize) {
+        self.block_bytes += (bytes as f64 - self.block_bytes) / 10.0;
+    }
+
     pub(crate) fn sent(&mut self, caller: Caller, lane: Lane, bytes: usize, now: Instant) {
         if caller.validator.is_some() {
             return;
         }
-        let rate = self.validators.map_or(A_CORE * self.cores as f64, |n| IN_ALL / n as f64);
+        let in_all = LEAST_IN_ALL.max(BLOCKS_IN_ALL * self.block_bytes);
+        let rate = self.validators.map_or(A_CORE * self.cores as f64, |n| in_all / n as f64);
         self.seen[self.hasher.hash_one(caller) as usize % BINS] = Some(now);
         if self.is_crowded(now) {
             let most = if lane == Lane::Bulk { MOST_OWED_FOR_BULK } else { MOST_OWED };
@@ -98,8 +109,18 @@ mod tests {
 
     /// The megabytes that so many callers get in 100 s from one of so many validators, or from a follower.
     fn served(validators: Option<usize>, callers: u64, validator: Option<[u8; 32]>) -> usize {
+        served_beside(400_000, validators, callers, validator)
+    }
+
+    fn served_beside(
+        block_bytes: usize,
+        validators: Option<usize>,
+        callers: u64,
+        validator: Option<[u8; 32]>,
+    ) -> usize {
         let (mut allowance, start, mut bytes) = (Allowance::new(1), Instant::now(), 0);
         allowance.share_with(validators);
+        (0..100).for_each(|_| allowance.on_block(block_bytes));
         for tick in 0..10_000 {
             let caller = Caller { ip: [10, 0, 0, 1].into(), instance: tick % callers, validator };
             let now = start + Duration::from_millis(10 * tick);
@@ -115,6 +136,11 @@ mod tests {
         assert!((25..30).contains(&served(Some(300), 36, None)));
         assert_eq!(served(Some(300), 2, None), 2000);
         assert_eq!(served(Some(300), 36, Some([1; 32])), 2000);
+    }
+
+    #[test]
+    fn the_rate_grows_with_the_blocks() {
+        assert!((120..130).contains(&served_beside(2_160_000, Some(300), 36, None)));
     }
 
     #[test]

@@ -138,6 +138,11 @@ impl Network {
         self.server.allowance.lock().share_with(self.is_validator().then_some(count));
     }
 
+    /// Says how large the newest block is. What a validator gives a crowd grows with that.
+    pub fn on_block(&self, bytes: usize) {
+        self.server.allowance.lock().on_block(bytes);
+    }
+
     /// Whether this node's own key is among those of [`Self::set_keys`].
     pub fn is_validator(&self) -> bool {
         self.identity.passes.read().has_own()
