@@ -5,6 +5,7 @@
 //! missing on the next lap. So a restart, a jump and a cell found corrupt need no handling here.
 
 mod forage;
+mod headroom;
 mod pace;
 mod plan;
 mod sources;
@@ -268,7 +269,7 @@ impl Fill {
             // Only chunks of about one size can be compared.
             let kind = (arrival.bytes.max(1).ilog2() as usize / 4).clamp(2, 4) - 2;
             let queued = self.sources.timed(flight.peer, kind, arrival.latency, took);
-            self.pace.arrived(now, arrival.latency, queued);
+            self.pace.arrived(now, arrival.bytes, arrival.latency, queued);
         }
     }
 

@@ -12,6 +12,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use super::headroom::Headroom;
 use crate::throttle::Throttle;
 
 const TARGET_QUEUE: Duration = Duration::from_millis(20);
@@ -47,6 +48,7 @@ pub(super) struct Pace {
     /// Since the last line of the log.
     longest_queue: Duration,
     throttle: Throttle,
+    headroom: Headroom,
 }
 
 impl Pace {
@@ -63,6 +65,7 @@ impl Pace {
             stored: VecDeque::new(),
             longest_queue: Duration::ZERO,
             throttle: Throttle::default(),
+            headroom: Headroom::default(),
         }
     }
 
@@ -102,15 +105,15 @@ impl Pace {
     pub fn sent(&mut self, now: Instant) {
         self.sent.push_back(now);
         // A window is spread over most of a round trip. Sent at once, it would all be queue.
-        let mut gap = self.latency.mul_f64(0.75 / self.window);
+        let mut gap = self.latency.mul_f64(0.75 / self.window).max(self.headroom.spacing(now));
         if self.throttle.share() < 1.0 {
             gap = gap.max(self.work.div_f64(self.throttle.share() * self.threads as f64));
         }
         self.next_send = Some(self.next_send.map_or(now, |at| at.max(now)) + gap.min(LATELY));
     }
 
-    /// A chunk came after `latency`, of which `queued` was more than its peer's best.
-    pub fn arrived(&mut self, now: Instant, latency: Duration, queued: Duration) {
+    /// A chunk of so many bytes came after `latency`, of which `queued` was more than its peer's best.
+    pub fn arrived(&mut self, now: Instant, bytes: usize, latency: Duration, queued: Duration) {
         self.latency = (7 * self.latency + latency) / 8;
         if self.queued.len() == SAMPLES {
             self.queued.pop_front();
@@ -120,6 +123,7 @@ impl Pace {
         // Over one round trip this moves the window to what would have met the target.
         let delay = self.queueing_delay();
         self.longest_queue = self.longest_queue.max(delay);
+        self.headroom.arrived(now, bytes, delay);
         let spare = TARGET_QUEUE.as_secs_f64() - delay.as_secs_f64();
         let step = (spare / self.latency.max(TARGET_QUEUE).as_secs_f64()).max(-0.5);
         if step < 0.0 || self.last_full.is_some_and(|at| now < at + 2 * self.latency) {
@@ -153,6 +157,7 @@ impl Pace {
             latency_ms = self.latency.as_millis(),
             queueing_ms = self.queueing_delay().as_millis(),
             longest_ms = longest.as_millis(),
+            ceiling_mb = self.headroom.ceiling(now).map(|rate| (rate / 1e6) as u64),
             pressure = format_args!("{:.2}", self.throttle.pressure()),
             share = format_args!("{:.2}", self.throttle.share()),
             cores = format_args!("{cores:.2}"),
@@ -191,7 +196,7 @@ mod tests {
             }
             if pace.may_send(now, pace.window() - 1, 0) {
                 pace.sent(now);
-                pace.arrived(now, Duration::from_millis(50), Duration::ZERO);
+                pace.arrived(now, 200_000, Duration::from_millis(50), Duration::ZERO);
                 pace.stored(now, Duration::from_millis(10));
                 sent += 1;
             }
