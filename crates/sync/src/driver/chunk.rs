@@ -74,8 +74,14 @@ impl<T: Transport> Job<T> {
             if let Want::Levels(levels) = want {
                 rest.retain(|stub| stub.position.depth() < id.position.depth() + levels);
             }
-            let stored = Stored { rest, leaves: chunk.leaves().len(), work: Duration::ZERO };
-            Ok(store.import(&[chunk]).map(|()| stored))
+            let leaves = chunk.leaves().len();
+            Ok(store.import(&[chunk]).and_then(|()| {
+                // What an incomplete peer left out may be just what the store has.
+                if !rest.is_empty() && is_complete(store, id.position)? {
+                    rest.clear();
+                }
+                Ok(Stored { rest, leaves, work: Duration::ZERO })
+            }))
         })
         .await
     }
@@ -135,6 +141,12 @@ impl<T: Transport> Job<T> {
         self.work += took;
         value
     }
+}
+
+fn is_complete(store: &Store, position: Position) -> Result<bool, kestrel_store::Error> {
+    let overlaps = |id: &NodeId| id.position.contains(&position);
+    let missing = store.missing(position, position.depth(), 1)?;
+    Ok(missing.is_some_and(|missing| !missing.subtrees.iter().any(overlaps)))
 }
 
 /// What the store has below a node of its head, from before a jump or after it.

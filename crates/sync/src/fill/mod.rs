@@ -224,6 +224,9 @@ impl Fill {
         self.ask_after = self.ask_after.max(survey.is_none().then_some(now + PAUSE));
         let (Some(plan), Some(survey)) = (&mut self.plan, survey) else { return };
         plan.advance(survey.next);
+        if survey.salvage {
+            plan.on_salvage();
+        }
         self.take_in(now, &survey, Origin::Lap);
     }
 

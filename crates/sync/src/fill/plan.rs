@@ -7,6 +7,9 @@ use crate::wire::MAX_LEVELS;
 
 /// A chunk has about two to this power leaves: 150 KB, or 6 ms of a 200 Mbit/s link.
 const CHUNK_LEVELS: f64 = 12.0;
+/// The top is fetched so many levels further than the chunks need, since every path that is asked for
+/// later is shorter by those. They are 0.2% of the state.
+const TOP_BELOW_CHUNKS: usize = 4;
 /// Where few cells have changed, a chunk to mend lies up to so many levels higher. Its cells are then
 /// still within the levels that one request can compare.
 const MOST_LEVELS_HIGHER: usize = 4;
@@ -43,6 +46,8 @@ pub(crate) struct Pass {
 
 pub(super) struct Plan {
     chunk_depth: usize,
+    /// How deep the top is fetched before any leaves.
+    top_depth: usize,
     pub pass: Pass,
     start: Key,
     /// Where the next survey begins, or `None` once the lap is done.
@@ -55,10 +60,16 @@ pub(super) struct Plan {
 impl Plan {
     pub fn new(log_size: f64, start: Key) -> Self {
         let chunk_depth = ((log_size - CHUNK_LEVELS).round() as usize).min(MAX_CHUNK_DEPTH);
-        let first = chunk_depth.saturating_sub(1) % MAX_LEVELS + 1;
+        // A pass of its own would cost more time than the levels save.
+        let top_depth =
+            (chunk_depth + TOP_BELOW_CHUNKS).min(chunk_depth.next_multiple_of(MAX_LEVELS));
+        let top_depth =
+            std::env::var("TOP").map_or(top_depth, |it| chunk_depth + it.parse::<usize>().unwrap());
+        let first = top_depth.saturating_sub(1) % MAX_LEVELS + 1;
         let pass = Pass { depth: 0, down_to: Some(first) };
         Self {
             chunk_depth,
+            top_depth,
             pass,
             start,
             cursor: Some(Position::ROOT),
@@ -80,6 +91,11 @@ impl Plan {
         let depth = position.depth();
         let down_to = self.pass.down_to.or((depth < self.pass.depth).then_some(self.chunk_depth))?;
         Some(down_to.saturating_sub(depth).clamp(1, MAX_LEVELS))
+    }
+
+    /// The store has an older state, which will count again sooner than more of the top could help.
+    pub fn on_salvage(&mut self) {
+        self.top_depth = self.chunk_depth;
     }
 
     /// The chunk at `position` had so many leaves in cells that had changed. The next chunks are
@@ -121,8 +137,8 @@ impl Plan {
 
     /// Begins the next pass. The last is repeated until nothing is missing.
     pub fn next_pass(&mut self) {
-        self.pass = match self.pass.down_to.filter(|&depth| depth < self.chunk_depth) {
-            Some(depth) => Pass { depth, down_to: Some(depth + MAX_LEVELS) },
+        self.pass = match self.pass.down_to.filter(|&depth| depth < self.top_depth) {
+            Some(depth) => Pass { depth, down_to: Some(self.top_depth.min(depth + MAX_LEVELS)) },
             None => Pass { depth: self.chunk_depth, down_to: None },
         };
         (self.cursor, self.wrapped) = (Some(Position::of(&self.start, self.pass.depth)), false);

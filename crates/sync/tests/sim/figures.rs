@@ -67,3 +67,30 @@ fn figures() {
         }
     });
 }
+
+/// The real size in small: the blocks, the link and the state are each a 75th.
+#[test]
+#[ignore = "a measurement"]
+fn witnesses_as_the_fill_goes_on() {
+    simulate(async {
+        let world = World::new(1, Chain::new(1, 20_000_000, 8, 0.0));
+        (0..6).for_each(|peer| _ = world.honest(millis(50 + 50 * (peer % 3))));
+        let joiner = world.join(config(1, true));
+        world.net.host(joiner.host, |host| host.bytes_a_second = 125_000_000 / 75);
+        joiner.syncer.release_fill();
+        for block in 1..=300 {
+            let (ends, before) = (Instant::now() + SECOND, joiner.syncer.stats().witness.received);
+            world.chain.grow(400);
+            let _ = joiner.step().await;
+            let (stats, mb) = (joiner.syncer.stats(), |bytes: u64| 75.0 * bytes as f64 / 1e6);
+            if [1, 5, 10, 30, 100, 300].contains(&block) {
+                let (last, all) = (mb(stats.witness.received - before), mb(stats.witness.received));
+                let held = 100.0 * joiner.store.progress();
+                println!(
+                    "block {block}: a witness of {last:.1} MB, {all:.0} in all; {held:.1}% held"
+                );
+            }
+            sleep_until(ends).await;
+        }
+    });
+}
