@@ -12,11 +12,12 @@ const SPIKE: Duration = Duration::from_millis(60);
 /// The rate is measured over so long, and the ceiling lowered once in that time.
 const PERIOD: Duration = Duration::from_secs(1);
 const LOWERED_TO: f64 = 0.88;
-const GROWTH_A_SECOND: f64 = 0.03;
+/// After so long without a spike the ceiling has doubled. It rises slowly at first: by 4% in 2 s.
+const DOUBLING: Duration = Duration::from_secs(8);
 /// Spikes that go on below this share of the best rate are not the fill's doing.
 const LEAST_OF_BEST: f64 = 0.6;
-/// The best rate fades, in case the link has become slower.
-const FADING_A_SECOND: f64 = 0.002;
+/// The ceiling is then lifted for so long, and the best rate is measured anew.
+const LIFTED: Duration = Duration::from_secs(6);
 
 #[derive(Default)]
 pub(super) struct Headroom {
@@ -27,29 +28,34 @@ pub(super) struct Headroom {
     best: f64,
     /// When the ceiling was last lowered, and to what.
     lowered: Option<(Instant, f64)>,
+    lifted_until: Option<Instant>,
 }
 
 impl Headroom {
     /// A chunk has come, and the link's queue is now so long.
     pub fn arrived(&mut self, now: Instant, bytes: usize, queue: Duration) {
-        let since = self.arrivals.back().map_or(Duration::ZERO, |(last, _)| now - *last);
         self.arrivals.push_back((now, bytes));
         self.bytes += bytes;
         while let Some((_, old)) = self.arrivals.pop_front_if(|(at, _)| now > *at + PERIOD) {
             self.bytes -= old;
         }
-        let rate = self.bytes as f64 / PERIOD.as_secs_f64();
-        self.best = rate.max(self.best * (-FADING_A_SECOND * since.as_secs_f64()).exp());
-        if queue > SPIKE && self.lowered.is_none_or(|(at, _)| now > at + PERIOD) {
-            let from = self.ceiling(now).map_or(self.best, |ceiling| ceiling.min(self.best));
-            self.lowered = Some((now, (LOWERED_TO * from).max(LEAST_OF_BEST * self.best)));
+        self.best = self.best.max(self.bytes as f64 / PERIOD.as_secs_f64());
+        let is_due = self.lowered.is_none_or(|(at, _)| now > at + PERIOD);
+        if queue <= SPIKE || !is_due || self.lifted_until > Some(now) {
+            return;
+        }
+        let ceiling = LOWERED_TO * self.ceiling(now).map_or(self.best, |it| it.min(self.best));
+        if ceiling >= LEAST_OF_BEST * self.best {
+            self.lowered = Some((now, ceiling));
+        } else {
+            (self.lowered, self.lifted_until, self.best) = (None, Some(now + LIFTED), 0.0);
         }
     }
 
-    /// `None` while there has been no spike.
+    /// `None` if there is none.
     pub fn ceiling(&self, now: Instant) -> Option<f64> {
         let (at, rate) = self.lowered?;
-        Some(rate * (GROWTH_A_SECOND * (now - at).as_secs_f64()).exp())
+        Some(rate * (now - at).div_duration_f64(DOUBLING).powi(2).min(64.0).exp2())
     }
 
     /// How long after one request the next may go.

@@ -41,7 +41,8 @@ const PAUSE_FOR_DISK: Duration = Duration::from_secs(5);
 /// A reply that leaves more holes than this is not worth following up piece by piece.
 const MAX_FOLLOW_UPS: usize = 64;
 const LOG_EVERY: Duration = Duration::from_secs(1);
-const NEARLY_DONE: f64 = 0.95;
+/// The fill is nearly done when this share of the state is missing, or so many chunks.
+const NEARLY_DONE: (f64, f64) = (0.05, 4.0);
 /// After so many rebuilds that do not match, a chunk is asked for plainly.
 const MAX_MISMATCHES: u32 = 2;
 const LONGEST_REST_AFTER_REFUSING: Duration = Duration::from_secs(2);
@@ -243,7 +244,9 @@ impl Fill {
             let overlaps = |other: &Position| id.position.contains(other);
             let queued = self.queue.iter().chain(&self.forage.queue);
             if !self.flights.keys().chain(queued.map(|chunk| &chunk.id.position)).any(overlaps) {
-                let is_awaited = want != leaves || survey.progress > NEARLY_DONE;
+                let few_chunks = NEARLY_DONE.1 / (id.position.depth() as f64).exp2();
+                let is_awaited =
+                    want != leaves || 1.0 - survey.progress < NEARLY_DONE.0.max(few_chunks);
                 let target = survey.target;
                 let chunk = Chunk { target, id, want, surveyed, is_awaited, mismatches: 0, origin };
                 self.queue_of(origin).push_back(chunk);

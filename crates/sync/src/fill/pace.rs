@@ -18,6 +18,7 @@ use crate::throttle::Throttle;
 const TARGET_QUEUE: Duration = Duration::from_millis(20);
 const MIN_WINDOW: f64 = 1.0;
 const FIRST_WINDOW: f64 = 2.0;
+const FIRST_LATENCY: Duration = Duration::from_millis(100);
 /// Enough for a gigabit link to peers that answer in 300 ms.
 const MAX_WINDOW: f64 = 256.0;
 /// The median of so many delays is used, so no one peer can move the window.
@@ -55,7 +56,7 @@ impl Pace {
     pub fn new(threads: usize) -> Self {
         Self {
             window: FIRST_WINDOW,
-            latency: Duration::from_millis(100),
+            latency: FIRST_LATENCY,
             queued: VecDeque::new(),
             next_send: None,
             sent: VecDeque::new(),
@@ -114,7 +115,8 @@ impl Pace {
 
     /// A chunk of so many bytes came after `latency`, of which `queued` was more than its peer's best.
     pub fn arrived(&mut self, now: Instant, bytes: usize, latency: Duration, queued: Duration) {
-        self.latency = (7 * self.latency + latency) / 8;
+        // An estimate that timeouts have blown up must not outlast them.
+        self.latency = ((7 * self.latency + latency) / 8).min(FIRST_LATENCY + 4 * latency);
         if self.queued.len() == SAMPLES {
             self.queued.pop_front();
         }

@@ -63,8 +63,6 @@ impl Plan {
         // A pass of its own would cost more time than the levels save.
         let top_depth =
             (chunk_depth + TOP_BELOW_CHUNKS).min(chunk_depth.next_multiple_of(MAX_LEVELS));
-        let top_depth =
-            std::env::var("TOP").map_or(top_depth, |it| chunk_depth + it.parse::<usize>().unwrap());
         let first = top_depth.saturating_sub(1) % MAX_LEVELS + 1;
         let pass = Pass { depth: 0, down_to: Some(first) };
         Self {
