@@ -80,7 +80,7 @@ impl Validator {
         let executed = self.state.after(parent.clone(), ancestors);
         let (state, candidates) =
             read_ahead::until_cut(&self.state, &slot, waiting, executed).await;
-        let (state, began) = (state?, Instant::now());
+        let (state, began, _pause) = (state?, Instant::now(), self.state.syncer.pause_fill());
 
         let (syncer, version) = (self.state.syncer.clone(), state.clone());
         let (keys, candidates) =

@@ -51,6 +51,7 @@ pub mod fuzzing;
 mod imports;
 mod load;
 mod lookup;
+mod pause;
 mod peers;
 mod queries;
 mod serve;
@@ -66,6 +67,7 @@ pub use config::Config;
 pub use load::Priority;
 #[cfg(feature = "adversary")]
 pub use load::SlowDisk;
+pub use pause::Pause;
 pub use queries::Queries;
 #[cfg(feature = "adversary")]
 pub use serve::{Misbehave, Spoil};

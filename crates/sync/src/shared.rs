@@ -12,6 +12,7 @@ use crate::debt::RateLimit;
 use crate::imports::Imports;
 use crate::load::Reader;
 use crate::load::local::Local;
+use crate::pause::Turns;
 use crate::stats::Stats;
 use crate::workers::Workers;
 
@@ -20,6 +21,7 @@ pub(crate) struct Shared {
     pub local: Arc<Local>,
     pub reader: Reader,
     pub workers: Workers,
+    pub turns: Turns,
     pub imports: Imports,
     pub stats: Mutex<Stats>,
     /// For keys that [`Queries`](crate::Queries) must ask of peers.
@@ -31,11 +33,13 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub fn new(store: Store, config: &Config) -> io::Result<Self> {
+        let workers = Workers::start("sync", config.threads, Urgency::Answer)?;
         Ok(Self {
             local: Local::new(store.clone(), config.recent_bytes),
             store,
             reader: Reader::start(config)?,
-            workers: Workers::start("sync", config.threads, Urgency::Answer)?,
+            turns: Turns::new(workers.fill_threads()),
+            workers,
             imports: Imports::default(),
             stats: Mutex::default(),
             cold_queries: Mutex::new(RateLimit::new(config.cold_queries_a_second)),

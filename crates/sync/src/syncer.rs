@@ -12,7 +12,7 @@ use crate::driver::{self, Command};
 use crate::load::{Load, Priority};
 use crate::shared::Shared;
 use crate::wire::{Purpose, Target};
-use crate::{Config, Stats, Transport};
+use crate::{Config, Pause, Stats, Transport};
 
 /// Why a load has no proof. None of these says anything of the keys, and all may pass.
 #[derive(Debug, thiserror::Error)]
@@ -144,6 +144,12 @@ impl Syncer {
     /// and the disk. Report each kind about once a block.
     pub fn report_pressure(&self, pressure: f64) {
         let _ = self.commands.send(Command::Pressure(pressure));
+    }
+
+    /// Keeps the fill off the cores until the result is dropped, within limits. Hold one while a
+    /// block is being executed or built.
+    pub fn pause_fill(&self) -> Pause {
+        self.shared.turns.pause()
     }
 
     /// Waits until the store holds the whole state.

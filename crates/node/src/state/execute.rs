@@ -183,7 +183,7 @@ impl State {
     }
 
     async fn run(self: Arc<Self>, block: Arc<Block>, parent: Version) -> Result<Staged, Failure> {
-        let began = Instant::now();
+        let (began, _pause) = (Instant::now(), self.syncer.pause_fill());
         let (keys, block) = blocking(move || (block.keys(), block)).await;
         let before = self.syncer.load(&parent, &keys, Priority::Witness, began + PATIENCE).await?;
         let loaded = began.elapsed();

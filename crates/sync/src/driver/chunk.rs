@@ -137,6 +137,7 @@ impl<T: Transport> Job<T> {
             let began = shared.workers.cpu_time();
             (work(&shared.store), shared.workers.cpu_time().saturating_sub(began))
         };
+        let _turn = self.line.shared.turns.take().await;
         let (value, took) = self.line.shared.workers.run(Purpose::Fill, timed).await;
         self.work += took;
         value
