@@ -105,6 +105,21 @@ mod tests {
     }
 
     #[test]
+    fn no_words_put_the_end_of_the_chain_before_the_handover_to_their_set() {
+        let mut tally = Tally::new(4, 20);
+        (0..4).for_each(|_| tally.hear(Word { height: 7, blank: false }));
+        assert!(tally.lacking(18) > 0);
+        assert_eq!(tally.lacking(19), 0);
+    }
+
+    #[test]
+    fn a_word_counts_only_from_its_own_height_on() {
+        let mut tally = Tally::new(4, 0);
+        [7, 7, 9].into_iter().for_each(|height| tally.hear(Word { height, blank: false }));
+        assert_eq!([6, 7, 9].map(|height| tally.lacking(height)), [3, 1, 0]);
+    }
+
+    #[test]
     fn a_quorum_that_has_forgotten_is_no_evidence() {
         for height in [0, 7] {
             assert!(!believes(4, height, 2, 0));

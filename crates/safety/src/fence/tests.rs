@@ -79,6 +79,17 @@ fn a_view_is_dead_only_once_a_quorum_has_timed_out_in_it() {
 }
 
 #[test]
+fn a_timeout_is_withdrawn_by_a_signature_in_a_later_round_only() {
+    let voters = voters(4);
+    let mut fence = heard(&voters, &[7; 4]);
+    fence.time_out(round(3, 8));
+    fence.record_vote(round(3, 8), &voters);
+    assert_eq!(fence.claim(round(3, 7)).timed_out, round(3, 8));
+    fence.record_vote(round(3, 9), &voters);
+    assert_eq!(fence.claim(round(3, 7)).timed_out, Round::zero());
+}
+
+#[test]
 fn the_next_epoch_opens_only_if_this_one_outlived_our_start() {
     let voters = voters(4);
     let mut fence = heard(&voters, &[0, 7, 7]);
