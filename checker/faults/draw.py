@@ -37,8 +37,9 @@ def draw(seed: str, rounds: int, base: Path, sizes: range, most_accounts: int = 
     plan.start(plan.nodes)
     plan.wait(height=5)
     plan.await_votes(plan.unfilled)
-    for left in reversed(range(rounds)):
-        faults.round(is_last=left == 0)
+    for _ in range(rounds):
+        faults.round()
+    faults.fill_up(sorted(plan.unfilled))
     plan.steps.append({"do": "reread", "who": "everyone"})
 
     network = {"validators": validators, "blank": blank, "joining": joining, "followers": followers}
@@ -84,7 +85,7 @@ class Faults:
             plan.heal: 2,
         }
 
-    def round(self, is_last: bool) -> None:
+    def round(self) -> None:
         rng, plan = self.rng, self.plan
         outsiders = sorted(set(plan.nodes) - plan.members)
         leaves_behind = rng.random() < 0.4
@@ -103,7 +104,7 @@ class Faults:
             self.leave_behind()
         else:
             self.any_faults(rng.randint(6, 12))
-        self.set_fill([node for node in sorted(plan.unfilled) if is_last or rng.random() < 0.2])
+        self.set_fill([node for node in sorted(plan.unfilled) if rng.random() < 0.3])
         plan.end_faults()
         if plan.lying:
             # Long enough to miss the limit on duty, while only the liars are left.

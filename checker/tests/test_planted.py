@@ -463,6 +463,11 @@ def test_a_final_block_that_is_lost(story):
     assert story.broken() == {"saved"}
 
 
+def test_a_node_that_cannot_get_the_history(story):
+    story.note("failure", why="step 9 (reread): node 3 lacks block 1")
+    assert story.broken() == {"saved", "recovers"}
+
+
 def test_a_certificate_without_a_quorum(story):
     story.block(voters=[0, 1])
     assert "one-chain" in story.broken()

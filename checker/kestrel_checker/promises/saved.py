@@ -24,6 +24,9 @@ def everyone_names_one_chain(evidence: Evidence, verdict: Verdict) -> None:
     for line in evidence.honest("history"):
         verdict.count("blocks read again")
         compare(line, line["height"], digest=line["hash"])
+    for line in evidence.record["failure"]:
+        if "(reread)" in line["why"]:
+            verdict.breaks("saved", f"the history could not be read again: {line['why']}")
 
 
 def transfers_are_kept(evidence: Evidence, verdict: Verdict) -> None:

@@ -115,6 +115,7 @@ mod tests {
         freshness.advanced(6, now);
         assert!(freshness.is_current(now));
         assert!(!freshness.is_current(now + LEASE));
+        assert!(freshness.was_current_within(SECOND, now + LEASE));
     }
 
     #[test]
@@ -160,7 +161,9 @@ mod tests {
     fn proof_of_a_far_newer_head_overrules_liars() {
         let (mut freshness, now) = (Freshness::new(5), Instant::now());
         freshness.attested(5, now, now);
-        freshness.saw_header(100);
+        freshness.saw_header(5 + MAX_LAG);
+        assert!(freshness.is_current(now));
+        freshness.saw_header(6 + MAX_LAG);
         assert!(!freshness.is_current(now));
     }
 }

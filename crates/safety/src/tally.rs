@@ -120,6 +120,25 @@ mod tests {
     }
 
     #[test]
+    fn a_poll_that_fails_tells_too_few_words_from_too_many_blank_ones() {
+        let outlook = |words: &[(u64, bool)]| {
+            let mut tally = Tally::new(4, 0);
+            words.iter().for_each(|&(height, blank)| tally.hear(Word { height, blank }));
+            (tally.may_suffice(7), tally.is_too_blank(7))
+        };
+        assert_eq!(outlook(&[(7, false); 2]), (false, false));
+        assert_eq!(outlook(&[(9, false); 3]), (true, false), "a header for 9 may yet come");
+        assert_eq!(outlook(&[(7, false), (0, true), (0, true)]), (false, true));
+    }
+
+    #[test]
+    fn a_new_set_may_be_mostly_blank_for_a_node_that_is_behind_its_handover() {
+        let mut tally = Tally::new(4, 20);
+        (0..4).for_each(|index| tally.hear(Word { height: 19, blank: index > 0 }));
+        assert!(tally.may_suffice(0) && !tally.may_suffice(20));
+    }
+
+    #[test]
     fn a_quorum_that_has_forgotten_is_no_evidence() {
         for height in [0, 7] {
             assert!(!believes(4, height, 2, 0));

@@ -90,6 +90,26 @@ fn a_timeout_is_withdrawn_by_a_signature_in_a_later_round_only() {
 }
 
 #[test]
+fn a_validators_own_timeout_counts_towards_a_dead_view() {
+    let (voters, mut fence) = (voters(4), Fence::new(0, round(3, 7), false));
+    fence.catch_up(Epoch::new(3), Some(voters.clone()));
+    (1..3).for_each(|voter| fence.hear(voter, claim(round(3, 7), round(3, 7))));
+    assert_eq!(fence.allowance(round(3, 7), &voters), Nothing);
+    fence.time_out(round(3, 7));
+    assert_eq!(fence.allowance(round(3, 7), &voters), Nullify);
+}
+
+#[test]
+fn a_blank_answer_is_asked_for_again_only_once_the_set_has_made_a_block() {
+    let voters = voters(4);
+    let mut fence = heard(&voters, &[7]);
+    fence.hear(1, BLANK);
+    assert_eq!([0, 1, 2].map(|voter| fence.lacks_answer(&voter)), [false, false, true]);
+    fence.catch_up(Epoch::zero(), Some(voters));
+    assert_eq!([0, 1, 2].map(|voter| fence.lacks_answer(&voter)), [false, true, true]);
+}
+
+#[test]
 fn the_next_epoch_opens_only_if_this_one_outlived_our_start() {
     let voters = voters(4);
     let mut fence = heard(&voters, &[0, 7, 7]);
@@ -176,7 +196,9 @@ fn a_validator_is_blank_until_it_votes_above_its_high_water() {
     let mut fence = heard(&voters, &[7; 3]);
     fence.record_vote(round(3, 7), &voters);
     assert_eq!(fence.claim(round(3, 7)).ever_signed, None);
+    assert!(fence.is_blank());
     fence.record_vote(round(3, 8), &voters);
+    assert!(!fence.is_blank());
     assert_eq!(fence.claim(Round::zero()).ever_signed, Some(round(3, 8)));
 }
 
