@@ -1,0 +1,3 @@
+# Planted bugs
+
+Every promise now has at least one planted bug, and `cargo xtask mutants` fails unless one named check catches each.
