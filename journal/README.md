@@ -83,6 +83,8 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Faults on real processes](faults.md) | A checker that shares no code with the node judges each record. With the bugs that it found |
 | [A Byzantine validator](byzantine.md) | Honest code behind a seeded filter that holds its key. It found that attackers could hide a timeout from the next leader |
 | [Faults in combination](combined-faults.md) | Why 80 runs missed a fork, a halt and lost state. Random scenarios now pile faults on a few nodes, and found six more defects |
+| [Planted bugs](planted-bugs.md) | Each promise has a bug that one named check must catch. With the gaps that they showed, and the survivors of `cargo-mutants` |
+| [Faults that meet partial state](faults-on-partial-state.md) | Half the validators of a drawn run hold part of the state. With a stricter `fresh`, colluders, and a power cut that undoes names |
 | [Running it as an operator would](operating.md) | Under real systemd and Prometheus, a halted chain looked healthy and the unit gave up too soon. A full disk warns, and ends in one clear line |
 | [Mistakes that cannot be undone](irreversible-mistakes.md) | Addresses have a checksum, and input that is well formed but probably wrong is refused |
 | [Attacking the mends](attacking-the-mends.md) | A payment that is resumed or retried must be named. With six other defects, and what held |

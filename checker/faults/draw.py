@@ -13,7 +13,7 @@ from kestrel_checker.timeline import BEHAVIOURS, STATE_LIES
 
 from .plan import EPOCH_BLOCKS, Plan, faulty
 
-LIES = [*STATE_LIES, "stale_head", "forge_head"]
+LIES = [*STATE_LIES, "stale_head", "forge_head", "late_relay"]
 ATTACKS = [*BEHAVIOURS, "bad_root"]
 #: Validators and followers at the start, and how often each network is drawn.
 NETWORKS = {(4, 4): 5, (4, 1): 2, (5, 3): 2, (6, 1): 1, (7, 3): 5, (10, 2): 3, (22, 1): 2}
@@ -226,6 +226,7 @@ class Faults:
 
     def bad_disk(self) -> None:
         faults = [{"sync_ms": 50}, {"sync_ms": 500}, {"stuck": True}, {"full": True}]
+        faults.append({"operations_per_s": 300})
         self.plan.trouble("disk", self.some(), **self.rng.choice(faults))
 
     def skew(self, who: list[int] | None = None) -> None:
