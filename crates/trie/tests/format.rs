@@ -50,3 +50,11 @@ fn keys_that_differ_in_their_last_bit_cost_little_and_fit_a_small_stack() {
     let thread = std::thread::Builder::new().stack_size(512 << 10).spawn(work).unwrap();
     assert_eq!(thread.join().unwrap(), 129 + 32 + 2);
 }
+
+#[test]
+fn branches_that_are_hashed_together_get_the_same_hashes() {
+    let hashes: Vec<_> = (0..40).map(|byte| Hash([byte; 32])).collect();
+    let pairs = || hashes.windows(2).map(|pair| [&pair[0], &pair[1]]);
+    let singly: Vec<_> = pairs().map(|[left, right]| Hash::of_branch(left, right)).collect();
+    assert_eq!(Hash::of_branches(pairs()), singly);
+}

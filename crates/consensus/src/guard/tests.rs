@@ -130,3 +130,41 @@ fn a_timeout_behind_the_fence_is_not_vouched_for_after_recovering() {
     assert_eq!(bench.signs(9, 0), [true; 2]);
     assert_eq!(bench.guard.claim(Duration::ZERO).timed_out, Round::zero());
 }
+
+#[test]
+fn it_remembers_what_it_voted_for_in_the_newest_rounds() {
+    let (bench, last) = (Bench::new().fenced_at(0), 5 + ROUNDS_KEPT as u64);
+    (5..last).for_each(|view| bench.execute(view, 0));
+    assert!(!bench.guard.has_notarized(round(5)));
+    assert_eq!(bench.signs(5, 0), [true; 2]);
+    assert!(bench.guard.has_notarized(round(5)));
+    let voted = |block: usize| bench.guard.voted(round(5), &bench.blocks[block]).is_some();
+    assert!(voted(0) && !voted(1));
+
+    bench.execute(last, 0);
+    assert!(!voted(0));
+}
+
+#[test]
+fn it_asks_again_whoever_has_not_answered_and_everyone_while_it_is_stuck() {
+    let (bench, peer) = (Bench::new(), node_key(1).mesh().public_key());
+    assert!(bench.guard.wants_answer(&peer, round(7)));
+    let bench = bench.fenced_at(7);
+    assert!(!bench.guard.wants_answer(&peer, round(7)) && !bench.guard.is_stuck(round(7)));
+    assert!(!bench.nullifies(7));
+    bench.guard.marked(round(6));
+    assert!(bench.guard.wants_answer(&peer, round(7)));
+
+    // A block above the high water clears the next epoch, in which nobody need be asked.
+    let (next, stranger) =
+        (Round::new(Epoch::new(1), View::new(1)), node_key(9).mesh().public_key());
+    assert!(bench.guard.wants_answer(&stranger, next));
+    bench.guard.observe_final(round(9), bench.scheme.participants());
+    assert!(!bench.guard.wants_answer(&stranger, next));
+}
+
+#[test]
+fn it_is_blank_only_on_an_empty_disk() {
+    let is_blank = |blank| Guard::new(node_key(0).mesh().public_key(), round(0), blank).is_blank();
+    assert_eq!([true, false].map(is_blank), [true, false]);
+}
