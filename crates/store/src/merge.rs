@@ -32,16 +32,16 @@ pub(crate) enum Caller {
 }
 
 impl Caller {
-    /// Whether it has to wait for a merge. Merging is due as soon as the edits are over their
-    /// budget. Imports wait first, which leaves the disk and the cores to the merge and the blocks.
-    pub fn must_wait(self, top: &Top, config: &Config) -> bool {
+    /// How many bytes of edits must be merged before it may go on. Merging is due as soon as they are
+    /// over their budget. Imports wait first, which leaves the disk and the cores to the blocks.
+    pub fn excess(self, top: &Top, config: &Config) -> u64 {
         const LEAST_MARGIN_BYTES: u64 = 1 << 20;
         let margin = (config.overlay_bytes() / 32).max(LEAST_MARGIN_BYTES);
         let margins = match self {
             Self::Import => 1,
             Self::Block => 2,
         };
-        top.sizes.overlay > config.overlay_bytes() + margins * margin
+        top.sizes.overlay.saturating_sub(config.overlay_bytes() + margins * margin)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Where a node is.
 
-use std::{array, fmt};
+use std::fmt;
 
 use crate::leaf::split;
 use crate::{Hash, Key, Side};
@@ -40,7 +40,9 @@ impl Position {
     #[inline]
     pub fn of(key: &Key, depth: usize) -> Self {
         assert!(depth <= Self::MAX_DEPTH);
-        Self { bits: Key(array::from_fn(|at| key.0[at] & MASKS[depth][at])), depth: depth as u16 }
+        let mut bits = *key;
+        bits.0.iter_mut().zip(&MASKS[depth]).for_each(|(byte, mask)| *byte &= mask);
+        Self { bits, depth: depth as u16 }
     }
 
     /// Reads what [`Self::prefix`] and [`Self::depth`] gave. `None` for any other bytes.
@@ -76,13 +78,13 @@ impl Position {
     /// At [`Self::MAX_DEPTH`].
     #[inline]
     #[must_use]
-    pub fn child(self, side: Side) -> Self {
-        let (above, below) = (&MASKS[self.depth()], &MASKS[self.depth() + 1]);
-        let bits = match side {
-            Side::Left => self.bits,
-            Side::Right => Key(array::from_fn(|at| self.bits.0[at] | (above[at] ^ below[at]))),
-        };
-        Self { bits, depth: self.depth + 1 }
+    pub fn child(mut self, side: Side) -> Self {
+        let masks = MASKS[self.depth()].iter().zip(&MASKS[self.depth() + 1]);
+        if side == Side::Right {
+            self.bits.0.iter_mut().zip(masks).for_each(|(byte, (above, it))| *byte |= above ^ it);
+        }
+        self.depth += 1;
+        self
     }
 
     /// The left child and the right.

@@ -41,15 +41,14 @@ impl Store {
     /// Comes before a change. It mends damage, and merges for as long as the edits in memory are too
     /// far over their budget for this caller.
     pub(super) fn make_room(&self, caller: Caller) -> Result<()> {
-        let config = &self.0.config;
-        let must_wait = || self.snapshot().is_some_and(|head| caller.must_wait(&head.top, config));
+        let excess = || self.snapshot().map_or(0, |head| caller.excess(&head.top, &self.0.config));
         self.mend()?;
-        while must_wait() && !self.is_opening() {
-            let _upkeep = self.0.upkeep.lock();
-            if must_wait() && !self.merge()? {
+        while excess() > 0 && !self.is_opening() {
+            let (_upkeep, before) = (self.0.upkeep.lock(), excess());
+            // A merge that meets damage frees nothing, and the change must not wait for ever.
+            if before == 0 || !self.merge()? || excess() >= before {
                 break;
             }
-            self.mend()?;
         }
         Ok(())
     }

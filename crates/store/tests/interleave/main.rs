@@ -5,10 +5,13 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod bad_sector;
+mod collisions;
 mod disk;
 mod world;
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::rc::Rc;
 
 use disk::{BadSectors, HOOK, HookedDisk};
@@ -130,11 +133,16 @@ fn run(seed: u64, rot: bool) -> [u64; 4] {
     world.counts.each_ref().map(Cell::get)
 }
 
+fn seeds(usual: Range<u64>) -> Range<u64> {
+    let Ok(seeds) = std::env::var("STORE_SEEDS") else { return usual };
+    let (first, end) = seeds.split_once("..").expect("STORE_SEEDS is FIRST..END");
+    first.parse().unwrap()..end.parse().unwrap()
+}
+
 fn many(rot: bool) {
-    let seeds = std::env::var("STORE_SEEDS").unwrap_or("0..8".into());
-    let (a, b) = seeds.split_once("..").unwrap();
+    let seeds = seeds(0..8);
     let (mut total, mut failed) = ([0; 4], vec![]);
-    for seed in a.parse().unwrap()..b.parse().unwrap() {
+    for seed in seeds.clone() {
         match std::thread::Builder::new()
             .name(format!("seed {seed}"))
             .spawn(move || run(seed, rot))
@@ -146,7 +154,7 @@ fn many(rot: bool) {
         }
     }
     println!(
-        "{seeds}: [interleavings, power cuts, kills, old versions compared] {total:?}, failed {failed:?}"
+        "{seeds:?}: [interleavings, power cuts, kills, old versions compared] {total:?}, failed {failed:?}"
     );
     assert!(failed.is_empty());
 }

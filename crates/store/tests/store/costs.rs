@@ -1,0 +1,131 @@
+//! What is written, read and kept in memory, as blocks come and merges follow them.
+
+use super::*;
+
+#[test]
+fn merging_follows_the_change_and_the_disk_levels_off() {
+    let store = loaded(300_000);
+    let (size, mut peak) = (store.stats().head_bytes, 0);
+    for block in 0..300 {
+        let before = store.stats();
+        commit(&store, 500);
+        assert!(store.stats().reads - before.reads <= 505, "a key costs one read");
+        maintain(&store);
+        let after = store.stats();
+        assert!(
+            after.merged_bytes - before.merged_bytes < size / 16,
+            "a block merges only a slice"
+        );
+        assert!(block < 100 || after.log_bytes < size / 6, "{after:?}");
+        peak = peak.max(after.disk_bytes);
+    }
+    let stats = store.stats();
+    assert!(stats.merged_bytes > 4 * size && peak < size * 3 / 2, "{peak} {stats:?}");
+    assert!(store.check().unwrap().is_sound());
+}
+
+#[test]
+fn keys_ground_into_one_cell_divide_it_and_its_file() {
+    for memory_bytes in [1 << 24, 1 << 16] {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(folder.path(), Config { memory_bytes, ..SMALL }).unwrap();
+        store.load(genesis(10_000)).unwrap();
+        for block in 0..100 {
+            let mut ground: Vec<_> =
+                (0..1000).map(|n| leaf((1 << 30) + 1000 * block + n, 1)).collect();
+            ground.iter_mut().for_each(|leaf| leaf.key.0[..6].fill(0x5a));
+            apply(&store, &ground);
+        }
+        let report = store.check().unwrap();
+        assert!(report.is_sound() && report.leaves == 110_000 && report.cells > 110_000 / 160);
+        let largest =
+            files(folder.path(), "run").iter().map(|it| it.metadata().unwrap().len()).max();
+        assert!(largest.unwrap() < store.stats().head_bytes / 4);
+    }
+}
+
+#[test]
+fn an_account_that_changes_in_every_block_costs_little() {
+    let store =
+        Store::open_on(MemoryDisk::new(), Config { retain: 3, ..Config::default() }).unwrap();
+    store.load(genesis(10_000)).unwrap();
+    let before = store.stats();
+    (1..=5000).for_each(|value| apply(&store, &[leaf(0, value)]));
+    let after = store.stats();
+    assert!(after.written_bytes - before.written_bytes < 5000 * 200);
+    assert!(after.memory_bytes - before.memory_bytes < 5000 * 25);
+    assert!(store.check().unwrap().is_sound());
+}
+
+#[test]
+fn a_state_that_grows_from_nothing_gets_the_cells_of_a_load() {
+    let (grown, all) = (blank(), genesis(100_000));
+    grown.load([]).unwrap();
+    (0..100).for_each(|block| {
+        apply(&grown, &Vec::from_iter((0..1000).map(|n| leaf(1000 * block + n, 0))))
+    });
+    let fresh = blank();
+    assert_eq!(fresh.load(all).unwrap().root(), grown.head().unwrap().root());
+    assert!(2 * grown.check().unwrap().cells > fresh.check().unwrap().cells);
+}
+
+#[test]
+fn a_fill_is_written_once() {
+    let (full, joiner) = (loaded(200_000), blank());
+    let head = full.head().unwrap();
+    joiner.jump(0, head.root()).unwrap();
+    joiner.import(&[head.subtree(Position::ROOT, Limit::Levels(6)).unwrap().unwrap()]).unwrap();
+    while let Some(id) = joiner.missing(Position::ROOT, 6, 1).unwrap().unwrap().subtrees.pop() {
+        assert_eq!(joiner.stats().merged_bytes, 0);
+        joiner.import(&[head.subtree(id.position, ALL).unwrap().unwrap()]).unwrap();
+        maintain(&joiner);
+    }
+    assert!(joiner.stats().written_bytes < full.stats().head_bytes * 6 / 5);
+}
+
+fn random_changes(accounts: u64, count: u64, height: u64) -> Vec<Leaf> {
+    let draw = |n: u64| Key::of(&(height << 32 | n).to_le_bytes()).0.as_chunks().0[0];
+    (0..count).map(|n| leaf(u64::from_le_bytes(draw(n)) % accounts, height)).collect()
+}
+
+/// Stores the same block in each, from the first one's witness, and does no upkeep.
+fn finalize_in_all(stores: &[&Store], changes: &[Leaf]) {
+    let keys = Vec::from_iter(changes.iter().map(|leaf| leaf.key));
+    let update = stores[0].head().unwrap().prove(&keys).unwrap().update(changes).unwrap();
+    for store in stores {
+        store.finalize(&store.stage(&store.head().unwrap(), update.clone()).unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn a_store_without_a_fill_costs_no_more_than_a_complete_one() {
+    let config = Config { file_bytes: 16 << 10, ..SMALL };
+    let [full, partial] = [(); 2].map(|()| Store::open_on(MemoryDisk::new(), config).unwrap());
+    partial.jump(0, full.load(genesis(50_000)).unwrap().root()).unwrap();
+    // A restart takes as long as the log and the tree in memory are large.
+    let mut peaks = [[0; 3]; 2];
+    for height in 1..=400 {
+        finalize_in_all(&[&full, &partial], &random_changes(10_000, 50, height));
+        for (store, peaks) in [&full, &partial].into_iter().zip(&mut peaks) {
+            maintain(store);
+            let stats = store.stats();
+            let now = [stats.memory_bytes, stats.disk_bytes, stats.memory_bytes + stats.log_bytes];
+            *peaks = std::array::from_fn(|at| peaks[at].max(now[at]));
+        }
+    }
+    assert!(partial.progress() < 0.5);
+    assert!((0..3).all(|at| peaks[1][at] <= peaks[0][at]), "{peaks:?}");
+}
+
+#[test]
+fn memory_stays_bounded_although_nobody_calls_for_upkeep() {
+    let config = Config { memory_bytes: 4 << 20, retain: 0, ..SMALL };
+    let store = Store::open_on(MemoryDisk::new(), config).unwrap();
+    store.load(genesis(200_000)).unwrap();
+    for height in 1..=80 {
+        finalize_in_all(&[&store], &random_changes(200_000, 3000, height));
+        let stats = store.stats();
+        assert!(stats.memory_bytes < 5 << 20, "at {height}: {stats:?}");
+    }
+    assert!(store.stats().merged_bytes > 0 && store.check().unwrap().is_sound());
+}
