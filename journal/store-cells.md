@@ -34,7 +34,7 @@ its rival on an LSM tree is `3756293`.
 
 **Holes are masks.** The prototype's plan gave each group of hashes a shape byte, and kept old heads as candidates after a jump. Here any node may carry
 a hash that is not the hash of what is stored below it. That one idea covers a witness's siblings, a jump, and damage. A jump writes one record of 34 bytes.
-What was held stays where it is, and one walk (`write/graft.rs`) unmasks whatever matches a verified hash. So a node can jump any number of times without
+What was held stays where it is, and one walk (`draft/graft.rs`) unmasks whatever matches a verified hash. So a node can jump any number of times without
 a list of earlier heads, and without more disk. The price is that a stale node is dropped once a later verified node takes its position, so a value
 that comes back after a second jump is fetched again.
 

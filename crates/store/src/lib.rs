@@ -49,8 +49,11 @@
 //! 4. `read` cuts fragments out of it, `draft` works out a change's records, and `merge` makes a
 //!    new run. None of them changes what a reader sees.
 //! 5. `writer` commits a draft to the log and the tree, and `recover` does so again after a restart.
-//! 6. `version`, `catalog` and `store` keep the versions and take the locks.
+//! 6. `version` and `catalog` keep the versions, and `api` has the public calls and takes the locks.
+//!
+//! `docs/store-files.md` says when a file may be deleted, and what a recovery relies on.
 
+mod api;
 mod catalog;
 mod cell;
 mod config;
@@ -69,12 +72,12 @@ mod read;
 mod recover;
 mod run;
 mod share;
-mod store;
 mod tree;
 mod version;
 mod want;
 mod writer;
 
+pub use api::{Missing, Opening, Saved, Search, Stats, Store};
 pub use config::Config;
 #[cfg(feature = "sim")]
 pub use disk::MemoryDisk;
@@ -82,6 +85,5 @@ pub use disk::{Disk, File, Folder, snapshot};
 pub use error::Error;
 pub use read::audit::Report;
 pub use read::region::Region;
-pub use store::{Missing, Opening, Saved, Search, Stats, Store};
 pub use version::Version;
 pub use want::Limit;

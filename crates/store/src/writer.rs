@@ -1,4 +1,5 @@
-//! The one place where the stored trie changes: a frame goes to the log, and then to the tree.
+//! The one place where the stored trie changes: a draft becomes a frame, which goes to the log and
+//! then to the tree. Whoever holds the writer's lock decides the order of the changes.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
@@ -6,7 +7,7 @@ use std::sync::{Arc, Weak};
 use kestrel_trie::Hash;
 use parking_lot::Mutex;
 
-use crate::config::{Config, MERGE_PACE};
+use crate::config::Config;
 use crate::cores::Cores;
 use crate::draft::Draft;
 use crate::error::{Error, Result};
@@ -14,11 +15,11 @@ use crate::files::Files;
 use crate::log::Log;
 use crate::log::frame::{Frame, Header};
 use crate::log::record::{Change, Records};
-use crate::merge::Aim;
+use crate::merge::{Aim, Schedule};
 use crate::run::Run;
 use crate::share::Share;
 use crate::tree::index::Mode;
-use crate::tree::top::{CLEAN, Top};
+use crate::tree::top::Top;
 use crate::tree::{Place, Shape, Snapshot};
 
 /// A version as it was when it last was the head.
@@ -54,10 +55,7 @@ pub(crate) struct Writer {
     pins: Vec<Weak<u64>>,
     /// Each new frame is added to these, for as long as their [`Watch`] lives.
     watches: Vec<Weak<Frames>>,
-    /// Bytes that merging may write, earned by those that blocks added to the log.
-    credit: u64,
-    /// Every change up to this frame is to be merged, because a file has rotted.
-    renew_through: u64,
+    merges: Schedule,
     /// The most that any head has lacked since the last sync began. A power cut may leave any.
     pub most_missing: Share,
     pub has_salvage: bool,
@@ -75,8 +73,7 @@ impl Writer {
             restorable: VecDeque::new(),
             pins: Vec::new(),
             watches: Vec::new(),
-            credit: 0,
-            renew_through: 0,
+            merges: Schedule::default(),
             most_missing: Share::ALL,
             has_salvage: false,
             is_suspect: false,
@@ -129,8 +126,9 @@ impl Writer {
         };
         let bytes =
             self.log.append(files, header, records.all(), &extents, self.config.file_bytes)?;
-        // To rewrite what a fill has just written would only slow the fill.
-        self.credit = self.credit.saturating_add(if is_block { MERGE_PACE * bytes } else { 0 });
+        if is_block {
+            self.merges.earn(bytes);
+        }
 
         let frame = Arc::new(Frame::new(header, records, &extents));
         let top = self.replayed(&top, &frame, cores);
@@ -188,37 +186,18 @@ impl Writer {
         self.restorable.range(end.saturating_sub(self.config.restored_versions())..end)
     }
 
-    /// Whether a merge is due, and why.
-    ///
-    /// The log decides how long a restart takes. Once it has a quarter of its steady size, merging goes
-    /// on at a fixed pace.
+    /// Nothing is merged while a part of the state may be lost, or there is no head.
     pub fn merge_due(&mut self, files: &Files) -> Option<Aim> {
-        let (top, config) = (&self.stored.top, &self.config);
-        if self.is_suspect || self.restorable.is_empty() || top.unmerged == CLEAN {
+        if self.is_suspect || self.restorable.is_empty() {
             return None;
         }
-        if top.sizes.overlay > config.overlay_bytes() {
-            return Some(Aim::Memory);
-        }
-        // Cells that were replaced or never used take room, and hardly any of it in the log.
-        if files.heap_bytes_from(top.unmerged) > 2 * top.sizes.bases + config.file_bytes {
-            files.close_heaps();
-            return Some(Aim::Log);
-        }
-        let allowed = (top.sizes.bases / MERGE_PACE / 4).max(2 * config.file_bytes);
-        let logged = self.log.bytes_from(top.unmerged);
-        if logged <= allowed && top.unmerged > self.renew_through {
-            self.credit = 0;
-            return None;
-        }
-        let cost = top.sizes.bases.min(config.run_bytes());
-        (self.credit >= cost || logged > allowed.max(top.sizes.bases)).then_some(Aim::Log)
+        self.merges.due(&self.stored.top, &self.log, files, &self.config)
     }
 
     /// Puts a run that was made from the watch's snapshot into the head, with what has changed there
     /// meanwhile.
     pub fn take_run(&mut self, Run { position, masks, subtree }: Run, watch: &Watch) {
-        self.credit = self.credit.saturating_sub(subtree.sizes.bases);
+        self.merges.spend(subtree.sizes.bases);
         let top = self.stored.top.with_run(0, position, subtree, &masks);
         let top = watch.frames().iter().fold(top, |top, it| self.replayed(&top, it, Cores::ONE));
         let (old, new) = (&self.stored.top, &top);
@@ -229,11 +208,13 @@ impl Writer {
     /// Has everything written anew, which is what mends a rotten frame or a run's outline. It is
     /// done at the usual pace unless it is urgent.
     pub fn renew(&mut self, is_urgent: bool) {
-        if is_urgent || self.stored.top.unmerged > self.renew_through {
-            self.renew_through = *self.stored.sequence;
-            self.replace_top(self.stored.top.all_unmerged(self.renew_through));
+        if is_urgent || self.stored.top.unmerged > self.merges.renew_through {
+            self.merges.renew_through = *self.stored.sequence;
+            self.replace_top(self.stored.top.all_unmerged(self.merges.renew_through));
         }
-        self.credit = if is_urgent { u64::MAX } else { self.credit };
+        if is_urgent {
+            self.merges.hurry();
+        }
     }
 
     fn replace_top(&mut self, top: Arc<Top>) {

@@ -51,8 +51,8 @@ impl CellBytes {
 
 pub(super) struct Walk<'a> {
     config: Config,
-    /// It stops at this depth, or at a cell above it, and lists what is there in `parts`.
-    part_depth: usize,
+    /// If given, it stops at this depth or at a cell above it, and lists what is there in `parts`.
+    part_depth: Option<usize>,
     pub parts: Vec<Goal<'a>>,
     /// The masks, and the edits of cells that need not be read.
     pub records: Batch,
@@ -65,8 +65,7 @@ pub(super) struct Walk<'a> {
 }
 
 impl<'a> Walk<'a> {
-    /// With a depth of `usize::MAX` it lists no parts, and goes all the way.
-    pub fn until(part_depth: usize, config: Config) -> Self {
+    pub fn until(part_depth: Option<usize>, config: Config) -> Self {
         let (parts, records, replaced, changed, tickets, edits) = Default::default();
         Self { config, part_depth, parts, records, replaced, changed, tickets, edits }
     }
@@ -77,8 +76,8 @@ impl<'a> Walk<'a> {
         if id.hash == want && (is_complete || sources.add_nothing_to(want)) {
             return;
         }
-        let lists_parts = self.part_depth < usize::MAX;
-        if id.position.depth() == self.part_depth {
+        let lists_parts = self.part_depth.is_some();
+        if Some(id.position.depth()) == self.part_depth {
             return self.parts.push(Goal { old: id, want, sources });
         }
         if let Some(update) = sources.update(id.hash, want).filter(|_| is_complete && !lists_parts)

@@ -102,7 +102,7 @@ impl Drafter<'_> {
         let mut pieces = target.pieces.to_vec();
         pieces.sort_by_key(|piece| piece.position());
         let levels = (target.paths() / self.config.paths_a_part()).max(1).ilog2() as usize;
-        let mut walk = Walk::until(levels.min(MOST_PART_LEVELS), *self.config);
+        let mut walk = Walk::until(Some(levels.min(MOST_PART_LEVELS)), *self.config);
         walk.node(old.root(), target.root, Sources::new(&pieces, target.update));
 
         let (mut parts, mut goals) = (BTreeMap::new(), Vec::new());
@@ -137,7 +137,7 @@ impl Drafter<'_> {
     }
 
     fn part(&self, old: &Snapshot, goal: &Goal<'_>, written: &Written) -> Result<Part> {
-        let mut walk = Walk::until(usize::MAX, *self.config);
+        let mut walk = Walk::until(None, *self.config);
         old.root().seek(goal.old.position, Reach::Stale, &mut |place| {
             walk.node(place, goal.want, goal.sources.clone());
         });

@@ -4,46 +4,18 @@
 //! what it replaces. It hashes nothing: it cannot make a wrong cell pass for right, since the next
 //! read compares that cell with the same hash as before.
 
+mod due;
+
 use std::sync::Arc;
 
 use kestrel_trie::{Hash, Position};
 
-use crate::config::Config;
+pub(crate) use self::due::{Aim, Caller, Schedule};
 use crate::error::Result;
 use crate::read::cells::Cells;
 use crate::run::RunWriter;
 use crate::tree::top::{Kind, Sizes, Top};
 use crate::tree::{Place, Reach, Shape, Snapshot, Ticket};
-
-/// Why a merge is made, which decides what it takes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Aim {
-    /// To let the start of the log go: the subtree with the oldest change.
-    Log,
-    /// To free memory: the subtree with the most edits for its size.
-    Memory,
-}
-
-/// Who would add to the edits in memory.
-#[derive(Clone, Copy)]
-pub(crate) enum Caller {
-    Import,
-    Block,
-}
-
-impl Caller {
-    /// How many bytes of edits must be merged before it may go on. Merging is due as soon as they are
-    /// over their budget. Imports wait first, which leaves the disk and the cores to the blocks.
-    pub fn excess(self, top: &Top, config: &Config) -> u64 {
-        const LEAST_MARGIN_BYTES: u64 = 1 << 20;
-        let margin = (config.overlay_bytes() / 32).max(LEAST_MARGIN_BYTES);
-        let margins = match self {
-            Self::Import => 1,
-            Self::Block => 2,
-        };
-        top.sizes.overlay.saturating_sub(config.overlay_bytes() + margins * margin)
-    }
-}
 
 /// A subtree to merge.
 pub(crate) struct Unit {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
-use super::commit::{Change, Deferred};
+use super::change::{Change, Deferred};
 use super::{Saved, Shared, Status, Store};
 use crate::catalog::Catalog;
 use crate::config::Config;

@@ -3,7 +3,7 @@
 //! Locks are taken in the order `upkeep`, `deferred`, `writer`, and then any other.
 //! Those others are held only to look at or change memory, never across I/O.
 
-mod commit;
+mod change;
 mod load;
 mod open;
 mod scrub;
@@ -90,7 +90,7 @@ struct Shared {
     /// Whoever holds this may sync, merge and delete files.
     upkeep: Mutex<()>,
     /// Whoever holds this may make another version the head. `None` once the store has opened.
-    deferred: Mutex<Option<Vec<commit::Deferred>>>,
+    deferred: Mutex<Option<Vec<change::Deferred>>>,
     writer: Mutex<Writer>,
     catalog: RwLock<Catalog>,
     status: Mutex<Status>,

@@ -1,0 +1,89 @@
+//! When a merge is due, and who has to wait for one. The rules are the same for a complete store
+//! and a partial one.
+
+use crate::config::{Config, MERGE_PACE};
+use crate::files::Files;
+use crate::log::Log;
+use crate::tree::top::{CLEAN, Top};
+
+/// Why a merge is made, which decides what it takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Aim {
+    /// To let the start of the log and the oldest heaps go: the subtree with the oldest change.
+    Log,
+    /// To free memory: the subtree with the most edits for its size.
+    Memory,
+}
+
+/// Spreads merging evenly over the blocks.
+#[derive(Default)]
+pub(crate) struct Schedule {
+    /// Bytes that merging may write.
+    credit: u64,
+    /// Every change up to this frame is to be merged, because a file has rotted.
+    pub renew_through: u64,
+}
+
+impl Schedule {
+    /// A block has added so many bytes to the log. Imports earn no merging: to rewrite what a fill
+    /// has just written would only slow the fill.
+    pub fn earn(&mut self, logged: u64) {
+        self.credit = self.credit.saturating_add(MERGE_PACE * logged);
+    }
+
+    pub fn spend(&mut self, merged: u64) {
+        self.credit = self.credit.saturating_sub(merged);
+    }
+
+    /// What is due is merged at once, and not at the pace of the blocks.
+    pub fn hurry(&mut self) {
+        self.credit = u64::MAX;
+    }
+
+    /// Whether a merge is due, and why.
+    ///
+    /// The log decides how long a restart takes. Once it has a quarter of its steady size, merging
+    /// goes on at a fixed pace.
+    pub fn due(&mut self, top: &Top, log: &Log, files: &Files, config: &Config) -> Option<Aim> {
+        if top.unmerged == CLEAN {
+            return None;
+        }
+        if top.sizes.overlay > config.overlay_bytes() {
+            return Some(Aim::Memory);
+        }
+        // Cells that were replaced or never used take room, and hardly any of it in the log.
+        if files.heap_bytes_from(top.unmerged) > 2 * top.sizes.bases + config.file_bytes {
+            files.close_heaps();
+            return Some(Aim::Log);
+        }
+        let allowed = (top.sizes.bases / MERGE_PACE / 4).max(2 * config.file_bytes);
+        let logged = log.bytes_from(top.unmerged);
+        if logged <= allowed && top.unmerged > self.renew_through {
+            self.credit = 0;
+            return None;
+        }
+        let cost = top.sizes.bases.min(config.run_bytes());
+        (self.credit >= cost || logged > allowed.max(top.sizes.bases)).then_some(Aim::Log)
+    }
+}
+
+/// Who would add to the edits in memory.
+#[derive(Clone, Copy)]
+pub(crate) enum Caller {
+    Import,
+    Block,
+}
+
+impl Caller {
+    /// How many bytes of edits must be merged before it may go on. Merging is due as soon as they are
+    /// over their budget. Imports wait first, which leaves the disk and the cores to the blocks.
+    pub fn excess(self, top: &Top, config: &Config) -> u64 {
+        const LEAST_MARGIN_BYTES: u64 = 1 << 20;
+        let margin = (config.overlay_bytes() / 32).max(LEAST_MARGIN_BYTES);
+        let margins = match self {
+            Self::Import => 1,
+            Self::Block => 2,
+        };
+        top.sizes.overlay.saturating_sub(config.overlay_bytes() + margins * margin)
+    }
+}
