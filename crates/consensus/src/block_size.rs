@@ -1,15 +1,16 @@
 //! The one rule for how many transfers a leader puts in a block. No I/O.
 //!
-//! **A block holds what the best of the last four proposals shows can be done in a block time.**
-//! Each proposal that reaches this node is a sample: its transfers, over the time that it took the
-//! chain. That is the longer of the time until a quorum had voted for it, and twice the time that
-//! this node took to execute it, since a leader executes the parent and then its own block.
+//! **A block holds what the best of the last four proposals suggests.** Each proposal that reaches
+//! this node suggests its own size, scaled by how well it kept two deadlines: for this node to
+//! execute it, and for a quorum to vote for it. A block that was early is weak evidence for a much
+//! larger one, since time grows faster than size once machines are busy. So it suggests half as much
+//! again at most, and only a tenth more while any of the four was late.
 //!
-//! - A faulty leader can make only its own block slow, and the best of four ignores that. A leader
-//!   that sends no block, and a halt, give no sample at all.
-//! - Validators that are too slow for their blocks make every sample low, also if the views fail.
+//! - A faulty leader can make only its own block late. That slows growth, and shrinks nothing below
+//!   the others' recent blocks. A leader that sends no block, and a halt, suggest nothing.
+//! - Validators that are too slow for their blocks make every one late, also if the views fail.
 //! - A slow leader goes by its own speed, and a fast one by the quorum's.
-//! - Until there is a sample, a block may be full.
+//! - A new chain may make full blocks, until one is late or it has made four.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -20,11 +21,16 @@ use crate::config::Timing;
 
 /// With a third of the leaders faulty, all of so many samples are theirs for one block in 81.
 const SAMPLES: usize = 4;
-/// The share of a block time to fill. The best of several samples errs on the high side.
-const UTILIZATION: f64 = 0.9;
+/// The share of a block time for executing. A leader executes the parent and then its own block.
+const EXECUTION: f64 = 0.45;
+/// The share of a block time for a quorum to vote. The rest is for reading the next block ahead.
+const NOTARIZATION: f64 = 0.75;
+/// The most by which a sample is scaled up, and the same while any is late.
+const GROWTH: f64 = 1.5;
+const CAUTIOUS_GROWTH: f64 = 1.1;
 /// Added to each sample for what even an empty block costs. Without it, slow links or slow syncs
 /// alone would shrink blocks to nothing.
-const OVERHEAD: usize = 1000;
+const OVERHEAD: usize = 2000;
 /// Little enough for any machine that can execute an empty block.
 const LEAST: usize = 250;
 
@@ -38,18 +44,26 @@ pub(crate) struct Sample {
     pub notarization: Duration,
 }
 
+/// A size with its overhead, and by how much to scale it. Under 1, the block was late.
+#[derive(Clone, Copy, Debug)]
+struct Suggestion {
+    size: f64,
+    scale: f64,
+}
+
 #[derive(Debug)]
 pub(crate) struct BlockSize {
     timing: Timing,
-    /// The size that each of the latest samples suggests. A leader has one for each turn at most.
-    sizes: BTreeMap<Round, usize>,
+    /// Those of the latest samples. A leader has one for each turn at most.
+    suggestions: BTreeMap<Round, Suggestion>,
     /// Views that have timed out since a block last reached this node.
     timeouts: u32,
 }
 
 impl BlockSize {
     pub fn new(timing: Timing) -> Self {
-        Self { timing, sizes: BTreeMap::new(), timeouts: 0 }
+        let full = Suggestion { size: OVERHEAD as f64, scale: f64::INFINITY };
+        Self { timing, suggestions: [(Round::zero(), full)].into(), timeouts: 0 }
     }
 
     /// Notes that a leader's block has reached this node.
@@ -65,25 +79,25 @@ impl BlockSize {
 
     /// Learns from the proposal of `round`.
     pub fn record(&mut self, round: Round, sample: Sample) {
-        // A prompt notarization is mostly latency, and understates what the quorum can do. The best
-        // of several samples makes up for that, but a new chain would begin with small blocks.
-        let quorum_counts = self.sizes.len() == SAMPLES || sample.notarization > self.timing.block;
-        let quorum = if quorum_counts { sample.notarization } else { Duration::ZERO };
-        let took = quorum.max(2 * sample.execution);
-        let speedup = UTILIZATION * self.timing.block.div_duration_f64(took);
-        let size = ((sample.transfers + OVERHEAD) as f64 * speedup) as usize;
+        let spare = |share: f64, took| share * self.timing.block.div_duration_f64(took);
+        let scale =
+            spare(EXECUTION, sample.execution).min(spare(NOTARIZATION, sample.notarization));
+        let (size, scale) = ((sample.transfers + OVERHEAD) as f64, scale.min(GROWTH));
         // A block that is mostly overhead can show that more would fit, but not that less would.
-        if sample.transfers >= OVERHEAD || size.min(MAX_TRANSFERS) > self.best() {
-            self.sizes.insert(round, size);
+        if sample.transfers >= OVERHEAD || size * scale > self.best() as f64 {
+            self.suggestions.insert(round, Suggestion { size, scale });
         }
-        if self.sizes.len() > SAMPLES {
-            self.sizes.pop_first();
+        if self.suggestions.len() > SAMPLES {
+            self.suggestions.pop_first();
         }
     }
 
     /// The size that the best of the samples suggests.
     pub fn best(&self) -> usize {
-        self.sizes.values().max().map_or(MAX_TRANSFERS, |&best| best.clamp(LEAST, MAX_TRANSFERS))
+        let is_any_late = self.suggestions.values().any(|it| it.scale < 1.0);
+        let most = if is_any_late { CAUTIOUS_GROWTH } else { f64::INFINITY };
+        let sizes = self.suggestions.values().map(|it| (it.size * it.scale.min(most)) as usize);
+        sizes.max().unwrap_or(0).clamp(LEAST, MAX_TRANSFERS)
     }
 
     /// The most transfers for a block that is begun now.
@@ -141,14 +155,14 @@ mod tests {
     fn a_new_or_idle_chain_takes_a_full_block() {
         let mut chain = Chain::new(5, 5);
         assert_eq!(chain.size.best(), MAX_TRANSFERS);
-        (0..100).for_each(|view| assert!(chain.propose(view * 9, Duration::ZERO)));
+        (0..100).for_each(|view| assert!(chain.propose(view * 19, Duration::ZERO)));
         assert_eq!(chain.size.best(), MAX_TRANSFERS);
     }
 
     #[test]
     fn the_first_small_block_of_a_new_chain_does_not_hold_back_the_second() {
         let mut chain = Chain::new(10, 10);
-        chain.propose(OVERHEAD, Duration::ZERO);
+        chain.propose(2 * OVERHEAD, Duration::ZERO);
         assert_eq!(chain.size.best(), MAX_TRANSFERS);
     }
 
@@ -175,11 +189,11 @@ mod tests {
     }
 
     #[test]
-    fn a_longer_run_of_them_is_forgotten_within_four_blocks() {
+    fn a_longer_run_of_them_is_forgotten_within_ten_blocks() {
         let mut chain = Chain::new(5, 5);
         (0..10).for_each(|_| assert!(!chain.propose(OVERHEAD, Duration::from_secs(9))));
         assert!(chain.size.best() < OVERHEAD);
-        chain.drain(4);
+        chain.drain(10);
         assert_eq!(chain.size.best(), MAX_TRANSFERS);
     }
 
@@ -199,14 +213,34 @@ mod tests {
     }
 
     #[test]
+    fn a_burst_is_spread_over_blocks_that_grow_by_half() {
+        let mut chain = Chain::new(1, 1);
+        (0..10).for_each(|_| assert!(chain.propose(3000, Duration::ZERO)));
+        let next = |_| {
+            let size = chain.size.best();
+            chain.drain(1);
+            size
+        };
+        assert_eq!([0; 4].map(next), [7500, 14_250, 24_375, 39_562]);
+    }
+
+    #[test]
+    fn a_small_block_that_was_early_does_not_outweigh_a_large_one_that_was_late() {
+        let mut chain = Chain::new(1, 1);
+        chain.propose(38_000, Duration::from_millis(1262));
+        chain.propose(16_000, Duration::ZERO);
+        assert_eq!(chain.size.best(), 20_000);
+    }
+
+    #[test]
     fn a_fast_leader_goes_by_a_slow_quorum_and_a_slow_leader_by_itself() {
         let settled = |own, quorum| {
             let mut chain = Chain::new(own, quorum);
             chain.drain(100);
             chain.size.best()
         };
-        assert!((14_000..16_000).contains(&settled(5, 50)));
-        assert!((9_000..10_000).contains(&settled(50, 5)));
+        assert!((12_000..14_500).contains(&settled(5, 50)));
+        assert!((10_000..11_500).contains(&settled(50, 5)));
     }
 
     #[test]
