@@ -84,8 +84,7 @@ impl Begun {
 
     /// Leaves only the sorted `keys` to be finished.
     pub fn narrow(&mut self, load: &Load, keys: &[Key]) {
-        self.reading =
-            Reading::new(Run::split(&load.version, keys), load.priority, 1, self.doubted);
+        self.reading = Reading::new(load.runs(keys), load.priority, 1, self.doubted);
     }
 
     /// What has been read.
@@ -99,14 +98,13 @@ impl Load {
     /// The least proof of `keys`, and how many of them it leaves unsettled.
     pub async fn run(&self, mut keys: Vec<Key>) -> Read<(Arc<Fragment>, usize)> {
         let (began, local, target) = (Instant::now(), &self.shared.local, self.target());
-        let (shared, version, priority) =
-            (self.shared.clone(), self.version.clone(), self.priority);
+        let load = self.clone();
         let (keys, Needs { keys: lacking, others }, runs) = self
             .compute(keys.len(), move || {
                 keys.sort_unstable();
                 keys.dedup();
-                let needs = shared.local.needs(target, &keys, priority);
-                let runs = Run::split(&version, &needs.keys);
+                let needs = load.shared.local.needs(target, &keys, load.priority);
+                let runs = load.runs(&needs.keys);
                 (Arc::<[Key]>::from(keys), needs, runs)
             })
             .await;
@@ -125,7 +123,7 @@ impl Load {
         let may_settle = Instant::now() < self.deadline || lacking.len() < keys.len();
         let again = if may_settle { unsettled.len() } else { 0 };
         if again > 0 {
-            pieces = self.finish(self.begin(Run::split(&self.version, &unsettled)).await?).await?;
+            pieces = self.finish(self.begin(self.runs(&unsettled)).await?).await?;
             pieces.read.push(proof);
             (proof, unsettled) = self.gather(&keys, pieces).await;
         }
@@ -144,14 +142,14 @@ impl Load {
 
     /// [`Self::begin`] for sorted keys.
     pub async fn begin_with(&self, keys: &[Key]) -> Read<Begun> {
-        self.begin(Run::split(&self.version, keys)).await
+        self.begin(self.runs(keys)).await
     }
 
     /// Reads `runs`, unless the disk is or becomes too slow.
     async fn begin(&self, runs: Arc<[Arc<Run>]>) -> Read<Begun> {
         let (began, Shared { local, reader, .. }) = (Instant::now(), &*self.shared);
         let plan = local.sources.lock().plan(began.into_std(), self.priority);
-        let doubted = local.sources.lock().doubts_disk(began.into_std(), self.priority);
+        let doubted = self.doubts_disk();
         // Reading what is held of a block takes about as long as a round trip, so they overlap.
         let asks_first =
             self.priority == Priority::Witness && runs.len() > 1 && !local.store.is_complete();
@@ -302,6 +300,14 @@ impl Load {
             return work();
         }
         self.shared.workers.run(self.priority.need().threads(), work).await
+    }
+
+    fn runs(&self, sorted: &[Key]) -> Arc<[Arc<Run>]> {
+        Run::split(&self.version, sorted, self.doubts_disk())
+    }
+
+    fn doubts_disk(&self) -> bool {
+        self.shared.local.sources.lock().doubts_disk(Instant::now().into_std(), self.priority)
     }
 
     fn target(&self) -> Target {

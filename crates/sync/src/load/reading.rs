@@ -23,6 +23,8 @@ use crate::workers::Pool;
 
 /// Enough to keep a disk's queue full, and read in about 4 ms.
 const KEYS_A_RUN: usize = 256;
+/// For a disk that has lately been too slow, and may do only a hundred reads a second.
+const KEYS_A_SHORT_RUN: usize = 32;
 
 pub(crate) type Read<T> = Result<T, Arc<Error>>;
 
@@ -41,14 +43,15 @@ pub(crate) struct Held {
 }
 
 impl Run {
-    pub fn split(version: &Version, sorted: &[Key]) -> Arc<[Arc<Self>]> {
+    pub fn split(version: &Version, sorted: &[Key], doubted: bool) -> Arc<[Arc<Self>]> {
         let run = |keys: &[Key]| Self {
             version: version.clone(),
             keys: keys.to_vec(),
             prefixes: Prefixes::of(keys.iter()),
             held: OnceLock::new(),
         };
-        sorted.chunks(KEYS_A_RUN).map(run).map(Arc::new).collect()
+        let length = if doubted { KEYS_A_SHORT_RUN } else { KEYS_A_RUN };
+        sorted.chunks(length).map(run).map(Arc::new).collect()
     }
 
     /// Reads it, unless another thread has or is about to have. It blocks.
@@ -79,7 +82,7 @@ impl Reader {
         Ok(Self {
             pools: [
                 Pool::start("read-witness", threads, cores.clamp(2, 8), Urgency::Vote)?,
-                Pool::start("read-ahead", threads, cores.min(8), Urgency::Answer)?,
+                Pool::start("read-ahead", threads, cores.min(8), Urgency::Soon)?,
                 Pool::start("read-query", threads, cores.div_ceil(2).min(4), Urgency::Answer)?,
             ],
             #[cfg(feature = "adversary")]
@@ -121,7 +124,7 @@ impl Reading {
     /// `doubted` gets one run at a time until it has been quick.
     pub fn new(runs: Arc<[Arc<Run>]>, priority: Priority, passes: u32, doubted: bool) -> Self {
         let steps = passes * runs.len() as u32;
-        let progress = Progress { steps, is_congested: doubted, ..Progress::default() };
+        let progress = Progress { steps, doubted, ..Progress::default() };
         Self { runs, priority, progress: progress.into() }
     }
 
@@ -156,11 +159,15 @@ impl Reading {
             (runs.into_iter(), FuturesUnordered::new(), Vec::new());
         loop {
             // Reads cannot be taken back from a disk, and a vote's sync would wait behind them all.
-            let most = if self.progress().is_congested { 1 } else { 2 * threads };
+            let most = if self.progress().is_congested() { 1 } else { 2 * threads };
             let more = runs.by_ref().take(most.saturating_sub(steps.len()));
-            steps.extend(more.map(|run| reader.step(self.priority, run, work)));
-            let Some((result, took, asleep)) = steps.next().await else { return Ok(results) };
-            self.progress.lock().on_step(took, asleep);
+            steps.extend(more.map(|run| async move {
+                (run.keys.len(), reader.step(self.priority, run, work).await)
+            }));
+            let Some((keys, (result, took, asleep))) = steps.next().await else {
+                return Ok(results);
+            };
+            self.progress.lock().on_step(keys, took, asleep);
             results.push(result?);
         }
     }

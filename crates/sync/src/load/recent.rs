@@ -36,6 +36,10 @@ impl Prefixes {
 
     /// Removes from the sorted `keys` those that are among these, and returns how many that was.
     pub fn take_from(&self, keys: &mut Vec<Key>) -> usize {
+        let (first, last) = (keys.first().map(prefix), keys.last().map(prefix));
+        if last < self.0.first().copied() || first > self.0.last().copied() {
+            return 0;
+        }
         let (before, mut contains) = (keys.len(), self.in_order());
         keys.retain(|key| !contains(prefix(key)));
         before - keys.len()

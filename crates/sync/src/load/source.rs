@@ -18,6 +18,11 @@ const IN_TIME: Duration = Duration::from_millis(600);
 /// How long peers that won the last race may take, before the disk is read as well.
 pub(crate) const PEERS_PATIENCE: Duration = Duration::from_millis(400);
 
+/// A disk that keeps a step waiting longer for each key does under 5,000 reads a second for it.
+const QUEUED_A_KEY: Duration = Duration::from_micros(200);
+/// A capped disk that has been idle allows a burst, so its first steps prove little.
+const STEPS_ON_TRIAL: u32 = 16;
+
 const FIRST_TERM: Duration = Duration::from_secs(2);
 /// Each new try of a slow disk puts one vote at risk, so those become rare.
 const LONGEST_FOR_PEERS: Duration = Duration::from_secs(128);
@@ -55,16 +60,23 @@ pub(crate) struct Progress {
     pub took: Duration,
     /// The part of `took` that was spent waiting for the disk, and not for a core.
     pub asleep: Duration,
-    /// Whether the disk is taken to be full with one step, and more would only queue.
-    pub is_congested: bool,
+    /// Whether the disk has lately lost to peers.
+    pub doubted: bool,
+    /// Whether the last step that was done had to queue for the disk.
+    pub has_queued: bool,
 }
 
 impl Progress {
-    pub fn on_step(&mut self, took: Duration, asleep: Duration) {
+    pub fn on_step(&mut self, keys: usize, took: Duration, asleep: Duration) {
         self.done += 1;
         self.took += took;
         self.asleep += asleep;
-        self.is_congested = asleep > WATCH / 4;
+        self.has_queued = asleep > QUEUED_A_KEY * keys as u32;
+    }
+
+    /// Whether one step at a time keeps the disk full, so that more would only queue.
+    pub fn is_congested(&self) -> bool {
+        self.has_queued || (self.doubted && self.done < STEPS_ON_TRIAL)
     }
 
     /// Whether the disk will make it late. A node that is short of cores does not turn to peers:
@@ -184,7 +196,7 @@ mod tests {
                 done,
                 took: WATCH,
                 asleep: WATCH * asleep / 10,
-                is_congested: false,
+                ..Progress::default()
             }
             .is_late(WATCH)
         };
