@@ -115,7 +115,7 @@ impl Syncer {
             (self.shared.local.clone(), Target::of(version), keys.to_vec());
         let gather = move || {
             keys.sort_unstable();
-            local.gather(target, &keys, &[])
+            local.gather(target, &keys, &[]).0
         };
         self.shared.workers.run(Purpose::Witness, gather).await
     }

@@ -19,6 +19,15 @@ impl Fragment {
     /// Pieces may hang anywhere, overlap, and come from any versions of the trie. Thousands of keys
     /// are shared between cores.
     pub fn gather<P: Borrow<Self>>(id: NodeId, keys: &[Key], pieces: &[P]) -> Self {
+        Self::gather_or_miss(id, keys, pieces).0
+    }
+
+    /// [`Self::gather`], and in order the keys whose paths end in a stub.
+    pub fn gather_or_miss<P: Borrow<Self>>(
+        id: NodeId,
+        keys: &[Key],
+        pieces: &[P],
+    ) -> (Self, Vec<Key>) {
         let pieces = pieces.iter().map(Borrow::borrow);
         let (mut below, above): (Vec<&Self>, Vec<&Self>) =
             pieces.partition(|piece| id.position.contains(&piece.position));
@@ -47,15 +56,16 @@ struct Gather<'a> {
     /// A stack with a run for each level being walked: the pieces' nodes at that position, less
     /// their stubs.
     nodes: Vec<Node<'a>>,
+    missed: Vec<Key>,
 }
 
 /// `nodes` are those at `place` of the pieces that hang above it.
-fn gathered<'a>(place: Place<'a>, nodes: Vec<Node<'a>>, threads: usize) -> Fragment {
+fn gathered<'a>(place: Place<'a>, nodes: Vec<Node<'a>>, threads: usize) -> (Fragment, Vec<Key>) {
     let (position, keys) = (place.position, place.keys.len());
     let builder = Builder::with_capacity(position, NODES_A_KEY * keys, keys);
-    let mut gather = Gather { builder, nodes };
+    let mut gather = Gather { builder, nodes, missed: Vec::new() };
     gather.push(place, 0, threads);
-    gather.builder.finish()
+    (gather.builder.finish(), gather.missed)
 }
 
 impl<'a> Gather<'a> {
@@ -70,7 +80,10 @@ impl<'a> Gather<'a> {
         let reveals = |node: &&Node<'_>| node.hash() == place.hash && !node.is_stub();
         let is_alone = self.nodes.len() == run + 1 && place.pieces.is_empty();
         match self.nodes[run..].iter().find(reveals).map(|node| (*node, node.view())) {
-            None => self.builder.push_hash(place.hash),
+            None => {
+                self.missed.extend(place.keys.iter().filter(|_| place.hash != Hash::EMPTY));
+                self.builder.push_hash(place.hash);
+            }
             Some(_) if place.keys.is_empty() => self.builder.push_hash(place.hash),
             Some((node, _)) if is_alone && is_path(node, place) => self.builder.push(node),
             Some((_, View::Branch(left, right))) => {
@@ -99,11 +112,12 @@ impl<'a> Gather<'a> {
         self.descend(run..end, 1);
         let nodes = self.nodes.split_off(end);
         self.descend(run..end, 0);
-        let ((), right) = both(
+        let ((), (right, missed)) = both(
             || self.push(left, end, threads.div_ceil(2)),
             || gathered(right, nodes.clone(), threads / 2),
         );
         self.builder.push(right.root());
+        self.missed.extend(missed);
     }
 
     /// Adds the run of `nodes` that are the left (0) or right (1) children of those in `parents`.
@@ -131,11 +145,13 @@ impl Place<'_> {
     }
 }
 
-/// Whether `node` is the least proof of the only key at `place`, so that it can be copied whole.
+/// Whether `node` settles the only key at `place` and reveals no more, so that it can be copied whole.
 /// Most of a large proof is such paths.
 fn is_path(node: Node<'_>, place: Place<'_>) -> bool {
     let [key] = place.keys else { return false };
     let (end, depth) = node.follow(key, place.position.depth());
     let steps = depth - place.position.depth();
-    node.node_count() == 2 * steps + 1 && node.leaves().len() == end.leaves().len()
+    !end.is_stub()
+        && node.node_count() == 2 * steps + 1
+        && node.leaves().len() == end.leaves().len()
 }

@@ -197,7 +197,9 @@ proptest! {
         pieces.extend(new.prove(Position::ROOT, &keys_of(&changes)));
         let keys = [keys, sets.iter().flat_map(|set| set.2.iter().step_by(2).copied()).collect()].concat();
         let merged = Fragment::stub(new.id()).merge(&pieces);
-        prop_assert_eq!(Some(Fragment::gather(new.id(), &keys, &pieces)), merged.prove(Position::ROOT, &keys));
+        let (proof, missed) = Fragment::gather_or_miss(new.id(), &keys, &pieces);
+        prop_assert_eq!(missed, Vec::from_iter(proof.holes(&keys).into_iter().flat_map(|hole| hole.keys)));
+        prop_assert_eq!(Some(proof), merged.prove(Position::ROOT, &keys));
     }
 
     #[test]

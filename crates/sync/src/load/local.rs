@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use kestrel_store::{Error, Store, Version};
-use kestrel_trie::{Fragment, Hole, Key, NodeId};
+use kestrel_trie::{Fragment, Key, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::prefixes::Prefixes;
 use super::priority::Priority;
 use super::reading::Run;
-use super::recent::{Prefixes, Recent};
+use super::recent::Recent;
 use super::source::Sources;
 use crate::wire::Target;
 
@@ -69,8 +70,8 @@ impl Local {
         let (under_way, recent) = (self.under_way.lock().clone(), self.recent.lock().clone());
         let (mut cover, mut others) = (recent.cover(target, keys), Vec::new());
         for load in under_way {
-            let is_worth_it = priority == Priority::Ahead
-                || 2 * load.keys.take_from(&mut keys.to_vec()) >= load.keys.len();
+            let is_worth_it =
+                priority == Priority::Ahead || 2 * load.keys.count_in(keys) >= load.keys.len();
             if is_worth_it && cover.take(load.height, &load.keys) {
                 others.push(load.ended);
             }
@@ -78,12 +79,18 @@ impl Local {
         Needs { keys: cover.rest, others }
     }
 
-    /// The least proof of the sorted `keys`, as far as memory and the `fresh` pieces have it.
-    pub fn gather(&self, target: Target, keys: &[Key], fresh: &[&Fragment]) -> Fragment {
+    /// The least proof of the sorted `keys`, as far as memory and the `fresh` pieces have it, and
+    /// the keys that it does not settle.
+    pub fn gather(
+        &self,
+        target: Target,
+        keys: &[Key],
+        fresh: &[&Fragment],
+    ) -> (Fragment, Vec<Key>) {
         let recent = self.recent.lock().clone();
         let kept = recent.cover(target, keys).pieces();
         let pieces: Vec<_> = kept.iter().map(Arc::as_ref).chain(fresh.iter().copied()).collect();
-        Fragment::gather(NodeId::root(target.root), keys, &pieces)
+        Fragment::gather_or_miss(NodeId::root(target.root), keys, &pieces)
     }
 
     /// The least proof of the sorted `keys` for a peer. What this node has read or is reading for
@@ -112,16 +119,12 @@ impl Local {
         if !rest.is_empty() {
             pieces.push(version.prove(&rest)?.into());
         }
-        let proof = Fragment::gather(NodeId::root(version.root()), keys, &pieces);
-        let lacking = keys_behind(proof.holes(keys));
+        let (proof, lacking) =
+            Fragment::gather_or_miss(NodeId::root(version.root()), keys, &pieces);
         if lacking.is_empty() {
             return Ok(Some(proof));
         }
         let read = may_read.then(|| version.prove(&lacking)).transpose()?;
         Ok(read.map(|read| proof.merge(&[read])))
     }
-}
-
-pub(crate) fn keys_behind(holes: Vec<Hole>) -> Vec<Key> {
-    holes.into_iter().flat_map(|hole| hole.keys).collect()
 }

@@ -9,6 +9,7 @@
 //! One walk then gathers the proof from all those pieces.
 
 pub(crate) mod local;
+mod prefixes;
 mod priority;
 mod reading;
 mod recent;
@@ -25,11 +26,11 @@ use kestrel_trie::{Fragment, Hole, Key};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use self::local::{Needs, keys_behind};
+use self::local::Needs;
+use self::prefixes::Prefixes;
 pub use self::priority::Priority;
 pub(crate) use self::reading::{Read, Reader};
 use self::reading::{Reading, Run};
-use self::recent::Prefixes;
 #[cfg(feature = "adversary")]
 pub use self::slow_disk::SlowDisk;
 use self::source::{Outcome, PEERS_PATIENCE, Plan, WATCH};
@@ -283,8 +284,7 @@ impl Load {
     async fn gather(&self, keys: &Arc<[Key]>, pieces: Pieces) -> (Arc<Fragment>, Vec<Key>) {
         let (shared, target, keys) = (self.shared.clone(), self.target(), keys.clone());
         self.compute(keys.len(), move || {
-            let proof = shared.local.gather(target, &keys, &pieces.all());
-            let unsettled = keys_behind(proof.holes(&keys));
+            let (proof, unsettled) = shared.local.gather(target, &keys, &pieces.all());
             (proof.into(), unsettled)
         })
         .await

@@ -15,8 +15,8 @@ use kestrel_work::{Urgency, awake_time};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::prefixes::Prefixes;
 use super::priority::Priority;
-use super::recent::Prefixes;
 use super::source::Progress;
 use crate::Config;
 use crate::workers::Pool;

@@ -10,8 +10,9 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kestrel_trie::{Fragment, Hash, Key, Update};
+use kestrel_trie::{Fragment, Hash, Key, Position, Update};
 
+use super::prefixes::Prefixes;
 use crate::wire::Target;
 
 /// For how many blocks a path is kept. That is enough for a node that replays six at once.
@@ -21,47 +22,8 @@ const AHEAD_HEIGHTS: u64 = 3;
 /// For how many blocks a peer that is behind can be served the paths that a block replaced.
 const REPLACED_HEIGHTS: u64 = 2;
 
-/// Sorted keys, each known by its first 8 bytes, as a hint or a request names them.
-#[derive(Clone)]
-pub(crate) struct Prefixes(Arc<[u64]>);
-
-impl Prefixes {
-    pub fn of<'a>(sorted: impl Iterator<Item = &'a Key>) -> Self {
-        Self(sorted.map(prefix).collect())
-    }
-
-    pub fn len(&self) -> usize {
-        self.0.len()
-    }
-
-    /// Removes from the sorted `keys` those that are among these, and returns how many that was.
-    pub fn take_from(&self, keys: &mut Vec<Key>) -> usize {
-        let (first, last) = (keys.first().map(prefix), keys.last().map(prefix));
-        if last < self.0.first().copied() || first > self.0.last().copied() {
-            return 0;
-        }
-        let (before, mut contains) = (keys.len(), self.in_order());
-        keys.retain(|key| !contains(prefix(key)));
-        before - keys.len()
-    }
-
-    /// Tells whether it has each of some ascending prefixes.
-    fn in_order(&self) -> impl FnMut(u64) -> bool {
-        let mut rest = &self.0[..];
-        move |wanted| {
-            let mut reach = 4;
-            while rest.get(reach).is_some_and(|far| *far < wanted) {
-                reach *= 4;
-            }
-            rest = &rest[rest[..reach.min(rest.len())].partition_point(|own| *own < wanted)..];
-            rest.first() == Some(&wanted)
-        }
-    }
-}
-
-fn prefix(key: &Key) -> u64 {
-    u64::from_be_bytes(key.0.as_chunks().0[0])
-}
+/// A fragment is needed by few keys if that is under one in so many.
+const FEW: usize = 16;
 
 /// The paths of some keys under one version.
 #[derive(Clone)]
@@ -109,9 +71,7 @@ impl Recent {
     pub fn add_block(&mut self, height: u64, update: &Update) {
         let (before, after) = update.shared();
         let keys = Prefixes::of(after.leaves().iter().map(|leaf| &leaf.key));
-        self.entries.retain(|entry| {
-            entry.block.is_some() || !entry.keys.0.iter().copied().all(keys.in_order())
-        });
+        self.entries.retain(|entry| entry.block.is_some() || !entry.keys.is_subset(&keys));
         let block = Some(Replaced { root: before.hash(), paths: Some(before) });
         self.add(Entry { height, keys, paths: after, block });
     }
@@ -151,14 +111,11 @@ impl Recent {
             ancestors.push(block);
             next = Target { height: next.height - 1, root };
         }
-        let (height, rest, pieces) = (target.height, keys.to_vec(), Vec::new());
-        let mut cover =
-            Cover { recent: self, height, ancestors, rest, pieces, used: (height, height) };
+        let (height, wanted, rest) = (target.height, keys.len(), keys.to_vec());
+        let mut cover = Cover { recent: self, height, ancestors, wanted, rest, taken: Vec::new() };
         for entry in self.entries.iter().rev() {
-            if let Some((height, paths)) = cover.side_of(entry)
-                && cover.take(height, &entry.keys)
-            {
-                cover.pieces.push(paths.clone());
+            if let Some((height, _)) = cover.side_of(entry) {
+                cover.take_from(height, &entry.keys, Some(entry));
             }
         }
         cover
@@ -172,37 +129,56 @@ pub(crate) struct Cover<'a> {
     height: u64,
     /// The blocks that led to the version, as far back as all are kept. The newest is first.
     ancestors: Vec<&'a Entry>,
-    pieces: Vec<Arc<Fragment>>,
-    /// The lowest and the highest height of the paths that are used.
-    used: (u64, u64),
+    /// How many keys there are in all.
+    wanted: usize,
+    taken: Vec<Taken<'a>>,
+}
+
+/// Keys that are settled by paths under the version at `height`.
+struct Taken<'a> {
+    keys: Vec<Key>,
+    height: u64,
+    /// `None` if the caller has those paths.
+    from: Option<&'a Entry>,
 }
 
 impl<'a> Cover<'a> {
-    /// Counts `keys` as settled by paths under the version at `height`, if that helps.
+    /// Counts `keys` as settled by the caller's paths under the version at `height`, if that helps.
     pub fn take(&mut self, height: u64, keys: &Prefixes) -> bool {
-        let helps = self.reaches(height) && keys.take_from(&mut self.rest) > 0;
-        if helps {
-            self.used = (self.used.0.min(height), self.used.1.max(height));
-        }
+        self.take_from(height, keys, None)
+    }
+
+    fn take_from(&mut self, height: u64, keys: &Prefixes, from: Option<&'a Entry>) -> bool {
+        let keys = if self.reaches(height) { keys.take_from(&mut self.rest) } else { Vec::new() };
+        let helps = !keys.is_empty();
+        self.taken.extend(helps.then_some(Taken { keys, height, from }));
         helps
     }
 
     /// Whether the blocks are kept that lead from `height` up to the version.
-    pub fn reaches(&self, height: u64) -> bool {
+    fn reaches(&self, height: u64) -> bool {
         height + self.ancestors.len() as u64 >= self.height
     }
 
     /// The fragments that were chosen, with the paths of the blocks between them and the version.
-    pub fn pieces(mut self) -> Vec<Arc<Fragment>> {
-        for entry in self.recent.entries.iter().filter(|entry| entry.block.is_some()) {
-            if (self.used.0 + 1..=self.used.1).contains(&entry.height)
-                && let Some((_, paths)) = self.side_of(entry)
-                && !self.pieces.iter().any(|piece| Arc::ptr_eq(piece, paths))
-            {
-                self.pieces.push(paths.clone());
+    ///
+    /// Each fragment is walked for every key, so one that few keys need is first cut down to them.
+    pub fn pieces(&self) -> Vec<Arc<Fragment>> {
+        let piece = |entry: &'a Entry| {
+            let needs_it = |taken: &&Taken<'_>| {
+                let between = taken.height.min(self.height) + 1..=taken.height.max(self.height);
+                taken.from.is_some_and(|from| std::ptr::eq(from, entry))
+                    || (entry.block.is_some() && between.contains(&entry.height))
+            };
+            let keys = self.taken.iter().filter(needs_it).flat_map(|taken| &taken.keys);
+            let (count, (_, paths)) = (keys.clone().count(), self.side_of(entry)?);
+            match count {
+                0 => None,
+                _ if count * FEW >= self.wanted => Some(paths.clone()),
+                _ => paths.prove(Position::ROOT, &keys.copied().collect::<Vec<_>>()).map(Arc::new),
             }
-        }
-        self.pieces
+        };
+        self.recent.entries.iter().filter_map(piece).collect()
     }
 
     /// An entry's paths and their height. Of a block that the version does not descend from, it is
