@@ -10,6 +10,8 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 |---|---|
 | [The trie's shape](trie-shape.md) | Binary, with no path compression and no deletes, and one type for all partial state |
 | [A store for 1.5 billion accounts](store-cells.md) | Cells in immutable files, their hashes in memory, and a rolling merge: one read a key, and 20 MB written a block |
+| [Old versions at a bounded cost](old-versions.md) | Each branch leads to its children's old values, and every seventh level keeps its old hashes: 4 ms for a lookup that took 15 s |
+| [A cache of cells, and disks that fail](reading-cells.md) | A state larger than memory keeps 256 MB of recently used cells. A read error is damage, passes, or ends the node |
 | [The first store's layout](store-layout.md) | Replaced. Pages under position, hash and stamp in a log of our own, which beat an LSM tree |
 | [Beside QMDB and nomt](peers.md) | QMDB commits four times as fast at 160 million accounts; we take the least memory and disk, reopen in 2 s, and copy faster |
 | [A cheap block](store-cpu.md) | Replaced but for the hashing. Hash in waves, fetch pages in strides, splice buckets as bytes, and write inner pages as deltas |

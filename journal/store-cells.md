@@ -14,7 +14,7 @@ An exact sixteenth of the real trie was put into the store of `487d791`, and its
 
 ## Three layouts
 
-All three were built as a throwaway prototype, which is not in this repository and so has no commit. It had no holes, no concurrent readers and no checksums.
+All three were built as a throwaway prototype, which is `trials/store-layouts` in commit `d47dcfa`, with its raw results. It had no holes, no concurrent readers and no checksums.
 Values had 16 bytes, so the head was 69 GB. The first two ran on a 64th of the state and the third on a 16th, each with all 30,000 keys a block. Memory is scaled up.
 
 | Layout, and the depth of its cells | Reads a key | Keys to root, ms | CPU, ms | Written, MB | Disk over head | Memory, GB | Serving a fill, MB/s |
@@ -49,7 +49,7 @@ memory budget and it has under 5,120.
 
 **Old versions recompute their hashes.** Keeping every replaced hash would take 12 MB a version, or 1.45 GB. Only the replaced cells are kept, at 2.9 MB,
 with a copy of the top 12 levels. A read of an old version hashes the branches between those again. The cost grows with the version's age, and is about 0.3 ms for one
-key 120 blocks back (reasoned). Nearly all such reads are one or two blocks back.
+key 120 blocks back (reasoned). Nearly all such reads are one or two blocks back. That reasoning assumed random keys, and [an attacker made it seconds](old-versions.md).
 
 **A merge takes the head, and old versions keep the old file.** The prototype left the newest 120 blocks out of a merge. Here a file lives for as long as anything in memory
 refers to it, so a pinned version needs no other code. That costs 120 blocks' worth of merged files: 4% of the real state, but half of a state of 20 million.
