@@ -10,8 +10,9 @@ use std::time::{Duration, Instant};
 
 /// The pressure that background work may cause. The rest of a deadline is for chance.
 pub const TARGET: f64 = 0.7;
-/// The share is halved for each tenth of a deadline beyond the target.
-const HALVINGS: f64 = 10.0;
+/// The share is halved for each fifth of a deadline beyond the target. One late vote says little:
+/// a large block makes it late with no background work at all.
+const HALVINGS: f64 = 5.0;
 /// It doubles each second while half of a deadline is to spare below the target.
 const DOUBLINGS_A_SECOND: f64 = 2.0;
 /// A node whose votes are late for other reasons must still become complete, and serve others.
