@@ -89,21 +89,6 @@ impl Version {
         })
     }
 
-    /// [`Version::prove`], and all of each cell in which a path ends.
-    pub fn prove_cells(&self, keys: &[Key]) -> Result<Fragment> {
-        let (keys, (stored, layers)) = (sorted(keys), self.layers());
-        let cells = stored.map(|it| cut::whole_cells(&self.0.cells, &it, &keys)).transpose()?;
-        Ok(match cells {
-            Some(cells) if cells.hash() == self.root() => cells,
-            _ => {
-                // What a newer block changed in a cell need not lie on these keys' paths.
-                let leaves = cells.iter().flat_map(Fragment::leaves).map(|leaf| leaf.key);
-                let all = sorted(&leaves.chain(keys).collect::<Vec<_>>());
-                self.paths(&layers, &all, cells)
-            }
-        })
-    }
-
     /// As much of [`Version::prove`] as takes no read of the disk: all but the inside of the cells.
     pub fn prove_without_reading(&self, keys: &[Key]) -> Fragment {
         let (keys, (stored, layers)) = (sorted(keys), self.layers());

@@ -7,7 +7,7 @@ use kestrel_trie::{Fragment, Fringe, Hole, Key, Leaf, Node, NodeId, Position, Vi
 use crate::wire::{self, Body, MAX_LEAVES, MAX_LEVELS, NOT_HELD, Refusal};
 
 /// Two nodes for each level that a path can have.
-const MAX_NODES_A_KEY: usize = 1300;
+const MAX_NODES_A_KEY: usize = 513;
 /// Random keys make 3 nodes a leaf, and keys made to share 64 bits about 50.
 const MAX_NODES_A_LEAF: usize = 64;
 const MAX_NODES_A_CHUNK: usize = MAX_NODES_A_LEAF * MAX_LEAVES;
@@ -34,8 +34,6 @@ pub(crate) struct Found {
     pub rest: Vec<Hole>,
     /// Whether the server left out something that the request covered.
     pub short: bool,
-    /// The pieces that revealed more than the paths, as they came.
-    pub cells: Vec<Fragment>,
 }
 
 /// Checks the reply to a request for `holes`, which named so many bits of each key, or none if it
@@ -46,7 +44,7 @@ pub(crate) fn paths(body: Body, holes: &[Hole], bits: Option<usize>) -> Result<F
         other => return Err(unexpected(other)),
     };
     let mut bytes = &bytes[..];
-    let mut found = Found { pieces: Vec::new(), rest: Vec::new(), short: false, cells: Vec::new() };
+    let mut found = Found { pieces: Vec::new(), rest: Vec::new(), short: false };
     for hole in holes {
         if let Some(after) = bytes.strip_prefix(&[NOT_HELD]) {
             bytes = after;
@@ -68,7 +66,6 @@ pub(crate) fn paths(body: Body, holes: &[Hole], bits: Option<usize>) -> Result<F
         found.rest.extend(rest);
         if !piece.root().is_stub() {
             found.pieces.extend(piece.prove(hole.id.position, &hole.keys));
-            found.cells.push(piece);
         }
     }
     if bytes.is_empty() { Ok(found) } else { Err(Failure::Lie) }

@@ -7,8 +7,6 @@ use crate::workers::Threads;
 pub struct Config {
     /// Whether to fetch, in the background, what nothing has asked for.
     pub fill: bool,
-    /// A trial: fetch the whole cells of the keys that are read ahead, as part of the fill.
-    pub cells_ahead: bool,
     /// Beyond this rate, queries that need a peer are refused.
     pub cold_queries_a_second: u32,
     /// The most memory, in bytes, for the paths of the last few blocks and of those read ahead.
@@ -29,7 +27,6 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             fill: true,
-            cells_ahead: std::env::var_os("KESTREL_CELLS_AHEAD").is_some(),
             cold_queries_a_second: 4000,
             recent_bytes: 1 << 30,
             threads: Threads::default(),

@@ -23,7 +23,6 @@ pub(crate) struct Shared {
     pub workers: Workers,
     pub turns: Turns,
     pub imports: Imports,
-    pub cells_ahead: bool,
     pub stats: Mutex<Stats>,
     /// For keys that [`Queries`](crate::Queries) must ask of peers.
     pub cold_queries: Mutex<RateLimit>,
@@ -42,7 +41,6 @@ impl Shared {
             turns: Turns::new(workers.fill_threads()),
             workers,
             imports: Imports::default(),
-            cells_ahead: config.fill && config.cells_ahead,
             stats: Mutex::default(),
             cold_queries: Mutex::new(RateLimit::new(config.cold_queries_a_second)),
             cold_loads: Mutex::new(RateLimit::new(config.cold_queries_a_second)),

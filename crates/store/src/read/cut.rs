@@ -32,17 +32,6 @@ pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Result<
     Ok(parts[0].merge(&parts[1..]))
 }
 
-/// The paths of sorted `keys`, with all of each cell in which one ends.
-pub(crate) fn whole_cells(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Result<Fragment> {
-    let mut plan = Plan::new(snapshot.root(), Want::Keys(keys), usize::MAX);
-    for step in &mut plan.steps {
-        if let Step::Cell(want) = step {
-            *want = Want::Limit(Limit::Leaves(usize::MAX));
-        }
-    }
-    plan.assemble(cells, Builder::new(Position::ROOT))
-}
-
 /// The paths of sorted `keys` down to the cells, which are stubs.
 pub(crate) fn above_cells(snapshot: &Snapshot, keys: &[Key]) -> Fragment {
     let Plan { steps, tickets, .. } = Plan::new(snapshot.root(), Want::Keys(keys), usize::MAX);

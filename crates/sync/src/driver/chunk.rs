@@ -97,9 +97,8 @@ impl<T: Transport> Job<T> {
         // take one away. So it is the subtree as it is now that is asked for.
         (self.fetch.target, self.fetch.id) = (target, id);
 
-        let may_differ = self.line.shared.store.has_salvage();
-        let mut differences = vec![may_differ; whole.len()];
-        if may_differ && whole.len() >= LEAST_TO_COMPARE {
+        let mut differences = vec![true; whole.len()];
+        if whole.len() >= LEAST_TO_COMPARE {
             let reply = self.ask(Shape::Compare(Fingerprints::new(salt, &whole))).await?;
             let Some(found) = check::differences(reply.body, whole.len())? else { return Ok(None) };
             differences = found;

@@ -285,14 +285,10 @@ impl<T: Transport> Driver<T> {
     }
 
     fn do_fill(&mut self, action: fill::Action) {
-        let cells_ahead = self.shared.cells_ahead;
         match action {
             fill::Action::Size => self.read_sample(),
             fill::Action::Survey { from, pass, limit } => self.on_worker(SURVEYS, move |store| {
                 let survey = tasks::survey(store, from, pass, limit);
-                // Cells that came ahead of their blocks are not fetched again.
-                let survey = survey
-                    .map(|it| it.map(|it| Survey { salvage: it.salvage || cells_ahead, ..it }));
                 let survey =
                     survey.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
                 Event::Surveyed(survey.ok().flatten())

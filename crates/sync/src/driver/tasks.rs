@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout};
 use super::Event;
 use crate::check::{self, Failure};
 use crate::fill::{Pass, Survey};
-use crate::lookup::{Call, Need};
+use crate::lookup::Call;
 use crate::peers::{PROBE_TIMEOUT, PeerId, Probe};
 use crate::shared::Shared;
 use crate::wire::{Body, HeldMap, Purpose, Reply, Request, Target};
@@ -61,22 +61,13 @@ impl<T: Transport> Line<T> {
             Request::paths(purpose, target, &holes)
         };
         let mut bits = None;
-        if let Request::Paths { is_held, cells, prefix, .. } = &mut request {
+        if let Request::Paths { is_held, prefix, .. } = &mut request {
             (*is_held, bits) = (self.shared.store.is_complete(), Some(8 * *prefix));
-            *cells = self.shared.cells_ahead && need == Need::Ahead && !*is_held;
         }
         let outcome = async {
             let Reply { complete, body, .. } = self.ask(&request).await?;
             let _ = self.events.send(Event::Replied(id, self.id, complete));
-            let check = move || check::paths(body, &holes, bits);
-            let mut found = self.shared.workers.run(need.threads(), check).await?;
-            let (shared, cells) = (self.shared.clone(), std::mem::take(&mut found.cells));
-            if shared.cells_ahead && need == Need::Ahead && !cells.is_empty() {
-                let store = shared.store.clone();
-                let import = move || store.import(&cells);
-                tokio::spawn(async move { shared.workers.run(Purpose::Fill, import).await });
-            }
-            Ok(found)
+            self.shared.workers.run(need.threads(), move || check::paths(body, &holes, bits)).await
         };
         Event::Looked(id, self.counted(outcome.await))
     }

@@ -65,11 +65,6 @@ impl Draft {
         let store = &local.store;
         Ok(Some(match (&self.request, self.version.clone()) {
             (Request::Status, _) => Body::Refused(Refusal::NotUnderstood),
-            (Request::Paths { holes, cells: true, .. }, Ok(version)) => {
-                let keys: Vec<Key> = holes.iter().flat_map(|hole| &hole.keys).copied().collect();
-                let cells = version.prove_cells(&keys)?;
-                fragments(holes.iter().map(|hole| cells.subtree(hole.position)))
-            }
             (Request::Paths { holes, is_held, .. }, Ok(version)) => {
                 let may_read = local.sources.lock().may_read_for_peer(now, *is_held);
                 let paths = self.paths.get_or_insert_with(|| Paths::new(store, &version, holes));

@@ -16,8 +16,6 @@ const SUSPECT_DEPTH: usize = 48;
 /// A flag beside the length of the prefix.
 const IS_HELD: u8 = 0x80;
 
-const CELLS: u8 = 0x40;
-
 const STATUS: u8 = 0;
 const PATHS: u8 = 1;
 const NODES: u8 = 2;
@@ -37,8 +35,6 @@ pub enum Request {
         target: Target,
         /// The asker holds them itself, on a disk that is slow.
         is_held: bool,
-        /// All of each cell in which a path ends is wanted too.
-        cells: bool,
         /// How many bytes of each key are sent.
         prefix: usize,
         /// No two neighbours have the same position.
@@ -100,14 +96,7 @@ impl Request {
             position: hole.id.position,
             keys: hole.keys.iter().map(cut).collect(),
         });
-        Self::Paths {
-            purpose,
-            target,
-            is_held: false,
-            cells: false,
-            prefix,
-            holes: holes.collect(),
-        }
+        Self::Paths { purpose, target, is_held: false, prefix, holes: holes.collect() }
     }
 
     /// Who waits for it, unless it is a probe.
@@ -150,12 +139,10 @@ impl Request {
                 out.put_u8(PADDING);
                 out.put_u32(*window);
             }
-            Self::Paths { purpose, target, is_held, cells, prefix, holes } => {
+            Self::Paths { purpose, target, is_held, prefix, holes } => {
                 out.put_slice(&[PATHS, *purpose as u8]);
                 put_target(&mut out, target);
-                out.put_u8(
-                    *prefix as u8 | (u8::from(*is_held) * IS_HELD) | (u8::from(*cells) * CELLS),
-                );
+                out.put_u8(*prefix as u8 | (u8::from(*is_held) * IS_HELD));
                 for hole in holes {
                     for key in &hole.keys {
                         put_depth(&mut out, hole.position.depth());
@@ -199,16 +186,8 @@ impl Request {
             PATHS => {
                 let (purpose, target) = (get_purpose(bytes)?, get_target(bytes)?);
                 let byte = bytes.try_get_u8()?;
-                let (is_held, prefix) =
-                    (byte & IS_HELD != 0, usize::from(byte & !(IS_HELD | CELLS)));
-                Self::Paths {
-                    purpose,
-                    target,
-                    is_held,
-                    cells: byte & CELLS != 0,
-                    prefix,
-                    holes: get_holes(bytes, prefix)?,
-                }
+                let (is_held, prefix) = (byte & IS_HELD != 0, usize::from(byte & !IS_HELD));
+                Self::Paths { purpose, target, is_held, prefix, holes: get_holes(bytes, prefix)? }
             }
             NODES => Self::Nodes { purpose: get_purpose(bytes)?, ids: get_list(bytes, get_id)? },
             SUBTREE => {
