@@ -25,7 +25,9 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 |---|---|
 | [Executing and catching up](executing-and-catching-up.md) | No modes: every node executes on a proof. The more it holds, the longer the gap that it replays |
 | [Witnesses and cold queries](witnesses.md) | Ask by key and depth in one round trip, striped and hedged. Peers are ranked, not banned |
-| [A witness by name](witness-by-name.md) | Ask for a block's paths at the first sight of its proposal, as far as the link affords. With the first two seconds of a join |
+| [A witness by name](witness-by-name.md) | Replaced. Ask for a block's paths at the first sight of its proposal, as far as the link affords. With the first two seconds of a join |
+| [Paths in memory](paths-in-memory.md) | Keep what was read for five blocks, and gather proofs and replies from it in one walk. Ask by key alone, on warmed connections |
+| [Slow disks](slow-disks.md) | Race a late disk against peers, and use the winner alone for a growing time |
 | [The fill](fill.md) | The store is the only record of progress. The window follows delay, and pauses before a proposal |
 | [The refill after a jump](refill.md) | Send a digest of the old leaves, and get only those that are not in it |
 | [Keeping all that was verified](keeping-verified-state.md) | Nothing verified is dropped, and only what is synced is reported as held |

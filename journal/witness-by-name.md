@@ -1,5 +1,7 @@
 # Asking for a witness before the block is here
 
+Requests by name were removed in `e909db6`, when hints made them needless: [paths-in-memory.md](paths-in-memory.md).
+
 **Problem.** On slow one-core machines a joiner's vote came 320 to 444 ms after the proposal at the median and up to 932 ms at p99, and with the fill off 1.7% missed their second.
 Its log showed a row of waits: gather the block, find the holes (25 to 45 ms), send the keys, wait for a server that is executing the same block, merge 6,000 pieces, execute.
 Every joiner's request was different too, so 99 joiners would have the servers cut 99 witnesses.

@@ -37,7 +37,7 @@
 //!
 //! # Reading the source
 //!
-//! The decisions are made by plain structs that are told the time (`lookup`, `fill`, `peers` and
+//! The decisions are made by plain structs that are told the time (`load::source`, `lookup`, `fill`, `peers` and
 //! the server's `budget`). A thin `driver` runs them on tokio. Only `check` turns a reply into
 //! nodes. `docs/sync.md` has the protocol.
 

@@ -1,0 +1,61 @@
+# A disk that is too slow is raced against peers
+
+A load that its disk would make late asks peers for what is still unread, and the winner is then used alone for a growing time.
+Two complete validators with a quarter of the reads that their blocks need cast 100% of 299 votes on time and gave 100% good answers.
+Before, they cast none on time, and 1% of their answers were good.
+
+Code: `crates/sync/src/load/source.rs` (the decisions), `reading.rs` and `mod.rs`.
+
+## The problem
+
+With a real state larger than memory, complete validators on slow disks stopped voting for good, and ended 220 blocks behind. A complete node always read its own disk and never asked for a witness.
+A blank node on the same disk would have been on time.
+
+A cap on a disk's operations also slows its writes, and a vote waits for its block to be synced. So asking peers *as well* is not enough: reads that keep the disk's queue full make the sync late.
+
+## Options
+
+1. **Always ask both.** Every full node would fetch 6 MB or more for each block. Not built.
+2. **Estimate the disk's rate, and split each load between disk and peers.** That uses all of the disk, which is just what the sync cannot afford. And a capped disk allows a burst after it has been idle, so a small probe shows a fast disk. Not built.
+3. **Race when late, and remember the winner.** Chosen. It needs no model of the disk.
+
+## The rule
+
+- A load is read in runs. Every 200 ms it is judged: it is late if at its pace it will take over 600 ms, **and** its threads spent at least half of their time asleep. Time spent waiting for a core does not count, since peers that execute
+  the same block are probably as short of cores. Linux reports that time in `/proc/thread-self/schedstat`.
+- A late load takes the paths down to the cells from the tree in memory, and asks peers for the rest. The disk goes on meanwhile.
+- If peers win while the disk still has half of the way to go, loads go to peers first for 2 s, and after each further win for 8, 32 and 128 s. The disk then only writes. It joins in if peers take over 400 ms.
+- If the disk wins, or all peers are busy, no peer is asked for 2 s, and after a further win for 8 s.
+- Blocks and queries have separate records. Queries follow blocks to the peers, but not the other way round.
+
+**No stampede.** A request says whether its sender holds the paths itself. A server whose own disk was late in the last 10 s answers such a request only from memory. A joiner is still served by it. A server that takes its own paths from
+peers reads for nobody's block or query, and still serves the fill. A complete node that has heard `busy` from every peer stops asking.
+
+**No pile-up.** Reads cannot be taken back from a disk. A load whose last run had to queue keeps one run in flight. A disk that has lately lost gets runs of 32 keys, one at a time for the first 512.
+
+**Far behind.** A node with a slow disk replays with its peers' witnesses while they keep them. Beyond their window, and at least 64 blocks behind, it jumps like a node that was away. A unit test covers that choice, and no network run does.
+
+## Measured
+
+`scenarios/slow-reads.toml`: seven validators, 5 million accounts, 3,000 transfers a second between accounts that are all cold, and 500 cold queries a second at each of the two slow nodes. Those get 1,500 disk operations a second, for blocks of
+6,000 keys, and are 50 ms from the nearest healthy node. The lab's shim puts their reads and syncs in one queue, where a sync takes three turns. It does not slow plain writes. The machine was shared, with a load average of 70 to 110. One run each.
+
+| | Votes on time | Vote p50, p99 in ms | The healthy nodes' | Good answers |
+|---|--:|---|---|--:|
+| `db2b322`, 59 blocks | 0% | | 94, 229 | 1% |
+| `7dc085b`, 299 blocks | 100% | 127 and 129, 274 and 294 | 105, 196 | 100% |
+
+In an earlier run of 299 blocks, with a healthy peer at the same site and no flood of queries, the figures were the same. The load average was then up to 140, and no healthy node took its state from peers.
+The simulation (`sync/tests/sim/slow_disks.rs`) also has disks that are just in time, a disk that recovers, peers that vanish, and a network in which every disk is slow.
+
+## What went wrong on the way
+
+- **A new try of the disk cost a view.** In the first run a slow node was leader just as its time with peers ended. Two loads put about 3,000 reads in the queue, and its own block took a second longer to go out. That is why a doubted disk now gets one run at a time.
+- **A query made a healthy node fetch witnesses** in the simulation. It stood behind a block that was in time, lost its race, and sent the blocks to the peers too. That is why the records are separate.
+- **With every disk slow, nodes kept asking.** A refused request was retried until the peer had read the paths, by when the asker had too. Servers also refused joiners while they were racing. Hence the flag in the request, and giving up when all are busy.
+
+## What remains
+
+- The first time that a disk turns slow, up to one run for each reading thread is already in its queue: 1,024 reads on four cores. One vote can be late for that.
+- A disk that has recovered is noticed after up to 128 s.
+- Peers stand in for reads only. A disk that cannot keep up with the writes still takes the node off duty.
