@@ -17,7 +17,7 @@ const DOUBLING: Duration = Duration::from_secs(8);
 /// Spikes that go on below this share of the best rate are not the fill's doing.
 const LEAST_OF_BEST: f64 = 0.6;
 /// The ceiling is then lifted for so long, and the best rate is measured anew.
-const LIFTED: Duration = Duration::from_secs(6);
+const LIFTED: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Headroom {
@@ -34,6 +34,10 @@ pub(super) struct Headroom {
 impl Headroom {
     /// A chunk has come, and the link's queue is now so long.
     pub fn arrived(&mut self, now: Instant, bytes: usize, queue: Duration) {
+        // After a rest the rate is not known, and connections are slow to start.
+        if self.arrivals.back().is_none_or(|(last, _)| now > *last + PERIOD) {
+            self.lift(now);
+        }
         self.arrivals.push_back((now, bytes));
         self.bytes += bytes;
         while let Some((_, old)) = self.arrivals.pop_front_if(|(at, _)| now > *at + PERIOD) {
@@ -48,8 +52,12 @@ impl Headroom {
         if ceiling >= LEAST_OF_BEST * self.best {
             self.lowered = Some((now, ceiling));
         } else {
-            (self.lowered, self.lifted_until, self.best) = (None, Some(now + LIFTED), 0.0);
+            self.lift(now);
         }
+    }
+
+    fn lift(&mut self, now: Instant) {
+        (self.lowered, self.lifted_until, self.best) = (None, Some(now + LIFTED), 0.0);
     }
 
     /// `None` if there is none.
@@ -63,5 +71,39 @@ impl Headroom {
         let chunk = self.bytes as f64 / self.arrivals.len().max(1) as f64;
         let seconds = self.ceiling(now).map_or(0.0, |ceiling| chunk / ceiling.max(1.0));
         Duration::from_secs_f64(seconds)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LINK: f64 = 100e6;
+    const CHUNK: usize = 200_000;
+
+    /// The share of a link that is used in 200 s, and the share of those seconds that have a spike.
+    /// There is one whenever more than `calm` of the link is used.
+    fn run(calm: f64) -> (f64, f64) {
+        let (mut headroom, start) = (Headroom::default(), Instant::now());
+        let (mut now, mut bytes, mut spikes) = (start, 0, std::collections::BTreeSet::new());
+        while now < start + 200 * PERIOD {
+            let gap = headroom.spacing(now).as_secs_f64().max(CHUNK as f64 / LINK);
+            let is_spike = CHUNK as f64 / gap > calm * LINK;
+            (now, bytes) = (now + Duration::from_secs_f64(gap), bytes + CHUNK);
+            headroom.arrived(now, CHUNK, 2 * SPIKE * u32::from(is_spike));
+            spikes.extend(is_spike.then(|| (now - start).as_secs()));
+        }
+        (bytes as f64 / 200.0 / LINK, spikes.len() as f64 / 200.0)
+    }
+
+    #[test]
+    fn the_fill_stays_just_below_the_rate_at_which_spikes_begin() {
+        let (used, spikes) = run(0.8);
+        assert!((0.7..0.8).contains(&used) && spikes < 0.35, "{used} {spikes}");
+    }
+
+    #[test]
+    fn spikes_that_have_another_cause_cost_the_fill_little() {
+        assert!(run(0.0).0 > 0.85, "{:?}", run(0.0));
     }
 }
