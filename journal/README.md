@@ -48,6 +48,8 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | Entry | What was decided |
 |---|---|
 | [How large a block to propose](block-size.md) | What the proposer can execute in good time, without its parent's transfers. Two fixes made it worse |
+| [The leader reads ahead](reading-ahead.md) | It reads from two turns before, and proposes what is in memory. Alone that gained nothing |
+| [Hints](hints.md) | The coming leader names its keys, and all read or fetch them before the block exists |
 | [Catching up with a backlog](backlog.md) | A leader takes a few blocks' worth, builds early, and sizes a burst by the quorum |
 | [One guard for every signature](signing-guard.md) | The rule sits where the key is: no vote for a block that was not executed and synced |
 | [Blank disks](blank-disks.md) | A wiped validator's word on where the chain ends does not count. With what no rule can close |

@@ -42,8 +42,8 @@ use crate::{
 /// So many hints are read at once, which keeps a disk or a link busy while one is being hashed.
 const READ_AT_ONCE: usize = 3;
 
-pub(crate) struct Hints {
-    outlet: Outlet,
+pub(crate) struct Hints<S = Outlet> {
+    outlet: S,
     routes: Arc<Routes>,
     progress: Arc<Progress>,
     key: NodeKey,
@@ -54,9 +54,9 @@ pub(crate) struct Hints {
     readers: Semaphore,
 }
 
-impl Hints {
+impl<S: Sender<PublicKey = PublicKey>> Hints<S> {
     pub fn new(
-        outlet: Outlet,
+        outlet: S,
         routes: Arc<Routes>,
         progress: Arc<Progress>,
         key: NodeKey,
@@ -191,22 +191,4 @@ fn one_of_each_group(drawn: &[usize], size: usize) -> Vec<usize> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_validator_is_reached_once_and_nobody_sends_to_many() {
-        for size in [21, 60, 300, 1024] {
-            let connected: Vec<_> = (0..size).rev().filter(|index| index % 3 != 0).collect();
-            let relays = one_of_each_group(&connected, size);
-            let groups: Vec<Vec<_>> =
-                relays.iter().map(|it| group_of(*it, size).collect()).collect();
-            let most = groups.iter().map(Vec::len).fold(relays.len(), usize::max);
-            assert!(most <= size.isqrt() + 2);
-            let mut reached = groups.concat();
-            reached.retain(|index| connected.contains(index));
-            reached.sort_unstable_by(|a, b| b.cmp(a));
-            assert_eq!(reached, connected);
-        }
-    }
-}
+mod tests;

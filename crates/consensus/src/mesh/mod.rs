@@ -136,7 +136,7 @@ pub(crate) fn start(
     let block_requests = (block_replies.bounded(backlogs), block_requests);
     let probes = register(5, NZU32!(200), NZU32!(4));
     let pulses = register(6, NZU32!(20), NZU32!(2));
-    let hints = register(7, NZU32!(100), NZU32!(8));
+    let hints = register(7, NZU32!(100), NZU32!(16));
 
     let running = network.start();
     let (publish, connected) = watch::channel(Arc::from([]));

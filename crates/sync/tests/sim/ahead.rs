@@ -19,7 +19,7 @@ fn world() -> World {
 async fn hint(node: &Joiner, keys: &[Key]) {
     let prefixes: Vec<_> = keys.iter().map(|key| Position::of(key, 64).first_key()).collect();
     let (head, deadline) = (node.store.head().unwrap(), Instant::now() + SECOND);
-    node.syncer.load(&head, &prefixes, Priority::Ahead, deadline).await.unwrap();
+    node.syncer.read_ahead(&head, prefixes, deadline).await;
 }
 
 #[test]
@@ -38,6 +38,9 @@ fn a_block_that_was_hinted_three_blocks_before_needs_no_peer() {
             (joiner.store.head().unwrap(), blocks[3].keys(), joiner.syncer.stats());
         let least = world.chain.store.version(head.root()).unwrap().prove(&keys).unwrap();
         assert_eq!(joiner.syncer.in_memory(&head, &keys).await, least);
+        let mut asked = [keys[0], world.chain.random_key()];
+        asked.sort_unstable();
+        assert_eq!(joiner.syncer.not_in_memory(&head, &asked).len(), 1);
         joiner.execute(&blocks[3]).await.unwrap();
         assert_eq!(joiner.syncer.stats().witness, before.witness);
     });
