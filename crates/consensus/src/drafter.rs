@@ -128,7 +128,7 @@ impl Drafter {
         self.early.lock().expecting = None;
         let (asked, parent) = (Instant::now(), parent.inner_shared());
         let due = pace.lock().due(parent.height(), asked);
-        let cut = due.checked_sub(pace.lock().build_time()).map_or(asked, |cut| cut.max(asked));
+        let cut = due.checked_sub(pace.lock().head_start()).map_or(asked, |cut| cut.max(asked));
         let (round, (hints, mut to_hint)) = (context.round, unbounded_channel());
         let slot = Slot {
             context,

@@ -12,7 +12,9 @@ const MAX_DEBT: u32 = 8;
 /// validator that fetches its state enough time to keep step.
 const MIN_GAP: f64 = 0.7;
 /// The share of a block time set aside for building, until this validator has built a block.
-const FIRST_BUILD: f64 = 0.15;
+const FIRST_BUILD: f64 = 0.3;
+/// A block that is begun by this share of a block time earlier is hardly ever late.
+const MARGIN: f64 = 0.2;
 /// The share of a block time after which a block is due whose parent's time is not known.
 const AFTER_UNSEEN: f64 = 0.45;
 
@@ -20,7 +22,8 @@ const AFTER_UNSEEN: f64 = 0.45;
 pub(crate) struct Pace {
     block_time: Duration,
     newest: Option<Sighting>,
-    build_time: Duration,
+    /// The mean of this validator's latest builds, in which the last counts for half.
+    build_time: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -33,7 +36,7 @@ struct Sighting {
 
 impl Pace {
     pub fn new(block_time: Duration) -> Self {
-        Self { block_time, newest: None, build_time: block_time.mul_f64(FIRST_BUILD) }
+        Self { block_time, newest: None, build_time: None }
     }
 
     /// Records when a proposal at `height` was first seen.
@@ -64,15 +67,21 @@ impl Pace {
         }
     }
 
-    /// How long before its time a block's transfers should be chosen. There is no margin: a block
-    /// that is early makes its payers wait, and one that is late is made up for by the next.
-    pub fn build_time(&self) -> Duration {
-        self.build_time
+    /// How long before its time a block's transfers should be chosen.
+    ///
+    /// A block that is early makes its payers wait, and one that is late is made up for by the next.
+    /// So there is a margin only while the chain is further behind than one block can make up.
+    pub fn head_start(&self) -> Duration {
+        let late = self.newest.map_or(Duration::ZERO, |last| last.late);
+        let margin = late.saturating_sub(self.block_time.mul_f64(1.0 - MIN_GAP));
+        let build_time = self.build_time.unwrap_or(self.block_time.mul_f64(FIRST_BUILD));
+        build_time + margin.min(self.block_time.mul_f64(MARGIN))
     }
 
     /// Records how long a block took to build and store.
     pub fn built_in(&mut self, took: Duration) {
-        self.build_time = (self.build_time + took.min(self.block_time.mul_f64(1.0 - MIN_GAP))) / 2;
+        let took = took.min(self.block_time / 2);
+        self.build_time = Some(self.build_time.map_or(took, |mean| (mean + took) / 2));
     }
 }
 
@@ -106,6 +115,17 @@ mod tests {
         let times = run(30, |height| if height == 5 { 3 * SECOND } else { Duration::ZERO });
         assert_eq!(times[29], 30 * SECOND);
         assert!(times.windows(2).all(|pair| pair[1] - pair[0] >= SECOND.mul_f64(MIN_GAP)));
+    }
+
+    #[test]
+    fn a_block_is_begun_with_a_margin_only_while_the_chain_is_behind() {
+        let (start, mut pace) = (Instant::now(), Pace::new(SECOND));
+        pace.built_in(SECOND / 10);
+        let head_starts = [(0, 0), (1, 1200), (2, 4000), (9, 9000)].map(|(height, millis)| {
+            pace.saw(height, start + Duration::from_millis(millis));
+            pace.head_start().as_millis()
+        });
+        assert_eq!(head_starts, [100, 100, 300, 100]);
     }
 
     #[test]
