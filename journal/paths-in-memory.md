@@ -85,6 +85,7 @@ One start of each build met a block of twice the size (1,127 and 1,042 ms), and 
 - We expected starting threads and asking for the number of cores to matter. Together they take under half a millisecond of a vote, and both stay.
 - We expected a load ahead to gather nothing but what it had just read. But one key in a batch of 8,000 usually lies in an older block, and so five blocks' paths were walked for all 8,000. On the separate machines the threads that
   gather took 10 to 14% of a full node's CPU. A fragment that under a sixteenth of the keys need is now cut down to them first.
+- A load first chose its fragments again when its fetch came back. By then the oldest had often expired, and a joiner paid a second round trip for a dozen keys. It now holds on to them.
 - Much of the time that varied was not in this code at all: the allocator gave each fragment of over 32 MiB back to the kernel, which cleared it again for the next block.
 
 ## The price

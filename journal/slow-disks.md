@@ -21,7 +21,7 @@ A cap on a disk's operations also slows its writes, and a vote waits for its blo
 
 ## The rule
 
-- A load is read in runs. Every 200 ms it is judged: it is late if at its pace it will take over 600 ms, **and** its threads spent at least half of their time asleep. Time spent waiting for a core does not count, since peers that execute
+- A load is read in runs. Every 200 ms it is judged: it is late if at its pace it will take over 600 ms, **unless** the reading threads were mostly awake meanwhile. Waiting for a core counts as awake, since peers that execute
   the same block are probably as short of cores. Linux reports that time in `/proc/thread-self/schedstat`.
 - A late load takes the paths down to the cells from the tree in memory, and asks peers for the rest. The disk goes on meanwhile.
 - If peers win while the disk still has half of the way to go, loads go to peers first for 2 s, and after each further win for 8, 32 and 128 s. The disk then only writes. It joins in if peers take over 400 ms.
@@ -53,6 +53,8 @@ The simulation (`sync/tests/sim/slow_disks.rs`) also has disks that are just in 
 - **A new try of the disk cost a view.** In the first run a slow node was leader just as its time with peers ended. Two loads put about 3,000 reads in the queue, and its own block took a second longer to go out. That is why a doubted disk now gets one run at a time.
 - **A query made a healthy node fetch witnesses** in the simulation. It stood behind a block that was in time, lost its race, and sent the blocks to the peers too. That is why the records are separate.
 - **With every disk slow, nodes kept asking.** A refused request was retried until the peer had read the paths, by when the asker had too. Servers also refused joiners while they were racing. Hence the flag in the request, and giving up when all are busy.
+- **A time with peers could renew itself.** A load that had begun within it and ended after it counted as a win, though the disk had not been tried. On separate machines, a healthy node whose first reads were cold went from 2 to 8 to 32 s that way.
+  Only a load whose disk was seen to be late counts now.
 
 ## What remains
 

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use kestrel_store::{Store, Version};
-use kestrel_trie::{Fragment, Key, Update};
+use kestrel_trie::{Fragment, Key, NodeId, Update};
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -115,7 +115,7 @@ impl Syncer {
             (self.shared.local.clone(), Target::of(version), keys.to_vec());
         let gather = move || {
             keys.sort_unstable();
-            local.gather(target, &keys, &[]).0
+            Fragment::gather(NodeId::root(target.root), &keys, &local.kept(target, &keys))
         };
         self.shared.workers.run(Purpose::Witness, gather).await
     }

@@ -41,11 +41,14 @@ impl Drop for Announced<'_> {
     }
 }
 
-/// What a load has to do beyond gathering what is in memory.
+/// Where the paths of a load are to come from.
 pub(crate) struct Needs {
     /// The keys to read or fetch.
     pub keys: Vec<Key>,
-    /// Other loads that are bringing the rest.
+    /// What is in memory. The load holds on to it, since it may expire meanwhile.
+    pub kept: Vec<Arc<Fragment>>,
+    /// The keys that the `others` are bringing.
+    pub awaited: Vec<Key>,
     pub others: Vec<watch::Receiver<()>>,
 }
 
@@ -69,6 +72,7 @@ impl Local {
         // In this order, a load that ends meanwhile is seen at least once.
         let (under_way, recent) = (self.under_way.lock().clone(), self.recent.lock().clone());
         let (mut cover, mut others) = (recent.cover(target, keys), Vec::new());
+        let (kept, mut awaited) = (cover.pieces(), cover.rest.clone());
         for load in under_way {
             let is_worth_it =
                 priority == Priority::Ahead || 2 * load.keys.count_in(keys) >= load.keys.len();
@@ -76,21 +80,14 @@ impl Local {
                 others.push(load.ended);
             }
         }
-        Needs { keys: cover.rest, others }
+        awaited.retain(|key| !others.is_empty() && cover.rest.binary_search(key).is_err());
+        Needs { keys: cover.rest, kept, awaited, others }
     }
 
-    /// The least proof of the sorted `keys`, as far as memory and the `fresh` pieces have it, and
-    /// the keys that it does not settle.
-    pub fn gather(
-        &self,
-        target: Target,
-        keys: &[Key],
-        fresh: &[&Fragment],
-    ) -> (Fragment, Vec<Key>) {
+    /// The fragments in memory from which to gather the paths of the sorted `keys`.
+    pub fn kept(&self, target: Target, keys: &[Key]) -> Vec<Arc<Fragment>> {
         let recent = self.recent.lock().clone();
-        let kept = recent.cover(target, keys).pieces();
-        let pieces: Vec<_> = kept.iter().map(Arc::as_ref).chain(fresh.iter().copied()).collect();
-        Fragment::gather_or_miss(NodeId::root(target.root), keys, &pieces)
+        recent.cover(target, keys).pieces()
     }
 
     /// The least proof of the sorted `keys` for a peer. What this node has read or is reading for

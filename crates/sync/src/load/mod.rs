@@ -22,7 +22,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use kestrel_store::Version;
-use kestrel_trie::{Fragment, Hole, Key};
+use kestrel_trie::{Fragment, Hole, Key, NodeId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -43,7 +43,6 @@ use crate::wire::Target;
 const FEW_KEYS: usize = 8;
 
 /// Verified fragments, in the batches in which they came.
-#[derive(Clone, Default)]
 pub(crate) struct Pieces {
     read: Vec<Arc<Fragment>>,
     fetched: Vec<Arc<Vec<Fragment>>>,
@@ -100,7 +99,7 @@ impl Load {
     pub async fn run(&self, mut keys: Vec<Key>) -> Read<(Arc<Fragment>, usize)> {
         let (began, local, target) = (Instant::now(), &self.shared.local, self.target());
         let load = self.clone();
-        let (keys, Needs { keys: lacking, others }, runs) = self
+        let (keys, Needs { keys: lacking, kept, awaited, others }, runs) = self
             .compute(keys.len(), move || {
                 keys.sort_unstable();
                 keys.dedup();
@@ -113,20 +112,21 @@ impl Load {
         let _announced =
             is_kept.then(|| local.announce(target.height, Prefixes::of(keys.iter()), runs.clone()));
 
-        let awaited = others.len();
         let others = others.into_iter().map(|mut load| async move { load.changed().await });
         let own = async { self.finish(self.begin(runs).await?).await };
         let (pieces, _) = tokio::join!(biased; own, timeout_at(self.deadline, join_all(others)));
         let (mut pieces, obtained) = (pieces?, began.elapsed());
-        let (mut proof, mut unsettled) = self.gather(&keys, pieces.clone()).await;
+        pieces.read.extend(kept);
+        let waited_for = awaited.len();
+        let (mut proof, mut unsettled) = self.gather(&keys, pieces, awaited).await;
 
         // Memory or another load may have had less than it seemed, or the reading has met damage.
         let may_settle = Instant::now() < self.deadline || lacking.len() < keys.len();
         let again = if may_settle { unsettled.len() } else { 0 };
         if again > 0 {
-            pieces = self.finish(self.begin(self.runs(&unsettled)).await?).await?;
+            let mut pieces = self.finish(self.begin(self.runs(&unsettled)).await?).await?;
             pieces.read.push(proof);
-            (proof, unsettled) = self.gather(&keys, pieces).await;
+            (proof, unsettled) = self.gather(&keys, pieces, Vec::new()).await;
         }
         if is_kept {
             let settled = keys.iter().filter(|key| unsettled.binary_search(key).is_err());
@@ -134,7 +134,7 @@ impl Load {
             local.recent.lock().add_paths(target.height, settled, proof.clone());
             tracing::debug!(
                 height = target.height, priority = ?self.priority, keys = keys.len(),
-                lacking = lacking.len(), awaited, again, ?obtained, took = ?began.elapsed(),
+                lacking = lacking.len(), awaited = waited_for, again, ?obtained, took = ?began.elapsed(),
                 "loaded paths"
             );
         }
@@ -155,7 +155,7 @@ impl Load {
         let asks_first =
             self.priority == Priority::Witness && runs.len() > 1 && !local.store.is_complete();
         let reading = Reading::new(runs, self.priority, 1 + u32::from(asks_first), doubted);
-        let (mut asked, mut was_late) = (None, false);
+        let (mut asked, mut was_late, spent) = (None, false, reader.spent());
         if plan != Plan::PeersFirst {
             let read = async {
                 if asks_first {
@@ -171,8 +171,10 @@ impl Load {
                         break;
                     }
                     Err(_) => {
-                        was_late =
-                            plan == Plan::DiskFirst && reading.progress().is_late(began.elapsed());
+                        was_late = plan == Plan::DiskFirst
+                            && reading
+                                .progress()
+                                .is_late(began.elapsed(), reader.spent().since(spent));
                     }
                 }
             }
@@ -241,7 +243,7 @@ impl Load {
         if answer.is_none() {
             ended(Outcome::DiskWon);
             disk.await?;
-        } else if 2 * reading.unread().count() >= raced {
+        } else if *was_late && 2 * reading.unread().count() >= raced {
             ended(Outcome::PeersWon);
         }
         Ok(answer)
@@ -280,11 +282,23 @@ impl Load {
         self.commands.send(Command::Load(load)).ok().map(|()| delivery)
     }
 
-    /// The proof from memory and `pieces`, and the keys that it does not settle.
-    async fn gather(&self, keys: &Arc<[Key]>, pieces: Pieces) -> (Arc<Fragment>, Vec<Key>) {
+    /// The proof from `pieces` and from what other loads have brought for the `awaited` keys, and
+    /// the keys that it does not settle.
+    async fn gather(
+        &self,
+        keys: &Arc<[Key]>,
+        mut pieces: Pieces,
+        awaited: Vec<Key>,
+    ) -> (Arc<Fragment>, Vec<Key>) {
         let (shared, target, keys) = (self.shared.clone(), self.target(), keys.clone());
         self.compute(keys.len(), move || {
-            let (proof, unsettled) = shared.local.gather(target, &keys, &pieces.all());
+            for piece in shared.local.kept(target, &awaited) {
+                if !pieces.read.iter().any(|known| Arc::ptr_eq(known, &piece)) {
+                    pieces.read.push(piece);
+                }
+            }
+            let (proof, unsettled) =
+                Fragment::gather_or_miss(NodeId::root(target.root), &keys, &pieces.all());
             (proof.into(), unsettled)
         })
         .await

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use super::prefixes::Prefixes;
 use super::priority::Priority;
-use super::source::Progress;
+use super::source::{Progress, Spent};
 use crate::Config;
 use crate::workers::Pool;
 
@@ -72,6 +72,8 @@ impl Run {
 pub(crate) struct Reader {
     /// By priority.
     pools: [Pool; 3],
+    /// By all steps since the start.
+    spent: Mutex<Spent>,
     #[cfg(feature = "adversary")]
     slow_disk: Option<super::slow_disk::SlowDisk>,
 }
@@ -85,28 +87,40 @@ impl Reader {
                 Pool::start("read-ahead", threads, cores.min(8), Urgency::Soon)?,
                 Pool::start("read-query", threads, cores.div_ceil(2).min(4), Urgency::Answer)?,
             ],
+            spent: Mutex::default(),
             #[cfg(feature = "adversary")]
             slow_disk: config.slow_disk.clone(),
         })
     }
 
-    /// The result of `work`, how long it took, and for how much of that its thread was asleep.
+    pub fn spent(&self) -> Spent {
+        *self.spent.lock()
+    }
+
+    fn count(&self, step: Spent) {
+        let all = &mut *self.spent.lock();
+        (all.awake, all.asleep) = (all.awake + step.awake, all.asleep + step.asleep);
+    }
+
+    /// The result of `work`, and where its time went.
     async fn step<T: Send + 'static>(
         &self,
         priority: Priority,
         run: Arc<Run>,
         work: fn(&Run) -> T,
-    ) -> (T, Duration, Duration) {
+    ) -> (T, Spent) {
         #[cfg(feature = "adversary")]
         if let Some(disk) = &self.slow_disk {
             let (began, counted) = (Instant::now(), run.clone());
             let unread = move || counted.held().map_or(counted.keys.len(), |_| 0);
-            return (disk.run(unread, move || work(&run)).await, began.elapsed(), began.elapsed());
+            let result = disk.run(unread, move || work(&run)).await;
+            return (result, Spent { awake: Duration::ZERO, asleep: began.elapsed() });
         }
         let timed = move || {
             let (began, awake) = (Instant::now(), awake_time());
             let (result, took) = (work(&run), began.elapsed());
-            (result, took, took.saturating_sub(awake_time().saturating_sub(awake)))
+            let awake = awake_time().saturating_sub(awake);
+            (result, Spent { awake, asleep: took.saturating_sub(awake) })
         };
         self.pools[priority as usize].run(timed).await
     }
@@ -164,10 +178,11 @@ impl Reading {
             steps.extend(more.map(|run| async move {
                 (run.keys.len(), reader.step(self.priority, run, work).await)
             }));
-            let Some((keys, (result, took, asleep))) = steps.next().await else {
+            let Some((keys, (result, spent))) = steps.next().await else {
                 return Ok(results);
             };
-            self.progress.lock().on_step(keys, took, asleep);
+            self.progress.lock().on_step(keys, spent.asleep);
+            reader.count(spent);
             results.push(result?);
         }
     }

@@ -43,7 +43,7 @@ pub(crate) enum Plan {
 /// How a race ended.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Outcome {
-    /// Peers delivered while the disk had at least half of the way to go.
+    /// The disk was late, and peers delivered while it had at least half of the way to go.
     PeersWon,
     /// The disk was late and still first, or peers failed.
     DiskWon,
@@ -51,15 +51,26 @@ pub(crate) enum Outcome {
     DiskRecovered,
 }
 
+/// Where the time of some reads went, summed over their threads.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Spent {
+    /// Running, or waiting for a core.
+    pub awake: Duration,
+    /// Waiting for the disk.
+    pub asleep: Duration,
+}
+
+impl Spent {
+    pub fn since(self, earlier: Self) -> Self {
+        Self { awake: self.awake - earlier.awake, asleep: self.asleep - earlier.asleep }
+    }
+}
+
 /// How far the reading of a load has come.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Progress {
     pub steps: u32,
     pub done: u32,
-    /// Summed over the steps that are done.
-    pub took: Duration,
-    /// The part of `took` that was spent waiting for the disk, and not for a core.
-    pub asleep: Duration,
     /// Whether the disk has lately lost to peers.
     pub doubted: bool,
     /// Whether the last step that was done had to queue for the disk.
@@ -67,10 +78,8 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
-    pub fn on_step(&mut self, keys: usize, took: Duration, asleep: Duration) {
+    pub fn on_step(&mut self, keys: usize, asleep: Duration) {
         self.done += 1;
-        self.took += took;
-        self.asleep += asleep;
         self.has_queued = asleep > QUEUED_A_KEY * keys as u32;
     }
 
@@ -79,10 +88,12 @@ impl Progress {
         self.has_queued || (self.doubted && self.done < STEPS_ON_TRIAL)
     }
 
-    /// Whether the disk will make it late. A node that is short of cores does not turn to peers:
-    /// they execute the same block, and are probably as short.
-    pub fn is_late(&self, elapsed: Duration) -> bool {
-        elapsed * self.steps > IN_TIME * self.done && 2 * self.asleep >= self.took
+    /// Whether the disk will make it late, given what all reads that ended meanwhile have `spent`:
+    /// its own may be queued behind those. A node that is short of cores does not turn to peers,
+    /// which execute the same block and are probably as short.
+    pub fn is_late(&self, elapsed: Duration, spent: Spent) -> bool {
+        let lacks_cores = spent.awake > spent.asleep.max(elapsed / 4);
+        elapsed * self.steps > IN_TIME * self.done && !lacks_cores
     }
 }
 
@@ -190,18 +201,13 @@ mod tests {
 
     #[test]
     fn a_reading_is_late_only_if_it_waits_for_the_disk() {
-        let late = |done, asleep| {
-            Progress {
-                steps: 100,
-                done,
-                took: WATCH,
-                asleep: WATCH * asleep / 10,
-                ..Progress::default()
-            }
-            .is_late(WATCH)
+        let late = |done, awake, asleep| {
+            let spent = Spent { awake: WATCH * awake / 10, asleep: WATCH * asleep / 10 };
+            Progress { steps: 100, done, ..Progress::default() }.is_late(WATCH, spent)
         };
-        assert_eq!([late(10, 9), late(50, 9), late(10, 1)], [true, false, false]);
-        assert!(Progress { steps: 1, ..Progress::default() }.is_late(WATCH));
+        assert_eq!([late(10, 1, 9), late(50, 1, 9), late(10, 9, 1)], [true, false, false]);
+        // Behind other loads, and on a disk that has stalled while cached reads go on.
+        assert_eq!([late(0, 9, 1), late(0, 1, 0)], [false, true]);
     }
 
     #[test]

@@ -110,3 +110,22 @@ fn a_node_whose_peers_have_gone_turns_back_to_its_disk() {
         }
     });
 }
+
+#[test]
+fn a_disk_that_was_slow_once_is_tried_again_although_queries_never_pause() {
+    simulate(async {
+        let (world, nodes) = network(&[2_000_000, 50]);
+        let Full { node, disk } = &nodes[0];
+        node.query(world.chain.random_key()).await.unwrap();
+        disk.set(Duration::ZERO);
+        let query = |index: u32| {
+            let key = world.chain.random_key();
+            async move {
+                sleep(millis(30) * index).await;
+                node.query(key).await.unwrap()
+            }
+        };
+        let times = join_all((0..200).map(query)).await;
+        assert!(times[0] >= millis(100) && times[100..].iter().all(|time| *time < millis(30)));
+    });
+}
