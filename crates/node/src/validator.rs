@@ -91,7 +91,7 @@ impl Validator {
         let (syncer, tried) = (self.state.syncer.clone(), candidates.len());
         let (transfers, after) = blocking(move || {
             let transfers = kestrel_mempool::select(&candidates, &accounts);
-            let before = least_proof(accounts, &transfers, tried);
+            let before = proof_of(&transfers, accounts, tried);
             let (transition, update) = Transition::compute(before, &transfers)?;
             let version = syncer.stage(&state, update)?;
             Ok::<_, Failure>((transfers, Staged { version, transition }))
@@ -124,9 +124,10 @@ fn only_read(
     (kestrel_ledger::keys(&read), read)
 }
 
-/// Cuts the proof of all the candidates down to that of the `chosen`.
-fn least_proof(proof: Fragment, chosen: &[Transfer], candidates: usize) -> Fragment {
-    if chosen.len() == candidates {
+/// Cuts the proof of all the candidates down to that of the `chosen`, which a joiner will store.
+/// Some candidates nearly always fail, and a few needless paths are not worth a second walk.
+fn proof_of(chosen: &[Transfer], proof: Fragment, candidates: usize) -> Fragment {
+    if candidates - chosen.len() <= candidates / 16 {
         return proof;
     }
     Fragment::gather(proof.id(), &kestrel_ledger::keys(chosen), &[&proof])
