@@ -1,4 +1,4 @@
-//! A node whose disk fails to read mends itself, stops, or says that it has fallen behind.
+//! A node whose disk fails mends itself, stops, or says that it has fallen behind.
 
 use rustix::io::Errno;
 use serde_json::Value;
@@ -52,10 +52,11 @@ fn any_other_error_that_lasts_stops_the_node_and_names_the_file() {
     assert!(last.contains(".run") && last.contains("timed out"), "{last}");
 }
 
+/// Reads that hang would not do, since the node then takes its blocks' paths from peers.
 #[test]
-fn a_node_whose_reads_hang_says_that_it_does_not_follow_the_chain() {
+fn a_node_whose_writes_hang_says_that_it_does_not_follow_the_chain() {
     let (shell, _node, _peers, _load) = network();
-    let gate = Gate::on_reads(&shell);
+    let gate = Gate::on_writes(&shell);
     let status = || shell.get(0, "/v1/status").1;
     eventually(|| status()["behind_ms"].is_u64());
     assert_eq!((&status()["voting"], &status()["ready"]), (&false.into(), &false.into()));
