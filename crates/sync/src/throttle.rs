@@ -46,17 +46,17 @@ impl Throttle {
         self.reports.front().map_or(0.0, |(_, pressure)| *pressure)
     }
 
-    /// `used` is the share that the work really took lately. A cut starts from there, since a lower
-    /// limit that is still above it would change nothing. Work that took next to nothing is not
-    /// the cause, and loses no more than the cut.
+    /// `used` is the share that the work really took lately. A limit above that changes nothing, so
+    /// there it comes down three times as fast.
     pub fn report(&mut self, now: Instant, pressure: f64, used: f64) {
         self.advance(now);
         while self.reports.pop_back_if(|(_, earlier)| *earlier <= pressure).is_some() {}
         self.reports.push_back((now, pressure));
         if pressure > TARGET {
-            let from = if used > LEAST_SHARE { self.share.min(used) } else { self.share };
+            let cut = (HALVINGS * (TARGET - pressure)).exp2();
+            let from = used.clamp(self.share * cut * cut, self.share);
             let least = LEAST_SHARE / self.pressure().clamp(1.0, MOST_PRESSURE).powi(2);
-            self.share = (from * (HALVINGS * (TARGET - pressure)).exp2()).max(least);
+            self.share = (from * cut).max(least);
         }
     }
 

@@ -27,8 +27,9 @@ const LATELY: Duration = Duration::from_millis(600);
 const A_BLOCK_OR_TWO: Duration = Duration::from_secs(2);
 /// Time lost between two polls may be made up to this much.
 const SLACK: Duration = Duration::from_millis(5);
-/// Chunks that may wait for each thread, so that the link keeps running while a block has the cores.
-const BACKLOG_A_THREAD: usize = 64;
+/// Chunks that may wait for each thread, so that the link keeps running while a block is executed
+/// and then stored, which together can take over half a second.
+const BACKLOG_A_THREAD: usize = 128;
 
 pub(super) struct Pace {
     window: f64,
