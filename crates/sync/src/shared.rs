@@ -21,7 +21,7 @@ pub(crate) struct Shared {
     pub local: Arc<Local>,
     pub reader: Reader,
     pub workers: Workers,
-    pub turns: Turns,
+    pub turns: Arc<Turns>,
     pub imports: Imports,
     pub stats: Mutex<Stats>,
     /// For keys that [`Queries`](crate::Queries) must ask of peers.
@@ -34,11 +34,12 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn new(store: Store, config: &Config) -> io::Result<Self> {
         let workers = Workers::start("sync", config.threads, Urgency::Answer)?;
+        let turns = Arc::new(Turns::new(workers.fill_threads()));
         Ok(Self {
             local: Local::new(store.clone(), config.recent_bytes),
             store,
-            reader: Reader::start(config)?,
-            turns: Turns::new(workers.fill_threads()),
+            reader: Reader::start(config, turns.clone())?,
+            turns,
             workers,
             imports: Imports::default(),
             stats: Mutex::default(),

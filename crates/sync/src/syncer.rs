@@ -146,7 +146,7 @@ impl Syncer {
         let _ = self.commands.send(Command::Pressure(pressure));
     }
 
-    /// Keeps the fill off the cores until the result is dropped, within limits. Hold one while a
+    /// Keeps the fill and reading ahead off the cores until the result is dropped, within limits. Hold one while a
     /// block is being executed or built.
     pub fn pause_fill(&self) -> Pause {
         self.shared.turns.pause()

@@ -114,7 +114,10 @@ impl Load {
 
         let others = others.into_iter().map(|mut load| async move { load.changed().await });
         let own = async { self.finish(self.begin(runs).await?).await };
+        let waiting =
+            (self.priority == Priority::Witness).then(|| self.shared.turns.wait_for_paths());
         let (pieces, _) = tokio::join!(biased; own, timeout_at(self.deadline, join_all(others)));
+        drop(waiting);
         let (mut pieces, obtained) = (pieces?, began.elapsed());
         pieces.read.extend(kept);
         let waited_for = awaited.len();
@@ -148,7 +151,7 @@ impl Load {
 
     /// Reads `runs`, unless the disk is or becomes too slow.
     async fn begin(&self, runs: Arc<[Arc<Run>]>) -> Read<Begun> {
-        let (began, Shared { local, reader, .. }) = (Instant::now(), &*self.shared);
+        let (began, Shared { local, reader, turns, .. }) = (Instant::now(), &*self.shared);
         let plan = local.sources.lock().plan(began.into_std(), self.priority);
         let doubted = self.doubts_disk();
         // Reading what is held of a block takes about as long as a round trip, so they overlap.
@@ -170,6 +173,7 @@ impl Load {
                         read?;
                         break;
                     }
+                    Err(_) if self.priority == Priority::Ahead && turns.is_hashing() => {}
                     Err(_) => {
                         was_late = plan == Plan::DiskFirst
                             && reading

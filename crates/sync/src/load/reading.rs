@@ -5,7 +5,6 @@
 
 use std::io;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -19,6 +18,7 @@ use super::prefixes::Prefixes;
 use super::priority::Priority;
 use super::source::{Progress, Spent};
 use crate::Config;
+use crate::pause::Turns;
 use crate::workers::Pool;
 
 /// Enough to keep a disk's queue full, and read in about 4 ms.
@@ -72,6 +72,7 @@ impl Run {
 pub(crate) struct Reader {
     /// By priority.
     pools: [Pool; 3],
+    turns: Arc<Turns>,
     /// By all steps since the start.
     spent: Mutex<Spent>,
     #[cfg(feature = "adversary")]
@@ -79,7 +80,7 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    pub fn start(config: &Config) -> io::Result<Self> {
+    pub fn start(config: &Config, turns: Arc<Turns>) -> io::Result<Self> {
         let (threads, cores) = (config.threads, config.threads.cores());
         Ok(Self {
             pools: [
@@ -87,6 +88,7 @@ impl Reader {
                 Pool::start("read-ahead", threads, cores.min(8), Urgency::Soon)?,
                 Pool::start("read-query", threads, cores.div_ceil(2).min(4), Urgency::Answer)?,
             ],
+            turns,
             spent: Mutex::default(),
             #[cfg(feature = "adversary")]
             slow_disk: config.slow_disk.clone(),
@@ -109,12 +111,17 @@ impl Reader {
         run: Arc<Run>,
         work: fn(&Run) -> T,
     ) -> (T, Spent) {
+        if priority == Priority::Ahead && self.turns.is_hashing() {
+            let began = Instant::now();
+            self.turns.after_hashing().await;
+            self.count(Spent { awake: began.elapsed(), ..Spent::default() });
+        }
         #[cfg(feature = "adversary")]
         if let Some(disk) = &self.slow_disk {
             let (began, counted) = (Instant::now(), run.clone());
             let unread = move || counted.held().map_or(counted.keys.len(), |_| 0);
             let result = disk.run(unread, move || work(&run)).await;
-            return (result, Spent { awake: Duration::ZERO, asleep: began.elapsed() });
+            return (result, Spent { asleep: began.elapsed(), ..Spent::default() });
         }
         let timed = move || {
             let (began, awake) = (Instant::now(), awake_time());
