@@ -1,8 +1,10 @@
 //! The one rule for how many transfers a leader puts in a block. No I/O.
 //!
 //! **A block holds what the best of the last four proposals suggests.** Each proposal that reaches
-//! this node suggests its own size, scaled by how well it kept two deadlines: for this node to
-//! execute it, and for a quorum to vote for it. A block that was early is weak evidence for a much
+//! this node suggests its own size, scaled by how well it kept three deadlines: to follow its
+//! parent, for this node to execute it, and for a quorum to vote for it.
+//!
+//! A block that was early is weak evidence for a much
 //! larger one, since time grows faster than size once machines are busy. So it suggests half as much
 //! again at most, and only a tenth more while any of the four was late.
 //!
@@ -21,6 +23,8 @@ use crate::config::Timing;
 
 /// With a third of the leaders faulty, all of so many samples are theirs for one block in 81.
 const SAMPLES: usize = 4;
+/// Block times from the parent's proposal. Up to here, larger blocks still carry more a second.
+const INTERVAL: f64 = 1.2;
 /// The share of a block time for executing. A leader executes the parent and then its own block.
 const EXECUTION: f64 = 0.45;
 /// The share of a block time for a quorum to vote. The rest is for reading the next block ahead.
@@ -38,6 +42,8 @@ const LEAST: usize = 250;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sample {
     pub transfers: usize,
+    /// Since its parent's proposal, unless a view failed in between.
+    pub interval: Option<Duration>,
     /// How long this node took to execute it.
     pub execution: Duration,
     /// From its first sight until a quorum had voted for it.
@@ -82,7 +88,10 @@ impl BlockSize {
         let spare = |share: f64, took| share * self.timing.block.div_duration_f64(took);
         let scale =
             spare(EXECUTION, sample.execution).min(spare(NOTARIZATION, sample.notarization));
-        let (size, scale) = ((sample.transfers + OVERHEAD) as f64, scale.min(GROWTH));
+        // A leader that is ready waits for its time, so a short interval shows nothing.
+        let delayed = sample.interval.map(|it| spare(INTERVAL, it)).filter(|scale| *scale < 1.0);
+        let size = (sample.transfers + OVERHEAD) as f64;
+        let scale = scale.min(delayed.unwrap_or(GROWTH));
         // A block that is mostly overhead can show that more would fit, but not that less would.
         if sample.transfers >= OVERHEAD || size * scale > self.best() as f64 {
             self.suggestions.insert(round, Suggestion { size, scale });
@@ -124,13 +133,21 @@ mod tests {
         view: u64,
         own_cost: u32,
         quorum_cost: u32,
+        leader_cost: u32,
         latency: Duration,
     }
 
     impl Chain {
         fn new(own_cost: u32, quorum_cost: u32) -> Self {
             let latency = Duration::from_millis(200);
-            Self { size: BlockSize::new(TIMING), view: 0, own_cost, quorum_cost, latency }
+            Self {
+                size: BlockSize::new(TIMING),
+                view: 0,
+                own_cost,
+                quorum_cost,
+                leader_cost: 0,
+                latency,
+            }
         }
 
         /// A proposal that its leader held back by `delay`. Returns whether it was notarized.
@@ -139,8 +156,9 @@ mod tests {
             let needed = delay + self.latency + work(self.quorum_cost);
             let [execution, notarization] =
                 [work(self.own_cost), needed].map(|it| it.min(TIMING.certification()));
+            let interval = Some(TIMING.block.max(work(self.leader_cost)));
             self.view += 1;
-            let sample = Sample { transfers, execution, notarization };
+            let sample = Sample { transfers, interval, execution, notarization };
             self.size.record(round(0, self.view), sample);
             notarization == needed
         }
@@ -241,6 +259,13 @@ mod tests {
         };
         assert!((12_000..14_500).contains(&settled(5, 50)));
         assert!((10_000..11_500).contains(&settled(50, 5)));
+    }
+
+    #[test]
+    fn blocks_stop_growing_when_leaders_take_too_long_to_build_them() {
+        let mut chain = Chain { leader_cost: 60, ..Chain::new(5, 5) };
+        chain.drain(100);
+        assert!((21_000..23_000).contains(&chain.size.best()));
     }
 
     #[test]

@@ -83,6 +83,8 @@ pub(crate) struct Review {
     block: OnceLock<Coded>,
     /// Whether the block is known to follow a parent that a quorum stands behind.
     is_placed: watch::Sender<bool>,
+    /// When its parent was first seen, if that was in the view before.
+    parent_seen: OnceLock<Option<Instant>>,
     /// When this node began to execute the block, when it had a verdict, and when a quorum had voted.
     execution_began: OnceLock<Instant>,
     executed_at: OnceLock<Instant>,
@@ -109,6 +111,7 @@ impl Review {
             notarized: watch::Sender::new(None),
             block: OnceLock::new(),
             is_placed: watch::Sender::new(false),
+            parent_seen: OnceLock::new(),
             execution_began: OnceLock::new(),
             executed_at: OnceLock::new(),
             notarized_at: OnceLock::new(),
@@ -144,6 +147,7 @@ impl Review {
         let or_now = |at: &OnceLock<Instant>| at.get().copied().unwrap_or_else(Instant::now);
         (*self.stage.borrow() != Stage::Invalid).then(|| Sample {
             transfers: block.inner().transfers().len(),
+            interval: self.parent_seen.get().copied().flatten().map(|at| self.seen - at),
             execution: or_now(&self.executed_at) - *began,
             notarization: or_now(&self.notarized_at) - self.seen,
         })
@@ -308,7 +312,11 @@ impl Reviews {
             let parent = self.blocks.parent(block.header()).await;
             check_parent(&block, &parent)?;
             if block.header().context.round == round {
-                self.pace.lock().saw(block.height(), review.seen);
+                let mut pace = self.pace.lock();
+                if block.header().context.parent.0.next() == round.view() {
+                    review.parent_seen.get_or_init(|| pace.seen_at(parent.height()));
+                }
+                pace.saw(block.height(), review.seen);
             }
             self.block_size.lock().saw_block();
             review.is_placed.send_replace(true);
