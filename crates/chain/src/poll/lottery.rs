@@ -4,8 +4,8 @@
 //! block or clock decides it, and nobody can tell who will be next. Nor does anyone need proof of
 //! the draw: a liar that claims to aggregate is one more to choose from, and displaces nobody.
 //!
-//! Trouble shortens the term and never raises the chance. So it brings *other* aggregators, and a
-//! network that is late as a whole has no more of them than a healthy one.
+//! Trouble makes losers draw sooner, and never raises the chance. A crowd of aggregators makes all
+//! draw sooner, which thins it. So a network that is late as a whole has about twice the usual number.
 
 use std::{ops::Range, time::Duration};
 
@@ -16,8 +16,9 @@ use tokio::time::Instant;
 pub(super) const AGGREGATORS: usize = 12;
 /// Long, because a new aggregator dials the whole set.
 const TERM: Range<Duration> = Duration::from_secs(30)..Duration::from_secs(90);
-/// Time for a new aggregator to dial the set, become known to it, and answer its first callers.
-const SHORT_TERM: Duration = Duration::from_secs(2);
+/// How soon a loser draws again when aggregators are lacking. That takes longer as its lease gets
+/// older, in case the trouble is overload, which each new aggregator's dialling makes worse.
+const RETRY: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(8);
 /// With too many aggregators, terms are this many times shorter.
 const CROWDED: u32 = 10;
 
@@ -35,19 +36,22 @@ impl Draw {
         Self { has_won, drawn: now, term: rng.random_range(TERM) }
     }
 
-    /// Whether it is time to draw again, given how many other aggregators this node knows of.
+    /// Whether it is time to draw again, given how many `others` claim to aggregate, and for how
+    /// long this node's lease has been lapsing.
     ///
-    /// Liars can make that count as high as they like, so a lease that is lapsing also shows that
-    /// there are too few of any use. Aggregators do not lapse, and only the count thins them out.
-    /// Then losers draw as often as winners, or liars could empty the office by crowding it.
-    pub(super) fn has_expired(&self, is_lapsing: bool, others: usize, now: Instant) -> bool {
-        let term = if is_lapsing || (others < AGGREGATORS / 2 && !self.has_won) {
-            SHORT_TERM
-        } else if others > 2 * AGGREGATORS {
-            self.term / CROWDED
-        } else {
-            self.term
-        };
+    /// Liars can make that count as high as they like, so only the lease shows that there are too
+    /// few of any use. For the same reason a crowd shortens the terms of losers as well as winners,
+    /// or liars could leave no honest aggregator by crowding them out.
+    pub(super) fn has_expired(
+        &self,
+        others: usize,
+        lapsing: Option<Duration>,
+        now: Instant,
+    ) -> bool {
+        let mut term = if others > 2 * AGGREGATORS { self.term / CROWDED } else { self.term };
+        if !self.has_won && (lapsing.is_some() || others < AGGREGATORS / 2) {
+            term = term.min((lapsing.unwrap_or_default() / 2).clamp(RETRY.start, RETRY.end));
+        }
         now >= self.drawn + term
     }
 }

@@ -129,8 +129,8 @@ impl<P: Clone + Ord, R: Rng> Schedule<P, R> {
     /// Returns the sources to ask now, on one new nonce. `relays` names each peer once.
     pub(super) fn step(&mut self, mut relays: Vec<(P, Kind)>, now: Instant) -> Vec<Source<P>> {
         let aggregators = relays.iter().filter(|(_, kind)| *kind == Kind::Aggregator).count();
-        let is_lapsing = now >= self.when_left(REDRAW_AT);
-        if self.draw.is_some_and(|draw| draw.has_expired(is_lapsing, aggregators, now)) {
+        let lapsing = now.checked_duration_since(self.when_left(REDRAW_AT));
+        if self.draw.is_some_and(|draw| draw.has_expired(aggregators, lapsing, now)) {
             self.draw = Some(Draw::new(self.members, now, &mut self.rng));
         }
         let trying_since = *self.trying_since.get_or_insert(now);
