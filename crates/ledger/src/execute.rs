@@ -53,14 +53,19 @@ pub fn execute(
         });
     }
 
-    for (index, (transfer, [from, to])) in transfers.iter().zip(places).enumerate() {
-        let invalid = |reason| ExecuteError::Invalid { index, reason };
-        accounts[from] = accounts[from].debit(transfer).map_err(invalid)?;
-        accounts[to] = accounts[to].credit(transfer.amount).map_err(invalid)?;
+    // Nobody has checked that they apply. One that does not is passed over.
+    let mut changed = vec![false; keys.len()];
+    for (transfer, [from, to]) in transfers.iter().zip(places) {
+        let Ok(debited) = accounts[from].debit(transfer) else { continue };
+        let recipient = if to == from { debited } else { accounts[to] };
+        let Ok(credited) = recipient.credit(transfer.amount) else { continue };
+        (accounts[from], accounts[to]) = (debited, credited);
+        (changed[from], changed[to]) = (true, true);
     }
 
     let leaf = |(key, account): (Key, Account)| Leaf { key, value: account.to_value() };
-    let leaves: Vec<Leaf> = keys.into_iter().zip(accounts).map(leaf).collect();
+    let all = keys.into_iter().zip(accounts).map(leaf).zip(changed);
+    let leaves: Vec<Leaf> = all.filter_map(|(leaf, changed)| changed.then_some(leaf)).collect();
     Ok(Update::new(before, &leaves)?)
 }
 
