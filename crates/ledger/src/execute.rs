@@ -53,19 +53,14 @@ pub fn execute(
         });
     }
 
-    // Nobody has checked that they apply. One that does not is passed over.
-    let mut changed = vec![false; keys.len()];
-    for (transfer, [from, to]) in transfers.iter().zip(places) {
-        let Ok(debited) = accounts[from].debit(transfer) else { continue };
-        let recipient = if to == from { debited } else { accounts[to] };
-        let Ok(credited) = recipient.credit(transfer.amount) else { continue };
-        (accounts[from], accounts[to]) = (debited, credited);
-        (changed[from], changed[to]) = (true, true);
+    for (index, (transfer, [from, to])) in transfers.iter().zip(places).enumerate() {
+        let invalid = |reason| ExecuteError::Invalid { index, reason };
+        accounts[from] = accounts[from].debit(transfer).map_err(invalid)?;
+        accounts[to] = accounts[to].credit(transfer.amount).map_err(invalid)?;
     }
 
     let leaf = |(key, account): (Key, Account)| Leaf { key, value: account.to_value() };
-    let all = keys.into_iter().zip(accounts).map(leaf).zip(changed);
-    let leaves: Vec<Leaf> = all.filter_map(|(leaf, changed)| changed.then_some(leaf)).collect();
+    let leaves: Vec<Leaf> = keys.into_iter().zip(accounts).map(leaf).collect();
     Ok(Update::new(before, &leaves)?)
 }
 

@@ -46,7 +46,7 @@ impl Transition {
     ///
     /// The last alone would not do: any hash is the result of no transfers on a stub with that hash.
     pub fn confirms(&self, parent: &Header, child: &Header) -> bool {
-        (self.from, self.to) == (parent.state_root, child.state_root)
+        (self.from, self.body, self.to) == (parent.state_root, child.body, child.state_root)
     }
 
     /// A false claim to have executed `child`, for a Byzantine validator.

@@ -156,9 +156,6 @@ impl Host for Backend {
 
     fn accounts<'a>(&'a self, addresses: &'a [Address]) -> BoxFuture<'a, Option<(u64, Fragment)>> {
         let keys: Vec<_> = addresses.iter().map(Address::key).collect();
-        Box::pin(async move {
-            let (height, state) = self.state.read_some(&keys).await?;
-            Some((height.saturating_sub(2), state))
-        })
+        Box::pin(async move { self.state.read_some(&keys).await })
     }
 }

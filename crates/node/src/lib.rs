@@ -6,6 +6,7 @@
 //! |---|---|
 //! | `run` | opens the parts, joins them, and stops them |
 //! | `validator`, `backend` | answer consensus; answer the API and the mempool |
+//! | `read_ahead` | reads the accounts of waiting transfers before this node's turn to lead |
 //! | `duty` | holds background work back until the node votes and answers |
 //! | `state`, `http` | execute blocks and read accounts; serve the API, the page and the metrics |
 //! | `state_link`, `upstream`, [`census`] | what the node asks and answers on its state port |
@@ -24,6 +25,7 @@ pub mod home;
 mod http;
 mod options;
 mod pools;
+mod read_ahead;
 mod run;
 mod stall;
 mod state;

@@ -7,14 +7,17 @@ use kestrel_chain::AddError;
 use kestrel_consensus::{
     Ancestors, Application, Built, Event, Invalid, Missing, Slot, Step, Verdict,
 };
-use kestrel_ledger::{Block, Certificate, Draft, Genesis, ValidatorSet};
+use kestrel_ledger::{
+    Block, Certificate, Draft, Genesis, Touched, Transfer, Transition, ValidatorSet,
+};
 use kestrel_mempool::Mempool;
-use kestrel_trie::Key;
+use kestrel_trie::{Fragment, Key};
 use kestrel_work::blocking;
 use tracing::{debug, warn};
 
 use crate::duty::Duty;
 use crate::http::Api;
+use crate::read_ahead;
 use crate::state::{Failure, Staged, State};
 
 const RETRY_ARCHIVE: Duration = Duration::from_secs(1);
@@ -72,23 +75,62 @@ impl Validator {
         slot: Slot,
     ) -> Result<Built, Failure> {
         let pending = self.not_yet_final(parent.clone(), ancestors.clone()).await;
-        let state = self.state.after(parent.clone(), ancestors).await?;
-        let after = self.state.next(&parent, state).await?;
-        tokio::time::sleep_until(slot.cut.into()).await;
-        let (mempool, most, began) = (self.mempool.clone(), slot.limit, Instant::now());
-        let transfers = blocking(move || mempool.candidates_after(&pending, most)).await;
-        debug!(most, chosen = transfers.len(), took = ?began.elapsed(), "built a block");
+        let (mempool, most) = (self.mempool.clone(), slot.limit);
+        let waiting = move || mempool.candidates_after(&pending, most);
+        let executed = self.state.after(parent.clone(), ancestors);
+        let (state, candidates) =
+            read_ahead::until_cut(&self.state, &slot, waiting, executed).await;
+        let (state, began, _pause) = (state?, Instant::now(), self.state.syncer.pause_fill());
+
+        let (syncer, version) = (self.state.syncer.clone(), state.clone());
+        let (keys, candidates) =
+            blocking(move || only_read(candidates, |keys| syncer.not_in_memory(&version, keys)))
+                .await;
+        let accounts = self.state.syncer.in_memory(&state, &keys).await;
+        let gathered = began.elapsed();
+        let (syncer, tried) = (self.state.syncer.clone(), candidates.len());
+        let (transfers, after) = blocking(move || {
+            let transfers = kestrel_mempool::select(&candidates, &accounts);
+            let before = proof_of(&transfers, accounts, tried);
+            let (transition, update) = Transition::compute(before, &transfers)?;
+            let version = syncer.stage(&state, update)?;
+            Ok::<_, Failure>((transfers, Staged { version, transition }))
+        })
+        .await?;
+        debug!(most, tried, chosen = transfers.len(), ?gathered, took = ?began.elapsed(), "built a block");
 
         let (context, timestamp, changes) = (slot.context, slot.timestamp, self.mempool.changes());
         let transition = after.transition;
         let draft = Draft { context, timestamp, state_root: transition.root(), transfers, changes };
         let block = Block::child(parent.header(), &slot.set, &self.genesis, draft);
-        let kept = Arc::new(block.clone());
-        self.state.remember(&kept);
-        self.state.execute_ahead(parent, kept, after.version.clone());
         self.state.built(&block, after);
         Ok(Built { block, transition, cut: began })
     }
+}
+
+/// Those `candidates` that have none of their keys among the `unread`, and the keys that they have.
+fn only_read(
+    candidates: Vec<Transfer>,
+    unread: impl FnOnce(&[Key]) -> Vec<Key>,
+) -> (Vec<Key>, Vec<Transfer>) {
+    let Touched { keys, places } = Touched::by(&candidates);
+    let unread = unread(&keys);
+    if unread.is_empty() {
+        return (keys, candidates);
+    }
+    let is_read = |place: &usize| unread.binary_search(&keys[*place]).is_err();
+    let read = candidates.into_iter().zip(places).filter(|(_, places)| places.iter().all(is_read));
+    let read: Vec<_> = read.map(|(transfer, _)| transfer).collect();
+    (kestrel_ledger::keys(&read), read)
+}
+
+/// Cuts the proof of all the candidates down to that of the `chosen`, which a joiner will store.
+/// Some candidates nearly always fail, and a few needless paths are not worth a second walk.
+fn proof_of(chosen: &[Transfer], proof: Fragment, candidates: usize) -> Fragment {
+    if candidates - chosen.len() <= candidates / 16 {
+        return proof;
+    }
+    Fragment::gather(proof.id(), &kestrel_ledger::keys(chosen), &[&proof])
 }
 
 impl Application for Validator {
@@ -101,9 +143,22 @@ impl Application for Validator {
         built.inspect_err(|reason| debug!(%reason, "passing the turn")).ok()
     }
 
-    async fn expect_turn(&self, _: Arc<Block>, _: Ancestors, _: usize) {}
+    async fn expect_turn(&self, grandparent: Arc<Block>, ancestors: Ancestors, limit: usize) {
+        // The parent will take the first of them, and probably as many as the grandparent did.
+        let (mempool, most) = (self.mempool.clone(), grandparent.transfers().len() + limit);
+        let pending = self.not_yet_final(grandparent, ancestors).await;
+        let waiting = move || mempool.candidates_after(&pending, most);
+        read_ahead::before_parent(&self.state, waiting).await;
+    }
 
-    async fn read_ahead(&self, _: Vec<Key>) {}
+    async fn read_ahead(&self, keys: Vec<Key>) {
+        // A node that is catching up would read under a root that is too old to be of use.
+        if self.state.is_ready() {
+            let (count, began) = (keys.len(), Instant::now());
+            self.state.read_ahead(keys).await;
+            debug!(keys = count, took = ?began.elapsed(), "read a hint");
+        }
+    }
 
     async fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Verdict {
         match self.judge(block, set, ancestors).await {

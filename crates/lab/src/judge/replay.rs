@@ -23,7 +23,6 @@ pub struct Replay {
     blocks: Vec<Applied>,
     genesis_root: Option<Hash>,
     batches: BTreeMap<Serial, Sent>,
-    deferred: std::collections::VecDeque<Vec<Payment>>,
 }
 
 /// A block that has been replayed.
@@ -52,8 +51,8 @@ impl Replay {
             let leaves: Vec<_> = (0..population.accounts).map(|n| population.leaf(n)).collect();
             Fragment::from_leaves(Position::ROOT, &leaves).expect("the root covers every key")
         });
-        let (history, blocks, batches, deferred) = Default::default();
-        Self { population, history, trie, blocks, genesis_root, batches, deferred }
+        let (history, blocks, batches) = Default::default();
+        Self { population, history, trie, blocks, genesis_root, batches }
     }
 
     pub fn height(&self) -> u64 {
@@ -118,22 +117,14 @@ impl Replay {
         self.blocks.push(Applied { hash, state_root, transfers: transfers.len() });
 
         let mut verdict = if follows { Ok(()) } else { Err("has the wrong parent".to_owned()) };
-        let mut taken = Vec::new();
+        let mut touched = Vec::new();
         for (place, transfer) in transfers.iter().enumerate() {
-            match self.take(transfer, height) {
-                Ok(payment) => taken.push(payment),
+            match self.take(transfer, height).and_then(|payment| self.pay(payment, height)) {
+                Ok(accounts) => touched.extend(accounts),
                 Err(why) => {
                     verdict = verdict.and(Err(format!("has transfer {place}, which {why}")))
                 }
             }
-        }
-        // A block's transfers take effect two heights later, if they apply then.
-        self.deferred.push_back(taken);
-        let due = if height > 2 { self.deferred.pop_front() } else { None }.unwrap_or_default();
-        let touched: Vec<_> =
-            due.iter().filter_map(|payment| self.pay(*payment, height).ok()).flatten().collect();
-        if touched.len() < 2 * due.len() {
-            eprintln!("height {height} passed over {} transfers", due.len() - touched.len() / 2);
         }
         verdict.and(self.check_root(&touched, block))
     }
@@ -146,7 +137,7 @@ impl Replay {
         let index = (serial - first) as usize;
         let taken = sent.heights.get_mut(index).filter(|taken| taken.is_none()).ok_or(UNKNOWN)?;
         *taken = Some(height);
-        Ok(sent.batch.transfers[index])
+        if sent.is_flawed(index) { Err("is invalid") } else { Ok(sent.batch.transfers[index]) }
     }
 
     fn pay(&mut self, payment: Payment, height: u64) -> Result<[Number; 2], &'static str> {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use kestrel_ledger::Block;
 use kestrel_store::Version;
+use kestrel_sync::Priority;
 use kestrel_work::blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
@@ -149,6 +150,7 @@ impl State {
         if source.is_some() {
             blocks.truncate(1);
         }
+        self.load_for_all(&head, &blocks).await?;
         for block in blocks {
             self.backlog.has_room().await;
             head = match self.execute(&block, head).await {
@@ -173,6 +175,21 @@ impl State {
         let source = self.upstream.find(height, patience).await;
         debug!(height, found = source.is_some(), waited = ?began.elapsed(), "asked neighbours");
         source
+    }
+
+    /// One round trip for a whole gap, where block by block it would be one each. The syncer
+    /// keeps the paths in memory for the blocks' own loads.
+    async fn load_for_all(&self, head: &Version, blocks: &[Arc<Block>]) -> Result<(), Stuck> {
+        let mut blocks = blocks.to_vec();
+        blocks.retain(|block| self.runs.lock().get(block).is_none());
+        if blocks.len() < 2 || self.store.is_complete() {
+            return Ok(());
+        }
+        let keys: Vec<_> = blocking(move || blocks.iter().flat_map(|b| b.keys()).collect()).await;
+        match self.syncer.load(head, &keys, Priority::Witness, Instant::now() + PATIENCE).await {
+            Ok(_) => Ok(()),
+            Err(error) => Err(Stuck::Missing(error.to_string())),
+        }
     }
 
     fn publish(&self, head: Version) {

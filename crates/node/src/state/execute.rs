@@ -12,8 +12,10 @@ use futures::future::{BoxFuture, Shared};
 use kestrel_consensus::{Ancestors, Invalid, Missing};
 use kestrel_ledger::{Block, Digest, ExecuteError, Header, Transition};
 use kestrel_store::Version;
-use kestrel_sync::Unavailable;
-use tokio::time::timeout;
+use kestrel_sync::{Priority, Unavailable};
+use kestrel_trie::Key;
+use kestrel_work::blocking;
+use tokio::time::{Instant, timeout};
 
 use super::State;
 
@@ -90,7 +92,7 @@ impl Runs {
         self.0.iter().find(|run| run.block == block.digest()).map(|run| run.outcome.clone())
     }
 
-    pub fn insert(&mut self, block: &Block, outcome: Outcome) {
+    fn insert(&mut self, block: &Block, outcome: Outcome) {
         if self.0.len() == MAX_RUNS {
             self.0.pop_front();
         }
@@ -122,6 +124,14 @@ impl State {
         outcome.await
     }
 
+    /// Brings the paths of `keys` into memory, for a block that has yet to be proposed.
+    ///
+    /// They are read under the head. Whatever later blocks change of them, those blocks reveal.
+    pub async fn read_ahead(&self, keys: Vec<Key>) {
+        let Some(head) = self.head() else { return };
+        self.syncer.read_ahead(&head, keys, Instant::now() + PATIENCE).await;
+    }
+
     /// Remembers the state after a block that this node built.
     pub fn built(&self, block: &Block, state: Staged) {
         self.runs.lock().insert(block, std::future::ready(Ok(state)).boxed().shared());
@@ -140,7 +150,6 @@ impl State {
         // Bounded by the length of an epoch, whose last block is final before the next begins.
         let mut unexecuted = Vec::new();
         let mut state = loop {
-            self.remember(&block);
             let height = block.height();
             let known = self.runs.lock().get(&block);
             let is_final = height <= self.tip_height().max(self.head().map_or(0, |h| h.height()));
@@ -173,14 +182,20 @@ impl State {
         Ok(kept.ok_or(Missing::Overtaken)?)
     }
 
-    async fn run(self: Arc<Self>, block: Arc<Block>, state: Version) -> Result<Staged, Failure> {
-        self.remember(&block);
-        let parent = self.block(block.height() - 1, block.header().parent).await?;
-        let staged = self.next(&parent, state).await?;
-        if staged.transition.root() != block.header().state_root {
-            return Err(Invalid::Root.into());
-        }
-        self.execute_ahead(parent, block, staged.version.clone());
-        Ok(staged)
+    async fn run(self: Arc<Self>, block: Arc<Block>, parent: Version) -> Result<Staged, Failure> {
+        let (began, _pause) = (Instant::now(), self.syncer.pause_fill());
+        let (keys, block) = blocking(move || (block.keys(), block)).await;
+        let before = self.syncer.load(&parent, &keys, Priority::Witness, began + PATIENCE).await?;
+        let loaded = began.elapsed();
+        blocking(move || {
+            let (transition, update) = Transition::compute(before, block.transfers())?;
+            let (height, transfers) = (block.height(), block.transfers().len());
+            tracing::debug!(height, transfers, ?loaded, took = ?began.elapsed(), "executed a block");
+            if transition.root() != block.header().state_root {
+                return Err(Invalid::Root.into());
+            }
+            Ok(Staged { version: self.syncer.stage(&parent, update)?, transition })
+        })
+        .await
     }
 }

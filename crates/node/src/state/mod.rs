@@ -16,7 +16,6 @@
 mod apply;
 mod backlog;
 mod catch_up;
-mod deferred;
 mod execute;
 mod open;
 mod query;
@@ -59,9 +58,6 @@ pub struct State {
     /// The newest final state, once everyone who follows final blocks has been told of it.
     head: watch::Sender<Option<Version>>,
     runs: Mutex<Runs>,
-    /// Executions by the block whose transfers they apply, and the latest blocks.
-    bodies: Mutex<Runs>,
-    blocks: Mutex<std::collections::VecDeque<Arc<kestrel_ledger::Block>>>,
 }
 
 impl State {
@@ -85,8 +81,6 @@ impl State {
             upstream,
             head,
             runs: Mutex::default(),
-            bodies: Mutex::default(),
-            blocks: Mutex::default(),
         })
     }
 

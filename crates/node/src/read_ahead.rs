@@ -1,0 +1,214 @@
+//! The coming leader reads the accounts of waiting transfers before it builds its block.
+//!
+//! From the arrival of the parent until the *cut*, the moment at which the block's transfers are
+//! chosen, the leader looks into its mempool a few times and loads the keys that are new. The
+//! syncer keeps those paths in memory. A transfer whose paths have not come by the cut is left to
+//! the next leader, so a slow disk or a slow peer makes a block smaller, and hardly later.
+//!
+//! Each load is also a hint, on which the other validators load the same keys. The leader after
+//! next begins in the same way but sends no hints, so that a backlog can fill its block.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kestrel_consensus::{MAX_HINT_KEYS, Slot};
+use kestrel_ledger::{Address, Transfer};
+use kestrel_trie::Key;
+use kestrel_work::blocking;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+use tracing::debug;
+
+use crate::state::State;
+
+/// Loads that share the cores all end late. So the next begins only when the one before has ended,
+/// or has lasted so long that it is probably waiting for a disk or a peer.
+const OVERLAP_AFTER: Duration = Duration::from_millis(120);
+const MOST_LOADS: usize = 3;
+/// The longest time between two looks into the mempool.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// How long before the cut the last look is, at least and at most.
+const LEAST_LEAD: Duration = Duration::from_millis(15);
+const MOST_LEAD: Duration = Duration::from_millis(150);
+/// How long the loads that are under way may hold up the cut. A slow leader's block is then a
+/// little late. Otherwise it would be small, and the next one so large that its votes are late.
+const GRACE: Duration = Duration::from_millis(150);
+
+/// Looks into the mempool. It blocks.
+pub trait Candidates: Fn() -> Vec<Transfer> + Clone + Send + 'static {}
+impl<F: Fn() -> Vec<Transfer> + Clone + Send + 'static> Candidates for F {}
+
+/// Reads ahead for `candidates` until it is dropped.
+pub async fn before_parent(state: &State, candidates: impl Candidates) {
+    let mut reading = Reading::default();
+    loop {
+        let (candidates, next_look) = (candidates.clone(), sleep(LOOK_EVERY));
+        reading = blocking(move || reading.with(candidates())).await;
+        while let Some(keys) = reading.next_batch() {
+            state.read_ahead(keys).await;
+        }
+        next_look.await;
+    }
+}
+
+/// Reads ahead for `candidates` until the slot's cut, and for as long after it as `parent` takes.
+/// Returns the result of `parent`, and the last candidates, of which some may not have been read.
+pub async fn until_cut<T>(
+    state: &Arc<State>,
+    slot: &Slot,
+    candidates: impl Candidates,
+    parent: impl Future<Output = T>,
+) -> (T, Vec<Transfer>) {
+    let (began, cut, deadline) = (Instant::now(), slot.cut.into(), Instant::from(slot.deadline));
+    let (mut looks, mut reading) = (Looks::until(cut), Reading::default());
+    let (mut looking, mut loading) = (JoinSet::new(), JoinSet::new());
+    let mut loads_began = HashMap::<_, Instant>::new();
+    let (mut parent, mut executed) = (std::pin::pin!(parent), None);
+    let (result, parent_took) = loop {
+        let look = looks.next(began).filter(|_| looking.is_empty());
+        let load =
+            loads_began.values().max().map_or(Instant::now(), |newest| *newest + OVERLAP_AFTER);
+        let may_load = !reading.waiting.is_empty()
+            && loading.len() < MOST_LOADS
+            && (load < deadline + GRACE / 2 || executed.is_none());
+        let end = if loading.is_empty() && looking.is_empty() { cut } else { deadline + GRACE };
+        tokio::select! {
+            biased;
+            result = &mut parent, if executed.is_none() => executed = Some((result, began.elapsed())),
+            Some(Ok((load, ()))) = loading.join_next_with_id() => {
+                looks.load_time = loads_began.remove(&load).map_or(Duration::ZERO, |at| at.elapsed());
+            }
+            Some(Ok(found)) = looking.join_next() => {
+                reading = blocking(move || reading.with(found)).await;
+                looks.look_time = looks.last.map_or(Duration::ZERO, |last| last.elapsed());
+            }
+            () = until(look.unwrap_or(cut)), if look.is_some() => {
+                looks.last = Some(Instant::now());
+                looking.spawn_blocking(candidates.clone());
+            }
+            () = until(load), if may_load => {
+                let (Some(keys), state) = (reading.next_batch(), state.clone()) else { continue };
+                let _ = slot.hints.send(keys.clone());
+                let task = loading.spawn(async move { state.read_ahead(keys).await });
+                loads_began.insert(task.id(), Instant::now());
+            }
+            () = until(end), if executed.is_some() => {
+                if let Some(executed) = executed {
+                    break executed;
+                }
+            }
+        }
+    };
+    let (keys, waiting, unfinished) = (reading.known.len(), reading.waiting.len(), loading.len());
+    let (Looks { look_time, load_time, .. }, took, late) = (looks, began.elapsed(), cut.elapsed());
+    debug!(
+        keys,
+        waiting,
+        unfinished,
+        ?look_time,
+        ?load_time,
+        ?parent_took,
+        ?took,
+        ?late,
+        "read ahead"
+    );
+    (result, reading.candidates)
+}
+
+/// Ready at once for a time that has come, which tokio's timer may not be.
+async fn until(time: Instant) {
+    if time > Instant::now() {
+        sleep_until(time).await;
+    }
+}
+
+/// When to look into the mempool. No I/O.
+struct Looks {
+    cut: Instant,
+    last: Option<Instant>,
+    /// How long the latest look and the latest load took.
+    look_time: Duration,
+    load_time: Duration,
+}
+
+impl Looks {
+    fn until(cut: Instant) -> Self {
+        Self { cut, last: None, look_time: Duration::ZERO, load_time: Duration::ZERO }
+    }
+
+    /// Looks are evenly spaced from the `first` on, and the last leaves just enough time to load
+    /// what it finds.
+    fn next(&self, first: Instant) -> Option<Instant> {
+        let Some(last) = self.last else { return Some(first) };
+        let lead = (self.look_time + self.load_time).clamp(LEAST_LEAD, MOST_LEAD);
+        let left = self.cut.saturating_duration_since(last + lead);
+        let looks = left.div_duration_f64(LOOK_EVERY).ceil() as u32;
+        (left >= LOOK_EVERY / 4).then(|| last + left / looks)
+    }
+}
+
+/// Which keys of the candidates are still to be loaded. No I/O.
+#[derive(Default)]
+struct Reading {
+    /// As of the last look.
+    candidates: Vec<Transfer>,
+    /// Every account that a candidate has named.
+    known: HashSet<Address>,
+    /// In the order of the candidates, so that the first transfers are the first to be ready.
+    waiting: VecDeque<Key>,
+}
+
+impl Reading {
+    fn with(mut self, candidates: Vec<Transfer>) -> Self {
+        let named = candidates.iter().flat_map(|transfer| [transfer.from, transfer.to]);
+        self.waiting.extend(named.filter(|it| self.known.insert(*it)).map(|it| it.key()));
+        Self { candidates, ..self }
+    }
+
+    /// The next keys to load. A backlog is divided into batches of equal size.
+    fn next_batch(&mut self) -> Option<Vec<Key>> {
+        let size = self.waiting.len().checked_div(self.waiting.len().div_ceil(MAX_HINT_KEYS))?;
+        Some(self.waiting.drain(..size).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::ChainId;
+    use kestrel_ledger::testing::account_key;
+
+    use super::*;
+
+    /// In milliseconds, the looks of a turn whose cut is 700 ms away.
+    fn looks(load_millis: u64) -> Vec<u128> {
+        let (start, load_time) = (Instant::now(), Duration::from_millis(load_millis));
+        let mut looks = Looks { load_time, ..Looks::until(start + Duration::from_millis(700)) };
+        let next = || {
+            looks.last = Some(looks.next(start)?);
+            looks.last.map(|at| (at - start).as_millis())
+        };
+        std::iter::from_fn(next).collect()
+    }
+
+    #[test]
+    fn the_last_look_is_as_late_as_its_load_allows() {
+        assert_eq!(looks(0), [0, 228, 456, 685]);
+        assert_eq!(looks(100), [0, 200, 400, 600]);
+        assert_eq!(looks(900), [0, 183, 366, 550]);
+    }
+
+    #[test]
+    fn each_key_is_loaded_once_and_the_first_transfers_go_first() {
+        let paid = account_key(0).transfer(&ChainId([0; 32]), Address([0; 32]), 1, 0);
+        let pay = |n: u32| Transfer { to: Address(Key::of(&n.to_be_bytes()).0), ..paid };
+        let transfers: Vec<_> = (0..10_000).map(pay).collect();
+
+        let mut reading = Reading::default().with(transfers[..99].to_vec());
+        assert_eq!(reading.next_batch().map(|keys| keys.len()), Some(100));
+        let mut reading = reading.with(transfers.clone());
+        let batches: Vec<_> = std::iter::from_fn(|| reading.next_batch()).collect();
+        assert_eq!(batches.iter().map(Vec::len).collect::<Vec<_>>(), [4950, 4951]);
+        assert_eq!(batches[0][0], transfers[99].to.key());
+    }
+}
