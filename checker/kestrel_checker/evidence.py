@@ -59,7 +59,8 @@ class Evidence:
         statuses = self._statuses[line["node"]]
         place = bisect_right(statuses, line["t"], key=_time)
         around = statuses[max(place - 1, 0) : place + 1]
-        return len(around) == 2 and not any(each["status"]["complete"] for each in around)
+        may_be_whole = (x["status"]["complete"] or x["status"].get("opening") for x in around)
+        return len(around) == 2 and not any(may_be_whole)
 
     def has_held_state(self, node: int, time: float) -> bool:
         """Whether the disk that the node has then had ever been complete."""

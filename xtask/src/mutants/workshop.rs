@@ -13,6 +13,8 @@ use super::list::Mutant;
 use crate::{checker, tools::target_folder};
 
 const PROGRAMS: [&str; 2] = ["kestrel", "kestrel-lab"];
+/// A bug can make a test wait for ever. That is an error: nobody would learn what is wrong.
+const TEST_PATIENCE: &str = "5m";
 
 pub struct Workshop {
     folder: PathBuf,
@@ -55,9 +57,12 @@ impl Workshop {
         let target = if target == "lib" { "--lib".to_owned() } else { format!("--test={target}") };
         let tests = ["test", "--locked", "--all-features", "--package", package, &target];
         self.compile(mutant, &[&tests[..], &["--no-run"]].concat())?;
-        self.cargo(mutant, &[&tests[..], &["--", "--exact", test]].concat())?;
+        let mut cargo = Command::new("timeout");
+        cargo.args([TEST_PATIENCE, "cargo"]).args(tests).args(["--", "--exact", test]);
+        self.run_in_tree(mutant, &mut cargo)?;
         let log = fs::read_to_string(self.log(mutant))?;
         ensure!(log.contains("running 1 test"), "there is no test `{test}`");
+        ensure!(log.contains("test result: "), "the test `{test}` did not end by itself");
         Ok(log.contains("test result: FAILED"))
     }
 
@@ -98,14 +103,14 @@ impl Workshop {
                 fs::write(copy, bytes)?;
             }
         }
-        ensure!(self.cargo(mutant, arguments)?, "it does not compile");
+        let is_built = self.run_in_tree(mutant, Command::new("cargo").args(arguments))?;
+        ensure!(is_built, "it does not compile");
         Ok(())
     }
 
-    fn cargo(&self, mutant: &Mutant, arguments: &[&str]) -> Result<bool> {
-        let mut cargo = Command::new("cargo");
-        cargo.args(arguments).current_dir(self.folder.join("tree"));
-        self.log_to(mutant, cargo.env("CARGO_TARGET_DIR", self.folder.join("target")))
+    fn run_in_tree(&self, mutant: &Mutant, command: &mut Command) -> Result<bool> {
+        command.current_dir(self.folder.join("tree"));
+        self.log_to(mutant, command.env("CARGO_TARGET_DIR", self.folder.join("target")))
     }
 
     /// Runs a command, whose output replaces the bug's log. Returns whether it succeeded.

@@ -61,3 +61,18 @@ impl Secret {
         AccountKey::from_seed(&self.0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_file_that_others_can_read_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("key");
+        Secret::generate().write(&path).unwrap();
+        assert!(Secret::read(&path).is_ok());
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
+        assert!(matches!(Secret::read(&path), Err(HomeError::ExposedKey { .. })));
+    }
+}
