@@ -409,6 +409,23 @@ async fn one_key_in_two_places_proposes_two_blocks_in_a_view_and_forks_nothing()
         })
         .count()
     };
-    network.until("two proposals in one view, five times", |log| equivocations(log) >= 5).await;
+    // Which of the two wins a connection is a race, and it is run again whenever a peer has shut
+    // them out for equivocating. If one is left with no audience of its own, they are split anew.
+    for attempt in 1.. {
+        let is_spoilt =
+            || network.handle(4).connected() > 1 || network.handle(split).connected() > 2;
+        let is_done = |log: &Log| equivocations(log) >= 5;
+        network
+            .until("two proposals in one view, five times", |log| is_done(log) || is_spoilt())
+            .await;
+        if is_done(&network.record.lock()) {
+            break;
+        }
+        assert!(attempt < 8, "the two never proposed side by side");
+        network.kill([split, moved, late]).await;
+        network.until("the twin's one link", |_| network.handle(4).connected() == 1).await;
+        sleep(Duration::from_secs(4)).await;
+        network.start([split, moved, late]);
+    }
     network.all_vote([kept, moved, late]).await;
 }
