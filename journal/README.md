@@ -47,19 +47,21 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 
 | Entry | What was decided |
 |---|---|
-| [How large a block to propose](block-size.md) | What the proposer can execute in good time, without its parent's transfers. Two fixes made it worse |
+| [One rule for a block's size](block-size-rule.md) | What the best of the last four proposals suggests, so that stalling leaders shrink nothing. The first version collapsed |
+| [How large a block to propose](block-size.md) | Replaced. What the proposer can execute in good time, without its parent's transfers. Two fixes made it worse |
 | [The leader reads ahead](reading-ahead.md) | It reads from two turns before, and proposes what is in memory. Alone that gained nothing |
 | [Hints](hints.md) | The coming leader names its keys, and all read or fetch them before the block exists |
-| [Catching up with a backlog](backlog.md) | A leader takes a few blocks' worth, builds early, and sizes a burst by the quorum |
-| [One guard for every signature](signing-guard.md) | The rule sits where the key is: no vote for a block that was not executed and synced |
+| [A header that names an earlier root](earlier-root.md) | Built and removed. It orders transfers 0.5 s sooner than hints do, but a balance can be proved 1.5 s later, and a vote means less |
+| [Catching up with a backlog](backlog.md) | Partly replaced. A leader takes a few blocks' worth, builds early, and sizes a burst by the quorum |
+| [One guard for every signature](signing-guard.md) | The rule sits where the key is: no vote for a block that was not executed and synced. Only executing makes the evidence |
 | [Blank disks](blank-disks.md) | A wiped validator's word on where the chain ends does not count. With what no rule can close |
 | [Never signing twice](double-signing.md) | Every start asks a quorum what had been signed, and stays above that. With the argument and its one exception |
 | [A model check](model-check.md) | The real fence, tally and freshness under `stateright`. It found five more ways to sign twice |
 | [A slower validator still votes](slow-votes.md) | The engine runs on, and the review sends the late `notarize` itself |
-| [One block a second](pacing.md) | Each validator keeps a schedule of its own, and blocks shrink when the chain stalls |
+| [One block a second](pacing.md) | Each validator keeps a schedule of its own, and makes up lost time |
 | [Timestamps](timestamps.md) | A clock holds back only the first vote, and timestamps need not rise. One leader could halt the chain |
 | [Epochs](epochs.md) | The verified tip is the one input for a boundary, a blank start and a return |
-| [Collectors and relays](collectors.md) | In a large set votes go to three validators, and a block comes as 25 pieces |
+| [Collectors and relays](collectors.md) | In a large set votes go to three validators, and a block comes as 25 pieces from drawn relays. The next leader gets it whole |
 | [Connecting the mesh](dialing.md) | Two validators take turns to dial, since they refuse each other when both do. Neither ever stops |
 | [What one validator may send](mesh-rates.md) | One budget for each peer, of 32 messages a block, that pauses its connection and drops nothing |
 
@@ -75,6 +77,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Followers relay blocks](follower-relay.md) | One peer feeds a follower and two announce, which forms a tree by itself |
 | [Checking transfers](signatures.md) | Batches under ZIP 215. A failed one is searched in groups of 24 |
 | [Getting transfers to the leaders](mempool-forwarding.md) | The node that accepted a transfer sends it to the next two live leaders, until it is final |
+| [A fair backlog](mempool-backlog.md) | A block is shared in proportion to the nodes' backlogs, and a vote checks signatures on all cores without the pool's lock |
 | [Transfers that never apply](mempool-junk.md) | Judge each batch by a sample of four, which nobody without funds can pass. Review what lingers |
 | [A transfer keeps its place](keeping-a-place.md) | A second copy gives a transfer more time at a leader, and does not send it to the back |
 | [Paid once](paid-once.md) | Each payment has a signature of its own, and a receipt needs those bytes in a final block |

@@ -1,5 +1,7 @@
 # Catching up with a backlog
 
+Its rules for a block's size have been replaced by [one rule](block-size-rule.md), and the leader's room [follows from that](mempool-backlog.md).
+
 **Problem.** After a power cut of everyone, a chain of one-core machines came back at 0.65 blocks and 2,700 transfers a
 second, against a load of 3,000, and never caught up. A herd of 160 validators had the same look. A node executes a block in
 a tenth of a second, so where did the rest go?

@@ -1,5 +1,7 @@
 # How large a block to propose
 
+This entry is about the first rules, which [one rule](block-size-rule.md) has replaced.
+
 **Problem.** A block may hold 20,000 transfers, and the load is 3,000 a second, so nobody planned for the size of
 blocks. Then three chains on separate one-core machines stalled, one of them for good. We fixed it four times, and two of
 the fixes made it worse. All figures are single runs of 16 validators with 20 million accounts; see

@@ -50,6 +50,13 @@ The price: one validator in five sends 125 pieces, 2.8 MB at 3,000 transfers a b
 receives 0.56 MB and not 1.35. Relays are not chosen by distance, so a block comes with the 20th of 25 paths and not
 with the fastest third.
 
+**Only a drawn relay passes a piece on.** "Nobody has to agree" had a price that we missed: a faulty leader could give every validator a piece and name everyone as its audience. Among 300 each would upload
+15 blocks' worth, which is 86 MB with full blocks. Now a validator relays only if its own draw has it among the first 75, and to no more than the usual 42% of the set. It leaves out of that count all who are new or slow,
+so that a leader that disagrees about those is not refused. In a test of 300 views a node then relays in a quarter of them. A drawn relay still answers all who ask, so its own bound is unchanged.
+
+**The next leader gets the block whole.** A relay among 300 needs 216 ms at 1 Gbit/s to pass on its piece of 30,000 transfers, and the next leader has to execute that block and build on it within the second.
+So the leader sends it one more copy, after the pieces. That adds a third to the leader's upload. The receiver codes it again and compares the commitment, and goes on waiting for pieces if that fails. The gain was not measured alone.
+
 ## Newcomers
 
 On 100 separate machines, with 33 blank validators starting together, the chain's worst moments were their turns. One

@@ -1,6 +1,6 @@
 # One block a second
 
-Code: `crates/consensus/src/pace.rs`, `room.rs`, `proposer.rs`, and the timeouts in `config.rs`.
+Code: `crates/consensus/src/pace.rs`, `proposer.rs`, and the timeouts in `config.rs`.
 
 ## The problem
 
@@ -41,6 +41,8 @@ the first time). Starting any earlier would only make the block's transfers olde
 | Leader skipped at once if silent for | 4.5 s | see below |
 
 ## Overload
+
+The *room* of this section has been replaced by [one rule for a block's size](block-size-rule.md).
 
 The engine's timeouts are fixed, and we first took that for a minor limit. On a starved machine it halted
 the chain: one slow view leaves a backlog, every later leader fills its block from that, no full block

@@ -24,6 +24,8 @@ With our own copying it gives:
 Most of the gain is there at 30, so nothing needs to wait for a larger batch. The batch's weights come from the system's
 randomness, never from a seed: whoever knows them can make two forgeries cancel.
 
+A block's signatures are now [checked on all cores, and each only once](mempool-backlog.md).
+
 ## Finding the forged ones
 
 A block with a bad signature is simply invalid. A client's batch has to be sorted into good and bad. In ms for 3,000

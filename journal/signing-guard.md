@@ -24,8 +24,9 @@ The vote key exists only inside `Guarded`, the signing scheme that the engine is
 the `Guard`, which wants an `Executed` for that very round and commitment. The chain of evidence is in
 the types, whose fields are private:
 
-    Blocks::store -> Synced        only after the sync has returned
-    Executed::new(&Synced, root)   only if the header names the root that the application computed
+    Blocks::store -> Synced                      only after the sync has returned
+    Transition::compute(Fragment, transfers)     only by executing and hashing
+    Executed::new(&Synced, parent, Transition)   only if it leads from the parent's root, by this block's transfers, to this block's root
 
 The guard also refuses a second, different `notarize` in a round, and applies the
 [fence](double-signing.md). A refusal costs a vote and nothing else: the engine carries on as if the vote
@@ -42,7 +43,19 @@ others' certificates, and reports an abstention with the last obstacle as its re
 
 A timestamp over an hour ahead once left it open for good, which let one validator [halt the chain](timestamps.md).
 
+## A root can only come from hashing
+
+At first the application returned a plain hash, and for its own proposal only the block. An audit then planted a bug: a joiner that lacked data voted for the root in the header.
+It made three blocks final, and passed all 520 tests and 42 fault runs. So a verdict, and a leader's own block, now carry a `Transition`, whose fields are private to `kestrel-ledger`.
+
+| The evidence | Why it is not enough |
+|---|---|
+| A version of the store | A jump makes a version of any root |
+| A hash that only the trie's update can make | No changes to a stub give the stub's hash, and a stub can have any |
+| **The root before, the digest of the transfers, and the root after** | Chosen. The guard compares all three with the two headers |
+
+It costs one more hash of the block's transfers. The planted bug no longer compiles. A Byzantine validator needs `Transition::forged`, which exists only with the feature `adversary`.
+
 ## What the guard takes on trust
 
-That the application really computed the root that it returns. For our own proposal, returning the
-block counts as that. It is not executed a second time.
+That the application checked the signatures and the header, and that the parent's root is right. A quorum has vouched for that root, and a node that jumped there has not computed it.

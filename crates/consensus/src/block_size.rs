@@ -23,7 +23,7 @@ use crate::config::Timing;
 
 /// With a third of the leaders faulty, all of so many samples are theirs for one block in 81.
 const SAMPLES: usize = 4;
-/// Block times from the parent's proposal. Up to here, larger blocks still carry more a second.
+/// Block times from the parent's proposal. Over one, since to carry the load matters more than pace.
 const INTERVAL: f64 = 1.2;
 /// The share of a block time for executing. A leader executes the parent and then its own block.
 const EXECUTION: f64 = 0.45;
