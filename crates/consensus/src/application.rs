@@ -39,9 +39,9 @@ pub trait Application: Send + Sync + 'static {
         limit: usize,
     ) -> impl Future<Output = ()> + Send;
 
-    /// Gets ready for the next block, whose leader has hinted that it will touch keys with the same
+    /// Gets ready for the block of `turn`, whose leader has hinted that it will touch keys with the same
     /// first 64 bits as these. That may be false. A few such calls run at a time.
-    fn read_ahead(&self, keys: Vec<Key>) -> impl Future<Output = ()> + Send;
+    fn read_ahead(&self, turn: Turn, keys: Vec<Key>) -> impl Future<Output = ()> + Send;
 
     /// Checks a block's header and signatures, and computes its state root from verified data.
     /// `set` signs the block. `ancestors` begins with the parent, which it always has at hand.

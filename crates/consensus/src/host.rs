@@ -10,7 +10,7 @@ use kestrel_ledger::{Block, Certificate, ValidatorSet};
 use kestrel_trie::Key;
 use tokio::{runtime, task::JoinSet};
 
-use crate::{Ancestors, Application, Built, Event, Slot, Verdict};
+use crate::{Ancestors, Application, Built, Event, Slot, Turn, Verdict};
 
 type Call<T> = BoxFuture<'static, T>;
 
@@ -19,7 +19,7 @@ pub(crate) trait Host: Send + Sync {
     fn caught_up(&self) -> Call<()>;
     fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Call<Option<Built>>;
     fn expect_turn(&self, grandparent: Arc<Block>, ancestors: Ancestors, limit: usize) -> Call<()>;
-    fn read_ahead(&self, keys: Vec<Key>) -> Call<()>;
+    fn read_ahead(&self, turn: Turn, keys: Vec<Key>) -> Call<()>;
     fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Call<Verdict>;
     fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) -> Call<()>;
     fn observe(&self, event: Event);
@@ -67,8 +67,8 @@ impl<A: Application> Host for Hosted<A> {
         self.call(|node| async move { node.expect_turn(grandparent, ancestors, limit).await })
     }
 
-    fn read_ahead(&self, keys: Vec<Key>) -> Call<()> {
-        self.call(|node| async move { node.read_ahead(keys).await })
+    fn read_ahead(&self, turn: Turn, keys: Vec<Key>) -> Call<()> {
+        self.call(|node| async move { node.read_ahead(turn, keys).await })
     }
 
     fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Call<Verdict> {

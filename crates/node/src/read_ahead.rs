@@ -14,8 +14,9 @@ use std::time::Duration;
 
 use kestrel_consensus::{MAX_HINT_KEYS, Slot};
 use kestrel_ledger::{Address, Transfer};
-use kestrel_trie::Key;
+use kestrel_trie::{Key, Position};
 use kestrel_work::blocking;
+use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use tracing::debug;
@@ -34,10 +35,36 @@ const MOST_LEAD: Duration = Duration::from_millis(150);
 /// How long the loads that are under way may hold up the cut. A slow leader's block is then a
 /// little late. Otherwise it would be small, and the next one so large that its votes are late.
 const GRACE: Duration = Duration::from_millis(150);
+/// So many keys of a hint are compared with its block.
+const SAMPLE: usize = 64;
 
 /// Looks into the mempool. It blocks.
 pub trait Candidates: Fn() -> Vec<Transfer> + Clone + Send + 'static {}
 impl<F: Fn() -> Vec<Transfer> + Clone + Send + 'static> Candidates for F {}
+
+/// Reads what the leader of `view` has hinted. It stops if that view's block shows the hint to be
+/// false, so that the block's own keys and the next turn have the disk and the link.
+pub async fn on_hint(state: &State, view: u64, keys: Vec<Key>) {
+    let (began, count, block) = (Instant::now(), keys.len(), state.keys_of(view));
+    // The keys are in the leader's order, so a sample at fixed places could be all true.
+    let sample: Vec<_> = keys.sample(&mut rand::rng(), SAMPLE).copied().collect();
+    let refuted = async {
+        if is_mostly_in(&sample, &block.await) {
+            std::future::pending().await
+        }
+    };
+    let is_false = tokio::select! {
+        () = state.read_ahead(keys) => false,
+        () = refuted => true,
+    };
+    debug!(keys = count, is_false, took = ?began.elapsed(), "read a hint");
+}
+
+/// Whether at least half of the `hinted` prefixes are those of `sorted` keys.
+fn is_mostly_in(hinted: &[Key], sorted: &[Key]) -> bool {
+    let is_in = |prefix: &&Key| !Position::of(prefix, u64::BITS as usize).select(sorted).is_empty();
+    2 * hinted.iter().filter(is_in).count() >= hinted.len()
+}
 
 /// Reads ahead for `candidates` until it is dropped.
 pub async fn before_parent(state: &State, candidates: impl Candidates) {
@@ -60,7 +87,8 @@ pub async fn until_cut<T>(
     candidates: impl Candidates,
     parent: impl Future<Output = T>,
 ) -> (T, Vec<Transfer>) {
-    let (began, cut, deadline) = (Instant::now(), slot.cut.into(), Instant::from(slot.deadline));
+    let (began, cut, mut deadline) =
+        (Instant::now(), slot.cut.into(), Instant::from(slot.deadline));
     let (mut looks, mut reading) = (Looks::until(cut), Reading::default());
     let (mut looking, mut loading) = (JoinSet::new(), JoinSet::new());
     let mut loads_began = HashMap::<_, Instant>::new();
@@ -75,7 +103,11 @@ pub async fn until_cut<T>(
         let end = if loading.is_empty() && looking.is_empty() { cut } else { deadline + GRACE };
         tokio::select! {
             biased;
-            result = &mut parent, if executed.is_none() => executed = Some((result, began.elapsed())),
+            result = &mut parent, if executed.is_none() => {
+                // The loads have given way to the parent until now.
+                deadline = deadline.max(Instant::now());
+                executed = Some((result, began.elapsed()));
+            }
             Some(Ok((load, ()))) = loading.join_next_with_id() => {
                 looks.load_time = loads_began.remove(&load).map_or(Duration::ZERO, |at| at.elapsed());
             }
@@ -196,6 +228,14 @@ mod tests {
         assert_eq!(looks(0), [0, 228, 456, 685]);
         assert_eq!(looks(100), [0, 200, 400, 600]);
         assert_eq!(looks(900), [0, 183, 366, 550]);
+    }
+
+    #[test]
+    fn a_hint_is_false_if_most_of_its_prefixes_are_not_the_blocks() {
+        let mut block: Vec<_> = (0..3).map(|n| Key::of(&[n])).collect();
+        block.sort_unstable();
+        let hinted = [0, 1, 7, 8, 9].map(|n| Position::of(&Key::of(&[n]), 64).first_key());
+        assert!(is_mostly_in(&hinted[..4], &block) && !is_mostly_in(&hinted, &block));
     }
 
     #[test]

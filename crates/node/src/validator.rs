@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_chain::AddError;
 use kestrel_consensus::{
-    Ancestors, Application, Built, Event, Invalid, Missing, Slot, Step, Verdict,
+    Ancestors, Application, Built, Event, Invalid, Missing, Slot, Step, Turn, Verdict,
 };
 use kestrel_ledger::{
     Block, Certificate, Draft, Genesis, Touched, Transfer, Transition, ValidatorSet,
@@ -151,12 +151,10 @@ impl Application for Validator {
         read_ahead::before_parent(&self.state, waiting).await;
     }
 
-    async fn read_ahead(&self, keys: Vec<Key>) {
+    async fn read_ahead(&self, turn: Turn, keys: Vec<Key>) {
         // A node that is catching up would read under a root that is too old to be of use.
         if self.state.is_ready() {
-            let (count, began) = (keys.len(), Instant::now());
-            self.state.read_ahead(keys).await;
-            debug!(keys = count, took = ?began.elapsed(), "read a hint");
+            read_ahead::on_hint(&self.state, turn.view, keys).await;
         }
     }
 

@@ -131,8 +131,8 @@ impl Host for Leader {
         self.host.expect_turn(block, line, limit)
     }
 
-    fn read_ahead(&self, keys: Vec<Key>) -> BoxFuture<'static, ()> {
-        self.host.read_ahead(keys)
+    fn read_ahead(&self, turn: crate::Turn, keys: Vec<Key>) -> BoxFuture<'static, ()> {
+        self.host.read_ahead(turn, keys)
     }
 
     fn caught_up(&self) -> BoxFuture<'static, ()> {

@@ -7,7 +7,7 @@
 //! - **Who.** A hint is signed by the leader of its turn, which must be one of the next few.
 //! - **How much.** A turn has a [quota] of messages and of keys.
 //! - **When.** Hints are read a few at a time, from the opening of their turn until its block
-//!   arrives. So false ones cannot delay the vote before, and only those few outlast their turn.
+//!   arrives. So false ones cannot delay the vote before.
 //! - **Which way.** In a small set the leader sends to everyone. A large set is divided into groups
 //!   of about the square root of its size. The leader sends to one member of each, who passes the
 //!   hint on to the others. If that member does not, its group has no hints for one block.
@@ -154,14 +154,14 @@ impl<S: Sender<PublicKey = PublicKey>> Hints<S> {
         Ok(Some(hint))
     }
 
-    /// A read that has begun is finished, also if the quorum moves on: this node's own execution of
+    /// A read that has begun is left to the application, also if the quorum moves on: this node's own execution of
     /// the block may be waiting for it.
     async fn read(self: Arc<Self>, hint: Hint, host: Arc<dyn Host>) {
         self.progress.wait_for(|now| now.round >= hint.round).await;
         let _reader = self.readers.acquire().await;
-        let is_current = self.progress.current().is_some_and(|(_, now)| now == hint.round);
-        if is_current && !self.quota.lock().is_proposed(hint.round) {
-            host.read_ahead(hint.keys()).await;
+        let Some((roster, now)) = self.progress.current() else { return };
+        if now == hint.round && !self.quota.lock().is_proposed(now) {
+            host.read_ahead(roster.turn(now.view().get()), hint.keys()).await;
         }
     }
 

@@ -140,7 +140,7 @@ impl Application for TestNode {
 
     async fn expect_turn(&self, _: Arc<Block>, _: Ancestors, _: usize) {}
 
-    async fn read_ahead(&self, keys: Vec<Key>) {
+    async fn read_ahead(&self, _: kestrel_consensus::Turn, keys: Vec<Key>) {
         self.record.lock().hinted.entry(self.index).or_default().extend(keys);
     }
 

@@ -132,6 +132,21 @@ impl State {
         self.syncer.read_ahead(&head, keys, Instant::now() + PATIENCE).await;
     }
 
+    /// Waits for the next block of `view` to be executed here, and returns its keys as that begins.
+    pub fn keys_of(&self, view: u64) -> impl Future<Output = Arc<[Key]>> + use<> {
+        let mut executing = self.executing.subscribe();
+        async move {
+            while executing.changed().await.is_ok() {
+                if let (begun, keys) = &*executing.borrow()
+                    && *begun == view
+                {
+                    return keys.clone();
+                }
+            }
+            std::future::pending().await
+        }
+    }
+
     /// Remembers the state after a block that this node built.
     pub fn built(&self, block: &Block, state: Staged) {
         self.runs.lock().insert(block, std::future::ready(Ok(state)).boxed().shared());
@@ -184,7 +199,8 @@ impl State {
 
     async fn run(self: Arc<Self>, block: Arc<Block>, parent: Version) -> Result<Staged, Failure> {
         let (began, _pause) = (Instant::now(), self.syncer.pause_fill());
-        let (keys, block) = blocking(move || (block.keys(), block)).await;
+        let (keys, block) = blocking(move || (Arc::<[Key]>::from(block.keys()), block)).await;
+        self.executing.send_replace((block.header().view(), keys.clone()));
         let before = self.syncer.load(&parent, &keys, Priority::Witness, began + PATIENCE).await?;
         let loaded = began.elapsed();
         blocking(move || {

@@ -27,6 +27,7 @@ use kestrel_chain::Chain;
 use kestrel_ledger::Tip;
 use kestrel_store::{Store, Version};
 use kestrel_sync::{Queries, Syncer};
+use kestrel_trie::Key;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, watch};
@@ -58,6 +59,8 @@ pub struct State {
     /// The newest final state, once everyone who follows final blocks has been told of it.
     head: watch::Sender<Option<Version>>,
     runs: Mutex<Runs>,
+    /// The view and the sorted keys of the block whose execution began last.
+    executing: watch::Sender<(u64, Arc<[Key]>)>,
 }
 
 impl State {
@@ -81,6 +84,7 @@ impl State {
             upstream,
             head,
             runs: Mutex::default(),
+            executing: watch::Sender::default(),
         })
     }
 
