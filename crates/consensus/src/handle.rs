@@ -110,6 +110,11 @@ impl Handle {
         self.status.turn.subscribe()
     }
 
+    /// Whether the leader of a recent `turn` has proposed, and so has no more use for transfers.
+    pub fn proposed(&self, turn: Turn) -> bool {
+        self.status.proposed.lock().contains(&(turn.epoch, turn.view))
+    }
+
     /// Bytes of messages sent to validators, without the transport's framing.
     pub fn bytes_sent(&self) -> u64 {
         self.status.bytes_sent.load(Relaxed)

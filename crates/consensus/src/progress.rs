@@ -110,6 +110,13 @@ impl Progress {
         })
     }
 
+    /// Records the first sight of a proposal.
+    pub fn saw_proposal(&self, round: Round) {
+        let mut proposed = self.status.proposed.lock();
+        proposed.rotate_right(1);
+        proposed[0] = (round.epoch().get(), round.view().get());
+    }
+
     pub fn finalize(&self, round: Round) {
         self.state.send_modify(|state| state.finalized = state.finalized.max(round));
     }

@@ -221,6 +221,7 @@ impl Reviews {
     }
 
     fn announce(&self, round: Round, commitment: Commitment, height: Option<u64>) {
+        self.progress.saw_proposal(round);
         let (epoch, view) = (round.epoch().get(), round.view().get());
         self.host.observe(Event::Proposal {
             epoch,

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::Turn;
@@ -14,6 +15,8 @@ pub(crate) struct Status {
     pub connected: AtomicUsize,
     pub block_limit: AtomicUsize,
     pub turn: watch::Sender<Option<Turn>>,
+    /// The epochs and views of the last few proposals. A faulty leader's may be ahead of its time.
+    pub proposed: Mutex<[(u64, u64); 3]>,
     pub bytes_sent: AtomicU64,
     pub bytes_received: AtomicU64,
 }

@@ -33,8 +33,8 @@ const REVIEW_EVERY: Duration = Duration::from_millis(250);
 
 /// What the mempool needs from its node.
 pub trait Host: Send + Sync + 'static {
-    /// The round that the node is voting in, or `None` if it would not propose in its turn.
-    /// Asked often, on async threads.
+    /// The first round whose proposal is still to come, or `None` if the node would not propose in
+    /// its turn. Asked often, on async threads.
     fn round(&self) -> Option<Round>;
 
     /// The most transfers that the node would now put in a block.

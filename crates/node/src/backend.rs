@@ -146,8 +146,9 @@ impl http::Backend for Backend {
 
 impl Host for Backend {
     fn round(&self) -> Option<Round> {
-        let leads = !self.consensus.get()?.settling();
-        self.turn().filter(|_| leads).map(|Turn { epoch, view, .. }| Round { epoch, view })
+        let consensus = self.consensus.get().filter(|consensus| !consensus.settling())?;
+        let turn = self.turn()?;
+        Some(Round { epoch: turn.epoch, view: turn.view + u64::from(consensus.proposed(turn)) })
     }
 
     fn block_limit(&self) -> usize {
