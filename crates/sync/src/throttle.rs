@@ -21,17 +21,21 @@ const LEAST_SHARE: f64 = 1.0 / 16.0;
 const MOST_PRESSURE: f64 = 4.0;
 /// A report limits growth until the next block's has surely come.
 const REMEMBERED: Duration = Duration::from_millis(1500);
+/// Reports that come within this time are about one event, and only the highest of them counts.
+const ONE_EVENT: Duration = Duration::from_millis(500);
 
 pub(crate) struct Throttle {
     share: f64,
     updated: Option<Instant>,
     /// The reports of the last [`REMEMBERED`], without those that a later one exceeds.
     reports: VecDeque<(Instant, f64)>,
+    /// When the latest event began, and the pressure for which the share has been cut since.
+    event: Option<(Instant, f64)>,
 }
 
 impl Default for Throttle {
     fn default() -> Self {
-        Self { share: 1.0, updated: None, reports: VecDeque::new() }
+        Self { share: 1.0, updated: None, reports: VecDeque::new(), event: None }
     }
 }
 
@@ -52,12 +56,20 @@ impl Throttle {
         self.advance(now);
         while self.reports.pop_back_if(|(_, earlier)| *earlier <= pressure).is_some() {}
         self.reports.push_back((now, pressure));
-        if pressure > TARGET {
-            let cut = (HALVINGS * (TARGET - pressure)).exp2();
+        let event = self.event.filter(|(began, _)| now < *began + ONE_EVENT);
+        let (began, counted) = event.unwrap_or((now, TARGET));
+        if pressure > counted {
+            self.event = Some((began, pressure));
+            let cut = (HALVINGS * (counted - pressure)).exp2();
             let from = used.clamp(self.share * cut * cut, self.share);
             let least = LEAST_SHARE / self.pressure().clamp(1.0, MOST_PRESSURE).powi(2);
             self.share = (from * cut).max(least);
         }
+    }
+
+    /// Begins with a small share, so that the work finds its limit from below.
+    pub fn start_slowly(&mut self) {
+        self.share = self.share.min(2.0 * LEAST_SHARE);
     }
 
     /// Lets the share grow for the time that has passed.
@@ -103,6 +115,13 @@ mod tests {
     fn work_that_would_make_votes_late_gets_what_they_can_spare() {
         let (share, missed) = run(0.3, 0.8);
         assert!((0.25..0.5).contains(&share) && missed <= 1, "{share} {missed}");
+    }
+
+    #[test]
+    fn several_reports_of_one_event_cut_the_share_once() {
+        let (mut throttle, now) = (Throttle::default(), Instant::now());
+        [0.8, 0.9, 0.9, 0.8].into_iter().for_each(|it| throttle.report(now, it, 1.0));
+        assert!((throttle.share() - 0.5).abs() < 1e-9);
     }
 
     #[test]

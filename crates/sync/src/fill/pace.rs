@@ -105,6 +105,9 @@ impl Pace {
     }
 
     pub fn sent(&mut self, now: Instant) {
+        if self.next_send.is_none() {
+            self.throttle.start_slowly();
+        }
         self.sent.push_back(now);
         // A window is spread over most of a round trip. Sent at once, it would all be queue.
         let mut gap = self.latency.mul_f64(0.75 / self.window).max(self.headroom.spacing(now));
@@ -187,11 +190,11 @@ impl Pace {
 mod tests {
     use super::*;
 
-    /// The chunks that are asked for in the last of five seconds, on a link without limit, if each
+    /// The chunks that are asked for in the last of 15 seconds, on a link without limit, if each
     /// takes one of four cores for 10 ms.
     fn rate_under(pressure: f64) -> usize {
         let (mut pace, start, mut sent) = (Pace::new(4), Instant::now(), 0);
-        for tick in 0..5000 {
+        for tick in 0..15_000 {
             let now = start + Duration::from_millis(tick);
             if tick % 1000 == 0 {
                 pace.on_pressure(now, pressure);

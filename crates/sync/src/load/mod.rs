@@ -19,6 +19,7 @@ mod source;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use kestrel_store::Version;
@@ -39,6 +40,8 @@ use crate::lookup;
 use crate::shared::Shared;
 use crate::wire::Target;
 
+/// Paths that are read ahead and take longer than this keep their block waiting.
+const AHEAD_IN_TIME: Duration = Duration::from_millis(750);
 /// Work on so few keys takes less than handing it to a thread.
 const FEW_KEYS: usize = 8;
 
@@ -130,6 +133,11 @@ impl Load {
             let mut pieces = self.finish(self.begin(self.runs(&unsettled)).await?).await?;
             pieces.read.push(proof);
             (proof, unsettled) = self.gather(&keys, pieces, Vec::new()).await;
+        }
+        if self.priority == Priority::Ahead && !local.store.is_complete() {
+            // These are the first to feel the fill, a second before a vote would.
+            let pressure = obtained.div_duration_f64(AHEAD_IN_TIME).min(1.0);
+            let _ = self.commands.send(Command::Pressure(pressure));
         }
         if is_kept {
             let settled = keys.iter().filter(|key| unsettled.binary_search(key).is_err());

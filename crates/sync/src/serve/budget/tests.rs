@@ -90,7 +90,7 @@ fn cpu_time_is_charged_when_it_is_the_dearer() {
 #[test]
 fn late_votes_shrink_the_budget_for_a_while() {
     let mut budget = Budget::new(RATE, 1.0);
-    (0..4).for_each(|_| budget.on_pressure(Instant::now(), 1.0));
+    (0..4).rev().for_each(|ago| budget.on_pressure(Instant::now() - Duration::from_secs(ago), 1.0));
     let got = serve(&mut budget, REPLY, &[(Purpose::Fill, 1)]);
     assert!((60_000_000..80_000_000).contains(&got[0]), "{got:?}");
 }
