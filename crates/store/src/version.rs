@@ -66,7 +66,7 @@ impl Version {
 
     /// The memory that it holds until it is finalized: its paths before and after the update.
     pub fn staged_bytes(&self) -> usize {
-        self.staged().map_or(0, |staged| staged.before.heap_bytes() + staged.after.heap_bytes())
+        self.staged().map_or(0, |staged| staged.before.used_bytes() + staged.after.used_bytes())
     }
 
     /// The least proof of `keys` from the root, with stubs where their paths are not held.

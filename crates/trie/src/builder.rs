@@ -2,7 +2,7 @@
 
 use crate::leaf::split;
 use crate::node::Slot;
-use crate::{Fragment, Hash, Key, Leaf, Node, NodeId, Position, View};
+use crate::{Fragment, Hash, Key, Leaf, Node, NodeId, Position, View, spare};
 
 /// A stack of subtrees, from which [`Builder::join`] makes branches until one is left.
 ///
@@ -23,7 +23,7 @@ impl Builder {
 
     /// The same, with room for so many nodes and leaves.
     pub fn with_capacity(position: Position, nodes: usize, leaves: usize) -> Self {
-        Self { position, slots: Vec::with_capacity(nodes), leaves: Vec::with_capacity(leaves) }
+        Self { position, slots: spare::take(nodes), leaves: Vec::with_capacity(leaves) }
     }
 
     /// Pushes a copy of all that `node` reveals.

@@ -11,7 +11,7 @@ use crate::leaf::{in_key_order, split};
 use crate::{Builder, Fragment, Hash, Key, Node, NodeId, Position, View};
 
 /// About what a key adds to a large proof. Room that is never written costs nothing.
-const NODES_A_KEY: usize = 48;
+const NODES_A_KEY: usize = 42;
 
 impl Fragment {
     /// The least proof of `keys` under `id`, as far as `pieces` reveal their paths.

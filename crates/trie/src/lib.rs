@@ -47,6 +47,7 @@ mod merge;
 mod node;
 mod position;
 mod read;
+mod spare;
 pub mod stream;
 mod update;
 mod verify;
