@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use kestrel_sync::{Priority, Server};
+use kestrel_sync::{Config, Priority, Server, Spoil};
 use kestrel_trie::{Key, Lookup, Position, Update};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::chain::{Block, Chain};
@@ -117,4 +119,50 @@ fn a_node_serves_what_it_has_loaded_without_its_store() {
         (0..4).for_each(|host| world.net.host(host, |host| host.server = None));
         second.step().await.unwrap();
     });
+}
+
+/// Hints that are true, false, late or given up, rival blocks, jumps, ground keys, a liar, and
+/// sometimes too little memory. Whatever is kept, each block gets exactly its least proof.
+async fn any_mix(seed: u64) {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+    let world = World::new(seed, Chain::new(seed, 2000, 30, 0.5));
+    world.honest(millis(60));
+    world.liar(millis(20), &Spoil::ALL, 0.3);
+    let recent_bytes = if seed.is_multiple_of(3) { 400_000 } else { usize::MAX };
+    let joiner = world.join(Config { recent_bytes, ..config(seed, false) });
+    let blocks: Vec<_> = (0..24).map(|_| world.chain.grow(rng.random_range(0..400))).collect();
+    while let [block, later @ ..] = &blocks[joiner.height() as usize..] {
+        let head = joiner.store.head().unwrap();
+        for hinted in [block].into_iter().chain(later).take(3) {
+            let mut keys = hinted.keys();
+            keys.retain(|_| rng.random_bool(0.6));
+            keys.extend((0..rng.random_range(0..50)).map(|_| world.chain.random_key()));
+            let keys = keys.iter().map(|key| Position::of(key, 64).first_key()).collect();
+            let (syncer, head, patience) =
+                (joiner.syncer.clone(), head.clone(), rng.random_range(0..400));
+            tokio::spawn(timeout(millis(patience), async move {
+                syncer.read_ahead(&head, keys, Instant::now() + SECOND).await;
+            }));
+        }
+        sleep(millis(rng.random_range(0..100))).await;
+        let (keys, deadline) = (block.keys(), Instant::now() + 9 * SECOND);
+        let proof = joiner.syncer.load(&head, &keys, Priority::Witness, deadline).await.unwrap();
+        let least = world.chain.store.version(head.root()).unwrap().prove(&keys).unwrap();
+        assert_eq!(*proof, least, "seed {seed}");
+        if rng.random_bool(0.3) {
+            let rival = Update::new(proof.clone(), &block.changes[..keys.len() / 2]).unwrap();
+            joiner.syncer.stage(&head, rival).unwrap();
+        }
+        if rng.random_bool(0.1) {
+            joiner.store.jump(block.height, block.root).unwrap();
+        } else {
+            let next = joiner.syncer.stage(&head, Update::new(proof, &block.changes).unwrap());
+            joiner.store.finalize(&next.unwrap()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn no_mix_of_hints_forks_and_jumps_changes_a_proof() {
+    (0..12).for_each(|seed| simulate(any_mix(seed)));
 }
