@@ -65,6 +65,10 @@ impl Answers {
         };
         let mut reader = Reader::new(bytes);
         let levels = reader.list(MAX_LEVELS)?;
+        // A liar could pad true answers so that they no longer fit a reply once they are passed on.
+        if levels.iter().any(|level| level.len() > MAX_LEVEL_BYTES) {
+            return Err(Malformed);
+        }
         let words = reader.list(MAX_VALIDATORS)?.into_iter().map(word);
         let words = words.collect::<Result<_, Malformed>>()?;
         reader.end().map(|()| Self { levels, words })
@@ -96,5 +100,17 @@ mod tests {
         let answers = pass(pass(Answers::default(), far.clone()).unwrap(), near).unwrap();
         assert_eq!(answers.signed_nonce([1; 32]), Some(hash(&far)));
         assert_eq!(answers.signed_nonce([2; 32]), None);
+    }
+
+    #[test]
+    fn whatever_a_relay_takes_still_fits_a_reply_when_it_is_passed_on() {
+        let level = |bytes| Bytes::from(vec![0; bytes]);
+        for (levels, bytes) in [(1, MAX_BYTES - 12), (MAX_LEVELS - 1, MAX_LEVEL_BYTES)] {
+            let padded = Answers { levels: vec![level(bytes); levels], words: Vec::new() }.encode();
+            assert!(padded.len() <= MAX_BYTES && may_pass_on(levels, false));
+            let passed = Answers::decode(padded).map(|it| it.passed_on(level(MAX_LEVEL_BYTES)));
+            assert_eq!(passed.is_ok(), bytes <= MAX_LEVEL_BYTES);
+            assert!(passed.unwrap_or_default().len() <= MAX_BYTES);
+        }
     }
 }
