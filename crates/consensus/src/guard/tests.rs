@@ -5,6 +5,7 @@ use commonware_consensus::{
     types::{Epoch, View},
 };
 use commonware_cryptography::{Signer, certificate::Scheme};
+use commonware_parallel::Sequential;
 use kestrel_ledger::{
     engine::Proposal,
     testing::{Committee, node_key},
@@ -167,4 +168,20 @@ fn it_asks_again_whoever_has_not_answered_and_everyone_while_it_is_stuck() {
 fn it_is_blank_only_on_an_empty_disk() {
     let is_blank = |blank| Guard::new(node_key(0).mesh().public_key(), round(0), blank).is_blank();
     assert_eq!([true, false].map(is_blank), [true, false]);
+}
+
+#[test]
+fn a_vote_or_a_certificate_holds_only_for_what_was_signed() {
+    let (bench, rng) = (Bench::new().fenced_at(0), &mut rand::rng());
+    let mut vote = Nullify::sign::<Commitment>(&bench.scheme, round(5)).unwrap();
+    assert_eq!(bench.scheme.me().map(|me| me.index()), Some(vote.attestation.signer));
+    assert!(vote.verify::<_, Commitment>(rng, &bench.scheme, &Sequential));
+    vote.round = round(6);
+    assert!(!vote.verify::<_, Commitment>(rng, &bench.scheme, &Sequential));
+
+    let certificate = Committee::new(4, 100, Hash([0; 32])).step().certificate;
+    let mut finalization = certificate.to_finalization::<Guarded>();
+    assert!(finalization.verify(rng, &bench.scheme, &Sequential));
+    finalization.proposal.payload = bench.blocks[1];
+    assert!(!finalization.verify(rng, &bench.scheme, &Sequential));
 }
