@@ -28,13 +28,16 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [A witness by name](witness-by-name.md) | Replaced. Ask for a block's paths at the first sight of its proposal, as far as the link affords. With the first two seconds of a join |
 | [Paths in memory](paths-in-memory.md) | Keep what was read for five blocks, and gather proofs and replies from it in one walk. Ask by key alone, on warmed connections |
 | [Slow disks](slow-disks.md) | Race a late disk against peers, and use the winner alone for a growing time |
-| [The fill](fill.md) | The store is the only record of progress. The window follows delay, and pauses before a proposal |
+| [The fill](fill.md) | The store is the only record of progress. The window follows delay. Its pauses are replaced |
+| [The fill's pace](fill-pace.md) | No fixed rate: the link's queue, the slack of votes and blocks, and the writer's backlog decide |
+| [Whole cells ahead of a block](cells-ahead.md) | Built and removed: a joiner fetches only paths |
 | [The refill after a jump](refill.md) | Send a digest of the old leaves, and get only those that are not in it |
+| [Mending after a short outage](mending.md) | Jump, compare the hashes of cells, and mend only those that differ |
 | [Keeping all that was verified](keeping-verified-state.md) | Nothing verified is dropped, and only what is synced is reported as held |
 | [Serving state](serving.md) | One budget for bytes and CPU. Refuse, do not queue |
 | [Paying for work as it is done](paying-for-work.md) | Requests are charged in steps and stopped between them. Strangers have accounts and threads of their own |
 | [Peers that lure](luring-peers.md) | A claim of being idle draws no requests, and a slow witness is raced one stripe at a time |
-| [A herd of validators](herds.md) | Servers say what they send, and joiners even it out |
+| [A herd of validators](herds.md) | Servers say what they send, and joiners even it out. Its fixed rate is replaced |
 | [A crowd of followers](swarm.md) | Validators give a crowd a fixed rate. Followers pass on blocks, witnesses and the state |
 | [Kestrel's own size](kestrel-scale.md) | 1.5 billion accounts, mostly computed from a seed. The target at 15,000 transfers a second is missed |
 | [Finding the head](finding-the-head.md) | The head is verified two round trips after the start |

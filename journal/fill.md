@@ -1,5 +1,7 @@
 # The fill
 
+*The pauses before a proposal and the limits on the core that are described here are replaced by [the fill's pace](fill-pace.md), which also goes deeper into the top of a large state.*
+
 **Problem.** 20 million accounts are 738 MB on the wire, 30 s of a 200 Mbit/s link, under a root that changes every second and is pruned after two minutes. The same link and the
 same core must deliver a witness every second. *Simulated* and *lab* are as in [witnesses.md](witnesses.md).
 

@@ -49,6 +49,8 @@ load that would: with 99 joiners each of the three would be asked for 24 GB, aga
 
 ## No faster than it needs to be
 
+*The fixed rate and the stops are replaced by [the fill's pace](fill-pace.md).*
+
 On 100 real machines with 20 million accounts, one run, 33 joiners were complete in 65 s and the busiest server sent 1.2 times the mean. What missed was the tail. After a halt, 34
 joiners filled at 14 to 17 MB a second while the chain worked off its backlog in large blocks. The busiest cores were at 84 to 91%, and 47 votes were late. Five minutes are allowed, so speed
 was being bought with the wrong coin.

@@ -1,5 +1,7 @@
 # The refill after a jump
 
+*The digest is now sent only for the cells that differ, and the choice between replaying and jumping has changed: see [mending](mending.md).*
+
 **Problem.** After five minutes away, up to a million of 20 million leaves have changed, spread evenly. The node must be complete again for a third of the bytes of a blank fill. Comparing hashes from the top does not
 do that by itself: every chunk has changed, and so has 56% of all subtrees of 16 leaves.
 

@@ -1,8 +1,9 @@
 //! Prints what it costs a complete node to catch up after an outage, in each of the possible ways:
 //!
-//!     cargo test --release -p kestrel-sync --test sim outage -- --ignored --nocapture
+//!     taskset -c 0 cargo test --release -p kestrel-sync --test sim outage -- --ignored --nocapture
 //!
-//! The bytes are those of state alone. Replaying and fetching paths also need the skipped blocks.
+//! It needs one core, since it times one thread. The bytes are those of state alone: replaying and
+//! fetching paths also need the skipped blocks.
 
 use std::time::Duration;
 
