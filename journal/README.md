@@ -41,7 +41,9 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [A crowd of followers](swarm.md) | Validators give a crowd a fixed rate. Followers pass on blocks, witnesses and the state |
 | [Kestrel's own size](kestrel-scale.md) | 1.5 billion accounts, mostly computed from a seed. The target at 15,000 transfers a second is missed |
 | [Finding the head](finding-the-head.md) | The head is verified two round trips after the start |
-| [Current without a clock](current-without-a-clock.md) | Only a poll with a nonce makes a node current. Sixteen validators poll on behalf of all |
+| [Current without a clock](current-without-a-clock.md) | Only a poll with a nonce makes a node current. A few validators poll on behalf of all |
+| [A quorum in every poll](quorum-polls.md) | With f + 1, one liar kept a validator answering from an old chain. A chain without a quorum now answers only as stale |
+| [Polls without seats](polls-without-seats.md) | A private lottery picks who polls for others, and a node asks more relays as its lease runs short. No f validators can deny it |
 | [Bounds](bounds.md) | Leave a flood unread, share by origin only what has run out, and let each message carry its own charge |
 | [The dearest form of every request](dearest-requests.md) | Blocks and the API are paid for from one kind of ration, by origin. CPU time is measured, not estimated |
 | [Sockets for state traffic](state-sockets.md) | Plain HTTP/2 apart from the mesh, with a connection for each lane, and BBR |

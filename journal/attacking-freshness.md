@@ -4,6 +4,8 @@
 before their return, 152 times in one run, and now never does. A herd of 33 among 100 validators is current as soon as before, after 0.34 s.
 The same hostile review made the draws of collectors agree, and gave each forwarding peer an equal share of a full leader.
 
+The exception for renewals was a mistake: [every poll now needs a quorum](quorum-polls.md). The two weaknesses of aggregators that end this entry are [mended too](polls-without-seats.md).
+
 It went after [polls](current-without-a-clock.md), [timestamps](timestamps.md), [the mesh's rates](mesh-rates.md) and [the mempool's sample](mempool-junk.md).
 Unless it says otherwise, a run had real processes and the seed `r2`. The machine was shared, with 32 cores and a load average of 20 to 94. Each was made once.
 

@@ -4,6 +4,8 @@
 **Figure.** The scenario `fast-clock`, which forked the chain, keeps every promise. Being current costs a node 2.5 ms more CPU a second (100 validators, 150 followers).
 Code: `crates/chain/src/poll/`. The protocol is in [network.md](../docs/network.md#being-current).
 
+Two parts of this have been replaced: every poll now needs [a quorum](quorum-polls.md), and the sixteen seats became [a lottery](polls-without-seats.md).
+
 ## The defect
 
 A node was current for 3.5 s after the timestamp of a final block that it had just received. That cost nothing, and we had noted that

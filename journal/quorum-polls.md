@@ -1,0 +1,47 @@
+# A quorum in every poll
+
+**Decision.** A node is current only on the signed word of a quorum of validators, also when it merely renews its lease. Before, f + 1 renewed it.
+**Figure.** One liar of four kept a validator answering from an old chain 934 times in a minute. Now it never does, nor do two liars of seven.
+**Price.** While the chain is halted for lack of a quorum, nodes answer only with `?stale=true`. Code: `crates/safety/src/tally.rs`.
+
+## The defect
+
+A *poll* asks validators to sign, on a fresh nonce, that they know of nothing final above some height. It gives a *lease* of 3.5 s, during which the node answers queries.
+The argument for f + 1 signatures was that one of them is honest. But a node counted its own, so the honest one could be the victim itself. An audit of `db2b322` cut one validator of four
+off with a liar, which went on voting with the other two. The victim answered as current from up to 60 blocks ago.
+
+The checker and the model both counted the victim among those who may excuse an old answer, so both passed it. The model also never renewed a lease unless a node had just fetched a block.
+
+## Options
+
+| Rule for a renewal | One liar of four | Two liars and two honest of seven, cut off together | |
+|---|---|---|---|
+| f + 1, the node's own word included (`db2b322`) | Fooled | Fooled | Both ran |
+| f + 1 others | Holds | Fooled, since the two victims vouch for each other | Reasoned |
+| f + 1 that are current themselves | Fooled | Fooled: leases would renew each other for ever | Reasoned |
+| **A quorum** | **Holds** | **Holds** | Both ran |
+
+Any number below a quorum leaves a group that can be cut off while the rest, with the liars' votes, go on. A quorum also removed code: the kinds of poll, the flag by which a caller asked for a quorum,
+and the choice of which members to ask first.
+
+## The price
+
+[An earlier entry](attacking-freshness.md) turned this rule down for two reasons. Both are real, and neither is worth a broken promise.
+
+- **Twice the signatures.** They are now checked as one batch, by the library that checks transfers. With 100 validators and 150 followers a node spends 6.0 ms of CPU a second on polls and empty blocks.
+  An [earlier run](current-without-a-clock.md#measured) of the same measurement gave 5.0. The new figure includes [the new schedule](polls-without-seats.md).
+- **A halted chain answers nothing**, 3.5 s after it lost its quorum. A node cannot tell that from being cut off. A chain that has a quorum up and makes no blocks still answers.
+- **With f validators down, every live one must answer.** Blocks need the same. A poll does not wait for a lost word, because a new one begins every 500 ms while the lease is short. In `polls-hung`, with exactly a quorum
+  alive, one of them was killed, wiped and started again, and no query was refused. A blank validator's word counts towards the quorum as soon as its port is open.
+  A validator that stays away for over about 2 s does end every lease, until it is back.
+- **Slow ones.** In the simulation, with every round trip ten times as long (up to 1.5 s), no query was refused. That case had no validator down.
+
+## Checked
+
+| | `db2b322` | Now |
+|---|---|---|
+| `scenarios/faults/one-liar-stale.toml`: answers from a height overtaken 5.5 s before, by the corrected checker | 934 | 0. The victim refused instead |
+| The test `liars_do_not_keep_current_as_many_validators_that_are_cut_off_with_them`, with 4 and with 7 | Fails for both | Passes |
+| The model, which now lets any node renew. Its promise: no node is current behind a block that over f honest members hold | Broken, by the old rule kept as one line of the test | Holds |
+
+**What remains.** A block whose certificate has reached at most f honest validators can be missed by a quorum.
