@@ -4,9 +4,9 @@
 //! this node suggests its own size, scaled by how well it kept three deadlines: to follow its
 //! parent, for this node to execute it, and for a quorum to vote for it.
 //!
-//! A block that was early is weak evidence for a much
-//! larger one, since time grows faster than size once machines are busy. So it suggests half as much
-//! again at most, and only a tenth more while any of the four was late.
+//! A block that was early is weak evidence for a much larger one, since time grows faster than size
+//! once machines are busy. So it suggests half as much again at most, and only a tenth more while
+//! any of the four was late.
 //!
 //! - A faulty leader can make only its own block late. That slows growth, and shrinks nothing below
 //!   the others' recent blocks. A leader that sends no block, and a halt, suggest nothing.
