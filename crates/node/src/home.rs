@@ -178,6 +178,15 @@ impl Home {
     }
 }
 
+/// Makes `folder` under the `data/` of `home`, and lets it and its siblings survive a power cut.
+/// Syncing a file does not save the folders above it.
+pub(crate) fn create_durably(home: &Path, folder: &Path) -> Result<(), HomeError> {
+    fs::create_dir_all(folder).map_err(HomeError::io(folder))?;
+    [&home.join(DATA_DIR), home].into_iter().try_for_each(|parent| {
+        fs::File::open(parent).and_then(|it| it.sync_all()).map_err(HomeError::io(parent))
+    })
+}
+
 pub(crate) fn state_dir(home: &Path) -> PathBuf {
     home.join(DATA_DIR).join("state")
 }

@@ -20,7 +20,7 @@ use tracing::info;
 
 use crate::backend::Backend;
 use crate::duty::Duty;
-use crate::home::Home;
+use crate::home::{self, Home};
 use crate::http::{self, Api};
 use crate::pools::Pools;
 use crate::state::{Opening, State, is_whole};
@@ -166,6 +166,9 @@ impl Node {
         let mut tips = state.chain.tip();
         // The sender is in the chain, so this cannot fail.
         let _ = tips.wait_for(|tip| is_called_on(&own, &home.genesis, tip.as_ref())).await;
+        // A vote says that its block is on the disk, so the folders of both must be there to stay.
+        let (path, folder) = (home.path().to_owned(), home.consensus_dir());
+        blocking(move || home::create_durably(&path, &folder)).await?;
         let validator = Validator {
             genesis: home.genesis.clone(),
             state: state.clone(),
