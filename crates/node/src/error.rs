@@ -8,6 +8,9 @@ use std::sync::Arc;
 /// Each prints as one line for the operator.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// The folders of its home could not be made.
+    #[error(transparent)]
+    Home(#[from] crate::home::HomeError),
     /// A port is taken or not allowed.
     #[error(
         "cannot listen on {address}: {reason}; free it, or change `{setting}` under [listen] in config.toml"
