@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Iterator
+from functools import cache
 from itertools import accumulate
 from math import inf
 
@@ -34,6 +35,8 @@ class Evidence:
         self._proposals = chain.proposals()
         self._new_keys: dict[tuple[int, float], bytes] = {}
         self._find_new_keys()
+        # It looks at every node, and is asked again for every node.
+        self.leader_of = cache(self.leader_of)
 
     def honest(self, kind: str) -> Iterator[dict]:
         """The lines of one kind, less those from nodes that were told to misbehave."""

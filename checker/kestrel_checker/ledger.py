@@ -1,7 +1,7 @@
 """Validators, headers and certificates, as docs/protocol.md gives them."""
 
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cache, cached_property
 
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
@@ -10,6 +10,7 @@ from . import bls
 from .wire import Invalid, Reader, frame, listed, require, sha256, short, u64, varint
 
 ADD, REMOVE, MOVE = range(3)
+MAX_TRANSFERS = 40_000
 
 
 @dataclass(frozen=True, order=True)
@@ -90,10 +91,13 @@ class ValidatorSet:
     def quorum(self) -> int:
         return len(self.members) - self.faulty
 
+    @cached_property
+    def vote_keys(self) -> frozenset[bytes]:
+        return frozenset(member.vote_key for member in self.members)
+
     def leader(self, epoch: int, view: int) -> Validator:
         count = len(self.members)
-        order = sorted(range(count), key=lambda index: sha256(u64(epoch), index.to_bytes(4)))
-        return self.members[order[(epoch + view) % count]]
+        return self.members[_order_of_leaders(epoch, count)[(epoch + view) % count]]
 
     def after(self, changes: list[Change], epoch: int) -> "ValidatorSet":
         """The set that follows `epoch`, if these are all of that epoch's changes."""
@@ -107,6 +111,11 @@ class ValidatorSet:
             require(change.base == base, "a change was approved for other validators")
             change.apply(members)
         return ValidatorSet(epoch + 1, self.serial + len(changes), tuple(sorted(members.values())))
+
+
+@cache
+def _order_of_leaders(epoch: int, count: int) -> list[int]:
+    return sorted(range(count), key=lambda index: sha256(u64(epoch), index.to_bytes(4)))
 
 
 class Header:
@@ -157,6 +166,17 @@ def body_digest(transfers: list[bytes]) -> bytes:
     return sha256(b"kestrel/body/v1", *transfers)
 
 
+@dataclass(frozen=True)
+class Fees:
+    """What a sender burns for each transfer, and besides if the transfer makes an account."""
+
+    transfer: int = 0
+    account: int = 0
+
+    def encode(self) -> bytes:
+        return b"" if self == Fees() else b"\1" + u64(self.transfer) + u64(self.account)
+
+
 class Genesis:
     """The rules that differ from one chain to the next."""
 
@@ -169,10 +189,12 @@ class Genesis:
         self.validators = [Validator.from_json(each) for each in fields["validators"]]
         self.possessions = [bytes.fromhex(each["possession"]) for each in fields["validators"]]
         self.set = ValidatorSet(0, 0, tuple(sorted(self.validators)))
+        self.fees = Fees(**{name: int(fee) for name, fee in fields.get("fees", {}).items()})
         candidates = [v.encode() + proof for v, proof in zip(self.validators, self.possessions)]
         self.chain_id = sha256(
             b"kestrel/genesis/v1" + self.state_root + u64(self.epoch_blocks),
             bytes([self.threshold]) + listed(self.governors) + listed(candidates),
+            self.fees.encode(),
         )
 
     def header(self) -> Header:

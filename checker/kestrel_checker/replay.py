@@ -1,5 +1,6 @@
 """Executes the final blocks from genesis, and holds their bodies and roots against the headers."""
 
+import re
 from bisect import bisect_right
 from collections import defaultdict
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
@@ -9,7 +10,7 @@ from multiprocessing import get_context
 
 from . import trie
 from .chain import Chain
-from .ledger import body_digest
+from .ledger import MAX_TRANSFERS, body_digest
 from .population import Payment, Population
 from .record import Record
 from .verdict import Verdict
@@ -20,6 +21,8 @@ Account = tuple[int, int]
 
 SHARDS = 2**trie.SHARD_BITS
 ACCOUNTS_A_JOB = 50_000
+#: The roots of so many accounts take about three minutes on eight cores, and 5 GB of memory.
+MOST_ACCOUNTS_HASHED = 120_000_000
 
 
 def encode(account: Account) -> bytes:
@@ -27,10 +30,15 @@ def encode(account: Account) -> bytes:
 
 
 class Replay:
-    """Knows every account at every height, up to the first block that breaks a rule."""
+    """Knows every account at every height, up to the first block that breaks a rule.
+
+    A state that is too large to hash here gets no roots. Its headers are then held against the
+    replay only where an answer has a proof, and the verdict says so.
+    """
 
     def __init__(self, record: Record, chain: Chain, verdict: Verdict, workers: int) -> None:
         self.population = Population.from_json(record.run["accounts"])
+        self._fees, self._filler = chain.genesis.fees, _filler(record)
         #: By serial: all that the clients made, the flaws of the invalid, and each final height.
         self.sent: dict[int, Payment] = {}
         self.flaws: dict[int, str] = {}
@@ -56,13 +64,16 @@ class Replay:
         many = partial(ProcessPoolExecutor, mp_context=get_context("forkserver"))
         with (many if workers > 1 else ThreadPoolExecutor)(workers) as pool:
             sign = partial(_body, self.population, chain.genesis.chain_id)
-            bodies, roots = pool.map(sign, self.blocks), self._roots(pool)
-            for header, body, root in zip(chain.headers, bodies, roots):
+            can_hash = not self._filler and self.population.accounts <= MOST_ACCOUNTS_HASHED
+            bodies, roots = pool.map(sign, self.blocks), self._roots(pool) if can_hash else []
+            for header, body in zip(chain.headers, bodies):
                 if header.body != body:
                     verdict.breaks("valid-blocks", f"block {header.height} has another body")
-                if header.state_root != root:
-                    verdict.breaks("own-root", f"final block {header.height} has a wrong root")
+        for header, root in zip(chain.headers, roots):
+            if header.state_root != root:
+                verdict.breaks("own-root", f"final block {header.height} has a wrong root")
         verdict.count("roots", len(roots))
+        verdict.count("roots excused since the state is too large", len(self.blocks) - len(roots))
 
     @property
     def height(self) -> int:
@@ -72,7 +83,7 @@ class Replay:
     def accounts(self) -> int:
         """How many there are in the end."""
         founders = self.population.accounts
-        return founders + sum(number >= founders for number in self._past)
+        return self._filler + founders + sum(number >= founders for number in self._past)
 
     def newest_due(self, height: int) -> float:
         """When the newest transfer up to that block fell due. The block was built later."""
@@ -91,17 +102,21 @@ class Replay:
     def _execute(self, serials: list) -> None:
         changed: dict[int, Account] = {}
 
-        def read(number: int) -> Account:
-            return changed.get(number) or self.account(number, self.height) or (0, 0)
+        def read(number: int) -> Account | None:
+            if account := changed.get(number):
+                return account
+            return past[-1][1] if (past := self._past.get(number)) else self.account(number, 0)
 
+        require(len(serials) <= MAX_TRANSFERS, "holds too many transfers")
         for serial in serials:
             require(isinstance(serial, int), "holds a transfer that nobody sent, or holds it again")
             require(self.flaws.get(serial) != "signature", "holds a forged transfer")
             sender, receiver, amount, nonce = self.sent[serial]
-            balance, due = read(sender)
-            require(nonce == due and 1 <= amount <= balance, "holds an invalid transfer")
-            changed[sender] = balance - amount, nonce + 1
-            balance, nonce = read(receiver)
+            balance, due = read(sender) or (0, 0)
+            cost = amount + self._fees.transfer + (0 if read(receiver) else self._fees.account)
+            require(nonce == due and amount >= 1 and cost <= balance, "holds an invalid transfer")
+            changed[sender] = balance - cost, nonce + 1
+            balance, nonce = read(receiver) or (0, 0)
             changed[receiver] = balance + amount, nonce
         self.final.update(dict.fromkeys(serials, self.height + 1))
         self._newest_due.append(max([self._newest_due[-1], *map(self._due.get, serials)]))
@@ -122,6 +137,12 @@ class Replay:
             changes[key[0]][key] = self._past[number]
         histories = pool.map(partial(_shard_history, self.population.balance), founders, changes)
         return trie.roots(list(histories), self.height)
+
+
+def _filler(record: Record) -> int:
+    """About how many accounts the first state has that no number names (docs/lab.md)."""
+    arguments = " ".join(record.run["scenario"]["network"].get("testnet_args", []))
+    return int(found[1]) if (found := re.search(r"--filler[= ](\d+)", arguments)) else 0
 
 
 def _in_jobs(numbers: range) -> list[range]:

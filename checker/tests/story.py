@@ -46,15 +46,18 @@ def candidate(node: int) -> dict:
 class Story:
     """Four validators and a block a second. The joiner has yet to be started."""
 
-    def __init__(self) -> None:
+    def __init__(self, fees: dict | None = None) -> None:
         self.now, self.view, self.lines, self.up = 0.0, 0, [], set()
         self.stamps_ahead = 0
+        #: What each payment costs its sender beyond its amount.
+        self.burned = sum(map(int, (fees or {}).values()))
         self.accounts = {n: (POPULATION.balance, 0) for n in range(POPULATION.accounts)}
         fields = {
             "state_root": self.root().hex(),
             "epoch_blocks": 1000,
             "governance": {"threshold": 1, "keys": ["00" * 32]},
             "validators": [candidate(node) for node in NODES],
+            "fees": fees or {},
         }
         self.genesis = Genesis(fields)
         self.head = self.genesis.header()
@@ -120,7 +123,7 @@ class Story:
         voters, serial = sorted(self.up) if voters is None else voters, self.head.height
         balance, nonce = self.accounts[0]
         payment = (0, 100 + serial, 1, nonce)
-        self.accounts |= {0: (balance - 1, nonce + 1), 100 + serial: (1, 0)}
+        self.accounts |= {0: (balance - 1 - self.burned, nonce + 1), 100 + serial: (1, 0)}
         self.note("batch", first=serial, transfers=[payment], flaws=[])
         body = body_digest([POPULATION.sign(self.genesis.chain_id, payment)])
         encoded = self.propose(root or self.root(), body)
@@ -151,9 +154,10 @@ class Story:
         encoded = subject + u64(4) + bytes([sum(1 << index for index in signers)]) + signature
         return {"signers": signers, "headers": [], "encoded": encoded.hex()}
 
-    def status(self, node: int, fill: float = 1.0, fetched: int = 0) -> None:
+    def status(self, node: int, fill: float = 1.0, fetched: int = 0, opening=False) -> None:
         said = {"height": self.head.height, "state_root": self.head.state_root.hex()}
-        said |= {"fill": fill, "complete": fill == 1, "fill_bytes": fetched}
+        said |= {"fill": fill, "complete": fill == 1 and not opening, "fill_bytes": fetched}
+        said |= {"opening": opening}
         self.note("status", node=node, status=said)
 
     def ask(self, node: int, account: int, purpose="cold", header=None, reply=None) -> dict:

@@ -101,6 +101,28 @@ def test_the_share_of_incomplete_nodes_is_counted(story):
     assert story.verdict().counts["answers of incomplete nodes"] == 1
 
 
+@pytest.mark.parametrize("burned", [53, 50, 3, 0])
+def test_a_fee_that_is_not_burned(burned):
+    story = Story(fees={"transfer": "3", "account": "50"})
+    story.burned = burned
+    story.blocks(4)
+    assert story.broken() == (set() if burned == 53 else {"own-root", "right-answer"})
+
+
+def test_a_transfer_whose_sender_cannot_pay_the_fees():
+    story = Story(fees={"transfer": "400", "account": "100"})
+    story.burned = 0
+    story.blocks(2)
+    assert "valid-blocks" in story.broken()
+
+
+def test_a_state_too_large_to_hash_is_excused_only_its_roots(story):
+    story.lines[0]["scenario"]["network"]["testnet_args"] = ["--filler=1493000000"]
+    assert story.verdict().counts["roots excused since the state is too large"] == 13
+    story.ask(JOINER, 7)["balance"] = "1"
+    assert story.broken() == {"right-answer"}
+
+
 def test_a_copied_root_that_becomes_final(story):
     story.block(root=WRONG_ROOT)
     assert story.broken() == {"own-root"}
@@ -218,6 +240,20 @@ def test_pruning_that_takes_a_live_node_and_is_noticed(story):
     story.status(0, fill=0.9999)
     story.block()
     assert story.broken() == {"keeps-state"}
+
+
+@pytest.mark.parametrize(
+    ("restarts", "fill_after", "broken"),
+    [(True, 1.0, set()), (True, 0.9, {"keeps-state"}), (False, 1.0, {"keeps-state"})],
+)
+def test_a_store_that_is_opening_hides_no_loss(story, restarts, fill_after, broken):
+    if restarts:
+        restart(story, 0)
+    story.status(0, opening=True)
+    story.status(0, opening=True)
+    story.status(0, fill=fill_after)
+    story.blocks(STREAK + 1)
+    assert story.broken() == broken
 
 
 def test_pruning_that_takes_a_live_node_unnoticed(story):

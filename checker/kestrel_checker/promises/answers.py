@@ -92,12 +92,11 @@ def _excuse(evidence: Evidence, query: dict, height: int) -> str | None:
     is beyond the promise only if over f lied, or if at most f honest validators knew better.
     """
     signers = evidence.chain.set_of((height + 1) // evidence.chain.genesis.epoch_blocks)
-    members = {member.vote_key for member in signers.members}
     node, since = query["node"], query["asked"] - CURRENT_S - SLACK_S
     told = evidence.told_of(height + 1, since)
 
     def count(nodes: Iterable[int], time: float) -> int:
-        return len(members.intersection(evidence.vote_key(other, time) for other in nodes))
+        return len(signers.vote_keys.intersection(evidence.vote_key(it, time) for it in nodes))
 
     for period in evidence.timeline.between(since, query["t"]):
         reach = period.peers(node) | {node: period.nodes[node]}

@@ -150,10 +150,8 @@ def _voting_from(evidence: Evidence, node: int, votes: list, start: float, end: 
     key, streak, why = evidence.vote_key(node, start), [], "no block was final before"
     is_founder = node < len(evidence.chain.genesis.validators)
     headers = evidence.chain.headers[evidence.head_at(start) + 1 :]
-    signs = [
-        any(m.vote_key == key for m in evidence.chain.set_of(h.epoch).members) for h in headers
-    ]
-    if not (all(signs[:length]) if headers else is_founder):
+    signs = (key in evidence.chain.set_of(header.epoch).vote_keys for header in headers[:length])
+    if not (all(signs) if headers else is_founder):
         return start, "", True
 
     for header in headers:

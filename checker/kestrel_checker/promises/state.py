@@ -110,7 +110,7 @@ def _changes(evidence: Evidence) -> Iterator[Change]:
         if line["status"]["height"] is None:
             continue
         earlier = last.get(line["node"])
-        if earlier and line["status"].get("opening"):
+        if earlier and line["status"].get("opening") and _may_be_opening(evidence, earlier, line):
             # It cannot say yet. Its first word afterwards is held against its last word before.
             complete = earlier["status"]["complete"] and line["status"]["fill"] >= 1 - ROUNDING
             line = {**line, "status": {**line["status"], "complete": complete}}
@@ -125,6 +125,11 @@ def _changes(evidence: Evidence) -> Iterator[Change]:
         heights = range(earlier["status"]["height"] + 1, line["status"]["height"] + 1)
         skipped = [at for at in heights if at not in executed[line["node"], condition.harmed]]
         yield Change(earlier, line, earlier["t"] < condition.started, harmed, skipped)
+
+
+def _may_be_opening(evidence: Evidence, earlier: dict, line: dict) -> bool:
+    """A process opens its store once, so `opening` cannot hide a later loss."""
+    return earlier["status"].get("opening") or earlier["t"] < evidence.timeline.of(line).started
 
 
 def _is_undisturbed(evidence: Evidence, change: Change) -> bool:

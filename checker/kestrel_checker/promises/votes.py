@@ -24,7 +24,7 @@ def signatures_hold(evidence: Evidence, verdict: Verdict) -> None:
         if not (signed := evidence.signed(vote)):
             continue
         key = evidence.vote_key(vote["node"], vote["t"])
-        if all(key != each.vote_key for each in evidence.chain.set_of(vote["epoch"]).members):
+        if key not in evidence.chain.set_of(vote["epoch"]).vote_keys:
             verdict.breaks("real-votes", f"{who(vote)} voted without being in the set")
         elif vote["step"] != "nullify" and not _is_as_announced(evidence, vote):
             verdict.breaks("real-votes", f"{who(vote)} signed another proposal than it announced")
