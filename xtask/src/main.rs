@@ -47,6 +47,7 @@ fn main() -> Result<()> {
 /// Everything that a change must pass.
 fn test() -> Result<()> {
     cargo("fmt --all --check")?;
+    mutants::apply_only()?;
     if !succeeds("cargo", &["deny", "--version"]) {
         cargo("install --locked cargo-deny")?;
     }

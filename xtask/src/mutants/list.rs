@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
+use walkdir::WalkDir;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -54,6 +55,24 @@ impl Mutant {
             changed.insert(&**file, text.replace(old, new));
         }
         Ok(changed)
+    }
+}
+
+impl Check {
+    /// Whether the tree has such a scenario, or a function with the test's name in that package.
+    pub fn exists(&self) -> bool {
+        match self {
+            Self::Scenario { scenario } => {
+                Path::new("scenarios/faults").join(scenario).with_extension("toml").exists()
+            }
+            Self::Test { package, test, .. } => {
+                let folder = Path::new("crates").join(package.trim_start_matches("kestrel-"));
+                let function = format!("fn {}(", test.rsplit(':').next().unwrap_or(test));
+                let files = WalkDir::new(folder).into_iter().flatten();
+                let mut texts = files.filter_map(|file| fs::read_to_string(file.path()).ok());
+                texts.any(|text| text.contains(&function))
+            }
+        }
     }
 }
 

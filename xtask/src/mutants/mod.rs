@@ -7,19 +7,20 @@
 mod list;
 mod workshop;
 
-use std::{collections::VecDeque, thread};
+use std::{collections::VecDeque, num::NonZeroUsize, thread};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use self::{
     list::{Check, Mutant},
     workshop::Workshop,
 };
 
-const USAGE: &str = "usage: cargo xtask mutants [--apply-only] [NAME...]
+const USAGE: &str = "usage: cargo xtask mutants [--apply-only | --share I/N | NAME...]
 
   NAME           only the bugs whose names contain it
-  --apply-only   only see that each still fits the code, and that each promise has one";
+  --share I/N    only every Nth bug, from the Ith on, to share the work among machines
+  --apply-only   only see that each still fits the code and its check, and that each promise has one";
 
 /// Scenarios mostly wait for blocks, so these many run while the next bug is compiled.
 const SCENARIOS_AT_ONCE: usize = 3;
@@ -27,8 +28,17 @@ const SCENARIOS_AT_ONCE: usize = 3;
 pub fn command(arguments: &[&str]) -> Result<()> {
     match arguments {
         ["--apply-only"] => apply_only(),
+        ["--share", share] => {
+            let (first, step) = share.split_once('/').context(USAGE)?;
+            let step: NonZeroUsize = step.parse()?;
+            plant(list::read()?.into_iter().skip(first.parse()?).step_by(step.get()).collect())
+        }
         names if names.iter().any(|name| name.starts_with('-')) => bail!(USAGE),
-        names => plant(names),
+        names => {
+            let is_named =
+                |it: &Mutant| names.is_empty() || names.iter().any(|name| it.name.contains(name));
+            plant(list::read()?.into_iter().filter(is_named).collect())
+        }
     }
 }
 
@@ -37,6 +47,9 @@ pub fn apply_only() -> Result<()> {
     let mutants = list::read()?;
     let unfit = mutants.iter().filter_map(|mutant| mutant.changed_files().err());
     let mut faults: Vec<_> = unfit.map(|error| format!("{error:#}")).collect();
+    let unchecked = mutants.iter().filter(|it| !it.caught_by.exists());
+    faults
+        .extend(unchecked.map(|it| format!("`{}` names {}, which is gone", it.name, it.caught_by)));
     let is_bare = |promise: &String| mutants.iter().all(|mutant| mutant.promise != *promise);
     faults.extend(
         list::promises()?.into_iter().filter(is_bare).map(|it| format!("no bug breaks `{it}`")),
@@ -45,10 +58,8 @@ pub fn apply_only() -> Result<()> {
     Ok(())
 }
 
-fn plant(names: &[&str]) -> Result<()> {
-    let mut mutants = list::read()?;
-    mutants.retain(|it| names.is_empty() || names.iter().any(|name| it.name.contains(name)));
-    ensure!(!mutants.is_empty(), "no bug has such a name");
+fn plant(mutants: Vec<Mutant>) -> Result<()> {
+    ensure!(!mutants.is_empty(), "there is no such bug");
     let workshop = &Workshop::new()?;
     let caught = thread::scope(|scope| {
         let (mut caught, mut running) = (0, VecDeque::new());
