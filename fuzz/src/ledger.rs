@@ -1,7 +1,7 @@
 //! The ledger's binary encodings, and the rules that meet a decoded value first.
 
 use kestrel_ledger::{
-    Account, Block, Certificate, Change, FinalProof, Handover, Header, Transfer, Trust, Wire,
+    Account, Block, Certificate, Change, Fees, FinalProof, Handover, Header, Transfer, Trust, Wire,
     execute,
 };
 use kestrel_trie::{Position, Value};
@@ -46,7 +46,9 @@ fn transfers(bytes: &[u8]) -> bool {
     let Ok(transfers) = transfers.collect::<Result<Vec<_>, _>>() else { return false };
     assert_eq!(batch(&transfers), bytes);
     let witness = STATE.prove(Position::ROOT, &kestrel_ledger::keys(&transfers)).unwrap();
-    let Ok(update) = execute(witness, &transfers) else { return false };
+    let Ok(update) = execute(witness, &transfers, Fees { transfer: 1, account: 2 }) else {
+        return false;
+    };
     let [before, after] = [update.before(), update.after()].map(|fragment| {
         let accounts = fragment.leaves().iter().map(|leaf| Account::from_value(&leaf.value));
         accounts.map(|account| account.unwrap().balance).sum::<u64>()

@@ -5,7 +5,7 @@ import type { Account, AccountAnswer, Block, BlockAnswer } from "./answers.js";
 import { verifyAccount, verifyBlock } from "./answers.js";
 import { type Hex, toHex } from "./bytes.js";
 import { ApiError, check, ConflictError, UnknownSetError, VerificationError } from "./errors.js";
-import type { Genesis } from "./genesis.js";
+import { type Fees, feesOf, type Genesis } from "./genesis.js";
 import { decodeHeader } from "./header.js";
 import { Http, sleep } from "./http.js";
 import {
@@ -60,6 +60,18 @@ export class Client {
     return this.#trust.checkpoint;
   }
 
+  /** The chain's fees, from its genesis. */
+  get fees(): Fees {
+    return feesOf(this.#trust.genesis);
+  }
+
+  /** The most that a payment takes from its sender. It is less if another makes the account first. */
+  async cost(to: Address, amount: bigint, options: CallOptions = {}): Promise<bigint> {
+    const { transfer, account } = this.fees;
+    const makesAccount = account > 0n && !(await this.account(to, options)).exists;
+    return amount + transfer + (makesAccount ? account : 0n);
+  }
+
   /** An account or its absence, at a height no lower than any that this client has seen. */
   async account(
     address: Address,
@@ -96,7 +108,9 @@ export class Client {
     options: CallOptions = {},
   ): Promise<Payment> {
     const { balance, nonce, height } = await this.account(key.address, options);
-    if (amount > balance) throw new RangeError(`the account holds only ${balance}`);
+    const cost = await this.cost(to, amount, options);
+    if (cost > balance)
+      throw new RangeError(`it costs ${cost}, and the account holds only ${balance}`);
     const transfer = key.signUnique(this.#trust.genesis.chain_id, { to, amount, nonce });
     return { ...transfer, unusedAt: height };
   }

@@ -11,11 +11,26 @@ export interface Genesis {
   epoch_blocks: number;
   governance: { threshold: number; keys: Hex[] };
   validators: (Validator & { possession: Hex })[];
+  /** Decimal strings. Left out when both are zero. */
+  fees?: { transfer: string; account: string };
+}
+
+/** What a transfer costs its sender on top of the amount. Both are burned. */
+export interface Fees {
+  /** For every transfer. */
+  transfer: bigint;
+  /** In addition, for a transfer to an address that has no account yet. */
+  account: bigint;
+}
+
+export function feesOf({ fees }: Genesis): Fees {
+  return { transfer: BigInt(fees?.transfer ?? 0), account: BigInt(fees?.account ?? 0) };
 }
 
 /** The first validator set. Throws unless the file's contents give its chain id. */
 export function firstSet(genesis: Genesis): ValidatorSet {
   const { governance, validators } = genesis;
+  const fees = feesOf(genesis);
   const chainId = hash(
     text("kestrel/genesis/v1"),
     fromHex(genesis.state_root, 32),
@@ -23,6 +38,9 @@ export function firstSet(genesis: Genesis): ValidatorSet {
     uint(1, governance.threshold),
     list(governance.keys.map((key) => fromHex(key, 32))),
     list(validators.map((it) => join(encodeValidator(it), fromHex(it.possession, 48)))),
+    ...(fees.transfer || fees.account
+      ? [uint(1, 1), uint(8, fees.transfer), uint(8, fees.account)]
+      : []),
   );
   check(chainId === genesis.chain_id, "the genesis file does not match its chain id");
   const members = validators.map(({ possession: _, ...validator }) => validator);

@@ -6,7 +6,7 @@ export type { Account, AccountAnswer, Block, BlockAnswer } from "./answers.js";
 export type { Hex } from "./bytes.js";
 export { type CallOptions, Client, type ClientOptions, type Receipt } from "./client.js";
 export { ApiError, ConflictError, UnknownSetError, VerificationError } from "./errors.js";
-export type { Genesis } from "./genesis.js";
+export type { Fees, Genesis } from "./genesis.js";
 export type { Header } from "./header.js";
 export { AccountKey, encodeTransfer, loadPayment, savePayment, transferId } from "./transfer.js";
 export type { Payment, Transfer } from "./transfer.js";

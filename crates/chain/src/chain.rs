@@ -149,6 +149,11 @@ impl Chain {
         Ok(shared.save(vec![record]).await.synced().await?)
     }
 
+    /// The chain's genesis.
+    pub fn genesis(&self) -> &Genesis {
+        &self.shared.genesis
+    }
+
     /// The newest certified block, or `None` at genesis. It only ever rises, and may skip heights.
     /// It is shown before it is on this node's disk, so after a crash it can start a little lower.
     pub fn tip(&self) -> watch::Receiver<Option<Tip>> {

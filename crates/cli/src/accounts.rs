@@ -72,6 +72,11 @@ impl Accounts {
         Ok(share.write_all(&balance.to_be_bytes())?)
     }
 
+    /// The sum of the balances.
+    pub fn supply(&self) -> u64 {
+        self.supply
+    }
+
     /// One line by which an operator can tell that the file was read as it was meant.
     pub fn totals(&self) -> String {
         format!("{} accounts, with a supply of {}", self.count, self.supply)

@@ -3,7 +3,7 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use kestrel_ledger::{Address, Checkpoint, Endpoint, Epochs, Genesis, Governance, Trust};
+use kestrel_ledger::{Address, Checkpoint, Endpoint, Epochs, Fees, Genesis, Governance, Trust};
 use kestrel_node::{
     config::Config,
     home::{self, Home, Secret},
@@ -32,6 +32,38 @@ pub struct NewGenesis {
     /// Blocks in an epoch
     #[arg(long, value_name = "N", default_value = "60", value_parser = parse_epochs)]
     epoch_blocks: Epochs,
+    #[command(flatten)]
+    fees: FeeArgs,
+}
+
+/// A new chain's fees, which are burned.
+#[derive(Clone, Copy, clap::Args)]
+pub struct FeeArgs {
+    /// What every transfer costs its sender, on top of the amount. It is burned
+    #[arg(long, value_name = "UNITS", default_value_t = 0)]
+    transfer_fee: u64,
+    /// What a transfer costs in addition if its recipient has no account yet. It is burned
+    #[arg(long, value_name = "UNITS", default_value_t = 0)]
+    account_fee: u64,
+}
+
+impl From<FeeArgs> for Fees {
+    fn from(args: FeeArgs) -> Self {
+        Self { transfer: args.transfer_fee, account: args.account_fee }
+    }
+}
+
+impl FeeArgs {
+    /// The fees, unless they are so high that nobody could ever pay them out of `supply`.
+    pub fn within(self, supply: u64) -> Result<Fees> {
+        let fees = Fees::from(self);
+        let is_payable = fees.cost(1, true).is_some_and(|cost| cost <= supply);
+        ensure!(
+            fees.is_zero() || is_payable,
+            "the fees leave nothing of the whole supply of {supply} to transfer"
+        );
+        Ok(fees)
+    }
 }
 
 impl NewGenesis {
@@ -39,12 +71,19 @@ impl NewGenesis {
         let validators = self.candidates.iter().map(|file| home::read_json(file));
         let validators = validators.collect::<Result<_, _>>()?;
         let accounts = Accounts::read(&self.accounts_file, &std::env::temp_dir())?;
+        let fees = self.fees.within(accounts.supply())?;
         let (totals, root) = (accounts.totals(), accounts.root()?);
         let governance = Governance { threshold: self.threshold, keys: self.governors };
-        let genesis = Genesis::new(root, validators, governance, self.epoch_blocks)?;
+        let genesis =
+            Genesis::new(root, validators, governance, self.epoch_blocks)?.with_fees(fees);
         genesis.check_possession()?;
         say!("{}", serde_json::to_string_pretty(&genesis)?);
         eprintln!("{totals}");
+        if fees.account == 0 {
+            eprintln!(
+                "warning: without --account-fee, anyone with funds can grow the state for nothing"
+            );
+        }
         Ok(())
     }
 }

@@ -23,7 +23,10 @@ use rayon::prelude::*;
 
 use self::layout::Layout;
 pub use self::layout::{NODES_FILE, Node};
-use crate::{accounts::Accounts, setup::parse_epochs};
+use crate::{
+    accounts::Accounts,
+    setup::{FeeArgs, parse_epochs},
+};
 
 const GOVERNORS: u64 = 3;
 const THRESHOLD: u8 = 2;
@@ -82,6 +85,8 @@ pub struct Shape {
     /// Blocks in an epoch
     #[arg(long, value_name = "N", default_value = "60", value_parser = parse_epochs)]
     epoch_blocks: Epochs,
+    #[command(flatten)]
+    fees: FeeArgs,
     /// How many of the made-up accounts have a key [default: a twentieth, at least 1000]
     #[arg(long, value_name = "N")]
     spenders: Option<u64>,
@@ -156,6 +161,7 @@ impl Args {
             Some(file) => Accounts::read(file, scratch)?,
             None => Accounts::derive(population, scratch)?,
         };
+        self.shape.fees.within(accounts.supply())?;
         let totals = accounts.totals();
         let root = match state {
             Some(state) => accounts.store(state, config)?,
@@ -182,7 +188,9 @@ impl Args {
             .map(|seed| Secret::from(seed).account_key().address())
             .collect();
         let governance = Governance { threshold: THRESHOLD, keys };
-        Ok(Genesis::new(root, validators.collect(), governance, self.shape.epoch_blocks)?)
+        let genesis =
+            Genesis::new(root, validators.collect(), governance, self.shape.epoch_blocks)?;
+        Ok(genesis.with_fees(self.shape.fees.into()))
     }
 
     fn write_shared_files(

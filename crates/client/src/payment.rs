@@ -42,10 +42,12 @@ impl VerifyingClient {
         amount: u64,
     ) -> Result<Payment, Error> {
         let verified = self.account(&key.address()).await?;
-        let (sender, chain) =
-            (verified.account.unwrap_or_default(), self.trust().genesis().chain_id());
-        let transfer = key.unique_transfer(chain, to, amount, sender.nonce);
-        sender.debit(&transfer)?;
+        let (sender, genesis) =
+            (verified.account.unwrap_or_default(), self.trust().genesis().clone());
+        let transfer = key.unique_transfer(genesis.chain_id(), to, amount, sender.nonce);
+        let fees = genesis.fees();
+        let makes_account = fees.account > 0 && self.account(&to).await?.account.is_none();
+        sender.debit(&transfer, fees.cost(amount, makes_account))?;
         Ok(Payment { transfer, unused_at: verified.height })
     }
 

@@ -26,7 +26,7 @@ pub enum Rejection {
         /// The sender's nonce.
         expected: u64,
     },
-    /// The sender holds less than the amount.
+    /// The sender holds less than the amount and the fees.
     #[error("the sender holds only {balance}")]
     InsufficientFunds {
         /// The sender's balance.
@@ -43,8 +43,9 @@ pub enum Rejection {
 pub struct MalformedAccount;
 
 impl Account {
-    /// The sender's account after `transfer`. Signatures are checked elsewhere.
-    pub fn debit(self, transfer: &Transfer) -> Result<Self, Rejection> {
+    /// The sender's account after `transfer`, whose `cost` is from [`crate::Fees::cost`].
+    /// Signatures are checked elsewhere.
+    pub fn debit(self, transfer: &Transfer, cost: Option<u64>) -> Result<Self, Rejection> {
         if transfer.amount == 0 {
             return Err(Rejection::ZeroAmount);
         }
@@ -53,7 +54,7 @@ impl Account {
         }
         let short = Rejection::InsufficientFunds { balance: self.balance };
         Ok(Self {
-            balance: self.balance.checked_sub(transfer.amount).ok_or(short)?,
+            balance: cost.and_then(|cost| self.balance.checked_sub(cost)).ok_or(short)?,
             nonce: self.nonce.checked_add(1).ok_or(Rejection::Overflow)?,
         })
     }

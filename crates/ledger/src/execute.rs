@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kestrel_trie::{Fragment, Holes, Key, Leaf, Lookup, Position, Update};
 
-use crate::{Account, MalformedAccount, Rejection, Transfer};
+use crate::{Account, Fees, MalformedAccount, Rejection, Transfer};
 
 /// Why no new root was computed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -39,6 +39,7 @@ pub fn keys(transfers: &[Transfer]) -> Vec<Key> {
 pub fn execute(
     before: impl Into<Arc<Fragment>>,
     transfers: &[Transfer],
+    fees: Fees,
 ) -> Result<Update, ExecuteError> {
     let before = before.into();
     assert_eq!(before.id().position, Position::ROOT, "a block applies to a whole state");
@@ -47,19 +48,21 @@ pub fn execute(
     let mut accounts = Vec::with_capacity(keys.len());
     for found in before.get_many(&keys) {
         accounts.push(match found {
-            Lookup::Present(value) => Account::from_value(&value)?,
-            Lookup::Absent => Account::default(),
+            Lookup::Present(value) => Some(Account::from_value(&value)?),
+            Lookup::Absent => None,
             Lookup::Missing => return Err(Holes(before.holes(&keys)).into()),
         });
     }
 
-    for (index, (transfer, [from, to])) in transfers.iter().zip(places).enumerate() {
+    for (index, (transfer, places)) in transfers.iter().zip(places).enumerate() {
         let invalid = |reason| ExecuteError::Invalid { index, reason };
-        accounts[from] = accounts[from].debit(transfer).map_err(invalid)?;
-        accounts[to] = accounts[to].credit(transfer.amount).map_err(invalid)?;
+        fees.apply(transfer, &mut accounts, places).map_err(invalid)?;
     }
 
-    let leaf = |(key, account): (Key, Account)| Leaf { key, value: account.to_value() };
+    let leaf = |(key, account): (Key, Option<Account>)| Leaf {
+        key,
+        value: account.expect("a transfer that applies leaves both of its accounts").to_value(),
+    };
     let leaves: Vec<Leaf> = keys.into_iter().zip(accounts).map(leaf).collect();
     Ok(Update::new(before, &leaves)?)
 }

@@ -1,5 +1,5 @@
-//! Where a chain begins: a state root, validators, governors and the length of an epoch. It holds
-//! no accounts. The chain id is the hash of all the rest, so two nodes that agree on it agree on
+//! Where a chain begins: a state root, validators, governors, fees and the length of an epoch. It
+//! holds no accounts. The chain id is the hash of all the rest, so two nodes that agree on it agree on
 //! the rules.
 
 use std::sync::Arc;
@@ -10,8 +10,8 @@ use kestrel_trie::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, Candidate, ChainId, ChangeError, Digest, Epochs, Governance, Header, MAX_GOVERNORS,
-    ValidatorSet,
+    Block, Candidate, ChainId, ChangeError, Digest, Epochs, Fees, Governance, Header,
+    MAX_GOVERNORS, ValidatorSet,
     engine::{self, Context},
     wire::{tagged_hash, write_list},
 };
@@ -37,6 +37,8 @@ struct File {
     epoch_blocks: u64,
     governance: Governance,
     validators: Vec<Candidate>,
+    #[serde(default, skip_serializing_if = "Fees::is_zero")]
+    fees: Fees,
 }
 
 /// Why something is not a genesis.
@@ -67,7 +69,13 @@ impl Genesis {
             epoch_blocks: epochs.blocks(),
             governance,
             validators,
+            fees: Fees::ZERO,
         })
+    }
+
+    /// The same genesis with these fees, and so with another chain id.
+    pub fn with_fees(self, fees: Fees) -> Self {
+        Self::build(File { fees, ..self.into() }).expect("all else was checked before")
     }
 
     /// Checks `file` and gives it its true chain id.
@@ -87,6 +95,10 @@ impl Genesis {
         (file.state_root, file.epoch_blocks, *threshold).write(&mut bytes);
         write_list(keys, &mut bytes);
         write_list(&file.validators, &mut bytes);
+        // Each optional setting has a tag, and is left out at its default.
+        if !file.fees.is_zero() {
+            (1u8, file.fees.transfer, file.fees.account).write(&mut bytes);
+        }
         file.chain_id = ChainId(tagged_hash("kestrel/genesis/v1", &bytes));
 
         let block = Arc::new(first_block(&file, &validators));
@@ -120,6 +132,11 @@ impl Genesis {
     /// Who may change the set.
     pub fn governance(&self) -> &Governance {
         &self.0.file.governance
+    }
+
+    /// What transfers cost.
+    pub fn fees(&self) -> Fees {
+        self.0.file.fees
     }
 
     /// How heights fall into epochs.

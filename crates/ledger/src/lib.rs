@@ -14,6 +14,7 @@ mod endpoint;
 pub mod engine;
 mod epochs;
 mod execute;
+mod fees;
 mod genesis;
 mod header;
 mod ids;
@@ -39,6 +40,7 @@ pub use change::{Action, Approval, Change, ChangeError, Governance, MAX_CHANGES,
 pub use endpoint::{Endpoint, EndpointError};
 pub use epochs::Epochs;
 pub use execute::{ExecuteError, Touched, execute, keys};
+pub use fees::Fees;
 pub use genesis::{Genesis, GenesisError};
 pub use header::{Header, HeaderError};
 pub use ids::{

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kestrel_trie::{Fragment, Hash, Update};
 
-use crate::{Digest, ExecuteError, Header, Transfer, block::body_digest, execute};
+use crate::{Digest, ExecuteError, Fees, Header, Transfer, block::body_digest, execute};
 
 /// The root that some transfers lead to from another root.
 ///
@@ -30,8 +30,9 @@ impl Transition {
     pub fn compute(
         before: impl Into<Arc<Fragment>>,
         transfers: &[Transfer],
+        fees: Fees,
     ) -> Result<(Self, Update), ExecuteError> {
-        let update = execute(before, transfers)?;
+        let update = execute(before, transfers, fees)?;
         let (from, to) = (update.before().hash(), update.after().hash());
         Ok((Self { from, body: body_digest(transfers), to }, update))
     }
@@ -70,7 +71,8 @@ mod tests {
         let value = Account { balance: 10, nonce: 0 }.to_value();
         let leaves = [Leaf { key: pay(1).from.key(), value }];
         let state = Fragment::from_leaves(Position::ROOT, &leaves).unwrap();
-        let compute = |before, transfers: &[_]| Transition::compute(before, transfers).unwrap().0;
+        let compute =
+            |before, transfers: &[_]| Transition::compute(before, transfers, Fees::ZERO).unwrap().0;
         let honest = compute(state.clone(), &[pay(1)]);
 
         let mut chain = crate::testing::Committee::new(4, 100, state.hash());

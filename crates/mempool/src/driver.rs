@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use kestrel_ledger::{Address, MeshKey, Tip};
 use kestrel_net::{Caller, Lane, Network};
-use kestrel_trie::Fragment;
+use kestrel_trie::{Fragment, Lookup};
 use tokio::{
     runtime::Handle,
     sync::watch,
@@ -179,12 +179,19 @@ impl Mempool {
             if senders.is_empty() {
                 continue;
             }
-            let Some((height, state)) = host.accounts(&senders).await else { continue };
+            let (fees, mut wanted) = (self.0.genesis.fees(), senders.clone());
+            if fees.account > 0 {
+                let pool = self.0.pool.lock();
+                wanted.extend(senders.iter().filter_map(|sender| pool.next_recipient(sender)));
+            }
+            let Some((height, state)) = host.accounts(&wanted).await else { continue };
             let mempool = self.clone();
             kestrel_work::blocking(move || {
+                let is_absent =
+                    |to: &Address| fees.account > 0 && state.get(&to.key()) == Lookup::Absent;
                 for address in &senders {
                     if let Some(account) = account(&state, address) {
-                        mempool.0.pool.lock().review(address, account, height);
+                        mempool.0.pool.lock().review(address, account, height, fees, is_absent);
                     }
                 }
             })

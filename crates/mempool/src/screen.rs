@@ -14,7 +14,7 @@ use std::{
     thread,
 };
 
-use kestrel_ledger::{Account, Address, Transfer};
+use kestrel_ledger::{Account, Address, Fees, Transfer};
 use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
 
@@ -39,6 +39,7 @@ pub(crate) struct Intake {
 pub(crate) struct Accounts {
     pub height: u64,
     pub known: HashMap<Address, Account>,
+    pub fees: Fees,
 }
 
 impl Intake {
@@ -71,10 +72,14 @@ impl Intake {
 }
 
 impl Accounts {
-    /// Whether the sender's account is known, and cannot pay for this transfer.
+    /// Whether the sender's account is known, and cannot pay for this transfer, even if the
+    /// recipient has an account.
     pub fn refutes(&self, transfer: &Transfer) -> bool {
         let account = self.known.get(&transfer.from);
-        account.is_some_and(|it| transfer.nonce < it.nonce || transfer.amount > it.balance)
+        let cost = self.fees.cost(transfer.amount, false);
+        account.is_some_and(|it| {
+            transfer.nonce < it.nonce || cost.is_none_or(|cost| cost > it.balance)
+        })
     }
 }
 
@@ -107,7 +112,7 @@ impl Mempool {
             let host = self.0.host.get().filter(|_| !senders.is_empty())?.upgrade()?;
             let (height, state) = host.accounts(&senders).await?;
             let known = senders.iter().filter_map(|it| Some((*it, account(&state, it)?)));
-            Some(Accounts { height, known: known.collect() })
+            Some(Accounts { height, known: known.collect(), fees: self.0.genesis.fees() })
         };
         read.await.unwrap_or_default()
     }

@@ -1,37 +1,36 @@
 //! Chooses a block's transfers, given the state that the block builds on.
 
-use kestrel_ledger::{Account, Address, MAX_TRANSFERS, Touched, Transfer};
+use kestrel_ledger::{Account, Address, Fees, MAX_TRANSFERS, Touched, Transfer};
 use kestrel_trie::{Fragment, Lookup};
 
 /// Those of `candidates` that apply to `parent` in order, up to a full block.
 ///
 /// The parent need not be final: what it already holds has a used nonce there, and is passed over.
 /// So is a transfer with an account that `parent` does not reveal. The result always executes.
-pub fn select(candidates: &[Transfer], parent: &Fragment) -> Vec<Transfer> {
+pub fn select(candidates: &[Transfer], parent: &Fragment, fees: Fees) -> Vec<Transfer> {
     // One walk in the order of the keys. A large witness is too big for the processor's cache, and
     // a walk for each key would miss it at every level.
     let Touched { keys, places } = Touched::by(candidates);
-    let mut accounts: Vec<_> = parent.get_many(&keys).into_iter().map(read).collect();
+    let found = parent.get_many(&keys).into_iter().map(read);
+    let (is_known, mut accounts): (Vec<_>, Vec<_>) =
+        found.map(|account| (account.is_some(), account.flatten())).unzip();
     let apply = |(transfer, [from, to]): (&Transfer, [usize; 2])| {
-        let debited = accounts[from]?.debit(transfer).ok()?;
-        let recipient = if to == from { debited } else { accounts[to]? };
-        let credited = recipient.credit(transfer.amount).ok()?;
-        accounts[from] = Some(debited);
-        accounts[to] = Some(credited);
-        Some(*transfer)
+        let is_known = is_known[from] && is_known[to];
+        (is_known && fees.apply(transfer, &mut accounts, [from, to]).is_ok()).then_some(*transfer)
     };
     candidates.iter().zip(places).filter_map(apply).take(MAX_TRANSFERS).collect()
 }
 
 /// An account as transfers see it, if `state` reveals it.
 pub(crate) fn account(state: &Fragment, address: &Address) -> Option<Account> {
-    read(state.get(&address.key()))
+    read(state.get(&address.key())).map(Option::unwrap_or_default)
 }
 
-fn read(found: Lookup) -> Option<Account> {
+/// `None` if it is not revealed, and `Some(None)` if it is proven absent.
+fn read(found: Lookup) -> Option<Option<Account>> {
     match found {
-        Lookup::Present(value) => Account::from_value(&value).ok(),
-        Lookup::Absent => Some(Account::default()),
+        Lookup::Present(value) => Account::from_value(&value).ok().map(Some),
+        Lookup::Absent => Some(None),
         Lookup::Missing => None,
     }
 }
@@ -50,7 +49,7 @@ mod tests {
         let parent = state([(1, 100, 2)]);
         let candidates = [(5, 1), (101, 2), (60, 2), (30, 2), (40, 3), (1, 4)]
             .map(|(amount, nonce)| pay(1, 2, amount, nonce).1);
-        assert_eq!(select(&candidates, &parent), [candidates[2], candidates[4]]);
+        assert_eq!(select(&candidates, &parent, Fees::ZERO), [candidates[2], candidates[4]]);
     }
 
     proptest! {
@@ -58,14 +57,15 @@ mod tests {
         fn the_choice_executes_on_any_partial_state(
             picks in prop::collection::vec((0..12u64, 0..40u64, 0..60u64, 0..3u64), 0..80),
             revealed in 0..80usize,
+            fees in (0..3u64, 0..50u64).prop_map(|(transfer, account)| Fees { transfer, account }),
         ) {
             let candidates: Vec<_> =
                 picks.iter().map(|&(from, to, amount, nonce)| pay(from, to, amount, nonce).1).collect();
             let known = keys(&candidates[..revealed.min(candidates.len())]);
             let parent = state((0..30).map(|index| (index, 100, 0)));
             let parent = parent.prove(Position::ROOT, &known).unwrap();
-            let chosen = select(&candidates, &parent);
-            prop_assert!(execute(parent, &chosen).is_ok());
+            let chosen = select(&candidates, &parent, fees);
+            prop_assert!(execute(parent, &chosen, fees).is_ok());
         }
     }
 }

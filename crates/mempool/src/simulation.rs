@@ -10,7 +10,7 @@ use std::{
 };
 
 use kestrel_ledger::{
-    Block, MAX_TRANSFERS, MeshKey, execute,
+    Block, Fees, MAX_TRANSFERS, MeshKey, execute,
     testing::{Committee, candidate},
 };
 use kestrel_net::Peer;
@@ -128,8 +128,9 @@ fn run(case: Case) -> Figures {
                     let height = chain.head().height() + 1;
                     let limit = if height.is_multiple_of(censor_every) { 0 } else { block_limit };
                     let pool = &nodes[leader(round)].pool;
-                    let chosen = select(&pool.candidates(&Pending::default(), limit), &accounts);
-                    accounts = execute(accounts, &chosen).unwrap().after().clone();
+                    let chosen =
+                        select(&pool.candidates(&Pending::default(), limit), &accounts, Fees::ZERO);
+                    accounts = execute(accounts, &chosen, Fees::ZERO).unwrap().after().clone();
                     let chosen = chosen.iter().map(|it| (it.id(), *it)).collect();
                     let mut header = chain.step().block.header().clone();
                     header.context.round = kestrel_ledger::engine::round(round.epoch, round.view);

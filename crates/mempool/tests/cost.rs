@@ -54,12 +54,15 @@ async fn cost_of_a_block() {
             note("candidates", began);
             let parent = state.prove(Position::ROOT, &keys(&candidates)).unwrap();
             let began = Instant::now();
-            let chosen = select(&candidates, &parent);
+            let chosen = select(&candidates, &parent, kestrel_ledger::Fees::ZERO);
             note("select", began);
             let began = Instant::now();
             assert!(chosen.len() == size && mempool.all_signed(&chosen));
             note("all_signed, all held", began);
-            state = kestrel_ledger::execute(state, &chosen).unwrap().into_parts().1;
+            state = kestrel_ledger::execute(state, &chosen, kestrel_ledger::Fees::ZERO)
+                .unwrap()
+                .into_parts()
+                .1;
             let block = Block::seal(chain.step().block.header().clone(), chosen);
             let (stranger, began) = (Mempool::new(&id, Config::default()), Instant::now());
             assert!(stranger.all_signed(block.transfers()));

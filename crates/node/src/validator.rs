@@ -88,11 +88,12 @@ impl Validator {
                 .await;
         let accounts = self.state.syncer.in_memory(&state, &keys).await;
         let gathered = began.elapsed();
-        let (syncer, tried) = (self.state.syncer.clone(), candidates.len());
+        let (syncer, tried, fees) =
+            (self.state.syncer.clone(), candidates.len(), self.genesis.fees());
         let (transfers, after) = blocking(move || {
-            let transfers = kestrel_mempool::select(&candidates, &accounts);
+            let transfers = kestrel_mempool::select(&candidates, &accounts, fees);
             let before = proof_of(&transfers, accounts, tried);
-            let (transition, update) = Transition::compute(before, &transfers)?;
+            let (transition, update) = Transition::compute(before, &transfers, fees)?;
             let version = syncer.stage(&state, update)?;
             Ok::<_, Failure>((transfers, Staged { version, transition }))
         })

@@ -8,6 +8,7 @@ mod bad_disk;
 mod by_hash;
 mod db;
 mod fates;
+mod fees;
 #[cfg(feature = "filler")]
 mod filler;
 mod full_disk;

@@ -75,11 +75,12 @@ pub struct Said {
 
 impl Facts {
     pub fn new(run: Run) -> Self {
+        let fees = serde_json::from_value(run.genesis["fees"].clone()).unwrap_or_default();
         let genesis_root = Hash::deserialize(&run.genesis["state_root"]).ok();
         let node = |_| NodeFacts { honest: true, ..NodeFacts::default() };
         Self {
             nodes: run.nodes.iter().map(node).collect(),
-            replay: Replay::new(run.accounts.clone(), genesis_root),
+            replay: Replay::new(run.accounts.clone(), fees, genesis_root),
             run,
             steps: Vec::new(),
             proposed: HashMap::new(),

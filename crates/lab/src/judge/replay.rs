@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use kestrel_client::AccountAnswer;
-use kestrel_ledger::{Account, Digest, Population};
+use kestrel_ledger::{Account, Digest, Fees, Population};
 use kestrel_trie::{Fragment, Hash, Leaf, Position};
 
 use crate::record::{Batch, Block, Included, Number, Payment, Serial, Time};
@@ -16,6 +16,7 @@ const MAX_ACCOUNTS_IN_TRIE: u64 = 200_000;
 
 pub struct Replay {
     population: Population,
+    fees: Fees,
     /// Each changed account's states, by the height from which they hold.
     history: HashMap<Number, Vec<(u64, Account)>>,
     trie: Option<Fragment>,
@@ -46,13 +47,13 @@ impl Sent {
 }
 
 impl Replay {
-    pub fn new(population: Population, genesis_root: Option<Hash>) -> Self {
+    pub fn new(population: Population, fees: Fees, genesis_root: Option<Hash>) -> Self {
         let trie = (population.accounts <= MAX_ACCOUNTS_IN_TRIE).then(|| {
             let leaves: Vec<_> = (0..population.accounts).map(|n| population.leaf(n)).collect();
             Fragment::from_leaves(Position::ROOT, &leaves).expect("the root covers every key")
         });
         let (history, blocks, batches) = Default::default();
-        Self { population, history, trie, blocks, genesis_root, batches }
+        Self { population, fees, history, trie, blocks, genesis_root, batches }
     }
 
     pub fn height(&self) -> u64 {
@@ -146,7 +147,9 @@ impl Replay {
         if nonce != sender.nonce {
             return Err("has the wrong nonce");
         }
-        let balance = sender.balance.checked_sub(amount).ok_or("overdraws")?;
+        let making = if self.account(to, height).is_some() { 0 } else { self.fees.account };
+        let mut charges = [amount, self.fees.transfer, making].into_iter();
+        let balance = charges.try_fold(sender.balance, u64::checked_sub).ok_or("overdraws")?;
         self.set(from, height, Account { balance, nonce: nonce + 1 });
         let receiver = self.account(to, height).unwrap_or_default();
         self.set(to, height, Account { balance: receiver.balance + amount, ..receiver });

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_ledger::{
-    Account, Address, ExecuteError, Rejection, Signature, Transfer, execute, keys,
+    Account, Address, ExecuteError, Fees, Rejection, Signature, Transfer, execute, keys,
 };
 use kestrel_trie::{Fragment, Leaf, Position, Value};
 use proptest::prelude::*;
@@ -15,12 +15,14 @@ impl Model {
         Self((0..accounts).map(|index| (address(index), (100, 0))).collect())
     }
 
-    fn apply(&mut self, transfer: &Transfer) -> bool {
+    fn apply(&mut self, transfer: &Transfer, fees: Fees) -> bool {
         let Some(&(balance, nonce)) = self.0.get(&transfer.from) else { return false };
-        if nonce != transfer.nonce || !(1..=balance).contains(&transfer.amount) {
+        let making = if self.0.contains_key(&transfer.to) { 0 } else { fees.account };
+        let cost = transfer.amount + fees.transfer + making;
+        if nonce != transfer.nonce || transfer.amount == 0 || cost > balance {
             return false;
         }
-        self.0.insert(transfer.from, (balance - transfer.amount, nonce + 1));
+        self.0.insert(transfer.from, (balance - cost, nonce + 1));
         self.0.entry(transfer.to).or_default().0 += transfer.amount;
         true
     }
@@ -45,8 +47,11 @@ fn pay(from: u8, to: u8, amount: u64, nonce: u64) -> Transfer {
 proptest! {
     #[test]
     fn a_witness_and_the_full_state_both_reach_the_model(
-        blocks in prop::collection::vec(prop::collection::vec((0..60u8, 0..90u8, 0..130u64), 0..60), 1..6)
+        blocks in prop::collection::vec(prop::collection::vec((0..60u8, 0..90u8, 0..130u64), 0..60), 1..6),
+        transfer in 0..3u64,
+        account in prop_oneof![Just(0), 1..30u64],
     ) {
+        let fees = Fees { transfer, account };
         let mut model = Model::new(40);
         for wishes in blocks {
             let full = model.trie();
@@ -55,8 +60,8 @@ proptest! {
                 let nonce = model.0.get(&address(from)).map_or(0, |account| account.1);
                 let transfer = pay(from, to, amount, nonce);
                 transfers.push(transfer);
-                if !model.apply(&transfer) {
-                    let refused = execute(full.clone(), &transfers);
+                if !model.apply(&transfer, fees) {
+                    let refused = execute(full.clone(), &transfers, fees);
                     let Err(ExecuteError::Invalid { index, .. }) = refused else { panic!() };
                     transfers.pop();
                     prop_assert_eq!(index, transfers.len());
@@ -64,7 +69,7 @@ proptest! {
             }
             let witness = full.prove(Position::ROOT, &keys(&transfers)).unwrap();
             for before in [witness, full] {
-                prop_assert_eq!(execute(before, &transfers)?.after().hash(), model.trie().hash());
+                prop_assert_eq!(execute(before, &transfers, fees)?.after().hash(), model.trie().hash());
             }
         }
     }
@@ -86,9 +91,28 @@ fn each_rule_has_its_own_rejection() {
         (pay(9, 1, 1, 0), Rejection::InsufficientFunds { balance: 0 }),
     ];
     for (transfer, reason) in cases {
-        let result = execute(Model::new(2).trie(), &[transfer]);
+        let result = execute(Model::new(2).trie(), &[transfer], Fees::ZERO);
         assert_eq!(result, Err(ExecuteError::Invalid { index: 0, reason }));
     }
+}
+
+#[test]
+fn fees_are_burned_and_an_account_is_paid_for_once() {
+    let mut model = Model::new(2);
+    model.0.insert(address(2), (0, 0));
+    let after = |transfers: &[Transfer], transfer, account| {
+        let update = execute(model.trie(), transfers, Fees { transfer, account }).ok()?;
+        Some(update.after().hash())
+    };
+    // To a new account twice, to oneself, and all that is left to an account that holds nothing.
+    let transfers = [pay(0, 9, 10, 0), pay(0, 9, 10, 1), pay(0, 0, 50, 2), pay(0, 2, 48, 3)];
+    let expected = [(0, (0, 4)), (1, (100, 0)), (2, (48, 0)), (9, (20, 0))];
+    let expected = Model(expected.map(|(index, account)| (address(index), account)).into());
+    assert_eq!(after(&transfers, 3, 20), Some(expected.trie().hash()));
+    assert_eq!(after(&transfers, 3, 21), None);
+    assert_eq!(after(&[pay(0, 0, 98, 0)], 3, 0), None);
+    assert_eq!(after(&[pay(0, 1, u64::MAX, 0)], 3, 0), None, "the cost must not wrap around");
+    assert_eq!(after(&[pay(0, 9, 1, 0)], 3, u64::MAX), None);
 }
 
 #[test]
@@ -96,19 +120,21 @@ fn a_hidden_account_is_missing_and_never_absent() {
     let full = Model::new(200).trie();
     let transfers = [pay(0, 1, 5, 0), pay(2, 3, 5, 0)];
     let partial = full.prove(Position::ROOT, &[address(0).key()]).unwrap();
-    let Err(ExecuteError::Missing(holes)) = execute(partial.clone(), &transfers) else { panic!() };
+    let Err(ExecuteError::Missing(holes)) = execute(partial.clone(), &transfers, Fees::ZERO) else {
+        panic!()
+    };
 
     // One round of fetching what it named is enough.
     let pieces = holes.0.iter().map(|hole| full.prove(hole.id.position, &hole.keys).unwrap());
     let filled = partial.merge(&pieces.collect::<Vec<_>>());
-    let root = |before| execute(before, &transfers).unwrap().after().hash();
+    let root = |before| execute(before, &transfers, Fees::ZERO).unwrap().after().hash();
     assert_eq!(root(filled), root(full));
 }
 
 #[test]
 fn an_empty_block_needs_no_state() {
     let id = Model::new(9).trie().id();
-    assert_eq!(execute(Fragment::stub(id), &[]).unwrap().after().id(), id);
+    assert_eq!(execute(Fragment::stub(id), &[], Fees::ZERO).unwrap().after().id(), id);
 }
 
 #[test]

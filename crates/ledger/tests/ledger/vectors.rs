@@ -5,7 +5,7 @@ use std::{env, fs};
 
 use commonware_codec::Encode;
 use kestrel_ledger::{
-    Account, Action, Block, Digest, FinalProof, Population, Tip, ValidatorSet, Wire, engine,
+    Account, Action, Block, Digest, Fees, FinalProof, Population, Tip, ValidatorSet, Wire, engine,
     execute,
     testing::{Committee, candidate},
 };
@@ -63,7 +63,7 @@ fn vectors() -> Value {
     let payer = people.key(0).unwrap();
     let transfer = payer.transfer(id, people.address(5), 300, 0);
     let transfers = vec![transfer, payer.transfer(id, payer.address(), 1, 1)];
-    let state = execute(first, &transfers).unwrap().after().clone();
+    let state = execute(first, &transfers, Fees::ZERO).unwrap().after().clone();
     let paid = chain.extend(state.hash(), transfers, Vec::new());
 
     let mesh_key = candidate(1).validator.mesh_key;

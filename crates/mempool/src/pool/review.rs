@@ -11,7 +11,7 @@
 
 use std::collections::HashSet;
 
-use kestrel_ledger::{Account, Address, TransferId};
+use kestrel_ledger::{Account, Address, Fees, TransferId};
 
 use super::{Entry, Pool, Shelf};
 use crate::{Dropped, screen::Accounts};
@@ -57,7 +57,7 @@ impl Pool {
     /// Notes the nonces in accounts that were read for a new batch, and returns the accounts that
     /// no final block has paid since. A transfer parked by any other might never be woken.
     pub fn learn(&mut self, mut accounts: Accounts) -> Accounts {
-        let Accounts { height, known } = &mut accounts;
+        let Accounts { height, known, .. } = &mut accounts;
         if *height <= self.height {
             for (address, account) in known.iter().filter(|(_, account)| account.nonce > 0) {
                 self.use_nonces(address, account.nonce, Dropped::StaleNonce);
@@ -88,8 +88,27 @@ impl Pool {
         entry.since + LINGER_BLOCKS <= self.clock
     }
 
-    /// Judges a sender's transfers by its account at a final height.
-    pub fn review(&mut self, address: &Address, account: Account, height: u64) {
+    /// Whom the first of a sender's forwarded transfers pays. Whether that account exists decides
+    /// the transfer's cost.
+    pub fn next_recipient(&self, address: &Address) -> Option<Address> {
+        let active = &self.shelves.senders.get(address)?.active;
+        let mut entries = active.iter().map(|(_, id)| self.shelves.indexed(id));
+        entries.find(|entry| entry.shelf == Shelf::Outbox).map(|entry| entry.transfer.to)
+    }
+
+    /// Judges a sender's transfers by its account at a final height. `is_absent` tells whether a
+    /// recipient is known to have no account there.
+    ///
+    /// Only the next transfer is charged for making an account, since a later one's recipient may
+    /// have been made by its turn. If it still lacks that fee then, a later review parks it.
+    pub fn review(
+        &mut self,
+        address: &Address,
+        account: Account,
+        height: u64,
+        fees: Fees,
+        is_absent: impl Fn(&Address) -> bool,
+    ) {
         let Some(sender) = self.shelves.senders.get(address) else { return };
         // An older account would miss a payment that we have seen, and that will not wake us again.
         // With a newer one, we would call a transfer stale that we are about to see final.
@@ -104,8 +123,10 @@ impl Pool {
         let mut blocked = Vec::new();
         for &(nonce, id) in &sender.active {
             let entry = self.shelves.indexed(&id);
-            if nonce == next && entry.transfer.amount <= balance {
-                balance -= if entry.transfer.to == *address { 0 } else { entry.transfer.amount };
+            let (to, amount) = (entry.transfer.to, entry.transfer.amount);
+            let cost = fees.cost(amount, nonce == account.nonce && is_absent(&to));
+            if let Some(cost) = cost.filter(|cost| nonce == next && *cost <= balance) {
+                balance -= if to == *address { cost - amount } else { cost };
                 next = next.saturating_add(1);
             } else if entry.shelf == Shelf::Outbox && self.lingers(entry) {
                 // A young one behind a gap may only be waiting for one that went to another node.

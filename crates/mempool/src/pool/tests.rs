@@ -1,4 +1,4 @@
-use kestrel_ledger::Account;
+use kestrel_ledger::{Account, Fees};
 
 use super::{review::LINGER_BLOCKS, *};
 use crate::testing::{address, pay};
@@ -34,7 +34,7 @@ impl Pool {
     /// Shows every lingering sender the same account.
     fn review_all(&mut self, balance: u64, nonce: u64) {
         for address in self.due_for_review(usize::MAX) {
-            self.review(&address, Account { balance, nonce }, self.height);
+            self.review(&address, Account { balance, nonce }, self.height, Fees::ZERO, |_| false);
         }
     }
 
@@ -81,6 +81,23 @@ fn a_final_block_settles_a_nonce_for_all_its_rivals() {
 }
 
 #[test]
+fn a_transfer_is_parked_only_for_fees_that_it_is_sure_to_lack() {
+    let fees = Fees { transfer: 2, account: 10 };
+    let fates = |balance, is_absent: bool| {
+        let (mut pool, sent) = (Pool::new(CONFIG), [pay(1, 9, 5, 0), pay(1, 9, 5, 1)]);
+        pool.submit(&sent).unwrap();
+        pool.pass(LINGER_BLOCKS);
+        assert_eq!(pool.next_recipient(&address(1)), Some(address(9)));
+        pool.review(&address(1), Account { balance, nonce: 0 }, pool.height, fees, |_| is_absent);
+        pool.fates(&sent)
+    };
+    assert_eq!(fates(14, false), [Fate::Pending, Fate::Pending]);
+    assert_eq!(fates(13, false), [Fate::Pending, Fate::Parked]);
+    assert_eq!(fates(24, true), [Fate::Pending, Fate::Pending]);
+    assert_eq!(fates(16, true), [Fate::Parked, Fate::Parked]);
+}
+
+#[test]
 fn only_lingering_transfers_cost_a_look_at_the_state() {
     let mut pool = Pool::new(CONFIG);
     pool.submit(&[pay(1, 9, 1, 0)]).unwrap();
@@ -102,7 +119,13 @@ fn a_backlog_of_valid_transfers_is_not_read_to_its_end_but_one_of_junk_is() {
         let mut read = 0;
         for _ in 0..20 {
             for address in pool.due_for_review(100) {
-                pool.review(&address, Account { balance, nonce: 0 }, pool.height);
+                pool.review(
+                    &address,
+                    Account { balance, nonce: 0 },
+                    pool.height,
+                    Fees::ZERO,
+                    |_| false,
+                );
                 read += 1;
             }
         }
@@ -163,7 +186,7 @@ fn an_account_from_before_a_payment_parks_nothing() {
     pool.submit(&sent).unwrap();
     pool.pass(LINGER_BLOCKS);
     pool.finalize(&[pay(2, 1, 50, 0)]);
-    pool.review(&address(1), Account::default(), LINGER_BLOCKS);
+    pool.review(&address(1), Account::default(), LINGER_BLOCKS, Fees::ZERO, |_| false);
     assert_eq!(pool.fates(&sent), [Fate::Pending]);
 }
 
@@ -188,7 +211,7 @@ fn junk_that_fills_the_pool_gives_way_within_the_same_block() {
     let mut pool = Pool::new(CONFIG);
     let junk: Vec<_> = (100..140).map(|from| pay(from, 9, 1, 0)).collect();
     let known = junk.iter().map(|(_, transfer)| (transfer.from, Account::default())).collect();
-    pool.add_own(&junk, &Accounts { height: 0, known }).unwrap();
+    pool.add_own(&junk, &Accounts { known, ..Accounts::default() }).unwrap();
     let valid = pay(1, 9, 1, 0);
     pool.submit(&[valid]).unwrap();
     assert_eq!(pool.counts(), Counts { outbox: 1, parked: CONFIG.capacity - 1, relayed: 0 });
@@ -295,7 +318,8 @@ fn a_new_transfer_is_parked_only_by_an_account_that_nobody_has_paid_since() {
     let fate_after = |blocks: &dyn Fn(&mut Pool)| {
         let mut pool = Pool::new(CONFIG);
         blocks(&mut pool);
-        let empty = Accounts { height: 0, known: [(address(1), Account::default())].into() };
+        let empty =
+            Accounts { known: [(address(1), Account::default())].into(), ..Accounts::default() };
         let accounts = pool.learn(empty);
         pool.add_own(&sent, &accounts).unwrap();
         pool.fates(&sent)[0]

@@ -204,7 +204,8 @@ impl State {
         let before = self.syncer.load(&parent, &keys, Priority::Witness, began + PATIENCE).await?;
         let loaded = began.elapsed();
         blocking(move || {
-            let (transition, update) = Transition::compute(before, block.transfers())?;
+            let fees = self.chain.genesis().fees();
+            let (transition, update) = Transition::compute(before, block.transfers(), fees)?;
             let (height, transfers) = (block.height(), block.transfers().len());
             tracing::debug!(height, transfers, ?loaded, took = ?began.elapsed(), "executed a block");
             if transition.root() != block.header().state_root {

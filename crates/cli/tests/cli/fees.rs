@@ -1,0 +1,60 @@
+//! Fees on a running chain.
+
+use kestrel_client::{Client, TransferFate};
+use kestrel_ledger::Genesis;
+use kestrel_node::home::Secret;
+use serde_json::Value;
+
+use crate::shell::{Shell, eventually};
+
+/// Validator 3 has no state and validator 2 is down, so every block needs a vote that was
+/// computed from a witness.
+#[test]
+fn fees_are_burned_and_what_cannot_pay_them_is_parked() {
+    let mut shell = Shell::with_testnet("--blank 1 --transfer-fee 3 --account-fee 50");
+    let _nodes = [(0, ""), (1, ""), (3, "--fill off")]
+        .map(|(node, flags)| shell.start_node(&format!("net/node{node}"), flags));
+    shell.variables.push(("KESTREL_HOME", "net/node0".into()));
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(0));
+    let balance = |address: &str| -> u64 {
+        let answer: Value = shell.ok(&format!("balance {address} --json")).parse().unwrap();
+        answer["balance"].as_str().unwrap().parse().unwrap()
+    };
+    let rich = shell.ok("address net/spenders/0.key");
+    let [poor, stranger] = ["poor", "stranger"].map(|name| shell.ok(&format!("keygen {name}.key")));
+
+    let before = balance(&rich);
+    for _ in 0..2 {
+        shell.ok(&format!("send --key net/spenders/0.key --to {poor} --amount 20"));
+    }
+    assert_eq!((before - balance(&rich), balance(&poor)), (2 * 23 + 50, 40));
+    shell.fails(&format!("send --key poor.key --to {rich} --amount 38"), "holds only 40");
+    shell.fails(&format!("send --key poor.key --to {stranger} --amount 1"), "holds only 40");
+
+    // A client that does not check first.
+    let genesis: Genesis = serde_json::from_value(shell.json("net/genesis.json")).unwrap();
+    let key = Secret::read(&shell.path("poor.key")).unwrap().account_key();
+    let short = key.transfer(genesis.chain_id(), stranger.parse().unwrap(), 1, 0);
+    let (runtime, client) =
+        (tokio::runtime::Runtime::new().unwrap(), Client::new(&shell.api(1)).unwrap());
+    assert_eq!(runtime.block_on(client.submit(&[short])).unwrap().accepted, 1);
+    eventually(|| {
+        matches!(runtime.block_on(client.transfer(&short.id())), Ok(TransferFate::Parked))
+    });
+
+    shell.ok(&format!("send --key poor.key --to {rich} --amount 37"));
+    assert_eq!((before - balance(&rich), balance(&poor), balance(&stranger)), (59, 0, 0));
+}
+
+#[test]
+fn fees_are_part_of_the_chain_id_and_must_be_payable() {
+    let shell = Shell::with_testnet("--transfer-fee 3");
+    let mut genesis = shell.json("net/genesis.json");
+    genesis["fees"]["transfer"] = "2".into();
+    shell.write("cheaper.json", genesis.to_string());
+    shell.fails("init --home home --genesis cheaper.json", "chain_id is not the hash");
+
+    let flags = format!("--validators 4 --accounts 9 --account-fee {}", u64::MAX);
+    shell.fails(&format!("testnet dear {flags}"), "the fees leave nothing");
+    assert!(!shell.path("dear/node0").exists() && !shell.path("home").exists());
+}
