@@ -135,12 +135,25 @@ pub struct Voted {
     pub state_root: Hash,
 }
 
+/// The waits of a vote that are not the application's. The first is for the block's pieces.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// The block is here, and its parent must be notarized and at hand.
+    Parent,
+    /// It has been executed, and must be synced.
+    Disk,
+    /// It is valid, and the engine or the review must sign.
+    Signing,
+}
+
 /// What consensus reports, as it happens.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "the fields are named for what they hold")]
 pub enum Event {
     /// This node sent a proposal, or first heard of one.
     Proposal { epoch: u64, view: u64, block: Digest, height: Option<u64> },
+    /// The vote on a proposal now waits for something else.
+    Waiting { epoch: u64, view: u64, wait: Wait },
     /// This node sent a vote. `proposal` is the bytes that it signed. For a `nullify`, whose
     /// repeats are not reported, that is empty and `voted` is `None`.
     Vote {

@@ -31,7 +31,7 @@ use tokio::{
 };
 
 use crate::{
-    Abstention, Event, Invalid, Verdict,
+    Abstention, Event, Invalid, Verdict, Wait,
     block_size::{BlockSize, Sample},
     blocks::{Blocks, Coded},
     certified::Certified,
@@ -231,6 +231,11 @@ impl Reviews {
         });
     }
 
+    fn enter(&self, round: Round, wait: Wait) {
+        let (epoch, view) = (round.epoch().get(), round.view().get());
+        self.host.observe(Event::Waiting { epoch, view, wait });
+    }
+
     async fn run(self: Arc<Self>, roster: Roster, review: Arc<Review>) {
         tokio::select! {
             () = self.examine_and_vote(&roster, &review) => {}
@@ -276,6 +281,7 @@ impl Reviews {
                 return;
             }
         }
+        self.enter(review.round, Wait::Signing);
         review.stage.send_replace(Stage::Valid);
 
         review.waits_for(Abstention::Fenced);
@@ -304,6 +310,7 @@ impl Reviews {
         };
         let block = review.block.get_or_init(|| coded.clone()).inner_shared();
         self.check_round(&block, round)?;
+        self.enter(round, Wait::Parent);
 
         let execute = async {
             // A leader's word opens a review, but must not make us execute a chain of its invention.
@@ -329,6 +336,7 @@ impl Reviews {
                 match self.host.execute(block.clone(), roster.set.clone(), ancestors).await {
                     Verdict::Valid(transition) => {
                         review.executed_at.get_or_init(Instant::now);
+                        self.enter(round, Wait::Disk);
                         break Ok((parent, transition));
                     }
                     Verdict::Invalid(why) => break Err(why),

@@ -27,6 +27,7 @@ mod options;
 mod pools;
 mod read_ahead;
 mod run;
+mod stages;
 mod stall;
 mod state;
 mod state_link;

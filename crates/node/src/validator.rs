@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kestrel_chain::AddError;
+use kestrel_client::{Stage, Stages};
 use kestrel_consensus::{
-    Ancestors, Application, Built, Event, Invalid, Missing, Slot, Step, Turn, Verdict,
+    Ancestors, Application, Built, Event, Invalid, Missing, Slot, Step, Turn, Verdict, Wait,
 };
 use kestrel_ledger::{
     Block, Certificate, Draft, Genesis, Touched, Transfer, Transition, ValidatorSet,
@@ -18,6 +19,7 @@ use tracing::{debug, warn};
 use crate::duty::Duty;
 use crate::http::Api;
 use crate::read_ahead;
+use crate::stages::{Stopwatches, round_of};
 use crate::state::{Failure, Staged, State};
 
 const RETRY_ARCHIVE: Duration = Duration::from_secs(1);
@@ -47,7 +49,9 @@ impl Validator {
                 Err(Failure::Invalid(_)) => Err(Missing::ParentState.into()),
                 state => state,
             }?;
-            self.state.execute(&block, parent).await
+            let staged = self.state.execute(&block, parent).await?;
+            self.state.stopwatches.enter(round_of(block.header()), Stage::Signatures);
+            Ok::<_, Failure>(staged)
         };
         let check_signatures = async {
             let (mempool, block) = (self.mempool.clone(), block.clone());
@@ -184,32 +188,53 @@ impl Application for Validator {
 
     fn observe(&self, event: Event) {
         self.duty.observe(&event);
-        self.api.publish(for_clients(event));
+        if let Some(event) = for_clients(event, &self.state.stopwatches) {
+            self.api.publish(event);
+        }
     }
 }
 
-fn for_clients(event: Event) -> kestrel_client::Event {
+/// Times the stages of votes by `event`, and returns what clients are told of it.
+fn for_clients(event: Event, stopwatches: &Stopwatches) -> Option<kestrel_client::Event> {
     use kestrel_client::{Event as Public, Step as PublicStep};
-    match event {
+    Some(match event {
         Event::Proposal { epoch, view, block, height } => {
+            // Only a leader knows the height by now, and it has done its work before.
+            if height.is_none() {
+                stopwatches.start((epoch, view));
+            }
             Public::Proposal { epoch, view, block, height }
         }
-        Event::Abstain { epoch, view, reason } => {
-            Public::Abstain { epoch, view, reason: reason.to_string() }
+        Event::Waiting { epoch, view, wait } => {
+            let stage = match wait {
+                Wait::Parent => Stage::Parent,
+                Wait::Disk => Stage::Disk,
+                Wait::Signing => Stage::Signing,
+            };
+            stopwatches.enter((epoch, view), stage);
+            return None;
         }
-        Event::Vote { step, epoch, view, proposal, signature, voted } => Public::Vote {
-            step: match step {
-                Step::Notarize => PublicStep::Notarize,
-                Step::Finalize => PublicStep::Finalize,
-                Step::Nullify => PublicStep::Nullify,
-            },
-            epoch,
-            view,
-            signature,
-            proposal,
-            height: voted.map(|voted| voted.height),
-            block: voted.map(|voted| voted.block),
-            state_root: voted.map(|voted| voted.state_root),
-        },
-    }
+        Event::Abstain { epoch, view, reason } => {
+            let stages_ms = stopwatches.stop((epoch, view));
+            Public::Abstain { epoch, view, reason: reason.to_string(), stages_ms }
+        }
+        Event::Vote { step, epoch, view, proposal, signature, voted } => {
+            let (step, stages_ms) = match step {
+                Step::Notarize => (PublicStep::Notarize, stopwatches.stop((epoch, view))),
+                Step::Finalize => (PublicStep::Finalize, Stages::default()),
+                Step::Nullify => (PublicStep::Nullify, Stages::default()),
+            };
+            Public::Vote {
+                step,
+                epoch,
+                view,
+                signature,
+                proposal,
+                height: voted.map(|voted| voted.height),
+                block: voted.map(|voted| voted.block),
+                state_root: voted.map(|voted| voted.state_root),
+                stages_ms,
+            }
+        }
+    })
 }

@@ -64,9 +64,9 @@ pub mod wire;
 mod workers;
 
 pub use config::Config;
-pub use load::Priority;
 #[cfg(feature = "adversary")]
 pub use load::SlowDisk;
+pub use load::{Phase, Priority};
 pub use pause::Pause;
 pub use queries::Queries;
 #[cfg(feature = "adversary")]

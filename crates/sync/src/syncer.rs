@@ -9,7 +9,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 use crate::driver::{self, Command};
-use crate::load::{Load, Priority};
+use crate::load::{Load, Phase, Priority};
 use crate::shared::Shared;
 use crate::wire::{Purpose, Target};
 use crate::{Config, Pause, Stats, Transport};
@@ -72,6 +72,18 @@ impl Syncer {
         priority: Priority,
         deadline: impl Into<Instant>,
     ) -> Result<Arc<Fragment>, Unavailable> {
+        self.load_in_phases(version, keys, priority, deadline.into(), |_| {}).await
+    }
+
+    /// [`Self::load`], which calls `enter` as each phase begins.
+    pub async fn load_in_phases(
+        &self,
+        version: &Version,
+        keys: &[Key],
+        priority: Priority,
+        deadline: Instant,
+        enter: impl Fn(Phase),
+    ) -> Result<Arc<Fragment>, Unavailable> {
         if priority == Priority::Query
             && !self.shared.store.is_complete()
             && (self.shared.imports.is_full()
@@ -79,8 +91,8 @@ impl Syncer {
         {
             return Err(self.overloaded());
         }
-        let load = self.prepare(version.clone(), priority, deadline.into());
-        match load.run(keys.to_vec()).await.map_err(Unavailable::Store)? {
+        let load = self.prepare(version.clone(), priority, deadline);
+        match load.run(keys.to_vec(), enter).await.map_err(Unavailable::Store)? {
             (proof, 0) => Ok(proof),
             (partial, missing) => {
                 self.shared.stats.lock().late_loads += 1;

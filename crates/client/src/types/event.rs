@@ -5,7 +5,10 @@ use kestrel_trie::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::schema::{Hex, Hex32};
+use super::{
+    Stages,
+    schema::{Hex, Hex32},
+};
 
 /// Something that a node did or saw. `block` is always the header's digest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -41,9 +44,19 @@ pub enum Event {
         #[serde(skip_serializing_if = "Option::is_none")]
         #[schema(value_type = Option<Hex32>)]
         state_root: Option<Hash>,
+        /// Where the time went since its first sight of the proposal. Only for a `notarize`.
+        #[serde(default, skip_serializing_if = "Stages::is_empty")]
+        stages_ms: Stages,
     },
     /// It gave up on a block.
-    Abstain { epoch: u64, view: u64, reason: String },
+    Abstain {
+        epoch: u64,
+        view: u64,
+        reason: String,
+        /// Where the time went since its first sight of the proposal.
+        #[serde(default, skip_serializing_if = "Stages::is_empty")]
+        stages_ms: Stages,
+    },
     /// A block is final here.
     Final {
         height: u64,

@@ -7,7 +7,7 @@ use kestrel_trie::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::schema::Hex32;
+use super::{Stages, schema::Hex32};
 
 /// The answer of `GET /v1/status`. The default is that of a node that has only just started.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -149,7 +149,7 @@ pub struct Overview {
 }
 
 /// What a validator did about one proposal.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct VoteRecord {
     /// The proposal's epoch.
     pub epoch: u64,
@@ -161,15 +161,19 @@ pub struct VoteRecord {
     pub outcome: Outcome,
     /// From its own first sight of the proposal to its vote or abstention.
     pub delay_ms: Option<u64>,
+    /// Where that time went.
+    #[serde(default)]
+    pub stages_ms: Stages,
     /// Why it abstained.
     pub reason: Option<String>,
 }
 
 /// How a proposal ended for a validator, by its own clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     /// It has not decided yet.
+    #[default]
     Pending,
     /// It voted within a second.
     OnTime,

@@ -107,6 +107,7 @@ impl Record {
                     log.notarized.entry((node, block)).or_insert_with(Instant::now);
                 }
             }
+            Event::Waiting { .. } => {}
             Event::Abstain { reason, .. } => log.abstentions.push((node, reason)),
             Event::Proposal { block, .. } => {
                 log.proposed.entry(block).or_insert_with(Instant::now);

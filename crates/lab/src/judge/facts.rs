@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use kestrel_client::{Event, Step as Vote};
+use kestrel_client::{Event, Stages, Step as Vote};
 use kestrel_ledger::Digest;
 use kestrel_trie::Hash;
 use serde::Deserialize;
@@ -49,6 +49,8 @@ pub struct NodeFacts {
     may_stop: bool,
     /// Its first-step votes: when it first voted for each block, and with which root.
     pub votes: HashMap<Digest, (Time, Hash)>,
+    /// Where the time of those went, unless the block was its own.
+    pub stages: HashMap<Digest, Stages>,
     /// What it signed in each epoch and view, in the first step or not. A `finalize` and a
     /// `nullify` exclude each other, so they share a slot.
     signed: HashMap<(u64, u64, bool), Option<Digest>>,
@@ -169,11 +171,14 @@ impl Facts {
                 self.finalized(t, node, height, (block, state_root));
             }
             Event::Abstain { reason, .. } => self.nodes[node].abstentions.push((t, reason)),
-            Event::Vote { step, epoch, view, block, state_root, .. } => {
+            Event::Vote { step, epoch, view, block, state_root, stages_ms, .. } => {
                 let first_step = step == Vote::Notarize;
                 if let (true, Some(block), Some(root)) = (first_step, block, state_root) {
                     self.proposed.entry(block).or_insert(t);
                     self.nodes[node].votes.entry(block).or_insert((t, root));
+                    if !stages_ms.is_empty() {
+                        self.nodes[node].stages.entry(block).or_insert(stages_ms);
+                    }
                 }
                 let earlier = self.nodes[node].signed.entry((epoch, view, first_step));
                 if *earlier.or_insert(block) != block {

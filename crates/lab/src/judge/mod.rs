@@ -16,6 +16,7 @@ mod stint;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod votes;
 mod window;
 
 pub use self::{

@@ -6,6 +6,7 @@ use super::{
     Report,
     join::Join,
     stats::Spread,
+    votes::Votes,
     window::{Upload, Window},
 };
 
@@ -163,6 +164,31 @@ impl Display for Window {
             show(self.worst(|cost| cost.peak_heap_mb), 0),
             show(self.worst(|cost| cost.peak_state_mb), 0),
             show(self.worst(|cost| Some(cost.sent_mb)), 0),
-        )
+        )?;
+        self.votes.iter().try_for_each(|votes| votes.fmt(f))
+    }
+}
+
+impl Display for Votes {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let stages = self.stages_ms.iter();
+        let stages: Vec<_> =
+            stages.map(|(stage, ms)| format!("{stage} {:.0}/{:.0}", ms.p50, ms.p99)).collect();
+        let (group, cast, delay) = (self.group, self.cast, spread(Some(self.delay_ms)));
+        writeln!(f, "    {cast} votes of {group}: {delay}; stages p50/p99: {}", stages.join(", "))?;
+        for (cause, late) in &self.late {
+            let Some(worst) = late.iter().max_by_key(|vote| vote.delay_ms) else { continue };
+            writeln!(
+                f,
+                "        {} late for {cause}, at worst {} ms (node {}, block {} of {} transfers: {})",
+                late.len(),
+                worst.delay_ms,
+                worst.node,
+                worst.height,
+                worst.transfers,
+                worst.stages_ms
+            )?;
+        }
+        Ok(())
     }
 }

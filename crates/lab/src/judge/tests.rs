@@ -1,6 +1,6 @@
 //! The judge on made-up records: a flawless join, then the same with one thing planted.
 
-use kestrel_client::{AccountAnswer, ApiError, Event, Status, Step as Vote};
+use kestrel_client::{AccountAnswer, ApiError, Event, Stage, Stages, Status, Step as Vote};
 use kestrel_ledger::{Account, Digest, Population};
 use kestrel_trie::Hash;
 
@@ -33,6 +33,7 @@ fn vote(step: Vote, height: u64) -> Event {
         height: named,
         block,
         state_root,
+        stages_ms: Stages([(Stage::Pieces, 100)].into()),
     }
 }
 
@@ -237,6 +238,22 @@ fn a_late_vote_inside_the_streak_starts_it_again_and_after_it_fails_a_gate() {
     assert_eq!(join.missed_heights, [82]);
     Story::flawless().late_vote(82).fails_with("under 99%");
     assert!(Story::flawless().late_vote(120).judge().passed, "it was complete by then");
+}
+
+#[test]
+fn late_votes_are_grouped_by_their_longest_stage() {
+    let story = Story::flawless().late_vote(90).late_vote(91).late_vote(95);
+    let story = story.edit(90.0, 93.0, |line| {
+        if let Entry::Event { node: JOINER, event: Event::Vote { stages_ms, .. } } = &mut line.entry
+        {
+            stages_ms.0.insert(Stage::Witness, 900);
+        }
+    });
+    let report = story.judge();
+    let [full, joiners] = &report.windows[0].votes[..] else { panic!("{report}") };
+    let late = joiners.late.iter().map(|(cause, votes)| (cause.as_str(), votes.len()));
+    assert_eq!(late.collect::<Vec<_>>(), [("announcement", 1), ("witness", 2)]);
+    assert!(full.late.is_empty() && report.to_string().contains("2 late for witness"));
 }
 
 #[test]

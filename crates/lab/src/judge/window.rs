@@ -6,6 +6,7 @@ use super::{
     Facts,
     facts::NodeFacts,
     stats::{NEVER_MS, Spread, between, growth, max, mean, ratio},
+    votes::Votes,
 };
 use crate::{
     record::{Purpose, Reply, Time, Usage},
@@ -32,6 +33,7 @@ pub struct Window {
     pub refused: Option<f64>,
     /// The most that a node other than a joiner sent, over their mean.
     pub busiest_server: Option<f64>,
+    pub votes: Vec<Votes>,
     pub nodes: Vec<Cost>,
 }
 
@@ -101,6 +103,7 @@ impl Window {
             finality_ms: Spread::of(waits),
             refused: refused(facts, from, until),
             busiest_server: max(served()).zip(mean(served())).and_then(|(a, b)| ratio(a, b)),
+            votes: Votes::of(facts, from, until),
             nodes,
         })
     }

@@ -15,7 +15,7 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use kestrel_client::{Outcome, Role, VoteRecord};
+use kestrel_client::{Outcome, Role, Stage, VoteRecord};
 use prometheus_client::{
     encoding::text::encode,
     metrics::{
@@ -38,6 +38,8 @@ type Code = [(&'static str, u16); 1];
 pub(super) struct Metrics {
     votes: Family<Labels<1>, Counter>,
     vote_delay: Histogram,
+    vote_stages: Family<Labels<1>, Histogram>,
+    missed_votes: Family<Labels<1>, Counter>,
     requests: Family<(Route, Code), Counter>,
     request_time: Family<Route, Histogram>,
     peer_bytes: Family<Labels<2>, Counter>,
@@ -48,6 +50,8 @@ impl Metrics {
         let metrics = Self {
             votes: Family::default(),
             vote_delay: Histogram::new(SECONDS),
+            vote_stages: Family::new_with_constructor(|| Histogram::new(SECONDS)),
+            missed_votes: Family::default(),
             requests: Family::default(),
             request_time: Family::new_with_constructor(|| Histogram::new(SECONDS)),
             peer_bytes: Family::default(),
@@ -56,6 +60,10 @@ impl Metrics {
         for outcome in [Outcome::OnTime, Outcome::Late, Outcome::Abstained] {
             metrics.count_votes(outcome, 0);
         }
+        for stage in Stage::ALL {
+            metrics.missed_votes.get_or_create(&label(stage)).inc_by(0);
+            drop(metrics.vote_stages.get_or_create(&label(stage)));
+        }
         metrics
     }
 
@@ -63,6 +71,14 @@ impl Metrics {
         self.count_votes(record.outcome, 1);
         if let (Outcome::OnTime | Outcome::Late, Some(ms)) = (record.outcome, record.delay_ms) {
             self.vote_delay.observe(ms as f64 / 1000.0);
+        }
+        for (stage, ms) in &record.stages_ms.0 {
+            self.vote_stages.get_or_create(&label(*stage)).observe(*ms as f64 / 1000.0);
+        }
+        if let Some((stage, _)) = record.stages_ms.longest()
+            && record.outcome != Outcome::OnTime
+        {
+            self.missed_votes.get_or_create(&label(stage)).inc();
         }
     }
 
@@ -83,6 +99,10 @@ impl Metrics {
     }
 }
 
+fn label(stage: Stage) -> Labels<1> {
+    [("stage", stage.to_string())]
+}
+
 /// Counts and times a request by its route, of which there are few, and never by its path.
 pub(super) async fn measure(State(api): State<Api>, request: Request, next: Next) -> Response {
     let route = request.extensions().get().map_or("other", MatchedPath::as_str);
@@ -100,9 +120,13 @@ pub(super) async fn metrics(State(api): State<Api>) -> Response {
     let mut registry = Registry::with_prefix("kestrel");
     register_status(&mut registry, &api);
     register_mempool(&mut registry, &api);
-    let Metrics { votes, vote_delay, requests, request_time, .. } = &api.0.metrics;
+    let Metrics { votes, vote_delay, vote_stages, missed_votes, requests, request_time, .. } =
+        &api.0.metrics;
     registry.register("votes", "Proposals, by what this node did about them", votes.clone());
     registry.register("vote_delay_seconds", "From seeing a proposal to voting", vote_delay.clone());
+    registry.register("vote_stage_seconds", "The part of that in each stage", vote_stages.clone());
+    let help = "Late votes and abstentions, by their longest stage";
+    registry.register("missed_votes", help, missed_votes.clone());
     registry.register("http_requests", "Requests answered", requests.clone());
     registry.register("http_request_seconds", "Time to answer a request", request_time.clone());
     let mut text = String::new();

@@ -45,6 +45,9 @@ impl Votes {
             _ => (Outcome::Late, None),
         };
         record.delay_ms = Some(delay.as_millis() as u64);
+        if let Event::Vote { stages_ms, .. } | Event::Abstain { stages_ms, .. } = event {
+            record.stages_ms = stages_ms.clone();
+        }
         if before == Outcome::Pending {
             decided(record);
         }
@@ -60,10 +63,7 @@ impl Votes {
             if self.0.len() == PROPOSALS {
                 self.0.pop_front();
             }
-            let outcome = Outcome::Pending;
-            let new =
-                VoteRecord { epoch, view, height: None, outcome, delay_ms: None, reason: None };
-            self.0.push_back((now, new));
+            self.0.push_back((now, VoteRecord { epoch, view, ..VoteRecord::default() }));
         }
         let index = known.unwrap_or(self.0.len() - 1);
         &mut self.0[index]
@@ -92,12 +92,18 @@ mod tests {
             height,
             block: None,
             state_root: None,
+            stages_ms: Default::default(),
         }
     }
 
     #[test]
     fn each_proposal_is_decided_once() {
-        let abstain = |view| Event::Abstain { epoch: 0, view, reason: "no witness".into() };
+        let abstain = |view| Event::Abstain {
+            epoch: 0,
+            view,
+            reason: "no witness".into(),
+            stages_ms: Default::default(),
+        };
         let script = [
             (0, proposal(1)),
             (200, vote(1)),

@@ -9,15 +9,17 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use kestrel_client::Stage;
 use kestrel_consensus::{Ancestors, Invalid, Missing};
 use kestrel_ledger::{Block, Digest, ExecuteError, Header, Transition};
 use kestrel_store::Version;
-use kestrel_sync::{Priority, Unavailable};
+use kestrel_sync::{Phase, Priority, Unavailable};
 use kestrel_trie::Key;
 use kestrel_work::blocking;
 use tokio::time::{Instant, timeout};
 
 use super::State;
+use crate::stages::round_of;
 
 /// Longer than a vote may take: a late block is still the next one's parent.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
@@ -199,20 +201,32 @@ impl State {
 
     async fn run(self: Arc<Self>, block: Arc<Block>, parent: Version) -> Result<Staged, Failure> {
         let (began, _pause) = (Instant::now(), self.syncer.pause_fill());
+        let round = round_of(block.header());
+        let enter = |stage| self.stopwatches.enter(round, stage);
+        enter(Stage::Gathering);
         let (keys, block) = blocking(move || (Arc::<[Key]>::from(block.keys()), block)).await;
         self.executing.send_replace((block.header().view(), keys.clone()));
-        let before = self.syncer.load(&parent, &keys, Priority::Witness, began + PATIENCE).await?;
-        let loaded = began.elapsed();
+        let (deadline, phase) = (began + PATIENCE, |phase| enter(stage_of(phase)));
+        let load = self.syncer.load_in_phases(&parent, &keys, Priority::Witness, deadline, phase);
+        let before = load.await?;
+        enter(Stage::Hashing);
         blocking(move || {
             let fees = self.chain.genesis().fees();
             let (transition, update) = Transition::compute(before, block.transfers(), fees)?;
-            let (height, transfers) = (block.height(), block.transfers().len());
-            tracing::debug!(height, transfers, ?loaded, took = ?began.elapsed(), "executed a block");
             if transition.root() != block.header().state_root {
                 return Err(Invalid::Root.into());
             }
             Ok(Staged { version: self.syncer.stage(&parent, update)?, transition })
         })
         .await
+    }
+}
+
+fn stage_of(phase: Phase) -> Stage {
+    match phase {
+        Phase::Reading => Stage::Reads,
+        Phase::Fetching => Stage::Witness,
+        Phase::Sharing => Stage::Hints,
+        Phase::Gathering => Stage::Gathering,
     }
 }

@@ -37,6 +37,7 @@ use self::execute::Runs;
 pub use self::execute::{Failure, Staged};
 pub use self::open::{Opening, open_store};
 use crate::pools::Pools;
+use crate::stages::Stopwatches;
 use crate::upstream::Upstream;
 
 /// Whether the store has all of the state on its disk, and no reason to think any of it damaged.
@@ -51,6 +52,7 @@ pub struct State {
     pub syncer: Syncer,
     pub chain: Chain,
     pub backlog: Arc<Backlog>,
+    pub stopwatches: Stopwatches,
     upstream: Upstream,
     queries: Queries,
     waiting_queries: Semaphore,
@@ -83,6 +85,7 @@ impl State {
             chain,
             upstream,
             head,
+            stopwatches: Stopwatches::default(),
             runs: Mutex::default(),
             executing: watch::Sender::default(),
         })

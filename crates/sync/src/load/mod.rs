@@ -45,6 +45,19 @@ const AHEAD_IN_TIME: Duration = Duration::from_millis(750);
 /// Work on so few keys takes less than handing it to a thread.
 const FEW_KEYS: usize = 8;
 
+/// What a load is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// The store.
+    Reading,
+    /// Peers.
+    Fetching,
+    /// Other loads, which are bringing some of its paths.
+    Sharing,
+    /// The walk that puts its proof together.
+    Gathering,
+}
+
 /// Verified fragments, in the batches in which they came.
 pub(crate) struct Pieces {
     read: Vec<Arc<Fragment>>,
@@ -98,8 +111,13 @@ impl Begun {
 }
 
 impl Load {
-    /// The least proof of `keys`, and how many of them it leaves unsettled.
-    pub async fn run(&self, mut keys: Vec<Key>) -> Read<(Arc<Fragment>, usize)> {
+    /// The least proof of `keys`, and how many of them it leaves unsettled. Calls `enter` as each
+    /// phase begins.
+    pub async fn run(
+        &self,
+        mut keys: Vec<Key>,
+        enter: impl Fn(Phase),
+    ) -> Read<(Arc<Fragment>, usize)> {
         let (began, local, target) = (Instant::now(), &self.shared.local, self.target());
         let load = self.clone();
         let (keys, Needs { keys: lacking, kept, awaited, others }, runs) = self
@@ -116,11 +134,18 @@ impl Load {
             is_kept.then(|| local.announce(target.height, Prefixes::of(keys.iter()), runs.clone()));
 
         let others = others.into_iter().map(|mut load| async move { load.changed().await });
-        let own = async { self.finish(self.begin(runs).await?).await };
+        let obtain = async |runs, then| {
+            enter(Phase::Reading);
+            let begun = self.begin(runs).await?;
+            enter(Phase::Fetching);
+            self.finish(begun).await.inspect(|_| enter(then))
+        };
+        let own = obtain(runs, Phase::Sharing);
         let waiting =
             (self.priority == Priority::Witness).then(|| self.shared.turns.wait_for_paths());
         let (pieces, _) = tokio::join!(biased; own, timeout_at(self.deadline, join_all(others)));
         drop(waiting);
+        enter(Phase::Gathering);
         let (mut pieces, obtained) = (pieces?, began.elapsed());
         pieces.read.extend(kept);
         let waited_for = awaited.len();
@@ -130,7 +155,7 @@ impl Load {
         let may_settle = Instant::now() < self.deadline || lacking.len() < keys.len();
         let again = if may_settle { unsettled.len() } else { 0 };
         if again > 0 {
-            let mut pieces = self.finish(self.begin(self.runs(&unsettled)).await?).await?;
+            let mut pieces = obtain(self.runs(&unsettled), Phase::Gathering).await?;
             pieces.read.push(proof);
             (proof, unsettled) = self.gather(&keys, pieces, Vec::new()).await;
         }

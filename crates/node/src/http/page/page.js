@@ -84,10 +84,23 @@ function drawMap(held) {
   });
 }
 
+// The four stages in which these votes spent most time, each with its mean.
+function longestStages(votes) {
+  const means = {};
+  for (const [stage, ms] of votes.flatMap((vote) => Object.entries(vote.stages_ms))) {
+    means[stage] = (means[stage] ?? 0) + ms / votes.length;
+  }
+  const longest = Object.entries(means).sort((a, b) => b[1] - a[1]).slice(0, 4);
+  return longest.map(([stage, ms]) => `${stage} ${Math.round(ms)}\u00a0ms`).join(", ");
+}
+
 function drawVotes(votes) {
   const name = ({ height, epoch, view }) => (height ? `Block ${count(height)}` : `View ${view} of epoch ${epoch}`);
-  const story = ({ outcome, reason, delay_ms }) =>
+  const verdict = ({ outcome, reason, delay_ms }) =>
     ({ pending: "deciding", abstained: `abstained: ${reason}` })[outcome] ?? `voted after ${delay_ms} ms`;
+  const story = (vote) => [verdict(vote), longestStages([vote])].filter(Boolean).join("; ");
+  const timed = votes.filter((vote) => Object.keys(vote.stages_ms).length > 0);
+  show("stages", timed.length > 0 ? `On average: ${longestStages(timed)}` : "");
   $("votes").replaceChildren(...votes.map((vote) => {
     const bar = Object.assign(document.createElement("i"), { className: vote.outcome });
     bar.style.height = `${vote.outcome === "abstained" ? 100 : Math.min(100, vote.delay_ms / 10)}%`;

@@ -18,7 +18,7 @@ const PROOF: AccountQuery = AccountQuery { min_height: None, stale: false, proof
 async fn a_starting_node_streams_events_takes_transfers_and_refuses_the_rest() {
     let rig = Rig::starting(Limits::default());
     let mut events = rig.client.events().await.unwrap();
-    let event = Event::Abstain { epoch: 1, view: 2, reason: "line\nbreak".into() };
+    let event = abstention(1, 2, "line\nbreak".into());
     rig.api.publish(event.clone());
     assert_eq!(events.next().await.unwrap(), Some(event));
     assert_eq!(rig.client.status().await.unwrap().height, None);

@@ -110,7 +110,7 @@ async fn a_reader_that_stops_loses_its_stream_and_holds_nobody_up() {
     let deadline = Instant::now() + PATIENCE;
     for view in (0..).take_while(|_| rig.api.0.hub.readers() == 2) {
         assert!(Instant::now() < deadline);
-        let event = Event::Abstain { epoch: 0, view, reason: "x".repeat(4096) };
+        let event = abstention(0, view, "x".repeat(4096));
         rig.api.publish(event.clone());
         assert_eq!(reading.next().await.unwrap(), Some(event));
     }
@@ -147,7 +147,7 @@ async fn events_flow_while_the_threads_for_requests_are_taken() {
         let _ = released.recv();
     });
     is_taken.await.unwrap();
-    let event = Event::Abstain { epoch: 1, view: 2, reason: "none".into() };
+    let event = abstention(1, 2, "none".into());
     rig.api.publish(event.clone());
     let heard = timeout(PATIENCE, events.next()).await;
     assert_eq!(heard.unwrap().unwrap(), Some(event));

@@ -157,3 +157,7 @@ async fn refusal(request: reqwest::RequestBuilder) -> ErrorCode {
     assert_eq!((status.as_u16(), retry), (error.code.status(), error.retryable));
     error.code
 }
+
+fn abstention(epoch: u64, view: u64, reason: String) -> kestrel_client::Event {
+    kestrel_client::Event::Abstain { epoch, view, reason, stages_ms: Default::default() }
+}
