@@ -13,6 +13,7 @@ use kestrel_ledger::{
 };
 use kestrel_net::Network;
 use kestrel_safety::Freshness;
+use kestrel_work::Background;
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -45,6 +46,8 @@ pub struct Config {
     pub key: NodeKey,
     /// How many of the newest blocks to keep. `None` keeps them all.
     pub keep_blocks: Option<u64>,
+    /// What the fetching of old blocks gives way to.
+    pub background: Background,
 }
 
 /// A node's final blocks. Clones share them, and it runs until [`Chain::close`].
@@ -62,7 +65,7 @@ impl Chain {
     /// Opens the archive, serves it, and starts looking for the head. Must be called inside a tokio
     /// runtime, which it blocks for a few milliseconds.
     pub fn open(config: Config, network: Network) -> Result<Self, OpenError> {
-        let Config { dir, genesis, checkpoint, key, keep_blocks } = config;
+        let Config { dir, genesis, checkpoint, key, keep_blocks, background } = config;
         let disk = |source| OpenError::Disk { dir: dir.clone(), source };
         let archive = Archive::open(&dir).map_err(disk)?;
         let saved = archive.handovers().map_err(disk)?;
@@ -102,6 +105,7 @@ impl Chain {
             aggregators: Mutex::default(),
             aggregates: Default::default(),
             gaps: Default::default(),
+            backfill: background.job(1),
             may_backfill: Default::default(),
             missing_blocks: Default::default(),
             conflict: Default::default(),

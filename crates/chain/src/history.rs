@@ -16,6 +16,7 @@ use futures::{
 };
 use kestrel_ledger::{Handover, Header, Trust, ValidatorSet};
 use kestrel_net::{Lane, Peer};
+use kestrel_work::Turn;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -35,8 +36,7 @@ pub(crate) struct Pace {
     parallel: usize,
     /// How long a peer has before another is asked as well.
     hedge: Duration,
-    /// The pause after a reply: for each block, which bounds the CPU, or for each megabyte.
-    per_block: Duration,
+    /// The pause after each megabyte, which leaves the link to others.
     per_megabyte: Duration,
 }
 
@@ -45,7 +45,6 @@ pub(crate) const URGENT: Pace = Pace {
     chunk: 3,
     parallel: 8,
     hedge: Duration::from_millis(600),
-    per_block: Duration::ZERO,
     per_megabyte: Duration::ZERO,
 };
 
@@ -54,7 +53,6 @@ const BACKGROUND: Pace = Pace {
     chunk: MAX_BLOCKS as u64,
     parallel: 1,
     hedge: Duration::from_secs(3),
-    per_block: Duration::from_millis(20),
     per_megabyte: Duration::from_millis(250),
 };
 
@@ -110,8 +108,8 @@ async fn fill(
         loop {
             let (peer, encoded) = reply.filter(|_| lies < MAX_LIES).ok_or(Absent::NotYet)?;
             let megabytes = encoded.iter().map(Bytes::len).sum::<usize>() as f64 / 1e6;
-            let pause =
-                (pace.per_block * encoded.len() as u32).max(pace.per_megabyte.mul_f64(megabytes));
+            let is_background = pace.lane == Lane::Bulk;
+            let turn = if is_background { Some(shared.backfill.turn().await) } else { None };
             let expected = above.parent;
             match shared.blocking(move |shared| shared.take_ancestors(&encoded, expected)).await {
                 Ok(records) => {
@@ -128,7 +126,8 @@ async fn fill(
                 }
                 Err(_) => return Err(Absent::NotYet),
             }
-            sleep(pause).await;
+            turn.into_iter().for_each(Turn::charge_elapsed);
+            sleep(pace.per_megabyte.mul_f64(megabytes)).await;
             if above.height <= chunk.bottom {
                 break;
             }
@@ -247,8 +246,8 @@ async fn past_sets_from(
         reply.handovers.first().filter(|first| first.epoch() < anchor.first_epoch())?;
         for handover in reply.handovers.into_iter().filter(|h| h.epoch() < anchor.first_epoch()) {
             past.push(handover.clone());
-            trust = shared.blocking(move |_| trust.advance(&handover).ok().map(|()| trust)).await?;
-            sleep(BACKGROUND.per_block).await;
+            let advance = move || trust.advance(&handover).ok().map(|()| trust);
+            trust = shared.backfill.run(advance).await?;
         }
     }
     Some(past)

@@ -72,6 +72,7 @@ pub(crate) struct Shared {
     pub(crate) gaps: Notify,
     /// Whether gaps may be fetched in the background now.
     pub(crate) may_backfill: watch::Sender<bool>,
+    pub(crate) backfill: kestrel_work::Job,
     /// How many of the blocks that it is to keep the archive lacks.
     pub(crate) missing_blocks: AtomicU64,
     pub(crate) conflict: SetOnce<Conflict>,

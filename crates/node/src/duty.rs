@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use kestrel_consensus::{Event, Step};
 use kestrel_ledger::MeshKey;
-use kestrel_sync::{Server, Syncer, TARGET_PRESSURE};
+use kestrel_sync::{Server, Syncer};
+use kestrel_work::Throttle;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -59,7 +60,7 @@ impl Duty {
                 let took = seen.map_or(Duration::MAX, |(_, seen)| seen.elapsed());
                 let pressure = took.div_duration_f64(VOTE_DEADLINE);
                 self.report(pressure);
-                let is_prompt = pressure <= TARGET_PRESSURE;
+                let is_prompt = pressure <= Throttle::TARGET;
                 self.prompt_votes
                     .send_modify(|run| *run = if is_prompt { run.saturating_add(1) } else { 0 });
             }

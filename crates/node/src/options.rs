@@ -1,6 +1,7 @@
 //! Ways of running that exist only for tests and comparisons. A default build has none.
 
 use kestrel_sync::ServerConfig;
+use kestrel_work::Background;
 
 /// See [`run`](crate::run()).
 #[derive(Clone, Debug, Default)]
@@ -42,8 +43,13 @@ impl Options {
     }
 
     /// How it fetches state from them.
-    pub(crate) fn syncing(&self, state: &crate::config::State) -> kestrel_sync::Config {
+    pub(crate) fn syncing(
+        &self,
+        state: &crate::config::State,
+        background: &Background,
+    ) -> kestrel_sync::Config {
         kestrel_sync::Config {
+            background: background.clone(),
             fill: state.fill,
             recent_bytes: state.recent_bytes(),
             #[cfg(feature = "baselines")]

@@ -2,7 +2,7 @@
 
 use std::{io, num::NonZero, thread};
 
-use kestrel_work::{Pool, Urgency};
+use kestrel_work::{Background, Pool, Urgency};
 
 pub struct Pools {
     /// The API and its queries.
@@ -11,8 +11,10 @@ pub struct Pools {
     pub storing: Pool,
     /// Passing transfers between mempools.
     pub forwarding: Pool,
-    /// Indexing the transfers of final blocks.
-    pub indexing: Pool,
+    /// Indexing the transfers of final blocks, and looking after the store.
+    pub upkeep: Pool,
+    /// What the fill, the store's upkeep and the fetching of old blocks give way to.
+    pub background: Background,
 }
 
 impl Pools {
@@ -23,7 +25,8 @@ impl Pools {
             answering: Pool::start("answering", Urgency::Answer, cores)?,
             storing: Pool::start("storing", Urgency::Soon, one)?,
             forwarding: Pool::start("forwarding", Urgency::Soon, one)?,
-            indexing: Pool::start("indexing", Urgency::Background, one)?,
+            upkeep: Pool::start("upkeep", Urgency::Background, one)?,
+            background: Background::default(),
         })
     }
 }

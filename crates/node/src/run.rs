@@ -56,7 +56,7 @@ async fn run_on(
         () = shutdown => Err(None),
         failed = node.take_part() => failed.map_err(Some),
         failed = state.apply_final_blocks(window, |block| node.on_final(block)) => failed.map_err(Some),
-        failed = opening.then_upkeep(state.store.clone()) => failed.map_err(Some),
+        failed = opening.then_upkeep(state.store.clone(), &pools) => failed.map_err(Some),
         never = lag.watch(|| state.is_behind()) => never,
         full = disk.watch() => Err(Some(full)),
         conflict = state.chain.halted() => Err(Some(conflict.into())),
@@ -107,7 +107,7 @@ impl Node {
             reason,
         })?;
         let network = open_network(&home)?;
-        let chain = open_chain(&home, &network)?;
+        let chain = open_chain(&home, &network, pools)?;
         #[cfg(feature = "adversary")]
         chain.misbehave(options.adversary.false_heads());
         tokio::spawn(stall::report(chain.tip()));
@@ -123,7 +123,7 @@ impl Node {
         let link = StateLink::new(network.clone(), upstream.clone());
         #[cfg(feature = "baselines")]
         let link = if options.stampedes() { link.first_few_only() } else { link };
-        let syncing = options.syncing(&config.state);
+        let syncing = options.syncing(&config.state, &pools.background);
         let syncer = Syncer::spawn(store.clone(), link, syncing).map_err(Error::Thread)?;
         let server = Server::beside(&syncer, options.serving()).map_err(Error::Thread)?;
         state_link::serve(&network, server.clone());
@@ -138,7 +138,7 @@ impl Node {
         drop(entered);
         let indexed = config.chain.indexed_blocks.get();
         let index = TransferIndex::new(chain.clone(), home.index_dir(), indexed);
-        pools.indexing.handle().spawn(index.clone().run());
+        pools.upkeep.handle().spawn(index.clone().run());
         api.attach(backend.clone(), chain, index, backend.network.clone());
         Ok((Self { home, options, started, api, backend }, opening))
     }
@@ -226,12 +226,13 @@ fn open_network(home: &Home) -> Result<Network, Error> {
     Network::bind(config).map_err(|reason| Error::Listen { setting: "state", address, reason })
 }
 
-fn open_chain(home: &Home, network: &Network) -> Result<Chain, Error> {
+fn open_chain(home: &Home, network: &Network, pools: &Pools) -> Result<Chain, Error> {
     let config = kestrel_chain::Config {
         dir: home.chain_dir(),
         genesis: home.genesis.clone(),
         checkpoint: home.config.chain.checkpoint.as_ref().map(|_| home.trust.checkpoint()),
         key: home.key.clone(),
+        background: pools.background.clone(),
         keep_blocks: home.config.chain.history_blocks.map(u64::from),
     };
     Ok(Chain::open(config, network.clone())?)

@@ -1,5 +1,7 @@
 //! A syncer's settings.
 
+use kestrel_work::Background;
+
 use crate::workers::Threads;
 
 /// How a [`Syncer`](crate::Syncer) works.
@@ -13,6 +15,8 @@ pub struct Config {
     pub recent_bytes: usize,
     /// Where the store is read and replies are verified.
     pub threads: Threads,
+    /// What the fill gives way to, with all of the owner's other background work.
+    pub background: Background,
     /// Decides the choice between peers, and where the fill starts. Random by default.
     pub seed: u64,
     /// Fetch paths by hash, a few levels in each round trip.
@@ -30,6 +34,7 @@ impl Default for Config {
             cold_queries_a_second: 4000,
             recent_bytes: 1 << 30,
             threads: Threads::default(),
+            background: Background::default(),
             seed: rand::random(),
             #[cfg(feature = "baselines")]
             node_by_node: false,

@@ -43,7 +43,6 @@
 
 mod check;
 mod config;
-mod debt;
 mod driver;
 mod fill;
 #[cfg(feature = "fuzzing")]
@@ -51,14 +50,12 @@ pub mod fuzzing;
 mod imports;
 mod load;
 mod lookup;
-mod pause;
 mod peers;
 mod queries;
 mod serve;
 mod shared;
 mod stats;
 mod syncer;
-mod throttle;
 mod transport;
 pub mod wire;
 mod workers;
@@ -67,13 +64,11 @@ pub use config::Config;
 #[cfg(feature = "adversary")]
 pub use load::SlowDisk;
 pub use load::{Phase, Priority};
-pub use pause::Pause;
 pub use queries::Queries;
 #[cfg(feature = "adversary")]
 pub use serve::{Misbehave, Spoil};
 pub use serve::{Server, ServerConfig};
 pub use stats::{ServerStats, Stats, Traffic};
 pub use syncer::{Syncer, Unavailable};
-pub use throttle::TARGET as TARGET_PRESSURE;
 pub use transport::{Contact, Lane, Transport, Unreachable};
 pub use workers::Threads;

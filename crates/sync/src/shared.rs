@@ -4,15 +4,13 @@ use std::io;
 use std::sync::Arc;
 
 use kestrel_store::Store;
-use kestrel_work::Urgency;
+use kestrel_work::{Background, Job, RateLimit, Urgency};
 use parking_lot::Mutex;
 
 use crate::config::Config;
-use crate::debt::RateLimit;
 use crate::imports::Imports;
 use crate::load::Reader;
 use crate::load::local::Local;
-use crate::pause::Turns;
 use crate::stats::Stats;
 use crate::workers::Workers;
 
@@ -21,7 +19,8 @@ pub(crate) struct Shared {
     pub local: Arc<Local>,
     pub reader: Reader,
     pub workers: Workers,
-    pub turns: Arc<Turns>,
+    pub turns: Background,
+    pub fill: Job,
     pub imports: Imports,
     pub stats: Mutex<Stats>,
     /// For keys that [`Queries`](crate::Queries) must ask of peers.
@@ -34,11 +33,12 @@ pub(crate) struct Shared {
 impl Shared {
     pub fn new(store: Store, config: &Config) -> io::Result<Self> {
         let workers = Workers::start("sync", config.threads, Urgency::Answer)?;
-        let turns = Arc::new(Turns::new(workers.fill_threads()));
+        let turns = config.background.clone();
         Ok(Self {
             local: Local::new(store.clone(), config.recent_bytes),
             store,
             reader: Reader::start(config, turns.clone())?,
+            fill: turns.job(workers.fill_threads()),
             turns,
             workers,
             imports: Imports::default(),

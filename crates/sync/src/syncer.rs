@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use kestrel_store::{Store, Version};
 use kestrel_trie::{Fragment, Key, NodeId, Update};
+use kestrel_work::Pause;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -12,7 +13,7 @@ use crate::driver::{self, Command};
 use crate::load::{Load, Phase, Priority};
 use crate::shared::Shared;
 use crate::wire::{Purpose, Target};
-use crate::{Config, Pause, Stats, Transport};
+use crate::{Config, Stats, Transport};
 
 /// Why a load has no proof. None of these says anything of the keys, and all may pass.
 #[derive(Debug, thiserror::Error)]
@@ -151,15 +152,13 @@ impl Syncer {
         let _ = self.commands.send(Command::Release);
     }
 
-    /// Says what part of its deadline some urgent work used, or what part of its bound a queue has
-    /// reached. Above [`TARGET_PRESSURE`](crate::TARGET_PRESSURE) the fill takes less of the cores
-    /// and the disk. Report each kind about once a block.
+    /// As [`Background::report_pressure`](kestrel_work::Background::report_pressure).
     pub fn report_pressure(&self, pressure: f64) {
-        let _ = self.commands.send(Command::Pressure(pressure));
+        self.shared.turns.report_pressure(pressure);
     }
 
-    /// Keeps the fill and reading ahead off the cores until the result is dropped, within limits. Hold one while a
-    /// block is being executed or built.
+    /// Keeps background work and reading ahead off the cores until the result is dropped, within
+    /// limits. Hold one while a block is being executed or built.
     pub fn pause_fill(&self) -> Pause {
         self.shared.turns.pause()
     }

@@ -109,9 +109,8 @@ impl Workers {
         self.0[purpose as usize].run(work).await
     }
 
-    /// A clock that runs while the calling thread does. Inline work takes no time, as in a
-    /// simulation.
-    pub fn cpu_time(&self) -> Duration {
-        if self.0[0].tasks.is_some() { kestrel_work::cpu_time() } else { Duration::ZERO }
+    /// Reads a clock of the calling thread. Inline work takes no time, as in a simulation.
+    pub fn time(&self, clock: fn() -> Duration) -> Duration {
+        if self.0[0].tasks.is_some() { clock() } else { Duration::ZERO }
     }
 }

@@ -6,16 +6,25 @@
 //! Its priorities are shares and not ranks. So a lesser thread that holds a lock still gets to
 //! release it, and no flood starves anything. Only Linux has a priority for each thread: elsewhere
 //! all are equal.
+//!
+//! Priorities do not reach the disk, nor the caches that cores share. So work that nobody waits for
+//! also takes turns from the [`Background`].
 
+mod background;
+mod debt;
 mod meter;
+mod throttle;
 
 use std::{io, num::NonZero};
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::{runtime, task::JoinHandle};
 
+pub use self::background::{Background, Job, Pause, Turn, Waiting};
+pub use self::debt::{Debt, RateLimit};
 use self::meter::on_this_meter;
-pub use self::meter::{awake_time, cpu_time, metered};
+pub use self::meter::{awake_time, busy_time, cpu_time, metered};
+pub use self::throttle::Throttle;
 
 /// Who waits for a piece of work. The shares are those of a core that one voting thread wants too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

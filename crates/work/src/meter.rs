@@ -21,6 +21,17 @@ pub fn cpu_time() -> Duration {
 /// A clock that runs unless the calling thread sleeps, as it does for a disk. Only Linux tells how
 /// long a thread has waited for a core, so elsewhere this is [`cpu_time`].
 pub fn awake_time() -> Duration {
+    cpu_time() + time_without_a_core()
+}
+
+/// A clock that runs while the calling thread does, or sleeps as it does for a disk. It stands
+/// while the thread waits for a core, where Linux tells that.
+pub fn busy_time() -> Duration {
+    let now = Duration::try_from(clock_gettime(ClockId::Monotonic)).unwrap_or_default();
+    now.saturating_sub(time_without_a_core())
+}
+
+fn time_without_a_core() -> Duration {
     thread_local! {
         static STATISTICS: Option<File> = File::open("/proc/thread-self/schedstat").ok();
     }
@@ -29,7 +40,7 @@ pub fn awake_time() -> Duration {
         let length = file.as_ref()?.read_at(&mut text, 0).ok()?;
         str::from_utf8(&text[..length]).ok()?.split(' ').nth(1)?.parse().ok()
     };
-    cpu_time() + Duration::from_nanos(STATISTICS.with(waited).unwrap_or(0))
+    Duration::from_nanos(STATISTICS.with(waited).unwrap_or(0))
 }
 
 /// Runs `task`, and calls `report` with the CPU time of each of its polls, and of each piece of

@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tracing::info;
 
+use crate::pools::Pools;
 use crate::{Error, home};
 
 /// A small store opens within this time, and the node then has no need of witnesses.
@@ -62,8 +63,8 @@ impl Opening {
     }
 
     /// Waits for the store to open, and then looks after it for good.
-    pub async fn then_upkeep(&mut self, store: Store) -> Result<Infallible, Error> {
+    pub async fn then_upkeep(&mut self, store: Store, pools: &Pools) -> Result<Infallible, Error> {
         self.finished().await?;
-        super::upkeep::upkeep(store).await
+        super::upkeep::upkeep(store, pools).await
     }
 }

@@ -1,17 +1,17 @@
-//! Gives the store the time to sync, merge and look for rot, on threads that yield to votes.
+//! Gives the store the time to sync, merge and look for rot, as background work.
 
 use std::convert::Infallible;
-use std::sync::mpsc;
-use std::thread;
 use std::time::Duration;
 
 use kestrel_store::Store;
 use kestrel_trie::Key;
-use kestrel_work::Urgency;
-use tokio::sync::oneshot;
+use kestrel_work::Job;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
 use tracing::warn;
 
 use crate::Error;
+use crate::pools::Pools;
 
 const REST: Duration = Duration::from_millis(100);
 const REST_FULL_DISK: Duration = Duration::from_secs(5);
@@ -22,40 +22,40 @@ const PATROL_REST: Duration = Duration::from_secs(4);
 const LEAST_PATROL_BYTES: u64 = 256 << 10;
 
 /// Runs until it is dropped, or the store fails for good.
-pub async fn upkeep(store: Store) -> Result<Infallible, Error> {
-    let (cold, (_running, stopped)) = (store.clone(), mpsc::channel());
-    let patrol = move || {
-        Urgency::Background.adopt();
-        patrol(&cold, &stopped);
-    };
-    thread::Builder::new().name("patrol".into()).spawn(patrol).map_err(Error::Thread)?;
+pub async fn upkeep(store: Store, pools: &Pools) -> Result<Infallible, Error> {
+    let mut jobs = JoinSet::new();
+    jobs.spawn_on(maintain(store.clone(), pools.background.job(1)), pools.upkeep.handle());
+    jobs.spawn_on(patrol(store, pools.background.job(1)), pools.upkeep.handle());
+    jobs.join_next().await.expect("two were started").expect("the store's upkeep panicked")
+}
 
-    let (failure, failed) = oneshot::channel();
-    let work = move || {
-        Urgency::Background.adopt();
-        while !failure.is_closed() {
-            match store.maintain() {
-                Ok(true) => {}
-                Ok(false) => thread::sleep(REST),
-                // It is this thread that frees room. The next block that finds none ends the node.
-                Err(error @ kestrel_store::Error::DiskFull) => {
-                    warn!("{error}");
-                    thread::sleep(REST_FULL_DISK);
-                }
-                Err(error) => return drop(failure.send(error)),
+async fn maintain(store: Store, job: Job) -> Result<Infallible, Error> {
+    loop {
+        let store = store.clone();
+        match job.run(move || store.maintain()).await {
+            Ok(true) => {}
+            Ok(false) => sleep(REST).await,
+            // It is this job that frees room. The next block that finds none ends the node.
+            Err(error @ kestrel_store::Error::DiskFull) => {
+                warn!("{error}");
+                sleep(REST_FULL_DISK).await;
             }
+            Err(error) => return Err(error.into()),
         }
-    };
-    thread::Builder::new().name("upkeep".into()).spawn(work).map_err(Error::Thread)?;
-    Err(failed.await.expect("the store's upkeep panicked").into())
+    }
 }
 
 /// From a random place, or a node that is often restarted would never reach the end.
-fn patrol(store: &Store, stopped: &mpsc::Receiver<Infallible>) {
+async fn patrol(store: Store, job: Job) -> Result<Infallible, Error> {
     let mut from = Key(rand::random());
-    while stopped.recv_timeout(PATROL_REST) == Err(mpsc::RecvTimeoutError::Timeout) {
-        let share = store.stats().head_bytes * PATROL_REST.as_secs() / PATROL_LAP.as_secs();
-        match store.patrol(from, share.max(LEAST_PATROL_BYTES) as usize) {
+    loop {
+        sleep(PATROL_REST).await;
+        let store = store.clone();
+        let read = move || {
+            let share = store.stats().head_bytes * PATROL_REST.as_secs() / PATROL_LAP.as_secs();
+            store.patrol(from, share.max(LEAST_PATROL_BYTES) as usize)
+        };
+        match job.run(read).await {
             Ok(next) => from = next,
             Err(error) => warn!(%error, "cannot read the state to look for damage"),
         }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use kestrel_store::{Limit, Region, Store};
 use kestrel_trie::{Hash, NodeId, Position};
+use kestrel_work::{busy_time, cpu_time};
 use tokio::time::{Instant, timeout};
 
 use super::Event;
@@ -31,17 +32,15 @@ struct Job<T: Transport> {
     line: Line<T>,
     fetch: Fetch,
     salt: u64,
-    /// The CPU time that it has taken.
-    work: Duration,
 }
 
 impl<T: Transport> Line<T> {
     pub async fn fetch(self, fetch: Fetch, salt: u64) -> Event {
         let position = fetch.id.position;
-        let mut job = Job { line: self, fetch, salt, work: Duration::ZERO };
+        let mut job = Job { line: self, fetch, salt };
         let outcome = job.run().await;
         match job.line.counted(outcome) {
-            Ok(Ok(stored)) => Event::Fetched(position, Ok(Stored { work: job.work, ..stored })),
+            Ok(Ok(stored)) => Event::Fetched(position, Ok(stored)),
             Ok(Err(error)) => Event::CannotStore(Some(position), error),
             Err(failure) => Event::Fetched(position, Err(failure)),
         }
@@ -66,7 +65,8 @@ impl<T: Transport> Job<T> {
         let arrival = Arrival { bytes, latency, took, demand };
         let _ = self.line.events.send(Event::Arrived(id.position, arrival));
 
-        self.on_worker(move |store| {
+        // The wait for the store's lock is no cost, and the disk's part is charged to whoever syncs.
+        self.on_worker(cpu_time, move |store| {
             // The stubs of a rebuilt subtree are the cells that did not change.
             let is_rebuilt = matches!(body, Body::Leaves(_));
             let chunk = check::subtree(body, id, old)?;
@@ -80,7 +80,7 @@ impl<T: Transport> Job<T> {
                 if !rest.is_empty() && is_complete(store, id.position)? {
                     rest.clear();
                 }
-                Ok(Stored { rest, leaves, work: Duration::ZERO })
+                Ok(Stored { rest, leaves })
             }))
         })
         .await
@@ -89,7 +89,7 @@ impl<T: Transport> Job<T> {
     /// What to ask for, and what the answer is to be laid over. `None` if too little is held.
     async fn find_changes(&mut self) -> Result<Option<(Shape, Old)>, Failure> {
         let (position, salt) = (self.fetch.id.position, self.salt);
-        let found = self.on_worker(move |store| OldCopy::find(store, position)).await;
+        let found = self.on_worker(cpu_time, move |store| OldCopy::find(store, position)).await;
         let Some(OldCopy { target, id, region, whole, mut wanted }) = found else {
             return Ok(None);
         };
@@ -104,7 +104,7 @@ impl<T: Transport> Job<T> {
             differences = found;
         }
         Ok(self
-            .on_worker(move |_| {
+            .on_worker(busy_time, move |_| {
                 let mut same = Vec::new();
                 for ((position, hash), differs) in whole.into_iter().zip(differences) {
                     if differs {
@@ -128,18 +128,20 @@ impl<T: Transport> Job<T> {
         reply.map_err(|_| Failure::TimedOut)?
     }
 
+    /// Does a piece of work in its turn, and charges it the time that `clock` has run.
     async fn on_worker<V: Send + 'static>(
-        &mut self,
+        &self,
+        clock: fn() -> Duration,
         work: impl FnOnce(&Store) -> V + Send + 'static,
     ) -> V {
-        let shared = self.line.shared.clone();
+        let (own, shared) = (&self.line.shared, self.line.shared.clone());
         let timed = move || {
-            let began = shared.workers.cpu_time();
-            (work(&shared.store), shared.workers.cpu_time().saturating_sub(began))
+            let began = shared.workers.time(clock);
+            (work(&shared.store), shared.workers.time(clock).saturating_sub(began))
         };
-        let _turn = self.line.shared.turns.take().await;
-        let (value, took) = self.line.shared.workers.run(Purpose::Fill, timed).await;
-        self.work += took;
+        let turn = own.fill.turn().await;
+        let (value, took) = own.workers.run(Purpose::Fill, timed).await;
+        turn.charge(took);
         value
     }
 }

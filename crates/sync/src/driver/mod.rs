@@ -38,7 +38,6 @@ const SIZE_DEADLINE: Duration = Duration::from_secs(1);
 pub(crate) enum Command {
     Load(Load<Waiter>),
     Release,
-    Pressure(f64),
 }
 
 pub(crate) type Waiter = oneshot::Sender<Delivery>;
@@ -141,7 +140,9 @@ impl<T: Transport> Driver<T> {
             next_refresh: None,
             peers: Peers::new(rng.random()),
             lookups: Lookups::new(by_hash),
-            fill: config.fill.then(|| Fill::new(now(), Key(rng.random()), threads)),
+            fill: config
+                .fill
+                .then(|| Fill::new(now(), Key(rng.random()), threads, config.background.clone())),
             is_importing: false,
             rng,
         }
@@ -155,9 +156,6 @@ impl<T: Transport> Driver<T> {
                 let named = self.names.iter().find(|(_, peer)| Some(*peer) == upstream.as_ref());
                 self.peers.set_upstream(named.map(|(id, _)| *id));
                 self.lookups.on_load(now, load, &mut self.peers);
-            }
-            Command::Pressure(it) => {
-                self.fill.iter_mut().for_each(|fill| fill.on_pressure(now, it))
             }
             Command::Release => self.fill.iter_mut().for_each(Fill::release),
         }

@@ -16,6 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use kestrel_trie::{Key, NodeId, Position};
+use kestrel_work::Background;
 
 use self::forage::Forage;
 use self::pace::Pace;
@@ -100,8 +101,6 @@ pub(crate) struct Stored {
     pub rest: Vec<NodeId>,
     /// How many leaves it had, without those of cells that were found unchanged.
     pub leaves: usize,
-    /// Its CPU time.
-    pub work: Duration,
 }
 
 struct Chunk {
@@ -165,7 +164,7 @@ pub(crate) struct Fill {
 impl Fill {
     /// Nodes that `start` in different places ask for different chunks, and can serve each other.
     /// So many `threads` verify and store them.
-    pub fn new(now: Instant, start: Key, threads: usize) -> Self {
+    pub fn new(now: Instant, start: Key, threads: usize, background: Background) -> Self {
         // Half a part could not be offered.
         let start = HeldMap::position(start.0[0]).first_key();
         Self {
@@ -178,7 +177,7 @@ impl Fill {
             forage: Forage::new(&start),
             flights: BTreeMap::new(),
             sources: Sources::default(),
-            pace: Pace::new(threads),
+            pace: Pace::new(threads, background),
             next_log: now,
             last_arrival: None,
             allowance: Some(ALLOWANCE),
@@ -188,10 +187,6 @@ impl Fill {
     pub fn release(&mut self) {
         self.allowance = None;
         self.ask_after.take_if(|_| self.plan.is_none());
-    }
-
-    pub fn on_pressure(&mut self, now: Instant, pressure: f64) {
-        self.pace.on_pressure(now, pressure);
     }
 
     pub fn window(&self) -> usize {
@@ -298,8 +293,7 @@ impl Fill {
             chunk.origin = Origin::Retry;
         }
         match outcome {
-            Ok(Stored { rest, leaves, work }) => {
-                self.pace.stored(now, work);
+            Ok(Stored { rest, leaves }) => {
                 if let (Some(plan), Want::Changes) = (&mut self.plan, chunk.want) {
                     plan.on_mended(position, leaves);
                 }

@@ -6,14 +6,15 @@
 //! - **The link.** TCP alone would keep its queue full. So the window of chunks in flight follows
 //!   delay: it grows while they come about as fast as they ever have from their peers, and shrinks
 //!   once they queue for longer than [`TARGET_QUEUE`].
-//! - **Cores and disk.** Requests are spaced so that the CPU time of their chunks stays within the
-//!   share of the cores that the [`Throttle`] allows. What is written falls with it.
+//! - **Cores and disk.** Chunks that have come take turns from the [`Background`]. No more are asked
+//!   for while too many are waiting for theirs.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use kestrel_work::Background;
+
 use super::headroom::Headroom;
-use crate::throttle::Throttle;
 
 const TARGET_QUEUE: Duration = Duration::from_millis(20);
 const MIN_WINDOW: f64 = 1.0;
@@ -24,7 +25,6 @@ const MAX_WINDOW: f64 = 256.0;
 /// The median of so many delays is used, so no one peer can move the window.
 const SAMPLES: usize = 5;
 const LATELY: Duration = Duration::from_millis(600);
-const A_BLOCK_OR_TWO: Duration = Duration::from_secs(2);
 /// Time lost between two polls may be made up to this much.
 const SLACK: Duration = Duration::from_millis(5);
 /// Chunks that may wait for each thread, so that the link keeps running while a block is executed
@@ -43,18 +43,14 @@ pub(super) struct Pace {
     last_full: Option<Instant>,
     /// Those that verify and store chunks.
     threads: usize,
-    /// The CPU time of a chunk, smoothed.
-    work: Duration,
-    /// When each chunk of the last [`A_BLOCK_OR_TWO`] was stored, and its CPU time.
-    stored: VecDeque<(Instant, Duration)>,
     /// Since the last line of the log.
     longest_queue: Duration,
-    throttle: Throttle,
+    background: Background,
     headroom: Headroom,
 }
 
 impl Pace {
-    pub fn new(threads: usize) -> Self {
+    pub fn new(threads: usize, background: Background) -> Self {
         Self {
             window: FIRST_WINDOW,
             latency: FIRST_LATENCY,
@@ -63,10 +59,8 @@ impl Pace {
             sent: VecDeque::new(),
             last_full: None,
             threads,
-            work: Duration::ZERO,
-            stored: VecDeque::new(),
             longest_queue: Duration::ZERO,
-            throttle: Throttle::default(),
+            background,
             headroom: Headroom::default(),
         }
     }
@@ -88,9 +82,8 @@ impl Pace {
 
     /// So many chunks are on the network, and a `backlog` of others has come and is not yet stored.
     pub fn may_send(&mut self, now: Instant, in_flight: usize, backlog: usize) -> bool {
-        self.throttle.advance(now);
-        // A backlog is worked off at full speed, so a small share allows only a small one.
-        if backlog as f64 >= (BACKLOG_A_THREAD * self.threads) as f64 * self.throttle.share() {
+        // A small share takes longer over the same backlog, and the oldest chunks would grow stale.
+        if backlog as f64 >= (BACKLOG_A_THREAD * self.threads) as f64 * self.background.share() {
             return false;
         }
         if 4 * (in_flight + 1) >= 3 * self.window() {
@@ -106,14 +99,11 @@ impl Pace {
 
     pub fn sent(&mut self, now: Instant) {
         if self.next_send.is_none() {
-            self.throttle.start_slowly();
+            self.background.start_slowly();
         }
         self.sent.push_back(now);
         // A window is spread over most of a round trip. Sent at once, it would all be queue.
-        let mut gap = self.latency.mul_f64(0.75 / self.window).max(self.headroom.spacing(now));
-        if self.throttle.share() < 1.0 {
-            gap = gap.max(self.work.div_f64(self.throttle.share() * self.threads as f64));
-        }
+        let gap = self.latency.mul_f64(0.75 / self.window).max(self.headroom.spacing(now));
         self.next_send = Some(self.next_send.map_or(now, |at| at.max(now)) + gap.min(LATELY));
     }
 
@@ -137,17 +127,6 @@ impl Pace {
         }
     }
 
-    /// A chunk has taken so much CPU time.
-    pub fn stored(&mut self, now: Instant, work: Duration) {
-        self.stored.push_back((now, work));
-        self.work = (31 * self.work + work) / 32;
-    }
-
-    pub fn on_pressure(&mut self, now: Instant, pressure: f64) {
-        let used = self.cores_used(now) / self.threads as f64;
-        self.throttle.report(now, pressure, used);
-    }
-
     /// Nothing has come for a whole timeout, so the link may be far slower than it seemed.
     pub fn starved(&mut self) {
         self.window = (self.window / 2.0).max(MIN_WINDOW);
@@ -155,7 +134,7 @@ impl Pace {
     }
 
     pub fn log(&mut self, now: Instant, in_flight: usize, backlog: usize, queue: usize) {
-        let (cores, longest) = (self.cores_used(now), std::mem::take(&mut self.longest_queue));
+        let longest = std::mem::take(&mut self.longest_queue);
         tracing::debug!(
             chunks_a_second = (self.lately(now) as f64 / LATELY.as_secs_f64()) as u64,
             window = self.window(),
@@ -164,10 +143,7 @@ impl Pace {
             queueing_ms = self.queueing_delay().as_millis(),
             longest_ms = longest.as_millis(),
             ceiling_mb = self.headroom.ceiling(now).map(|rate| (rate / 1e6) as u64),
-            pressure = format_args!("{:.2}", self.throttle.pressure()),
-            share = format_args!("{:.2}", self.throttle.share()),
-            cores = format_args!("{cores:.2}"),
-            work_us = self.work.as_micros(),
+            share = format_args!("{:.2}", self.background.share()),
             backlog,
             queue,
             "the fill's pace"
@@ -178,41 +154,5 @@ impl Pace {
         let mut sorted = Vec::from(self.queued.clone());
         sorted.sort_unstable();
         sorted.get(sorted.len() / 2).copied().unwrap_or_default()
-    }
-
-    fn cores_used(&mut self, now: Instant) -> f64 {
-        while self.stored.pop_front_if(|(at, _)| now > *at + A_BLOCK_OR_TWO).is_some() {}
-        self.stored.iter().map(|(_, work)| work).sum::<Duration>().div_duration_f64(A_BLOCK_OR_TWO)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The chunks that are asked for in the last of 15 seconds, on a link without limit, if each
-    /// takes one of four cores for 10 ms.
-    fn rate_under(pressure: f64) -> usize {
-        let (mut pace, start, mut sent) = (Pace::new(4), Instant::now(), 0);
-        for tick in 0..15_000 {
-            let now = start + Duration::from_millis(tick);
-            if tick % 1000 == 0 {
-                pace.on_pressure(now, pressure);
-                sent = 0;
-            }
-            if pace.may_send(now, pace.window() - 1, 0) {
-                pace.sent(now);
-                pace.arrived(now, 200_000, Duration::from_millis(50), Duration::ZERO);
-                pace.stored(now, Duration::from_millis(10));
-                sent += 1;
-            }
-        }
-        sent
-    }
-
-    #[test]
-    fn under_pressure_the_fill_keeps_to_its_least_share_of_the_threads() {
-        assert!(rate_under(0.5) > 400);
-        assert!((20..=40).contains(&rate_under(1.0)), "{}", rate_under(1.0));
     }
 }

@@ -162,7 +162,7 @@ impl Load {
         if self.priority == Priority::Ahead && !local.store.is_complete() {
             // These are the first to feel the fill, a second before a vote would.
             let pressure = obtained.div_duration_f64(AHEAD_IN_TIME).min(1.0);
-            let _ = self.commands.send(Command::Pressure(pressure));
+            self.shared.turns.report_pressure(pressure);
         }
         if is_kept {
             let settled = keys.iter().filter(|key| unsettled.binary_search(key).is_err());

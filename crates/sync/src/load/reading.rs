@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kestrel_store::{Error, Version};
 use kestrel_trie::{Fragment, Hole, Key};
-use kestrel_work::{Urgency, awake_time};
+use kestrel_work::{Background, Urgency, awake_time};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -18,7 +18,6 @@ use super::prefixes::Prefixes;
 use super::priority::Priority;
 use super::source::{Progress, Spent};
 use crate::Config;
-use crate::pause::Turns;
 use crate::workers::Pool;
 
 /// Enough to keep a disk's queue full, and read in about 4 ms.
@@ -72,7 +71,7 @@ impl Run {
 pub(crate) struct Reader {
     /// By priority.
     pools: [Pool; 3],
-    turns: Arc<Turns>,
+    turns: Background,
     /// By all steps since the start.
     spent: Mutex<Spent>,
     #[cfg(feature = "adversary")]
@@ -80,7 +79,7 @@ pub(crate) struct Reader {
 }
 
 impl Reader {
-    pub fn start(config: &Config, turns: Arc<Turns>) -> io::Result<Self> {
+    pub fn start(config: &Config, turns: Background) -> io::Result<Self> {
         let (threads, cores) = (config.threads, config.threads.cores());
         Ok(Self {
             pools: [

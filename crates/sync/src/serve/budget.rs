@@ -15,8 +15,8 @@ mod tests;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crate::debt::Debt;
-use crate::throttle::Throttle;
+use kestrel_work::{Debt, Throttle};
+
 use crate::wire::Purpose;
 
 /// How many seconds of the budget may be spent at once: all of a block's witnesses come together,
@@ -95,6 +95,8 @@ pub(super) struct Budget {
     bytes_a_second: f64,
     cores: f64,
     throttle: Throttle,
+    /// The throttle's, as of the last request or report.
+    share: f64,
     updated: Option<Instant>,
     /// By class, and then by purpose.
     accounts: [[Account; 3]; 2],
@@ -106,6 +108,7 @@ impl Budget {
             bytes_a_second: bytes_a_second.max(1) as f64,
             cores: cores.max(0.01),
             throttle: Throttle::default(),
+            share: 1.0,
             updated: None,
             accounts: Default::default(),
         }
@@ -189,7 +192,8 @@ impl Budget {
     }
 
     pub fn on_pressure(&mut self, now: Instant, pressure: f64) {
-        self.throttle.report(now, pressure, 1.0);
+        self.throttle.report(now, pressure);
+        self.share = self.throttle.share(now);
     }
 
     fn account(&mut self, payer: Payer) -> &mut Account {
@@ -199,7 +203,7 @@ impl Budget {
     /// How many seconds of a purpose's budget `cost` is.
     fn seconds(&self, cost: Cost, purpose: Purpose) -> Duration {
         let for_bytes = Duration::from_secs_f64(cost.bytes as f64 / self.bytes_a_second);
-        let share = self.throttle.share().max(purpose.pick(LEAST_SHARE));
+        let share = self.share.max(purpose.pick(LEAST_SHARE));
         for_bytes.max(cost.cpu.div_f64(self.cores)).div_f64(share)
     }
 
@@ -209,7 +213,7 @@ impl Budget {
             return;
         }
         self.updated = Some(now);
-        self.throttle.advance(now);
+        self.share = self.throttle.share(now);
         for Account { callers, lost, .. } in self.accounts.as_flattened_mut() {
             callers.retain(|_, own| own.open > 0 || !own.debt.owed(now - *lost).is_zero());
         }

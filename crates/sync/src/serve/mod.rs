@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_store::{Store, Version};
-use kestrel_work::Urgency;
+use kestrel_work::{Urgency, cpu_time};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -304,10 +304,10 @@ impl Bill {
         if let Err(wait) = allowed {
             return Some(Err(draft.cut_short().unwrap_or_else(|| self.server.refuse(wait))));
         }
-        let began = self.workers().cpu_time();
+        let began = self.workers().time(cpu_time);
         let body =
             draft.step(now(), local).inspect_err(|error| tracing::warn!(%error, "cannot serve"));
-        let cpu = self.workers().cpu_time().saturating_sub(began);
+        let cpu = self.workers().time(cpu_time).saturating_sub(began);
         self.charge(Cost { bytes: 0, cpu });
         stats.lock().cpu += cpu;
         body.or(Err(Body::Refused(Refusal::NotHeld))).transpose()

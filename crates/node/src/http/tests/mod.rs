@@ -94,6 +94,7 @@ impl Rig {
                 checkpoint: None,
                 key: node_key(index),
                 keep_blocks: None,
+                background: Default::default(),
             };
             let chain = Chain::open(config, network.clone()).unwrap();
             let founder = chain.clone();

@@ -4,19 +4,22 @@ use std::time::{Duration, Instant};
 
 /// Paid off at one second a second.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Debt {
+pub struct Debt {
     until: Option<Instant>,
 }
 
 impl Debt {
+    /// How long it will take to pay off.
     pub fn owed(&self, now: Instant) -> Duration {
         self.until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now))
     }
 
+    /// Adds to it.
     pub fn add(&mut self, now: Instant, cost: Duration) {
         self.until = Some(now + self.owed(now) + cost);
     }
 
+    /// Takes back up to so much.
     pub fn refund(&mut self, now: Instant, cost: Duration) {
         self.until = Some(now + self.owed(now).saturating_sub(cost));
     }
@@ -24,7 +27,7 @@ impl Debt {
 
 /// So many keys a second, of which half a second's worth may come at once.
 #[derive(Clone, Copy)]
-pub(crate) struct RateLimit {
+pub struct RateLimit {
     cost: Duration,
     debt: Debt,
 }
@@ -32,6 +35,7 @@ pub(crate) struct RateLimit {
 impl RateLimit {
     const BURST: Duration = Duration::from_millis(500);
 
+    /// One of which nothing is used yet.
     pub fn new(a_second: u32) -> Self {
         Self { cost: Duration::from_secs(1) / a_second.max(1), debt: Debt::default() }
     }

@@ -1,15 +1,13 @@
 //! How much of the machine background work may take. Told the time; does no I/O.
 //!
 //! The owner reports *pressure*: the part of a deadline that a vote or a block used, or the part of
-//! a bound that a queue has reached. The share is cut at once by a report above [`TARGET`], the more
+//! a bound that a queue has reached. The share is cut at once by a report above the target, the more
 //! the further it is above, and grows in proportion to the slack that the latest reports left. So it
 //! settles where about one report in five is over the target, and hardly any is near 1.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// The pressure that background work may cause. The rest of a deadline is for chance.
-pub const TARGET: f64 = 0.7;
 /// The share is halved for each fifth of a deadline beyond the target. One late vote says little:
 /// a large block makes it late with no background work at all.
 const HALVINGS: f64 = 5.0;
@@ -23,10 +21,15 @@ const MOST_PRESSURE: f64 = 4.0;
 const REMEMBERED: Duration = Duration::from_millis(1500);
 /// Reports that come within this time are about one event, and only the highest of them counts.
 const ONE_EVENT: Duration = Duration::from_millis(500);
+/// What the work has used is forgotten over about so long.
+const LATELY: Duration = Duration::from_secs(2);
 
-pub(crate) struct Throttle {
+/// A share of the machine that follows pressure.
+pub struct Throttle {
     share: f64,
     updated: Option<Instant>,
+    /// The share that the work has really taken lately, if it says.
+    used: Option<f64>,
     /// The reports of the last [`REMEMBERED`], without those that a later one exceeds.
     reports: VecDeque<(Instant, f64)>,
     /// When the latest event began, and the pressure for which the share has been cut since.
@@ -35,50 +38,61 @@ pub(crate) struct Throttle {
 
 impl Default for Throttle {
     fn default() -> Self {
-        Self { share: 1.0, updated: None, reports: VecDeque::new(), event: None }
+        Self { share: 1.0, updated: None, used: None, reports: VecDeque::new(), event: None }
     }
 }
 
 impl Throttle {
-    /// Above 0 and at most 1, as of the last call that was told the time.
-    pub fn share(&self) -> f64 {
+    /// The pressure that background work may cause. The rest of a deadline is for chance.
+    pub const TARGET: f64 = 0.7;
+
+    /// Above 0 and at most 1.
+    pub fn share(&mut self, now: Instant) -> f64 {
+        self.advance(now);
         self.share
     }
 
     /// The highest of the latest reports.
-    pub fn pressure(&self) -> f64 {
+    fn pressure(&self) -> f64 {
         self.reports.front().map_or(0.0, |(_, pressure)| *pressure)
     }
 
-    /// `used` is the share that the work really took lately. A limit above that changes nothing, so
-    /// there it comes down three times as fast.
-    pub fn report(&mut self, now: Instant, pressure: f64, used: f64) {
+    /// The work has taken the whole machine for so long.
+    pub(crate) fn spend(&mut self, now: Instant, time: Duration) {
+        self.advance(now);
+        *self.used.get_or_insert(0.0) += time.div_duration_f64(LATELY);
+    }
+
+    /// A limit above what the work has been using changes nothing, so there it comes down three times
+    /// as fast.
+    pub fn report(&mut self, now: Instant, pressure: f64) {
         self.advance(now);
         while self.reports.pop_back_if(|(_, earlier)| *earlier <= pressure).is_some() {}
         self.reports.push_back((now, pressure));
         let event = self.event.filter(|(began, _)| now < *began + ONE_EVENT);
-        let (began, counted) = event.unwrap_or((now, TARGET));
+        let (began, counted) = event.unwrap_or((now, Self::TARGET));
         if pressure > counted {
             self.event = Some((began, pressure));
             let cut = (HALVINGS * (counted - pressure)).exp2();
-            let from = used.clamp(self.share * cut * cut, self.share);
+            let from = self.used.unwrap_or(1.0).clamp(self.share * cut * cut, self.share);
             let least = LEAST_SHARE / self.pressure().clamp(1.0, MOST_PRESSURE).powi(2);
             self.share = (from * cut).max(least);
         }
     }
 
     /// Begins with a small share, so that the work finds its limit from below.
-    pub fn start_slowly(&mut self) {
-        self.share = self.share.min(2.0 * LEAST_SHARE);
+    pub(crate) fn start_slowly(&mut self, now: Instant) {
+        self.share = self.share(now).min(2.0 * LEAST_SHARE);
     }
 
     /// Lets the share grow for the time that has passed.
-    pub fn advance(&mut self, now: Instant) {
+    fn advance(&mut self, now: Instant) {
         let since = now.saturating_duration_since(self.updated.replace(now).unwrap_or(now));
         while self.reports.pop_front_if(|(at, _)| now > *at + REMEMBERED).is_some() {}
-        let slack = (TARGET - self.pressure()).max(0.0);
+        let slack = (Self::TARGET - self.pressure()).max(0.0);
         let growth = (DOUBLINGS_A_SECOND * slack * since.as_secs_f64()).exp2();
         self.share = (self.share * growth).min(1.0);
+        self.used = self.used.map(|used| used * (-since.div_duration_f64(LATELY)).exp());
     }
 }
 
@@ -95,12 +109,11 @@ mod tests {
         let (mut throttle, mut now) = (Throttle::default(), Instant::now());
         let (mut rng, mut shares, mut missed) = (ChaCha8Rng::seed_from_u64(1), 0.0, 0);
         for _ in 0..2000 {
-            let pressure = idle + cost * throttle.share() + rng.random_range(0.0..0.2);
+            let pressure = idle + cost * throttle.share(now) + rng.random_range(0.0..0.2);
             missed += usize::from(pressure >= 1.0);
-            throttle.report(now, pressure.min(1.0), throttle.share());
+            throttle.report(now, pressure.min(1.0));
             now += Duration::from_secs(1);
-            throttle.advance(now);
-            shares += throttle.share();
+            shares += throttle.share(now);
         }
         (shares / 2000.0, missed)
     }
@@ -120,15 +133,15 @@ mod tests {
     #[test]
     fn several_reports_of_one_event_cut_the_share_once() {
         let (mut throttle, now) = (Throttle::default(), Instant::now());
-        [0.8, 0.9, 0.9, 0.8].into_iter().for_each(|it| throttle.report(now, it, 1.0));
-        assert!((throttle.share() - 0.5).abs() < 1e-9);
+        [0.8, 0.9, 0.9, 0.8].into_iter().for_each(|it| throttle.report(now, it));
+        assert!((throttle.share - 0.5).abs() < 1e-9);
     }
 
     #[test]
     fn a_queue_far_beyond_its_bound_all_but_stops_the_work() {
         let (mut throttle, now) = (Throttle::default(), Instant::now());
-        [9.0, 0.8].into_iter().for_each(|pressure| throttle.report(now, pressure, 1.0));
-        assert_eq!(throttle.share(), LEAST_SHARE / 16.0);
+        [9.0, 0.8].into_iter().for_each(|pressure| throttle.report(now, pressure));
+        assert_eq!(throttle.share, LEAST_SHARE / 16.0);
     }
 
     #[test]
