@@ -47,6 +47,8 @@ pub struct Lab {
     pub changed: Mutex<Vec<Number>>,
     /// One transfer of each fetched block that had any.
     pub final_samples: Mutex<Vec<(Serial, TransferId)>>,
+    /// What the last `surge` step multiplies the load's rate by.
+    pub surge: Mutex<f64>,
     seed: String,
 }
 
@@ -98,6 +100,7 @@ impl Lab {
             pending: Mutex::default(),
             changed: Mutex::default(),
             final_samples: Mutex::default(),
+            surge: Mutex::new(1.0),
             seed: run.seed,
         }))
     }
@@ -106,10 +109,8 @@ impl Lab {
         self.recorder.clock.now()
     }
 
-    /// Randomness that the run's seed repeats, apart for each use.
     pub fn rng(&self, purpose: &str, index: usize) -> ChaCha8Rng {
-        let label = format!("{}/{purpose}/{index}", self.seed);
-        ChaCha8Rng::from_seed(kestrel_trie::Key::of(label.as_bytes()).0)
+        rng(&self.seed, purpose, index)
     }
 
     /// Notes that a node called `height` final.
@@ -117,6 +118,12 @@ impl Lab {
         self.nodes[node].height.fetch_max(height, Relaxed);
         self.head.fetch_max(height, Relaxed);
     }
+}
+
+/// Randomness that the run's seed repeats, apart for each use.
+pub fn rng(seed: &str, purpose: &str, index: usize) -> ChaCha8Rng {
+    let label = format!("{seed}/{purpose}/{index}");
+    ChaCha8Rng::from_seed(kestrel_trie::Key::of(label.as_bytes()).0)
 }
 
 /// Looks again and again until `holds`, and says whether it did within `patience`.

@@ -33,6 +33,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Run a scenario on a network of real nodes. Exits with 0 only if its limits hold.
     Run(Box<run::Args>),
+    /// Print what a run with this seed does to its nodes, for whoever runs them on other machines.
+    ///
+    /// Each line has four fields between tabs: the seconds from the start, the action, the nodes'
+    /// numbers, and the arguments.
+    Plan(run::PlanArgs),
     /// Judge the record of an earlier run again.
     Judge {
         /// That run's --out
@@ -50,6 +55,7 @@ enum Command {
 fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Run(args) => args.run(),
+        Command::Plan(args) => args.print().map(|()| true),
         Command::Judge { folder } => run::judge_again(&folder),
         Command::Bench(bench) => bench.run().map(|()| true),
         Command::Attack(args) => args.run().map(|()| true),

@@ -153,7 +153,7 @@ pub fn ballot(facts: &Facts, node: Node, height: u64) -> Ballot {
     Ballot { height, proposed, voted }
 }
 
-fn judge_query(facts: &Facts, back: Time, query: &Query) -> Asked {
+pub fn judge_query(facts: &Facts, back: Time, query: &Query) -> Asked {
     let (answered, fresh) = match &query.reply {
         Reply::Ok(answer) => (
             facts.replay.agrees(query.account, answer),

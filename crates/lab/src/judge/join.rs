@@ -1,6 +1,9 @@
 //! The figures of each stint.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+};
 
 use serde::Serialize;
 
@@ -9,7 +12,7 @@ use super::{
     duty::{Ballot, ballot},
     facts::Said,
     stats::{NEVER_MS, Spread, between, growth, mean, ratio},
-    stint::Cause,
+    stint::{Cause, halts},
 };
 use crate::{
     record::{Purpose, Time},
@@ -35,6 +38,9 @@ pub struct Join {
     pub answering_s: Option<f64>,
     /// The later of the two, whether or not the gates hold.
     pub duty_s: Option<f64>,
+    /// The same from the end of any halt that came before duty could be shown. Without duty it is
+    /// the rest of the stint, or nothing if the next fault came too soon to tell.
+    pub duty_with_quorum_s: Option<f64>,
     pub mb_before_duty: Option<f64>,
     /// Final heights from its streak on, or all if it had none.
     pub heights: usize,
@@ -49,9 +55,13 @@ pub struct Join {
     pub probes_good: Option<f64>,
     /// Once answering and while incomplete. An answer that is not good counts as never.
     pub cold_query_ms: Option<Spread>,
+    /// Of the cold queries on top of the probes, once answering.
+    pub cold_queries_good: Option<f64>,
     /// How often its final height leapt over blocks, once it was on duty.
     pub jumps: usize,
     pub complete_s: Option<f64>,
+    /// The same over that of the same node when it was blank, unless it is blank now.
+    pub complete_over_blank: Option<f64>,
     pub audit: Option<Audited>,
     pub fill_mb: f64,
     /// From its start until it was complete, or else to its end.
@@ -75,13 +85,15 @@ pub enum Audited {
 }
 
 pub fn joins(facts: &Facts, stints: &[Stint]) -> Vec<Join> {
-    let mut joins: Vec<_> = stints.iter().map(|stint| Join::of(facts, stint)).collect();
+    let halts = halts(facts);
+    let mut joins: Vec<_> = stints.iter().map(|stint| Join::of(facts, stint, &halts)).collect();
     compare_fills(&mut joins);
+    compare_with_blank(&mut joins);
     joins
 }
 
 impl Join {
-    fn of(facts: &Facts, stint: &Stint) -> Self {
+    fn of(facts: &Facts, stint: &Stint, halts: &[Range<Time>]) -> Self {
         let progress = Progress::of(facts, stint);
         let since = |time: Option<Time>| time.map(|time| time - stint.from);
         let (duty, answering, complete) =
@@ -99,6 +111,7 @@ impl Join {
         let began = answering.or(progress.first_answer()).unwrap_or(stint.from);
         let queries = || progress.queries.iter().filter(move |query| query.at >= began);
         let probes = queries().filter(|query| query.purpose.is_probe());
+        let flood = queries().filter(|query| query.purpose == Purpose::Flood);
         let cold = queries()
             .filter(|q| matches!(q.purpose, Purpose::Cold | Purpose::Flood) && incomplete(q.at))
             .map(|query| if query.good { 1000.0 * (query.back - query.at) } else { NEVER_MS });
@@ -120,6 +133,7 @@ impl Join {
             voting_s: since(progress.voting()),
             answering_s: since(answering),
             duty_s: since(duty),
+            duty_with_quorum_s: duty_with_quorum(facts, &progress, halts),
             mb_before_duty: duty.map(|duty| megabytes(&progress, duty, |said| said.received)),
             heights: ballots.len(),
             votes_on_time: mean(ballots.iter().map(on_time)),
@@ -130,8 +144,10 @@ impl Join {
             full_nodes_vote_delay_ms: delays(full_nodes),
             probes_good: mean(probes.map(|probe| f64::from(probe.good))),
             cold_query_ms: Spread::of(cold),
+            cold_queries_good: mean(flood.map(|query| f64::from(query.good))),
             jumps: finals.windows(2).filter(|pair| pair[1].1 > pair[0].1 + 1).count(),
             complete_s: since(complete),
+            complete_over_blank: None,
             audit: complete.and_then(|complete| audit(facts, stint, complete)),
             fill_mb,
             fill_mb_per_s: ratio(fill_mb, filled_until - stint.from),
@@ -149,6 +165,23 @@ impl Join {
     pub fn on_duty_at(&self) -> Option<Time> {
         Some(self.stint.from + self.duty_s?)
     }
+}
+
+fn duty_with_quorum(facts: &Facts, progress: &Progress, halts: &[Range<Time>]) -> Option<f64> {
+    let needed = facts.run.scenario.watch.streak as Time + GRACE_S;
+    // While leaders are away a streak of votes takes longer than its seconds.
+    let could_show = |from: Time, until: Time| {
+        until - from >= needed && (facts.head_at(until) - facts.head_at(from)) as Time >= needed
+    };
+    let duty = progress.duty();
+    let (mut from, until) = (progress.stint.from, duty.unwrap_or(progress.end));
+    for halt in halts.iter().filter(|halt| halt.start < until) {
+        if halt.end > from && !could_show(from, halt.start) {
+            from = halt.end.min(until);
+        }
+    }
+    let told = duty.is_some() || progress.stint.until.is_none() || could_show(from, until);
+    told.then_some(until - from)
 }
 
 fn delays(ballots: impl Iterator<Item = Ballot>) -> Option<Spread> {
@@ -190,6 +223,15 @@ fn audit(facts: &Facts, stint: &Stint, complete: Time) -> Option<Audited> {
         (true, true) => Audited::Passed,
         (true, false) => Audited::PassedConnected,
     })
+}
+
+fn compare_with_blank(joins: &mut [Join]) {
+    let blank = joins.iter().filter(|join| join.stint.blank);
+    let blank: HashMap<_, _> = blank.map(|join| (join.stint.node, join.complete_s)).collect();
+    for join in joins.iter_mut().filter(|join| !join.stint.blank) {
+        let times = join.complete_s.zip(blank.get(&join.stint.node).copied().flatten());
+        join.complete_over_blank = times.and_then(|(returning, blank)| ratio(returning, blank));
+    }
 }
 
 /// Sets later fills against the first that ran undisturbed from blank to complete.

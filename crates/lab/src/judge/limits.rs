@@ -1,6 +1,6 @@
 //! Holds a run's figures against the scenario's limits.
 
-use std::fmt;
+use std::{fmt, slice};
 
 use serde::Serialize;
 
@@ -14,7 +14,7 @@ use crate::scenario::Limits;
 /// One limit, and how the run did against it.
 #[derive(Debug, Serialize)]
 pub struct Check {
-    pub name: &'static str,
+    pub name: String,
     pub bound: Bound,
     pub limit: f64,
     /// `None` if the figure is missing for anyone who should have it.
@@ -60,6 +60,7 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
     let fillers = joins()
         .filter(|join| join.stint.fill && (join.stint.until.is_none() || join.complete_s.is_some()))
         .map(|join| join.complete_s);
+    let returns = measured.joins.iter().filter(|join| !join.stint.blank);
     let slowdown = measured.slowdown.map(|by| by.block_rate.max(by.finality_p99));
     let busiest = measured.during_join.and_then(|window| window.busiest_server);
     let added =
@@ -67,18 +68,21 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
 
     macro_rules! checks {
         ($($name:ident $bound:ident $figures:expr;)+) => {
-            [$(limits.$name.map(|limit| Check::new(stringify!($name), $bound, limit, $figures))),+]
+            [$(limits.$name.map(|limit| Check::new(stringify!($name).into(), $bound, limit, $figures))),+]
         };
     }
     let checks = checks! {
         duty_s AtMost each(|join| join.duty_s);
+        duty_with_quorum_s AtMost any(|join| join.duty_with_quorum_s);
         complete_s AtMost fillers.collect();
+        complete_over_blank AtMost returns.map(|join| join.complete_over_blank).collect();
         fill_mb_per_s AtLeast fill_rates.collect();
         votes_on_time AtLeast voters(|join| join.votes_on_time);
         vote_p99_ms AtMost voters(|join| Some(join.vote_delay_ms?.p99));
         vote_p50_over_full_ms AtMost voters(|join| join.vote_lag_ms(|spread| spread.p50));
         vote_p99_over_full_ms AtMost voters(|join| join.vote_lag_ms(|spread| spread.p99));
         probes_good AtLeast each(|join| join.probes_good);
+        cold_queries_good AtLeast each(|join| join.cold_queries_good);
         jumps AtMost each(|join| Some(join.jumps as f64));
         cold_query_p99_ms AtMost any(|join| Some(join.cold_query_ms?.p99));
         fetched_twice AtMost any(|join| join.fetched_twice);
@@ -91,6 +95,9 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
         largest_gap_s AtMost windows(|window| Some(window.largest_gap_s));
         finality_p50_ms AtMost windows(|window| Some(window.finality_ms?.p50));
         finality_p99_ms AtMost windows(|window| Some(window.finality_ms?.p99));
+        finality_max_ms AtMost windows(|window| Some(window.finality_ms?.max));
+        untouched_votes_on_time AtLeast windows(|window| window.untouched_votes_on_time);
+        untouched_answers_good AtLeast windows(|window| window.untouched_answers_good);
         finalized AtLeast windows(|window| window.finalized);
         refused AtMost windows(|window| window.refused);
         cpu_ms_per_block AtMost windows(|window| window.worst(|cost| cost.cpu_ms_per_block));
@@ -100,11 +107,17 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
         busiest_server AtMost vec![busiest];
         upload AtMost vec![measured.upload.map(|it| it.mean.max(it.busiest))];
     };
-    checks.into_iter().flatten().collect()
+    let during = limits.during.iter().flat_map(|(name, limits)| {
+        let window = measured.windows.iter().find(|window| window.name == *name);
+        let checks =
+            check(limits, &Measured { windows: window.map_or(&[], slice::from_ref), ..*measured });
+        checks.into_iter().map(move |it| Check { name: format!("{} during {name}", it.name), ..it })
+    });
+    checks.into_iter().flatten().chain(during).collect()
 }
 
 impl Check {
-    fn new(name: &'static str, bound: Bound, limit: f64, figures: Figures) -> Self {
+    fn new(name: String, bound: Bound, limit: f64, figures: Figures) -> Self {
         let worse = if bound == Bound::AtMost { f64::max } else { f64::min };
         let figures: Option<Vec<f64>> = figures.into_iter().collect();
         let worst = figures.and_then(|figures| figures.into_iter().reduce(worse));

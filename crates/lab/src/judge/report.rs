@@ -56,6 +56,7 @@ pub struct Conditions {
     pub validators: usize,
     pub followers: usize,
     pub accounts: u64,
+    /// The middle of its range, if it is drawn.
     pub rate: u32,
     pub retain_blocks: u64,
     pub streak: usize,
@@ -134,7 +135,7 @@ impl Conditions {
             validators: scenario.network.validators,
             followers: scenario.network.followers,
             accounts: run.accounts.accounts,
-            rate: scenario.load.rate,
+            rate: scenario.load.rate.mean() as u32,
             retain_blocks: scenario.network.retain_blocks,
             streak: scenario.watch.streak,
             attached: run.attached,

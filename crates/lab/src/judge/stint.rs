@@ -1,7 +1,7 @@
 //! Which nodes are measured when. A stint runs from the moment that a node could come on duty to
 //! the next thing done to it.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use serde::Serialize;
 
@@ -135,4 +135,28 @@ pub fn stints(facts: &Facts) -> Vec<Stint> {
         }
     }
     stints
+}
+
+/// The times in which the steps left the first validator set without a quorum, in order.
+pub fn halts(facts: &Facts) -> Vec<Range<Time>> {
+    let validators = facts.run.scenario.network.validators;
+    let (mut stopped, mut cut_off) = (BTreeSet::from_iter(0..validators), BTreeSet::new());
+    let (mut halts, mut since) = (Vec::new(), Some(0.0));
+    for (t, done) in &facts.steps {
+        let nodes = done.nodes.iter().copied().filter(|node| *node < validators);
+        match done.step.action {
+            Action::Start(_) | Action::Resume {} => stopped.retain(|it| !done.nodes.contains(it)),
+            Action::Kill { .. } | Action::Pause {} => stopped.extend(nodes),
+            Action::Partition { .. } => cut_off.extend(nodes),
+            Action::Heal {} => cut_off.clear(),
+            _ => {}
+        }
+        if stopped.union(&cut_off).count() > (validators - 1) / 3 {
+            since.get_or_insert(*t);
+        } else {
+            halts.extend(since.take().map(|since| since..*t));
+        }
+    }
+    halts.extend(since.map(|since| since..Time::INFINITY));
+    halts
 }

@@ -361,9 +361,40 @@ fn a_limit_without_a_figure_does_not_hold() {
         complete_s: Some(49.0),
         ..Limits::default()
     };
-    let holds: Vec<_> =
-        story.judge().limits.iter().map(|check| (check.name, check.holds)).collect();
+    let limits = story.judge().limits;
+    let holds: Vec<_> = limits.iter().map(|check| (&*check.name, check.holds)).collect();
     assert_eq!(holds, [("duty_s", true), ("complete_s", false), ("heap_mb", false)]);
+}
+
+#[test]
+fn a_limit_for_one_window_is_held_against_that_window_alone() {
+    let mut story = Story::flawless();
+    let limits = || Limits { blocks_per_s: Some(0.9), ..Limits::default() };
+    story.limits.during = [("on duty".into(), limits()), ("misspelt".into(), limits())].into();
+    let failures = story.judge().failures;
+    assert_eq!(failures, ["blocks_per_s during misspelt has no figure, and must be at least 0.9"]);
+}
+
+#[test]
+fn only_the_votes_of_untouched_nodes_count_for_a_window() {
+    // Of the three founders, only node 0 ever votes.
+    let on_time = |story: Story| story.judge().windows[0].untouched_votes_on_time;
+    assert_near(on_time(Story::flawless()), 1.0 / 3.0);
+    let mut story = Story::flawless();
+    story.step(100.0, KILL, &[1]);
+    assert_near(on_time(story), 0.5);
+}
+
+#[test]
+fn a_halt_excuses_a_node_only_if_it_came_before_duty_could_be_shown() {
+    let with_halt = |from: Time, on_duty: u64| {
+        let mut story = (52..on_duty).fold(Story::flawless(), Story::late_vote);
+        story.step(from, Action::Pause {}, &[1, 2]);
+        story.step(from + 5.0, Action::Resume {}, &[1, 2]);
+        story.join().duty_with_quorum_s
+    };
+    assert_near(with_halt(60.0, 70), 5.3);
+    assert_near(with_halt(100.0, 110), 60.3);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use serde::Serialize;
 
 use super::{
     Facts,
+    duty::{ballot, judge_query},
     facts::NodeFacts,
     stats::{NEVER_MS, Spread, between, growth, max, mean, ratio},
     votes::Votes,
@@ -31,6 +32,9 @@ pub struct Window {
     pub finality_ms: Option<Spread>,
     /// The share of queries that got no answer from honest nodes that were up.
     pub refused: Option<f64>,
+    /// The shares of votes on time and of good answers, of the nodes that no fault has touched.
+    pub untouched_votes_on_time: Option<f64>,
+    pub untouched_answers_good: Option<f64>,
     /// The most that a node other than a joiner sent, over their mean.
     pub busiest_server: Option<f64>,
     pub votes: Vec<Votes>,
@@ -77,7 +81,7 @@ impl Window {
         let finals = between(&facts.heads, from, until).iter().map(|(time, _)| *time);
         let edges: Vec<Time> = [from].into_iter().chain(finals).chain([until]).collect();
         let heights = facts.head_at(from) + 1..=facts.head_at(until);
-        let blocks = heights.filter_map(|height| facts.replay.block(height));
+        let blocks = heights.clone().filter_map(|height| facts.replay.block(height));
         let transfers = blocks.map(|block| block.transfers).sum::<usize>() as f64;
         let waits: Vec<f64> = (facts.replay.transfers())
             .filter(|(due, _)| (from..until).contains(due))
@@ -86,6 +90,13 @@ impl Window {
                 at.map_or(NEVER_MS, |at| 1000.0 * (at - due))
             })
             .collect();
+
+        let untouched = untouched(facts, until);
+        let voters = untouched.iter().filter(|node| **node < facts.run.scenario.network.validators);
+        let ballots = voters.flat_map(|node| heights.clone().map(|at| ballot(facts, *node, at)));
+        let answers = (untouched.iter().flat_map(|node| &facts.nodes[*node].queries))
+            .filter(|(_, query)| query.purpose.is_probe() && (from..until).contains(&query.asked))
+            .map(|(back, query)| judge_query(facts, *back, query));
 
         let cost = |(node, facts)| Cost::of(node, facts, from, until, blocks_per_s);
         let nodes: Vec<Cost> = facts.nodes.iter().enumerate().filter_map(cost).collect();
@@ -102,6 +113,8 @@ impl Window {
             finalized: ratio(transfers, waits.len() as f64),
             finality_ms: Spread::of(waits),
             refused: refused(facts, from, until),
+            untouched_votes_on_time: mean(ballots.map(|ballot| ballot.on_time().into())),
+            untouched_answers_good: mean(answers.map(|answer| answer.good.into())),
             busiest_server: max(served()).zip(mean(served())).and_then(|(a, b)| ratio(a, b)),
             votes: Votes::of(facts, from, until),
             nodes,
@@ -163,6 +176,24 @@ impl Cost {
                 .and_then(|(last, middle)| ratio(last - middle, middle)),
         })
     }
+}
+
+/// The nodes that began the chain honestly and with state, less those to which something was done
+/// before `until`.
+fn untouched(facts: &Facts, until: Time) -> Vec<Node> {
+    let steps = facts.steps.iter().filter(|(t, it)| *t < until && it.step.action.changes_the_run());
+    let (mut founding, mut nodes) = (None, Vec::new());
+    for (_, done) in steps {
+        let founds = *founding.get_or_insert(done.index) == done.index;
+        match &done.step.action {
+            Action::Start(launch) if founds && launch.misbehave.is_empty() => {
+                nodes.extend(&done.nodes)
+            }
+            _ => nodes.retain(|node| !done.nodes.contains(node)),
+        }
+    }
+    nodes.retain(|node| !facts.run.scenario.network.starts_blank(*node));
+    nodes
 }
 
 fn refused(facts: &Facts, from: Time, until: Time) -> Option<f64> {

@@ -1,5 +1,6 @@
 //! Gets one lane's transfers into final blocks, as a careful client would: in order, to one node,
-//! and to the next node when that one fails, or accepts them and nothing comes of it.
+//! and to the next node when that one fails, or accepts them and nothing comes of it. It can
+//! also play a client that is impatient, and soon sends a copy through another node.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -8,6 +9,8 @@ use std::{
 };
 
 use kestrel_ledger::Transfer;
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
 use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
@@ -24,6 +27,8 @@ const MOST_A_REQUEST: usize = 1024;
 /// Counted in blocks, not seconds, so that a halted chain is not flooded with copies.
 const PATIENCE_BLOCKS: u64 = 5;
 const PAUSE: Duration = Duration::from_millis(50);
+/// An impatient client sends its copy within this time, which may be after the block is final.
+const MOST_BEFORE_A_COPY: Duration = Duration::from_secs(3);
 
 pub struct Courier {
     lab: Arc<Lab>,
@@ -36,11 +41,20 @@ pub struct Courier {
     accepted: VecDeque<(u64, Parcel)>,
     /// No transfer from this serial on has been sent.
     fresh: Serial,
+    rng: ChaCha8Rng,
 }
 
 impl Courier {
-    pub fn new(lab: Arc<Lab>, entries: Vec<Node>, turn: usize) -> Self {
-        Self { lab, entries, turn, waiting: BTreeMap::new(), accepted: VecDeque::new(), fresh: 0 }
+    pub fn new(lab: Arc<Lab>, entries: Vec<Node>, turn: usize, rng: ChaCha8Rng) -> Self {
+        Self {
+            lab,
+            entries,
+            turn,
+            waiting: BTreeMap::new(),
+            accepted: VecDeque::new(),
+            fresh: 0,
+            rng,
+        }
     }
 
     /// Runs until the runtime ends.
@@ -78,21 +92,14 @@ impl Courier {
     async fn send(&mut self) {
         let parcel: Parcel =
             std::iter::from_fn(|| self.waiting.pop_first()).take(MOST_A_REQUEST).collect();
-        let (serials, transfers): (Vec<Serial>, Vec<Transfer>) = parcel.iter().copied().unzip();
-        let (first, last, count) = (serials[0], serials[serials.len() - 1], serials.len());
-        let serials = if first >= self.fresh && last - first + 1 == count as u64 {
-            Serials::Fresh { first, count }
-        } else {
-            Serials::Again(serials)
-        };
+        let (first, last, count) = (parcel[0].0, parcel[parcel.len() - 1].0, parcel.len());
+        let is_fresh = first >= self.fresh && last - first + 1 == count as u64;
         self.fresh = self.fresh.max(last + 1);
 
-        let node = self.entries[self.turn % self.entries.len()];
-        let sent = self.lab.now();
-        let reply = Reply::from(self.lab.nodes[node].client.submit(&transfers).await);
-        let taken = matches!(reply, Reply::Ok(_));
-        self.lab.recorder.note(Entry::Submission { node, sent, serials, reply });
-        if taken {
+        if submit(&self.lab, self.entry(0), &parcel, is_fresh).await {
+            if self.rng.random::<f64>() < self.lab.scenario.load.resend {
+                self.send_a_copy(parcel.clone());
+            }
             self.accepted.push_back((self.lab.head.load(Relaxed), parcel));
         } else {
             self.waiting.extend(parcel);
@@ -100,4 +107,35 @@ impl Courier {
             sleep(PAUSE).await;
         }
     }
+
+    fn send_a_copy(&mut self, parcel: Parcel) {
+        let further = self.rng.random_range(1..self.entries.len().max(2));
+        let (lab, node) = (self.lab.clone(), self.entry(further));
+        let pause = MOST_BEFORE_A_COPY.mul_f64(self.rng.random());
+        tokio::spawn(async move {
+            sleep(pause).await;
+            submit(&lab, node, &parcel, false).await;
+        });
+    }
+
+    /// The node whose turn it is, or one so many places further on.
+    fn entry(&self, further: usize) -> Node {
+        self.entries[(self.turn + further) % self.entries.len()]
+    }
+}
+
+/// Records one request, and says whether it was accepted. A fresh parcel has consecutive serials,
+/// none of which was sent before.
+async fn submit(lab: &Lab, node: Node, parcel: &Parcel, is_fresh: bool) -> bool {
+    let (serials, transfers): (Vec<Serial>, Vec<Transfer>) = parcel.iter().copied().unzip();
+    let serials = if is_fresh {
+        Serials::Fresh { first: serials[0], count: serials.len() }
+    } else {
+        Serials::Again(serials)
+    };
+    let sent = lab.now();
+    let reply = Reply::from(lab.nodes[node].client.submit(&transfers).await);
+    let accepted = matches!(reply, Reply::Ok(_));
+    lab.recorder.note(Entry::Submission { node, sent, serials, reply });
+    accepted
 }

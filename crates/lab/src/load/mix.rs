@@ -3,16 +3,16 @@
 
 use std::collections::HashMap;
 
-use anyhow::Result;
 use kestrel_ledger::{ChainId, Transfer};
 use rand::{RngExt, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 
+use super::traffic::Phase;
 use crate::{
     accounts::{Accounts, LANES},
     record::{Flaw, Number, Payment},
-    scenario::{Load, Senders},
+    scenario::Load,
 };
 
 const MAX_AMOUNT: u64 = 99;
@@ -24,22 +24,20 @@ pub struct Mix<'a> {
     load: &'a Load,
     lane: u64,
     rng: ChaCha8Rng,
-    zipf: Option<Zipf<f64>>,
     nonces: HashMap<Number, u64>,
     drawn: u64,
 }
 
 impl<'a> Mix<'a> {
-    pub fn new(accounts: &'a Accounts, load: &'a Load, lane: u64, rng: ChaCha8Rng) -> Result<Self> {
-        let zipf = load.zipf.map(|s| Zipf::new(accounts.senders.end as f64, s)).transpose()?;
-        Ok(Self { accounts, load, lane, rng, zipf, nonces: HashMap::new(), drawn: 0 })
+    pub fn new(accounts: &'a Accounts, load: &'a Load, lane: u64, rng: ChaCha8Rng) -> Self {
+        Self { accounts, load, lane, rng, nonces: HashMap::new(), drawn: 0 }
     }
 
     /// `count` valid transfers, with invalid ones among them.
-    pub fn draw(&mut self, count: u64) -> Vec<(Payment, Option<Flaw>)> {
+    pub fn draw(&mut self, count: u64, phase: &Phase) -> Vec<(Payment, Option<Flaw>)> {
         let mut drawn = Vec::new();
         for _ in 0..count {
-            let valid = self.valid();
+            let valid = self.valid(phase);
             if self.rng.random::<f64>() < self.load.invalid {
                 drawn.push(self.spoil(valid));
             }
@@ -48,15 +46,18 @@ impl<'a> Mix<'a> {
         drawn
     }
 
-    fn valid(&mut self) -> Payment {
+    fn valid(&mut self, phase: &Phase) -> Payment {
         // Counts over all lanes without meeting another lane's.
         let turn = self.drawn * LANES + self.lane;
         self.drawn += 1;
-        let from = match self.load.senders {
-            Senders::Hot => self.popular(self.accounts.senders.end) / LANES * LANES + self.lane,
-            Senders::Cold => turn % self.accounts.senders.end,
+        let senders = self.accounts.senders.end;
+        let share = phase.cold_senders;
+        let from = if share >= 1.0 || (share > 0.0 && self.rng.random::<f64>() < share) {
+            turn % senders
+        } else {
+            self.popular(senders, phase.sender_zipf, phase.shift) / LANES * LANES + self.lane
         };
-        let Load { cold, new, ground, .. } = *self.load;
+        let (cold, Load { new, ground, .. }) = (phase.cold_receivers, self.load);
         let [often, seldom] = self.accounts.receivers.clone();
         let to = match self.rng.random::<f64>() {
             luck if luck < cold => self.rng.random_range(seldom),
@@ -64,16 +65,19 @@ impl<'a> Mix<'a> {
             luck if luck < cold + new + ground => {
                 *self.accounts.ground.choose(&mut self.rng).expect("ground keys were searched for")
             }
-            _ => often.start + self.popular(often.end - often.start),
+            _ => {
+                often.start
+                    + self.popular(often.end - often.start, phase.receiver_zipf, phase.shift)
+            }
         };
         let next = self.nonces.entry(from).or_default();
         *next += 1;
         Payment(from, to, self.rng.random_range(1..=MAX_AMOUNT), *next - 1)
     }
 
-    fn popular(&mut self, among: u64) -> Number {
-        match self.zipf {
-            Some(zipf) => self.rng.sample(zipf) as u64 - 1,
+    fn popular(&mut self, among: u64, exponent: Option<f64>, shift: u64) -> Number {
+        match exponent.and_then(|exponent| Zipf::new(among as f64, exponent).ok()) {
+            Some(zipf) => (self.rng.sample(zipf) as u64 - 1 + shift) % among,
             None => self.rng.random_range(0..among),
         }
     }
@@ -113,17 +117,22 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
+    use crate::{
+        load::traffic::Traffic,
+        scenario::{Senders, SendersKind, Span},
+    };
 
     fn draw(load: &Load, count: u64) -> (Accounts, Vec<(Payment, Option<Flaw>)>) {
         let accounts = Accounts::new(Population::new("mix", 1_000_000), load);
-        let lane = |lane| Mix::new(&accounts, load, lane, ChaCha8Rng::seed_from_u64(lane)).unwrap();
-        let drawn = (0..LANES).flat_map(|index| lane(index).draw(count / LANES)).collect();
+        let lane = |lane| Mix::new(&accounts, load, lane, ChaCha8Rng::seed_from_u64(lane));
+        let phase = Traffic::new(load, ChaCha8Rng::seed_from_u64(0)).at(0.0);
+        let drawn = (0..LANES).flat_map(|index| lane(index).draw(count / LANES, &phase)).collect();
         (accounts, drawn)
     }
 
     #[test]
     fn nine_picks_in_ten_are_hot_and_nonces_count_up() {
-        for zipf in [None, Some(1.0)] {
+        for zipf in [None, Some(Span::Fixed(1.0))] {
             let (accounts, drawn) = draw(&Load { zipf, invalid: 0.0, ..Load::default() }, 40_000);
             let picks = || drawn.iter().flat_map(|(Payment(from, to, ..), _)| [from, to]);
             let hot = picks().filter(|pick| **pick < 50_000).count();
@@ -139,11 +148,27 @@ mod tests {
 
     #[test]
     fn cold_senders_and_new_receivers_never_repeat() {
-        let load =
-            Load { senders: Senders::Cold, cold: 0.0, new: 1.0, invalid: 0.0, ..Load::default() };
+        let (senders, cold) = (Senders::All(SendersKind::Cold), Span::Fixed(0.0));
+        let load = Load { senders, cold, new: 1.0, invalid: 0.0, ..Load::default() };
         let (_, drawn) = draw(&load, 8000);
         let keys: HashSet<_> = drawn.iter().flat_map(|(Payment(a, b, ..), _)| [a, b]).collect();
         assert_eq!(keys.len(), 16_000);
+    }
+
+    #[test]
+    fn senders_and_receivers_are_skewed_apart() {
+        let load = Load {
+            senders: Senders::ColdShare(Span::Fixed(0.75)),
+            zipf: Some(Span::Fixed(9.0)),
+            receiver_zipf: Some(Span::Fixed(0.0)),
+            invalid: 0.0,
+            ..Load::default()
+        };
+        let (_, drawn) = draw(&load, 8000);
+        let busy =
+            |pick: fn(&Payment) -> Number| drawn.iter().filter(|it| pick(&it.0) < LANES).count();
+        assert!((1800..2200).contains(&busy(|payment| payment.0)));
+        assert!(busy(|payment| payment.1) < 10);
     }
 
     #[test]

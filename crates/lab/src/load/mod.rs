@@ -5,6 +5,7 @@
 
 mod courier;
 mod mix;
+mod traffic;
 
 use std::{
     sync::{
@@ -19,7 +20,7 @@ use anyhow::{Result, anyhow};
 use kestrel_ledger::Transfer;
 use tokio::sync::mpsc;
 
-use self::{courier::Courier, mix::Mix};
+use self::{courier::Courier, mix::Mix, traffic::Traffic};
 use crate::{
     accounts::LANES,
     lab::{Lab, Pending},
@@ -51,7 +52,8 @@ impl Generator {
         let lane = |lane: u64| {
             let (parcels, inbox) = mpsc::unbounded_channel();
             let first = lane as usize * entries.len().div_ceil(LANES as usize);
-            tokio::spawn(Courier::new(lab.clone(), entries.to_vec(), first).run(inbox));
+            let rng = lab.rng("resend", lane as usize);
+            tokio::spawn(Courier::new(lab.clone(), entries.to_vec(), first, rng).run(inbox));
             let (lab, shared) = (lab.clone(), shared.clone());
             thread::spawn(move || run_lane(&lab, &shared, lane, &parcels))
         };
@@ -75,26 +77,26 @@ fn run_lane(
     parcels: &mpsc::UnboundedSender<Parcel>,
 ) -> Result<()> {
     let load = &lab.scenario.load;
-    let mut mix = Mix::new(&lab.accounts, load, lane, lab.rng("load", lane as usize))?;
-    let slots_a_second = LANES * TICKS_A_SECOND;
-    let (rate, ramp) = (u64::from(load.rate), u64::from(load.ramp_s) * slots_a_second);
-    let due_before = |slot: u64| {
-        if slot < ramp {
-            slot * slot * rate / (2 * ramp * slots_a_second)
-        } else {
-            (slot - ramp / 2) * rate / slots_a_second
-        }
-    };
+    let mut mix = Mix::new(&lab.accounts, load, lane, lab.rng("load", lane as usize));
+    let mut traffic = Traffic::new(load, lab.rng("traffic", 0));
+    let slots_a_second = (LANES * TICKS_A_SECOND) as f64;
+    let (mut began, mut owed) = (None, 0.0);
 
     // The lanes take the slots in turn, so that the load is even within a tick.
     for slot in (lane..).step_by(LANES as usize) {
-        let started = lab.head.load(Relaxed) > 0;
-        let drawn = mix.draw(if started { due_before(slot + 1) - due_before(slot) } else { 0 });
+        let due = slot as f64 / slots_a_second;
+        let mut drawn = Vec::new();
+        if lab.head.load(Relaxed) > 0 {
+            let phase = traffic.at(due - *began.get_or_insert(due));
+            let ramp = if due < load.ramp_s.into() { due / f64::from(load.ramp_s) } else { 1.0 };
+            owed += phase.rate * ramp * *lab.surge.lock() / slots_a_second;
+            drawn = mix.draw(owed as u64, &phase);
+            owed = f64::fract(owed);
+        }
         let sign =
             |(payment, flaw): &(_, _)| mix::sign(&lab.accounts, &lab.chain_id, *payment, *flaw);
         let signed: Vec<Transfer> = drawn.iter().map(sign).collect();
 
-        let due = slot as f64 / slots_a_second as f64;
         thread::sleep(lab.recorder.clock.instant(due).saturating_duration_since(Instant::now()));
         if shared.stopped.load(Relaxed) {
             break;

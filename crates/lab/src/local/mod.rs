@@ -243,6 +243,8 @@ impl Local {
             | Action::Audit {}
             | Action::Reread {}
             | Action::Junk(_)
+            | Action::Surge { .. }
+            | Action::Outages(_)
             | Action::Recover {} => {
                 bail!("this step does nothing to nodes")
             }

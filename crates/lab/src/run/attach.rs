@@ -1,7 +1,7 @@
 //! Steps that someone else carries out. An attached lab touches nodes only through their API, so
 //! it must be told when a step happens, or see it happen.
 
-use std::{collections::HashMap, str::FromStr, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{str::FromStr, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{FutureExt, future::LocalBoxFuture, stream::FuturesUnordered};
@@ -10,7 +10,7 @@ use tokio::time::sleep_until;
 use crate::{
     lab::{Lab, eventually},
     record::{Time, Timing},
-    scenario::{Action, Node, Scenario, Step},
+    scenario::{Action, Node, Scenario},
 };
 
 const PATIENCE: Duration = Duration::from_secs(900);
@@ -29,20 +29,25 @@ impl FromStr for Planned {
 }
 
 pub struct Outside {
-    plan: HashMap<String, f64>,
+    /// For each step of the timeline, its Unix time if that was given.
+    times: Vec<Option<f64>>,
 }
 
 /// When something happened, how that is known, and to whom.
 type Happened = (Time, Timing, Vec<Node>);
 
 impl Outside {
-    pub fn new(scenario: &Scenario, plan: &[Planned]) -> Result<Self> {
-        for Planned(name, _) in plan {
-            let named = scenario.timeline.iter().any(|step| step.name.as_ref() == Some(name));
-            ensure!(named, "--at: no step is named `{name}`");
+    /// Each of the `named` steps gets its time on top of the `times` of a plan, if there is one.
+    pub fn new(
+        scenario: &Scenario,
+        mut times: Vec<Option<f64>>,
+        named: &[Planned],
+    ) -> Result<Self> {
+        times.resize(scenario.timeline.len(), None);
+        for Planned(name, time) in named {
+            let index = scenario.timeline.iter().position(|step| step.name.as_ref() == Some(name));
+            times[index.with_context(|| format!("--at: no step is named `{name}`"))?] = Some(*time);
         }
-        let plan = plan.iter().map(|Planned(name, time)| (name.clone(), *time)).collect();
-        let outside = Self { plan };
         for (index, step) in scenario.timeline.iter().enumerate() {
             let invisible = matches!(
                 step.action,
@@ -54,37 +59,31 @@ impl Outside {
                     | Action::AddValidator { .. }
                     | Action::RemoveValidator { .. }
             );
-            if invisible && outside.unix_time(step).is_none() {
-                bail!(
-                    "step {index} cannot be seen from here: name it, and give its time with --at"
-                );
+            if invisible && times[index].is_none() {
+                bail!("step {index} cannot be seen from here: give its time with --start or --at");
             }
         }
-        Ok(outside)
+        Ok(Self { times })
     }
 
-    fn unix_time(&self, step: &Step) -> Option<f64> {
-        self.plan.get(step.name.as_ref()?).copied()
-    }
-
-    fn time(&self, lab: &Lab, step: &Step) -> Option<Time> {
-        Some(self.unix_time(step)? - lab.recorder.clock.unix_s)
+    fn time(&self, lab: &Lab, index: usize) -> Option<Time> {
+        Some(self.times[index]? - lab.recorder.clock.unix_s)
     }
 
     /// The time of the first planned step after this one.
     pub fn next_planned(&self, lab: &Lab, index: usize) -> Option<Time> {
-        lab.scenario.timeline[index..].iter().find_map(|step| self.time(lab, step))
+        (index..self.times.len()).find_map(|index| self.time(lab, index))
     }
 
     /// Yields the step as it happens. A start or a detected kill comes node by node.
     pub fn expect<'a>(
         &self,
         lab: &'a Lab,
-        step: &Step,
+        index: usize,
         nodes: Vec<Node>,
     ) -> FuturesUnordered<LocalBoxFuture<'a, Result<Happened>>> {
         let each = |happens: &dyn Fn(Node) -> _| nodes.iter().map(|node| happens(*node)).collect();
-        match (self.time(lab, step), &step.action) {
+        match (self.time(lab, index), &lab.scenario.timeline[index].action) {
             (Some(time), Action::Start(_)) => each(&|node| start(lab, node, time).boxed_local()),
             (None, Action::Start(_)) => each(&|node| detect(lab, node, true).boxed_local()),
             (None, Action::Kill { .. }) => each(&|node| detect(lab, node, false).boxed_local()),

@@ -2,6 +2,8 @@
 
 mod attach;
 mod narrate;
+mod outages;
+mod plan;
 mod results;
 mod roster;
 mod timeline;
@@ -9,6 +11,7 @@ mod wait;
 
 use std::{
     fs,
+    io::{self, Write},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -21,6 +24,7 @@ use parking_lot::RwLock;
 pub use self::results::judge_again;
 use self::{
     attach::{Outside, Planned},
+    plan::Plan,
     results::{RECORD_FILE, publish},
     timeline::{Director, Stage},
 };
@@ -31,7 +35,7 @@ use crate::{
     local::{self, Local},
     open_files,
     record::{Clock, Entry, FORMAT, NodeInfo, Recorder, Run},
-    scenario::{self, Override, Scenario},
+    scenario::{self, Action, Override, Scenario},
 };
 
 const MAX_THREADS: usize = 8;
@@ -56,6 +60,28 @@ pub struct Args {
     /// The Unix time at which someone else carries out the step with this name
     #[arg(long, value_name = "STEP=TIME", requires = "attach", help_heading = "On other machines")]
     at: Vec<Planned>,
+    /// The Unix time from which someone else carries out what `kestrel-lab plan` printed
+    #[arg(long, value_name = "TIME", requires_all = ["attach", "seed"], help_heading = "On other machines")]
+    start: Option<f64>,
+}
+
+#[derive(clap::Args)]
+pub struct PlanArgs {
+    /// A file such as scenarios/rough.toml
+    scenario: PathBuf,
+    /// The seed that the run will have
+    #[arg(long)]
+    seed: String,
+    #[command(flatten)]
+    changes: Changes,
+}
+
+impl PlanArgs {
+    pub fn print(&self) -> Result<()> {
+        let plan = Plan::draw(&self.changes.apply(&self.scenario)?, &self.seed)?;
+        plan.times()?;
+        Ok(write!(io::stdout(), "{plan}")?)
+    }
 }
 
 #[derive(clap::Args)]
@@ -109,15 +135,21 @@ impl Changes {
 impl Args {
     /// Returns whether the run passed.
     pub fn run(self) -> Result<bool> {
-        let scenario = self.changes.apply(&self.scenario)?;
+        let mut scenario = self.changes.apply(&self.scenario)?;
+        if let Some(folder) = &self.attach {
+            take_size(&mut scenario, folder)?;
+        }
         let seed = self.seed.clone().unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
+        let times = self.plan(&mut scenario, &seed)?;
         fs::create_dir_all(&self.out)
             .with_context(|| format!("cannot make {}", self.out.display()))?;
         // Probes to nodes that do not answer hold many sockets.
         open_files::raise_limit()?;
 
         let (stage, folder) = match &self.attach {
-            Some(folder) => (Stage::Outside(Outside::new(&scenario, &self.at)?), folder.clone()),
+            Some(folder) => {
+                (Stage::Outside(Outside::new(&scenario, times, &self.at)?), folder.clone())
+            }
             None => {
                 eprintln!(
                     "making {} nodes and {} accounts",
@@ -157,30 +189,30 @@ impl Args {
         publish(&Report::of(&facts.read()), &self.out)
     }
 
-    /// The record's first line. The size of an attached network is that of its files.
+    /// Puts the plan in place of the timeline if the run needs one, and gives its Unix times.
+    fn plan(&self, scenario: &mut Scenario, seed: &str) -> Result<Vec<Option<f64>>> {
+        let draws = scenario.timeline.iter().any(|step| matches!(step.action, Action::Outages(_)));
+        if !draws && self.start.is_none() {
+            return Ok(Vec::new());
+        }
+        let plan = Plan::draw(scenario, seed)?;
+        scenario.timeline = plan.timeline();
+        let Some(start) = self.start else { return Ok(Vec::new()) };
+        Ok(plan.times()?.into_iter().map(|time| Some(start + time?)).collect())
+    }
+
+    /// The record's first line.
     fn describe(
         &self,
-        mut scenario: Scenario,
+        scenario: Scenario,
         seed: String,
         folder: &Path,
         stage: &Stage,
     ) -> Result<Run> {
         let mut nodes: Vec<NodeInfo> = read_json(&folder.join("nodes.json"))?;
         let accounts: Population = read_json(&folder.join(Population::FILE))?;
-        match stage {
-            Stage::Local(local) => {
-                nodes
-                    .iter_mut()
-                    .zip(&local.cores)
-                    .for_each(|(node, cores)| node.cores = cores.clone());
-            }
-            Stage::Outside(_) => {
-                let validators = nodes.iter().filter(|node| node.role == "validator").count();
-                let network = &mut scenario.network;
-                (network.validators, network.followers) = (validators, nodes.len() - validators);
-                network.accounts = accounts.accounts;
-                scenario.check()?;
-            }
+        if let Stage::Local(local) = stage {
+            nodes.iter_mut().zip(&local.cores).for_each(|(node, cores)| node.cores = cores.clone());
         }
         Ok(Run {
             format: FORMAT,
@@ -194,4 +226,14 @@ impl Args {
             nodes,
         })
     }
+}
+
+/// The size of an attached network is that of its files.
+fn take_size(scenario: &mut Scenario, folder: &Path) -> Result<()> {
+    let nodes: Vec<NodeInfo> = read_json(&folder.join("nodes.json"))?;
+    let validators = nodes.iter().filter(|node| node.role == "validator").count();
+    let network = &mut scenario.network;
+    (network.validators, network.followers) = (validators, nodes.len() - validators);
+    network.accounts = read_json::<Population>(&folder.join(Population::FILE))?.accounts;
+    scenario.check()
 }

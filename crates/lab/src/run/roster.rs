@@ -59,7 +59,8 @@ impl Roster {
                     let except = self.resolve(except, rng)?;
                     nodes.retain(|node| !except.contains(node));
                 }
-                let count = part.count.unwrap_or(nodes.len());
+                let share = part.share.map_or(1.0, |share| share.draw(rng));
+                let count = part.count.unwrap_or((share * nodes.len() as f64).ceil() as usize);
                 let spare =
                     nodes.len().checked_sub(count).context("the target has too few nodes")?;
                 if part.random {

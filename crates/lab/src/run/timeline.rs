@@ -124,6 +124,7 @@ impl<'a> Director<'a> {
                 try_join_all(nodes.iter().map(|node| watch::reread(&self.lab, *node))).await?;
             }
             Action::Junk(junk) => self.flood(*junk, &nodes).await?,
+            Action::Surge { times } => *self.lab.surge.lock() = *times,
             Action::Measure {} | Action::Probe {} => {}
             Action::AddValidator { via: Some(via) }
             | Action::RemoveValidator { via: Some(via), .. } => {
@@ -184,7 +185,7 @@ impl<'a> Director<'a> {
             }
             Stage::Outside(outside) => {
                 let mut happenings =
-                    outside.expect(&lab, step, nodes).ready_chunks(lab.nodes.len());
+                    outside.expect(&lab, self.index, nodes).ready_chunks(lab.nodes.len());
                 while let Some(together) = happenings.next().await {
                     for happened in together {
                         let (time, timing, nodes) = happened?;

@@ -11,7 +11,7 @@ use crate::{
     judge::{Facts, Progress, Stint, stints},
     lab::Lab,
     record::Time,
-    scenario::{Milestone, Node, Wait},
+    scenario::{Milestone, Node, Scenario, Wait},
 };
 
 const DEFAULT_TIMEOUT_S: Time = 240.0;
@@ -23,14 +23,8 @@ const BLOCKS_PAST_WINDOW: u64 = 5;
 /// Ends early at `planned`, when something is done from outside whether the lab is ready or not.
 pub async fn wait(lab: &Lab, wait: &Wait, nodes: &[Node], planned: Option<Time>) -> Result<()> {
     let (began, head) = (lab.now(), || lab.head.load(Relaxed));
-    let heights = [
-        wait.height,
-        wait.blocks.map(|blocks| head() + blocks),
-        wait.pruning.then_some(lab.scenario.network.retain_blocks + BLOCKS_PAST_WINDOW),
-    ];
-    let height = heights.into_iter().flatten().max().unwrap_or(0);
-    let seconds = wait.seconds.unwrap_or(0.0);
-    let expected = seconds.max(height.saturating_sub(head()) as Time);
+    let (height, seconds) = (height(wait, &lab.scenario, head()), wait.seconds.unwrap_or(0.0));
+    let expected = expected_s(wait, &lab.scenario, head());
     let deadline = began + expected + wait.timeout_s.unwrap_or(DEFAULT_TIMEOUT_S);
 
     if wait.history {
@@ -51,7 +45,9 @@ pub async fn wait(lab: &Lab, wait: &Wait, nodes: &[Node], planned: Option<Time>)
         }
         if planned.is_some_and(|planned| now + POLL.as_secs_f64() >= planned) {
             ensure!(!wait.required, "the next planned step came first, at height {}", head());
-            narrate::say(lab, format_args!("the wait is cut short by the next planned step"));
+            if now + 1.0 < began + expected || !behind.is_empty() {
+                narrate::say(lab, format_args!("the wait is cut short by the next planned step"));
+            }
             return Ok(());
         }
         let laggard =
@@ -59,6 +55,20 @@ pub async fn wait(lab: &Lab, wait: &Wait, nodes: &[Node], planned: Option<Time>)
         ensure!(now < deadline, "timed out at height {}{laggard}", head());
         sleep(POLL).await;
     }
+}
+
+/// How long the wait's seconds and blocks should take, if it begins at the final height `head`.
+pub fn expected_s(wait: &Wait, scenario: &Scenario, head: u64) -> Time {
+    wait.seconds.unwrap_or(0.0).max(height(wait, scenario, head).saturating_sub(head) as Time)
+}
+
+fn height(wait: &Wait, scenario: &Scenario, head: u64) -> u64 {
+    let heights = [
+        wait.height,
+        wait.blocks.map(|blocks| head + blocks),
+        wait.pruning.then_some(scenario.network.retain_blocks + BLOCKS_PAST_WINDOW),
+    ];
+    heights.into_iter().flatten().max().unwrap_or(0)
 }
 
 /// Asks a node for every block so far, newest first as it fetches them, until it has them all.

@@ -7,7 +7,7 @@ use std::{fs, path::Path, str::FromStr};
 use anyhow::{Context, Result, bail, ensure};
 use toml::{Table, Value};
 
-use super::{Action, Scenario, Step};
+use super::{Action, Outages, Scenario, Step};
 
 const MAX_ANCESTORS: usize = 8;
 
@@ -61,8 +61,13 @@ pub fn read(path: &Path, overrides: &[Override], time_scale: f64) -> Result<Scen
     scenario.timeline = scenario.timeline.into_iter().flat_map(Step::spelt_out).collect();
     for (index, step) in scenario.timeline.iter_mut().enumerate() {
         ensure!(step.who.is_some() || !step.action.needs_nodes(), "step {index} needs `who`");
-        if let Action::Wait(wait) = &mut step.action {
-            wait.seconds = wait.seconds.map(|seconds| seconds * time_scale);
+        let scaled = |seconds| seconds * time_scale;
+        match &mut step.action {
+            Action::Wait(wait) => wait.seconds = wait.seconds.map(scaled),
+            Action::Outages(Outages { after_s, away_s, .. }) => {
+                (*after_s, *away_s) = (after_s.map(scaled), away_s.map(scaled));
+            }
+            _ => {}
         }
     }
     Ok(scenario)
@@ -124,7 +129,7 @@ mod tests {
 
     #[test]
     fn overrides_reach_tables_and_named_steps() {
-        assert_eq!(join_with("load.rate=7").unwrap().load.rate, 7);
+        assert_eq!(join_with("load.rate=7").unwrap().load.rate.mean(), 7.0);
         assert!(join_with("links=none").unwrap().links.is_none());
         let timeline = join_with("timeline.join.fill=false").unwrap().timeline;
         assert!(timeline.iter().any(|step| matches!(&step.action, Action::Start(l) if !l.fill)));

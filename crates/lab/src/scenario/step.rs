@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Group, Node, Target};
+use super::{Group, Node, Span, Target};
 use crate::attack::Kind;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +35,12 @@ pub enum Action {
     Audit {},
     /// Reads the whole history of blocks from each node.
     Reread {},
+    /// Multiplies the load's rate, until the next such step.
+    Surge {
+        times: f64,
+    },
+    /// Stands for steps that are drawn before the run. See `run::outages`.
+    Outages(Outages),
     Start(Launch),
     /// Ends the process.
     Kill {
@@ -94,6 +100,47 @@ pub enum Action {
         #[serde(default)]
         force: bool,
     },
+}
+
+/// Groups of the step's nodes go away and come back, and their outages may overlap.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Outages {
+    pub groups: usize,
+    pub kinds: Vec<Outage>,
+    /// Of each group, as a share of the validators that may be faulty.
+    pub size: Span,
+    /// Of all groups that are away together, in the same unit. Above 1, the chain halts.
+    pub most_away: Span,
+    /// From the beginning of the step or of the last outage to that of the next.
+    pub after_s: Span,
+    pub away_s: Span,
+}
+
+impl Default for Outages {
+    fn default() -> Self {
+        use Outage::{Crash, CutOff, Pause, PowerCut, Wipe};
+        Self {
+            groups: 1,
+            kinds: vec![Crash, PowerCut, Wipe, Pause, CutOff],
+            size: Span::Between(0.0, 1.0),
+            most_away: Span::Fixed(1.0),
+            after_s: Span::Between(0.0, 30.0),
+            away_s: Span::Between(5.0, 60.0),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outage {
+    Crash,
+    PowerCut,
+    /// A crash, and a return with an empty disk.
+    Wipe,
+    Pause,
+    /// A partition between the group and all the rest.
+    CutOff,
 }
 
 /// How a process is ended.
@@ -268,11 +315,17 @@ impl Action {
         *self == Self::Kill { how: Ending::PowerCut }
     }
 
+    /// Whether it does something to the nodes or to the load, and does not just wait or look.
+    pub fn changes_the_run(&self) -> bool {
+        use Action::{Audit, Measure, Probe, Recover, Reread, Wait};
+        !matches!(self, Wait(_) | Measure {} | Probe {} | Recover {} | Audit {} | Reread {})
+    }
+
     /// Whether the step makes no sense without `who`.
     pub fn needs_nodes(&self) -> bool {
         match self {
             Self::Wait(wait) => wait.fill.is_some() || wait.until.is_some() || wait.history,
-            Self::Measure {} | Self::Heal {} => false,
+            Self::Measure {} | Self::Heal {} | Self::Surge { .. } => false,
             _ => true,
         }
     }

@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::Node;
+use super::{Node, Span};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(
     untagged,
-    expecting = "a node's number, a group's name, a list, or { of, except, count, random }"
+    expecting = "a node's number, a group's name, a list, or { of, except, count, share, random }"
 )]
 pub enum Target {
     Node(Node),
@@ -24,6 +24,8 @@ pub struct Part {
     pub except: Option<Target>,
     /// Keeps only this many: the last ones, unless `random`.
     pub count: Option<usize>,
+    /// The same as a share of the nodes, rounded up.
+    pub share: Option<Span>,
     #[serde(default)]
     pub random: bool,
 }
@@ -57,6 +59,10 @@ pub enum Group {
 }
 
 impl Target {
+    pub fn of(nodes: &[Node]) -> Self {
+        Self::Union(nodes.iter().copied().map(Self::Node).collect())
+    }
+
     pub fn names(&self, wanted: Group) -> bool {
         match self {
             Self::Node(_) => false,
