@@ -74,9 +74,9 @@ class Chain:
 
         carried = parent.changes if place else []
         require(header.changes[: len(carried)] == carried, "an accepted change was dropped")
-        for change in header.changes[len(carried) :]:
+        for known, change in enumerate(header.changes[len(carried) :], start=len(carried)):
             require(place < length - min(5, length // 4), "a change comes too late in its epoch")
-            self.genesis.check_approved(change)
+            self.genesis.check_approved(change, signers.after(header.changes[:known], epoch))
         if place == length - 1:
             self._sets.append(signers.after(header.changes, epoch))
         self.headers.append(header)

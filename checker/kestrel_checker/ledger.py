@@ -9,7 +9,7 @@ from nacl.signing import VerifyKey
 from . import bls
 from .wire import Invalid, Reader, frame, listed, require, sha256, short, u64, varint
 
-ADD, REMOVE, MOVE = range(3)
+ADD, REMOVE, MOVE, REPLACE, GOVERNORS, SWITCH = range(6)
 MAX_TRANSFERS = 40_000
 
 
@@ -35,41 +35,124 @@ class Validator:
 
 
 @dataclass(frozen=True)
+class Governance:
+    threshold: int
+    keys: tuple[bytes, ...]
+
+    def encode(self) -> bytes:
+        return bytes([self.threshold]) + listed(list(self.keys))
+
+
+@dataclass(frozen=True)
+class Switch:
+    """A protocol that is in force from an epoch on."""
+
+    protocol: int
+    epoch: int
+
+    def encode(self) -> bytes:
+        return self.protocol.to_bytes(4) + u64(self.epoch)
+
+    def protocol_in(self, epoch: int) -> int:
+        return self.protocol - (epoch < self.epoch)
+
+
+@dataclass(frozen=True)
+class Signers:
+    """A bitmap over a validator set, and the sum of those validators' signatures."""
+
+    size: int
+    indices: list[int]
+    signature: bytes
+
+    @classmethod
+    def read(cls, reader: Reader) -> "Signers":
+        size = reader.uint(8)
+        bitmap = int.from_bytes(reader.take((size + 7) // 8), "little")
+        require(bitmap >> size == 0, "the bitmap has spare bits set")
+        return cls(size, [index for index in range(size) if bitmap >> index & 1], reader.take(48))
+
+    def check(self, message: bytes, by: "ValidatorSet", what: str) -> None:
+        require(self.size == len(by.members), f"{what} is of another set")
+        require(len(self.indices) >= by.quorum, f"{what} lacks a quorum")
+        keys = [by.members[index].vote_key for index in self.indices]
+        require(bls.holds(keys, message, self.signature), f"{what} is forged")
+
+
+@dataclass(frozen=True)
 class Change:
     serial: int
     base: bytes
     action: bytes
     approvals: list[tuple[int, bytes]]
+    ready: Signers | None
 
     @classmethod
     def read(cls, reader: Reader) -> "Change":
         serial, base, start = reader.uint(8), reader.take(32), reader.at
-        _read_action(reader)
+        kind, _ = _read_action(reader)
         action = reader.since(start)
         approvals = [(reader.uint(1), reader.take(64)) for _ in range(reader.uint(2))]
-        return cls(serial, base, action, approvals)
+        ready = Signers.read(reader) if kind == SWITCH and reader.uint(1) else None
+        return cls(serial, base, action, approvals, ready)
 
-    def apply(self, members: dict[bytes, Validator]) -> None:
-        kind, mesh_key, rest = _read_action(Reader(self.action))
-        require((mesh_key in members) != (kind == ADD), "a change names the wrong validator")
-        if kind == ADD:
-            members[mesh_key] = Validator(mesh_key, *rest[:3])
-            members[mesh_key].check_possession(rest[3])
-        elif kind == REMOVE:
-            del members[mesh_key]
-        else:
-            old = members[mesh_key]
-            members[mesh_key] = replace(old, mesh_address=rest[0], state_address=rest[1])
-        vote_keys = {member.vote_key for member in members.values()}
-        require(4 <= len(vote_keys) == len(members) <= 1024, "a change leaves an impossible set")
+    def apply(self, before: "ValidatorSet", epoch: int) -> "ValidatorSet":
+        """The set after this change, which a block of `epoch` brought."""
+        require(self.serial == before.serial, "a change has the wrong serial")
+        require(self.base == before.membership, "a change was approved for other validators")
+        kind, parts = _read_action(Reader(self.action))
+        members = {member.mesh_key: member for member in before.members}
+        governance, switch = before.governance, before.switch
+        if kind in (REMOVE, MOVE, REPLACE):
+            require(parts[0] in members, "a change names the wrong validator")
+            old = members.pop(parts[0])
+        if kind == MOVE:
+            members[old.mesh_key] = replace(old, mesh_address=parts[1], state_address=parts[2])
+        elif kind in (ADD, REPLACE):
+            new, proof = parts[-2:]
+            keys = {key for it in before.members for key in (it.mesh_key, it.vote_key)}
+            require(not keys & {new.mesh_key, new.vote_key}, "a change names the wrong validator")
+            new.check_possession(proof)
+            members[new.mesh_key] = new
+        elif kind == GOVERNORS:
+            (governance,) = parts
+            distinct = len(set(governance.keys))
+            sound = 1 <= governance.threshold <= distinct == len(governance.keys) <= 16
+            require(sound, "a change leaves impossible governors")
+        elif kind == SWITCH:
+            (switch,), in_force = parts, before.protocol_in(epoch)
+            require(epoch < switch.epoch < 2**53, "a switch names an impossible epoch")
+            if switch.protocol == in_force != (before.switch or FIRST).protocol:
+                switch = Switch(in_force, 0)
+            else:
+                require(switch.protocol == in_force + 1, "a switch is not to the next protocol")
+        require(4 <= len(members) <= 1024, "a change leaves an impossible set")
+        ordered = tuple(sorted(members.values()))
+        return ValidatorSet(epoch + 1, self.serial + 1, ordered, governance, switch)
 
 
-def _read_action(reader: Reader) -> tuple[int, bytes, tuple]:
-    kind, mesh_key = reader.uint(1), reader.take(32)
-    require(kind <= MOVE, "an unknown action")
-    if kind == ADD:
-        return kind, mesh_key, (reader.take(96), reader.short(), reader.short(), reader.take(48))
-    return kind, mesh_key, (reader.short(), reader.short()) if kind == MOVE else ()
+def _read_action(reader: Reader) -> tuple[int, tuple]:
+    def candidate() -> tuple[Validator, bytes]:
+        keys = reader.take(32), reader.take(96)
+        return Validator(*keys, reader.short(), reader.short()), reader.take(48)
+
+    def governance() -> Governance:
+        return Governance(reader.uint(1), tuple(reader.take(32) for _ in range(reader.uint(2))))
+
+    readers = {
+        ADD: candidate,
+        REMOVE: lambda: (reader.take(32),),
+        MOVE: lambda: (reader.take(32), reader.short(), reader.short()),
+        REPLACE: lambda: (reader.take(32), *candidate()),
+        GOVERNORS: lambda: (governance(),),
+        SWITCH: lambda: (Switch(reader.uint(4), reader.uint(8)),),
+    }
+    kind = reader.uint(1)
+    require(kind in readers, "an unknown action")
+    return kind, readers[kind]()
+
+
+FIRST = Switch(1, 0)
 
 
 @dataclass(frozen=True)
@@ -77,11 +160,26 @@ class ValidatorSet:
     first_epoch: int
     serial: int
     members: tuple[Validator, ...]
+    #: None while they are those of genesis.
+    governance: Governance | None = None
+    switch: Switch | None = None
+
+    @cached_property
+    def _contents(self) -> bytes:
+        amendments = enumerate([self.governance, self.switch], start=1)
+        tagged = [bytes([tag]) + part.encode() for tag, part in amendments if part]
+        return listed([member.encode() for member in self.members]) + b"".join(tagged)
 
     @cached_property
     def digest(self) -> bytes:
-        members = listed([member.encode() for member in self.members])
-        return sha256(b"kestrel/set/v1", u64(self.first_epoch), u64(self.serial), members)
+        return sha256(b"kestrel/set/v1", u64(self.first_epoch), u64(self.serial), self._contents)
+
+    @property
+    def membership(self) -> bytes:
+        return sha256(b"kestrel/membership/v1", self._contents)
+
+    def protocol_in(self, epoch: int) -> int:
+        return (self.switch or FIRST).protocol_in(epoch)
 
     @property
     def faulty(self) -> int:
@@ -101,16 +199,10 @@ class ValidatorSet:
 
     def after(self, changes: list[Change], epoch: int) -> "ValidatorSet":
         """The set that follows `epoch`, if these are all of that epoch's changes."""
-        if not changes:
-            return self
-        members = {member.mesh_key: member for member in self.members}
-        for place, change in enumerate(changes):
-            require(change.serial == self.serial + place, "a change has the wrong serial")
-            encoded = listed([member.encode() for member in sorted(members.values())])
-            base = sha256(b"kestrel/membership/v1", encoded)
-            require(change.base == base, "a change was approved for other validators")
-            change.apply(members)
-        return ValidatorSet(epoch + 1, self.serial + len(changes), tuple(sorted(members.values())))
+        after = self
+        for change in changes:
+            after = change.apply(after, epoch)
+        return after
 
 
 @cache
@@ -154,11 +246,8 @@ class Proposal:
 class Certificate:
     def __init__(self, encoded: bytes) -> None:
         reader = Reader(encoded)
-        self.proposal, self.size = Proposal.read(reader), reader.uint(8)
-        bitmap = int.from_bytes(reader.take((self.size + 7) // 8), "little")
-        require(bitmap >> self.size == 0, "the bitmap has spare bits set")
-        self.signers = [index for index in range(self.size) if bitmap >> index & 1]
-        self.signature = reader.take(48)
+        self.proposal, self.votes = Proposal.read(reader), Signers.read(reader)
+        self.signers = self.votes.indices
         reader.end()
 
 
@@ -183,8 +272,8 @@ class Genesis:
     def __init__(self, fields: dict) -> None:
         self.state_root = bytes.fromhex(fields["state_root"])
         self.epoch_blocks = fields["epoch_blocks"]
-        self.threshold = fields["governance"]["threshold"]
-        self.governors = [bytes.fromhex(key) for key in fields["governance"]["keys"]]
+        keys = tuple(bytes.fromhex(key) for key in fields["governance"]["keys"])
+        self.governance = Governance(fields["governance"]["threshold"], keys)
         #: In the file's order, which is that of the nodes.
         self.validators = [Validator.from_json(each) for each in fields["validators"]]
         self.possessions = [bytes.fromhex(each["possession"]) for each in fields["validators"]]
@@ -193,7 +282,7 @@ class Genesis:
         candidates = [v.encode() + proof for v, proof in zip(self.validators, self.possessions)]
         self.chain_id = sha256(
             b"kestrel/genesis/v1" + self.state_root + u64(self.epoch_blocks),
-            bytes([self.threshold]) + listed(self.governors) + listed(candidates),
+            self.governance.encode() + listed(candidates),
             self.fees.encode(),
         )
 
@@ -214,20 +303,23 @@ class Genesis:
         require(proposal.block == header.digest, "the certificate is for another block")
         require(proposal.epoch == header.epoch == epoch, "the certificate is of another epoch")
         require(header.set == by.digest, "the header names another set")
-        require(certificate.size == len(by.members), "the certificate is of another set")
-        require(len(certificate.signers) >= by.quorum, "the certificate lacks a quorum")
-        keys = [by.members[index].vote_key for index in certificate.signers]
         message = self.vote_message("finalize", proposal.encode())
-        require(bls.holds(keys, message, certificate.signature), "the certificate is forged")
+        certificate.votes.check(message, by, "the certificate")
 
-    def check_approved(self, change: Change) -> None:
+    def check_approved(self, change: Change, before: ValidatorSet) -> None:
+        """`before` is the set that the changes before this one lead to."""
+        in_office = before.governance or self.governance
         governors = [governor for governor, _ in change.approvals]
-        enough = governors == sorted(set(governors)) and len(governors) >= self.threshold
+        enough = governors == sorted(set(governors)) and len(governors) >= in_office.threshold
         require(enough, "a change has too few approvals")
         subject = u64(change.serial) + change.base + change.action
         message = frame(b"kestrel/change/v2" + self.chain_id, subject)
         try:
             for governor, signature in change.approvals:
-                VerifyKey(self.governors[governor]).verify(message, signature)
+                VerifyKey(in_office.keys[governor]).verify(message, signature)
         except (BadSignatureError, IndexError) as error:
             raise Invalid("an approval is forged") from error
+        if change.action[0] == SWITCH:
+            require(change.ready, "a switch has nobody's word that they are ready")
+            message = frame(b"kestrel/ready/v1" + self.chain_id, subject)
+            change.ready.check(message, before, "the word that validators are ready")

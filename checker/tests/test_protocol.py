@@ -41,7 +41,7 @@ def test_trust_passes_through_a_change_of_the_set():
     certificate, header = certified(VECTORS["handover"])
     GENESIS.check_certifies(certificate, header, GENESIS.set)
     for change in header.changes:
-        GENESIS.check_approved(change)
+        GENESIS.check_approved(change, GENESIS.set)
     second = GENESIS.set.after(header.changes, header.epoch)
     assert second.digest.hex() == VECTORS["sets"][1]["digest"]
     GENESIS.check_certifies(*certified(VECTORS["after_handover"]), second)
@@ -56,7 +56,27 @@ def test_an_approval_counts_only_for_the_validators_that_it_names():
     with pytest.raises(Invalid, match="other validators"):
         GENESIS.set.after([replace(second, serial=0)], 0)
     with pytest.raises(Invalid, match="forged"):
-        GENESIS.check_approved(replace(second, base=first.base))
+        GENESIS.check_approved(replace(second, base=first.base), GENESIS.set)
+
+
+def test_trust_passes_through_new_governors_and_a_switch_of_protocol():
+    vectors = VECTORS["amendments"]
+    sets = [GENESIS.set.after(certified(VECTORS["handover"])[1].changes, 0)]
+    header = certified(vectors["handover"])[1]
+    for change in header.changes:
+        GENESIS.check_approved(change, sets[-1])
+        sets.append(sets[-1].after([change], header.epoch))
+    assert sets[-1].digest.hex() == vectors["set"]["digest"]
+    assert [sets[-1].protocol_in(epoch) for epoch in (4, 5)] == [1, 2]
+    GENESIS.check_certifies(*certified(vectors["after_handover"]), sets[-1])
+
+    switch = header.changes[-1]
+    with pytest.raises(Invalid, match="forged"):
+        GENESIS.check_approved(switch, sets[0])
+    few = replace(switch.ready, indices=switch.ready.indices[1:])
+    for ready, why in [(None, "nobody's word"), (few, "lacks a quorum")]:
+        with pytest.raises(Invalid, match=why):
+            GENESIS.check_approved(replace(switch, ready=ready), sets[-2])
 
 
 def test_proofs():

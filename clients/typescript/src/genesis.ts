@@ -2,14 +2,15 @@
 
 import { fromHex, hash, type Hex, join, list, text, uint } from "./bytes.js";
 import { check } from "./errors.js";
-import { encodeValidator, sorted, type Validator, type ValidatorSet } from "./validators.js";
+import { encodeGovernance, encodeValidator, sorted } from "./validators.js";
+import type { Governance, Validator, ValidatorSet } from "./validators.js";
 
 /** `genesis.json`, parsed. It must come from someone you trust, and not from the node you ask. */
 export interface Genesis {
   chain_id: Hex;
   state_root: Hex;
   epoch_blocks: number;
-  governance: { threshold: number; keys: Hex[] };
+  governance: Governance;
   validators: (Validator & { possession: Hex })[];
   /** Decimal strings. Left out when both are zero. */
   fees?: { transfer: string; account: string };
@@ -35,8 +36,7 @@ export function firstSet(genesis: Genesis): ValidatorSet {
     text("kestrel/genesis/v1"),
     fromHex(genesis.state_root, 32),
     uint(8, genesis.epoch_blocks),
-    uint(1, governance.threshold),
-    list(governance.keys.map((key) => fromHex(key, 32))),
+    encodeGovernance(governance),
     list(validators.map((it) => join(encodeValidator(it), fromHex(it.possession, 48)))),
     ...(fees.transfer || fees.account
       ? [uint(1, 1), uint(8, fees.transfer), uint(8, fees.account)]

@@ -91,6 +91,14 @@ test("a handover leads to the next set, and retires the last", () => {
   assert.throws(() => verify(vectors.must_fail.short_of_a_quorum), /short of a quorum/);
 });
 
+test("trust passes through a new key, new governors and a switch of protocol", () => {
+  const trust = new Trust(genesis);
+  const { handover, set, after_handover: after } = vectors.amendments;
+  [vectors.handover, handover].forEach((it) => trust.advance(it));
+  assert.deepEqual(trust.checkpoint.set, set.set);
+  assert.equal(trust.verifyFinal([after.header], after.certificate).height, 16);
+});
+
 test("a changed genesis and another chain's checkpoint are refused", () => {
   assert.throws(() => new Trust({ ...genesis, epoch_blocks: 9 }), /chain id/);
   const checkpoint = { chain_id: "00".repeat(32), set: sets[1].set };

@@ -46,10 +46,12 @@ fn time<T>(name: &str, mut work: impl FnMut() -> T) {
 
 fn trust() -> Result {
     let chain = Committee::new(300, 4, Hash::EMPTY);
-    let (file, set) = (serde_json::to_vec(chain.genesis())?, chain.set().to_bytes());
+    let (file, set) = (serde_json::to_vec(chain.genesis())?, serde_json::to_vec(chain.set())?);
     time("read a genesis of 300", || serde_json::from_slice::<Genesis>(&file));
     time("check its proofs of possession", || chain.genesis().check_possession());
-    time(&format!("decode a set of 300, {} bytes", set.len()), || ValidatorSet::from_bytes(&set));
+    time(&format!("decode a set of 300, {} bytes", set.len()), || {
+        serde_json::from_slice::<ValidatorSet>(&set)
+    });
 
     for per_epoch in [1, 25] {
         let handovers = thousand_changes(chain.clone(), per_epoch)?;

@@ -58,10 +58,11 @@ impl Block {
     /// The block after `parent`, to be signed by `set`. Panics as [`Self::seal`] does.
     pub fn child(parent: &Header, set: &ValidatorSet, genesis: &Genesis, draft: Draft) -> Self {
         let height = parent.height + 1;
+        let epoch = genesis.epochs().of(height);
         let mut changes = parent.carried_changes(genesis.epochs()).to_vec();
         if genesis.epochs().takes_changes(height) {
             for change in draft.changes {
-                if set.check_change(&changes, &change, genesis).is_ok() {
+                if set.check_change(&changes, &change, epoch, genesis).is_ok() {
                     changes.push(change);
                 }
             }

@@ -90,17 +90,27 @@ impl Certificate {
 
     /// Checks that a quorum of `set` signed it.
     pub fn verify(&self, chain: &ChainId, set: &ValidatorSet) -> Result<(), ProofError> {
-        let signers = &self.votes.signers;
-        if signers.len() != set.len() || signers.count() < set.quorum() {
-            return Err(ProofError::NoQuorum);
-        }
-        let key = self.signers().fold(G2::zero(), |sum, index| sum + set.vote_point(index));
-        let signature = G1::from_bytes(&self.votes.signature.encode());
-        let signature = signature.map_err(|_| ProofError::BadSignature)?;
         let namespace = Namespace::new(&engine::namespace(chain)).finalize;
-        ops::verify_message::<MinSig>(&key, &namespace, &self.proposal.encode(), &signature)
-            .map_err(|_| ProofError::BadSignature)
+        signed_by(&self.votes, set, &namespace, &self.proposal.encode())
     }
+}
+
+/// Checks that `votes` are those of a quorum of `set` for a message.
+pub(crate) fn signed_by(
+    votes: &Votes,
+    set: &ValidatorSet,
+    namespace: &[u8],
+    message: &[u8],
+) -> Result<(), ProofError> {
+    let signers = &votes.signers;
+    if signers.len() != set.len() || signers.count() < set.quorum() {
+        return Err(ProofError::NoQuorum);
+    }
+    let key = signers.iter().fold(G2::zero(), |sum, index| sum + set.vote_point(index.into()));
+    let signature = G1::from_bytes(&votes.signature.encode());
+    let signature = signature.map_err(|_| ProofError::BadSignature)?;
+    ops::verify_message::<MinSig>(&key, namespace, message, &signature)
+        .map_err(|_| ProofError::BadSignature)
 }
 
 impl<S: Scheme<Certificate = Votes>> From<Finalization<S, Commitment>> for Certificate {

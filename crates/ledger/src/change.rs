@@ -1,4 +1,4 @@
-//! A change of the validator set, and the governors whose signatures allow it.
+//! An [`Action`] with the signatures that allow it.
 //!
 //! Changes are numbered from 0 over the chain's whole life. Governors sign the number, so that a
 //! change applies once, and a digest of the validators that it changes, so that it applies to no
@@ -9,51 +9,19 @@ use commonware_codec::{Buf, EncodeSize, FixedSize, Read, ReadExt, Write};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountKey, Address, Candidate, ChainId, DecodeError, Digest, Endpoint, Genesis,
-    MAX_VALIDATORS, MIN_VALIDATORS, MeshKey, Possession, Signature, Validator, ValidatorSet, Wire,
-    signatures,
+    AccountKey, Action, Address, ChainId, DecodeError, Digest, Genesis, Governance, MAX_GOVERNORS,
+    MAX_VALIDATORS, MIN_VALIDATORS, MeshKey, Readiness, Signature, ValidatorSet, Wire, signatures,
     wire::{encode_fields, list_size, read_list, write_list},
 };
 
 /// The most changes in one epoch.
 pub const MAX_CHANGES: usize = 32;
-/// The most governance keys in a genesis.
-pub const MAX_GOVERNORS: usize = 16;
-
-/// Who may change the validator set.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Governance {
-    /// How many of the keys must approve a change.
-    pub threshold: u8,
-    /// The governors' Ed25519 keys.
-    pub keys: Vec<Address>,
-}
-
-/// What a change does.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case", deny_unknown_fields)]
-pub enum Action {
-    /// Adds a validator.
-    Add(Candidate),
-    /// Removes a validator.
-    Remove(MeshKey),
-    /// Gives a validator new addresses.
-    Move {
-        /// Who moves.
-        mesh_key: MeshKey,
-        /// Its new address in the mesh.
-        mesh_address: Endpoint,
-        /// Its new address for state and blocks.
-        state_address: Endpoint,
-    },
-}
 
 /// One governor's signature of a change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Approval {
-    /// The governor's place among the keys in genesis.
+    /// The governor's place among the keys of the governors in office.
     pub governor: u8,
     /// Of the chain id, the serial number, the base and the action.
     pub signature: Signature,
@@ -73,6 +41,9 @@ pub struct Change {
     pub action: Action,
     /// Ascending by governor.
     pub approvals: Vec<Approval>,
+    /// For a switch of protocol, and for nothing else: the validators that are ready for it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ready: Option<Readiness>,
 }
 
 /// Why a change is refused.
@@ -93,7 +64,7 @@ pub enum ChangeError {
     RepeatedApproval,
     #[error("the approval of governor {0} does not hold for this change on this chain")]
     BadApproval(u8),
-    #[error("{0} is not a governance key of this chain")]
+    #[error("{0} is not a governance key of this chain at that change")]
     NotGovernor(Address),
     #[error("the keys of validator {0} are not valid curve points")]
     BadKey(MeshKey),
@@ -107,6 +78,18 @@ pub enum ChangeError {
     TooFewValidators,
     #[error("a set holds at most {MAX_VALIDATORS} validators")]
     TooManyValidators,
+    #[error("governance takes 1 to {MAX_GOVERNORS} distinct keys, and a threshold they can reach")]
+    BadGovernance,
+    #[error("the chain runs protocol {in_force}, and cannot switch from that to protocol {asked}")]
+    NotNextProtocol { asked: u32, in_force: u32 },
+    #[error("epoch {0} has begun already; choose a later one")]
+    SwitchTooLate(u64),
+    #[error("epoch {0} will never come; choose an earlier one")]
+    SwitchTooFar(u64),
+    #[error("only {have} validators are ready for that protocol, and {need} must be")]
+    TooFewReady { have: usize, need: usize },
+    #[error("the validators' word that they are ready does not hold for this change")]
+    BadReadiness,
 }
 
 impl ChangeError {
@@ -117,38 +100,64 @@ impl ChangeError {
 }
 
 impl Change {
-    /// The serial number, the base, the longest action with its tag, and the list of approvals.
-    pub(crate) const MAX_SIZE: usize = u64::SIZE
-        + Digest::SIZE
-        + (1 + Validator::MAX_SIZE + Possession::SIZE)
-        + (2 + MAX_GOVERNORS * (1 + Signature::SIZE));
+    /// A switch is far shorter than the longest action, which leaves room for its readiness.
+    pub(crate) const MAX_SIZE: usize = {
+        assert!(1 + u32::SIZE + u64::SIZE + 1 + Readiness::MAX_SIZE <= Action::MAX_SIZE);
+        u64::SIZE + Digest::SIZE + Action::MAX_SIZE + (2 + MAX_GOVERNORS * (1 + Signature::SIZE))
+    };
 
     /// A change of `set` that nobody has approved yet. To have it follow changes that are not in
     /// effect yet, [apply](ValidatorSet::apply) those to the set first.
     pub fn new(set: &ValidatorSet, action: Action) -> Self {
-        Self { serial: set.serial(), base: set.membership(), action, approvals: Vec::new() }
+        Self {
+            serial: set.serial(),
+            base: set.membership(),
+            action,
+            approvals: Vec::new(),
+            ready: None,
+        }
     }
 
-    /// Adds a governor's approval. Governors may sign in any order, and twice.
-    pub fn approve(&mut self, genesis: &Genesis, key: &AccountKey) -> Result<(), ChangeError> {
+    /// Adds the approval of one of the `governors`. They may sign in any order, and twice.
+    pub fn approve(
+        &mut self,
+        chain: &ChainId,
+        governors: &Governance,
+        key: &AccountKey,
+    ) -> Result<(), ChangeError> {
         let (governor, _) = (0..)
-            .zip(&genesis.governance().keys)
+            .zip(&governors.keys)
             .find(|(_, address)| **address == key.address())
             .ok_or(ChangeError::NotGovernor(key.address()))?;
-        let signature = key.sign(&namespace(genesis.chain_id()), &self.message());
+        let signature = key.sign(&namespace(chain), &self.message());
         self.approvals.retain(|approval| approval.governor != governor);
         self.approvals.push(Approval { governor, signature });
         self.approvals.sort_by_key(|approval| approval.governor);
         Ok(())
     }
 
-    /// Checks all that does not depend on the set: the approvals, and a newcomer's proof.
-    pub fn authorize(&self, genesis: &Genesis) -> Result<(), ChangeError> {
-        let Governance { threshold, keys } = genesis.governance();
+    /// Checks every signature in it. `set` is the one that the changes before it lead to.
+    pub fn authorize(&self, set: &ValidatorSet, genesis: &Genesis) -> Result<(), ChangeError> {
+        let chain = genesis.chain_id();
+        self.check_approved(chain, set.governance(genesis))?;
+        match (&self.action, &self.ready) {
+            (Action::Switch(_), ready) => Readiness::check(ready.as_ref(), chain, self, set),
+            (_, Some(_)) => Err(ChangeError::BadReadiness),
+            (_, None) => Ok(()),
+        }
+    }
+
+    /// Checks all that needs no validator set: the approvals, and a newcomer's proof.
+    pub fn check_approved(
+        &self,
+        chain: &ChainId,
+        governors: &Governance,
+    ) -> Result<(), ChangeError> {
+        let Governance { threshold, keys } = governors;
         if !self.approvals.is_sorted_by(|a, b| a.governor < b.governor) {
             return Err(ChangeError::RepeatedApproval);
         }
-        let (namespace, message) = (namespace(genesis.chain_id()), self.message());
+        let (namespace, message) = (namespace(chain), self.message());
         for Approval { governor, signature } in &self.approvals {
             let key = keys.get(usize::from(*governor));
             if !key.is_some_and(|key| signatures::holds(key, &namespace, &message, signature)) {
@@ -159,15 +168,24 @@ impl Change {
         if have < need {
             return Err(ChangeError::TooFewApprovals { have, need });
         }
-        match &self.action {
-            Action::Add(candidate) if !candidate.proves_possession() => {
+        match self.action.newcomer() {
+            Some(candidate) if !candidate.proves_possession() => {
                 Err(ChangeError::BadPossession(candidate.validator.mesh_key))
             }
             _ => Ok(()),
         }
     }
 
-    fn message(&self) -> Vec<u8> {
+    /// Whether it is `other`, whoever has signed each.
+    pub fn is_same(&self, other: &Self) -> bool {
+        (self.serial, self.base, &self.action) == (other.serial, other.base, &other.action)
+    }
+
+    fn is_switch(&self) -> bool {
+        matches!(self.action, Action::Switch(_))
+    }
+
+    pub(crate) fn message(&self) -> Vec<u8> {
         [self.serial.to_bytes(), self.base.to_bytes(), self.action.to_bytes()].concat()
     }
 }
@@ -176,57 +194,14 @@ fn namespace(chain: &ChainId) -> Vec<u8> {
     [b"kestrel/change/v2".as_slice(), &chain.0].concat()
 }
 
-impl Write for Action {
-    fn write(&self, buf: &mut impl BufMut) {
-        match self {
-            Self::Add(candidate) => {
-                buf.put_u8(0);
-                candidate.write(buf);
-            }
-            Self::Remove(mesh_key) => (1u8, *mesh_key).write(buf),
-            Self::Move { mesh_key, mesh_address, state_address } => {
-                (2u8, *mesh_key).write(buf);
-                mesh_address.write(buf);
-                state_address.write(buf);
-            }
-        }
-    }
-}
-
-impl EncodeSize for Action {
-    fn encode_size(&self) -> usize {
-        1 + match self {
-            Self::Add(candidate) => candidate.encode_size(),
-            Self::Remove(mesh_key) => mesh_key.encode_size(),
-            Self::Move { mesh_key, mesh_address, state_address } => {
-                mesh_key.encode_size() + mesh_address.encode_size() + state_address.encode_size()
-            }
-        }
-    }
-}
-
-impl Read for Action {
-    type Cfg = ();
-
-    fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
-        match u8::read(buf)? {
-            0 => Candidate::read(buf).map(Self::Add),
-            1 => MeshKey::read(buf).map(Self::Remove),
-            2 => Ok(Self::Move {
-                mesh_key: MeshKey::read(buf)?,
-                mesh_address: Endpoint::read(buf)?,
-                state_address: Endpoint::read(buf)?,
-            }),
-            other => Err(DecodeError::InvalidEnum(other)),
-        }
-    }
-}
-
 impl Write for Change {
     fn write(&self, buf: &mut impl BufMut) {
         (self.serial, self.base).write(buf);
         self.action.write(buf);
         write_list(&self.approvals, buf);
+        if self.is_switch() {
+            self.ready.write(buf);
+        }
     }
 }
 
@@ -235,6 +210,7 @@ impl EncodeSize for Change {
         (self.serial, self.base).encode_size()
             + self.action.encode_size()
             + list_size(&self.approvals)
+            + if self.is_switch() { self.ready.encode_size() } else { 0 }
     }
 }
 
@@ -242,11 +218,16 @@ impl Read for Change {
     type Cfg = ();
 
     fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
-        Ok(Self {
+        let mut change = Self {
             serial: u64::read(buf)?,
             base: Digest::read(buf)?,
             action: Action::read(buf)?,
             approvals: read_list(buf, MAX_GOVERNORS)?,
-        })
+            ready: None,
+        };
+        if change.is_switch() {
+            change.ready = ReadExt::read(buf)?;
+        }
+        Ok(change)
     }
 }

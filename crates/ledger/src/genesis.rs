@@ -10,8 +10,8 @@ use kestrel_trie::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, Candidate, ChainId, ChangeError, Digest, Epochs, Fees, Governance, Header,
-    MAX_GOVERNORS, ValidatorSet,
+    Block, Candidate, ChainId, ChangeError, Digest, Epochs, Fees, Governance, Header, ValidatorSet,
+    amendments::Amendments,
     engine::{self, Context},
     wire::{tagged_hash, write_list},
 };
@@ -49,10 +49,8 @@ pub enum GenesisError {
     ChainId,
     #[error("epoch_blocks must lie in {:?}", Epochs::LENGTHS)]
     EpochLength,
-    #[error("governance takes 1 to {MAX_GOVERNORS} distinct keys, and a threshold they can reach")]
-    Governance,
     #[error(transparent)]
-    Validators(#[from] ChangeError),
+    Rules(#[from] ChangeError),
 }
 
 impl Genesis {
@@ -81,19 +79,12 @@ impl Genesis {
     /// Checks `file` and gives it its true chain id.
     fn build(mut file: File) -> Result<Self, GenesisError> {
         let epochs = Epochs::new(file.epoch_blocks).ok_or(GenesisError::EpochLength)?;
-        let Governance { threshold, keys } = &file.governance;
-        if keys.len() > MAX_GOVERNORS
-            || !(1..=keys.len()).contains(&usize::from(*threshold))
-            || (1..keys.len()).any(|index| keys[..index].contains(&keys[index]))
-        {
-            return Err(GenesisError::Governance);
-        }
+        file.governance.check()?;
         let members = file.validators.iter().map(|candidate| candidate.validator.clone());
-        let validators = ValidatorSet::new(0, 0, members)?;
+        let validators = ValidatorSet::new(0, 0, members, Amendments::default())?;
 
         let mut bytes = Vec::new();
-        (file.state_root, file.epoch_blocks, *threshold).write(&mut bytes);
-        write_list(keys, &mut bytes);
+        (file.state_root, file.epoch_blocks, file.governance.clone()).write(&mut bytes);
         write_list(&file.validators, &mut bytes);
         // Each optional setting has a tag, and is left out at its default.
         if !file.fees.is_zero() {
@@ -129,7 +120,7 @@ impl Genesis {
         &self.0.validators
     }
 
-    /// Who may change the set.
+    /// The first governors.
     pub fn governance(&self) -> &Governance {
         &self.0.file.governance
     }

@@ -105,7 +105,7 @@ impl Header {
         require(self.changes.starts_with(carried), HeaderError::LostChange)?;
         for place in carried.len()..self.changes.len() {
             require(epochs.takes_changes(self.height), ChangeError::EpochClosed.into())?;
-            set.check_change(&self.changes[..place], &self.changes[place], genesis)?;
+            set.check_change(&self.changes[..place], &self.changes[place], self.epoch(), genesis)?;
         }
         Ok(())
     }

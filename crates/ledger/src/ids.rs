@@ -81,4 +81,6 @@ byte_strings! {
     VoteKey[96];
     /// Proof that someone holds the secret of a [`VoteKey`].
     Possession[48];
+    /// One validator's part of a [`Readiness`](crate::Readiness).
+    ReadySignature[48];
 }

@@ -6,7 +6,9 @@
 //! [`Header::check_follows`], [`all_signed`] and [`Transition`] what deserves a vote.
 
 mod account;
+mod action;
 mod address;
+mod amendments;
 mod block;
 mod certificate;
 mod change;
@@ -16,12 +18,14 @@ mod epochs;
 mod execute;
 mod fees;
 mod genesis;
+mod governance;
 mod header;
 mod ids;
 mod population;
 mod secrets;
 mod set;
 mod signatures;
+mod switch;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod transfer;
@@ -31,25 +35,29 @@ mod validator;
 mod wire;
 
 pub use account::{Account, MalformedAccount, Rejection};
+pub use action::Action;
 pub use address::{Address, AddressError};
 pub use block::{Block, Draft, MAX_TRANSFERS};
 pub use certificate::{
     Certificate, Certified, FinalProof, Handover, MAX_PROOF_HEADERS, ProofError,
 };
-pub use change::{Action, Approval, Change, ChangeError, Governance, MAX_CHANGES, MAX_GOVERNORS};
+pub use change::{Approval, Change, ChangeError, MAX_CHANGES};
 pub use endpoint::{Endpoint, EndpointError};
 pub use epochs::Epochs;
 pub use execute::{ExecuteError, Touched, execute, keys};
 pub use fees::Fees;
 pub use genesis::{Genesis, GenesisError};
+pub use governance::{Governance, MAX_GOVERNORS};
 pub use header::{Header, HeaderError};
 pub use ids::{
-    ChainId, Digest, MeshKey, ParseHexError, Possession, Signature, TransferId, VoteKey,
+    ChainId, Digest, MeshKey, ParseHexError, Possession, ReadySignature, Signature, TransferId,
+    VoteKey,
 };
 pub use population::Population;
 pub use secrets::{AccountKey, NodeKey};
 pub use set::{Leaders, ValidatorSet};
 pub use signatures::{all_signed, badly_signed};
+pub use switch::{Readiness, Switch};
 pub use transfer::Transfer;
 pub use transition::Transition;
 pub use trust::{Checkpoint, Tip, Trust};

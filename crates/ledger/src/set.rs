@@ -1,21 +1,24 @@
 //! The validators of a run of epochs, how changes turn one set into the next, and who leads.
 //!
+//! A set also says who governs and which protocol is in force, since changes decide those too.
+//!
 //! A set always holds between 4 and 1,024 validators with valid and distinct keys. A key is
 //! decompressed once, when it enters, and successive sets share their members.
 
-use std::{cmp::Ordering, fmt, sync::Arc};
+use std::{cmp::Ordering, fmt, slice, sync::Arc};
 
 use bytes::BufMut;
-use commonware_codec::{Buf, EncodeSize, Read, ReadExt, Write};
+use commonware_codec::{Encode, EncodeSize, Write};
 use commonware_cryptography::{bls12381::primitives::group::G2, ed25519};
 use commonware_utils::ordered::BiMap;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
 use crate::{
-    Action, Change, ChangeError, DecodeError, Digest, Genesis, Header, MAX_CHANGES, MAX_VALIDATORS,
-    MIN_VALIDATORS, MeshKey, Validator, Wire,
-    wire::{list_size, read_list, tagged_hash, write_list},
+    Action, Change, ChangeError, Digest, Epochs, Genesis, Governance, Header, MAX_CHANGES,
+    MAX_VALIDATORS, MIN_VALIDATORS, MeshKey, Switch, Validator, Wire,
+    amendments::Amendments,
+    wire::{list_size, tagged_hash, write_list},
 };
 
 /// Validators in ascending order of mesh key, which is the order of a certificate's bitmap.
@@ -26,6 +29,7 @@ pub struct ValidatorSet {
     first_epoch: u64,
     serial: u64,
     members: Arc<[Arc<Member>]>,
+    amendments: Amendments,
     digest: Digest,
 }
 
@@ -50,18 +54,31 @@ impl ValidatorSet {
         first_epoch: u64,
         serial: u64,
         validators: impl IntoIterator<Item = Validator>,
+        amendments: Amendments,
     ) -> Result<Self, ChangeError> {
         let mut members = Vec::new();
         validators.into_iter().try_for_each(|validator| insert(&mut members, validator))?;
         if members.len() < MIN_VALIDATORS {
             return Err(ChangeError::TooFewValidators);
         }
-        Ok(Self::seal(first_epoch, serial, members))
+        amendments.governance.iter().try_for_each(Governance::check)?;
+        Ok(Self::seal(first_epoch, serial, members, amendments))
     }
 
-    fn seal(first_epoch: u64, serial: u64, members: Vec<Arc<Member>>) -> Self {
-        let set = Self { first_epoch, serial, members: members.into(), digest: Digest([0; 32]) };
-        Self { digest: Digest(tagged_hash("kestrel/set/v1", &set.to_bytes())), ..set }
+    fn seal(
+        first_epoch: u64,
+        serial: u64,
+        members: Vec<Arc<Member>>,
+        amendments: Amendments,
+    ) -> Self {
+        let set = Self {
+            first_epoch,
+            serial,
+            members: members.into(),
+            amendments,
+            digest: Digest([0; 32]),
+        };
+        Self { digest: Digest(tagged_hash("kestrel/set/v1", &set.encode())), ..set }
     }
 
     /// What headers call it. It covers the serial number, so no two sets of a chain share one.
@@ -69,10 +86,20 @@ impl ValidatorSet {
         self.digest
     }
 
-    /// The digest of the validators alone, which a change names as its base. Unlike
+    /// The digest of the validators and the amendments, which a change names as its base. Unlike
     /// [`Self::digest`] it does not depend on the epoch in which earlier changes were accepted.
     pub fn membership(&self) -> Digest {
-        membership(&self.members)
+        membership(&self.members, &self.amendments)
+    }
+
+    /// Who approves the next change.
+    pub fn governance<'a>(&'a self, genesis: &'a Genesis) -> &'a Governance {
+        self.amendments.governance.as_ref().unwrap_or(genesis.governance())
+    }
+
+    /// The latest switch of protocol that was accepted before this set. It may be still to come.
+    pub fn switch(&self) -> Switch {
+        self.amendments.switch.unwrap_or(Switch::FIRST)
     }
 
     /// The first epoch that it signs.
@@ -156,29 +183,46 @@ impl ValidatorSet {
         }
     }
 
-    /// Whether `change` may follow those `accepted` so far in an epoch of this set.
+    /// The set that will take over from this one, as far as the changes up to `header` decide it.
+    /// This set signs the child of `header`.
+    pub fn upcoming(&self, header: &Header, epochs: Epochs) -> Result<Self, ChangeError> {
+        self.apply(header.carried_changes(epochs), epochs.of(header.height + 1) + 1)
+    }
+
+    /// Whether `change` may follow those `accepted` so far in `epoch`, which this set signs.
     pub fn check_change(
         &self,
         accepted: &[Change],
         change: &Change,
+        epoch: u64,
         genesis: &Genesis,
     ) -> Result<(), ChangeError> {
         self.check_serial(accepted.len(), change)?;
-        change.authorize(genesis)?;
-        self.members_after(accepted.iter().chain([change]))?;
+        let before = self.apply(accepted, epoch + 1)?;
+        change.authorize(&before, genesis)?;
+        before.apply(slice::from_ref(change), epoch + 1)?;
         if accepted.len() >= MAX_CHANGES {
             return Err(ChangeError::EpochClosed);
         }
         Ok(())
     }
 
-    /// The set after `changes`. Signatures are not checked: a quorum did that before it voted.
+    /// The set after `changes`, which the epoch before `first_epoch` accepted. Signatures are not
+    /// checked: a quorum did that before it voted.
     pub fn apply(&self, changes: &[Change], first_epoch: u64) -> Result<Self, ChangeError> {
         if changes.is_empty() {
             return Ok(self.clone());
         }
-        let members = self.members_after(changes)?;
-        Ok(Self::seal(first_epoch, self.serial.saturating_add(changes.len() as u64), members))
+        let (mut members, mut amendments) = (self.members.to_vec(), self.amendments.clone());
+        for (place, change) in changes.iter().enumerate() {
+            self.check_serial(place, change)?;
+            if change.base != membership(&members, &amendments) {
+                return Err(ChangeError::OtherBase(change.serial));
+            }
+            enact(&change.action, first_epoch.saturating_sub(1), &mut members, &mut amendments)?;
+        }
+        let serial = self.serial.saturating_add(changes.len() as u64);
+        Ok(Self::seal(first_epoch, serial, members, amendments))
     }
 
     fn check_serial(&self, place: usize, change: &Change) -> Result<(), ChangeError> {
@@ -189,44 +233,60 @@ impl ValidatorSet {
             Ordering::Equal => Ok(()),
         }
     }
-
-    fn members_after<'a>(
-        &self,
-        changes: impl IntoIterator<Item = &'a Change>,
-    ) -> Result<Vec<Arc<Member>>, ChangeError> {
-        let mut members = self.members.to_vec();
-        for (place, change) in changes.into_iter().enumerate() {
-            self.check_serial(place, change)?;
-            if change.base != membership(&members) {
-                return Err(ChangeError::OtherBase(change.serial));
-            }
-            let index_of = |key| find(&members, key).map_err(|_| ChangeError::NotMember(*key));
-            match &change.action {
-                Action::Add(candidate) => insert(&mut members, candidate.validator.clone())?,
-                Action::Remove(key) => {
-                    members.remove(index_of(key)?);
-                    if members.len() < MIN_VALIDATORS {
-                        return Err(ChangeError::TooFewValidators);
-                    }
-                }
-                Action::Move { mesh_key, mesh_address, state_address } => {
-                    let index = index_of(mesh_key)?;
-                    members[index] = Member::new(Validator {
-                        mesh_address: mesh_address.clone(),
-                        state_address: state_address.clone(),
-                        ..members[index].validator
-                    })?;
-                }
-            }
-        }
-        Ok(members)
-    }
 }
 
-fn membership(members: &[Arc<Member>]) -> Digest {
+/// Does what `action` says, which a block of `epoch` accepted.
+fn enact(
+    action: &Action,
+    epoch: u64,
+    members: &mut Vec<Arc<Member>>,
+    amendments: &mut Amendments,
+) -> Result<(), ChangeError> {
+    let index_of = |key| find(members, key).map_err(|_| ChangeError::NotMember(*key));
+    match action {
+        Action::Add(new) => insert(members, new.validator.clone())?,
+        Action::Remove(key) => {
+            members.remove(index_of(key)?);
+            if members.len() < MIN_VALIDATORS {
+                return Err(ChangeError::TooFewValidators);
+            }
+        }
+        Action::Move { mesh_key, mesh_address, state_address } => {
+            let index = index_of(mesh_key)?;
+            members[index] = Member::new(Validator {
+                mesh_address: mesh_address.clone(),
+                state_address: state_address.clone(),
+                ..members[index].validator
+            })?;
+        }
+        Action::Replace { old, new } => {
+            let leaver = members.remove(index_of(old)?);
+            if shares_a_key(&leaver.validator, &new.validator) {
+                return Err(ChangeError::Duplicate(*old));
+            }
+            insert(members, new.validator.clone())?;
+        }
+        Action::Governors(governance) => {
+            governance.check()?;
+            amendments.governance = Some(governance.clone());
+        }
+        Action::Switch(next) => {
+            let latest = amendments.switch.unwrap_or(Switch::FIRST);
+            amendments.switch = Some(latest.followed_by(*next, epoch)?);
+        }
+    }
+    Ok(())
+}
+
+fn membership(members: &[Arc<Member>], amendments: &Amendments) -> Digest {
     let mut bytes = Vec::with_capacity(list_size(members));
     write_list(members, &mut bytes);
+    amendments.write(&mut bytes);
     Digest(tagged_hash("kestrel/membership/v1", &bytes))
+}
+
+fn shares_a_key(one: &Validator, other: &Validator) -> bool {
+    one.mesh_key == other.mesh_key || one.vote_key == other.vote_key
 }
 
 fn find(members: &[Arc<Member>], key: &MeshKey) -> Result<usize, usize> {
@@ -235,7 +295,7 @@ fn find(members: &[Arc<Member>], key: &MeshKey) -> Result<usize, usize> {
 
 fn insert(members: &mut Vec<Arc<Member>>, new: Validator) -> Result<(), ChangeError> {
     let mut held = members.iter().map(|member| &member.validator);
-    if let Some(twin) = held.find(|v| v.mesh_key == new.mesh_key || v.vote_key == new.vote_key) {
+    if let Some(twin) = held.find(|member| shares_a_key(member, &new)) {
         return Err(ChangeError::Duplicate(twin.mesh_key));
     }
     if members.len() >= MAX_VALIDATORS {
@@ -281,12 +341,19 @@ struct Listing {
     first_epoch: u64,
     serial: u64,
     validators: Vec<Validator>,
+    #[serde(flatten)]
+    amendments: Amendments,
 }
 
 impl From<ValidatorSet> for Listing {
     fn from(set: ValidatorSet) -> Self {
         let validators = set.iter().cloned().collect();
-        Self { first_epoch: set.first_epoch, serial: set.serial, validators }
+        Self {
+            first_epoch: set.first_epoch,
+            serial: set.serial,
+            validators,
+            amendments: set.amendments,
+        }
     }
 }
 
@@ -294,7 +361,7 @@ impl TryFrom<Listing> for ValidatorSet {
     type Error = ChangeError;
 
     fn try_from(listing: Listing) -> Result<Self, ChangeError> {
-        Self::new(listing.first_epoch, listing.serial, listing.validators)
+        Self::new(listing.first_epoch, listing.serial, listing.validators, listing.amendments)
     }
 }
 
@@ -314,25 +381,14 @@ impl Write for ValidatorSet {
     fn write(&self, buf: &mut impl BufMut) {
         (self.first_epoch, self.serial).write(buf);
         write_list(&self.members, buf);
+        self.amendments.write(buf);
     }
 }
 
 impl EncodeSize for ValidatorSet {
     fn encode_size(&self) -> usize {
-        (self.first_epoch, self.serial).encode_size() + list_size(&self.members)
-    }
-}
-
-impl Read for ValidatorSet {
-    type Cfg = ();
-
-    fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
-        let (first_epoch, serial) = (u64::read(buf)?, u64::read(buf)?);
-        let validators: Vec<Validator> = read_list(buf, MAX_VALIDATORS)?;
-        if !validators.is_sorted_by_key(|validator| validator.mesh_key) {
-            return Err(DecodeError::Invalid("ValidatorSet", "not in order"));
-        }
-        Self::new(first_epoch, serial, validators)
-            .map_err(|error| DecodeError::Wrapped("ValidatorSet", error.into()))
+        (self.first_epoch, self.serial).encode_size()
+            + list_size(&self.members)
+            + self.amendments.encode_size()
     }
 }

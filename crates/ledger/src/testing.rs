@@ -17,8 +17,9 @@ use commonware_utils::Participant;
 use kestrel_trie::Hash;
 
 use crate::{
-    AccountKey, Action, Block, Candidate, Certificate, Change, Draft, Endpoint, Epochs, Genesis,
-    Governance, Header, MeshKey, NodeKey, Tip, Transfer, ValidatorSet, Wire,
+    AccountKey, Action, Block, Candidate, Certificate, ChainId, Change, ChangeError, Draft,
+    Endpoint, Epochs, Genesis, Governance, Header, MAX_GOVERNORS, MeshKey, NodeKey, Readiness, Tip,
+    Transfer, ValidatorSet, Wire,
     engine::{self, Context, Proposal, Votes},
     wire::tagged_hash,
 };
@@ -47,6 +48,20 @@ pub fn candidate(index: usize) -> Candidate {
     let host = format!("127.1.{}.{}", index / 256, index % 256);
     let at = |port| Endpoint::new(&host, port).expect("a valid address");
     node_key(index).candidate(at(1), at(2))
+}
+
+/// The word of the first `ready` members of `set`, which must be test nodes, for a switch.
+pub fn readiness(
+    change: &Change,
+    chain: &ChainId,
+    set: &ValidatorSet,
+    ready: usize,
+) -> Result<Readiness, ChangeError> {
+    let words = set.iter().take(ready).map(|member| {
+        let key = (0..).map(node_key).find(|key| key.mesh_key() == member.mesh_key)?;
+        Some(Readiness::sign(&key, chain, change))
+    });
+    Readiness::gather(words, chain, change, set)
 }
 
 /// A chain that grows on request.
@@ -99,8 +114,20 @@ impl Committee {
     /// An approved change that follows those in the chain and then `earlier`.
     pub fn change_after(&self, earlier: &[Change], action: Action) -> Change {
         let carried = self.head.header().carried_changes(self.genesis.epochs());
-        let set = self.set.apply(&[carried, earlier].concat(), 0).expect("earlier changes apply");
-        self.approved(Change::new(&set, action))
+        let epoch = self.genesis.epochs().of(self.head.height() + 1);
+        let set = self.set.apply(&[carried, earlier].concat(), epoch + 1);
+        let set = set.expect("earlier changes apply");
+        let (chain, governors) = (self.genesis.chain_id(), set.governance(&self.genesis));
+        let mut change = Change::new(&set, action);
+        let keys = (0..MAX_GOVERNORS).map(governor_key);
+        let in_office = keys.filter(|key| governors.keys.contains(&key.address()));
+        for key in in_office.take(governors.threshold.into()) {
+            change.approve(chain, governors, &key).expect("a governor");
+        }
+        if let Action::Switch(_) = change.action {
+            change.ready = readiness(&change, chain, &set, set.quorum()).ok();
+        }
+        change
     }
 
     /// A run of approved changes, each following the one before.
@@ -109,14 +136,6 @@ impl Committee {
             run.push(self.change_after(&run, action));
             run
         })
-    }
-
-    /// `change` with enough approvals.
-    pub fn approved(&self, mut change: Change) -> Change {
-        for index in 0..2 {
-            change.approve(&self.genesis, &governor_key(index)).expect("a governor");
-        }
-        change
     }
 
     /// A child of the head, which stays where it is.

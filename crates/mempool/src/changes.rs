@@ -3,9 +3,9 @@
 //! Like transfers, our own clients' are forwarded until they are final or impossible, and a peer's
 //! are kept for our turn. Callers authorize a change before they add it.
 
-use std::collections::VecDeque;
+use std::{cmp::Ordering, collections::VecDeque};
 
-use kestrel_ledger::{Change, ChangeError, MAX_CHANGES, ValidatorSet};
+use kestrel_ledger::{Action, Change, ChangeError, MAX_CHANGES, ValidatorSet};
 
 /// Blocks for which a peer's change is kept.
 const RELAYED_BLOCKS: u64 = 16;
@@ -22,29 +22,47 @@ pub(crate) struct Changes {
 }
 
 impl Changes {
-    /// Takes on a client's change. `accepted` are the final changes of `set`'s current epoch.
+    /// Takes on a client's change. `upcoming` is the set that the final changes lead to, and
+    /// `epoch` that of the next block.
     pub fn add_own(
         &mut self,
         change: Change,
-        set: &ValidatorSet,
-        accepted: &[Change],
+        upcoming: &ValidatorSet,
+        epoch: u64,
     ) -> Result<(), ChangeError> {
-        if self.own.iter().any(|held| is_same(held, &change)) {
+        if self.own.iter().any(|held| held.is_same(&change)) {
             return Ok(());
         }
         if self.own.len() == MAX_CHANGES {
             return Err(ChangeError::EpochClosed);
         }
-        // Only whether they apply matters, so the new set's epoch does not.
-        set.apply(&[accepted, &self.own, std::slice::from_ref(&change)].concat(), 0)?;
+        upcoming.apply(&[&self.own, std::slice::from_ref(&change)].concat(), epoch + 1)?;
         self.own.push(change);
         self.revision += 1;
         Ok(())
     }
 
+    /// Refuses `change` for now unless final changes decide who must sign it, since a leader could
+    /// not check it otherwise. That concerns a switch, and whatever follows new governors.
+    pub fn check_signers_known(
+        &self,
+        change: &Change,
+        upcoming: &ValidatorSet,
+    ) -> Result<(), ChangeError> {
+        let (serial, next) = (change.serial, upcoming.serial());
+        let mut before = self.own.iter().filter(|held| held.serial < serial);
+        let must_wait = matches!(change.action, Action::Switch(_))
+            || before.any(|held| matches!(held.action, Action::Governors(_)));
+        match serial.cmp(&next) {
+            Ordering::Less => Err(ChangeError::Replayed { serial, next }),
+            Ordering::Greater if must_wait => Err(ChangeError::Early { serial, next }),
+            _ => Ok(()),
+        }
+    }
+
     /// Keeps a peer's change, which came at this height.
     pub fn add_relayed(&mut self, change: Change, height: u64) {
-        self.relayed.retain(|(_, held)| !is_same(held, &change));
+        self.relayed.retain(|(_, held)| !held.is_same(&change));
         self.relayed.push_back((height, change));
         if self.relayed.len() > MAX_RELAYED {
             self.relayed.pop_front();
@@ -52,23 +70,18 @@ impl Changes {
     }
 
     /// Drops what a new final block has settled or made impossible.
-    pub fn on_final(&mut self, height: u64, set: &ValidatorSet, accepted: &[Change]) {
+    pub fn on_final(&mut self, height: u64, upcoming: &ValidatorSet, epoch: u64) {
         self.relayed.retain(|(since, _)| height < since + RELAYED_BLOCKS);
-        let mut applied = accepted.to_vec();
+        let mut set = upcoming.clone();
         self.own.retain(|change| {
-            applied.push(change.clone());
-            let applies = set.apply(&applied, 0).is_ok();
-            if !applies {
-                applied.pop();
-            }
-            applies
+            set.apply(std::slice::from_ref(change), epoch + 1).map(|next| set = next).is_ok()
         });
     }
 
     /// The same change as it is held, whoever approved this copy.
     pub fn held(&self, change: &Change) -> Option<&Change> {
         let relayed = self.relayed.iter().map(|(_, held)| held);
-        self.own.iter().chain(relayed).find(|held| is_same(held, change))
+        self.own.iter().chain(relayed).find(|held| held.is_same(change))
     }
 
     pub fn own(&self) -> &[Change] {
@@ -87,8 +100,4 @@ impl Changes {
     pub fn revision(&self) -> u64 {
         self.revision
     }
-}
-
-fn is_same(one: &Change, other: &Change) -> bool {
-    (one.serial, one.base, &one.action) == (other.serial, other.base, &other.action)
 }

@@ -129,7 +129,7 @@ impl Mempool {
             if !self.has_anything_to_forward() {
                 continue;
             }
-            let ((head, set), round) = (self.0.head.lock().clone(), host.round());
+            let ((head, set, _), round) = (self.0.head.lock().clone(), host.round());
             if planned_for != Some((head.height(), round)) {
                 planned_for = Some((head.height(), round));
                 legs = coming_turns(&self.0.genesis, head.header(), &set, &me, round);
@@ -145,10 +145,11 @@ impl Mempool {
 
     fn follow(&self, tip: Option<Tip>) {
         let Some(Tip { block, next_set, .. }) = tip else { return };
+        let epochs = self.0.genesis.epochs();
+        let upcoming = next_set.upcoming(block.header(), epochs).unwrap_or(next_set.clone());
         let mut head = self.0.head.lock();
-        let accepted = block.header().carried_changes(self.0.genesis.epochs());
-        self.0.changes.lock().on_final(block.height(), &next_set, accepted);
-        *head = (block, next_set);
+        self.0.changes.lock().on_final(block.height(), &upcoming, epochs.of(block.height() + 1));
+        *head = (block, next_set, upcoming);
     }
 
     async fn deliver(&self, network: &Network, parcel: Parcel) -> (Turn, Option<Receipt>) {

@@ -140,13 +140,13 @@ impl Mempool {
     /// False if the change is not authorized. Old ones are public, and each would take a
     /// millisecond or two, so only a new one is checked.
     fn relay_change(&self, change: Change) -> bool {
-        let (head, set) = self.0.head.lock().clone();
-        let accepted = head.header().carried_changes(self.0.genesis.epochs());
-        if change.serial < set.serial() + accepted.len() as u64 {
+        let (head, _, upcoming) = self.0.head.lock().clone();
+        if change.serial < upcoming.serial() {
             return true;
         }
         let held = self.0.changes.lock().held(&change).cloned();
-        let authorized = held.or_else(|| change.authorize(&self.0.genesis).ok().map(|()| change));
+        let is_authorized = |change: &Change| change.authorize(&upcoming, &self.0.genesis).is_ok();
+        let authorized = held.or_else(|| Some(change).filter(is_authorized));
         authorized.map(|change| self.0.changes.lock().add_relayed(change, head.height())).is_some()
     }
 }

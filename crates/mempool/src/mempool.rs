@@ -28,8 +28,8 @@ pub(crate) struct Shared {
     pub pool: Mutex<Pool>,
     pub signatures: Signatures,
     pub changes: Mutex<Changes>,
-    /// The newest final block, and the set that signs its child.
-    pub head: Mutex<(Arc<Block>, ValidatorSet)>,
+    /// The newest final block, the set that signs its child, and the set that its changes lead to.
+    pub head: Mutex<(Arc<Block>, ValidatorSet, ValidatorSet)>,
     pub forwarding: Mutex<Forwarding>,
     /// Signals that there may be something to forward.
     pub work: Notify,
@@ -44,12 +44,13 @@ pub(crate) struct Shared {
 impl Mempool {
     /// An empty mempool.
     pub fn new(genesis: &Genesis, config: Config) -> Self {
+        let first = genesis.validators();
         Self(Arc::new(Shared {
             genesis: genesis.clone(),
             pool: Mutex::new(Pool::new(config)),
             signatures: Signatures::new(*genesis.chain_id()),
             changes: Mutex::default(),
-            head: Mutex::new((genesis.block().clone(), genesis.validators().clone())),
+            head: Mutex::new((genesis.block().clone(), first.clone(), first.clone())),
             forwarding: Mutex::default(),
             work: Notify::new(),
             clients: Intake::new(),
@@ -64,10 +65,12 @@ impl Mempool {
     pub async fn submit_change(&self, change: Change) -> Result<(), ChangeError> {
         let shared = self.0.clone();
         let add = move || {
-            change.authorize(&shared.genesis)?;
-            let (head, set) = &*shared.head.lock();
-            let accepted = head.header().carried_changes(shared.genesis.epochs());
-            shared.changes.lock().add_own(change, set, accepted)?;
+            let (.., upcoming) = shared.head.lock().clone();
+            shared.changes.lock().check_signers_known(&change, &upcoming)?;
+            change.authorize(&upcoming, &shared.genesis)?;
+            let (head, _, upcoming) = &*shared.head.lock();
+            let epoch = shared.genesis.epochs().of(head.height() + 1);
+            shared.changes.lock().add_own(change, upcoming, epoch)?;
             shared.work.notify_one();
             Ok(())
         };

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use kestrel_chain::{Chain, TransferIndex};
 use kestrel_client::Event;
-use kestrel_ledger::{Action, Block, Change, Endpoint, Genesis, MeshKey, Tip};
+use kestrel_ledger::{Block, Change, Endpoint, Genesis, MeshKey, Tip};
 use kestrel_mempool::Mempool;
 use kestrel_net::{Network, Peer};
 use kestrel_sync::{Server, Syncer};
@@ -198,7 +198,9 @@ impl Node {
 /// Whether the node is a validator, or will be one in the next epoch and should connect now.
 fn is_called_on(own: &MeshKey, genesis: &Genesis, tip: Option<&Tip>) -> bool {
     let Some(tip) = tip else { return genesis.validators().index_of(own).is_some() };
-    let adds_it = |change: &Change| matches!(&change.action, Action::Add(new) if new.validator.mesh_key == *own);
+    let adds_it = |change: &Change| {
+        change.action.newcomer().is_some_and(|new| new.validator.mesh_key == *own)
+    };
     [&tip.set, &tip.next_set].iter().any(|set| set.index_of(own).is_some())
         || tip.block.header().changes.iter().any(adds_it)
 }

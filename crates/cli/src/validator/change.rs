@@ -86,7 +86,9 @@ pub fn sign(file: &Path, keys: &[PathBuf], genesis: &Genesis) -> Result<()> {
 impl Delivery {
     pub async fn submit(&self, change: &Change) -> Result<()> {
         let genesis = self.remote.genesis()?;
-        change.authorize(&genesis).context("nothing was sent")?;
+        change
+            .check_approved(genesis.chain_id(), genesis.governance())
+            .context("nothing was sent")?;
         let client = self.remote.connect(Some(&genesis)).await?;
 
         // The node checks all this too, but it cannot know what the other validators hold.
@@ -152,6 +154,8 @@ fn has_taken_effect(set: &ValidatorSet, action: &Action) -> bool {
             (&member.mesh_key, &member.mesh_address, &member.state_address)
                 == (mesh_key, mesh_address, state_address)
         }),
+        Action::Replace { new, .. } => set.iter().any(|member| *member == new.validator),
+        Action::Governors(_) | Action::Switch(_) => false,
     }
 }
 
@@ -166,7 +170,9 @@ fn approve(change: &mut Change, keys: &[PathBuf], genesis: &Genesis) -> Result<(
     }
     for file in keys {
         let key = Secret::read(file)?.account_key();
-        change.approve(genesis, &key).with_context(|| file.display().to_string())?;
+        change
+            .approve(genesis.chain_id(), genesis.governance(), &key)
+            .with_context(|| file.display().to_string())?;
     }
     Ok(())
 }
@@ -174,7 +180,7 @@ fn approve(change: &mut Change, keys: &[PathBuf], genesis: &Genesis) -> Result<(
 fn show(change: &Change, genesis: &Genesis) -> Result<()> {
     say!("{}", describe(change));
     say!("applies only to membership {}", change.base);
-    match change.authorize(genesis) {
+    match change.check_approved(genesis.chain_id(), genesis.governance()) {
         Ok(()) => say!("approved; send it with `kestrel validator submit`"),
         Err(why) => say!("not ready: {why}"),
     }
@@ -183,15 +189,5 @@ fn show(change: &Change, genesis: &Genesis) -> Result<()> {
 
 /// One line, for people.
 pub fn describe(change: &Change) -> String {
-    let what = match &change.action {
-        Action::Add(candidate) => {
-            let new = &candidate.validator;
-            format!("add {} at {} and {}", new.mesh_key, new.mesh_address, new.state_address)
-        }
-        Action::Remove(key) => format!("remove {key}"),
-        Action::Move { mesh_key, mesh_address, state_address } => {
-            format!("move {mesh_key} to {mesh_address} and {state_address}")
-        }
-    };
-    format!("change {}: {what}", change.serial)
+    format!("change {}: {}", change.serial, change.action)
 }

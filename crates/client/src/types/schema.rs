@@ -71,6 +71,36 @@ pub struct ValidatorSet {
     pub first_epoch: u64,
     pub serial: u64,
     pub validators: Vec<Validator>,
+    /// Only once the governors of genesis have been replaced.
+    #[schema(nullable = false)]
+    pub governance: Option<Governance>,
+    /// The latest switch of protocol, if there was any. It may be still to come.
+    #[schema(nullable = false)]
+    pub switch: Option<Switch>,
+}
+
+/// The governors, and how many of them must approve a change.
+#[derive(ToSchema)]
+pub struct Governance {
+    pub threshold: u8,
+    pub keys: Vec<Address>,
+}
+
+/// A protocol, and the first epoch under it.
+#[derive(ToSchema)]
+pub struct Switch {
+    pub protocol: u32,
+    pub epoch: u64,
+}
+
+/// A validator with the proof that it holds its vote key.
+#[derive(ToSchema)]
+pub struct Candidate {
+    pub mesh_key: Hex32,
+    pub vote_key: Hex,
+    pub mesh_address: String,
+    pub state_address: String,
+    pub possession: Hex,
 }
 
 /// The last header of an epoch that changed the set, certified by the outgoing set.
@@ -87,25 +117,20 @@ pub struct Change {
     pub base: Hex32,
     pub action: Action,
     pub approvals: Vec<Approval>,
+    /// For a switch only: the word of a quorum of validators that they are ready.
+    pub ready: Option<Hex>,
 }
 
 /// What a change does.
 #[derive(ToSchema)]
 #[schema(rename_all = "snake_case")]
 pub enum Action {
-    Add {
-        mesh_key: Hex32,
-        vote_key: Hex,
-        mesh_address: String,
-        state_address: String,
-        possession: Hex,
-    },
+    Add(Candidate),
     Remove(Hex32),
-    Move {
-        mesh_key: Hex32,
-        mesh_address: String,
-        state_address: String,
-    },
+    Move { mesh_key: Hex32, mesh_address: String, state_address: String },
+    Replace { old: Hex32, new: Candidate },
+    Governors(Governance),
+    Switch(Switch),
 }
 
 /// One governor's signature of a change.

@@ -83,7 +83,9 @@ impl Members {
         if self.0.lock().basis == basis {
             return;
         }
-        let upcoming = &current.apply(changes, 0).unwrap_or_else(|_| current.clone());
+        let upcoming =
+            tip.and_then(|tip| current.upcoming(tip.block.header(), genesis.epochs()).ok());
+        let upcoming = upcoming.as_ref().unwrap_or(current);
         // An address that is about to change counts from the next epoch.
         let mut addresses: BTreeMap<_, _> = addresses(upcoming).chain(addresses(current)).collect();
         let mut validators = keys(current);

@@ -5,9 +5,10 @@ use kestrel_ledger::{
 
 use crate::{ROOT, add, committee, enact, finish_epoch, remove};
 
-fn check(chain: &Committee, change: &Change) -> Result<(), ChangeError> {
+pub fn check(chain: &Committee, change: &Change) -> Result<(), ChangeError> {
     let carried = chain.head().header().carried_changes(chain.genesis().epochs());
-    chain.set().check_change(carried, change, chain.genesis())
+    let epoch = chain.genesis().epochs().of(chain.head().height() + 1);
+    chain.set().check_change(carried, change, epoch, chain.genesis())
 }
 
 /// The verdict on an honest next header after `spoil` has had it.
@@ -40,18 +41,19 @@ fn changes_take_effect_together_at_the_next_epoch() {
 #[test]
 fn a_change_needs_a_threshold_of_distinct_governors() {
     let chain = committee();
+    let (id, governors) = (chain.genesis().chain_id(), chain.genesis().governance());
     let mut change = Change::new(chain.set(), add(4));
     for _ in 0..2 {
-        change.approve(chain.genesis(), &governor_key(2)).unwrap();
+        change.approve(id, governors, &governor_key(2)).unwrap();
         assert_eq!(check(&chain, &change), Err(ChangeError::TooFewApprovals { have: 1, need: 2 }));
     }
     let doubled = Change { approvals: change.approvals.repeat(2), ..change.clone() };
     assert_eq!(check(&chain, &doubled), Err(ChangeError::RepeatedApproval));
 
     let stranger = account_key(0);
-    let refused = change.approve(chain.genesis(), &stranger);
+    let refused = change.approve(id, governors, &stranger);
     assert_eq!(refused, Err(ChangeError::NotGovernor(stranger.address())));
-    change.approve(chain.genesis(), &governor_key(0)).unwrap();
+    change.approve(id, governors, &governor_key(0)).unwrap();
     assert_eq!(check(&chain, &change), Ok(()));
     change.approvals[1].governor = 200;
     assert_eq!(check(&chain, &change), Err(ChangeError::BadApproval(200)));

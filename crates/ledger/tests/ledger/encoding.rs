@@ -7,7 +7,7 @@ use kestrel_ledger::{
 };
 use serde_json::{Value, json};
 
-use crate::{ROOT, add, committee, enact, finish_epoch, remove};
+use crate::{ROOT, add, committee, finish_epoch, governors, remove, replace, switch};
 
 fn transfer(chain: &Committee) -> Transfer {
     account_key(0).transfer(chain.genesis().chain_id(), Address([1; 32]), u64::MAX, 3)
@@ -38,15 +38,15 @@ fn no_changed_byte_keeps_a_blocks_digest_or_a_proofs_validity() {
     let mut chain = committee();
     let mesh_key = candidate(1).validator.mesh_key;
     let [mesh_address, state_address] = ["[::1]:10", "a.b:2"].map(|text| text.parse().unwrap());
-    for action in [add(4), remove(0), Action::Move { mesh_key, mesh_address, state_address }] {
-        enact(&mut chain, action);
-    }
+    let moves = Action::Move { mesh_key, mesh_address, state_address };
+    let changes =
+        chain.changes([add(4), remove(0), moves, replace(2, 5), governors(1, [3]), switch(2, 9)]);
+    assert_eq!(chain.extend(ROOT, Vec::new(), changes).block.header().changes.len(), 6);
     let block = chain.propose(ROOT, vec![transfer(&chain); 2], Vec::new());
     assert!(mutants(&block).iter().all(|other| other.digest() != block.digest()));
 
     let (trust, tip) = (Trust::new(chain.genesis()), finish_epoch(&mut chain));
     assert!(mutants::<Certified>(&tip.certified()).iter().all(|bad| trust.verify(bad).is_err()));
-    assert!(mutants(&tip.next_set).iter().all(|other| other.digest() != tip.next_set.digest()));
     mutants(&FinalProof::from(tip.certified()));
     mutants(&tip.handover().unwrap());
 }
@@ -55,7 +55,8 @@ fn no_changed_byte_keeps_a_blocks_digest_or_a_proofs_validity() {
 fn the_largest_block_is_as_large_as_promised_and_nothing_larger_decodes() {
     let chain = committee();
     let far = Endpoint::new(&format!("{}a", "a.".repeat(124)), 65535).unwrap();
-    let action = Action::Add(kestrel_ledger::testing::node_key(4).candidate(far.clone(), far));
+    let new = kestrel_ledger::testing::node_key(4).candidate(far.clone(), far);
+    let action = Action::Replace { old: new.validator.mesh_key, new };
     let approvals = vec![Approval { governor: 0, signature: Signature([0; 64]) }; MAX_GOVERNORS];
     let changes = vec![Change { approvals, ..Change::new(chain.set(), action) }; MAX_CHANGES];
     let mut header = Header { changes, ..chain.head().header().clone() };

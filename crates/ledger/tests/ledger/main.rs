@@ -5,13 +5,14 @@ mod changes;
 mod encoding;
 mod engine;
 mod execution;
+mod governance;
 mod signatures;
 mod trust;
 mod vectors;
 
 use kestrel_ledger::{
-    Action, Tip,
-    testing::{Committee, candidate},
+    Action, Governance, Switch, Tip,
+    testing::{Committee, candidate, governor_key},
 };
 use kestrel_trie::Hash;
 
@@ -28,6 +29,19 @@ fn add(node: usize) -> Action {
 
 fn remove(node: usize) -> Action {
     Action::Remove(candidate(node).validator.mesh_key)
+}
+
+fn replace(old: usize, new: usize) -> Action {
+    Action::Replace { old: candidate(old).validator.mesh_key, new: candidate(new) }
+}
+
+fn governors(threshold: u8, keys: impl IntoIterator<Item = usize>) -> Action {
+    let keys = keys.into_iter().map(|index| governor_key(index).address()).collect();
+    Action::Governors(Governance { threshold, keys })
+}
+
+fn switch(protocol: u32, epoch: u64) -> Action {
+    Action::Switch(Switch { protocol, epoch })
 }
 
 /// Makes a block final that brings `action`.

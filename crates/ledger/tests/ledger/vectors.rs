@@ -12,7 +12,7 @@ use kestrel_ledger::{
 use kestrel_trie::{Fragment, Position};
 use serde_json::{Value, json};
 
-use crate::{add, finish_epoch, remove};
+use crate::{add, finish_epoch, governors, remove, replace, switch};
 
 const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/ledger-vectors.json");
 const PROTOCOL: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/protocol.md");
@@ -27,7 +27,7 @@ fn framed(namespace: &[u8], message: &[u8]) -> String {
 
 fn set(set: &ValidatorSet) -> Value {
     let leaders: Vec<_> = (1..=8).map(|view| set.leaders(set.first_epoch()).of(view)).collect();
-    json!({"set": set, "bytes": bytes(set), "digest": set.digest(), "membership": set.membership(), "first_leaders": leaders})
+    json!({"set": set, "bytes": hex::encode(set.encode()), "digest": set.digest(), "membership": set.membership(), "first_leaders": leaders})
 }
 
 fn block(block: &Block) -> Value {
@@ -76,6 +76,10 @@ fn vectors() -> Value {
     });
     let last = finish_epoch(&mut chain);
     let after = chain.step();
+    let amending = chain.changes([replace(2, 6), governors(1, [3, 0]), switch(2, 5)]);
+    chain.extend(state.hash(), Vec::new(), amending.clone());
+    let amended = finish_epoch(&mut chain);
+    let under_amended = chain.step();
 
     let child = changed[0].clone();
     let headers = vec![paid.block.header().clone(), child.block.header().clone()];
@@ -119,6 +123,12 @@ fn vectors() -> Value {
         "block_1_through_block_2": through_child,
         "handover": last.handover(),
         "after_handover": after.certified(),
+        "amendments": {
+            "changes": amending,
+            "handover": amended.handover(),
+            "set": set(&amended.next_set),
+            "after_handover": under_amended.certified(),
+        },
         "must_fail": {
             "short_of_a_quorum": changed[1].certified(),
             "retired_set_after_handover": {"header": by_retired, "certificate": retired},

@@ -38,7 +38,7 @@ pub(crate) fn coming_turns(
     let view = if epochs.is_last(head.height) { 1 } else { head.view() + 1 };
     let mut legs = vec![leg(set, Round { epoch, view })];
     if epochs.last(epoch) - head.height <= WINDOW as u64
-        && let Ok(next) = set.apply(head.carried_changes(epochs), epoch + 1)
+        && let Ok(next) = set.upcoming(head, epochs)
     {
         legs.push(leg(&next, Round { epoch: epoch + 1, view: 1 }));
     }

@@ -33,7 +33,7 @@ pub(super) async fn validators(State(api): State<Api>) -> Reply<Json<Validators>
         None => (genesis.block().clone(), genesis.validators().clone()),
     };
     let (height, epoch) = (head.height(), genesis.epochs().of(head.height() + 1));
-    let next = current.apply(head.header().carried_changes(genesis.epochs()), epoch + 1);
+    let next = current.upcoming(head.header(), genesis.epochs());
     let next = next.map_err(|error| Refusal::new(ErrorCode::Internal, error))?;
     let mut pending = api.0.mempool.own_changes();
     pending.retain(|change| change.serial >= next.serial());

@@ -172,7 +172,8 @@ async fn changes_are_taken_in_order_and_only_with_authority() {
     };
     let add = rig.committee.change(Action::Add(candidate(4)));
     let mut lone = Change::new(rig.committee.set(), add.action.clone());
-    lone.approve(rig.committee.genesis(), &governor_key(0)).unwrap();
+    let genesis = rig.committee.genesis();
+    lone.approve(genesis.chain_id(), genesis.governance(), &governor_key(0)).unwrap();
     let shrink = rig.committee.change(Action::Remove(node_key(0).mesh_key()));
     let twice = rig.committee.change_after(std::slice::from_ref(&add), add.action.clone());
 
