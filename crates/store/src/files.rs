@@ -110,6 +110,15 @@ impl CellFile {
     }
 }
 
+/// How long cells are likely to stay of use. Only those that are alike share a heap.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lifetime {
+    /// They have holes, so the next path through them or the fill replaces them.
+    Short,
+    /// They are complete, and stay until their range is merged.
+    Long,
+}
+
 /// Cells that were written to a heap together.
 #[derive(Clone)]
 pub(crate) struct Extent {
@@ -153,8 +162,8 @@ struct List {
     /// The size of them all.
     bytes: u64,
     last_number: u32,
-    /// The numbers of the heaps that take new cells, by the range of keys that each is for.
-    open_heaps: BTreeMap<Position, u32>,
+    /// The numbers of the heaps that take new cells, by the range of keys and the kind of cell.
+    open_heaps: BTreeMap<(Position, Lifetime), u32>,
     /// Every [`Name::Synced`] that is on the disk.
     synced: Vec<Name>,
 }
@@ -205,13 +214,20 @@ impl Files {
     /// Writes cells that all lie below `position` to the end of a heap. Callers do not wait for each
     /// other's writes.
     ///
-    /// A heap stays until every range with a cell in it has been merged, and until then those cells
-    /// take their room twice. So a large store keeps a heap open for each of several ranges.
-    pub fn append(&self, cells: &[u8], position: Position, config: &Config) -> Result<Extent> {
+    /// A heap stays until its last cell has been replaced or merged, and until then the others take
+    /// their room twice. So a large store keeps a heap open for each of several ranges.
+    pub fn append(
+        &self,
+        cells: &[u8],
+        position: Position,
+        lifetime: Lifetime,
+        config: &Config,
+    ) -> Result<Extent> {
         let mut list = self.list.lock();
         let heaps = (list.bytes / config.heap_bytes() / 4).max(1);
         let depth = heaps.ilog2().min(MOST_STRIPE_LEVELS) as usize;
-        let stripe = position.ancestor(if position.depth() >= depth { depth } else { 0 });
+        let stripe =
+            (position.ancestor(if position.depth() >= depth { depth } else { 0 }), lifetime);
         let with_room = |number: &u32| {
             let heap = list.files.get(&Name::Heap(*number))?;
             (heap.bytes() < config.heap_bytes()).then(|| (*number, heap.clone()))

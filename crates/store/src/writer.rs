@@ -126,12 +126,14 @@ impl Writer {
         };
         let bytes =
             self.log.append(files, header, records.all(), &extents, self.config.file_bytes)?;
-        if is_block {
-            self.merges.earn(bytes);
-        }
 
         let frame = Arc::new(Frame::new(header, records, &extents));
-        let top = self.replayed(&top, &frame, cores);
+        let (before, top) = (top.sizes.bases, self.replayed(&top, &frame, cores));
+        if is_block {
+            self.merges.earn(bytes);
+        } else {
+            self.merges.spend(top.sizes.bases.saturating_sub(before), &self.config);
+        }
         self.advance(&header, top);
         assert_eq!(self.stored.top.hash, root, "the records do not give the root");
         let watches = self.watches.iter().filter_map(Weak::upgrade);
@@ -197,7 +199,7 @@ impl Writer {
     /// Puts a run that was made from the watch's snapshot into the head, with what has changed there
     /// meanwhile.
     pub fn take_run(&mut self, Run { position, masks, subtree }: Run, watch: &Watch) {
-        self.merges.spend(subtree.sizes.bases);
+        self.merges.spend(subtree.sizes.bases, &self.config);
         let top = self.stored.top.with_run(0, position, subtree, &masks);
         let top = watch.frames().iter().fold(top, |top, it| self.replayed(&top, it, Cores::ONE));
         let (old, new) = (&self.stored.top, &top);

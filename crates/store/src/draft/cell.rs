@@ -30,7 +30,7 @@ use super::sources::Sources;
 use crate::cell::{Cell, Editor};
 use crate::config::Config;
 use crate::error::Result;
-use crate::files::{Extent, Files};
+use crate::files::{Extent, Files, Lifetime};
 use crate::log::record::{Address, Batch, Change, Content};
 use crate::share::Share;
 
@@ -43,6 +43,8 @@ pub(super) struct Rewriter<'a> {
     records: Batch,
     /// The new cells, back to back.
     bytes: Vec<u8>,
+    /// How many of those are in cells without holes.
+    complete_bytes: usize,
     /// Kept from cell to cell, to spare allocations.
     new: Cell,
     edits: Vec<u8>,
@@ -51,8 +53,8 @@ pub(super) struct Rewriter<'a> {
 impl<'a> Rewriter<'a> {
     /// It adds to `records`.
     pub fn new(config: &'a Config, records: Batch, written: &'a Written) -> Self {
-        let (bytes, new, edits) = Default::default();
-        Self { config, written, records, bytes, new, edits }
+        let (bytes, complete_bytes, new, edits) = Default::default();
+        Self { config, written, records, bytes, complete_bytes, new, edits }
     }
 
     /// `old` is the stored cell, unless it is damaged or not needed.
@@ -90,7 +92,9 @@ impl<'a> Rewriter<'a> {
         if self.bytes.is_empty() {
             return Ok((self.records, None));
         }
-        let extent = files.append(&self.bytes, self.records.span(), self.config)?;
+        let is_lasting = 2 * self.complete_bytes > self.bytes.len();
+        let lifetime = if is_lasting { Lifetime::Long } else { Lifetime::Short };
+        let extent = files.append(&self.bytes, self.records.span(), lifetime, self.config)?;
         self.records.place_cells(&extent);
         Ok((self.records, Some(extent)))
     }
@@ -122,6 +126,8 @@ impl<'a> Rewriter<'a> {
         let content = written.copied().unwrap_or_else(|| {
             let start = self.bytes.len();
             Editor::new(id.position, &mut self.bytes).base(fringe);
+            self.complete_bytes +=
+                if missing == Share::NONE { self.bytes.len() - start } else { 0 };
             Content::Stored(Address::unplaced(start..self.bytes.len()))
         });
         self.records.push(id.position, Change::Cell { hash: id.hash, missing, content });

@@ -6,6 +6,9 @@ use crate::files::Files;
 use crate::log::Log;
 use crate::tree::top::{CLEAN, Top};
 
+/// More than a few blocks earn, so that merging does not begin in each short pause of a fill.
+const MOST_RUNS_OWED: u64 = 8;
+
 /// Why a merge is made, which decides what it takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Aim {
@@ -18,26 +21,28 @@ pub(crate) enum Aim {
 /// Spreads merging evenly over the blocks.
 #[derive(Default)]
 pub(crate) struct Schedule {
-    /// Bytes that merging may write.
-    credit: u64,
+    /// Bytes that merging may write. It is below zero while a fill writes faster than blocks earn.
+    credit: i64,
     /// Every change up to this frame is to be merged, because a file has rotted.
     pub renew_through: u64,
 }
 
 impl Schedule {
-    /// A block has added so many bytes to the log. Imports earn no merging: to rewrite what a fill
-    /// has just written would only slow the fill.
+    /// A block has added so many bytes to the log.
     pub fn earn(&mut self, logged: u64) {
-        self.credit = self.credit.saturating_add(MERGE_PACE * logged);
+        self.credit = self.credit.saturating_add_unsigned(MERGE_PACE * logged);
     }
 
-    pub fn spend(&mut self, merged: u64) {
-        self.credit = self.credit.saturating_sub(merged);
+    /// A merge or an import has written so many bytes of the state. While a fill writes all of it
+    /// anew, merging would only write it twice and need room for both. So they have one pace.
+    pub fn spend(&mut self, written: u64, config: &Config) {
+        let least = 0i64.saturating_sub_unsigned(MOST_RUNS_OWED * config.run_bytes());
+        self.credit = self.credit.saturating_sub_unsigned(written).max(least);
     }
 
     /// What is due is merged at once, and not at the pace of the blocks.
     pub fn hurry(&mut self) {
-        self.credit = u64::MAX;
+        self.credit = i64::MAX;
     }
 
     /// Whether a merge is due, and why.
@@ -59,11 +64,11 @@ impl Schedule {
         let allowed = (top.sizes.bases / MERGE_PACE / 4).max(2 * config.file_bytes);
         let logged = log.bytes_from(top.unmerged);
         if logged <= allowed && top.unmerged > self.renew_through {
-            self.credit = 0;
+            self.credit = self.credit.min(0);
             return None;
         }
         let cost = top.sizes.bases.min(config.run_bytes());
-        (self.credit >= cost || logged > allowed.max(top.sizes.bases)).then_some(Aim::Log)
+        (self.credit >= cost as i64 || logged > allowed.max(top.sizes.bases)).then_some(Aim::Log)
     }
 }
 

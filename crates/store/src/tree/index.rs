@@ -4,13 +4,13 @@
 //! Nothing here is ever freed or moved, so an old value of a node stays meaningful, and keeping
 //! those is all that old versions need. A merge makes a new index in place of this one.
 
-use std::num::NonZeroU16;
 use std::sync::Arc;
 
 use bytes::Buf;
 use kestrel_trie::Hash;
 use prefetch_index::prefetch_index;
 
+use super::bases::Bases;
 use super::history::{History, is_kept};
 use super::node::Trail;
 pub(crate) use super::node::{Address, Branch, Kind, Node};
@@ -44,7 +44,7 @@ pub(crate) struct Index {
     pub nodes: Vec<Node>,
     pub history: History,
     overlay: Vec<u8>,
-    files: Vec<Arc<CellFile>>,
+    bases: Bases,
     /// The run that it was read from, which recovery needs even if no cell is left there.
     pub origin: Option<Arc<CellFile>>,
     /// The length of the head's bases.
@@ -56,8 +56,8 @@ impl Index {
     pub fn new(origin: Option<Arc<CellFile>>, nodes: usize) -> Self {
         let mut nodes = Vec::with_capacity(nodes);
         nodes.push(Node::EMPTY);
-        let (history, overlay, files) = Default::default();
-        Self { nodes, history, overlay, files, origin, base_bytes: 0 }
+        let (history, overlay, bases) = Default::default();
+        Self { nodes, history, overlay, bases, origin, base_bytes: 0 }
     }
 
     pub fn overlay_bytes(&self) -> usize {
@@ -66,13 +66,12 @@ impl Index {
 
     /// Every file that it takes to build this index again.
     pub fn files(&self) -> impl Iterator<Item = &Arc<CellFile>> {
-        self.files.iter().chain(&self.origin)
+        self.bases.files().chain(&self.origin)
     }
 
     /// The file and the offset of a cell's base, if it has one.
     pub fn base(&self, address: Address) -> Option<(&Arc<CellFile>, u32)> {
-        let file = usize::from(address.file.get() - 1);
-        (address.length > 0).then(|| (&self.files[file], address.offset))
+        Some((self.bases.file(address)?, address.offset))
     }
 
     /// The length of a cell's edits.
@@ -121,27 +120,17 @@ impl Index {
 
     /// Gives the cell `at` a base, or none, and no edits.
     pub fn set_base(&mut self, at: u32, base: Option<(&Arc<CellFile>, u32)>, length: u16) {
-        let address = base.map_or(Address::NOWHERE, |(file, offset)| {
-            let known = self.files.iter().rposition(|other| Arc::ptr_eq(other, file));
-            let number = known.unwrap_or_else(|| {
-                self.files.push(file.clone());
-                self.files.len() - 1
-            });
-            let file = u16::try_from(number + 1).ok().and_then(NonZeroU16::new);
-            Address {
-                file: file.expect("a merge comes before 65,535 files"),
-                length,
-                offset,
-                edits: 0,
-            }
-        });
-        self.set_kind(at, Kind::Cell(address));
+        let address = base.map(|(file, offset)| self.bases.add(file, offset, length));
+        self.set_kind(at, Kind::Cell(address.unwrap_or(Address::NOWHERE)));
     }
 
     fn set_kind(&mut self, at: u32, kind: Kind) {
         let length = |kind| if let Kind::Cell(address) = kind { address.length.into() } else { 0 };
         let old = std::mem::replace(&mut self.nodes[at as usize].kind, kind);
         self.base_bytes = self.base_bytes + length(kind) - length(old);
+        if let Kind::Cell(address) = old {
+            self.bases.remove(address);
+        }
     }
 
     fn add_edits(&mut self, at: u32, edits: &[u8]) {
@@ -212,6 +201,7 @@ impl Index {
                 self.rehash_node(step.at as usize);
             }
             self.history.forget_before(floor);
+            self.bases.release(frame.header.sequence, floor);
         }
     }
 

@@ -97,6 +97,31 @@ fn finalize_in_all(stores: &[&Store], changes: &[Leaf]) {
     }
 }
 
+/// The blocks change the same share of the keys as those of ten minutes do of 1.5 billion.
+#[test]
+fn a_fill_beside_blocks_needs_little_more_room_than_the_state() {
+    let config = Config { retain: 12, file_bytes: 2 << 10, ..SMALL };
+    let (full, disk) = (loaded(300_000), MemoryDisk::new());
+    let (joiner, mut peak) = (Store::open_on(disk.clone(), config).unwrap(), 0);
+    joiner.jump(0, full.head().unwrap().root()).unwrap();
+    for height in 1..=128 {
+        finalize_in_all(&[&full, &joiner], &random_changes(300_000, 30, height));
+        let head = full.head().unwrap();
+        joiner.import(&[head.subtree(Position::ROOT, Limit::Levels(9)).unwrap().unwrap()]).unwrap();
+        for id in joiner.missing(Position::ROOT, 9, 4).unwrap().unwrap().subtrees {
+            maintain(&joiner);
+            joiner.import(&[head.subtree(id.position, ALL).unwrap().unwrap()]).unwrap();
+        }
+        peak = peak.max(joiner.stats().disk_bytes);
+    }
+    let stats = joiner.stats();
+    assert!(joiner.is_complete() && peak < stats.head_bytes * 6 / 5, "{peak} {stats:?}");
+    assert_eq!(stats.merged_bytes, 0);
+    joiner.flush().unwrap();
+    let restarted = Store::open_on(disk.after_power_loss(1), config).unwrap();
+    assert!(restarted.is_complete() && restarted.check().unwrap().is_sound());
+}
+
 #[test]
 fn a_store_without_a_fill_costs_no_more_than_a_complete_one() {
     let config = Config { file_bytes: 16 << 10, ..SMALL };
