@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use kestrel_client::{AccountQuery, retry};
+use kestrel_client::{AccountQuery, Client};
 use kestrel_ledger::{Account, Address};
 use serde_json::json;
 
@@ -35,8 +35,9 @@ impl Balance {
     pub async fn run(self) -> Result<()> {
         let query = AccountQuery { min_height: self.min_height, stale: self.stale, proof: false };
         let (height, account) = if self.no_verify {
-            let client = self.remote.connect(None).await?;
-            let answer = retry(PATIENCE, || client.account(&self.address, query)).await?;
+            self.remote.connect(None).await?;
+            let ask = |node: Client| async move { node.account(&self.address, query).await };
+            let answer = self.remote.nodes()?.ask(PATIENCE, ask).await?;
             (answer.height, answer.account())
         } else {
             let mut client = self.remote.verifying_client()?;

@@ -23,6 +23,7 @@ mod status;
 mod testnet;
 mod transfer;
 mod validator;
+mod watch;
 
 use std::{
     io::{self, Write},
@@ -51,6 +52,8 @@ enum Command {
     Send(send::Send),
     /// Look up an earlier payment by its id, and succeed only if it is in a verified final block
     Transfer(transfer::Args),
+    /// Print the verified final transfers to or from some addresses, one line of JSON for each block
+    Watch(watch::Args),
     /// Make a key for an account, a governor or a node
     Keygen(keys::Keygen),
     /// Print the address of an account's or a governor's key
@@ -99,6 +102,7 @@ fn dispatch(command: Command) -> Result<()> {
         Command::Balance(args) => block_on(args.run()),
         Command::Send(args) => block_on(args.run()),
         Command::Transfer(args) => block_on(args.run()),
+        Command::Watch(args) => block_on(args.run()),
         Command::Keygen(args) => args.run(),
         Command::Address(args) => args.run(),
         Command::Validator(command) => block_on(command.run()),

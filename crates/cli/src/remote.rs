@@ -1,11 +1,13 @@
 //! The flags that say which node to ask, and which chain to believe.
 
-use std::{env, net::Ipv4Addr, path::PathBuf};
+use std::{collections::HashMap, env, fs, net::Ipv4Addr, path::PathBuf};
 
-use anyhow::{Result, anyhow, bail};
-use kestrel_client::{Client, Error, VerifyingClient};
+use anyhow::{Context, Result, anyhow, bail};
+use futures::future::select_ok;
+use kestrel_client::{Client, Error, Nodes, VerifyingClient};
 use kestrel_ledger::{Genesis, Trust};
 use kestrel_node::{config::Listen, home};
+use parking_lot::Mutex;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Node and chain")]
@@ -14,10 +16,15 @@ pub struct Remote {
     /// [default: $KESTREL_HOME]
     #[arg(long, value_name = "DIR")]
     home: Option<PathBuf>,
-    /// The node to ask [default: that of --home, $KESTREL_API, that of $KESTREL_HOME, or
+    /// The node to ask, by http or https. Repeat, or separate with commas, to name others for when
+    /// it fails or lies [default: that of --home, $KESTREL_API, that of $KESTREL_HOME, or
     /// http://127.0.0.1:9000]
     #[arg(long, value_name = "URL")]
-    api: Option<String>,
+    api: Vec<String>,
+    /// For https, trust the certificate authorities in this PEM file and not the system's
+    /// [default: $KESTREL_CA_FILE]
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
     /// The chain's genesis file [default: that of --home, $KESTREL_GENESIS, or that of
     /// $KESTREL_HOME]
     #[arg(long, value_name = "FILE")]
@@ -39,16 +46,46 @@ impl Remote {
         self.setting(&self.home, "KESTREL_HOME")
     }
 
-    pub fn client(&self) -> Result<Client> {
-        let mut address = match (&self.setting(&self.api, "KESTREL_API"), &self.home()) {
-            (Some(url), _) => return Ok(Client::new(url)?),
+    fn urls(&self) -> Result<Vec<String>> {
+        let typed = Some(self.api.join(",")).filter(|_| !self.api.is_empty());
+        let mut address = match (self.setting(&typed, "KESTREL_API"), &self.home()) {
+            (Some(urls), _) => return Ok(urls.split(',').map(|url| url.trim().into()).collect()),
             (None, Some(home)) => home::read_config(home)?.listen.api,
             (None, None) => Listen::default().api,
         };
         if address.ip().is_unspecified() {
             address.set_ip(Ipv4Addr::LOCALHOST.into());
         }
-        Ok(Client::new(&format!("http://{address}"))?)
+        Ok(vec![format!("http://{address}")])
+    }
+
+    fn clients(&self) -> Result<Vec<Client>> {
+        let read = |file: PathBuf| {
+            fs::read(&file).with_context(|| format!("cannot read {}", file.display()))
+        };
+        let pem = self.setting(&self.ca_file, "KESTREL_CA_FILE").map(read).transpose()?;
+        let client = |url: &String| match &pem {
+            Some(pem) => Client::with_authorities(url, pem),
+            None => Client::new(url),
+        };
+        Ok(self.urls()?.iter().map(client).collect::<Result<_, _>>()?)
+    }
+
+    /// The first of the nodes.
+    pub fn client(&self) -> Result<Client> {
+        Ok(self.clients()?.swap_remove(0))
+    }
+
+    /// All of the nodes. With only one, its failure is the command's error and needs no warning.
+    pub fn nodes(&self) -> Result<Nodes> {
+        let clients = self.clients()?;
+        let (has_others, last_said) = (clients.len() > 1, Mutex::new(HashMap::new()));
+        Ok(Nodes::new(clients)?.on_fault(move |url, error| {
+            let said = last_said.lock().insert(url.to_owned(), error.to_string());
+            if has_others && said != Some(error.to_string()) {
+                eprintln!("warning: {url}: {error}");
+            }
+        }))
     }
 
     /// Never from the node: one that could choose the genesis could prove anything.
@@ -67,29 +104,40 @@ impl Remote {
             (None, Some(home)) => home::read_trust(home, &home::read_config(home)?, &genesis)?,
             (None, None) => Trust::new(&genesis),
         };
-        Ok(VerifyingClient::pinned(self.client()?, &genesis, &trust.checkpoint())?)
+        Ok(VerifyingClient::pinned(self.nodes()?, &genesis, &trust.checkpoint())?)
     }
 
-    /// A client of a node that has just answered, and for the right chain. Calls that retry would
-    /// take long to find that none is there.
+    /// The first node to answer that it is on the right chain. Calls that retry would take long to
+    /// find that none is there.
     pub async fn connect(&self, genesis: Option<&Genesis>) -> Result<Client> {
-        let client = self.client()?;
-        let status = client.status().await.map_err(|error| explain(&client, error))?;
-        if let (Some(theirs), Some(genesis)) = (status.chain_id, genesis)
-            && theirs != *genesis.chain_id()
-        {
-            bail!("{} is on another chain ({theirs}): check --api and --genesis", client.url());
-        }
-        Ok(client)
+        let attempts = self.clients()?.into_iter().map(|client| {
+            Box::pin(async move {
+                let status = client.status().await.map_err(|error| explain(&client, error))?;
+                if let (Some(theirs), Some(genesis)) = (status.chain_id, genesis)
+                    && theirs != *genesis.chain_id()
+                {
+                    let url = client.url();
+                    bail!("{url} is on another chain ({theirs}): check --api and --genesis");
+                }
+                Ok(client)
+            })
+        });
+        Ok(select_ok(attempts).await?.0)
     }
 }
 
 /// Turns a failure to connect into advice.
 pub fn explain(client: &Client, error: Error) -> anyhow::Error {
-    match error {
-        Error::Transport(_) => {
-            anyhow!("no answer from {}: start the node, or pass --api or --home", client.url())
+    let (url, is_transport, error) =
+        (client.url(), matches!(error, Error::Transport(_)), anyhow!(error));
+    // The library has no type for what went wrong with TLS.
+    match error.root_cause().to_string() {
+        cause if is_transport && cause.contains("certificate") => {
+            anyhow!("{url} is not trusted ({cause}): check its name, or pass --ca-file")
         }
-        other => other.into(),
+        _ if is_transport => {
+            anyhow!("no answer from {url}: start the node, or pass --api or --home")
+        }
+        _ => error,
     }
 }

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
-use kestrel_client::{TransferFate, retry};
+use anyhow::{Context, Result};
+use kestrel_client::{
+    ApiError, Client, Error, ErrorCode, TransferFate, VerifyError, VerifyingClient,
+};
 use kestrel_ledger::{Transfer, TransferId};
 use serde_json::json;
 
@@ -28,25 +30,14 @@ pub struct Args {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let mut verifying = self.remote.verifying_client()?.with_patience(PATIENCE);
-        let client = self.remote.connect(Some(verifying.trust().genesis())).await?;
-        let height = match self.height {
-            Some(height) => height,
-            None => match retry(PATIENCE, || client.transfer(&self.id)).await? {
-                TransferFate::Final { height } => height,
-                TransferFate::Pending => {
-                    bail!("not final yet: the node holds it for a coming block")
-                }
-                TransferFate::Parked => {
-                    bail!("not final yet: it cannot apply to its sender's account")
-                }
-                TransferFate::Dropped { reason, .. } => {
-                    bail!("the node gave it up ({reason:?}), and knows of no block that holds it")
-                }
-            },
+        self.remote.connect(Some(verifying.trust().genesis())).await?;
+        let (height, found) = match self.height {
+            Some(height) => {
+                let found = find(&mut verifying, height, self.id).await?;
+                (height, found.with_context(|| format!("it is not in block {height}"))?)
+            }
+            None => search(&verifying, self.id).await?,
         };
-        let block = verifying.block(height).await?;
-        let found = block.transfers().iter().find(|transfer| transfer.id() == self.id);
-        let found = found.with_context(|| format!("it is not in block {height}"))?;
         if self.json {
             say!("{}", json!({ "height": height, "transfer": found }));
         } else {
@@ -56,4 +47,31 @@ impl Args {
         }
         Ok(())
     }
+}
+
+async fn find(
+    client: &mut VerifyingClient,
+    height: u64,
+    id: TransferId,
+) -> Result<Option<Transfer>, Error> {
+    Ok(client.block(height).await?.transfers().iter().find(|it| it.id() == id).copied())
+}
+
+/// Asks each node until one names a block that does hold the transfer.
+async fn search(client: &VerifyingClient, id: TransferId) -> Result<(u64, Transfer), Error> {
+    let ask = |node: Client| async move {
+        let why = match node.transfer(&id).await? {
+            TransferFate::Final { height } => {
+                let found = find(&mut client.clone(), height, id).await?;
+                return Ok((height, found.ok_or(VerifyError::Contradiction)?));
+            }
+            TransferFate::Pending => "not final yet: the node holds it for a coming block".into(),
+            TransferFate::Parked => "not final yet: it cannot apply to its sender's account".into(),
+            TransferFate::Dropped { reason, .. } => {
+                format!("the node gave it up ({reason:?}), and knows of no block that holds it")
+            }
+        };
+        Err(ApiError::new(ErrorCode::NotFound, why).into())
+    };
+    client.nodes().ask(PATIENCE, ask).await
 }

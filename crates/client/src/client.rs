@@ -1,19 +1,20 @@
 //! One method for each route. Each makes one request and believes the answer.
 
-use std::time::Duration;
+use std::{error::Error as _, time::Duration};
 
-use kestrel_ledger::{Address, Block, Change, Handover, Transfer, TransferId, Wire};
-use reqwest::{RequestBuilder, Response, Url, header::CONTENT_TYPE};
+use kestrel_ledger::{Address, Block, Change, Handover, ProvenBlock, Transfer, TransferId, Wire};
+use reqwest::{Certificate, RequestBuilder, Response, Url, header::CONTENT_TYPE, redirect::Policy};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    AccountAnswer, AccountQuery, ApiError, BlockAnswer, ChangeAccepted, Error, Events, Handovers,
-    Overview, Status, Submitted, TransferFate, Validators,
+    AccountAnswer, AccountQuery, ApiError, BlockAnswer, BlockPayments, ChangeAccepted, Error,
+    ErrorCode, Events, Handovers, Overview, Status, Submitted, TransferFate, Validators,
+    nodes::PAUSES,
 };
 
 /// A few times the largest block in JSON. A hostile node can make a client hold no more.
-const MAX_REPLY_BYTES: usize = 32 << 20;
+pub(crate) const MAX_REPLY_BYTES: usize = 32 << 20;
 
 /// A connection to one node's API. Clones share their sockets.
 #[derive(Clone, Debug)]
@@ -25,13 +26,37 @@ pub struct Client {
 
 impl Client {
     /// A client for the node at `url`, such as `http://127.0.0.1:9000`. Nothing is dialled yet.
+    /// An `https` node must have a certificate from an authority that the system trusts.
     pub fn new(url: &str) -> Result<Self, Error> {
-        if !Url::parse(url).is_ok_and(|url| url.scheme() == "http") {
-            return Err(Error::BadUrl(url.to_owned()));
-        }
+        Self::build(url, None)
+    }
+
+    /// The same, but trusting only the certificate authorities in `pem`.
+    pub fn with_authorities(url: &str, pem: &[u8]) -> Result<Self, Error> {
+        let certificates = Certificate::from_pem_bundle(pem).ok().filter(|it| !it.is_empty());
+        let none = || Error::Authorities("no certificate in PEM format was given".into());
+        Self::build(url, Some(certificates.ok_or_else(none)?))
+    }
+
+    fn build(url: &str, authorities: Option<Vec<Certificate>>) -> Result<Self, Error> {
+        let parsed = Url::parse(url).ok().filter(|it| it.query().or(it.fragment()).is_none());
+        let authorities = match parsed.as_ref().map(Url::scheme) {
+            Some("https") => authorities,
+            // Plain HTTP must work on a system that has none, and loading them takes milliseconds.
+            Some("http") => Some(Vec::new()),
+            _ => return Err(Error::BadUrl(url.to_owned())),
+        };
         // Sooner than a node closes an idle connection, so that no request races that.
         let idle = Duration::from_secs(15);
-        let http = reqwest::Client::builder().no_proxy().pool_idle_timeout(idle).build()?;
+        // A node must not be able to send its client to another host, or off HTTPS.
+        let mut builder =
+            reqwest::Client::builder().no_proxy().redirect(Policy::none()).pool_idle_timeout(idle);
+        if let Some(authorities) = authorities {
+            builder = builder.tls_certs_only(authorities);
+        }
+        let http = builder.build().map_err(|error| {
+            Error::Authorities(error.source().map_or(error.to_string(), ToString::to_string))
+        })?;
         let base = url.trim_end_matches('/').to_owned();
         Ok(Self { http, base, timeout: Duration::from_secs(10) })
     }
@@ -93,6 +118,23 @@ impl Client {
         Block::from_bytes(&bytes).map_err(Error::malformed)
     }
 
+    /// The same with the proof that it is final.
+    pub async fn proven_block(&self, height: u64) -> Result<ProvenBlock, Error> {
+        let bytes = self.bytes(self.get(&format!("/v1/blocks/{height}/raw?proof=true"))).await?;
+        ProvenBlock::from_bytes(&bytes).map_err(Error::malformed)
+    }
+
+    /// Opens the stream of what the node says was paid to or from up to [`crate::MAX_WATCHED`]
+    /// addresses. For a stream that no node can falsify, use [`crate::VerifyingClient::watch`].
+    pub async fn payments(
+        &self,
+        addresses: &[Address],
+        from_height: u64,
+    ) -> Result<Events<BlockPayments>, Error> {
+        let addresses = addresses.iter().map(Address::to_hex).collect::<Vec<_>>().join(",");
+        self.open(&format!("/v1/payments?addresses={addresses}&from_height={from_height}")).await
+    }
+
     /// The current validator set and the next.
     pub async fn validators(&self) -> Result<Validators, Error> {
         self.json(self.get("/v1/validators")).await
@@ -111,7 +153,11 @@ impl Client {
 
     /// Opens the stream of events. It has all that happens after this returns.
     pub async fn events(&self) -> Result<Events, Error> {
-        let opening = tokio::time::timeout(self.timeout, self.get("/v1/events").send());
+        Ok(self.open("/v1/events").await?.passing_over_unknown())
+    }
+
+    async fn open<T>(&self, path: &str) -> Result<Events<T>, Error> {
+        let opening = tokio::time::timeout(self.timeout, self.get(path).send());
         let response =
             opening.await.map_err(|_| ApiError::not_yet("the stream did not open"))??;
         Ok(Events::new(succeeded(response).await?))
@@ -140,14 +186,14 @@ pub async fn retry<T, F: Future<Output = Result<T, Error>>>(
     mut call: impl FnMut() -> F,
 ) -> Result<T, Error> {
     let deadline = Instant::now() + patience;
-    let mut pause = Duration::from_millis(50);
+    let mut pause = PAUSES[0];
     loop {
         match call().await {
             Err(error) if error.is_retryable() && Instant::now() + pause < deadline => {}
             result => return result,
         }
         sleep(pause).await;
-        pause = (pause * 2).min(Duration::from_millis(250));
+        pause = (pause * 2).min(PAUSES[1]);
     }
 }
 
@@ -158,7 +204,12 @@ async fn succeeded(response: Response) -> Result<Response, Error> {
         return Ok(response);
     }
     let error = serde_json::from_slice(&read(response).await?);
-    Err(error.map_or_else(|_| Error::malformed(status), Error::Api))
+    // A proxy's errors are not in the API's shape.
+    let of_proxy = |_| ApiError {
+        retryable: matches!(status.as_u16(), 408 | 429 | 502..),
+        ..ApiError::new(ErrorCode::Internal, format!("the reply is {status}"))
+    };
+    Err(error.unwrap_or_else(of_proxy).into())
 }
 
 /// The body, up to [`MAX_REPLY_BYTES`].

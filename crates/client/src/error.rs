@@ -1,30 +1,38 @@
-//! Why a call to a node brought no answer.
+//! Why a call brought no answer, and whose fault that is.
 
-use kestrel_ledger::Rejection;
+use kestrel_ledger::{ChainId, Rejection};
 
 use crate::{ApiError, ErrorCode, RejectCode, VerifyError};
 
-/// Why a call failed.
+/// Why a call failed. [`Error::kind`] sorts these by what to do about them.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// The node refused.
     #[error(transparent)]
     Api(#[from] ApiError),
-    /// The node cannot be reached, or did not answer in time.
+    /// The node cannot be reached, did not answer in time, or has no valid certificate.
     #[error("no answer from the node")]
     Transport(#[from] reqwest::Error),
+    /// The node says that a payment's nonce is used, perhaps by that very payment.
+    #[error("the node rejected the transfer ({0:?})")]
+    Rejected(RejectCode),
+    /// The node says that it belongs to another chain than the client's genesis.
+    #[error("the node is on another chain ({0}): check its URL and the genesis file")]
+    OtherChain(ChainId),
+
     /// What came back is not what the API promises.
     #[error("the node's reply cannot be read: {0}")]
     Malformed(String),
     /// The answer's proof does not hold.
     #[error("the node's answer does not verify: {0}")]
     Verify(#[from] VerifyError),
-    /// A payment would not apply to the sender's account, so none was signed.
-    #[error(transparent)]
-    Unpayable(#[from] Rejection),
-    /// The node says that a payment can never apply.
-    #[error("the node rejected the transfer ({0:?})")]
-    Rejected(RejectCode),
+    /// Validators' keys have certified two histories.
+    #[error("two different blocks are certified at height {height}, so trust neither")]
+    Fork {
+        /// Where they differ.
+        height: u64,
+    },
+
     /// Proven: another transfer has the payment's nonce, so this payment will never be paid.
     #[error("another transfer with this key took its nonce, in block {height}")]
     Conflict {
@@ -34,12 +42,63 @@ pub enum Error {
         /// the id final, but the money has moved only once, for the other payment.
         has_same_id: bool,
     },
+
+    /// A payment would not apply to the sender's account, so none was signed.
+    #[error("{reason}, and the payment takes {cost} with its fees")]
+    Unpayable {
+        /// What is wrong.
+        reason: Rejection,
+        /// The amount and the fees.
+        cost: u64,
+    },
+    /// The payment is not one that [`crate::VerifyingClient::prepare`] made for this chain.
+    #[error("the payment is invalid: {0}")]
+    InvalidPayment(&'static str),
+    /// The client was started from a checkpoint, and cannot verify what came before that.
+    #[error("block {0} is older than the checkpoint: use an older checkpoint, or none")]
+    BeforeCheckpoint(u64),
     /// The node's address is not one.
-    #[error("`{0}` is not an address such as http://127.0.0.1:9000")]
+    #[error("`{0}` is not an address such as http://127.0.0.1:9000 or https://node.example.org")]
     BadUrl(String),
+    /// The certificates to trust for HTTPS cannot be loaded.
+    #[error("cannot load the certificate authorities for HTTPS: {0}")]
+    Authorities(String),
+    /// The list of nodes is empty.
+    #[error("there is no node to ask")]
+    NoNodes,
+}
+
+/// Whose fault an [`Error`] is. No node can cause a `Mistake` or a `Conflict` by what it says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ErrorKind {
+    /// The caller's. No other node would do better.
+    Mistake,
+    /// An answer was false or malformed. Stop using the node that gave it.
+    Lie,
+    /// No node could answer, or would. That is only their word, and proves nothing.
+    Unavailable,
+    /// Nobody's: the chain has proven that the payment will never be paid.
+    Conflict,
 }
 
 impl Error {
+    /// Whose fault it is.
+    pub fn kind(&self) -> ErrorKind {
+        match self {
+            Self::Api(_) | Self::Transport(_) | Self::Rejected(_) | Self::OtherChain(_) => {
+                ErrorKind::Unavailable
+            }
+            Self::Malformed(_) | Self::Verify(_) | Self::Fork { .. } => ErrorKind::Lie,
+            Self::Conflict { .. } => ErrorKind::Conflict,
+            Self::Unpayable { .. }
+            | Self::InvalidPayment(_)
+            | Self::BeforeCheckpoint(_)
+            | Self::BadUrl(_)
+            | Self::Authorities(_)
+            | Self::NoNodes => ErrorKind::Mistake,
+        }
+    }
+
     /// Whether the same call may succeed later.
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::Transport(_) | Self::Api(ApiError { retryable: true, .. }))

@@ -1,35 +1,56 @@
 //! Reads a node's server-sent events.
 
+use std::marker::PhantomData;
+
 use bytes::BytesMut;
 use reqwest::Response;
+use serde::de::DeserializeOwned;
 
-use crate::{Error, Event};
-
-const MAX_LINE_BYTES: usize = 1 << 20;
+use crate::{Error, Event, client::MAX_REPLY_BYTES};
 
 /// A stream of one node's events, with no gaps.
 #[derive(Debug)]
-pub struct Events {
+pub struct Events<T = Event> {
     response: Response,
     buffer: BytesMut,
+    /// So many bytes at the start of the buffer hold no line break.
+    searched: usize,
+    passes_over_unknown: bool,
+    events: PhantomData<fn() -> T>,
 }
 
-impl Events {
+impl<T> Events<T> {
     pub(crate) fn new(response: Response) -> Self {
-        Self { response, buffer: BytesMut::new() }
+        let buffer = BytesMut::new();
+        Self { response, buffer, searched: 0, passes_over_unknown: false, events: PhantomData }
     }
 
-    /// The next event, or `None` when the node ends the stream. Kinds that this client does not
-    /// know are passed over. Cancelling loses nothing.
-    pub async fn next(&mut self) -> Result<Option<Event>, Error> {
+    /// For a stream to which later versions may add kinds of events.
+    pub(crate) fn passing_over_unknown(self) -> Self {
+        Self { passes_over_unknown: true, ..self }
+    }
+
+    /// The next event, or `None` when the node ends the stream. An error ends it too: open a new
+    /// one. Cancelling loses nothing.
+    pub async fn next(&mut self) -> Result<Option<T>, Error>
+    where
+        T: DeserializeOwned,
+    {
         loop {
-            while let Some(end) = self.buffer.iter().position(|&byte| byte == b'\n') {
-                let line = self.buffer.split_to(end + 1);
-                if let Some(Ok(event)) = line.strip_prefix(b"data:").map(serde_json::from_slice) {
-                    return Ok(Some(event));
+            while let Some(end) = self.buffer[self.searched..].iter().position(|&it| it == b'\n') {
+                let line = self.buffer.split_to(std::mem::take(&mut self.searched) + end + 1);
+                let Some(data) = line.strip_prefix(b"data:") else { continue };
+                match serde_json::from_slice(data) {
+                    Ok(event) => return Ok(Some(event)),
+                    Err(_) if self.passes_over_unknown => {}
+                    Err(why) => {
+                        let refusal = serde_json::from_slice(data);
+                        return Err(refusal.map_or_else(|_| Error::malformed(why), Error::Api));
+                    }
                 }
             }
-            if self.buffer.len() > MAX_LINE_BYTES {
+            self.searched = self.buffer.len();
+            if self.searched > MAX_REPLY_BYTES {
                 return Err(Error::malformed("an event is too long"));
             }
             let Some(chunk) = self.response.chunk().await? else { return Ok(None) };

@@ -4,27 +4,40 @@
 //! ```no_run
 //! # async fn example(genesis: kestrel_ledger::Genesis, address: kestrel_ledger::Address)
 //! # -> Result<(), kestrel_client::Error> {
-//! use kestrel_client::{Client, VerifyingClient};
+//! use kestrel_client::{AccountKey, Client, Nodes, VerifyingClient};
 //!
-//! let mut node = VerifyingClient::new(Client::new("http://127.0.0.1:9000")?, &genesis);
-//! let verified = node.account(&address).await?;
+//! let nodes = [Client::new("http://127.0.0.1:9000")?, Client::new("https://node.example.org")?];
+//! let nodes = Nodes::new(nodes)?.on_fault(|url, error| eprintln!("{url}: {error}"));
+//! let mut client = VerifyingClient::new(nodes, &genesis);
+//! let verified = client.account(&address).await?;
 //! println!("{:?} at height {}", verified.account, verified.height);
-//! # Ok(())
+//!
+//! let key = AccountKey::generate(); // Save `key.seed()` before anyone is told the address.
+//! let mut watch = client.watch([key.address()], verified.height + 1);
+//! loop {
+//!     let block = watch.next().await?;
+//!     println!("block {} holds {:?}", block.height, block.transfers);
+//! }
 //! # }
 //! ```
 
 mod client;
 mod error;
 mod events;
+mod nodes;
 mod payment;
 mod types;
 mod verify;
 mod verifying;
+mod watch;
 
 pub use client::{Client, retry};
-pub use error::Error;
+pub use error::{Error, ErrorKind};
 pub use events::Events;
+pub use kestrel_ledger::{AccountKey, Address, Checkpoint, Fees, Genesis};
+pub use nodes::Nodes;
 pub use payment::{Payment, Receipt};
 pub use types::*;
 pub use verify::{Verified, VerifyError, verify_account, verify_block};
 pub use verifying::VerifyingClient;
+pub use watch::Watch;

@@ -7,10 +7,10 @@
 
 use kestrel_ledger::{AccountKey, Address, Transfer, TransferId};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
-    AccountQuery, ApiError, Error, RejectCode, TransferFate, VerifyError, VerifyingClient, retry,
+    AccountQuery, ApiError, Client, Error, RejectCode, TransferFate, VerifyError, VerifyingClient,
 };
 
 /// A signed payment. It holds no secret. Save it before it is first sent, and after a crash or an
@@ -45,17 +45,42 @@ impl VerifyingClient {
         let (sender, genesis) =
             (verified.account.unwrap_or_default(), self.trust().genesis().clone());
         let transfer = key.unique_transfer(genesis.chain_id(), to, amount, sender.nonce);
-        let fees = genesis.fees();
-        let makes_account = fees.account > 0 && self.account(&to).await?.account.is_none();
-        sender.debit(&transfer, fees.cost(amount, makes_account))?;
+        let cost = self.cost(&to, amount).await?;
+        let unpayable = |reason| Error::Unpayable { reason, cost: cost.unwrap_or(u64::MAX) };
+        sender.debit(&transfer, cost).map_err(unpayable)?;
         Ok(Payment { transfer, unused_at: verified.height })
     }
 
-    /// Hands a payment to the node, which proves nothing. Only [`Self::send`] tells if it is paid.
+    /// The most that a payment takes from its sender, with the fees. It is less if somebody else
+    /// makes the recipient's account first. `None` is more than any account can hold.
+    pub async fn cost(&mut self, to: &Address, amount: u64) -> Result<Option<u64>, Error> {
+        let fees = self.trust().genesis().fees();
+        let makes_account = fees.account > 0 && self.account(to).await?.account.is_none();
+        Ok(fees.cost(amount, makes_account))
+    }
+
+    /// Hands a payment to a node, which proves nothing. Only [`Self::send`] tells if it is paid.
     pub async fn submit(&self, payment: &Payment) -> Result<(), Error> {
-        let batch = [payment.transfer];
-        let submitted = retry(self.patience, || self.client.submit(&batch)).await?;
-        submitted.rejected.first().map_or(Ok(()), |it| Err(Error::Rejected(it.code)))
+        self.hand_over(payment.transfer, || Err(Error::Rejected(RejectCode::StaleNonce))).await
+    }
+
+    /// `if_used` is the result if a node says that the nonce is used.
+    async fn hand_over(
+        &self,
+        transfer: Transfer,
+        if_used: fn() -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        if transfer.amount == 0 || !transfer.is_signed(self.trust().genesis().chain_id()) {
+            return Err(Error::InvalidPayment("it moves nothing, or is not signed for this chain"));
+        }
+        let submit = |node: Client| async move {
+            match node.submit(&[transfer]).await?.rejected.first().map(|it| it.code) {
+                None => Ok(()),
+                Some(RejectCode::StaleNonce) => if_used(),
+                Some(_) => Err(VerifyError::FalseRejection.into()),
+            }
+        };
+        self.nodes.ask(self.patience, submit).await
     }
 
     /// Sends a payment, again with each block, until the chain has settled it.
@@ -65,11 +90,9 @@ impl VerifyingClient {
     pub async fn send(&mut self, payment: &Payment) -> Result<Receipt, Error> {
         let Payment { transfer, mut unused_at } = *payment;
         let deadline = Instant::now() + self.patience;
+        let (mut round, mut offers) = (0, JoinSet::new());
         let used_at = loop {
-            match self.submit(payment).await {
-                Ok(()) | Err(Error::Rejected(RejectCode::StaleNonce)) => {}
-                Err(error) => return Err(error),
-            }
+            self.hand_over(transfer, || Ok(())).await?;
             let min_height = Some(unused_at.saturating_add(1));
             let query = AccountQuery { min_height, ..AccountQuery::default() };
             let sender = self.account_with(&transfer.from, query).await?;
@@ -80,11 +103,15 @@ impl VerifyingClient {
                 return Err(ApiError::not_yet("the payment is not final yet").into());
             }
             unused_at = sender.height;
+            // A node can accept a transfer and drop it unnoticed, so each gets it in turn.
+            round += 1;
+            let node = self.nodes.nth(round);
+            offers.spawn(async move { node.submit(&[transfer]).await });
         };
 
         // One of these blocks used the nonce. The node's word only decides which is read first.
         let heights = unused_at + 1..=used_at;
-        let hint = match self.client.transfer(&transfer.id()).await {
+        let hint = match self.nodes.best().transfer(&transfer.id()).await {
             Ok(TransferFate::Final { height }) if heights.contains(&height) => Some(height),
             _ => None,
         };
@@ -102,6 +129,6 @@ impl VerifyingClient {
                 None => {}
             }
         }
-        Err(VerifyError::Contradiction.into())
+        Err(Error::InvalidPayment("its nonce was used at or before the height `unused_at`"))
     }
 }

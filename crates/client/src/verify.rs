@@ -4,7 +4,8 @@
 //! matter: a node can always show an old truth, so look at the height or the timestamp.
 
 use kestrel_ledger::{
-    Account, Address, Block, FinalProof, MAX_TRANSFERS, MalformedAccount, ProofError, Trust,
+    Account, Address, Block, FinalProof, MAX_TRANSFERS, MalformedAccount, ProofError, ProvenBlock,
+    Trust,
 };
 use kestrel_trie::{Fragment, Hash, Lookup, NodeId};
 
@@ -42,6 +43,8 @@ pub enum VerifyError {
     Contradiction,
     #[error("it holds another block than was asked for, or other transfers than that block's")]
     OtherBlock,
+    #[error("it rejects a transfer that is well signed and moves money")]
+    FalseRejection,
     #[error("it is for height {height}, and at least {least} was asked for")]
     TooOld { height: u64, least: u64 },
 }
@@ -70,6 +73,17 @@ pub fn verify_account(
         return Err(VerifyError::Contradiction);
     }
     Ok(Verified { height, timestamp, state_root, account })
+}
+
+/// Checks that this is the final block at `height`.
+pub(crate) fn verify_proven(
+    trust: &Trust,
+    height: u64,
+    proven: &ProvenBlock,
+) -> Result<(), VerifyError> {
+    let header = trust.verify_final(&proven.proof)?;
+    let fits = header.height == height && header == proven.block.header();
+    fits.then_some(()).ok_or(VerifyError::OtherBlock)
 }
 
 /// Checks that an answer holds the final block at `height`, with just its transfers.

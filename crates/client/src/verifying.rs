@@ -1,20 +1,22 @@
 //! A client that believes only the validators.
 //!
-//! It learns each validator set from the one before, so the node that it asks can make it wait or
-//! fail, but not believe a falsehood. The heights of its answers never go back.
+//! It learns each validator set from the one before, so the nodes that it asks can make it wait or
+//! fail, but not believe a falsehood. When one lies or fails it asks the next. The heights of its
+//! answers never go back.
 
 use std::time::Duration;
 
 use kestrel_ledger::{Address, Block, Checkpoint, Genesis, ProofError, Trust};
 
 use crate::{
-    AccountQuery, Client, Error, Verified, VerifyError, retry, verify_account, verify_block,
+    AccountQuery, Client, Error, Nodes, Status, Verified, VerifyError, verify::verify_proven,
+    verify_account,
 };
 
-/// Asks one node, and checks all that it says.
+/// Asks one node or several, and checks all that they say.
 #[derive(Clone, Debug)]
 pub struct VerifyingClient {
-    pub(crate) client: Client,
+    pub(crate) nodes: Nodes,
     trust: Trust,
     pub(crate) patience: Duration,
     /// The highest height verified so far.
@@ -23,26 +25,31 @@ pub struct VerifyingClient {
 
 impl VerifyingClient {
     /// Starts from the validators of genesis.
-    pub fn new(client: Client, genesis: &Genesis) -> Self {
-        Self::trusting(client, Trust::new(genesis))
+    pub fn new(nodes: impl Into<Nodes>, genesis: &Genesis) -> Self {
+        Self::trusting(nodes.into(), Trust::new(genesis))
     }
 
     /// Starts from a later set, so that keys retired before it count for nothing.
     pub fn pinned(
-        client: Client,
+        nodes: impl Into<Nodes>,
         genesis: &Genesis,
         checkpoint: &Checkpoint,
     ) -> Result<Self, ProofError> {
-        Ok(Self::trusting(client, Trust::pinned(genesis, checkpoint)?))
+        Ok(Self::trusting(nodes.into(), Trust::pinned(genesis, checkpoint)?))
     }
 
-    fn trusting(client: Client, trust: Trust) -> Self {
-        Self { client, trust, patience: Duration::from_secs(15), height: 0 }
+    fn trusting(nodes: Nodes, trust: Trust) -> Self {
+        Self { nodes, trust, patience: Duration::from_secs(15), height: 0 }
     }
 
     /// Sets for how long retryable refusals are retried. The default is 15 s.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    /// The nodes, for questions whose answers cannot be verified.
+    pub fn nodes(&self) -> &Nodes {
+        &self.nodes
     }
 
     /// The sets learnt so far. Keep its checkpoint to start from there next time.
@@ -61,13 +68,28 @@ impl VerifyingClient {
         address: &Address,
         query: AccountQuery,
     ) -> Result<Verified, Error> {
+        let mut call = self.nodes.call(self.patience);
+        loop {
+            let result = self.account_from(&call.next_node().await, address, query).await;
+            if let Some(result) = call.conclude(result) {
+                return result;
+            }
+        }
+    }
+
+    async fn account_from(
+        &mut self,
+        node: &Client,
+        address: &Address,
+        query: AccountQuery,
+    ) -> Result<Verified, Error> {
         // A retired set could still sign a false block for one of its own heights, so only the
         // newest set's heights will do.
         let set_begins = self.trust.genesis().epochs().first(self.trust.latest().first_epoch());
         let least = self.height.max(set_begins).max(query.min_height.unwrap_or(0));
         let query = AccountQuery { min_height: Some(least), proof: true, ..query };
-        let answer = retry(self.patience, || self.client.account(address, query)).await?;
-        let verified = self.verify(|trust| verify_account(trust, address, &answer)).await?;
+        let answer = node.account(address, query).await?;
+        let verified = self.verify(node, |trust| verify_account(trust, address, &answer)).await?;
         if verified.height < least {
             return Err(VerifyError::TooOld { height: verified.height, least }.into());
         }
@@ -75,31 +97,67 @@ impl VerifyingClient {
         Ok(verified)
     }
 
-    /// A final block.
+    /// A final block. Height 0 is that of genesis.
     pub async fn block(&mut self, height: u64) -> Result<Block, Error> {
-        let answer = retry(self.patience, || self.client.block(height)).await?;
-        let block = self.verify(|trust| verify_block(trust, height, &answer)).await?;
-        self.height = self.height.max(height);
-        Ok(block)
+        let genesis = self.trust.genesis();
+        if height == 0 {
+            return Ok(Block::clone(genesis.block()));
+        }
+        if self.trust.set_for(genesis.epochs().of(height)).is_none() {
+            return Err(Error::BeforeCheckpoint(height));
+        }
+        let mut call = self.nodes.call(self.patience);
+        loop {
+            let result = self.block_from(&call.next_node().await, height).await;
+            if let Some(result) = call.conclude(result) {
+                return result;
+            }
+        }
     }
 
-    /// Runs a check, after learning the newer validator sets if it needs them.
+    async fn block_from(&mut self, node: &Client, height: u64) -> Result<Block, Error> {
+        let proven = node.proven_block(height).await?;
+        self.verify(node, |trust| verify_proven(trust, height, &proven)).await?;
+        self.height = self.height.max(height);
+        Ok(proven.block)
+    }
+
+    /// Runs a check of what `node` said, after learning the newer validator sets from it if need be.
     async fn verify<T>(
         &mut self,
+        node: &Client,
         check: impl Fn(&Trust) -> Result<T, VerifyError>,
     ) -> Result<T, Error> {
-        match check(&self.trust) {
-            Err(VerifyError::Finality(ProofError::UnknownSet)) => self.follow_sets().await?,
-            verdict => return Ok(verdict?),
+        let verdict = match check(&self.trust) {
+            Err(VerifyError::Finality(ProofError::UnknownSet)) => {
+                self.sets_from(node).await.and_then(|()| Ok(check(&self.trust)?))
+            }
+            verdict => verdict.map_err(Error::Verify),
+        };
+        // With the wrong genesis or the wrong URL, every honest answer would look like a lie.
+        if matches!(verdict, Err(Error::Verify(_)))
+            && let Ok(Status { chain_id: Some(theirs), .. }) = node.status().await
+            && theirs != *self.trust.genesis().chain_id()
+        {
+            return Err(Error::OtherChain(theirs));
         }
-        Ok(check(&self.trust)?)
+        verdict
     }
 
-    /// Learns every change of the validator set that the node knows of.
+    /// Learns every change of the validator set that the first node to answer knows of.
     pub async fn follow_sets(&mut self) -> Result<(), Error> {
+        let mut call = self.nodes.call(self.patience);
         loop {
-            let from = self.trust.latest().first_epoch();
-            let handovers = retry(self.patience, || self.client.handovers(from)).await?;
+            let result = self.sets_from(&call.next_node().await).await;
+            if let Some(result) = call.conclude(result) {
+                return result;
+            }
+        }
+    }
+
+    async fn sets_from(&mut self, node: &Client) -> Result<(), Error> {
+        loop {
+            let handovers = node.handovers(self.trust.latest().first_epoch()).await?;
             if handovers.is_empty() {
                 return Ok(());
             }

@@ -116,6 +116,11 @@ fn a_wrong_root_gets_no_honest_vote() {
 }
 
 #[test]
+fn every_root_and_answer_follows_the_fees() {
+    run("fees").assert_audited(2);
+}
+
+#[test]
 fn blank_nodes_join_and_become_complete() {
     let run = run("join");
     run.assert_audited(2);

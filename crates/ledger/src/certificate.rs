@@ -16,7 +16,7 @@ use commonware_math::algebra::Additive;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChainId, ChangeError, DecodeError, Digest, Header, MAX_VALIDATORS, ValidatorSet, Wire,
+    Block, ChainId, ChangeError, DecodeError, Digest, Header, MAX_VALIDATORS, ValidatorSet, Wire,
     engine::{self, Commitment, Proposal, Votes},
     wire::{encode_fields, list_size, read_list, serde_as_hex, write_list},
 };
@@ -193,6 +193,17 @@ pub struct FinalProof {
     /// The certificate of the last header.
     pub certificate: Certificate,
 }
+
+/// A block, and a proof whose first header should be the block's.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProvenBlock {
+    /// That it is final.
+    pub proof: FinalProof,
+    /// The block.
+    pub block: Block,
+}
+
+encode_fields!(ProvenBlock { proof, block });
 
 impl From<Certified> for FinalProof {
     fn from(Certified { header, certificate }: Certified) -> Self {

@@ -39,7 +39,7 @@ pub use action::Action;
 pub use address::{Address, AddressError};
 pub use block::{Block, Draft, MAX_TRANSFERS};
 pub use certificate::{
-    Certificate, Certified, FinalProof, Handover, MAX_PROOF_HEADERS, ProofError,
+    Certificate, Certified, FinalProof, Handover, MAX_PROOF_HEADERS, ProofError, ProvenBlock,
 };
 pub use change::{Approval, Change, ChangeError, MAX_CHANGES};
 pub use endpoint::{Endpoint, EndpointError};

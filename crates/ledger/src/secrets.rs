@@ -36,6 +36,16 @@ impl AccountKey {
         Self { address: Address(array(&key.verifying_key())), key }
     }
 
+    /// A new key from the system's randomness.
+    pub fn generate() -> Self {
+        Self::from_seed(&rand::random())
+    }
+
+    /// The secret, for [`Self::from_seed`]. A key file holds it in hex.
+    pub fn seed(&self) -> [u8; 32] {
+        array(&self.key.to_bytes())
+    }
+
     /// The public key.
     pub fn address(&self) -> Address {
         self.address
@@ -65,7 +75,7 @@ impl AccountKey {
     ) -> Transfer {
         let unsigned =
             Transfer { from: self.address, to, amount, nonce, signature: Signature([0; 64]) };
-        let mut secret = hazmat::ExpandedSecretKey::from(&array::<32>(&self.key.to_bytes()));
+        let mut secret = hazmat::ExpandedSecretKey::from(&self.seed());
         let hedged = [secret.hash_prefix, rand::random()];
         secret.hash_prefix = tagged_hash("kestrel/hedge/v1", hedged.as_flattened());
         let message =

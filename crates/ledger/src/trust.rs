@@ -74,6 +74,12 @@ impl Trust {
         Checkpoint { chain_id: *self.genesis.chain_id(), set: self.latest().clone() }
     }
 
+    /// The newest known set from which the block at `height` and all later ones can be verified.
+    pub fn checkpoint_at(&self, height: u64) -> Checkpoint {
+        let set = self.set_for(self.genesis.epochs().of(height)).unwrap_or(&self.sets[0]);
+        Checkpoint { set: set.clone(), ..self.checkpoint() }
+    }
+
     /// The set that signs `epoch`, as far as is known. `None` before the checkpoint.
     pub fn set_for(&self, epoch: u64) -> Option<&ValidatorSet> {
         self.sets[..self.sets.partition_point(|set| set.first_epoch() <= epoch)].last()

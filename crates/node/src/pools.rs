@@ -15,6 +15,8 @@ pub struct Pools {
     pub upkeep: Pool,
     /// What the fill, the store's upkeep and the fetching of old blocks give way to.
     pub background: Background,
+    /// Searching blocks for streams of payments.
+    pub searching: Pool,
 }
 
 impl Pools {
@@ -27,6 +29,7 @@ impl Pools {
             forwarding: Pool::start("forwarding", Urgency::Soon, one)?,
             upkeep: Pool::start("upkeep", Urgency::Background, one)?,
             background: Background::default(),
+            searching: Pool::start("searching", Urgency::Background, one)?,
         })
     }
 }

@@ -95,9 +95,10 @@ impl Node {
         let (started, config) = (Instant::now(), &home.config);
         let mempool = open_mempool(&home);
         let (address, answering) = (config.listen.api, pools.answering.handle());
-        let limits = http::Limits::default();
-        let api = http::serve(address, &home.genesis, mempool.clone(), limits, answering)
-            .map_err(|reason| Error::Listen { setting: "api", address, reason })?;
+        let (limits, searching) = (http::Limits::default(), pools.searching.handle());
+        let api =
+            http::serve(address, &home.genesis, mempool.clone(), limits, answering, searching)
+                .map_err(|reason| Error::Listen { setting: "api", address, reason })?;
 
         // A follower learns of this now, and not on the day when it becomes a validator.
         let address = config.listen.mesh;

@@ -6,6 +6,7 @@ mod backlog;
 #[cfg(target_os = "linux")]
 mod bad_disk;
 mod by_hash;
+mod clients;
 mod db;
 mod fates;
 mod fees;
@@ -19,7 +20,9 @@ mod mistakes;
 #[cfg(target_os = "linux")]
 mod opening;
 mod payments;
+mod proxy;
 mod shell;
 #[cfg(target_os = "linux")]
 mod slow_disk;
 mod testnet;
+mod watch;

@@ -12,14 +12,16 @@ use axum::{
 };
 use kestrel_chain::Absent;
 use kestrel_client::{ApiError, BlockAnswer, ErrorCode, schema::Number};
-use kestrel_ledger::{Block, FinalProof, Transfer, Wire};
+use kestrel_ledger::{Block, FinalProof, ProvenBlock, Transfer, Wire};
 use kestrel_work::blocking;
+use serde::Deserialize;
 use tokio::sync::Semaphore;
+use utoipa::IntoParams;
 
 use super::{
     Api,
     downloads::Downloads,
-    reply::{BINARY, JSON, Path, Refusal, Reply},
+    reply::{BINARY, JSON, Path, Query, Refusal, Reply},
     sender::Sender,
 };
 
@@ -31,7 +33,7 @@ const HEADER_BYTES: usize = 4096;
 
 pub(super) struct Budget {
     writers: Arc<Semaphore>,
-    downloads: Downloads,
+    pub downloads: Downloads,
 }
 
 impl Budget {
@@ -61,8 +63,16 @@ pub(super) async fn block(
     Ok(([(CONTENT_TYPE, JSON)], body.await?).into_response())
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct RawQuery {
+    /// Puts the proof that the block is final in front of it.
+    #[serde(default)]
+    proof: bool,
+}
+
 /// A final block in its canonical encoding: the header, then the transfers.
-#[utoipa::path(get, path = "/v1/blocks/{height}/raw", params(("height" = Number, Path)), responses(
+#[utoipa::path(get, path = "/v1/blocks/{height}/raw", params(("height" = Number, Path), RawQuery), responses(
     (status = 200, description = "The block", content_type = "application/octet-stream"),
     (status = 400, description = "Not a height", body = ApiError),
     (status = 404, description = "Height 0 is the genesis file", body = ApiError),
@@ -73,8 +83,18 @@ pub(super) async fn raw_block(
     State(api): State<Api>,
     sender: Sender,
     Path(height): Path<u64>,
+    Query(query): Query<RawQuery>,
 ) -> Reply<Response> {
-    let body = write(&api, &sender, height, Transfer::SIZE, |block, _, _| block.to_bytes());
+    let body = write(
+        &api,
+        &sender,
+        height,
+        Transfer::SIZE,
+        match query.proof {
+            true => |block, proof, _| ProvenBlock { proof, block: block.clone() }.to_bytes(),
+            false => |block, _, _| block.to_bytes(),
+        },
+    );
     Ok(([(CONTENT_TYPE, BINARY)], body.await?).into_response())
 }
 

@@ -5,7 +5,7 @@
 //! no more streams may be open, the address with most of them gives way.
 
 use std::{
-    convert::Infallible,
+    io,
     net::IpAddr,
     sync::{
         Arc,
@@ -40,8 +40,8 @@ use super::{
 /// Some minutes of a validator's events.
 const BACKLOG: usize = 1024;
 /// A quiet stream carries a comment this often, which shows up a client that has gone.
-const HEARTBEAT: Duration = Duration::from_secs(5);
-const COMMENT: Bytes = Bytes::from_static(b":\n\n");
+pub(super) const HEARTBEAT: Duration = Duration::from_secs(5);
+pub(super) const COMMENT: Bytes = Bytes::from_static(b":\n\n");
 
 pub(super) struct Hub {
     events: broadcast::Sender<Bytes>,
@@ -50,13 +50,12 @@ pub(super) struct Hub {
 }
 
 /// Gives its seat back when it is dropped.
-struct Reader {
-    events: broadcast::Receiver<Bytes>,
+struct Occupant {
     seats: Arc<Mutex<Seats<AbortHandle>>>,
     seat: Seat,
 }
 
-impl Drop for Reader {
+impl Drop for Occupant {
     fn drop(&mut self) {
         self.seats.lock().leave(self.seat);
     }
@@ -68,21 +67,40 @@ impl Hub {
         Self { events: broadcast::Sender::new(BACKLOG), seats, opened: AtomicU64::new(0) }
     }
 
-    /// The events from now on. None if there is no room for another stream to this address.
-    fn subscribe(&self, address: IpAddr) -> Option<impl Stream<Item = Bytes> + use<>> {
+    /// The events from now on.
+    fn subscribe(&self) -> impl Stream<Item = Bytes> + use<> {
+        stream::unfold(self.events.subscribe(), |mut reader| async move {
+            let next = timeout(HEARTBEAT, reader.recv()).await.unwrap_or(Ok(COMMENT));
+            Some((next.ok()?, reader))
+        })
+    }
+
+    /// A response that streams `events`, if there is room for another stream to this address.
+    pub fn respond(
+        &self,
+        address: IpAddr,
+        events: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+    ) -> Reply<Response> {
         let mut seats = self.seats.lock();
         if seats.is_full() {
-            seats.displace_for(address)?.abort();
+            let busy = || Refusal::new(ErrorCode::Busy, "too many event streams are open");
+            seats.displace_for(address).ok_or_else(busy)?.abort();
         }
         let (seat, (end, ended)) =
             ((address, self.opened.fetch_add(1, Relaxed)), AbortHandle::new_pair());
         seats.take(seat, end);
-        let reader = Reader { events: self.events.subscribe(), seats: self.seats.clone(), seat };
-        let live = stream::unfold(reader, |mut reader| async move {
-            let next = timeout(HEARTBEAT, reader.events.recv()).await.unwrap_or(Ok(COMMENT));
-            Some((next.ok()?, reader))
+        let occupant = Occupant { seats: self.seats.clone(), seat };
+        let events = Abortable::new(events, ended).inspect(move |_| {
+            let _held_until_the_stream_is_dropped = &occupant;
         });
-        Some(Abortable::new(live, ended))
+        // The opening comment makes proxies pass the headers on at once.
+        let body = Body::from_stream(stream::iter([Ok(COMMENT)]).chain(events));
+        let headers = [
+            (header::CONTENT_TYPE, "text/event-stream"),
+            (header::CACHE_CONTROL, "no-cache"),
+            (header::CONNECTION, "close"),
+        ];
+        Ok((headers, body).into_response())
     }
 
     pub fn publish(&self, event: &Event) {
@@ -107,15 +125,6 @@ impl Hub {
     (status = 503, description = "Too many streams are open", body = ApiError),
 ))]
 pub(super) async fn events(State(api): State<Api>, sender: Sender) -> Reply<Response> {
-    let live = api.0.hub.subscribe(sender.address);
-    let live =
-        live.ok_or_else(|| Refusal::new(ErrorCode::Busy, "too many event streams are open"))?;
-    // The opening comment makes proxies pass the headers on at once.
-    let body = Body::from_stream(stream::iter([COMMENT]).chain(live).map(Ok::<_, Infallible>));
-    let headers = [
-        (header::CONTENT_TYPE, "text/event-stream"),
-        (header::CACHE_CONTROL, "no-cache"),
-        (header::CONNECTION, "close"),
-    ];
-    Ok((headers, Extension(Prompt), body).into_response())
+    let response = api.0.hub.respond(sender.address, api.0.hub.subscribe().map(Ok))?;
+    Ok((Extension(Prompt), response).into_response())
 }

@@ -17,6 +17,7 @@ mod impatient;
 mod limits;
 mod metrics;
 mod page;
+mod payments;
 mod query;
 mod reply;
 mod routes;
@@ -83,6 +84,7 @@ struct Shared {
     body_bytes: Arc<Semaphore>,
     blocks: blocks::Budget,
     hub: events::Hub,
+    searcher: payments::Searcher,
     votes: Mutex<votes::Votes>,
     fill_rate: Mutex<fill_rate::FillRate>,
     block_age: Mutex<block_age::BlockAge>,
@@ -97,13 +99,15 @@ struct Node {
 }
 
 /// Listens, and serves on `answering` until that ends. Streams of events move to the caller's own
-/// runtime, so that they tell of a vote as it happens, however many requests wait.
+/// runtime, so that they tell of a vote as it happens, however many requests wait. Blocks are
+/// searched for streams of payments on `searching`.
 pub fn serve(
     address: SocketAddr,
     genesis: &Genesis,
     mempool: Mempool,
     limits: Limits,
     answering: &Handle,
+    searching: &Handle,
 ) -> io::Result<Api> {
     let (prompt, _answering) = (Handle::current(), answering.enter());
     let listener = server::listen(address)?;
@@ -117,6 +121,7 @@ pub fn serve(
         body_bytes: Arc::new(Semaphore::new(limits.body_bytes)),
         blocks: blocks::Budget::new(limits.block_bytes),
         hub: events::Hub::new(limits.streams),
+        searcher: payments::Searcher::new(searching.clone()),
         votes: Mutex::default(),
         fill_rate: Mutex::default(),
         block_age: Mutex::default(),

@@ -25,7 +25,7 @@ pub(super) const MAX_BATCH_BYTES: usize = MAX_BATCH * Transfer::SIZE;
 pub(super) type Reply<T> = Result<T, Refusal>;
 
 /// An error on its way to a client.
-pub(super) struct Refusal(ApiError);
+pub(super) struct Refusal(pub ApiError);
 
 impl Refusal {
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {

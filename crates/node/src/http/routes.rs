@@ -9,7 +9,7 @@ use utoipa::OpenApi;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
-    Api, accounts, blocks, events, metrics, page, query,
+    Api, accounts, blocks, events, metrics, page, payments, query,
     reply::{JSON, Refusal},
     status, transfers, validators,
 };
@@ -34,6 +34,7 @@ pub(super) fn router(api: Api) -> Router {
         .routes(routes!(transfers::fate))
         .routes(routes!(blocks::block))
         .routes(routes!(blocks::raw_block))
+        .routes(routes!(payments::payments))
         .routes(routes!(events::events))
         .routes(routes!(validators::validators))
         .routes(routes!(validators::change))

@@ -36,7 +36,7 @@ impl Sender {
         Self { address: address_block(address), ration }
     }
 
-    fn origin(&self) -> Origin {
+    pub fn origin(&self) -> Origin {
         Origin::Stranger(self.address)
     }
 

@@ -121,7 +121,8 @@ async fn one_address_cannot_take_all_the_streams() {
     let rig = Rig::starting(Limits { streams: 2, ..Limits::default() });
     let (_kept, mut newest) = (rig.client.events().await, rig.client.events().await.unwrap());
     let other = reqwest::Client::builder().no_proxy().local_address(Some([127, 0, 0, 2].into()));
-    let request = other.build().unwrap().get(format!("{}/v1/events", rig.client.url()));
+    let request =
+        other.tls_certs_only([]).build().unwrap().get(format!("{}/v1/events", rig.client.url()));
     assert_eq!(request.send().await.unwrap().status(), 200);
     assert_eq!(newest.next().await.unwrap(), None);
 }

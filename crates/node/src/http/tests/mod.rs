@@ -3,6 +3,7 @@
 mod answers;
 mod clients;
 mod operators;
+mod payments;
 
 use std::time::Duration;
 
@@ -105,7 +106,8 @@ impl Rig {
 
         let bounds = kestrel_mempool::Config { capacity: 50, per_sender: 20, ..Default::default() };
         let mempool = Mempool::new(committee.genesis(), bounds);
-        let api = serve(listen, committee.genesis(), mempool, limits, answering).unwrap();
+        let api =
+            serve(listen, committee.genesis(), mempool, limits, answering, answering).unwrap();
         let client = Client::new(&format!("http://{}", api.address())).unwrap();
         let (client, state) = (client.with_timeout(PATIENCE), State(Arc::new((0, state).into())));
         Self { api, client, committee, state, chains, folder }
@@ -140,7 +142,7 @@ impl Rig {
     }
 
     fn request(&self, method: &str, path: &str) -> reqwest::RequestBuilder {
-        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
         http.request(method.parse().unwrap(), format!("{}{path}", self.client.url()))
     }
 }

@@ -1,0 +1,63 @@
+//! `kestrel watch`.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use kestrel_ledger::Address;
+
+use crate::remote::Remote;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("who").required(true).multiple(true)))]
+pub struct Args {
+    /// Addresses that start with kes1, or bare hex
+    #[arg(group = "who", value_name = "ADDRESS")]
+    addresses: Vec<Address>,
+    /// More addresses, one a line. There may be millions
+    #[arg(long, group = "who", value_name = "FILE")]
+    addresses_file: Option<PathBuf>,
+    /// The first block. To resume, give one more than the last height that you have dealt with
+    #[arg(long, value_name = "H")]
+    from_height: u64,
+    /// The last block [default: it goes on until it is stopped]
+    #[arg(long, value_name = "H")]
+    to_height: Option<u64>,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+impl Args {
+    pub async fn run(mut self) -> Result<()> {
+        if let Some(file) = &self.addresses_file {
+            let name = file.display();
+            let text = fs::read_to_string(file).with_context(|| format!("cannot read {name}"))?;
+            for (line, address) in (1..).zip(text.lines()).filter(|(_, it)| !it.trim().is_empty()) {
+                let address = address.trim().parse();
+                self.addresses.push(address.with_context(|| format!("{name}, line {line}"))?);
+            }
+            ensure!(!self.addresses.is_empty(), "{name} holds no address");
+        }
+        let (first, last) = (self.from_height.max(1), self.to_height.unwrap_or(u64::MAX));
+        ensure!(first <= last, "--to-height is below the first block");
+        let client = self.remote.verifying_client()?.with_patience(PATIENCE);
+        self.remote.connect(Some(client.trust().genesis())).await?;
+
+        let mut watch = client.watch(self.addresses, first);
+        for height in first..=last {
+            let payments = loop {
+                match watch.next().await {
+                    Err(error) if error.is_retryable() => {
+                        eprintln!("warning: still waiting for block {height}: {error}");
+                    }
+                    result => {
+                        break result.with_context(|| format!("cannot get block {height}"))?;
+                    }
+                }
+            };
+            say!("{}", serde_json::to_string(&payments)?);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,83 @@
+//! What may stand between a client and a node: a proxy for HTTPS, or a liar.
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    body::Bytes,
+    http::{Method, StatusCode, Uri},
+};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+    runtime::Runtime,
+};
+use tokio_rustls::{
+    TlsAcceptor,
+    rustls::{ServerConfig, crypto::aws_lc_rs},
+};
+
+/// It stops when it is dropped.
+pub struct Proxy {
+    pub url: String,
+    _runtime: Runtime,
+}
+
+fn listen() -> (Runtime, TcpListener, u16) {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    let runtime = runtime.unwrap();
+    let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
+    let port = listener.local_addr().unwrap().port();
+    (runtime, listener, port)
+}
+
+impl Proxy {
+    /// Serves `node` at `https://localhost`. Also returns its certificate's new authority, in PEM.
+    pub fn https(node: &str) -> (Self, String) {
+        let mut authority = CertificateParams::default();
+        authority.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        let authority =
+            CertifiedIssuer::self_signed(authority, KeyPair::generate().unwrap()).unwrap();
+        let (own, key) =
+            (CertificateParams::new(["localhost".into()]), KeyPair::generate().unwrap());
+        let certificate = own.unwrap().signed_by(&key, &authority).unwrap();
+        let config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));
+        let config = config.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+        let config = config.with_single_cert(vec![certificate.into()], key.into()).unwrap();
+
+        let (runtime, listener, port) = listen();
+        let (tls, node) = (TlsAcceptor::from(Arc::new(config)), node.replace("http://", ""));
+        runtime.spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                let (client, node) = (tls.accept(client), TcpStream::connect(node.clone()));
+                tokio::spawn(async {
+                    copy_bidirectional(&mut client.await?, &mut node.await?).await
+                });
+            }
+        });
+        (Self { url: format!("https://localhost:{port}"), _runtime: runtime }, authority.pem())
+    }
+
+    /// Passes requests on to `node`, and lets `lie` change the good replies of paths with `route` in
+    /// them. A POST to that route never reaches the node, and its reply starts empty.
+    pub fn lying(node: &str, route: &'static str, lie: fn(Vec<u8>) -> Vec<u8>) -> Self {
+        let (runtime, listener, port) = listen();
+        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+        let node = node.to_owned();
+        let pass_on = async move |method: Method, uri: Uri, body: Bytes| {
+            let is_target = uri.path().contains(route);
+            if is_target && method == Method::POST {
+                return (StatusCode::ACCEPTED, lie(Vec::new()));
+            }
+            let request = http.request(method, format!("{node}{uri}")).body(body);
+            let reply = request.header("content-type", "application/octet-stream").send().await;
+            let Ok(reply) = reply else { return (StatusCode::BAD_GATEWAY, "<html>".into()) };
+            let (status, body) = (reply.status(), reply.bytes().await.unwrap_or_default().to_vec());
+            (status, if is_target && status.is_success() { lie(body) } else { body })
+        };
+        runtime.spawn(axum::serve(listener, Router::new().fallback(pass_on)).into_future());
+        Self { url: format!("http://127.0.0.1:{port}"), _runtime: runtime }
+    }
+}

@@ -1,0 +1,225 @@
+//! Several nodes, and which of them to ask next.
+//!
+//! A client stays with one node until that fails, lies or is slow. The node then goes behind the
+//! others, for longer the more time it has wasted. It is never given up: before a call fails, every
+//! node has been asked.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::{Client, Error, ErrorCode, ErrorKind};
+
+/// A node that takes longer than a block for each answer cannot keep a client up to date.
+const SLOW: Duration = Duration::from_secs(1);
+/// A node goes behind the others for this many times as long as it kept the client waiting.
+const PENALTY_FACTOR: u32 = 8;
+/// And for so long after a lie, or a refusal that is not retryable.
+const PENALTY: Duration = Duration::from_secs(60);
+/// The pause before a node is asked again in one call doubles from the first to the second.
+pub(crate) const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(250)];
+
+type Observer = dyn Fn(&str, &Error) + Send + Sync;
+
+/// The nodes that a [`crate::VerifyingClient`] may ask. Clones share what is learnt about them.
+#[derive(Clone)]
+pub struct Nodes {
+    clients: Arc<[Client]>,
+    /// When each node's penalty ends. The one whose ends first is asked first.
+    penalties: Arc<Mutex<Vec<Instant>>>,
+    observer: Option<Arc<Observer>>,
+}
+
+impl Nodes {
+    /// The nodes, in the order in which they are first tried.
+    pub fn new(clients: impl IntoIterator<Item = Client>) -> Result<Self, Error> {
+        let clients: Arc<[Client]> = clients.into_iter().collect();
+        if clients.is_empty() {
+            return Err(Error::NoNodes);
+        }
+        let penalties = Arc::new(Mutex::new(vec![Instant::now(); clients.len()]));
+        Ok(Self { clients, penalties, observer: None })
+    }
+
+    /// Calls `observer` with a node's URL whenever that node lies or fails, even if another then
+    /// answers. A node that only lacks the answer as yet is not reported.
+    pub fn on_fault(self, observer: impl Fn(&str, &Error) + Send + Sync + 'static) -> Self {
+        Self { observer: Some(Arc::new(observer)), ..self }
+    }
+
+    /// Makes a request of one node after another, and returns the first success, unverified.
+    /// Retryable failures are tried again for as long as `patience`.
+    pub async fn ask<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        patience: Duration,
+        mut request: impl FnMut(Client) -> F,
+    ) -> Result<T, Error> {
+        let mut call = self.call(patience);
+        loop {
+            let result = request(call.next_node().await).await;
+            if let Some(result) = call.conclude(result) {
+                return result;
+            }
+        }
+    }
+
+    /// The node at this place in the list, counting round and round.
+    pub(crate) fn nth(&self, place: usize) -> Client {
+        self.clients[place % self.clients.len()].clone()
+    }
+
+    /// The node that a call would begin with.
+    pub(crate) fn best(&self) -> Client {
+        self.nth(self.first_among(|_| true).unwrap_or(0))
+    }
+
+    pub(crate) fn call(&self, patience: Duration) -> Call {
+        let (now, standings) = (Instant::now(), vec![Standing::Unasked; self.clients.len()]);
+        let (nodes, deadline) = (self.clone(), now + patience);
+        Call { nodes, deadline, standings, pause: PAUSES[0], node: 0, began: now, lie: None }
+    }
+
+    fn first_among(&self, is_eligible: impl Fn(usize) -> bool) -> Option<usize> {
+        let penalties = self.penalties.lock();
+        (0..penalties.len()).filter(|node| is_eligible(*node)).min_by_key(|node| penalties[*node])
+    }
+}
+
+impl From<Client> for Nodes {
+    fn from(client: Client) -> Self {
+        Self::new([client]).expect("the list has a node")
+    }
+}
+
+impl fmt::Debug for Nodes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(self.clients.iter().map(Client::url)).finish()
+    }
+}
+
+/// One question, put to one node after another.
+pub(crate) struct Call {
+    nodes: Nodes,
+    deadline: Instant,
+    standings: Vec<Standing>,
+    pause: Duration,
+    /// The node that is being asked, and since when.
+    node: usize,
+    began: Instant,
+    lie: Option<Error>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Unasked,
+    /// It may yet answer, but not before a pause.
+    JustAsked,
+    /// It may yet answer.
+    Asked,
+    /// To ask it again is of no use.
+    Out,
+}
+
+impl Call {
+    /// The node to ask now. Pass its result to [`Self::conclude`].
+    pub async fn next_node(&mut self) -> Client {
+        let unasked = || self.nodes.first_among(|node| self.standings[node] == Standing::Unasked);
+        let any = || self.nodes.first_among(|node| self.standings[node] != Standing::Out);
+        let node = self.is_overdue().then(unasked).flatten().or_else(any);
+        self.node = node.expect("a call with no node left has ended");
+        if self.standings[self.node] == Standing::JustAsked {
+            sleep(self.pause).await;
+            self.pause = (self.pause * 2).min(PAUSES[1]);
+            let paused = self.standings.iter_mut().filter(|it| **it == Standing::JustAsked);
+            paused.for_each(|standing| *standing = Standing::Asked);
+        }
+        self.began = Instant::now();
+        self.nodes.nth(self.node)
+    }
+
+    /// The call's result, or `None` if another attempt is due.
+    pub fn conclude<T>(&mut self, result: Result<T, Error>) -> Option<Result<T, Error>> {
+        let took = self.began.elapsed();
+        let is_out = result.as_ref().is_err_and(|error| !error.is_retryable());
+        if result.is_err() || took > SLOW {
+            let penalty = if is_out { PENALTY } else { Duration::ZERO };
+            let until = Instant::now() + penalty.max(took * PENALTY_FACTOR);
+            self.nodes.penalties.lock()[self.node] = until;
+        }
+        let Err(error) = result else { return Some(result) };
+        if let Some(observer) = &self.nodes.observer
+            && error.code() != Some(ErrorCode::NotYetAvailable)
+        {
+            observer(self.nodes.clients[self.node].url(), &error);
+        }
+        self.standings[self.node] = if is_out { Standing::Out } else { Standing::JustAsked };
+        if self.standings.iter().all(|standing| *standing == Standing::Out) {
+            return Some(Err(self.lie.take().unwrap_or(error)));
+        }
+        if self.is_overdue() && !self.standings.contains(&Standing::Unasked) {
+            // Some node may yet answer, so one node's final word is not the call's.
+            let waited = || crate::ApiError::not_yet("no node has the answer yet").into();
+            return Some(Err(if is_out { waited() } else { error }));
+        }
+        if error.kind() == ErrorKind::Lie {
+            self.lie = Some(error);
+        }
+        None
+    }
+
+    fn is_overdue(&self) -> bool {
+        Instant::now() >= self.deadline
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ApiError, VerifyError};
+
+    const PATIENCE: Duration = Duration::from_secs(15);
+
+    /// Each node does what its name says.
+    fn nodes(names: &[&str]) -> Nodes {
+        Nodes::new(names.iter().map(|name| Client::new(&format!("http://{name}")).unwrap()))
+            .unwrap()
+    }
+
+    async fn ask(nodes: &Nodes) -> Result<String, Error> {
+        let answer = async |node: Client| {
+            let name = node.url().trim_start_matches("http://");
+            sleep(Duration::from_secs(if matches!(name, "hung" | "slow") { 10 } else { 0 })).await;
+            match name {
+                "liar" => Err(VerifyError::Contradiction.into()),
+                "pruned" => Err(ApiError::new(ErrorCode::Gone, "gone").into()),
+                "hung" | "behind" => Err(ApiError::not_yet("later").into()),
+                name => Ok(name.to_owned()),
+            }
+        };
+        nodes.ask(PATIENCE, answer).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_honest_node_is_found_however_long_the_others_take_and_is_kept() {
+        let nodes = nodes(&["hung", "liar", "hung", "pruned", "hung", "behind", "honest"]);
+        assert_eq!(ask(&nodes).await.unwrap(), "honest");
+        let began = Instant::now();
+        assert_eq!(ask(&nodes).await.unwrap(), "honest");
+        assert_eq!(began.elapsed(), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_is_right_but_slow_is_left() {
+        let nodes = nodes(&["slow", "honest"]);
+        assert_eq!([ask(&nodes).await.unwrap(), ask(&nodes).await.unwrap()], ["slow", "honest"]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_fails_for_good_only_if_every_node_has() {
+        assert_eq!(ask(&nodes(&["liar", "pruned"])).await.unwrap_err().kind(), ErrorKind::Lie);
+        for names in [&["behind", "liar"][..], &["hung", "hung", "pruned"]] {
+            assert!(ask(&nodes(names)).await.unwrap_err().is_retryable(), "{names:?}");
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The stream of the final transfers to or from given addresses.
+//!
+//! It has one event for each block, in the order of their heights. The node keeps nothing for it but
+//! the next height, so it can be resumed on any node. Where a block cannot be had, the stream ends
+//! with the reason, and never steps over it.
+//!
+//! A request of a few bytes can start a search of the whole history. So all streams share one thread
+//! that gives way to votes, their time counts against their addresses' parts of the API, and old
+//! blocks are read at a bounded rate.
+
+use std::{collections::HashSet, io, sync::Arc, time::Duration};
+
+use axum::{body::Body, extract::State, http::HeaderMap, response::Response};
+use futures::{StreamExt, future::OptionFuture, stream};
+use kestrel_chain::{Absent, Chain};
+use kestrel_client::{ApiError, BlockPayments, ErrorCode, MAX_WATCHED, schema::Number};
+use kestrel_ledger::{Address, Block};
+use kestrel_net::Rations;
+use kestrel_work::{finished, metered};
+use serde::Deserialize;
+use tokio::{runtime::Handle, sync::Semaphore, time::timeout};
+use utoipa::IntoParams;
+
+use super::{
+    Api,
+    events::{COMMENT, HEARTBEAT},
+    reply::{Query, Refusal, Reply},
+    sender::Sender,
+};
+
+/// Transfers of old blocks that all streams together may search in a second: 65 MB from the disk, or
+/// 30 times the pace of a chain at 15,000 a second.
+const OLD_TRANSFERS_A_SECOND: u32 = 450_000;
+/// An old block counts as at least so many transfers, for the reads that even an empty one takes.
+const LEAST_TRANSFERS: usize = 256;
+/// A block is old once the tip is so far above it. The chain keeps newer ones in memory.
+const NEW_BLOCKS: u64 = 8;
+
+/// What all streams share.
+pub(super) struct Searcher {
+    runtime: Handle,
+    /// One block at a time. Each address has at most two in the queue.
+    turn: Arc<Semaphore>,
+    old_blocks: Rations,
+}
+
+impl Searcher {
+    /// Searches on `runtime`, whose threads should give way to all others.
+    pub fn new(runtime: Handle) -> Self {
+        let old_blocks = Rations::for_bulk(OLD_TRANSFERS_A_SECOND, OLD_TRANSFERS_A_SECOND);
+        Self { runtime, turn: Arc::new(Semaphore::new(1)), old_blocks }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Wanted {
+    /// Up to 256 addresses in either form, separated by commas.
+    addresses: String,
+    /// The first block to tell of. The header `Last-Event-ID: H` replaces it by H + 1.
+    #[param(value_type = Number)]
+    from_height: u64,
+}
+
+/// The final transfers to or from some addresses, from a height on.
+///
+/// Server-sent events: one for every block, also if it has no such transfer, with the height as its
+/// id. A stream that cannot go on ends with an event named `refusal`, whose data is an error.
+#[utoipa::path(get, path = "/v1/payments", params(Wanted), responses(
+    (status = 200, description = "An endless stream", body = BlockPayments, content_type = "text/event-stream"),
+    (status = 400, description = "Not a list of addresses, or not a height", body = ApiError),
+    (status = 410, description = "The operator had the first block dropped", body = ApiError),
+    (status = 503, description = "The node lacks that block as yet, is out of touch, or has too many streams open", body = ApiError),
+))]
+pub(super) async fn payments(
+    State(api): State<Api>,
+    sender: Sender,
+    headers: HeaderMap,
+    Query(wanted): Query<Wanted>,
+) -> Reply<Response> {
+    let addresses = Arc::new(parse_addresses(&wanted.addresses)?);
+    let height = last_event(&headers)?.map_or(wanted.from_height, |last| last.saturating_add(1));
+    let (chain, address) = (api.node()?.chain.clone(), sender.address);
+    let mut reader = Reader { api: api.clone(), chain, sender, addresses, height: height.max(1) };
+    let first = reader.next_event(Duration::ZERO).await?;
+    let later = stream::unfold(Some(reader), async |reader| {
+        let mut reader = reader?;
+        Some(match reader.next_event(HEARTBEAT).await {
+            Ok(event) => (event, Some(reader)),
+            Err(Refusal(error)) => (event("event: refusal", &error).into(), None),
+        })
+    });
+    let bytes = stream::iter([first]).chain(later).flat_map(Body::into_data_stream);
+    api.0.hub.respond(address, bytes.map(|piece| piece.map_err(io::Error::other)))
+}
+
+fn parse_addresses(list: &str) -> Reply<HashSet<Address>> {
+    if list.split(',').count() > MAX_WATCHED {
+        let why =
+            format!("a stream takes up to {MAX_WATCHED} addresses: for more, read the blocks");
+        return Err(Refusal::malformed(why));
+    }
+    let parse = |(place, text): (usize, &str)| {
+        text.parse().map_err(|why| Refusal::malformed(format!("address {}: {why}", place + 1)))
+    };
+    list.split(',').enumerate().map(parse).collect()
+}
+
+fn last_event(headers: &HeaderMap) -> Reply<Option<u64>> {
+    let Some(id) = headers.get("last-event-id") else { return Ok(None) };
+    let height = id.to_str().ok().and_then(|id| id.parse().ok());
+    height.map(Some).ok_or_else(|| Refusal::malformed("Last-Event-ID is not a height"))
+}
+
+fn event(first_line: &str, data: &impl serde::Serialize) -> Vec<u8> {
+    let data = serde_json::to_string(data).expect("an event is plain data");
+    format!("{first_line}\ndata: {data}\n\n").into_bytes()
+}
+
+/// One stream.
+struct Reader {
+    api: Api,
+    chain: Chain,
+    sender: Sender,
+    addresses: Arc<HashSet<Address>>,
+    /// The next block to tell of.
+    height: u64,
+}
+
+impl Reader {
+    /// The next block's event, or a comment if that block is not final within `patience`.
+    async fn next_event(&mut self, patience: Duration) -> Reply<Body> {
+        let (mut tips, height) = (self.chain.tip(), self.height);
+        let reached = tips.wait_for(|tip| tip.as_ref().is_some_and(|tip| tip.height() >= height));
+        if timeout(patience, reached).await.is_err() {
+            // Silence would tell the client that nobody has paid.
+            let refusal = || Refusal::not_yet("the node is not in touch with the chain");
+            return self.chain.is_current().then(|| COMMENT.into()).ok_or_else(refusal);
+        }
+        let event = match self.search().await {
+            // A tip can come a moment before the blocks that it has made final.
+            Err(Absent::NotYet) if !patience.is_zero() => {
+                let _ = timeout(patience, tips.changed()).await;
+                self.search().await
+            }
+            found => found,
+        };
+        let lacks = |absent| {
+            let Refusal(error) = Refusal::from(absent);
+            Refusal::new(error.code, format!("block {height}: {error}"))
+        };
+        let event = event.map_err(lacks)?;
+        let body = self.api.0.blocks.downloads.begin(self.sender.address, event);
+        self.height += 1;
+        body.ok_or_else(|| Refusal::new(ErrorCode::Busy, "too many blocks are being sent"))
+    }
+
+    async fn search(&self) -> Result<Vec<u8>, Absent> {
+        let (searcher, origin) = (&self.api.0.searcher, self.sender.origin());
+        let tip = self.chain.tip().borrow().as_ref().map_or(0, |tip| tip.height());
+        let is_old = self.height + NEW_BLOCKS < tip;
+        let ration = is_old.then(|| searcher.old_blocks.of(origin).clone());
+        let _old = OptionFuture::from(ration.as_ref().map(|it| it.begin(origin, 1.0))).await;
+        let _own = self.sender.begin(0.5).await;
+        let turn = searcher.turn.clone().acquire_owned().await;
+
+        let (chain, addresses, height) = (self.chain.clone(), self.addresses.clone(), self.height);
+        let search = async move {
+            let _turn = turn;
+            let block: Arc<Block> = chain.block(height).await?;
+            if let Some(ration) = ration {
+                ration.spend(origin, block.transfers().len().max(LEAST_TRANSFERS) as u32);
+            }
+            Ok(event(&format!("id: {height}"), &BlockPayments::pick(&block, &addresses)))
+        };
+        let sender = self.sender.clone();
+        finished(searcher.runtime.spawn(metered(search, move |time| sender.pay(time)))).await
+    }
+}

@@ -1,0 +1,86 @@
+//! The stream of payments.
+
+use kestrel_client::{Error, MAX_WATCHED, VerifyingClient};
+use kestrel_ledger::{Action, testing::candidate};
+
+use super::*;
+
+#[tokio::test]
+async fn a_stream_has_each_block_once_and_resumes_after_its_last_event() {
+    let mut rig = Rig::running();
+    let to_itself = account_key(9).transfer(rig.committee.genesis().chain_id(), address(9), 1, 0);
+    let sent = [rig.pay(0, 5, 0), rig.pay(1, 5, 0), to_itself];
+    rig.finalize(sent.into(), Vec::new(), false).await;
+    rig.finalize(Vec::new(), Vec::new(), true).await;
+
+    let mut sender = rig.client.payments(&[address(1)], 0).await.unwrap();
+    let mut both = rig.client.payments(&[address(1), address(9), address(9)], 1).await.unwrap();
+    rig.finalize(vec![rig.pay(1, 5, 1)], Vec::new(), true).await;
+    for (height, counts) in [(1, [1, 3]), (2, [0, 0]), (3, [1, 1])] {
+        for (stream, count) in [&mut sender, &mut both].into_iter().zip(counts) {
+            let block = stream.next().await.unwrap().unwrap();
+            assert_eq!((block.height, block.transfers.len()), (height, count));
+        }
+    }
+
+    let path = format!("/v1/payments?addresses={}&from_height=1", address(1));
+    let mut resumed = rig.request("GET", &path).header("last-event-id", 2).send().await.unwrap();
+    let mut text = String::new();
+    while !text.contains("data") {
+        text += str::from_utf8(&resumed.chunk().await.unwrap().unwrap()).unwrap();
+    }
+    assert!(text.starts_with(":\n\nid: 3\ndata: {\"height\":3,"), "{text}");
+}
+
+#[tokio::test]
+async fn a_stream_ends_at_a_block_that_the_node_lacks() {
+    let mut rig = Rig::running();
+    rig.finalize(Vec::new(), Vec::new(), true).await;
+    let mut stream = rig.client.payments(&[address(9)], 1).await.unwrap();
+    // Nobody is given block 2, so it cannot be fetched either.
+    rig.committee.step();
+    rig.finalize(Vec::new(), Vec::new(), true).await;
+    assert_eq!(stream.next().await.unwrap().unwrap().height, 1);
+    assert_eq!(stream.next().await.unwrap_err().code(), Some(ErrorCode::NotYetAvailable));
+    assert_eq!(stream.next().await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn a_stream_that_is_asked_for_wrongly_does_not_open() {
+    let (rig, good) = (Rig::running(), address(1).to_string());
+    let get = |query: String| rig.request("GET", &format!("/v1/payments?{query}"));
+    let requests = [
+        get(format!("addresses={good}")),
+        get("from_height=1".into()),
+        get("addresses=&from_height=1".into()),
+        get(format!("addresses={good},{}&from_height=1", &good[..61])),
+        get(format!("addresses={}&from_height=1", [&*good; MAX_WATCHED + 1].join(","))),
+        get(format!("addresses={good}&from_height=1")).header("last-event-id", "x"),
+    ];
+    for request in requests {
+        assert_eq!(refusal(request).await, ErrorCode::Malformed);
+    }
+}
+
+#[tokio::test]
+async fn a_watch_resumes_from_its_own_checkpoint_and_not_from_a_newer_one() {
+    let mut rig = Rig::running();
+    for height in 1..=2 * EPOCH_BLOCKS {
+        let add = rig.committee.change(Action::Add(candidate(4)));
+        rig.finalize(Vec::new(), Vec::from_iter((height == 1).then_some(add)), true).await;
+    }
+    let genesis = rig.committee.genesis();
+    let mut client = VerifyingClient::new(rig.client.clone(), genesis);
+    client.follow_sets().await.unwrap();
+    let from =
+        |checkpoint| VerifyingClient::pinned(rig.client.clone(), genesis, &checkpoint).unwrap();
+    let too_new = from(client.trust().checkpoint()).watch([], 2).next().await;
+    assert!(matches!(too_new, Err(Error::BeforeCheckpoint(2))));
+
+    let mut watch = client.watch([], 1);
+    for height in 1..=2 * EPOCH_BLOCKS {
+        assert_eq!(watch.next().await.unwrap().height, height);
+        watch = from(watch.checkpoint()).watch([], height + 1);
+    }
+    assert_eq!(watch.checkpoint(), client.trust().checkpoint());
+}
