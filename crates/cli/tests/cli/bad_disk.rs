@@ -52,7 +52,22 @@ fn any_other_error_that_lasts_stops_the_node_and_names_the_file() {
     assert!(last.contains(".run") && last.contains("timed out"), "{last}");
 }
 
-/// Reads that hang would not do, since the node then takes its blocks' paths from peers.
+/// It can take its blocks' paths from peers for a while. It must never stand still in silence.
+#[test]
+fn a_node_whose_reads_hang_follows_the_chain_or_says_that_it_does_not() {
+    let (shell, _node, _peers, _load) = network();
+    let gate = Gate::on_reads(&shell);
+    let status = |node| shell.get(node, "/v1/status").1;
+    let goal = status(1)["height"].as_u64().unwrap() + 20;
+    eventually(|| {
+        let status = status(0);
+        let says_so = status["voting"] == false && status["ready"] == false;
+        status["height"].as_u64() > Some(goal) || (status["behind_ms"].is_u64() && says_so)
+    });
+    drop(gate);
+    shell.await_status(HOME, |status| is_on_duty(status) && status["behind_ms"].is_null());
+}
+
 #[test]
 fn a_node_whose_writes_hang_says_that_it_does_not_follow_the_chain() {
     let (shell, _node, _peers, _load) = network();
