@@ -46,6 +46,9 @@ def draw(seed: str, rounds: int, base: Path, sizes: range, most_accounts: int = 
     network["accounts"] = 200_000 if validators > 20 else rng.choice([200_000, most_accounts])
     network["retain_blocks"] = rng.choice([5, 20, 120])
     network["testnet_args"] = [f"--epoch-blocks={EPOCH_BLOCKS}"]
+    if rng.random() < 0.5:
+        fees = {"transfer": rng.randint(0, 20), "account": rng.randint(1, 500)}
+        network["testnet_args"] += [f"--{kind}-fee={fee}" for kind, fee in fees.items()]
     tables = {"network": network, "links": {"joiner_mbit_s": JOINER_MBIT_S}}
     tables |= LIGHTER if validators > 20 else {}
     lines = _pairs({"extends": str(base), "about": f"Faults drawn from the seed {seed}"})

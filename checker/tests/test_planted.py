@@ -444,6 +444,17 @@ def test_an_old_answer_is_found_also_when_no_time_is_judged(story):
     assert set(story.verdict(timed=False).broken) == {"fresh"}
 
 
+@pytest.mark.parametrize(("ready", "broken"), [(False, set()), (True, {"true-ready"})])
+def test_a_node_that_is_far_behind_and_reports_health(story, ready, broken):
+    story.status(JOINER)
+    stuck = story.last("status")["status"]
+    story.step("partition", [JOINER], others=[0, 1, 2], one_way=False)
+    story.up.remove(JOINER)
+    story.blocks(10)
+    story.note("status", node=JOINER, status={**stuck, "ready": ready})
+    assert story.broken() == broken
+
+
 def ask_fate(story: Story, serial: int, reply: dict) -> None:
     """The transfer with this serial is in the block one higher."""
     story.note("fate", node=JOINER, asked=story.now, serial=serial, reply=reply)

@@ -11,6 +11,7 @@ JUDGES = [
     answers.answers_are_right,
     answers.heights_are_final,
     answers.answers_are_fresh,
+    answers.ready_is_true,
     saved.everyone_names_one_chain,
     saved.transfers_are_kept,
     stamps.stamps_are_their_leaders_clocks,

@@ -11,6 +11,9 @@ from ..replay import encode
 from ..verdict import Verdict
 from ..wire import Invalid, require
 
+#: The lab waits so long for a reply (docs/record.md).
+REPLY_S = 2.0
+
 
 def answers_are_right(evidence: Evidence, verdict: Verdict) -> None:
     """A reply is the retryable refusal, or agrees with the replay at the height that it names."""
@@ -56,6 +59,22 @@ def answers_are_fresh(evidence: Evidence, verdict: Verdict) -> None:
         verdict.breaks("fresh", f"{who(query)} answered from {behind} blocks ago")
         if height < evidence.head_at(woken - CURRENT_S - SLACK_S):
             verdict.breaks("catch-up", f"{who(query)} answered from before its return")
+
+
+def ready_is_true(evidence: Evidence, verdict: Verdict) -> None:
+    """A node whose state is too old to answer from does not say that it is ready."""
+    for line in evidence.honest("status"):
+        if not line["status"].get("ready"):
+            continue
+        verdict.count("claims of readiness")
+        height, asked = line["status"]["height"], line["t"] - REPLY_S
+        if height >= evidence.head_at(asked - CURRENT_S - SLACK_S):
+            continue
+        if excuse := _excuse(evidence, {**line, "asked": asked}, height):
+            verdict.count(f"claims of readiness excused since {excuse}")
+        else:
+            behind = evidence.head_at(asked) - height
+            verdict.breaks("true-ready", f"{who(line)} said `ready`, {behind} blocks behind")
 
 
 def _check(evidence: Evidence, query: dict, answer: dict) -> None:
