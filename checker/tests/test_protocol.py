@@ -71,7 +71,7 @@ def test_trust_passes_through_new_governors_and_a_switch_of_protocol():
     GENESIS.check_certifies(*certified(vectors["after_handover"]), sets[-1])
 
     switch = header.changes[-1]
-    with pytest.raises(Invalid, match="forged"):
+    with pytest.raises(Invalid, match="too few approvals"):
         GENESIS.check_approved(switch, sets[0])
     few = replace(switch.ready, indices=switch.ready.indices[1:])
     for ready, why in [(None, "nobody's word"), (few, "lacks a quorum")]:
