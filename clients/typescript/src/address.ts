@@ -3,6 +3,7 @@
 
 import { bech32m } from "@scure/base";
 import { fromHex, type Hex, toHex } from "./bytes.js";
+import { InputError } from "./errors.js";
 
 const PREFIX = "kes";
 
@@ -14,13 +15,13 @@ export function formatAddress(address: Address): string {
   return bech32m.encode(PREFIX, bech32m.toWords(fromHex(addressToHex(address))));
 }
 
-/** Reads what a person typed, and throws a `RangeError` unless it has a checksum that holds. */
+/** Reads what a person typed, and throws an `InputError` unless it has a checksum that holds. */
 export function parseAddress(typed: string): Hex {
-  const decoded = bech32m.decodeUnsafe(typed);
+  const decoded = bech32m.decodeUnsafe(`${typed}`);
   const bytes =
     decoded && decoded.prefix === PREFIX ? bech32m.fromWordsUnsafe(decoded.words) : undefined;
   if (!bytes || bytes.length !== 32) {
-    throw new RangeError(`${typed} is not an address with a checksum that holds`);
+    throw new InputError(`${typed} is not an address with a checksum that holds`);
   }
   return toHex(bytes);
 }

@@ -2,10 +2,10 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { type Address, addressToHex } from "./address.js";
-import { decode, fromHex, hash, type Hex, text, toHex } from "./bytes.js";
+import { decode, fromHex, hash, type Hex, type Reader, text, toHex } from "./bytes.js";
 import { check } from "./errors.js";
-import type { Header } from "./header.js";
-import { encodeTransfer, readTransfer, type Transfer } from "./transfer.js";
+import { type Header, readCertificate, readHeader } from "./header.js";
+import { encodeTransfer, readTransfer, TRANSFER_BYTES, type Transfer } from "./transfer.js";
 import { lookUp } from "./trie.js";
 import type { Trust } from "./trust.js";
 
@@ -78,4 +78,28 @@ export function verifyBlock(trust: Trust, height: number, answer: BlockAnswer): 
   for (const transfer of transfers) body.update(encodeTransfer(transfer));
   check(toHex(body.digest()) === header.body, "the transfers are not the block's");
   return { header, transfers };
+}
+
+/** A block that is proven final, with its transfers back to back as they are encoded. */
+export interface RawBlock {
+  header: Header;
+  body: Uint8Array;
+}
+
+/** The same for the answer of `/v1/blocks/HEIGHT/raw?proof=true`, in a tenth of the time. */
+export function verifyRawBlock(trust: Trust, height: number, answer: Uint8Array): RawBlock {
+  return decode(answer, (reader) => {
+    const encoded = (read: (reader: Reader) => unknown) => {
+      const start = reader.offset;
+      read(reader);
+      return toHex(reader.since(start));
+    };
+    const headers = reader.list(1024, () => encoded(readHeader));
+    const header = trust.verifyFinal(headers, encoded(readCertificate));
+    check(header.height === height, "the block is of another height");
+    check(readHeader(reader).digest === header.digest, "the proof is of another block");
+    const body = reader.take(reader.uint(2) * TRANSFER_BYTES);
+    check(hash(text("kestrel/body/v1"), body) === header.body, "the transfers are not the block's");
+    return { header, body };
+  });
 }

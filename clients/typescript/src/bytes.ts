@@ -52,6 +52,11 @@ export class Reader {
     return this.bytes.subarray(this.offset, (this.offset += length));
   }
 
+  /** What has been read from offset `start` on. */
+  since(start: number): Uint8Array {
+    return this.bytes.subarray(start, this.offset);
+  }
+
   hex(length: number): Hex {
     return bytesToHex(this.take(length));
   }

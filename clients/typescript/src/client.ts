@@ -2,31 +2,40 @@
 
 import { type Address, addressToHex } from "./address.js";
 import type { Account, AccountAnswer, Block, BlockAnswer } from "./answers.js";
-import { verifyAccount, verifyBlock } from "./answers.js";
+import { verifyAccount, verifyBlock, verifyRawBlock } from "./answers.js";
 import { type Hex, toHex } from "./bytes.js";
-import { ApiError, check, ConflictError, UnknownSetError, VerificationError } from "./errors.js";
+import { ApiError, check, ConflictError, given, givenHeight, InputError } from "./errors.js";
+import { UnknownSetError, VerificationError } from "./errors.js";
 import { type Fees, feesOf, type Genesis } from "./genesis.js";
 import { decodeHeader } from "./header.js";
-import { Http, sleep } from "./http.js";
+import { type Http, sleep } from "./http.js";
+import { type Fault, Nodes } from "./nodes.js";
 import {
   type AccountKey,
+  checkAmount,
+  checkTransfer,
   encodeTransfer,
   type Payment,
   type Transfer,
   transferId,
 } from "./transfer.js";
 import { type Checkpoint, type Handover, Trust } from "./trust.js";
+import { Watch } from "./watch.js";
 
 const POLL_MS = 200;
+/** How long a node has to get a transfer final before the next one is tried. */
+const TURN_MS = 3000;
 
 export interface ClientOptions {
-  /** The API of one node, or of several to turn to when one refuses or is down. */
+  /** The API of one node, or of several to turn to when one lies, refuses or is down. */
   url: string | string[];
   genesis: Genesis;
   /** A validator set to trust in place of that of genesis. */
   checkpoint?: Checkpoint;
   /** How long a call keeps trying if it is given no signal. 30 s by default. */
   timeoutMs?: number;
+  /** Told whenever a node lies or fails, even if another then answers. */
+  onFault?: (url: string, fault: Fault) => void;
   fetch?: typeof fetch;
 }
 
@@ -43,15 +52,19 @@ export interface Receipt {
 
 export class Client {
   readonly #trust: Trust;
-  readonly #http: Http;
+  readonly #nodes: Nodes;
   readonly #timeoutMs: number;
   /** The newest height that is proven final. No later answer may be older. */
   #height = 0;
 
   constructor(options: ClientOptions) {
-    this.#trust = new Trust(options.genesis, options.checkpoint);
+    this.#trust = given(
+      "the genesis or the checkpoint",
+      () => new Trust(options.genesis, options.checkpoint),
+    );
     const send = options.fetch ?? fetch;
-    this.#http = new Http([options.url].flat(), (url, init) => send(url, init));
+    const { url, onFault = () => {} } = options;
+    this.#nodes = new Nodes([url].flat(), (url, init) => send(url, init), onFault);
     this.#timeoutMs = options.timeoutMs ?? 30_000;
   }
 
@@ -67,6 +80,7 @@ export class Client {
 
   /** The most that a payment takes from its sender. It is less if another makes the account first. */
   async cost(to: Address, amount: bigint, options: CallOptions = {}): Promise<bigint> {
+    checkAmount(amount);
     const { transfer, account } = this.fees;
     const makesAccount = account > 0n && !(await this.account(to, options)).exists;
     return amount + transfer + (makesAccount ? account : 0n);
@@ -78,23 +92,47 @@ export class Client {
     options: CallOptions & { minHeight?: number } = {},
   ): Promise<Account> {
     const signal = this.#signal(options);
-    // A retired set could still sign a false block for one of its own heights.
-    const floor = Math.max(options.minHeight ?? 0, this.#height, this.#trust.firstHeight);
-    const path = `/v1/accounts/${addressToHex(address)}?proof=true&min_height=${floor}`;
-    const answer = await this.#http.request<AccountAnswer>(path, signal);
-    const account = await this.#follow(() => verifyAccount(this.#trust, address, answer), signal);
-    check(account.height >= floor, "the answer is older than was asked for");
-    this.#height = Math.max(this.#height, account.height);
-    return account;
+    const [hex, minHeight] = [addressToHex(address), givenHeight(options.minHeight ?? 0)];
+    return this.#nodes.ask(signal, async (node) => {
+      // A retired set could still sign a false block for one of its own heights.
+      const floor = Math.max(minHeight, this.#height, this.#trust.firstHeight);
+      const path = `/v1/accounts/${hex}?proof=true&min_height=${floor}`;
+      const answer = await node.json<AccountAnswer>(path, signal);
+      const account = await this.#verify(node, signal, () =>
+        verifyAccount(this.#trust, hex, answer),
+      );
+      check(account.height >= floor, "the answer is older than was asked for");
+      this.#height = Math.max(this.#height, account.height);
+      return account;
+    });
   }
 
   /** A final block. Waits for it if there is none at that height yet. */
   async block(height: number, options: CallOptions = {}): Promise<Block> {
     const signal = this.#signal(options);
-    const answer = await this.#http.request<BlockAnswer>(`/v1/blocks/${height}`, signal);
-    const block = await this.#follow(() => verifyBlock(this.#trust, height, answer), signal);
-    this.#height = Math.max(this.#height, height);
-    return block;
+    this.#checkVerifiable(height);
+    return this.#nodes.ask(signal, (node) => this.#block(node, height, signal));
+  }
+
+  /**
+   * The transfers to or from `addresses`, block by block from `fromHeight` on. It waits for each block
+   * until the signal ends it, and throws if every node has lied or has refused that block for good.
+   *
+   * To lose none and count none twice, save each block's height in one transaction with what its
+   * transfers change, and after a restart begin one height above the saved one.
+   */
+  watch(addresses: Iterable<Address>, fromHeight: number, options: CallOptions = {}): Watch {
+    const { signal = new AbortController().signal } = options;
+    const first = Math.max(givenHeight(fromHeight), 1);
+    this.#checkVerifiable(first);
+    const watch = new Watch(this.#trust, first, (height) =>
+      this.#nodes.ask(signal, async (node) => {
+        const answer = await node.bytes(`/v1/blocks/${height}/raw?proof=true`, signal);
+        return this.#verify(node, signal, () => verifyRawBlock(this.#trust, height, answer));
+      }),
+    );
+    for (const address of addresses) watch.add(address);
+    return watch;
   }
 
   /**
@@ -107,10 +145,14 @@ export class Client {
     amount: bigint,
     options: CallOptions = {},
   ): Promise<Payment> {
+    const cost = await this.cost(addressToHex(to), amount, options);
     const { balance, nonce, height } = await this.account(key.address, options);
-    const cost = await this.cost(to, amount, options);
-    if (cost > balance)
-      throw new RangeError(`it costs ${cost}, and the account holds only ${balance}`);
+    if (cost > balance) {
+      throw new InputError(
+        `it costs ${cost}, and the account holds only ${balance}`,
+        "insufficient_funds",
+      );
+    }
     const transfer = key.signUnique(this.#trust.genesis.chain_id, { to, amount, nonce });
     return { ...transfer, unusedAt: height };
   }
@@ -123,24 +165,25 @@ export class Client {
    */
   async send(transfer: Transfer | Payment, options: CallOptions = {}): Promise<Receipt> {
     const call = { signal: this.#signal(options) };
-    const id = transferId(transfer);
+    checkTransfer(this.#trust.genesis.chain_id, transfer);
     const before = await this.account(transfer.from, call);
     let unusedAt = "unusedAt" in transfer ? transfer.unusedAt : undefined;
     if (before.nonce <= transfer.nonce) unusedAt = before.height;
+    const ask = <T>(question: (node: Http) => Promise<T>) => this.#nodes.ask(call.signal, question);
+    let [turns, turnBegan] = [0, performance.now()];
     for (let known = false; ; await sleep(POLL_MS, call.signal)) {
-      if (!known) await this.#submit(transfer, call.signal);
-      const fate = await this.#fate(id, call.signal);
-      known = fate.status === "pending" || fate.status === "parked";
+      // A node can accept a transfer and drop it unnoticed, so each gets it in turn.
+      if (performance.now() - turnBegan > TURN_MS) {
+        turnBegan = performance.now();
+        this.#nodes.passOver();
+        submit(this.#nodes.nth(++turns), transfer, call.signal).catch(() => {});
+      }
+      if (!known) await ask((node) => submit(node, transfer, call.signal));
+      const fate = await ask((node) => this.#fate(node, transfer, unusedAt ?? 0, call.signal));
+      if (typeof fate === "object") return fate;
+      known = fate === "held";
       if (known) continue;
 
-      if (fate.status === "final") {
-        check(Number.isSafeInteger(fate.height), "not a height");
-        // A retired set could still sign a false block for one of its own heights.
-        const isPossible = fate.height > (unusedAt ?? 0);
-        const receipt = isPossible && (await this.#find(transfer, fate.height, call));
-        check(receipt, "the transfer is not in the block that the node named");
-        return receipt;
-      }
       // The node has forgotten or dropped it. Only the chain can tell whether that is the end.
       if (unusedAt === undefined) {
         throw new ApiError("stale_nonce", "its nonce was used earlier, perhaps by itself", false);
@@ -148,20 +191,24 @@ export class Client {
       const now = await this.account(transfer.from, call);
       if (now.nonce <= transfer.nonce) continue;
       for (let height = unusedAt + 1; height <= now.height; height++) {
-        const receipt = await this.#find(transfer, height, call);
+        const receipt = find(transfer, await this.block(height, call));
         if (receipt) return receipt;
       }
-      throw new VerificationError("a nonce was used in no block");
+      throw new InputError("the payment's nonce was used at or before its `unusedAt`");
     }
   }
 
-  /** Takes all the changes of the validator set that the node has. Answers do so when needed. */
+  /** Takes all the changes of the validator set that a node has. Answers do so when needed. */
   async sync(options: CallOptions = {}): Promise<void> {
     const signal = this.#signal(options);
+    await this.#nodes.ask(signal, (node) => this.#sync(node, signal));
+  }
+
+  async #sync(node: Http, signal: AbortSignal): Promise<void> {
     for (;;) {
       const from = this.checkpoint.set.first_epoch;
       const path = `/v1/handovers?from_epoch=${from}`;
-      const { handovers } = await this.#http.request<{ handovers: Handover[] }>(path, signal);
+      const { handovers } = await node.json<{ handovers: Handover[] }>(path, signal);
       check(Array.isArray(handovers), "not a list of handovers");
       if (handovers.length === 0) return;
       for (const handover of handovers) {
@@ -173,48 +220,83 @@ export class Client {
     }
   }
 
-  /** Verifies an answer, first taking the handovers if it is signed by a set not yet known. */
-  async #follow<T>(verify: () => T, signal: AbortSignal): Promise<T> {
+  /** Verifies a node's answer, first taking its handovers if that is signed by a set not yet known. */
+  async #verify<T>(node: Http, signal: AbortSignal, verify: () => T): Promise<T> {
     try {
-      return verify();
+      try {
+        return verify();
+      } catch (error) {
+        if (!(error instanceof UnknownSetError)) throw error;
+        await this.#sync(node, signal);
+        return verify();
+      }
     } catch (error) {
-      if (!(error instanceof UnknownSetError)) throw error;
-      await this.sync({ signal });
-      return verify();
+      if (!(error instanceof VerificationError)) throw error;
+      // With the wrong genesis or the wrong URL, every honest answer would look like a lie.
+      const status = await node.json<{ chain_id?: Hex }>("/v1/status", signal).catch(() => null);
+      const chain = status?.chain_id;
+      if (!chain || chain === this.#trust.genesis.chain_id) throw error;
+      throw new ApiError(
+        "other_chain",
+        `the node is on chain ${chain}: check its URL and the genesis`,
+        false,
+      );
     }
   }
 
-  async #submit(transfer: Transfer, signal: AbortSignal): Promise<void> {
-    type Submitted = { rejected?: { code: string }[] };
-    const body = encodeTransfer(transfer);
-    const { rejected } = await this.#http.request<Submitted>("/v1/transfers", signal, body);
-    const code = rejected?.[0]?.code;
-    if (code && code !== "stale_nonce") throw new ApiError(code, `rejected: ${code}`, false);
+  async #block(node: Http, height: number, signal: AbortSignal): Promise<Block> {
+    const answer = await node.json<BlockAnswer>(`/v1/blocks/${height}`, signal);
+    const block = await this.#verify(node, signal, () => verifyBlock(this.#trust, height, answer));
+    this.#height = Math.max(this.#height, height);
+    return block;
   }
 
-  /** What the node says became of a transfer. One that it does not know counts as dropped. */
-  async #fate(id: Hex, signal: AbortSignal) {
+  /** A receipt if the node can prove one. Otherwise whether it says that it holds the transfer. */
+  async #fate(node: Http, transfer: Transfer, unusedAt: number, signal: AbortSignal) {
     type Fate = { status: "pending" | "parked" | "dropped" } | { status: "final"; height: number };
-    return this.#http.request<Fate>(`/v1/transfers/${id}`, signal).catch((error): Fate => {
+    const path = `/v1/transfers/${transferId(transfer)}`;
+    const fate = await node.json<Fate>(path, signal).catch((error): Fate => {
+      // A search that names its heights is an answer, however few they are.
       const isUnknown = error instanceof ApiError && (error.code === "not_found" || error.searched);
       if (isUnknown) return { status: "dropped" };
       throw error;
     });
+    if (fate.status === "pending" || fate.status === "parked") return "held";
+    if (fate.status !== "final") return "unknown";
+    check(Number.isSafeInteger(fate.height), "not a height");
+    // A retired set could still sign a false block for one of its own heights.
+    const isPossible = fate.height > unusedAt;
+    if (isPossible && !this.#trust.canVerify(fate.height)) return "unknown";
+    const receipt = isPossible && find(transfer, await this.#block(node, fate.height, signal));
+    check(receipt, "the transfer is not in the block that the node named");
+    return receipt;
   }
 
-  /** Looks in one block for the transfer, or for another that took its nonce. */
-  async #find(transfer: Transfer, height: number, call: CallOptions): Promise<Receipt | undefined> {
-    const { transfers } = await this.block(height, call);
-    const from = transfer.from.toLowerCase();
-    const found = transfers.find((it) => it.from === from && it.nonce === transfer.nonce);
-    if (!found) return undefined;
-    // An equal id is not enough: another payment of the same amount to the same address has it too.
-    const isOwn = toHex(encodeTransfer(found)) === toHex(encodeTransfer(transfer));
-    if (!isOwn) throw new ConflictError(height);
-    return { id: transferId(found), height };
+  #checkVerifiable(height: number): void {
+    if (givenHeight(height) === 0) throw new InputError("height 0 is the genesis file");
+    if (this.#trust.canVerify(height)) return;
+    throw new InputError(`block ${height} is older than the checkpoint`, "before_checkpoint");
   }
 
   #signal({ signal }: CallOptions): AbortSignal {
     return signal ?? AbortSignal.timeout(this.#timeoutMs);
   }
+}
+
+async function submit(node: Http, transfer: Transfer, signal: AbortSignal): Promise<void> {
+  type Submitted = { rejected?: { code: string }[] };
+  const answer = await node.json<Submitted>("/v1/transfers", signal, encodeTransfer(transfer));
+  const code = answer.rejected?.[0]?.code;
+  check(!code || code === "stale_nonce", `a valid transfer was rejected as ${code}`);
+}
+
+/** Looks in one block for the transfer, or for another that took its nonce. */
+function find(transfer: Transfer, { header, transfers }: Block): Receipt | undefined {
+  const from = transfer.from.toLowerCase();
+  const found = transfers.find((it) => it.from === from && it.nonce === transfer.nonce);
+  if (!found) return undefined;
+  // An equal id is not enough: another payment of the same amount to the same address has it too.
+  const isOwn = toHex(encodeTransfer(found)) === toHex(encodeTransfer(transfer));
+  if (!isOwn) throw new ConflictError(header.height);
+  return { id: transferId(found), height: header.height };
 }

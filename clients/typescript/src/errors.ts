@@ -1,4 +1,17 @@
-// What a call can throw. Only a `ConflictError` proves that a transfer failed.
+// What a call can throw, by whose fault it is. Only a `ConflictError` proves that a transfer failed.
+
+/** The caller's mistake. No node can cause this by what it says, and no other would do better. */
+export class InputError extends RangeError {
+  override name = "InputError";
+
+  constructor(
+    message: string,
+    /** `insufficient_funds`, `bad_signature`, `before_checkpoint`, or else `invalid`. */
+    readonly code = "invalid",
+  ) {
+    super(message);
+  }
+}
 
 /** Bytes or an answer that do not hold up. Whoever sent them is faulty or lying. */
 export class VerificationError extends Error {
@@ -10,7 +23,7 @@ export class UnknownSetError extends VerificationError {
   override name = "UnknownSetError";
 }
 
-/** A node's refusal, with one of the codes of docs/api.md. It is the node's word. */
+/** A node's refusal, with a code of docs/api.md, or `unreachable`, `other_chain` or `timeout`. */
 export class ApiError extends Error {
   override name = "ApiError";
 
@@ -37,4 +50,19 @@ export class ConflictError extends Error {
 /** Throws a `VerificationError` unless the condition holds. */
 export function check(condition: unknown, complaint: string): asserts condition {
   if (!condition) throw new VerificationError(complaint);
+}
+
+/** Reads something that the caller gave, so that whatever is wrong with it is an `InputError`. */
+export function given<T>(what: string, read: () => T): T {
+  try {
+    return read();
+  } catch (error) {
+    if (error instanceof InputError) throw error;
+    throw new InputError(`${what}: ${(error as Error).message}`);
+  }
+}
+
+export function givenHeight(height: number): number {
+  if (Number.isSafeInteger(height) && height >= 0) return height;
+  throw new InputError(`${height} is not a height`);
 }

@@ -1,64 +1,51 @@
-// Requests to a node. A retryable refusal or a lost connection is tried again, at the next node if
-// there are several, until the signal ends it. That is safe for every route of the API.
+// One request to one node. Whatever it returns is only that node's word, even for its shape.
 
-import { ApiError, check, VerificationError } from "./errors.js";
+import { join } from "./bytes.js";
+import { ApiError, check, given, InputError, VerificationError } from "./errors.js";
 
 /** Above a full block in JSON, which is the largest honest answer. */
 const MAX_ANSWER_BYTES = 32 << 20;
-const ATTEMPT_MS = 15_000;
+const ATTEMPT_MS = 10_000;
 
 export class Http {
-  readonly #urls: string[];
+  readonly url: string;
   readonly #fetch: typeof fetch;
-  #current = 0;
 
-  constructor(urls: string[], send: typeof fetch) {
-    if (urls.length === 0) throw new RangeError("no node to ask");
-    this.#urls = urls.map((url) => new URL(url).href.replace(/\/$/, ""));
+  constructor(url: string, send: typeof fetch) {
+    this.url = given(url, () => new URL(url).href.replace(/\/$/, ""));
+    if (!/^https?:[^?#]*$/.test(this.url)) throw new InputError(`${url} is not the URL of an API`);
     this.#fetch = send;
   }
 
-  /** The answer is only the node's word, even for its shape. With a body, this is a POST. */
-  async request<T>(path: string, signal: AbortSignal, body?: Uint8Array): Promise<T> {
-    let cause: unknown;
-    for (let pause = 50; !signal.aborted; pause = Math.min(2 * pause, 1000)) {
-      try {
-        return await this.#attempt(path, signal, body);
-      } catch (error) {
-        // A search for a transfer that names its heights is an answer, however few they are.
-        const refused = error instanceof ApiError && (!error.retryable || error.searched);
-        if (refused || error instanceof VerificationError) throw error;
-        if (!signal.aborted) cause = error;
-      }
-      this.#current = (this.#current + 1) % this.#urls.length;
-      await sleep(pause * (0.5 + Math.random()), signal);
-    }
-    throw new ApiError("timeout", `gave up on ${path}: ${cause ?? signal.reason}`, true);
+  /** With a body, this is a POST. */
+  async json<T>(path: string, signal: AbortSignal, body?: Uint8Array): Promise<T> {
+    const answer = parse(await this.bytes(path, signal, body));
+    check(answer, "the answer is not JSON");
+    return answer;
   }
 
-  async #attempt(path: string, outer: AbortSignal, body?: Uint8Array) {
+  async bytes(path: string, outer: AbortSignal, body?: Uint8Array): Promise<Uint8Array> {
     const attempt = new AbortController();
     const abort = () => attempt.abort();
-    const timer = setTimeout(abort, ATTEMPT_MS);
+    const timer = setTimeout(abort, outer.aborted ? 0 : ATTEMPT_MS);
     outer.addEventListener("abort", abort);
     try {
       const headers = { "content-type": "application/octet-stream" };
       const post = body && { method: "POST", headers, body: body.slice() };
-      const url = this.#urls[this.#current] + path;
-      const response = await this.#fetch(url, { signal: attempt.signal, ...post });
-      const answer = await readJson(response);
-      if (response.ok) {
-        check(answer, "the answer is not JSON");
-        return answer;
-      }
+      // A node must not be able to send its client to another host, or off HTTPS.
+      const init = { signal: attempt.signal, redirect: "error" as const, ...post };
+      const response = await this.#fetch(this.url + path, init);
+      const answer = await read(response);
+      if (response.ok) return answer;
       // A proxy's errors are not in the API's shape.
-      const { code = "internal", message = `status ${response.status}` } = answer ?? {};
-      throw new ApiError(
-        code,
-        message,
-        answer?.retryable ?? response.status > 500,
-        answer?.searched,
-      );
+      const { status } = response;
+      const error = parse(answer) ?? {};
+      const { code = "internal", message = `status ${status}`, searched } = error;
+      const retryable = error.retryable ?? (status > 501 || status === 408 || status === 429);
+      throw new ApiError(code, message, retryable, searched);
+    } catch (error) {
+      if (error instanceof ApiError || error instanceof VerificationError) throw error;
+      throw new ApiError("unreachable", `${(error as Error).cause ?? error}`, true);
     } finally {
       abort();
       clearTimeout(timer);
@@ -67,16 +54,21 @@ export class Http {
   }
 }
 
-async function readJson(response: Response) {
+async function read(response: Response): Promise<Uint8Array> {
   const reader = response.body?.getReader();
-  const decoder = new TextDecoder();
-  let [json, size] = ["", 0];
-  for (let chunk; (chunk = (await reader?.read())?.value);) {
-    check((size += chunk.length) <= MAX_ANSWER_BYTES, "the answer is too long");
-    json += decoder.decode(chunk, { stream: true });
+  let [bytes, size] = [new Uint8Array(0), 0];
+  for (let chunk; (chunk = (await reader?.read())?.value); size += chunk.length) {
+    check(size + chunk.length <= MAX_ANSWER_BYTES, "the answer is too long");
+    if (size + chunk.length > bytes.length)
+      bytes = join(bytes, new Uint8Array(size + chunk.length));
+    bytes.set(chunk, size);
   }
+  return bytes.subarray(0, size);
+}
+
+function parse(bytes: Uint8Array) {
   try {
-    return JSON.parse(json);
+    return JSON.parse(new TextDecoder().decode(bytes));
   } catch {
     return undefined;
   }

@@ -5,10 +5,17 @@ export { verifyAccount, verifyBlock } from "./answers.js";
 export type { Account, AccountAnswer, Block, BlockAnswer } from "./answers.js";
 export type { Hex } from "./bytes.js";
 export { type CallOptions, Client, type ClientOptions, type Receipt } from "./client.js";
-export { ApiError, ConflictError, UnknownSetError, VerificationError } from "./errors.js";
+export {
+  ApiError,
+  ConflictError,
+  InputError,
+  UnknownSetError,
+  VerificationError,
+} from "./errors.js";
 export type { Fees, Genesis } from "./genesis.js";
 export type { Header } from "./header.js";
 export { AccountKey, encodeTransfer, loadPayment, savePayment, transferId } from "./transfer.js";
 export type { Payment, Transfer } from "./transfer.js";
 export { type Checkpoint, type Handover, Trust } from "./trust.js";
 export type { Action, Validator, ValidatorSet } from "./validators.js";
+export type { BlockPayments, FinalTransfer, Watch } from "./watch.js";

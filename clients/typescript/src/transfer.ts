@@ -6,7 +6,10 @@ import { sha512 } from "@noble/hashes/sha2.js";
 import { randomBytes } from "@noble/hashes/utils.js";
 import { type Address, addressToHex, formatAddress } from "./address.js";
 import { frame, fromHex, hash, type Hex, join, text, toHex, uint } from "./bytes.js";
-import { check } from "./errors.js";
+import { check, given, givenHeight, InputError } from "./errors.js";
+
+export const PAYLOAD_BYTES = 80;
+export const TRANSFER_BYTES = 144;
 
 export interface Transfer {
   from: Hex;
@@ -32,8 +35,20 @@ export class AccountKey {
 
   /** From the 32 bytes of a key file. */
   constructor(secret: Uint8Array | Hex) {
-    this.#secret = typeof secret === "string" ? fromHex(secret.trim(), 32) : secret.slice();
+    this.#secret = given("a key", () =>
+      fromHex(typeof secret === "string" ? secret.trim() : toHex(secret), 32),
+    );
     this.address = formatAddress(toHex(ed25519.getPublicKey(this.#secret)));
+  }
+
+  /** A new key from the system's randomness. Save its secret before anyone is told its address. */
+  static generate(): AccountKey {
+    return new AccountKey(randomBytes(32));
+  }
+
+  /** The secret, as a key file holds it. */
+  exportSecret(): Hex {
+    return toHex(this.#secret);
   }
 
   /** The same terms give the same bytes, and so one payment. */
@@ -47,11 +62,32 @@ export class AccountKey {
   }
 
   #sign(chainId: Hex, { to, amount, nonce }: Terms, sign: typeof signHedged): Transfer {
-    if (amount < 1n) throw new RangeError("an amount is at least 1");
+    checkAmount(amount);
     const unsigned = { from: addressToHex(this.address), to: addressToHex(to), amount, nonce };
-    const message = frame([text("kestrel/transfer/v1"), fromHex(chainId, 32)], payload(unsigned));
-    return { ...unsigned, signature: toHex(sign(message, this.#secret)) };
+    return { ...unsigned, signature: toHex(sign(signed(chainId, unsigned), this.#secret)) };
   }
+}
+
+export function checkAmount(amount: bigint): void {
+  if (typeof amount !== "bigint" || amount < 1n)
+    throw new InputError("an amount is a bigint of at least 1");
+}
+
+/** Throws an `InputError` unless every node of the chain must accept the transfer's form. */
+export function checkTransfer(chainId: Hex, transfer: Transfer): void {
+  checkAmount(transfer?.amount);
+  const holds = given("a transfer", () => {
+    const [signature, key] = [fromHex(transfer.signature, 64), fromHex(transfer.from, 32)];
+    return ed25519.verify(signature, signed(chainId, transfer), key, { zip215: true });
+  });
+  if (!holds) throw new InputError("the transfer is not signed for this chain", "bad_signature");
+}
+
+/** The message that a transfer's signature is of. */
+function signed(chainId: Hex, transfer: Omit<Transfer, "signature">): Uint8Array {
+  return given("a transfer", () =>
+    frame([text("kestrel/transfer/v1"), fromHex(chainId, 32)], payload(transfer)),
+  );
 }
 
 /**
@@ -76,9 +112,10 @@ export function savePayment({ from, to, amount, nonce, signature, unusedAt }: Pa
 }
 
 export function loadPayment(saved: string): Payment {
-  const { transfer, unused_at: unusedAt } = JSON.parse(saved);
-  check(Number.isSafeInteger(unusedAt) && unusedAt >= 0, "not a saved payment");
-  return { ...readTransfer(transfer), unusedAt };
+  return given("not a saved payment", () => {
+    const { transfer, unused_at: unusedAt } = JSON.parse(saved);
+    return { ...readTransfer(transfer), unusedAt: givenHeight(unusedAt) };
+  });
 }
 
 /** From the API's JSON. */

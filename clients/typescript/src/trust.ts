@@ -40,6 +40,20 @@ export class Trust {
     return { chain_id: this.genesis.chain_id, set: this.#sets[0] };
   }
 
+  /** The newest known set from which the block at `height` and all later ones can be verified. */
+  checkpointAt(height: number): Checkpoint {
+    return { ...this.checkpoint, set: this.#setOf(height) ?? this.#sets.at(-1)! };
+  }
+
+  /** False for a block from before the checkpoint. */
+  canVerify(height: number): boolean {
+    return this.#setOf(height) !== undefined;
+  }
+
+  #setOf(height: number): ValidatorSet | undefined {
+    return this.#sets.find((set) => set.first_epoch * this.genesis.epoch_blocks <= height);
+  }
+
   /** The first height that the newest set signs. */
   get firstHeight(): number {
     return this.#sets[0].first_epoch * this.genesis.epoch_blocks;
@@ -75,7 +89,7 @@ export class Trust {
     const heightsEpoch = Math.floor(header.height / this.genesis.epoch_blocks);
     check(header.epoch === heightsEpoch && epoch === BigInt(heightsEpoch), "the epochs differ");
 
-    const set = this.#sets.find((set) => set.first_epoch <= header.epoch);
+    const set = this.#setOf(header.height);
     check(set, "the block is older than the checkpoint");
     if (header.set !== setDigest(set)) {
       check(!this.#sets.some((set) => header.set === setDigest(set)), "a retired set signed it");

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { hash, toHex, uint, fromHex } from "../src/bytes.js";
-import { AccountKey, type AccountAnswer, ConflictError } from "../src/index.js";
+import { AccountKey, type AccountAnswer, Client, ConflictError } from "../src/index.js";
 import { addressToHex, formatAddress, loadPayment, savePayment } from "../src/index.js";
 import { forge, forgeBlock } from "./forge.js";
 import { derive, Network } from "./network.js";
@@ -108,6 +108,63 @@ describe("a real network", () => {
     await assert.rejects(network.client({ fetch: final }).send(unfunded), /not in the block/);
     const emptied = lying("/blocks/", (block) => ({ ...block, transfers: [] }));
     await assert.rejects(network.client({ fetch: emptied }).block(height), /not the block's/);
+  });
+
+  test("it gets past nodes that lie, or that swallow a transfer and call it pending", async () => {
+    const url = [network.url(0), network.url(1)];
+    const first =
+      (liar: typeof fetch): typeof fetch =>
+      (to, init) =>
+        (`${to}`.startsWith(url[0]!) ? liar : fetch)(to, init);
+    const faults: string[] = [];
+    const onFault = (url: string, fault: Error) => faults.push(`${url} ${fault.name}`);
+    const inflating = first(lying("/accounts/", (it) => ({ ...it, balance: "1" })));
+    const { balance } = await network
+      .client({ url, fetch: inflating, onFault })
+      .account(spender(9).address);
+    assert.deepEqual([balance, faults], [1_000_000_000n, [`${url[0]} VerificationError`]]);
+
+    const key = AccountKey.generate();
+    assert.equal(new AccountKey(key.exportSecret()).address, key.address);
+    const lies = [
+      { rejected: [], status: "pending" },
+      { rejected: [], status: "final", height: 1 },
+      { rejected: [{ code: "bad_signature" }] },
+    ];
+    for (const lie of lies) {
+      const liar = first(async (to, init) =>
+        `${to}`.includes("/v1/transfers") ? Response.json(lie) : fetch(to, init),
+      );
+      const client = network.client({ url, fetch: liar });
+      await client.send(await client.prepare(spender(8), key.address, 1n));
+    }
+  });
+
+  test("it tells its caller's mistakes from lies", async () => {
+    const client = network.client();
+    const { genesis } = network;
+    const payment = await client.prepare(spender(9), address, 1n);
+    const mistakes = [
+      () => new Client({ url: "localhost:9000", genesis }),
+      () => new Client({ url: network.url(0), genesis: { ...genesis, epoch_blocks: 5 } }),
+      () => new AccountKey("00"),
+      () => loadPayment("{}"),
+      () => client.account(address.slice(1)),
+      () => client.account(address, { minHeight: -1 }),
+      () => client.block(0),
+      () => client.watch(["kes1"], 1),
+      () => client.prepare(spender(9), address, 0n),
+      () => client.prepare(AccountKey.generate(), address, 1n),
+      () => client.send({ ...payment, amount: 2n }),
+      () => client.send({ ...payment, signature: "x" }),
+    ];
+    for (const mistake of mistakes) {
+      await assert.rejects(async () => mistake(), { name: "InputError" }, `${mistake}`);
+    }
+    const garbled = network.client({
+      fetch: lying("/accounts/", (it) => ({ ...it, proof: { headers: 1, certificate: 2 } })),
+    });
+    await assert.rejects(garbled.account(address), { name: "VerificationError" });
   });
 
   test("it rejects a changed balance", async () => {

@@ -10,7 +10,7 @@ import { promisify } from "node:util";
 import { hash, text, uint } from "../src/bytes.js";
 import { Client, type ClientOptions } from "../src/index.js";
 
-const KESTREL = resolve(process.env.KESTREL ?? "../../target/debug/kestrel");
+export const KESTREL = resolve(process.env.KESTREL ?? "../../target/debug/kestrel");
 const NODES = 5;
 const SEED = "typescript";
 
@@ -23,10 +23,12 @@ export class Network {
   readonly #nodes: ChildProcess[] = [];
   #basePort = 0;
 
-  async start(): Promise<void> {
+  async start(flags = ""): Promise<void> {
     this.#basePort = await freePorts(3 * NODES);
     const shape = "--validators 4 --followers 1 --accounts 200 --epoch-blocks 4";
-    await this.cli(`testnet net ${shape} --seed ${SEED} --base-port ${this.#basePort}`);
+    await this.cli(
+      `testnet net ${shape} --seed ${SEED} --base-port ${this.#basePort} ${flags}`.trim(),
+    );
     for (let node = 0; node < NODES; node++) {
       const log = openSync(join(this.#folder, `${node}.log`), "w");
       const home = join(this.#folder, `net/node${node}`);
@@ -38,6 +40,14 @@ export class Network {
     const running = this.#nodes.filter((node) => node.kill("SIGKILL"));
     await Promise.all(running.map((node) => once(node, "exit")));
     rmSync(this.#folder, { recursive: true });
+  }
+
+  kill(node: number): void {
+    this.#nodes[node]!.kill("SIGKILL");
+  }
+
+  path(name: string): string {
+    return join(this.#folder, name);
   }
 
   url(node: number): string {

@@ -1,0 +1,95 @@
+// Several nodes, and which of them to ask next. A client stays with one until that fails, lies or is
+// slow. The node then goes behind the others, for longer the more time it has wasted.
+
+import { ApiError, ConflictError, InputError, VerificationError } from "./errors.js";
+import { Http, sleep } from "./http.js";
+
+/** A node that takes longer than a block for each answer cannot keep a client up to date. */
+const SLOW_MS = 1000;
+/** A node goes behind the others for this many times as long as it kept the client waiting. */
+const PENALTY_FACTOR = 8;
+/** And for so long after a lie, or a refusal that is not retryable. Well within a call's 30 s. */
+const PENALTY_MS = 10_000;
+
+export type Fault = ApiError | VerificationError;
+
+export class Nodes {
+  /** With the time at which each one's penalty ends. The one whose ends first is asked first. */
+  readonly #nodes: { http: Http; penalty: number }[];
+  readonly #onFault: (url: string, fault: Fault) => void;
+
+  constructor(urls: string[], send: typeof fetch, onFault: (url: string, fault: Fault) => void) {
+    if (urls.length === 0) throw new InputError("no node to ask");
+    this.#nodes = urls.map((url) => ({ http: new Http(url, send), penalty: 0 }));
+    this.#onFault = onFault;
+  }
+
+  /**
+   * Puts a question to one node after another, until one answers it, none can, or the signal ends
+   * it. Every route of the API is safe to repeat.
+   */
+  async ask<T>(signal: AbortSignal, question: (node: Http) => Promise<T>): Promise<T> {
+    const [out, justAsked] = [new Map<Http, Fault>(), new Set<Http>()];
+    let [pause, last]: [number, unknown] = [50, undefined];
+    while (!signal.aborted) {
+      if (out.size === this.#nodes.length) {
+        const faults = [...out.values()];
+        throw faults.find((fault) => fault instanceof VerificationError) ?? faults[0];
+      }
+      // A question may last for hours, so even a node that has lied is asked again after a while.
+      const node = this.#ranked().find(
+        (it) => !out.has(it.http) || it.penalty < performance.now(),
+      )!;
+      if (justAsked.has(node.http)) {
+        await sleep(pause * (0.5 + Math.random()), signal);
+        pause = Math.min(2 * pause, 250);
+        justAsked.clear();
+        continue;
+      }
+      const began = performance.now();
+      const penalize = (least: number) => {
+        const now = performance.now();
+        node.penalty = now + Math.max(least, PENALTY_FACTOR * (now - began));
+      };
+      try {
+        const answer = await question(node.http);
+        if (performance.now() - began > SLOW_MS) penalize(0);
+        return answer;
+      } catch (error) {
+        if (error instanceof ConflictError) throw error;
+        const fault = asFault(error);
+        const isOut = !(fault instanceof ApiError && fault.retryable);
+        penalize(isOut ? PENALTY_MS : 0);
+        if (signal.aborted) break;
+        if (isOut) out.set(node.http, fault);
+        else out.delete(node.http);
+        justAsked.add(node.http);
+        last = fault;
+        const isEarly = fault instanceof ApiError && fault.code === "not_yet_available";
+        if (!isEarly) this.#onFault(node.http.url, fault);
+      }
+    }
+    throw new ApiError("timeout", `gave up: ${last ?? signal.reason}`, true);
+  }
+
+  /** The node at this place in the list, counting round and round. */
+  nth(place: number): Http {
+    return this.#nodes[place % this.#nodes.length]!.http;
+  }
+
+  /** Moves on from a node that has done nothing provably wrong, and nothing of use either. */
+  passOver(): void {
+    const ranked = this.#ranked();
+    ranked[0]!.penalty = ranked.at(-1)!.penalty + 1;
+  }
+
+  #ranked() {
+    return [...this.#nodes].sort((one, other) => one.penalty - other.penalty);
+  }
+}
+
+/** The caller's input is checked before any node is asked, so all else comes of an answer. */
+function asFault(error: unknown): Fault {
+  if (error instanceof ApiError || error instanceof VerificationError) return error;
+  return new VerificationError(`the answer is malformed: ${error}`);
+}

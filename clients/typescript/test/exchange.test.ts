@@ -1,0 +1,118 @@
+// Follows docs/exchange.md as it is written, on a chain with fees, while things fail.
+
+import assert from "node:assert/strict";
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { dirname, resolve } from "node:path";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { promisify } from "node:util";
+import { AccountKey } from "../src/index.js";
+import { derive, KESTREL, Network } from "./network.js";
+
+const guide = readFileSync("../../docs/exchange.md", "utf8");
+const blocks = [...guide.matchAll(/```\w+\n(.*?)```/gs)].map((match) => match[1]!);
+const [setUp, program, runProgram, watchCommand, sweep, withdraw, ...unused] = blocks;
+
+/** Passes requests on to a node, but adds to the amount of the last transfer of each block. */
+function liar(node: string) {
+  return createServer(async (request, response) => {
+    const reply = await fetch(node + request.url).catch(() => new Response("", { status: 502 }));
+    const body = new Uint8Array(await reply.arrayBuffer());
+    if (reply.ok && request.url!.includes("/raw")) body[body.length - 74]! ^= 1;
+    response.writeHead(request.method === "GET" ? reply.status : 502).end(body);
+  });
+}
+
+test("the guide credits each deposit once and pays each withdrawal once", async (t) => {
+  assert.deepEqual(unused, [], "every part of the guide is run");
+  const network = new Network();
+  t.after(() => network.stop());
+  await network.start("--transfer-fee 2 --account-fee 30");
+  const client = network.client({ url: network.url(0) });
+  await client.block(1);
+  const proxy = liar(network.url(0));
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  t.after(() => proxy.close());
+
+  const lying = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+  const env = {
+    ...process.env,
+    PATH: `${dirname(KESTREL)}:${process.env.PATH}`,
+    KESTREL_GENESIS: "net/genesis.json",
+    KESTREL_API: [lying, network.url(3), network.url(1)].join(","),
+    CLIENT: resolve("."),
+  };
+  const [cwd, path] = [network.path("."), (name: string) => network.path(name)];
+  const run = (script: string, more = {}) =>
+    promisify(execFile)("bash", ["-ec", script], {
+      cwd,
+      env: { ...env, ...more },
+      timeout: 120_000,
+    });
+  // Otherwise npm would look for a project in the folders above.
+  writeFileSync(path("package.json"), "{}");
+  await run(setUp!);
+  writeFileSync(path("deposits.mjs"), program!);
+  const customers = readFileSync(path("customers.txt"), "utf8").split(/\s/);
+  const [alice, bob] = [customers[1]!, customers[3]!];
+
+  let complaints = "";
+  const start = () => {
+    const child = spawn("bash", ["-c", `exec ${runProgram}`], { cwd, env });
+    child.stderr.on("data", (text) => (complaints += text));
+    t.after(() => child.kill("SIGKILL"));
+    return child;
+  };
+  const books = () =>
+    existsSync(path("books.json")) && JSON.parse(readFileSync(path("books.json"), "utf8"));
+  const reach = async (height: number) => {
+    for (let waited = 0; !(books().height >= height); await sleep(100)) {
+      assert.ok((waited += 100) < 120_000, complaints);
+    }
+  };
+
+  // Deposits go on while the program is killed, a node dies and the validators change.
+  const credit = { alice: 0n, bob: 0n };
+  let [running, last] = [start(), 0];
+  for (let round = 0; round < 8; round++) {
+    const deposit = async (spender: number) => {
+      const [name, to] = spender % 2 ? (["alice", alice] as const) : (["bob", bob] as const);
+      const key = new AccountKey(derive("account", spender));
+      const { height } = await client.send(await client.prepare(key, to, BigInt(100 + round)));
+      [credit[name], last] = [credit[name] + BigInt(100 + round), Math.max(last, height)];
+    };
+    await Promise.all([0, 1, 2, 3].map(deposit));
+    if (round === 1) await network.promoteFollower();
+    if (round === 3) network.kill(3);
+    if (round === 0 || round === 6) await reach(last);
+    assert.equal(running.exitCode, null, complaints);
+    running.kill("SIGKILL");
+    await once(running, "exit");
+    running = start();
+  }
+
+  await run(sweep!, { AMOUNT: `${credit.alice - 2n - 30n}` });
+  // A withdrawal to another customer is a deposit too.
+  for (let again = 0; again < 2; again++) await run(withdraw!, { TO: bob });
+  const wallet = await client.account((await run("kestrel address wallet.key")).stdout.trim(), {
+    minHeight: (await client.account(alice)).height + 2,
+  });
+  assert.equal(wallet.balance, credit.alice - 32n - 302n);
+  assert.equal((await client.account(alice)).balance, 0n);
+  await reach(wallet.height);
+  assert.deepEqual(books().credit, { alice: `${credit.alice}`, bob: `${credit.bob + 300n}` });
+  assert.ok(complaints.includes(`${lying}: VerificationError`), complaints);
+
+  // The two clients share no code, and agree.
+  const { stdout } = await run(watchCommand!, { FIRST: "1", LAST: `${wallet.height}` });
+  const seen = [];
+  for await (const block of client.watch([alice, bob], 1)) {
+    seen.push(JSON.stringify(block, (_, it) => (typeof it === "bigint" ? `${it}` : it)));
+    if (block.height === wallet.height) break;
+  }
+  assert.deepEqual(stdout.trim().split("\n"), seen);
+});
