@@ -2,6 +2,7 @@
 
 use std::{future::Future, sync::Arc, time::Instant};
 
+use commonware_consensus::types::Round;
 use kestrel_ledger::{Block, Certificate, Digest, Transition, ValidatorSet, engine::Context};
 use kestrel_trie::{Hash, Key};
 use tokio::sync::mpsc::UnboundedSender;
@@ -30,13 +31,13 @@ pub trait Application: Send + Sync + 'static {
         slot: Slot,
     ) -> impl Future<Output = Option<Built>> + Send;
 
-    /// Gets ready to propose a grandchild of a block that this node has executed, with up to
-    /// `limit` transfers. The call is dropped when the block between them arrives.
+    /// Gets ready to propose a grandchild of a block that this node has executed. The call is dropped
+    /// when the block between them arrives.
     fn expect_turn(
         &self,
         grandparent: Arc<Block>,
         ancestors: Ancestors,
-        limit: usize,
+        turn: ComingTurn,
     ) -> impl Future<Output = ()> + Send;
 
     /// Gets ready for the block of `turn`, whose leader has hinted that it will touch keys with the same
@@ -88,6 +89,17 @@ pub struct Slot {
     pub deadline: Instant,
     /// Tells the other validators of keys that the block is likely to touch. Send each key once, in
     /// a few batches of up to [`MAX_HINT_KEYS`](crate::MAX_HINT_KEYS).
+    pub hints: UnboundedSender<Vec<Key>>,
+}
+
+/// A turn to propose that comes after the next.
+#[derive(Clone, Debug)]
+pub struct ComingTurn {
+    /// Its round.
+    pub round: Round,
+    /// As [`Slot::limit`].
+    pub limit: usize,
+    /// As [`Slot::hints`], for this turn's block and the one before.
     pub hints: UnboundedSender<Vec<Key>>,
 }
 

@@ -14,12 +14,13 @@ use commonware_consensus::types::{Round, View};
 use commonware_utils::SystemTimeExt;
 use kestrel_ledger::{Transition, engine::Context};
 use parking_lot::Mutex;
-use tokio::{sync::mpsc::unbounded_channel, time::timeout};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Built, Slot,
+    Built, ComingTurn, Slot,
     blocks::Coded,
+    hints::Notice,
     review::{Review, Reviews},
     roster::Roster,
 };
@@ -67,23 +68,26 @@ impl Drafter {
     pub fn follow(&self, review: Arc<Review>) {
         match self.turn_after(review.round) {
             Some((0, turn)) => self.begin(turn, review),
-            Some((1, _)) => self.expect_turn(review),
+            Some((1, turn)) => self.expect_turn(turn, review),
             _ => {}
         }
     }
 
-    fn expect_turn(&self, review: Arc<Review>) {
+    fn expect_turn(&self, turn: Round, review: Arc<Review>) {
         let (mut early, round) = (self.early.lock(), review.round);
         if early.expecting.as_ref().is_some_and(|(begun, _)| *begun >= round) {
             return;
         }
-        let reviews = self.reviews.clone();
+        let (reviews, roster) = (self.reviews.clone(), self.roster.clone());
         let work = tokio::spawn(async move {
-            let Reviews { host, blocks, block_size, timing, .. } = &*reviews;
+            let Reviews { host, blocks, block_size, hints, timing, .. } = &*reviews;
             let block = review.placed_block().await?.inner_shared();
             review.verdict().await.filter(|is_valid| *is_valid)?;
             let limit = block_size.lock().limit();
-            let expect = host.expect_turn(block.clone(), blocks.ancestors_of(block), limit);
+            let expect = hints.sending(&roster, turn, Notice::Early, |hints| {
+                let turn = ComingTurn { round: turn, limit, hints };
+                host.expect_turn(block.clone(), blocks.ancestors_of(block), turn)
+            });
             timeout(timing.grace(), expect).await.ok()
         });
         early.expecting = Some((round, AbortOnDropHandle::new(work)));
@@ -124,32 +128,25 @@ impl Drafter {
     }
 
     async fn build(self, context: Context, parent: Coded) -> Option<Draft> {
-        let Reviews { host, blocks, pace, block_size, timing, .. } = &*self.reviews;
+        let Reviews { host, blocks, pace, block_size, hints, timing, .. } = &*self.reviews;
         self.early.lock().expecting = None;
         let (asked, parent) = (Instant::now(), parent.inner_shared());
         let due = pace.lock().due(parent.height(), asked);
         let cut = due.checked_sub(pace.lock().head_start()).map_or(asked, |cut| cut.max(asked));
-        let (round, (hints, mut to_hint)) = (context.round, unbounded_channel());
-        let slot = Slot {
-            context,
-            set: self.roster.set.clone(),
-            timestamp: (SystemTime::now() + due.saturating_duration_since(asked)).epoch_millis(),
-            limit: block_size.lock().limit(),
-            cut,
-            deadline: cut.max(asked + timing.reading()),
-            hints,
-        };
-        let propose = host.propose(parent.clone(), blocks.ancestors_of(parent), slot);
-        let hint = async {
-            while let Some(keys) = to_hint.recv().await {
-                self.reviews.hints.send(&self.roster, round, &keys);
-            }
-            std::future::pending().await
-        };
-        let Built { block, transition, cut } = tokio::select! {
-            built = propose => built?,
-            never = hint => never,
-        };
+        let propose = hints.sending(&self.roster, context.round, Notice::Due, |hints| {
+            let wait = due.saturating_duration_since(asked);
+            let slot = Slot {
+                context,
+                set: self.roster.set.clone(),
+                timestamp: (SystemTime::now() + wait).epoch_millis(),
+                limit: block_size.lock().limit(),
+                cut,
+                deadline: cut.max(asked + timing.reading()),
+                hints,
+            };
+            host.propose(parent.clone(), blocks.ancestors_of(parent), slot)
+        });
+        let Built { block, transition, cut } = propose.await?;
         let block = blocks.encode(block, &self.roster.set).await;
         Some(Draft { block, transition, due, took: cut.elapsed() })
     }

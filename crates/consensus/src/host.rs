@@ -10,7 +10,7 @@ use kestrel_ledger::{Block, Certificate, ValidatorSet};
 use kestrel_trie::Key;
 use tokio::{runtime, task::JoinSet};
 
-use crate::{Ancestors, Application, Built, Event, Slot, Turn, Verdict};
+use crate::{Ancestors, Application, Built, ComingTurn, Event, Slot, Turn, Verdict};
 
 type Call<T> = BoxFuture<'static, T>;
 
@@ -18,7 +18,12 @@ type Call<T> = BoxFuture<'static, T>;
 pub(crate) trait Host: Send + Sync {
     fn caught_up(&self) -> Call<()>;
     fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Call<Option<Built>>;
-    fn expect_turn(&self, grandparent: Arc<Block>, ancestors: Ancestors, limit: usize) -> Call<()>;
+    fn expect_turn(
+        &self,
+        grandparent: Arc<Block>,
+        ancestors: Ancestors,
+        turn: ComingTurn,
+    ) -> Call<()>;
     fn read_ahead(&self, turn: Turn, keys: Vec<Key>) -> Call<()>;
     fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Call<Verdict>;
     fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) -> Call<()>;
@@ -63,8 +68,13 @@ impl<A: Application> Host for Hosted<A> {
         self.call(|node| async move { node.propose(parent, ancestors, slot).await })
     }
 
-    fn expect_turn(&self, grandparent: Arc<Block>, ancestors: Ancestors, limit: usize) -> Call<()> {
-        self.call(|node| async move { node.expect_turn(grandparent, ancestors, limit).await })
+    fn expect_turn(
+        &self,
+        grandparent: Arc<Block>,
+        ancestors: Ancestors,
+        turn: ComingTurn,
+    ) -> Call<()> {
+        self.call(|node| async move { node.expect_turn(grandparent, ancestors, turn).await })
     }
 
     fn read_ahead(&self, turn: Turn, keys: Vec<Key>) -> Call<()> {

@@ -68,7 +68,7 @@ mod status;
 mod verdict;
 mod wiring;
 
-pub use application::{Application, Built, Event, Slot, Step, Turn, Voted, Wait};
+pub use application::{Application, Built, ComingTurn, Event, Slot, Step, Turn, Voted, Wait};
 pub use blocks::Ancestors;
 pub use config::Config;
 pub use damage::{is_damage, report_damage};

@@ -13,12 +13,12 @@ use crate::{
     Admission, Full, Mempool, Rejection,
     mempool::identify,
     pool::{Identified, Origin},
-    screen::{Accounts, SAMPLE},
+    screen::Accounts,
     wire::Forwarded,
 };
 
-/// For each transfer of a good sample, so many more from the same peer are taken without one.
-/// Among hundreds of nodes a call has only a few, and each would otherwise read the state.
+/// For each transfer of a batch whose sample was good, so many more from the same peer are taken
+/// without one. Each call would otherwise read the state, which takes a joiner a round trip.
 const CREDIT: usize = 16;
 
 /// The part of a peer's batch that the pool holds or has room for.
@@ -106,7 +106,7 @@ impl Mempool {
                 return 0;
             }
             if !on_credit && !offer.new.is_empty() {
-                shared.credit.lock().insert(caller, CREDIT * offer.new.len().min(SAMPLE));
+                shared.credit.lock().insert(caller, CREDIT * offer.new.len());
             }
             let (indices, batch): (Vec<_>, Vec<_>) = offer.transfers.into_iter().unzip();
             let done = shared.pool.lock().add_relayed(origin, backlog, &batch);

@@ -6,19 +6,23 @@
 //! the next leader, so a slow disk or a slow peer makes a block smaller, and hardly later.
 //!
 //! Each load is also a hint, on which the other validators load the same keys. The leader after
-//! next begins in the same way but sends no hints, so that a backlog can fill its block.
+//! next does the same for the transfers of both coming blocks. So behind a backlog all validators
+//! read a block ahead, and no leader has two blocks to read in the time of one.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use kestrel_consensus::{MAX_HINT_KEYS, Slot};
-use kestrel_ledger::{Address, Transfer};
+use kestrel_ledger::{Address, Block, Transfer};
+use kestrel_mempool::Mempool;
 use kestrel_trie::{Key, Position};
-use kestrel_work::blocking;
+use kestrel_work::{blocking, finished};
 use rand::seq::IndexedRandom;
+use tokio::sync::mpsc::UnboundedSender;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 use tracing::debug;
 
 use crate::state::State;
@@ -38,9 +42,26 @@ const GRACE: Duration = Duration::from_millis(150);
 /// So many keys of a hint are compared with its block.
 const SAMPLE: usize = 64;
 
-/// Looks into the mempool. It blocks.
-pub trait Candidates: Fn() -> Vec<Transfer> + Clone + Send + 'static {}
-impl<F: Fn() -> Vec<Transfer> + Clone + Send + 'static> Candidates for F {}
+/// Later than consensus waits for the parent of a coming turn.
+const FAR_OFF: Duration = Duration::from_secs(10);
+
+type Hints = UnboundedSender<Vec<Key>>;
+
+/// The transfers that wait for a place in a child of the `pending` blocks.
+pub struct Waiting {
+    pub mempool: Mempool,
+    pub pending: Vec<Arc<Block>>,
+    /// How many of them are to be read.
+    pub limit: usize,
+}
+
+impl Waiting {
+    /// Twice as many as are to be read. Behind a backlog the order changes as more arrive, and what
+    /// was read for an earlier look or on another leader's hint can fill the block. It blocks.
+    fn candidates(&self) -> Vec<Transfer> {
+        self.mempool.candidates_after(&self.pending, 2 * self.limit)
+    }
+}
 
 /// Reads what the leader of `view` has hinted. It stops if that view's block shows the hint to be
 /// false, so that the block's own keys and the next turn have the disk and the link.
@@ -66,29 +87,31 @@ fn is_mostly_in(hinted: &[Key], sorted: &[Key]) -> bool {
     2 * hinted.iter().filter(is_in).count() >= hinted.len()
 }
 
-/// Reads ahead for `candidates` until it is dropped.
-pub async fn before_parent(state: &State, candidates: impl Candidates) {
-    let mut reading = Reading::default();
-    loop {
-        let (candidates, next_look) = (candidates.clone(), sleep(LOOK_EVERY));
-        reading = blocking(move || reading.with(candidates())).await;
-        while let Some(keys) = reading.next_batch() {
-            state.read_ahead(keys).await;
-        }
-        next_look.await;
-    }
+/// Reads ahead for a turn whose parent has yet to come. It ends by being dropped.
+pub async fn before_parent(state: &Arc<State>, waiting: Waiting, hints: &Hints) {
+    let cut = Instant::now() + FAR_OFF;
+    read(state, waiting, hints, (cut, cut), std::future::ready(())).await;
 }
 
-/// Reads ahead for `candidates` until the slot's cut, and for as long after it as `parent` takes.
-/// Returns the result of `parent`, and the last candidates, of which some may not have been read.
+/// Reads ahead until the slot's cut, and for as long after it as `parent` takes. Returns the result
+/// of `parent`, and the last candidates, of which some may not have been read.
 pub async fn until_cut<T>(
     state: &Arc<State>,
+    waiting: Waiting,
     slot: &Slot,
-    candidates: impl Candidates,
     parent: impl Future<Output = T>,
 ) -> (T, Vec<Transfer>) {
-    let (began, cut, mut deadline) =
-        (Instant::now(), slot.cut.into(), Instant::from(slot.deadline));
+    read(state, waiting, &slot.hints, (slot.cut.into(), slot.deadline.into()), parent).await
+}
+
+async fn read<T>(
+    state: &Arc<State>,
+    waiting: Waiting,
+    hints: &Hints,
+    (cut, mut deadline): (Instant, Instant),
+    parent: impl Future<Output = T>,
+) -> (T, Vec<Transfer>) {
+    let (began, limit, waiting) = (Instant::now(), waiting.limit, Arc::new(waiting));
     let (mut looks, mut reading) = (Looks::until(cut), Reading::default());
     let (mut looking, mut loading) = (JoinSet::new(), JoinSet::new());
     let mut loads_began = HashMap::<_, Instant>::new();
@@ -112,17 +135,20 @@ pub async fn until_cut<T>(
                 looks.load_time = loads_began.remove(&load).map_or(Duration::ZERO, |at| at.elapsed());
             }
             Some(Ok(found)) = looking.join_next() => {
-                reading = blocking(move || reading.with(found)).await;
+                reading = blocking(move || reading.with(found, limit)).await;
                 looks.look_time = looks.last.map_or(Duration::ZERO, |last| last.elapsed());
             }
             () = until(look.unwrap_or(cut)), if look.is_some() => {
                 looks.last = Some(Instant::now());
-                looking.spawn_blocking(candidates.clone());
+                let waiting = waiting.clone();
+                looking.spawn_blocking(move || waiting.candidates());
             }
             () = until(load), if may_load => {
                 let (Some(keys), state) = (reading.next_batch(), state.clone()) else { continue };
-                let _ = slot.hints.send(keys.clone());
-                let task = loading.spawn(async move { state.read_ahead(keys).await });
+                let _ = hints.send(keys.clone());
+                // It outlasts the turn, since what this block leaves is for the next.
+                let load = tokio::spawn(async move { state.read_ahead(keys).await });
+                let task = loading.spawn(finished(load));
                 loads_began.insert(task.id(), Instant::now());
             }
             () = until(end), if executed.is_some() => {
@@ -192,8 +218,9 @@ struct Reading {
 }
 
 impl Reading {
-    fn with(mut self, candidates: Vec<Transfer>) -> Self {
-        let named = candidates.iter().flat_map(|transfer| [transfer.from, transfer.to]);
+    /// Adds the keys of the first `limit` of the `candidates`.
+    fn with(mut self, candidates: Vec<Transfer>, limit: usize) -> Self {
+        let named = candidates.iter().take(limit).flat_map(|transfer| [transfer.from, transfer.to]);
         self.waiting.extend(named.filter(|it| self.known.insert(*it)).map(|it| it.key()));
         Self { candidates, ..self }
     }
@@ -244,9 +271,9 @@ mod tests {
         let pay = |n: u32| Transfer { to: Address(Key::of(&n.to_be_bytes()).0), ..paid };
         let transfers: Vec<_> = (0..10_000).map(pay).collect();
 
-        let mut reading = Reading::default().with(transfers[..99].to_vec());
+        let mut reading = Reading::default().with(transfers.clone(), 99);
         assert_eq!(reading.next_batch().map(|keys| keys.len()), Some(100));
-        let mut reading = reading.with(transfers.clone());
+        let mut reading = reading.with(transfers.clone(), 10_000);
         let batches: Vec<_> = std::iter::from_fn(|| reading.next_batch()).collect();
         assert_eq!(batches.iter().map(Vec::len).collect::<Vec<_>>(), [4950, 4951]);
         assert_eq!(batches[0][0], transfers[99].to.key());

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use kestrel_chain::AddError;
 use kestrel_client::{Stage, Stages};
 use kestrel_consensus::{
-    Ancestors, Application, Built, Event, Invalid, Missing, Slot, Step, Turn, Verdict, Wait,
+    Ancestors, Application, Built, ComingTurn, Event, Invalid, Missing, Slot, Step, Turn, Verdict,
+    Wait,
 };
 use kestrel_ledger::{
     Block, Certificate, Draft, Genesis, Touched, Transfer, Transition, ValidatorSet,
@@ -18,7 +19,7 @@ use tracing::{debug, warn};
 
 use crate::duty::Duty;
 use crate::http::Api;
-use crate::read_ahead;
+use crate::read_ahead::{self, Waiting};
 use crate::stages::{Stopwatches, round_of};
 use crate::state::{Failure, Staged, State};
 
@@ -79,17 +80,18 @@ impl Validator {
         slot: Slot,
     ) -> Result<Built, Failure> {
         let pending = self.not_yet_final(parent.clone(), ancestors.clone()).await;
-        let (mempool, most) = (self.mempool.clone(), slot.limit);
-        let waiting = move || mempool.candidates_after(&pending, most);
+        let limit = slot.limit;
+        let waiting = Waiting { mempool: self.mempool.clone(), pending, limit };
         let executed = self.state.after(parent.clone(), ancestors);
         let (state, candidates) =
-            read_ahead::until_cut(&self.state, &slot, waiting, executed).await;
+            read_ahead::until_cut(&self.state, waiting, &slot, executed).await;
         let (state, began, _pause) = (state?, Instant::now(), self.state.syncer.pause_fill());
 
         let (syncer, version) = (self.state.syncer.clone(), state.clone());
-        let (keys, candidates) =
-            blocking(move || only_read(candidates, |keys| syncer.not_in_memory(&version, keys)))
-                .await;
+        let (keys, candidates) = blocking(move || {
+            only_read(candidates, limit, |keys| syncer.not_in_memory(&version, keys))
+        })
+        .await;
         let accounts = self.state.syncer.in_memory(&state, &keys).await;
         let gathered = began.elapsed();
         let (syncer, tried, fees) =
@@ -102,7 +104,7 @@ impl Validator {
             Ok::<_, Failure>((transfers, Staged { version, transition }))
         })
         .await?;
-        debug!(most, tried, chosen = transfers.len(), ?gathered, took = ?began.elapsed(), "built a block");
+        debug!(limit, tried, chosen = transfers.len(), ?gathered, took = ?began.elapsed(), "built a block");
 
         let (context, timestamp, changes) = (slot.context, slot.timestamp, self.mempool.changes());
         let transition = after.transition;
@@ -113,19 +115,20 @@ impl Validator {
     }
 }
 
-/// Those `candidates` that have none of their keys among the `unread`, and the keys that they have.
+/// The first `limit` of the `candidates` that have no key among the `unread`, and their keys.
 fn only_read(
     candidates: Vec<Transfer>,
+    limit: usize,
     unread: impl FnOnce(&[Key]) -> Vec<Key>,
 ) -> (Vec<Key>, Vec<Transfer>) {
     let Touched { keys, places } = Touched::by(&candidates);
     let unread = unread(&keys);
-    if unread.is_empty() {
+    if unread.is_empty() && candidates.len() <= limit {
         return (keys, candidates);
     }
     let is_read = |place: &usize| unread.binary_search(&keys[*place]).is_err();
     let read = candidates.into_iter().zip(places).filter(|(_, places)| places.iter().all(is_read));
-    let read: Vec<_> = read.map(|(transfer, _)| transfer).collect();
+    let read: Vec<_> = read.map(|(transfer, _)| transfer).take(limit).collect();
     (kestrel_ledger::keys(&read), read)
 }
 
@@ -148,12 +151,12 @@ impl Application for Validator {
         built.inspect_err(|reason| debug!(%reason, "passing the turn")).ok()
     }
 
-    async fn expect_turn(&self, grandparent: Arc<Block>, ancestors: Ancestors, limit: usize) {
+    async fn expect_turn(&self, grandparent: Arc<Block>, ancestors: Ancestors, turn: ComingTurn) {
         // The parent will take the first of them, and probably as many as the grandparent did.
-        let (mempool, most) = (self.mempool.clone(), grandparent.transfers().len() + limit);
+        let limit = grandparent.transfers().len() + turn.limit;
         let pending = self.not_yet_final(grandparent, ancestors).await;
-        let waiting = move || mempool.candidates_after(&pending, most);
-        read_ahead::before_parent(&self.state, waiting).await;
+        let waiting = Waiting { mempool: self.mempool.clone(), pending, limit };
+        read_ahead::before_parent(&self.state, waiting, &turn.hints).await;
     }
 
     async fn read_ahead(&self, turn: Turn, keys: Vec<Key>) {

@@ -126,9 +126,10 @@ impl Host for Leader {
         &self,
         block: Arc<Block>,
         line: Ancestors,
-        limit: usize,
+        mut turn: crate::ComingTurn,
     ) -> BoxFuture<'static, ()> {
-        self.host.expect_turn(block, line, limit)
+        turn.hints = self.adversary.hints(turn.round, turn.hints);
+        self.host.expect_turn(block, line, turn)
     }
 
     fn read_ahead(&self, turn: crate::Turn, keys: Vec<Key>) -> BoxFuture<'static, ()> {

@@ -127,6 +127,10 @@ impl Blocks {
 
     /// Marshal may close a subscription or drop a fetch without a word, so both are renewed.
     async fn wait_for(&self, commitment: Commitment, fallback: CommitmentFallback) -> Coded {
+        // Marshal is one task, which also makes and deletes files. A vote need not wait for that.
+        if let Some(block) = self.recent.find(|known| known == commitment) {
+            return block;
+        }
         let mut patience = ASK_AGAIN;
         loop {
             tokio::select! {

@@ -29,7 +29,7 @@ impl Recent {
         blocks.push_front(block);
     }
 
-    fn find(&self, is_wanted: impl Fn(Commitment) -> bool) -> Option<Coded> {
+    pub fn find(&self, is_wanted: impl Fn(Commitment) -> bool) -> Option<Coded> {
         self.0.lock().iter().find(|block| is_wanted(block.commitment())).cloned()
     }
 }

@@ -4,10 +4,12 @@
 //! A hint binds nobody and decides no vote. Without hints a validator loads a block's paths when
 //! the block arrives, and votes later.
 //!
-//! - **Who.** A hint is signed by the leader of its turn, which must be one of the next few.
+//! - **Who.** A hint is signed by the leader of its turn, which must be one of the next few. An honest
+//!   leader begins two blocks before its own. Its *early* hints name the transfers that the block in
+//!   between will take, so they stand in for that leader's, should it send none or false ones.
 //! - **How much.** A turn has a [quota] of messages and of keys.
-//! - **When.** Hints are read a few at a time, from the opening of their turn until its block
-//!   arrives. So false ones cannot delay the vote before.
+//! - **When.** A turn's hints are read a few at a time, from the opening of the turn before until its
+//!   own block arrives. So two turns share the time that votes leave, and false hints get half of it.
 //! - **Which way.** In a small set the leader sends to everyone. A large set is divided into groups
 //!   of about the square root of its size. The leader sends to one member of each, who passes the
 //!   hint on to the others. If that member does not, its group has no hints for one block.
@@ -15,16 +17,22 @@
 mod quota;
 pub(crate) mod wire;
 
-use std::{convert::Infallible, sync::Arc};
+use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc};
 
-use commonware_consensus::types::Round;
+use commonware_consensus::types::{Round, View};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Blocker, Receiver, Recipients, Sender};
 use commonware_runtime::IoBuf;
 use kestrel_ledger::{Genesis, NodeKey, engine};
 use kestrel_trie::Key;
 use parking_lot::Mutex;
-use tokio::{sync::Semaphore, task::JoinSet};
+use tokio::{
+    sync::{
+        Semaphore,
+        mpsc::{UnboundedSender, unbounded_channel},
+    },
+    task::JoinSet,
+};
 
 use self::{
     quota::Quota,
@@ -39,7 +47,7 @@ use crate::{
     routes::{Job, Routes},
 };
 
-/// So many hints are read at once, which keeps a disk or a link busy while one is being hashed.
+/// So many hints of a turn are read at once, which keeps a disk or a link busy while one is being hashed.
 const READ_AT_ONCE: usize = 3;
 
 pub(crate) struct Hints<S = Outlet> {
@@ -49,9 +57,23 @@ pub(crate) struct Hints<S = Outlet> {
     key: NodeKey,
     namespace: Vec<u8>,
     quota: Mutex<Quota>,
-    /// This node's latest turn, and how many hints it has sent for that.
-    sent: Mutex<(Round, u8)>,
-    readers: Semaphore,
+    sent: Mutex<Sent>,
+}
+
+/// What this node has hinted for its latest turn.
+#[derive(Clone, Copy, Default)]
+struct Sent {
+    round: Round,
+    hints: u8,
+    keys: usize,
+}
+
+/// Whether the parent of a leader's block is here.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Notice {
+    /// It is not. Such hints may use half of the turn's quota.
+    Early,
+    Due,
 }
 
 impl<S: Sender<PublicKey = PublicKey>> Hints<S> {
@@ -69,22 +91,43 @@ impl<S: Sender<PublicKey = PublicKey>> Hints<S> {
             key,
             namespace: namespace(genesis),
             quota: Mutex::default(),
-            sent: Mutex::new((Round::zero(), 0)),
-            readers: Semaphore::new(READ_AT_ONCE),
+            sent: Mutex::default(),
         }
     }
 
-    /// Tells the other validators of `keys` that this node's block in `round` is likely to touch.
-    pub fn send(&self, roster: &Roster, round: Round, keys: &[Key]) {
-        let number = {
-            let mut sent = self.sent.lock();
-            let number = if sent.0 == round { sent.1 } else { 0 };
-            *sent = (round, number.saturating_add(1));
-            number
-        };
-        if number >= MAX_HINTS || keys.is_empty() {
+    /// Runs the application's `work` for this node's turn in `round`, and sends its hints.
+    pub async fn sending<W: Future>(
+        &self,
+        roster: &Roster,
+        round: Round,
+        notice: Notice,
+        work: impl FnOnce(UnboundedSender<Vec<Key>>) -> W,
+    ) -> W::Output {
+        let (hints, mut to_send) = unbounded_channel();
+        let mut work = pin!(work(hints));
+        loop {
+            tokio::select! {
+                biased;
+                Some(keys) = to_send.recv() => self.send(roster, round, notice, &keys),
+                output = &mut work => return output,
+            }
+        }
+    }
+
+    fn send(&self, roster: &Roster, round: Round, notice: Notice, keys: &[Key]) {
+        let parts = if notice == Notice::Early { 2 } else { 1 };
+        let (most_hints, most_keys) =
+            (MAX_HINTS / parts, self.quota.lock().keys() / parts as usize);
+        let mut sent = self.sent.lock();
+        if sent.round != round {
+            *sent = Sent { round, ..Sent::default() };
+        }
+        let (number, keys) =
+            (sent.hints, &keys[..keys.len().min(most_keys.saturating_sub(sent.keys))]);
+        if number >= most_hints || keys.is_empty() {
             return;
         }
+        (sent.hints, sent.keys) = (number + 1, sent.keys + keys.len());
         let mut to = self.routes.draw(roster, round, Job::Relay);
         to.retain(|&index| Some(index) != roster.me());
         if !self.routes.is_direct(roster) {
@@ -115,11 +158,16 @@ impl<S: Sender<PublicKey = PublicKey>> Hints<S> {
         host: Arc<dyn Host>,
         mut blocker: impl Blocker<PublicKey = PublicKey>,
     ) -> Result<Infallible, Error> {
-        let mut reads = JoinSet::new();
+        let (mut reads, mut readers) = (JoinSet::new(), BTreeMap::new());
         while let Ok((peer, bytes)) = inlet.recv().await {
             while reads.try_join_next().is_some() {}
             match self.receive(&peer, bytes) {
-                Ok(Some(hint)) => _ = reads.spawn(self.clone().read(hint, host.clone())),
+                Ok(Some(hint)) => {
+                    readers.retain(|_, readers| Arc::strong_count(readers) > 1);
+                    let new = || Arc::new(Semaphore::new(READ_AT_ONCE));
+                    let readers = readers.entry(hint.round).or_insert_with(new).clone();
+                    reads.spawn(self.clone().read(hint, readers, host.clone()));
+                }
                 Ok(None) => {}
                 Err(Invalid) => {
                     tracing::warn!(%peer, "a validator sent an invalid hint");
@@ -156,12 +204,16 @@ impl<S: Sender<PublicKey = PublicKey>> Hints<S> {
 
     /// A read that has begun is left to the application, also if the quorum moves on: this node's own execution of
     /// the block may be waiting for it.
-    async fn read(self: Arc<Self>, hint: Hint, host: Arc<dyn Host>) {
-        self.progress.wait_for(|now| now.round >= hint.round).await;
-        let _reader = self.readers.acquire().await;
+    async fn read(self: Arc<Self>, hint: Hint, readers: Arc<Semaphore>, host: Arc<dyn Host>) {
         let Some((roster, now)) = self.progress.current() else { return };
-        if now == hint.round && !self.quota.lock().is_proposed(now) {
-            host.read_ahead(roster.turn(now.view().get()), hint.keys()).await;
+        let turn = roster.turn(hint.round.view().get());
+        let before = self.routes.turns_after(&roster, now).take_while(|it| it.view < turn.view);
+        let opens = before.last().map_or(now, |it| Round::new(now.epoch(), View::new(it.view)));
+        self.progress.wait_for(|now| now.round >= opens).await;
+        let _reader = readers.acquire().await;
+        let is_coming = self.progress.current().is_some_and(|(_, now)| now <= hint.round);
+        if is_coming && !self.quota.lock().is_proposed(hint.round) {
+            host.read_ahead(turn, hint.keys()).await;
         }
     }
 

@@ -9,7 +9,9 @@ use super::wire::MAX_HINT_KEYS;
 
 /// Hints are taken for this node's view and so many more, whose leaders may all be absent.
 const VIEWS_AHEAD: u64 = 8;
-/// A turn's hints may name the keys of a block that is so many times as large as the recent ones.
+/// A turn's hints may name the keys of so many blocks: its own, and the one before.
+const BLOCKS: usize = 2;
+/// Each of those may be a block that is so many times as large as the recent ones.
 const GROWTH: usize = 2;
 
 #[derive(Default)]
@@ -33,12 +35,17 @@ impl Quota {
     pub fn allows(&self, now: Round, round: Round, number: u8, keys: usize) -> bool {
         let ahead = round.view().get().checked_sub(now.view().get());
         let spent = self.turns.get(&round).copied().unwrap_or_default();
-        let transfers = self.block_size.map_or(MAX_TRANSFERS, |size| GROWTH * size);
         round.epoch() == now.epoch()
             && ahead.is_some_and(|ahead| ahead <= VIEWS_AHEAD)
             && spent.numbers & (1 << number) == 0
-            && spent.keys + keys <= (2 * transfers.min(MAX_TRANSFERS)).max(MAX_HINT_KEYS)
+            && spent.keys + keys <= self.keys()
             && !spent.is_proposed
+    }
+
+    /// The most keys for one turn.
+    pub fn keys(&self) -> usize {
+        let transfers = self.block_size.map_or(MAX_TRANSFERS, |size| GROWTH * size);
+        (BLOCKS * 2 * transfers.min(MAX_TRANSFERS)).max(MAX_HINT_KEYS)
     }
 
     /// Counts a hint that is allowed, and whose signature holds.
@@ -84,10 +91,10 @@ mod tests {
     }
 
     #[test]
-    fn a_turn_gets_twice_the_keys_of_recent_blocks_and_a_few_messages() {
+    fn a_turn_gets_twice_the_keys_of_two_recent_blocks_and_a_few_messages() {
         let mut quota = Quota::default();
         quota.executed(5000);
-        assert_eq!(flood(&mut quota, 10, 5000), 20_000);
+        assert_eq!(flood(&mut quota, 10, 5000), 40_000);
         assert_eq!(flood(&mut quota, 11, 1), usize::from(MAX_HINTS));
         (0..99).for_each(|_| quota.executed(0));
         assert_eq!(flood(&mut quota, 12, 4096), MAX_HINT_KEYS);

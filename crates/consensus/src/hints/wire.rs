@@ -11,8 +11,8 @@ use kestrel_trie::Key;
 
 /// The most keys in one hint.
 pub const MAX_HINT_KEYS: usize = 8192;
-/// The most hints for one turn. A full block takes ten.
-pub(crate) const MAX_HINTS: u8 = 16;
+/// The most hints for one turn. A full block takes ten, and as many are early.
+pub(crate) const MAX_HINTS: u8 = 32;
 
 /// Among billions of random keys no path is 64 levels long, so 8 bytes of a key find its leaf.
 type Prefix = u64;

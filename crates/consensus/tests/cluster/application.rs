@@ -38,6 +38,8 @@ pub struct Behaviour {
     pub transfers: AtomicUsize,
     /// It hints one key in each of its turns.
     pub hints: AtomicBool,
+    /// The same, but before the parent of its block is here.
+    pub hints_early: AtomicBool,
     pub lacks_data: AtomicBool,
     /// It reaches validators, but nobody tells it of blocks that it has missed.
     pub is_uninformed: AtomicBool,
@@ -138,7 +140,11 @@ impl Application for TestNode {
         })
     }
 
-    async fn expect_turn(&self, _: Arc<Block>, _: Ancestors, _: usize) {}
+    async fn expect_turn(&self, _: Arc<Block>, _: Ancestors, turn: kestrel_consensus::ComingTurn) {
+        if self.behaviour.hints_early.load(SeqCst) {
+            let _ = turn.hints.send(vec![hinted_key(turn.round.view().get())]);
+        }
+    }
 
     async fn read_ahead(&self, _: kestrel_consensus::Turn, keys: Vec<Key>) {
         self.record.lock().hinted.entry(self.index).or_default().extend(keys);

@@ -39,3 +39,13 @@ async fn of_a_flood_of_hints_only_a_turns_quota_is_read() {
     let turns = plan.counts()[&Behaviour::HintFlood];
     assert!(log.hinted.values().all(|keys| keys.len() <= turns * MAX_HINT_KEYS));
 }
+
+#[tokio::test]
+async fn an_early_hint_is_read_although_its_turn_never_gets_a_block() {
+    let mut network = Network::new(4, 0, 1000);
+    network.block_time = UNHURRIED;
+    network.behaviour(0).hints_early.store(true, SeqCst);
+    network.behaviour(0).stalls.store(true, SeqCst);
+    network.start(0..4);
+    network.until("hints everywhere", |log| log.hinted.len() == 3).await;
+}

@@ -124,7 +124,12 @@ impl Load {
             .compute(keys.len(), move || {
                 keys.sort_unstable();
                 keys.dedup();
-                let needs = load.shared.local.needs(target, &keys, load.priority);
+                let mut needs = load.shared.local.needs(target, &keys, load.priority);
+                // What another load is bringing will be in memory, and need not be there twice.
+                if load.priority == Priority::Ahead {
+                    let awaited = std::mem::take(&mut needs.awaited);
+                    keys.retain(|key| awaited.binary_search(key).is_err());
+                }
                 let runs = load.runs(&needs.keys);
                 (Arc::<[Key]>::from(keys), needs, runs)
             })
