@@ -15,17 +15,27 @@ use kestrel_ledger::{
     engine::{Coding, Commitment},
 };
 
-use super::{Coded, digested, pieces::Piece};
+use super::{
+    Coded, digested,
+    pieces::{Cut, Piece},
+};
 
 pub(super) struct Assembly {
     commitment: Commitment,
     heard: HashSet<PublicKey>,
+    cut: Cut,
     shards: BTreeMap<u16, <Coding as Scheme>::CheckedShard>,
 }
 
 impl Assembly {
     pub fn new(commitment: Commitment) -> Self {
-        Self { commitment, heard: HashSet::new(), shards: BTreeMap::new() }
+        let [_, narrow] = Cut::both(commitment.config());
+        Self { commitment, heard: HashSet::new(), cut: narrow, shards: BTreeMap::new() }
+    }
+
+    /// How the block seems to be cut. This only decides whom to ask for more, and how many.
+    pub fn cut(&self) -> Cut {
+        self.cut
     }
 
     /// How many more shards are needed.
@@ -41,6 +51,7 @@ impl Assembly {
         if !self.heard.insert(peer) {
             return;
         }
+        self.cut = Cut::of(piece).unwrap_or(self.cut);
         let (counts, root) = (self.commitment.config(), self.commitment.root());
         for (index, shard) in (piece.first..=u16::MAX).zip(&piece.shards) {
             if self.missing() > 0

@@ -3,7 +3,8 @@
 //! A block is coded into one shard for each validator, of which any third rebuilds it. Sent singly
 //! they would be hundreds of small packets for everyone. So the leader gives each of a few dozen
 //! *relays* a piece of several shards, and names an audience for it, such that every validator gets
-//! a quarter more pieces than it needs. The next leader is also sent the block whole, since it has the
+//! a quarter more pieces than it needs. A relay sends 1.25 blocks for each shard of its piece, so a
+//! large block is cut into narrower pieces for more relays. The next leader is also sent the block whole, since it has the
 //! least time to wait for a relay.
 
 use bytes::Bytes;
@@ -16,8 +17,11 @@ use kestrel_ledger::{
     engine::{Coding, Commitment},
 };
 
-/// No block takes more pieces than this to rebuild.
-const MOST_NEEDED: u16 = 20;
+/// No block takes more pieces than this to rebuild, in its wide cut and in its narrow one.
+const MOST_NEEDED: [u16; 2] = [20, 50];
+/// A block is cut wide while the shards of a piece times its size are no more than this. A relay
+/// then sends for at most 40 ms at 1 Gbit/s.
+const MOST_WIDE_BYTES: usize = 4_000_000;
 /// A coded block ends with its shard counts.
 const MAX_CODED: usize = Block::MAX_SIZE + Config::SIZE;
 
@@ -35,11 +39,24 @@ pub(super) struct Cut {
 }
 
 impl Cut {
-    pub fn of(counts: Config) -> Self {
+    /// The wide cut and the narrow one. In a set of up to 60 they are the same.
+    pub fn both(counts: Config) -> [Self; 2] {
         let least = counts.minimum_shards.get();
-        let width = least.div_ceil(MOST_NEEDED);
         let all = least.saturating_add(counts.extra_shards.get());
-        Self { width, pieces: all / width, needed: least.div_ceil(width) }
+        let widths = MOST_NEEDED.map(|needed| least.div_ceil(needed));
+        widths.map(|width| Self { width, pieces: all / width, needed: least.div_ceil(width) })
+    }
+
+    /// The one for a block of so many bytes.
+    pub fn for_block(counts: Config, bytes: usize) -> Self {
+        let [wide, narrow] = Self::both(counts);
+        if usize::from(wide.width) * bytes <= MOST_WIDE_BYTES { wide } else { narrow }
+    }
+
+    /// The one that `piece` is of. `None` if it has neither's width.
+    pub fn of(piece: &Piece) -> Option<Self> {
+        let is_it = |cut: &Self| usize::from(cut.width) == piece.shards.len();
+        Self::both(piece.commitment.config()).into_iter().find(is_it)
     }
 
     /// How many pieces each validator is sent, unless all get all.
@@ -122,8 +139,8 @@ impl Message {
                 }
                 let audience = Option::<(u16, u16, u16)>::read_cfg(bytes, &((), (), ()))?
                     .map(|(relay, relays, reach)| Audience { relay, relays, reach });
-                let width = usize::from(Cut::of(counts).width);
-                let shards = Vec::read_cfg(bytes, &((width..=width).into(), (counts, MAX_CODED)))?;
+                let [wide, narrow] = Cut::both(counts).map(|cut| usize::from(cut.width));
+                let shards = Vec::read_cfg(bytes, &((narrow..=wide).into(), (counts, MAX_CODED)))?;
                 Ok(Self::Piece(Piece { round, commitment, first, shards }, audience))
             }
             (2, round) => {
@@ -140,9 +157,10 @@ mod tests {
 
     #[test]
     fn everyone_is_sent_enough_pieces_also_with_a_third_absent() {
-        for size in (4..=1024u16).step_by(3).chain([5, 6, 60, 63, 300]) {
+        let sizes = (4..=1024u16).step_by(3).chain([5, 6, 60, 63, 300]);
+        for (size, bytes) in sizes.flat_map(|size| [(size, 0), (size, Block::MAX_SIZE)]) {
             let counts = coding_config_for_participants(size);
-            let cut = Cut::of(counts);
+            let cut = Cut::for_block(counts, bytes);
             assert!(cut.needed * cut.width >= counts.minimum_shards.get());
             assert!(cut.pieces * cut.width <= size);
 

@@ -15,7 +15,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use commonware_codec::{DecodeExt, Encode};
+use commonware_codec::{DecodeExt, Encode, EncodeSize};
 use commonware_consensus::{marshal::coding::types::CodedBlock, types::Round};
 use commonware_cryptography::{Committable, ed25519::PublicKey};
 use commonware_p2p::{Receiver, Recipients, Sender};
@@ -110,7 +110,8 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
     /// Sends each relay its piece of our own block, and then the next leader all of it.
     pub fn spread(&self, round: Round, block: &Coded, strategy: &Rayon) {
         let Some((roster, _)) = self.progress.current() else { return };
-        let (commitment, cut) = (block.commitment(), Cut::of(block.config()));
+        let commitment = block.commitment();
+        let cut = Cut::for_block(block.config(), block.inner().encode_size());
         let mut chosen = self.relays(&roster, round);
         chosen.truncate(cut.pieces.into());
         let relays = chosen.len() as u16;
@@ -142,7 +143,7 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         tokio::select! {
             Some(block) = self.whole(round, commitment, strategy) => return Some(block),
             () = self.fill(roster, round, commitment, &assembly) => {}
-            never = self.ask(roster, round, Cut::of(commitment.config()), &assembly) => match never {},
+            never = self.ask(roster, round, &assembly) => match never {},
         }
         let assembly = assembly.into_inner();
         strategy.spawn(Block::MAX_SIZE, |strategy| assembly.finish(&strategy)).await
@@ -190,15 +191,9 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
     }
 
     /// Asks ever more validators at a time, each once, beginning with the likely relays.
-    async fn ask(
-        &self,
-        roster: &Roster,
-        round: Round,
-        cut: Cut,
-        assembly: &Mutex<Assembly>,
-    ) -> Infallible {
+    async fn ask(&self, roster: &Roster, round: Round, assembly: &Mutex<Assembly>) -> Infallible {
         sleep(self.patience).await;
-        let mut peers = self.relays(roster, round);
+        let (mut peers, cut) = (self.relays(roster, round), assembly.lock().cut());
         let likely = peers.len().min(cut.pieces.into());
         peers[..likely].shuffle(&mut rand::rng());
         let mut peers = peers.into_iter().peekable();
@@ -237,14 +232,16 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
     }
 
     fn pass_on(&self, roster: &Roster, from: &PublicKey, (piece, audience): &Received) {
-        let (round, Some(audience)) = (piece.round, audience) else { return };
+        let (round, Some(audience), Some(cut)) = (piece.round, audience, Cut::of(piece)) else {
+            return;
+        };
         let mut passed = self.passed.lock();
         let is_old = passed.len() == PASSED && passed.keys().all(|kept| round < *kept);
         let fits = piece.commitment.config() == shard_counts(&roster.set);
         if !leads(roster, round, from) || !fits || is_old || passed.contains_key(&round) {
             return;
         }
-        let Some(audience) = self.agreed(roster, round, *audience) else { return };
+        let Some(audience) = self.agreed(roster, round, cut, *audience) else { return };
         let to = (roster.voters().iter().enumerate())
             .filter(|&(index, _)| audience.includes(index) && !is_left_out(roster, round, index))
             .map(|(_, validator)| validator.clone());
@@ -257,11 +254,16 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
     }
 
     /// The part of the audience that this node will serve, or `None` if it is no relay in `round`.
-    fn agreed(&self, roster: &Roster, round: Round, audience: Audience) -> Option<Audience> {
+    fn agreed(
+        &self,
+        roster: &Roster,
+        round: Round,
+        cut: Cut,
+        audience: Audience,
+    ) -> Option<Audience> {
         if self.routes.is_direct(roster) {
             return Some(audience);
         }
-        let cut = Cut::of(shard_counts(&roster.set));
         // A quarter more, since the leader may have passed over validators that seem sound from here.
         let places = usize::from(cut.pieces + cut.pieces / 4);
         let is_drawn = self.routes.earliest_place(roster, round, Job::Relay) < places;

@@ -45,7 +45,7 @@ impl Bench {
     }
 
     fn piece(&self, view: u64, first: u16) -> Piece {
-        let width = Cut::of(self.block.config()).width.into();
+        let width = Cut::both(self.block.config())[0].width.into();
         let shards = self.block.shards(&Sequential)[first.into()..][..width].into();
         Piece { round: round(0, view), commitment: self.block.commitment(), first, shards }
     }
@@ -127,8 +127,10 @@ fn among_300_a_piece_is_passed_on_only_by_a_drawn_relay_and_to_an_honest_audienc
         let drawn = relay.routes.draw(roster, round, Job::Relay);
         let is_drawn = drawn[..=60].contains(&roster.me().unwrap());
         assert!(!is_drawn || bench.has_passed_on(view));
-        if let Some(audience) = relay.agreed(roster, round, everyone) {
-            assert_eq!((0..300).filter(|&index| audience.includes(index)).count(), 125);
+        for (cut, most) in Cut::both(bench.block.config()).into_iter().zip([125, 126]) {
+            if let Some(audience) = relay.agreed(roster, round, cut, everyone) {
+                assert_eq!((0..300).filter(|&index| audience.includes(index)).count(), most);
+            }
         }
     }
     assert!((60..=80).contains(&relayed), "a relay in {relayed} views of 300");
