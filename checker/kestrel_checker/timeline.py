@@ -65,7 +65,8 @@ class Condition:
     @property
     def byzantine(self) -> bool:
         """Whether it may sign, stamp, send and withhold anything, and report none of it."""
-        return not self.modes.isdisjoint(["byzantine", "collude", "starve", *BEHAVIOURS])
+        named_only = ("starve", "no_block", "late_block")
+        return not self.modes.isdisjoint(["byzantine", "collude", *named_only, *BEHAVIOURS])
 
     @property
     def lies_about_heads(self) -> bool:

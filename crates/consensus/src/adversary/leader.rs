@@ -93,6 +93,10 @@ impl Host for Leader {
     ) -> BoxFuture<'static, Option<Built>> {
         let (adversary, round, set) =
             (self.adversary.clone(), slot.context.round, slot.set.clone());
+        if adversary.plan.has(Behaviour::NoBlock, round) {
+            adversary.plan.did(Behaviour::NoBlock, round);
+            return std::future::pending().boxed();
+        }
         let stamp = adversary.stamp(round, slot.timestamp);
         slot.timestamp = stamp.map_or(slot.timestamp, |(_, stamp)| stamp);
         slot.hints = adversary.hints(round, slot.hints);

@@ -15,7 +15,7 @@ use rand::RngExt;
 
 use super::{
     Behaviour::{
-        BadCollector, BadRelay, ConflictingVotes, EdgeStamp, FalseAge, FalseClaims, TwoBlocks,
+        BadCollector, BadRelay, ConflictingVotes, EdgeStamp, FalseAge, FalseClaims, LateBlock, TwoBlocks,
         WithholdPieces, WithholdVotes,
     },
     Letter, Scene,
@@ -103,9 +103,14 @@ pub(super) fn certificate(
 
 pub(super) fn piece(scene: &Scene<'_>, bytes: IoBuf, letters: &mut Vec<Letter>) -> Option<()> {
     let message = pieces::Message::decode(bytes, scene.roster.set.len())?;
+    let delay = scene.adversary.block_time * 3 / 2;
+    let hold_back = |round, letters: &mut [Letter]| {
+        scene.alter((LateBlock, round), letters, |_| true, |it| it.delay += delay);
+    };
     let (piece, audience) = match message {
         pieces::Message::Piece(piece, audience) => (piece, audience),
         pieces::Message::Whole(round, _) => {
+            hold_back(round, letters);
             scene.withhold((WithholdPieces, round), letters, 0);
             return Some(());
         }
@@ -124,6 +129,7 @@ pub(super) fn piece(scene: &Scene<'_>, bytes: IoBuf, letters: &mut Vec<Letter>) 
     };
     // Only a leader names an audience.
     if audience.is_some() {
+        hold_back(round, letters);
         if let Some(second) = scene.adversary.turn(round).and_then(|turn| turn.second) {
             let shards =
                 second.shards(&Sequential)[piece.first.into()..][..piece.shards.len()].into();
