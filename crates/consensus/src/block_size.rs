@@ -8,8 +8,9 @@
 //! once machines are busy. So it suggests half as much again at most, and only a tenth more while
 //! any of the four was late.
 //!
-//! - A faulty leader can make only its own block late. That slows growth, and shrinks nothing below
-//!   the others' recent blocks. A leader that sends no block, and a halt, suggest nothing.
+//! - A faulty leader can make only its own block late, since a child is not charged for the time
+//!   by which its parent was. That slows growth, and shrinks nothing below the others' recent
+//!   blocks. A leader that sends no block, and a halt, suggest nothing.
 //! - Validators that are too slow for their blocks make every one late, also if the views fail.
 //! - A slow leader goes by its own speed, and a fast one by the quorum's.
 //! - A new chain may make full blocks, until one is late or it has made four.
@@ -42,11 +43,18 @@ const LEAST: usize = 250;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Sample {
     pub transfers: usize,
-    /// Since its parent's proposal, unless a view failed in between.
-    pub interval: Option<Duration>,
+    /// `None` if a view failed in between.
+    pub after_parent: Option<AfterParent>,
     /// How long this node took to execute it.
     pub execution: Duration,
     /// From its first sight until a quorum had voted for it.
+    pub notarization: Duration,
+}
+
+/// How long after its parent's proposal, and after its parent's notarization, a block was proposed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct AfterParent {
+    pub proposal: Duration,
     pub notarization: Duration,
 }
 
@@ -88,8 +96,12 @@ impl BlockSize {
         let spare = |share: f64, took| share * self.timing.block.div_duration_f64(took);
         let scale =
             spare(EXECUTION, sample.execution).min(spare(NOTARIZATION, sample.notarization));
+        // The parent's leader may have announced its block long before it sent it.
+        let interval = sample.after_parent.map(|after| {
+            after.proposal.min(after.notarization + self.timing.block.mul_f64(NOTARIZATION))
+        });
         // A leader that is ready waits for its time, so a short interval shows nothing.
-        let delayed = sample.interval.map(|it| spare(INTERVAL, it)).filter(|scale| *scale < 1.0);
+        let delayed = interval.map(|it| spare(INTERVAL, it)).filter(|scale| *scale < 1.0);
         let size = (sample.transfers + OVERHEAD) as f64;
         let scale = scale.min(delayed.unwrap_or(GROWTH));
         // A block that is mostly overhead can show that more would fit, but not that less would.
@@ -135,6 +147,8 @@ mod tests {
         quorum_cost: u32,
         leader_cost: u32,
         latency: Duration,
+        /// How long the last block took to be notarized.
+        parent_took: Duration,
     }
 
     impl Chain {
@@ -147,6 +161,7 @@ mod tests {
                 quorum_cost,
                 leader_cost: 0,
                 latency,
+                parent_took: Duration::ZERO,
             }
         }
 
@@ -156,9 +171,11 @@ mod tests {
             let needed = delay + self.latency + work(self.quorum_cost);
             let [execution, notarization] =
                 [work(self.own_cost), needed].map(|it| it.min(TIMING.certification()));
-            let interval = Some(TIMING.block.max(work(self.leader_cost)));
+            let parent_took = std::mem::replace(&mut self.parent_took, notarization);
+            let proposal = TIMING.block.max(work(self.leader_cost)).max(parent_took);
+            let after_parent = Some(AfterParent { proposal, notarization: proposal - parent_took });
             self.view += 1;
-            let sample = Sample { transfers, interval, execution, notarization };
+            let sample = Sample { transfers, after_parent, execution, notarization };
             self.size.record(round(0, self.view), sample);
             notarization == needed
         }
@@ -204,6 +221,16 @@ mod tests {
                 assert_eq!(chain.size.best(), MAX_TRANSFERS);
             }
         }
+    }
+
+    #[test]
+    fn nor_do_leaders_whose_late_blocks_come_just_before_each_honest_one() {
+        let mut chain = Chain::new(5, 5);
+        for _ in 0..99 {
+            chain.propose(OVERHEAD, Duration::from_secs(2));
+            chain.drain(1);
+        }
+        assert_eq!(chain.size.best(), MAX_TRANSFERS);
     }
 
     #[test]

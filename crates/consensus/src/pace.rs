@@ -53,11 +53,6 @@ impl Pace {
         self.newest = Some(Sighting { height, at, late: late.min(self.block_time * MAX_DEBT) });
     }
 
-    /// When the block at `height` was first seen, if it is the newest.
-    pub fn seen_at(&self, height: u64) -> Option<Instant> {
-        self.newest.filter(|newest| newest.height == height).map(|newest| newest.at)
-    }
-
     /// When the child of the block at `parent` should be proposed.
     pub fn due(&self, parent: u64, now: Instant) -> Instant {
         match self.newest {

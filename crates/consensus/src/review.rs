@@ -32,7 +32,7 @@ use tokio::{
 
 use crate::{
     Abstention, Event, Invalid, Verdict, Wait,
-    block_size::{BlockSize, Sample},
+    block_size::{AfterParent, BlockSize, Sample},
     blocks::{Blocks, Coded},
     certified::Certified,
     config::Timing,
@@ -83,8 +83,8 @@ pub(crate) struct Review {
     block: OnceLock<Coded>,
     /// Whether the block is known to follow a parent that a quorum stands behind.
     is_placed: watch::Sender<bool>,
-    /// When its parent was first seen, if that was in the view before.
-    parent_seen: OnceLock<Option<Instant>>,
+    /// Set if its parent was reviewed or proposed here in the view before.
+    after_parent: OnceLock<AfterParent>,
     /// When this node began to execute the block, when it had a verdict, and when a quorum had voted.
     execution_began: OnceLock<Instant>,
     executed_at: OnceLock<Instant>,
@@ -111,7 +111,7 @@ impl Review {
             notarized: watch::Sender::new(None),
             block: OnceLock::new(),
             is_placed: watch::Sender::new(false),
-            parent_seen: OnceLock::new(),
+            after_parent: OnceLock::new(),
             execution_began: OnceLock::new(),
             executed_at: OnceLock::new(),
             notarized_at: OnceLock::new(),
@@ -147,7 +147,7 @@ impl Review {
         let or_now = |at: &OnceLock<Instant>| at.get().copied().unwrap_or_else(Instant::now);
         (*self.stage.borrow() != Stage::Invalid).then(|| Sample {
             transfers: block.inner().transfers().len(),
-            interval: self.parent_seen.get().copied().flatten().map(|at| self.seen - at),
+            after_parent: self.after_parent.get().copied(),
             execution: or_now(&self.executed_at) - *began,
             notarization: or_now(&self.notarized_at) - self.seen,
         })
@@ -320,11 +320,8 @@ impl Reviews {
             let parent = self.blocks.parent(block.header()).await;
             check_parent(&block, &parent)?;
             if block.header().context.round == round {
-                let mut pace = self.pace.lock();
-                if block.header().context.parent.0.next() == round.view() {
-                    review.parent_seen.get_or_init(|| pace.seen_at(parent.height()));
-                }
-                pace.saw(block.height(), review.seen);
+                self.time_after_parent(review, block.header().context.parent.1);
+                self.pace.lock().saw(block.height(), review.seen);
             }
             self.block_size.lock().saw_block();
             review.is_placed.send_replace(true);
@@ -357,6 +354,17 @@ impl Reviews {
             self.certified.any_of(&[commitment]).await;
         }
         Ok(executed)
+    }
+
+    fn time_after_parent(&self, review: &Review, parent: Commitment) {
+        let before = review.round.view().previous().map(|it| Round::new(review.round.epoch(), it));
+        let Some(parent) = before.and_then(|it| self.open.lock().get(&(it, parent)).cloned())
+        else {
+            return;
+        };
+        let notarized = parent.notarized_at.get().copied().unwrap_or(review.seen);
+        let (proposal, notarization) = (review.seen - parent.seen, review.seen - notarized);
+        review.after_parent.get_or_init(|| AfterParent { proposal, notarization });
     }
 
     /// Only an epoch's last block may appear in another round than the one it was made for.
