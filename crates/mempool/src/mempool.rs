@@ -109,6 +109,11 @@ impl Mempool {
         self.0.pool.lock().candidates(&nonces, limit)
     }
 
+    /// Tells the pool that of so many candidates, only the `chosen` applied.
+    pub fn on_selected(&self, tried: usize, chosen: &[Transfer]) {
+        self.0.pool.lock().on_selected(tried, chosen);
+    }
+
     /// The changes to offer a block, ascending by serial number.
     pub fn changes(&self) -> Vec<Change> {
         self.0.changes.lock().all()

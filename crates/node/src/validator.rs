@@ -111,6 +111,8 @@ impl Validator {
         let draft = Draft { context, timestamp, state_root: transition.root(), transfers, changes };
         let block = Block::child(parent.header(), &slot.set, &self.genesis, draft);
         self.state.built(&block, after);
+        let (mempool, chosen) = (self.mempool.clone(), block.transfers().to_vec());
+        tokio::task::spawn_blocking(move || mempool.on_selected(tried, &chosen));
         Ok(Built { block, transition, cut: began })
     }
 }

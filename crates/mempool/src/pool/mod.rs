@@ -47,6 +47,8 @@ pub(crate) struct Pool {
     clock: u64,
     /// The most transfers that this node would put in a block.
     block_limit: usize,
+    /// Set while junk is about.
+    trust: Option<shares::Trust>,
     review: review::Progress,
 }
 
@@ -62,6 +64,7 @@ impl Pool {
             height: 0,
             clock: 0,
             block_limit: MAX_TRANSFERS,
+            trust: None,
             review: review::Progress::default(),
             config,
         }

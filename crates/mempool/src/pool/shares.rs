@@ -5,19 +5,27 @@
 //! quiet one's. But a peer can lie, so nobody gets less than an equal part either. The parts add up
 //! to two at most, so lies leave an honest peer half of an equal share of a block. And a peer
 //! whose whole backlog fits in an equal share goes first, so that lies cannot make it fall behind.
+//!
+//! Transfers that never apply pay no fee, so their senders could take those parts for nothing. A
+//! leader that has met many of them goes by [`Trust`] as well.
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 use foldhash::HashMap;
 use kestrel_ledger::{Address, Transfer};
 
-use super::{Entry, Origin, Pool};
+use super::{Entry, Origin, Pool, Shelf};
 
 /// How many blocks' worth a leader takes from its peers: two that are not final yet, and its own.
 /// To take a whole backlog would make the chain slower the further it was behind.
 const BLOCKS_TAKEN: usize = 3;
 /// However small blocks have to be, hundreds of peers must each have room for a few transfers.
 const LEAST_ROOM: usize = 18_000;
+/// For so many blocks a leader remembers junk. That is several turns of the largest set.
+const WARY_BLOCKS: u64 = 3600;
+/// Meanwhile the usual parts of a block are divided by this. What does not apply then takes a fifth
+/// of a busy block at most, so the rest is enough for consensus to raise the size limit.
+const WARY_DIVISOR: usize = 8;
 
 /// For each sender in the blocks that are not final yet, its next nonce after them.
 pub(crate) type Pending = HashMap<Address, u64>;
@@ -40,13 +48,48 @@ impl Backlogs {
     }
 }
 
+/// Whose transfers applied in this leader's last block. Each line gets the same part of the next.
+/// No claim and no new address can win such a part.
+pub(super) struct Trust {
+    /// `None` stands for our own clients.
+    applied: HashMap<Option<Origin>, usize>,
+    total: usize,
+    /// By the pool's clock.
+    until: u64,
+}
+
 impl Pool {
+    /// Notes that of so many candidates, only the `chosen` applied.
+    pub fn on_selected(&mut self, tried: usize, chosen: &[Transfer]) {
+        let is_junk = 4 * (tried - chosen.len()) > self.block_limit.max(tried);
+        let earlier = self.trust.take().map(|it| it.until).filter(|until| self.clock < *until);
+        let Some(until) = is_junk.then_some(self.clock + WARY_BLOCKS).or(earlier) else { return };
+        let mut applied = HashMap::default();
+        for shelf in chosen.iter().filter_map(|transfer| self.shelves.shelf_of(&transfer.id())) {
+            let origin = if let Shelf::Relayed(origin) = shelf { Some(origin) } else { None };
+            *applied.entry(origin).or_default() += 1;
+        }
+        self.trust = Some(Trust { applied, total: chosen.len(), until });
+    }
+
+    /// The part of `whole` that a line has earned.
+    fn earned(&self, origin: Option<Origin>, whole: usize) -> usize {
+        let part = |trust: &Trust| Some(whole * trust.applied.get(&origin)? / trust.total);
+        self.trust.as_ref().and_then(part).unwrap_or(0)
+    }
+
+    /// How much of the room a peer may fill. The parts add up to twice the room at most.
+    fn room_of(&self, origin: Origin, backlog: usize, backlogs: &Backlogs) -> usize {
+        let divisor = if self.trust.is_some() { 2 } else { 1 };
+        backlogs.part(backlog, self.room() / divisor).max(self.earned(Some(origin), self.room()))
+    }
+
     /// How many more transfers a peer may have here, if it says that it has this `backlog`.
     pub fn relay_room(&self, origin: Origin, backlog: usize) -> usize {
         let others = self.shelves.origins.iter().filter(|(other, _)| **other != origin);
         let backlogs = Backlogs::of(others.map(|(_, other)| other.backlog).chain([backlog]));
         let held = self.shelves.origins.get(&origin).map_or(0, |it| it.line.len());
-        backlogs.part(backlog, self.room()).saturating_sub(held)
+        self.room_of(origin, backlog, &backlogs).saturating_sub(held)
     }
 
     /// What the peers' parts are parts of.
@@ -61,8 +104,9 @@ impl Pool {
             return;
         }
         let backlogs = Backlogs::of(self.shelves.origins.values().map(|peer| peer.backlog));
-        let excess = self.shelves.origins.values().flat_map(|peer| {
-            let excess = peer.line.len().saturating_sub(backlogs.part(peer.backlog, self.room()));
+        let excess = self.shelves.origins.iter().flat_map(|(origin, peer)| {
+            let excess =
+                peer.line.len().saturating_sub(self.room_of(*origin, peer.backlog, &backlogs));
             peer.line.values().rev().take(excess).map(|entry| entry.id)
         });
         for id in excess.collect::<Vec<_>>() {
@@ -76,55 +120,80 @@ impl Pool {
     /// This is weighted fair queueing. Our own clients count as one more peer.
     pub fn candidates(&self, pending: &Pending, limit: usize) -> Vec<Transfer> {
         const WHOLE: usize = 1 << 20;
-        let own = (&self.shelves.outbox, self.shelves.outbox.len());
-        let peers = self.shelves.origins.values().map(|peer| (&peer.line, peer.backlog));
-        let mut lines: Vec<_> = peers.chain([own]).filter(|(line, _)| !line.is_empty()).collect();
+        let own = (None, &self.shelves.outbox, self.shelves.outbox.len());
+        let peers = self.shelves.origins.iter().map(|(at, it)| (Some(*at), &it.line, it.backlog));
+        let mut lines: Vec<_> =
+            peers.chain([own]).filter(|(_, line, _)| !line.is_empty()).collect();
         // The map's order is random, and ties should go to the line that has waited longest.
-        lines.sort_by_key(|(line, _)| line.keys().next().copied());
-        let backlogs = Backlogs::of(lines.iter().map(|(_, backlog)| *backlog));
+        lines.sort_by_key(|(_, line, _)| line.keys().next().copied());
+        let backlogs = Backlogs::of(lines.iter().map(|(.., backlog)| *backlog));
 
+        let divisor = if self.trust.is_some() { WARY_DIVISOR } else { 1 };
         let next_nonce = |sender| pending.get(sender).copied().unwrap_or(0);
         let mut lines: Vec<_> = (lines.into_iter())
-            .map(|(line, backlog)| {
-                let is_short = backlog.max(line.len()) <= limit / backlogs.count;
-                let step = if is_short { 1 } else { WHOLE * WHOLE / backlogs.part(backlog, WHOLE) };
+            .map(|(origin, line, backlog)| {
+                let is_short = backlog.max(line.len()) <= limit / divisor / backlogs.count;
+                let part = backlogs.part(backlog, WHOLE / divisor).max(self.earned(origin, WHOLE));
+                let step = if is_short { 1 } else { WHOLE * WHOLE / part.max(1) };
                 let entries = line.values().map(Box::as_ref);
                 (step, entries.filter(|it| it.transfer.nonce >= next_nonce(&it.transfer.from)))
             })
             .collect();
         let mut turns: BinaryHeap<_> =
             (0..lines.len()).map(|at| Reverse((lines[at].0, at))).collect();
-        let (mut chosen, mut cursors) = (Vec::new(), HashMap::default());
-        while chosen.len() < limit
+        let mut chosen = Chosen::default();
+        while chosen.transfers.len() < limit
             && let Some(Reverse((time, line))) = turns.pop()
         {
             let (step, entries) = &mut lines[line];
             let Some(entry) = entries.next() else { continue };
             turns.push(Reverse((time + *step, line)));
-            chosen.push(self.lowest_left(entry, pending, &mut cursors));
+            self.take_turn(entry, pending, &mut chosen);
         }
-        chosen
+        chosen.in_order()
     }
 
     /// An entry's turn goes to the lowest nonce that its sender has left, in whichever line that is.
-    /// `cursors` says how far each sender's queue has been used.
-    fn lowest_left(
-        &self,
-        entry: &Entry,
-        pending: &Pending,
-        cursors: &mut HashMap<Address, usize>,
-    ) -> Transfer {
+    ///
+    /// But if the sender's next nonce is not known, the lowest may be an old transfer that a stranger
+    /// has copied from a block to keep this one out. The entry then keeps its turn.
+    fn take_turn(&self, entry: &Entry, pending: &Pending, chosen: &mut Chosen) {
         let sender = entry.transfer.from;
         let queue = &self.shelves.senders[&sender].active;
         if queue.len() == 1 {
-            return entry.transfer;
+            return chosen.transfers.push(entry.transfer);
         }
-        let cursor = cursors.entry(sender).or_insert_with(|| {
-            let next = pending.get(&sender).copied().unwrap_or(0);
-            queue.partition_point(|(nonce, _)| *nonce < next)
-        });
+        let next = pending.get(&sender).copied();
+        if next.is_none() && self.nonces.get(&sender).is_none() {
+            chosen.unordered.entry(sender).or_default().push(chosen.transfers.len());
+            return chosen.transfers.push(entry.transfer);
+        }
+        let first = || queue.partition_point(|(nonce, _)| Some(*nonce) < next);
+        let cursor = chosen.cursors.entry(sender).or_insert_with(first);
         let (_, id) = &queue[*cursor];
         *cursor += 1;
-        if *id == entry.id { entry.transfer } else { self.shelves.indexed(id).transfer }
+        let lowest = if *id == entry.id { entry } else { self.shelves.indexed(id) };
+        chosen.transfers.push(lowest.transfer);
+    }
+}
+
+/// The candidates so far.
+#[derive(Default)]
+struct Chosen {
+    transfers: Vec<Transfer>,
+    /// How far the queue of each sender with a known nonce has been used.
+    cursors: HashMap<Address, usize>,
+    /// For each other sender with several entries, where those stand among the transfers.
+    unordered: HashMap<Address, Vec<usize>>,
+}
+
+impl Chosen {
+    fn in_order(mut self) -> Vec<Transfer> {
+        for places in self.unordered.into_values() {
+            let mut own: Vec<_> = places.iter().map(|&place| self.transfers[place]).collect();
+            own.sort_by_key(|transfer| transfer.nonce);
+            places.into_iter().zip(own).for_each(|(place, it)| self.transfers[place] = it);
+        }
+        self.transfers
     }
 }

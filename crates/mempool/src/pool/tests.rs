@@ -356,3 +356,47 @@ fn one_senders_long_queue_does_not_take_another_peers_share_of_a_block() {
     let senders: Vec<_> = pool.first(4).iter().map(|transfer| transfer.from).collect();
     assert_eq!(senders, [2, 3, 1, 1].map(address));
 }
+
+#[test]
+fn a_senders_old_transfer_in_another_line_does_not_take_the_turn_of_its_new_one() {
+    let mut pool = Pool::new(CONFIG);
+    let junk = (100..110).map(|from| pay(from, 9, 1, 7));
+    pool.relay(peer(1), &Vec::from_iter(junk.chain([pay(1, 9, 1, 0)])));
+    let new = pay(1, 9, 1, 1);
+    pool.relay(peer(2), &[new]);
+    assert!(pool.first(6).contains(&new.1));
+}
+
+/// The sizes of a leader's blocks, each of which may be half as large again as the one before. One
+/// peer has a backlog of valid transfers, and new `addresses` in each turn have as much junk.
+fn blocks_beside_junk(addresses: u8, claim: impl Fn(u8) -> usize) -> Vec<usize> {
+    let (mut pool, mut limit, mut senders) = (Pool::new(Config::default()), 3000, 0..);
+    let turn = |turn| {
+        pool.set_block_limit(limit);
+        for address in (0..addresses).map(Some).chain([None]) {
+            let origin = address.map_or(peer(0), |it| [11, 0, turn, it].into());
+            let (backlog, nonce) = address.map_or((50_000, 0), |it| (claim(it), 7));
+            let room = pool.relay_room(origin, backlog).min(backlog.max(limit / 17));
+            let sent = senders.by_ref().take(room).map(|from| pay(from, 9, 1, nonce));
+            pool.add_relayed(origin, backlog, &Vec::from_iter(sent));
+        }
+        let mut block = pool.first(limit);
+        let tried = block.len();
+        block.retain(|transfer| transfer.nonce == 0);
+        pool.on_selected(tried, &block);
+        pool.pass(RELAYED_BLOCKS);
+        limit = (block.len() * 3 / 2).clamp(3000, 6000);
+        block.len()
+    };
+    (0..7).map(turn).collect()
+}
+
+#[test]
+fn junk_takes_its_share_of_one_block_and_then_little_whatever_its_addresses_claim() {
+    let claims: [fn(u8) -> usize; 3] =
+        [|_| 0, |_| u32::MAX as usize, |address| if address == 0 { u32::MAX as usize } else { 0 }];
+    for claim in claims {
+        let blocks = blocks_beside_junk(16, claim);
+        assert!(blocks[0] < 300 && blocks[6] >= 4800, "{blocks:?}");
+    }
+}
