@@ -142,17 +142,24 @@ impl Pool {
     /// `backlog` is how many it says that it has in all.
     pub fn add_relayed(&mut self, origin: Origin, backlog: usize, batch: &[Identified]) -> usize {
         let (mut room, mut done) = (self.relay_room(origin, backlog), 0);
+        let shelf = Shelf::Relayed(origin);
         for (id, transfer) in batch {
             match self.shelves.shelf_of(id) {
-                Some(Shelf::Outbox | Shelf::Parked) => {}
+                Some(Shelf::Parked) => {}
                 // Sent again, so for a later turn: it starts its time afresh.
-                Some(Shelf::Relayed(_)) => self.shelves.renew(id, self.clock),
-                None if room == 0 => break,
+                Some(held) if held == shelf => self.shelves.renew(id, self.clock),
+                _ if room == 0 => break,
+                Some(_) => {
+                    let (id, transfer, since, born) = (*id, *transfer, self.clock, self.clock);
+                    let copy = Entry { id, transfer, shelf, since, born, is_copy: true };
+                    self.shelves.put(copy, self.height);
+                    room -= 1;
+                }
                 None => {
                     let sender = self.shelves.senders.get(&transfer.from);
                     let fits = sender.is_none_or(|sender| sender.relayed < self.config.per_sender);
                     if fits && !self.is_void(transfer) {
-                        self.put(*id, *transfer, Shelf::Relayed(origin), self.clock);
+                        self.put(*id, *transfer, shelf, self.clock);
                         room -= 1;
                     }
                 }
@@ -190,11 +197,12 @@ impl Pool {
             let senders: Vec<_> = self.shelves.senders.keys().copied().collect();
             senders.iter().for_each(|address| self.account_changed(address));
         }
-        let relayed = self.shelves.origins.values().flat_map(|peer| peer.line.values());
-        let old = relayed.filter(|entry| entry.since + RELAYED_BLOCKS <= self.clock);
-        let old: Vec<_> = old.map(|entry| entry.id).collect();
-        for id in old {
-            self.shelves.take(&id);
+        let old = self.shelves.all_relayed().filter(|(_, entry)| {
+            entry.since + RELAYED_BLOCKS <= self.clock
+                || (entry.is_copy && self.is_used(&entry.transfer))
+        });
+        for (shelf, place) in Vec::from_iter(old.map(|(place, entry)| (entry.shelf, place))) {
+            self.shelves.take_at(shelf, place);
         }
         self.expire_parked();
     }
@@ -228,7 +236,8 @@ impl Pool {
     }
 
     fn put(&mut self, id: TransferId, transfer: Transfer, shelf: Shelf, born: u64) {
-        self.shelves.put(Entry { id, transfer, shelf, since: self.clock, born }, self.height);
+        let entry = Entry { id, transfer, shelf, since: self.clock, born, is_copy: false };
+        self.shelves.put(entry, self.height);
     }
 
     fn discard(&mut self, id: TransferId, why: Dropped) {

@@ -11,7 +11,7 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use kestrel_ledger::{Address, Transfer};
 
 use super::{Entry, Origin, Pool, Shelf};
@@ -64,12 +64,16 @@ impl Pool {
         let is_junk = 4 * (tried - chosen.len()) > self.block_limit.max(tried);
         let earlier = self.trust.take().map(|it| it.until).filter(|until| self.clock < *until);
         let Some(until) = is_junk.then_some(self.clock + WARY_BLOCKS).or(earlier) else { return };
+        // Anyone can pass on what it has seen, so a transfer that came twice earns nothing.
+        let copies = self.shelves.all_relayed().filter(|(_, entry)| entry.is_copy);
+        let copies: HashSet<_> = copies.map(|(_, entry)| entry.id).collect();
+        let ids = chosen.iter().map(Transfer::id).filter(|id| !copies.contains(id));
         let mut applied = HashMap::default();
-        for shelf in chosen.iter().filter_map(|transfer| self.shelves.shelf_of(&transfer.id())) {
+        for shelf in ids.filter_map(|id| self.shelves.shelf_of(&id)) {
             let origin = if let Shelf::Relayed(origin) = shelf { Some(origin) } else { None };
             *applied.entry(origin).or_default() += 1;
         }
-        self.trust = Some(Trust { applied, total: chosen.len(), until });
+        self.trust = Some(Trust { total: applied.values().sum(), applied, until });
     }
 
     /// The part of `whole` that a line has earned.
@@ -107,10 +111,10 @@ impl Pool {
         let excess = self.shelves.origins.iter().flat_map(|(origin, peer)| {
             let excess =
                 peer.line.len().saturating_sub(self.room_of(*origin, peer.backlog, &backlogs));
-            peer.line.values().rev().take(excess).map(|entry| entry.id)
+            peer.line.iter().rev().take(excess).map(|(place, entry)| (entry.shelf, *place))
         });
-        for id in excess.collect::<Vec<_>>() {
-            self.shelves.take(&id);
+        for (shelf, place) in excess.collect::<Vec<_>>() {
+            self.shelves.take_at(shelf, place);
         }
     }
 
@@ -142,11 +146,13 @@ impl Pool {
         let mut turns: BinaryHeap<_> =
             (0..lines.len()).map(|at| Reverse((lines[at].0, at))).collect();
         let mut chosen = Chosen::default();
+        let mut seen = self.shelves.has_copies().then(HashSet::default);
         while chosen.transfers.len() < limit
             && let Some(Reverse((time, line))) = turns.pop()
         {
             let (step, entries) = &mut lines[line];
-            let Some(entry) = entries.next() else { continue };
+            let is_new = |entry: &&Entry| seen.as_mut().is_none_or(|seen| seen.insert(entry.id));
+            let Some(entry) = entries.find(is_new) else { continue };
             turns.push(Reverse((time + *step, line)));
             self.take_turn(entry, pending, &mut chosen);
         }
@@ -159,6 +165,10 @@ impl Pool {
     /// has copied from a block to keep this one out. The entry then keeps its turn.
     fn take_turn(&self, entry: &Entry, pending: &Pending, chosen: &mut Chosen) {
         let sender = entry.transfer.from;
+        let is_queued = |id| self.shelves.shelf_of(id).is_some_and(|it| it != Shelf::Parked);
+        if entry.is_copy && !is_queued(&entry.id) {
+            return chosen.transfers.push(entry.transfer);
+        }
         let queue = &self.shelves.senders[&sender].active;
         if queue.len() == 1 {
             return chosen.transfers.push(entry.transfer);

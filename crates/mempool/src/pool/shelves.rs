@@ -2,6 +2,9 @@
 //!
 //! Every entry is on exactly one shelf, in the order in which it was put there, and in its
 //! sender's queue, in the order of nonces. Only `put` and `take` change any of it.
+//!
+//! A peer's line may also have *copies* of transfers that another line had first. They are in no
+//! index. Without them, whoever learns of a transfer could hide it behind junk in a line of its own.
 
 use std::collections::{BTreeMap, VecDeque, hash_map};
 
@@ -30,6 +33,7 @@ pub(super) struct Entry {
     pub since: u64,
     /// The pool's clock when a client last sent it.
     pub born: u64,
+    pub is_copy: bool,
 }
 
 /// A shelf's entries by their *place*, a number that only grows. To walk one takes no lookups.
@@ -90,7 +94,16 @@ impl Shelves {
 
     /// How many entries came from peers.
     pub fn relayed(&self) -> usize {
-        self.places.len() - self.outbox.len() - self.parked.len()
+        self.origins.values().map(|peer| peer.line.len()).sum()
+    }
+
+    /// The entries that came from peers.
+    pub fn all_relayed(&self) -> impl Iterator<Item = (u64, &Entry)> {
+        self.origins.values().flat_map(|peer| &peer.line).map(|(place, entry)| (*place, &**entry))
+    }
+
+    pub fn has_copies(&self) -> bool {
+        self.outbox.len() + self.parked.len() + self.relayed() > self.places.len()
     }
 
     /// Gives a held entry more time, and leaves it in its place.
@@ -104,6 +117,11 @@ impl Shelves {
     /// was in line already as a peer's.
     pub fn put(&mut self, entry: Entry, height: u64) {
         self.last_place += 1;
+        if entry.is_copy {
+            let place = self.last_place;
+            self.line(entry.shelf).insert(place, Box::new(entry));
+            return;
+        }
         let place = match (self.places.get(&entry.id), entry.shelf) {
             (Some((Shelf::Relayed(_), place)), Shelf::Outbox) => *place,
             _ => self.last_place,
@@ -121,23 +139,32 @@ impl Shelves {
     }
 
     pub fn take(&mut self, id: &TransferId) -> Option<Box<Entry>> {
-        let (shelf, place) = self.places.remove(id)?;
+        let (shelf, place) = *self.places.get(id)?;
+        Some(self.take_at(shelf, place))
+    }
+
+    /// Takes an entry or a copy from where it was just seen.
+    pub fn take_at(&mut self, shelf: Shelf, place: u64) -> Box<Entry> {
         let line = self.line(shelf);
         let entry = line.remove(&place).expect("the indexes agree");
         if let (Shelf::Relayed(origin), true) = (shelf, line.is_empty()) {
             self.origins.remove(&origin);
         }
+        if entry.is_copy {
+            return entry;
+        }
+        self.places.remove(&entry.id);
         let hash_map::Entry::Occupied(mut slot) = self.senders.entry(entry.transfer.from) else {
             unreachable!("every entry has a sender")
         };
         let sender = slot.get_mut();
         sender.relayed -= usize::from(matches!(shelf, Shelf::Relayed(_)));
         let queue = sender.queue(shelf);
-        queue.remove(queue.partition_point(|held| *held < (entry.transfer.nonce, *id)));
+        queue.remove(queue.partition_point(|held| *held < (entry.transfer.nonce, entry.id)));
         if sender.active.is_empty() && sender.parked.is_empty() {
             slot.remove();
         }
-        Some(entry)
+        entry
     }
 
     fn line(&mut self, shelf: Shelf) -> &mut Line {

@@ -400,3 +400,23 @@ fn junk_takes_its_share_of_one_block_and_then_little_whatever_its_addresses_clai
         assert!(blocks[0] < 300 && blocks[6] >= 4800, "{blocks:?}");
     }
 }
+
+#[test]
+fn a_peer_that_forwards_anothers_transfer_first_cannot_keep_it_out() {
+    for is_trimmed in [false, true] {
+        let (mut pool, honest) = (Pool::new(CONFIG), [pay(1, 9, 1, 0), pay(1, 9, 1, 1)]);
+        pool.finalize(&[pay(1, 9, 1, 0)][..usize::from(is_trimmed)]);
+        let junk = (100..110).map(|from| pay(from, 9, 1, 7));
+        pool.relay(peer(1), &Vec::from_iter(junk.chain(honest)));
+        pool.relay(peer(2), &honest);
+        if is_trimmed {
+            pool.shelves.take(&honest[1].0);
+        }
+        for limit in [6, 100] {
+            let block = pool.first(limit);
+            assert_eq!(block.iter().filter(|it| **it == honest[1].1).count(), 1);
+        }
+        pool.finalize(&honest);
+        assert_eq!((pool.origins(), pool.counts().relayed), (1, 10));
+    }
+}
