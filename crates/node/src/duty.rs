@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use kestrel_consensus::{Event, Step};
+use kestrel_client::{Event, Stage, Stages, Step};
 use kestrel_ledger::MeshKey;
 use kestrel_sync::{Server, Syncer};
 use kestrel_work::Throttle;
@@ -15,6 +15,9 @@ use crate::state::State;
 
 /// A vote is due so long after the first sight of its proposal.
 const VOTE_DEADLINE: Duration = Duration::from_secs(1);
+/// A leader can make its own block as late as it likes. So a longer wait for a block than this
+/// counts only as far as the proposals before it had to wait too.
+const USUAL_WAIT: Duration = Duration::from_millis(300);
 /// Queries are refused once the state after a final block has been lacking for about so long.
 const BLOCK_DEADLINE: Duration = Duration::from_secs(2);
 /// With so many states waiting to be written, the fill has taken too much of the disk.
@@ -31,8 +34,7 @@ const CHECK_COMPLETE: Duration = Duration::from_millis(500);
 pub struct Duty {
     server: Server,
     syncer: Syncer,
-    /// The newest proposal's epoch and view, and when it was first seen.
-    proposal: Mutex<Option<((u64, u64), Instant)>>,
+    waits: Mutex<Waits>,
     /// How many of the latest votes in a row had time to spare.
     prompt_votes: watch::Sender<u32>,
     started: Instant,
@@ -43,29 +45,23 @@ impl Duty {
         Self {
             server,
             syncer,
-            proposal: Mutex::default(),
+            waits: Mutex::default(),
             prompt_votes: watch::Sender::new(0),
             started: Instant::now(),
         }
     }
 
     pub fn observe(&self, event: &Event) {
-        let mut proposal = self.proposal.lock();
-        match *event {
-            Event::Proposal { epoch, view, .. } if proposal.map(|p| p.0) < Some((epoch, view)) => {
-                *proposal = Some(((epoch, view), Instant::now()));
-            }
-            Event::Vote { step: Step::Notarize, epoch, view, .. } => {
-                let seen = proposal.filter(|(round, _)| *round == (epoch, view));
-                let took = seen.map_or(Duration::MAX, |(_, seen)| seen.elapsed());
-                let pressure = took.div_duration_f64(VOTE_DEADLINE);
+        match event {
+            Event::Vote { step: Step::Notarize, stages_ms, .. } => {
+                let pressure = self.waits.lock().pressure(stages_ms);
                 self.report(pressure);
                 let is_prompt = pressure <= Throttle::TARGET;
                 self.prompt_votes
                     .send_modify(|run| *run = if is_prompt { run.saturating_add(1) } else { 0 });
             }
-            Event::Abstain { .. } if self.started.elapsed() > SETTLING => {
-                self.syncer.report_pressure(1.0);
+            Event::Abstain { stages_ms, .. } if self.started.elapsed() > SETTLING => {
+                self.syncer.report_pressure(self.waits.lock().pressure(stages_ms).min(1.0));
             }
             _ => {}
         }
@@ -110,5 +106,50 @@ impl Duty {
             state.chain.allow_backfill(state.store.is_complete());
             sleep(CHECK_COMPLETE).await;
         }
+    }
+}
+
+/// How long the last few proposals waited for their leaders and for the other validators. No I/O.
+#[derive(Default)]
+struct Waits([Duration; 3]);
+
+impl Waits {
+    /// The part of its deadline that a vote used, as far as this node's load may be the reason.
+    fn pressure(&mut self, stages: &Stages) -> f64 {
+        let millis = [Stage::Pieces, Stage::Parent, Stage::Signing].map(|it| stages.0.get(&it));
+        let wait = Duration::from_millis(millis.into_iter().flatten().sum());
+        let work = Duration::from_millis(stages.total_ms()) - wait;
+        // A leader's vote for its own block has no stages.
+        if !stages.is_empty() {
+            self.0 = [wait, self.0[0], self.0[1]];
+        }
+        let lasting = self.0.into_iter().min().unwrap_or_default();
+        (work + wait.min(lasting.max(USUAL_WAIT))).div_duration_f64(VOTE_DEADLINE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// For votes that wait so many milliseconds for the block's pieces, and then for its witness.
+    fn pressures<const N: usize>(votes: [(u64, u64); N]) -> [u64; N] {
+        let mut waits = Waits::default();
+        votes.map(|(pieces, witness)| {
+            let stages = Stages([(Stage::Pieces, pieces), (Stage::Witness, witness)].into());
+            (1000.0 * waits.pressure(&stages)).round() as u64
+        })
+    }
+
+    #[test]
+    fn leaders_that_keep_their_blocks_back_do_not_slow_background_work() {
+        let votes = [(2000, 100), (2000, 100), (100, 100), (2000, 100)];
+        assert_eq!(pressures(votes), [400, 400, 200, 400]);
+    }
+
+    #[test]
+    fn slow_work_counts_at_once_and_a_slow_link_from_the_third_block() {
+        assert_eq!(pressures([(100, 800)]), [900]);
+        assert_eq!(pressures([(800, 100); 3]), [400, 400, 900]);
     }
 }

@@ -192,8 +192,8 @@ impl Application for Validator {
     }
 
     fn observe(&self, event: Event) {
-        self.duty.observe(&event);
         if let Some(event) = for_clients(event, &self.state.stopwatches) {
+            self.duty.observe(&event);
             self.api.publish(event);
         }
     }
