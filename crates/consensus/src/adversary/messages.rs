@@ -15,8 +15,8 @@ use rand::RngExt;
 
 use super::{
     Behaviour::{
-        BadCollector, BadRelay, ConflictingVotes, EdgeStamp, FalseAge, FalseClaims, LateBlock, TwoBlocks,
-        WithholdPieces, WithholdVotes,
+        BadCollector, BadRelay, ConflictingVotes, EdgeStamp, FalseAge, FalseClaims, LateBlock,
+        TwoBlocks, WithholdPieces, WithholdVotes,
     },
     Letter, Scene,
     leader::EDGE_DELAY,

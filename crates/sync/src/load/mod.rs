@@ -34,6 +34,7 @@ pub(crate) use self::reading::{Read, Reader};
 use self::reading::{Reading, Run};
 #[cfg(feature = "adversary")]
 pub use self::slow_disk::SlowDisk;
+pub(crate) use self::source::Lend;
 use self::source::{Outcome, PEERS_PATIENCE, Plan, WATCH};
 use crate::driver::{Command, Delivery, LAST_CALL};
 use crate::lookup;

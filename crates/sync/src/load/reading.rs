@@ -23,7 +23,7 @@ use crate::workers::Pool;
 /// Enough to keep a disk's queue full, and read in about 4 ms.
 const KEYS_A_RUN: usize = 256;
 /// For a disk that has lately been too slow, and may do only a hundred reads a second.
-const KEYS_A_SHORT_RUN: usize = 32;
+pub(super) const KEYS_A_SHORT_RUN: usize = 32;
 
 pub(crate) type Read<T> = Result<T, Arc<Error>>;
 

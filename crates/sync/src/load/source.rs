@@ -10,6 +10,7 @@
 use std::time::{Duration, Instant};
 
 use super::priority::Priority;
+use super::reading::KEYS_A_SHORT_RUN;
 
 /// How long a disk is watched before it is judged, and how often after that.
 pub(crate) const WATCH: Duration = Duration::from_millis(200);
@@ -38,6 +39,15 @@ pub(crate) enum Plan {
     DiskFirst,
     DiskAlone,
     PeersFirst,
+}
+
+/// On what terms the disk is read for a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lend {
+    Freely,
+    /// The reads are charged to the budget for serving.
+    Dearly,
+    Not,
 }
 
 /// How a race ended.
@@ -178,11 +188,18 @@ impl Sources {
         None
     }
 
-    /// Whether the disk may be read for another node's block or query. A node that takes its own
-    /// paths from peers reads for nobody. One that has lately been late reads only for those who
-    /// have no disk to turn to, so slow disks do not add to each other's work.
-    pub fn may_read_for_peer(&self, now: Instant, peer_holds_it: bool) -> bool {
-        !(self.blocks.peers.is_on(now) || (self.was_late(now) && peer_holds_it))
+    /// Whether so many keys may be read for another node. A disk that has lately been late reads only
+    /// for those who have no disk to turn to, so slow disks do not add to each other's work.
+    ///
+    /// While peers come first, it reads only a few keys at a time even for those. It does not refuse
+    /// them all, because a faulty peer can win the races of every node and then serve no joiner.
+    pub fn lend_disk(&self, now: Instant, peer_holds_it: bool, keys: usize) -> Lend {
+        match (self.blocks.peers.is_on(now), peer_holds_it) {
+            (true, false) if keys <= KEYS_A_SHORT_RUN => Lend::Dearly,
+            (true, _) => Lend::Not,
+            (false, true) if self.was_late(now) => Lend::Not,
+            (false, _) => Lend::Freely,
+        }
     }
 
     /// Whether the disk has lately been too slow for a block.

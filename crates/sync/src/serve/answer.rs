@@ -7,6 +7,7 @@ use bytes::Bytes;
 use kestrel_store::{Error, Limit, Search, Store, Version};
 use kestrel_trie::{Fragment, Key, NodeId};
 
+use crate::load::Lend;
 use crate::load::local::Local;
 use crate::wire::{
     Asked, Body, MAX_LEAVES, MAX_PADDING, MAX_REPLY_BYTES, NOT_HELD, Refusal, Request, Shape,
@@ -44,6 +45,8 @@ pub(crate) struct Draft {
     /// For the next of them, or for a subtree under a version that this node does not have.
     search: Option<Search>,
     paths: Option<Paths>,
+    /// How many keys the last step may have read from a disk that is too slow.
+    pub slow_reads: usize,
 }
 
 /// The proof of a request's keys, in parts.
@@ -57,7 +60,7 @@ struct Paths {
 
 impl Draft {
     pub fn new(request: Request, version: Result<Version, Refusal>) -> Self {
-        Self { request, version, found: Vec::new(), search: None, paths: None }
+        Self { request, version, found: Vec::new(), search: None, paths: None, slow_reads: 0 }
     }
 
     /// Does the next step, and returns the answer if that was the last.
@@ -66,9 +69,11 @@ impl Draft {
         Ok(Some(match (&self.request, self.version.clone()) {
             (Request::Status, _) => Body::Refused(Refusal::NotUnderstood),
             (Request::Paths { holes, is_held, .. }, Ok(version)) => {
-                let may_read = local.sources.lock().may_read_for_peer(now, *is_held);
+                let keys = self.request.items();
+                let lend = local.sources.lock().lend_disk(now, *is_held, keys);
+                self.slow_reads = if lend == Lend::Dearly { keys } else { 0 };
                 let paths = self.paths.get_or_insert_with(|| Paths::new(store, &version, holes));
-                return paths.step(local, &version, holes, may_read);
+                return paths.step(local, &version, holes, lend != Lend::Not);
             }
             (Request::Padding { window }, _) => {
                 let stripe =

@@ -191,6 +191,11 @@ impl Budget {
         account.callers.entry(ticket.payer.caller).or_default().open -= 1;
     }
 
+    /// The CPU time that uses up so many `seconds` of the whole budget.
+    pub fn as_cpu(&self, seconds: Duration) -> Duration {
+        seconds.mul_f64(self.cores)
+    }
+
     pub fn on_pressure(&mut self, now: Instant, pressure: f64) {
         self.throttle.report(now, pressure);
         self.share = self.throttle.share(now);

@@ -41,6 +41,8 @@ const PARK_FOR: Duration = Duration::from_millis(300);
 const PARK_POLL: Duration = Duration::from_millis(4);
 /// What it costs to wake and look for a version again.
 const A_POLL: Cost = Cost { bytes: 0, cpu: Duration::from_micros(10) };
+/// The part of each second's budget that one read of a slow disk takes.
+const A_SLOW_READ: Duration = Duration::from_millis(4);
 /// The deposits. The real cost is charged as it arises.
 const A_KEY: Cost = Cost { bytes: 400, cpu: Duration::from_micros(10) };
 const A_CHUNK: Cost = Cost { bytes: 200_000, cpu: Duration::from_millis(2) };
@@ -308,7 +310,8 @@ impl Bill {
         let body =
             draft.step(now(), local).inspect_err(|error| tracing::warn!(%error, "cannot serve"));
         let cpu = self.workers().time(cpu_time).saturating_sub(began);
-        self.charge(Cost { bytes: 0, cpu });
+        let reads = budget.lock().as_cpu(A_SLOW_READ * draft.slow_reads as u32);
+        self.charge(Cost { bytes: 0, cpu: cpu + reads });
         stats.lock().cpu += cpu;
         body.or(Err(Body::Refused(Refusal::NotHeld))).transpose()
     }

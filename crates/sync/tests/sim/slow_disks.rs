@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use kestrel_sync::{Config, Server, SlowDisk};
+use kestrel_sync::{Config, Server, SlowDisk, Transport};
+use kestrel_trie::Key;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::chain::Chain;
@@ -127,5 +128,35 @@ fn a_disk_that_was_slow_once_is_tried_again_although_queries_never_pause() {
         };
         let times = join_all((0..200).map(query)).await;
         assert!(times[0] >= millis(100) && times[100..].iter().all(|time| *time < millis(30)));
+    });
+}
+
+#[test]
+fn false_hints_do_not_stop_sound_disks_from_serving_a_joiner() {
+    simulate(async {
+        // The last is a faulty validator, which has the paths that it hints and serves no joiner.
+        let (world, nodes) = network(&[300, 300, 300, 0]);
+        let joiner = world.join(config(9, false));
+        let honest = world.net.link(joiner.host).peers().into_iter().filter(|it| it.peer < 3);
+        let honest = honest.collect();
+        world.net.host(joiner.host, |host| host.peers = Some(honest));
+        let mut answered = 0;
+        for turn in 0..60 {
+            if turn % 4 == 0 {
+                let hint = |_| Key::of(&world.chain.random_key().0);
+                let hint: Vec<_> = (0..8192).map(hint).collect();
+                join_all(nodes[..3].iter().map(|Full { node, .. }| async {
+                    let (head, deadline) =
+                        (node.store.head().unwrap(), Instant::now() + 2 * SECOND);
+                    node.syncer.read_ahead(&head, hint.clone(), deadline).await;
+                }))
+                .await;
+            }
+            block(&world, &nodes, true).await;
+            let tip = world.chain.tip();
+            joiner.store.jump(tip.height, tip.root).unwrap();
+            answered += usize::from(joiner.query(world.chain.random_key()).await.is_ok());
+        }
+        assert_eq!(answered, 60);
     });
 }
