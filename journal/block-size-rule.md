@@ -55,6 +55,7 @@ rest. Each row is one run, and reading ahead and hints arrived over the same com
 
 - A burst is spread. On a load of 3,000 a second the next blocks hold at most 7,500, 14,250, 24,375 and 39,562. An idle chain takes a full block at once.
 - A faulty leader that sends late blocks holds growth to a tenth a block. Four in a row that do so make the next blocks small, and it takes up to ten blocks to get back to 40,000.
+- A faulty leader could make the next block late as well as its own, until [a child was no longer charged for that](attacking-the-pipeline.md#a-late-block-made-its-child-late).
 - A faulty leader can also send blocks that are unusually cheap, and so keep the limit too high for slow validators. Four timeouts in a row then halve it. This was only reasoned.
 - If an empty block takes 1.1 s to notarize, blocks settle near 4,300 transfers, though larger ones would carry more.
 - The rule protects the quorum, and not a joiner that the quorum does not need.

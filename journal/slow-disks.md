@@ -29,7 +29,7 @@ A cap on a disk's operations also slows its writes, and a vote waits for its blo
 - Blocks and queries have separate records. Queries follow blocks to the peers, but not the other way round.
 
 **No stampede.** A request says whether its sender holds the paths itself. A server whose own disk was late in the last 10 s answers such a request only from memory. A joiner is still served by it. A server that takes its own paths from
-peers reads for nobody's block or query, and still serves the fill. A complete node that has heard `busy` from every peer stops asking.
+peers reads only [a few keys for a joiner](attacking-the-pipeline.md#false-hints-silenced-the-honest-servers), and still serves the fill. A complete node that has heard `busy` from every peer stops asking.
 
 **No pile-up.** Reads cannot be taken back from a disk. A load whose last run had to queue keeps one run in flight. A disk that has lately lost gets runs of 32 keys, one at a time for the first 512.
 
