@@ -69,3 +69,13 @@ tests:
       - expr: count by (instance) (max_over_time(ALERTS{alertstate="firing"}[8h]))
         eval_time: 8h
         exp_samples: [{labels: '{instance="history"}', value: 1}]
+
+  - name: a host that is unfit for long, and one whose disk had a bad moment
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_host_warning{code="no_bbr"}', values: 1x30}
+      - {series: 'kestrel_host_warning{code="slow_reads"}', values: 1x5 stale}
+    promql_expr_test:
+      - expr: count by (code) (max_over_time(ALERTS{alertstate="firing"}[30m]))
+        eval_time: 30m
+        exp_samples: [{labels: '{code="no_bbr"}', value: 1}]

@@ -79,6 +79,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The mempool keeps refusing transfers for lack of room."}
 
+      - alert: KestrelHostUnfit
+        expr: kestrel_host_warning == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The machine will make the node late ({{ $labels.code }}). `kestrel status` says what to change."}
+
       - alert: KestrelRestarting
         expr: changes(kestrel_start_time_seconds[15m]) > 2
         labels: {severity: ticket}

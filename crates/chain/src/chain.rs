@@ -5,6 +5,7 @@ use std::{
     ops::RangeInclusive,
     path::PathBuf,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
 use kestrel_ledger::{
@@ -100,6 +101,7 @@ impl Chain {
             freshness: watch::Sender::new(Freshness::new(tip.as_ref().map_or(0, Tip::height))),
             tip: watch::Sender::new(tip),
             consensus_heard: Mutex::default(),
+            sync_time: Mutex::default(),
             relayed: Default::default(),
             avoided: Mutex::default(),
             aggregators: Mutex::default(),
@@ -253,6 +255,11 @@ impl Chain {
             (self.shared.missing_blocks.load(Relaxed), self.shared.recent.lock());
         let bytes: usize = recent.values().map(|record| record.bytes().len()).sum();
         (blocks, blocks.saturating_mul((bytes / recent.len().max(1)) as u64))
+    }
+
+    /// How long the disk took to sync the blocks that were stored last.
+    pub fn sync_time(&self) -> Duration {
+        *self.shared.sync_time.lock()
     }
 
     /// Waits for proof that two blocks are final at one height, upon which the node must stop.

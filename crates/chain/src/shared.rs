@@ -52,6 +52,8 @@ pub(crate) struct Shared {
     pub(crate) writes: Arc<Semaphore>,
     /// How many handovers are on disk. Held while they are written.
     pub(crate) saved_handovers: Mutex<usize>,
+    /// How long the disk took over the latest sync.
+    pub(crate) sync_time: Mutex<Duration>,
     /// The highest verified header. Held while certificates are checked, so that the same one from
     /// many peers is checked once; never taken on an async thread.
     pub(crate) verified: Mutex<Option<Certified>>,
@@ -185,7 +187,9 @@ impl Shared {
         drop(saved);
         let unsynced = self.archive.put(records)?;
         let _ = done.send(());
+        let began = Instant::now();
         unsynced.sync()?;
+        *self.sync_time.lock() = began.elapsed();
         self.archive.drop_below(self.floor())
     }
 

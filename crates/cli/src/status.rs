@@ -83,6 +83,8 @@ fn render(Overview { status, held, votes, .. }: &Overview) -> String {
         rows.push(("history", format!("{blocks} old blocks {when}, about {gigabytes:.1} GB")));
     }
     rows.extend(status.disk.map(|space| ("disk", disk(space))));
+    let warnings = status.host_warnings.iter();
+    rows.extend(warnings.map(|it| ("WARNING", it.message.replace(char::is_control, " "))));
     let votes = if status.role == Role::Validator { &votes[..] } else { &[] };
     let votes = &votes[votes.len().saturating_sub(WIDTH)..];
     if !votes.is_empty() {

@@ -48,4 +48,4 @@ pub use origin::{Origin, address_block};
 pub use peer::{InvalidPeer, Peer, PeerInfo};
 pub use ration::{Ration, Rations, UnderWay};
 pub use service::{CallError, Caller, Lane, Service, ServiceId};
-pub use socket::Traffic;
+pub use socket::{Traffic, is_bbr_refused, large_buffers_allowed};

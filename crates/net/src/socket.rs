@@ -35,10 +35,6 @@ const BACKLOG: u32 = 4096;
 
 /// TCP's initial window, in segments (RFC 6928).
 const INITIAL_WINDOW: usize = 10;
-#[cfg(target_os = "linux")]
-const WITHOUT_BBR: &str = "the kernel refused BBR congestion control, so this node's replies to \
-    joiners may take seconds where packets are lost. Run `modprobe tcp_bbr`, add `bbr` to \
-    net.ipv4.tcp_allowed_congestion_control, and restart the node";
 
 /// Bytes on all of a node's state connections since its start, framing included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -141,19 +137,27 @@ fn open(address: SocketAddr) -> io::Result<TcpSocket> {
         // Loss-based congestion control falls back to slow start after every idle second, which is
         // the gap between two blocks.
         let options = socket2::SockRef::from(&socket);
-        if let Err(error) = options.set_tcp_congestion(b"bbr") {
-            static SAID: std::sync::Once = std::sync::Once::new();
-            SAID.call_once(|| tracing::warn!(%error, "{WITHOUT_BBR}"));
-        }
+        let _ = options.set_tcp_congestion(b"bbr");
         // Unsent data stays with us, where it can be cancelled or overtaken.
         let _ = options.set_tcp_notsent_lowat(crate::wire::FRAME_SIZE);
     }
     Ok(socket)
 }
 
+/// Whether this is Linux, and its kernel denies the congestion control that the sockets ask for.
+pub fn is_bbr_refused() -> bool {
+    #[cfg(target_os = "linux")]
+    if let Ok(socket) = TcpSocket::new_v4() {
+        return socket2::SockRef::from(&socket).set_tcp_congestion(b"bbr").is_err();
+    }
+    false
+}
+
+/// Whether the kernel grants the receive buffer that the sockets ask for.
+///
 /// Asking for a buffer turns the kernel's own tuning off, so it must not be done where the request
 /// would be cut short (`net.core.rmem_max` on Linux).
-fn large_buffers_allowed() -> bool {
+pub fn large_buffers_allowed() -> bool {
     static ALLOWED: OnceLock<bool> = OnceLock::new();
     let probe = || {
         let socket = TcpSocket::new_v4()?;

@@ -12,6 +12,7 @@ use kestrel_net::Network;
 use kestrel_sync::Server;
 use kestrel_trie::Fragment;
 
+use crate::host::HostWarnings;
 use crate::stall::Lag;
 use crate::state::{State, is_whole};
 use crate::{Disk, http};
@@ -27,6 +28,7 @@ pub struct Backend {
     pub server: Server,
     pub mempool: Mempool,
     pub disk: Disk,
+    pub host: HostWarnings,
     pub lag: Lag,
     /// Whether the node has started to answer queries.
     pub answers: Arc<AtomicBool>,
@@ -116,6 +118,7 @@ impl http::Backend for Backend {
             fill_bytes: state.syncer.stats().fill.received,
             connected_validators: member.map(|consensus| consensus.connected() as u64),
             disk: self.disk.space(),
+            host_warnings: self.host.current(),
             epoch: turn.map(|turn| turn.epoch),
             view: turn.map(|turn| turn.view),
             leader: turn.map(|turn| turn.leader as u32),

@@ -117,7 +117,7 @@ impl State {
     /// What this means for the store.
     pub fn store(&self) -> kestrel_store::Config {
         let usual = kestrel_store::Config::default();
-        let machine = machine_memory().unwrap_or(usual.memory_bytes + usual.page_cache_bytes);
+        let machine = crate::host::memory().unwrap_or(usual.memory_bytes + usual.page_cache_bytes);
         let by_machine = usual.memory_bytes.min(machine / 20 * 9);
         let memory_bytes = self.memory_mb.map_or(by_machine, |mb| u64::from(mb.get()) << 20);
         kestrel_store::Config {
@@ -127,13 +127,6 @@ impl State {
             ..usual
         }
     }
-}
-
-/// In bytes, where Linux tells it.
-fn machine_memory() -> Option<u64> {
-    let info = std::fs::read_to_string("/proc/meminfo").ok()?;
-    let total = info.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
-    total.split_whitespace().next()?.parse::<u64>().ok()?.checked_mul(1024)
 }
 
 impl Default for Chain {

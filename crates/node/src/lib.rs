@@ -22,6 +22,7 @@ mod disk;
 mod duty;
 mod error;
 pub mod home;
+mod host;
 mod http;
 mod options;
 mod pools;

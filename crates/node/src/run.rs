@@ -50,7 +50,7 @@ async fn run_on(
 ) -> Result<(), Error> {
     let pools = Pools::start().map_err(Error::Thread)?;
     let (node, mut opening) = Node::start(home, options, disk, &pools).await?;
-    let Backend { state, network, consensus, disk, lag, .. } = &node.backend;
+    let Backend { state, network, consensus, disk, host, lag, .. } = &node.backend;
     let window = node.home.config.state.retain_blocks.get();
     let Err(stop) = tokio::select! {
         () = shutdown => Err(None),
@@ -58,6 +58,7 @@ async fn run_on(
         failed = state.apply_final_blocks(window, |block| node.on_final(block)) => failed.map_err(Some),
         failed = opening.then_upkeep(state.store.clone(), &pools) => failed.map_err(Some),
         never = lag.watch(|| state.is_behind()) => never,
+        never = host.watch(state) => match never {},
         full = disk.watch() => Err(Some(full)),
         conflict = state.chain.halted() => Err(Some(conflict.into())),
     };
@@ -131,9 +132,9 @@ impl Node {
 
         let backlog = config.state.backlog_bytes();
         let state = State::new(store, syncer, chain.clone(), upstream, backlog, pools);
-        let (lag, answers, consensus) = Default::default();
+        let (host, lag, answers, consensus) = Default::default();
         let backend =
-            Backend { own, state, network, server, mempool, disk, lag, answers, consensus };
+            Backend { own, state, network, server, mempool, disk, host, lag, answers, consensus };
         let entered = pools.forwarding.handle().enter();
         backend.mempool.start(backend.network.clone(), own, chain.tip(), backend.clone());
         drop(entered);

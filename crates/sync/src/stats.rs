@@ -44,6 +44,8 @@ pub struct Stats {
     pub late_loads: u64,
     /// Loads that asked peers for held state, because the disk was too slow.
     pub disk_races: u64,
+    /// How often peers won such a race, and were then used in place of the disk for a while.
+    pub disk_losses: u64,
     /// Queries refused because too many came.
     pub shed_queries: u64,
     /// Peers with nothing against them, now.

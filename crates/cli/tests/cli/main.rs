@@ -14,6 +14,8 @@ mod fees;
 mod filler;
 mod full_disk;
 mod homes;
+#[cfg(target_os = "linux")]
+mod hosts;
 mod live;
 mod load;
 mod mistakes;

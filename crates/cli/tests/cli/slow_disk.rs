@@ -31,8 +31,13 @@ impl Drop for Gate {
 
 /// Starts a node that obeys the gates.
 pub fn start_gated(shell: &mut Shell, home: &str, flags: &str) -> Running {
+    start_with(shell, include_str!("slow_disk.c"), home, flags)
+}
+
+/// Starts a node into which a library with this source is preloaded.
+pub fn start_with(shell: &mut Shell, code: &str, home: &str, flags: &str) -> Running {
     let (source, library) = (shell.path("slow.c"), shell.path("slow.so"));
-    shell.write("slow.c", include_str!("slow_disk.c"));
+    shell.write("slow.c", code);
     let mut cc = Command::new("cc");
     cc.args(["-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-ldl");
     assert!(cc.status().unwrap().success());

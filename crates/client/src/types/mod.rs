@@ -18,6 +18,8 @@ pub use error::{ApiError, ErrorCode};
 pub use event::{Event, Step};
 pub use payments::{BlockPayments, FinalTransfer, MAX_WATCHED};
 pub use stage::{Stage, Stages};
-pub use status::{DiskSpace, Outcome, Overview, Peer, Phase, Role, Status, Traffic, VoteRecord};
+pub use status::{
+    DiskSpace, HostWarning, Outcome, Overview, Peer, Phase, Role, Status, Traffic, VoteRecord,
+};
 pub use transfer::{DropReason, Heights, MAX_BATCH, RejectCode, Rejected, Submitted, TransferFate};
 pub use validators::{ChangeAccepted, Handovers, Validators};

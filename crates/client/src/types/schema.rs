@@ -56,6 +56,13 @@ pub struct Transfer {
     pub signature: Hex64,
 }
 
+/// What a transfer costs on top of its amount: `transfer` always, and `account` if it makes one.
+#[derive(ToSchema)]
+pub struct Fees {
+    pub transfer: Decimal,
+    pub account: Decimal,
+}
+
 /// A member of a validator set.
 #[derive(ToSchema)]
 pub struct Validator {

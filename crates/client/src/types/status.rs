@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_ledger::ChainId;
+use kestrel_ledger::{ChainId, Fees};
 use kestrel_trie::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -76,6 +76,13 @@ pub struct Status {
     pub pending_transfers: u64,
     /// The room on the disk that holds its data. Null until it has looked.
     pub disk: Option<DiskSpace>,
+    /// What is wrong with its machine, and will make it late.
+    #[serde(default)]
+    pub host_warnings: Vec<HostWarning>,
+    /// The chain's fees. A client that does not trust the node takes them from the genesis file.
+    #[serde(default)]
+    #[schema(value_type = super::schema::Fees)]
+    pub fees: Fees,
     /// The version of the build, as `kestrel --version` prints it.
     #[serde(default)]
     pub version: String,
@@ -87,6 +94,16 @@ pub struct Status {
     pub view: Option<u64>,
     /// The index of that view's leader.
     pub leader: Option<u32>,
+}
+
+/// Something about a node's machine that its operator should change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HostWarning {
+    /// Stable: `no_bbr`, `small_buffers`, `few_files`, `wrong_clock`, `slow_sync`, `slow_writes` or
+    /// `slow_reads`. Later versions may add others.
+    pub code: String,
+    /// What is wrong, and what to do.
+    pub message: String,
 }
 
 /// A node's disk, as of a few seconds ago.

@@ -175,6 +175,11 @@ fn register_status(registry: &mut Registry, api: &Api) {
         gauge("validators", "The size of the current set", tip.next_set.len() as f64);
         gauge("quorum", "How many of that set must sign", tip.next_set.quorum() as f64);
     }
+    let warnings = Family::<Labels<1>, Gauge>::default();
+    for warning in status.host_warnings {
+        warnings.get_or_create(&[("code", warning.code)]).set(1);
+    }
+    registry.register("host_warning", "1 for each thing that is wrong with its machine", warnings);
     let bytes = api.0.metrics.peer_bytes.clone();
     for (purpose, traffic) in status.bytes_by_purpose {
         for (direction, count) in [("received", traffic.received), ("sent", traffic.sent)] {

@@ -38,6 +38,7 @@ impl Api {
         Status {
             chain_id: Some(*self.0.genesis.chain_id()),
             version: env!("CARGO_PKG_VERSION").into(),
+            fees: self.0.genesis.fees(),
             started_ms: started.as_millis() as u64,
             pending_transfers: (held.outbox + held.parked + held.relayed) as u64,
             ..status

@@ -261,6 +261,7 @@ impl Load {
         let ended = |outcome| {
             let now = Instant::now().into_std();
             if let Some(term) = local.sources.lock().end_race(now, self.priority, outcome) {
+                stats.lock().disk_losses += 1;
                 tracing::warn!(?term, "the disk reads too slowly, so state is taken from peers");
             }
         };

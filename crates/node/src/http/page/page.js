@@ -55,6 +55,8 @@ function drawStatus(status) {
   show("uptime", `${status.ready ? "Answering" : "Refusing"} queries, up ${uptime}`);
   $("disk").hidden = !status.disk?.low;
   if (status.disk?.low) show("disk", `The disk is nearly full: ${size(status.disk.free_bytes)} left. Make room, or the node stops.`);
+  $("host").hidden = status.host_warnings.length === 0;
+  show("host", `This machine will make the node late: ${status.host_warnings.map((it) => it.message).join("; ")}.`);
   // Rounded down, so that only a complete state shows 100%.
   show("fill", `${(status.complete ? 100 : Math.min(999, Math.floor(1000 * status.fill)) / 10).toFixed(1)}%`);
   show("rate", fillRate(status));

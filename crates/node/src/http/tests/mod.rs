@@ -8,7 +8,7 @@ mod payments;
 use std::time::Duration;
 
 use futures::FutureExt;
-use kestrel_client::{Client, DiskSpace, ErrorCode, Traffic};
+use kestrel_client::{Client, DiskSpace, ErrorCode, HostWarning, Traffic};
 use kestrel_ledger::{
     Account, Change, Transfer, execute,
     testing::{Committee, account_key, node_key},
@@ -34,6 +34,7 @@ impl Backend for State {
             ready: true,
             connected_validators: Some(3),
             disk: Some(DiskSpace { free_bytes: 1, total_bytes: 2, low: false }),
+            host_warnings: vec![HostWarning { code: "few_files".into(), message: String::new() }],
             // What a node counts under `blocks` can fall.
             bytes_by_purpose: [("blocks".into(), Traffic { received: 1000 - height, sent: 0 })]
                 .into(),

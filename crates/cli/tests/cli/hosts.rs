@@ -1,0 +1,82 @@
+//! What a node says about its machine, and the commands of the containers.
+
+use std::{fs, path::Path, process::Command};
+
+use serde_json::Value;
+
+use crate::{
+    load::Load,
+    shell::{Shell, eventually},
+    slow_disk::{Gate, start_gated, start_with},
+};
+
+fn warns(status: &Value, code: &str) -> bool {
+    status["host_warnings"].as_array().unwrap().iter().any(|warning| warning["code"] == code)
+}
+
+#[test]
+fn a_node_names_what_is_wrong_with_its_host_for_as_long_as_that_lasts() {
+    let mut shell = Shell::with_testnet("");
+    let _others = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.write("bad-host", "");
+    let _node = start_with(&mut shell, include_str!("bad_host.c"), "net/node3", "");
+    let (fixed, passing) = (["no_bbr", "small_buffers", "few_files"], ["wrong_clock", "slow_sync"]);
+    shell.await_status("net/node3", |it| fixed.iter().chain(&passing).all(|code| warns(it, code)));
+
+    let (shown, log) = (shell.ok("status --home net/node3"), shell.read("net/node3.log"));
+    for advice in ["tcp_bbr", "rmem_max", "only 1024 files", "s ahead of", "to sync a block"] {
+        assert!(shown.contains(advice) && log.matches(advice).count() == 1, "{advice}: {shown}");
+    }
+    assert!(!warns(&shell.get(0, "/v1/status").1, "wrong_clock"), "another's clock is not its own");
+    fs::remove_file(shell.path("bad-host")).unwrap();
+    shell.await_status("net/node3", |it| !warns(it, "wrong_clock") && warns(it, "few_files"));
+}
+
+#[test]
+fn a_node_warns_when_its_peers_are_faster_than_its_disk() {
+    let mut shell = Shell::new();
+    let port = shell.base_port;
+    shell.ok(&format!("testnet net --validators 4 --accounts 50000 --base-port {port}"));
+    let _others = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    let _node = start_gated(&mut shell, "net/node3", "");
+    shell.await_status("net/node3", |it| it["complete"] == true && it["ready"] == true);
+    let (_gate, _load) = (Gate::on_reads(&shell), Load::start(&shell, 0, 50));
+    shell.await_status("net/node3", |status| warns(status, "slow_reads"));
+}
+
+/// No container is involved. Paths, host names and ports are replaced by ones of this machine.
+#[test]
+fn the_commands_of_the_compose_file_give_a_chain_and_a_joiner() {
+    let compose = include_str!("../../../../deploy/compose.yml");
+    let image = include_str!("../../../../deploy/Dockerfile");
+    let arguments = |line: &str| serde_json::from_str::<Vec<String>>(line).unwrap();
+    let commands = image.lines().filter_map(|line| line.trim().strip_prefix("CMD "));
+    let [health, run] = &commands.map(arguments).collect::<Vec<_>>()[..] else { panic!() };
+
+    let mut shell = Shell::new();
+    let mut setup = compose.split("- |\n").nth(1).unwrap().split("\n\n").next().unwrap().to_owned();
+    for service in ["validator0", "validator1", "validator2", "validator3", "joiner"] {
+        assert!(setup.contains(service) && compose.contains(&format!("\n  {service}:\n")));
+        setup = setup.replace(service, "127.0.0.1");
+    }
+    let setup =
+        setup.replace("/var/lib/kestrel", ".").replace("9000", &shell.base_port.to_string());
+    let programs = Path::new(env!("CARGO_BIN_EXE_kestrel")).parent().unwrap();
+    for _restart in 0..2 {
+        let mut sh = Command::new("/bin/sh");
+        sh.args(["-ec", &setup]).env("PATH", programs).current_dir(shell.path("."));
+        assert!(sh.status().unwrap().success());
+    }
+
+    let mut nodes = Vec::new();
+    for (index, rest) in compose.split("KESTREL_HOME=/var/lib/kestrel/").skip(1).enumerate() {
+        if index == 4 {
+            eventually(|| shell.output(&health[1..].join(" ")).status.success());
+        }
+        let home = rest.split(']').next().unwrap();
+        shell.variables = vec![("KESTREL_HOME", home.into())];
+        nodes.push(shell.start(&run.join(" "), &format!("{home}.log")));
+    }
+    shell.await_status("node4", |status| status["voting"] == true && status["complete"] == true);
+    shell.ok(&health[1..].join(" "));
+}

@@ -1,0 +1,251 @@
+//! Finds out when the machine will make the node late, and says what to change.
+//!
+//! The kernel's settings are tried once. The disk and the clock are judged by what the node does
+//! anyway, because a trial of the disk would itself delay votes. Each finding is logged when it
+//! begins and when it ends, and is in the status for as long as it lasts.
+
+use std::{
+    collections::VecDeque,
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant, UNIX_EPOCH},
+};
+
+use kestrel_client::HostWarning;
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use tracing::{info, warn};
+
+use crate::state::State;
+
+/// The API may hold 4,096, the state of 1.5 billion accounts 5,000, and peers some thousands more.
+const ENOUGH_FILES: u64 = 16_384;
+/// The disk and the clock are judged by so many blocks.
+const WINDOW: usize = 24;
+/// An honest block is final within about two seconds of its timestamp.
+const CLOCK_TOLERANCE_MS: i64 = 5000;
+/// A vote waits for one sync, and has a second for everything.
+const SLOW_SYNC: Duration = Duration::from_millis(300);
+/// A disk that keeps up has one block waiting, or two.
+const MANY_UNWRITTEN: usize = 4;
+/// Longer than the longest time for which a slow disk is left untried.
+const SLOW_READS_LAST: Duration = Duration::from_secs(300);
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+
+/// What is wrong with the machine now. Clones share it.
+#[derive(Clone, Default)]
+pub struct HostWarnings(Arc<Mutex<Vec<HostWarning>>>);
+
+impl HostWarnings {
+    pub fn current(&self) -> Vec<HostWarning> {
+        self.0.lock().clone()
+    }
+
+    /// Keeps them up to date.
+    pub async fn watch(&self, state: &State) -> Infallible {
+        let (settings, mut tips, mut recent) = (settings(), state.chain.tip(), Recent::default());
+        loop {
+            recent.note_reads(Instant::now(), state.syncer.stats().disk_losses);
+            self.set([settings.clone(), recent.warnings(Instant::now())].concat());
+            let has_changed = tokio::time::timeout(LOOK_EVERY, tips.changed()).await.is_ok();
+            let stamp = tips.borrow_and_update().as_ref().map(|tip| tip.block.header().timestamp);
+            // A node that is catching up gets blocks long after they were made.
+            if let Some(stamp) = stamp.filter(|_| has_changed && state.chain.is_current()) {
+                let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64;
+                recent.note_block(Sample {
+                    clock_ahead_ms: now.saturating_sub_unsigned(stamp),
+                    sync_time: state.chain.sync_time(),
+                    unwritten: state.backlog.blocks(),
+                });
+            }
+        }
+    }
+
+    fn set(&self, new: Vec<HostWarning>) {
+        let old = std::mem::replace(&mut *self.0.lock(), new.clone());
+        let lacks = |list: &[HostWarning], code| list.iter().all(|it| it.code != code);
+        for HostWarning { code, message } in new.iter().filter(|it| lacks(&old, it.code.clone())) {
+            warn!(code, "{message}");
+        }
+        for HostWarning { code, .. } in old.iter().filter(|it| lacks(&new, it.code.clone())) {
+            info!(code, "a warning about this machine no longer holds");
+        }
+    }
+}
+
+fn warning(code: &str, message: impl Into<String>) -> HostWarning {
+    HostWarning { code: code.into(), message: message.into() }
+}
+
+/// What is wrong with the kernel's settings and the process's limits.
+fn settings() -> Vec<HostWarning> {
+    let mut found = Vec::new();
+    if kestrel_net::is_bbr_refused() {
+        let message = "the kernel refused BBR congestion control, so replies to joiners may take \
+            seconds: load tcp_bbr, add bbr to net.ipv4.tcp_allowed_congestion_control, and restart";
+        found.push(warning("no_bbr", message));
+    }
+    if !kestrel_net::large_buffers_allowed() {
+        let message = "the kernel allows only small socket buffers, so state from peers takes more \
+            round trips: set net.core.rmem_max to 4194304, and restart";
+        found.push(warning("small_buffers", message));
+    }
+    if let Some(files) = getrlimit(Resource::Nofile).current.filter(|it| *it < ENOUGH_FILES) {
+        let message = format!(
+            "the node may open only {files} files, and a large state with many peers needs \
+             {ENOUGH_FILES}: raise the hard limit (LimitNOFILE), and restart"
+        );
+        found.push(warning("few_files", message));
+    }
+    found
+}
+
+/// What the node saw as one block became final.
+#[derive(Clone, Copy, Default)]
+struct Sample {
+    /// This machine's clock, less the block's timestamp.
+    clock_ahead_ms: i64,
+    sync_time: Duration,
+    unwritten: usize,
+}
+
+/// Judges the disk and the clock. No I/O.
+#[derive(Default)]
+struct Recent {
+    samples: VecDeque<Sample>,
+    /// How often peers have been faster than the disk, and when they last were.
+    losses: (u64, Option<Instant>),
+}
+
+impl Recent {
+    fn note_block(&mut self, sample: Sample) {
+        self.samples.truncate(WINDOW - 1);
+        self.samples.push_front(sample);
+    }
+
+    fn note_reads(&mut self, now: Instant, losses: u64) {
+        if losses > self.losses.0 {
+            self.losses = (losses, Some(now));
+        }
+    }
+
+    /// Whether this holds for two thirds of the window. A third of the leaders may stamp their blocks
+    /// with any time.
+    fn mostly(&self, holds: impl Fn(&Sample) -> bool) -> bool {
+        3 * self.samples.iter().filter(|sample| holds(sample)).count() >= 2 * WINDOW
+    }
+
+    fn median<T: Ord + Default>(&self, field: impl Fn(&Sample) -> T) -> T {
+        let mut values: Vec<_> = self.samples.iter().map(field).collect();
+        values.sort_unstable();
+        values.into_iter().nth(self.samples.len() / 2).unwrap_or_default()
+    }
+
+    fn warnings(&self, now: Instant) -> Vec<HostWarning> {
+        let mut found = Vec::new();
+        if self.mostly(|it| it.clock_ahead_ms > CLOCK_TOLERANCE_MS)
+            || self.mostly(|it| it.clock_ahead_ms < -CLOCK_TOLERANCE_MS)
+        {
+            let ahead = self.median(|it| it.clock_ahead_ms) / 1000;
+            let (seconds, side) = (ahead.abs(), if ahead > 0 { "ahead of" } else { "behind" });
+            let message = format!(
+                "the clock is about {seconds} s {side} the validators', and at an hour they stop \
+                 talking to this node: run NTP"
+            );
+            found.push(warning("wrong_clock", message));
+        }
+        if self.mostly(|it| it.sync_time > SLOW_SYNC) {
+            let ms = self.median(|it| it.sync_time).as_millis();
+            let message = format!(
+                "the disk takes {ms} ms to sync a block, and each vote waits for that: use an SSD"
+            );
+            found.push(warning("slow_sync", message));
+        }
+        if self.mostly(|it| it.unwritten >= MANY_UNWRITTEN) {
+            let message = "the state is written more slowly than blocks come, so the node will stop \
+                voting: give it a faster disk, or more cores";
+            found.push(warning("slow_writes", message));
+        }
+        if self.losses.1.is_some_and(|at| now < at + SLOW_READS_LAST) {
+            let message = "the disk reads too slowly for this state, so the node depends on its \
+                peers: give it more reads a second, or memory for the whole state";
+            found.push(warning("slow_reads", message));
+        }
+        found
+    }
+}
+
+/// The memory that this process may use, in bytes, where Linux tells it: the machine's, or the
+/// limit of its container or service if that is less.
+pub fn memory() -> Option<u64> {
+    memory_from(|path| std::fs::read_to_string(path).ok())
+}
+
+fn memory_from(read: impl Fn(&str) -> Option<String>) -> Option<u64> {
+    let (info, groups) = (read("/proc/meminfo")?, read("/proc/self/cgroup").unwrap_or_default());
+    let total = info.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
+    let mut least = total.split_whitespace().next()?.parse::<u64>().ok()?.checked_mul(1024)?;
+    for line in groups.lines() {
+        let (mount, file, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            [_, "", group] => ("/sys/fs/cgroup", "memory.max", group),
+            [_, "memory", group] => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
+            _ => continue,
+        };
+        for group in std::path::Path::new(group).ancestors().filter_map(|it| it.to_str()) {
+            let limit = read(&format!("{mount}{}/{file}", group.trim_end_matches('/')));
+            least = least.min(limit.and_then(|it| it.trim().parse().ok()).unwrap_or(u64::MAX));
+        }
+    }
+    Some(least)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn codes(recent: &Recent, now: Instant) -> Vec<String> {
+        recent.warnings(now).into_iter().map(|warning| warning.code).collect()
+    }
+
+    #[test]
+    fn other_leaders_clocks_raise_no_warning_and_its_own_blocks_hide_none() {
+        let after = |turns: &[i64]| {
+            let mut recent = Recent::default();
+            for &clock_ahead_ms in turns.iter().cycle().take(100) {
+                recent.note_block(Sample { clock_ahead_ms, ..Sample::default() });
+            }
+            codes(&recent, Instant::now())
+        };
+        assert!(after(&[700, 700, i64::MIN]).is_empty());
+        assert_eq!(after(&[-60_000, -60_000, -60_000, 700]), ["wrong_clock"]);
+    }
+
+    #[test]
+    fn warnings_about_the_disk_end_when_it_recovers() {
+        let (mut recent, start) = (Recent::default(), Instant::now());
+        let slow = Sample { sync_time: 2 * SLOW_SYNC, unwritten: 9, ..Sample::default() };
+        (0..WINDOW).for_each(|_| recent.note_block(slow));
+        recent.note_reads(start, 1);
+        assert_eq!(codes(&recent, start), ["slow_sync", "slow_writes", "slow_reads"]);
+        (0..WINDOW / 2).for_each(|_| recent.note_block(Sample::default()));
+        recent.note_reads(start + SLOW_READS_LAST, 1);
+        assert!(codes(&recent, start + SLOW_READS_LAST).is_empty());
+    }
+
+    #[test]
+    fn memory_is_the_least_of_the_machines_and_of_every_enclosing_group() {
+        let memory = |groups: &str, limit_file: &str| {
+            memory_from(|path| match path {
+                "/proc/meminfo" => Some("MemTotal:  8 kB\n".into()),
+                "/proc/self/cgroup" => Some(groups.into()),
+                path if path == limit_file => Some("4096\n".into()),
+                _ => Some("max\n".into()),
+            })
+        };
+        assert_eq!(memory("0::/a/b\n", "/sys/fs/cgroup/c/memory.max"), Some(8192));
+        assert_eq!(memory("0::/a/b\n", "/sys/fs/cgroup/a/memory.max"), Some(4096));
+        assert_eq!(memory("0::/\n", "/sys/fs/cgroup/memory.max"), Some(4096));
+        let old = "/sys/fs/cgroup/memory/memory.limit_in_bytes";
+        assert_eq!(memory("4:memory:/docker/1f\n0::/\n", old), Some(4096));
+    }
+}
