@@ -117,7 +117,10 @@ fn a_wrong_root_gets_no_honest_vote() {
 
 #[test]
 fn every_root_and_answer_follows_the_fees() {
-    run("fees").assert_audited(2);
+    let run = run("fees");
+    run.assert_audited(2);
+    let streamed = |line: Value| line["reply"]["ok"]["transfers"][0]["id"].is_string();
+    assert!(run.record().any(streamed), "the record holds the streams of payments");
 }
 
 #[test]

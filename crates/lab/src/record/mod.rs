@@ -5,7 +5,9 @@
 
 mod file;
 
-use kestrel_client::{AccountAnswer, ApiError, Event, Status, Submitted, TransferFate};
+use kestrel_client::{
+    AccountAnswer, ApiError, BlockPayments, Event, Status, Submitted, TransferFate,
+};
 use kestrel_ledger::{Digest, Population, Transfer};
 use kestrel_trie::Hash;
 use serde::{Deserialize, Serialize};
@@ -83,6 +85,17 @@ pub enum Entry {
         asked: Time,
         serial: Serial,
         reply: Reply<TransferFate>,
+    },
+    /// A stream of payments was asked for, from this height on.
+    PaymentsAsked {
+        node: Node,
+        from: u64,
+        reply: Reply<()>,
+    },
+    /// An event of that stream, or the error with which it ended.
+    Payments {
+        node: Node,
+        reply: Reply<BlockPayments>,
     },
     Audit(Audit),
     /// The timeline could not go on.

@@ -2,6 +2,7 @@
 //! a node that does not answer is simply asked again.
 
 mod blocks;
+mod payments;
 mod queries;
 
 use std::{
@@ -30,6 +31,7 @@ pub fn start(lab: &Arc<Lab>) -> JoinSet<()> {
         tokio::spawn(listen(lab.clone(), node));
         probes.spawn(queries::probe(lab.clone(), node));
         probes.spawn(queries::ask_fates(lab.clone(), node));
+        probes.spawn(payments::follow(lab.clone(), node));
     }
     tokio::spawn(blocks::fetch(lab.clone()));
     probes
