@@ -29,7 +29,7 @@ Junk took eight ninths of the candidates, the blocks held 1,177 transfers, and s
 | Credit an address for each transfer that became final | One paid transfer, sent to all 300 leaders, would earn credit at each |
 | **After junk, give each line the share of the leader's last block that it filled** | Chosen. Only a transfer in that leader's own block earns anything, and the number of addresses does not matter |
 
-All but the last were only reasoned. The usual parts, equal and by backlog, remain at an eighth of their weight. A leader that has met no junk for 3,600 blocks does not use the rule,
+All but the last were only reasoned. The usual parts, equal and by backlog, remain at an eighth of their weight. Junk then takes a fifth of the candidates, so the leader tries a quarter more than its limit. A leader that has met no junk for 3,600 blocks does not use the rule,
 since it would serve a node that is suddenly busy worse than [the backlogs](mempool-backlog.md) do.
 
 ## Two ways to keep one transfer out

@@ -109,6 +109,11 @@ impl Mempool {
         self.0.pool.lock().candidates(&nonces, limit)
     }
 
+    /// How many candidates it takes to fill a block of `limit` transfers. It is more while junk is about.
+    pub fn candidates_needed(&self, limit: usize) -> usize {
+        self.0.pool.lock().candidates_needed(limit)
+    }
+
     /// Tells the pool that of so many candidates, only the `chosen` applied.
     pub fn on_selected(&self, tried: usize, chosen: &[Transfer]) {
         self.0.pool.lock().on_selected(tried, chosen);

@@ -80,8 +80,9 @@ impl Validator {
         slot: Slot,
     ) -> Result<Built, Failure> {
         let pending = self.not_yet_final(parent.clone(), ancestors.clone()).await;
-        let limit = slot.limit;
-        let waiting = Waiting { mempool: self.mempool.clone(), pending, limit };
+        let (limit, mempool) = (slot.limit, self.mempool.clone());
+        let needed = blocking(move || mempool.candidates_needed(limit)).await;
+        let waiting = Waiting { mempool: self.mempool.clone(), pending, limit: needed };
         let executed = self.state.after(parent.clone(), ancestors);
         let (state, candidates) =
             read_ahead::until_cut(&self.state, waiting, &slot, executed).await;
@@ -89,7 +90,7 @@ impl Validator {
 
         let (syncer, version) = (self.state.syncer.clone(), state.clone());
         let (keys, candidates) = blocking(move || {
-            only_read(candidates, limit, |keys| syncer.not_in_memory(&version, keys))
+            only_read(candidates, needed, |keys| syncer.not_in_memory(&version, keys))
         })
         .await;
         let accounts = self.state.syncer.in_memory(&state, &keys).await;
@@ -97,7 +98,8 @@ impl Validator {
         let (syncer, tried, fees) =
             (self.state.syncer.clone(), candidates.len(), self.genesis.fees());
         let (transfers, after) = blocking(move || {
-            let transfers = kestrel_mempool::select(&candidates, &accounts, fees);
+            let mut transfers = kestrel_mempool::select(&candidates, &accounts, fees);
+            transfers.truncate(limit);
             let before = proof_of(&transfers, accounts, tried);
             let (transition, update) = Transition::compute(before, &transfers, fees)?;
             let version = syncer.stage(&state, update)?;

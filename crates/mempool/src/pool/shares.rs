@@ -24,7 +24,7 @@ const LEAST_ROOM: usize = 18_000;
 /// For so many blocks a leader remembers junk. That is several turns of the largest set.
 const WARY_BLOCKS: u64 = 3600;
 /// Meanwhile the usual parts of a block are divided by this. What does not apply then takes a fifth
-/// of a busy block at most, so the rest is enough for consensus to raise the size limit.
+/// of the candidates at most, if there are enough others.
 const WARY_DIVISOR: usize = 8;
 
 /// For each sender in the blocks that are not final yet, its next nonce after them.
@@ -74,6 +74,12 @@ impl Pool {
             *applied.entry(origin).or_default() += 1;
         }
         self.trust = Some(Trust { total: applied.values().sum(), applied, until });
+    }
+
+    /// How many candidates it takes to fill a block of `limit` transfers. Junk must not count against
+    /// that limit, because consensus raises it only after blocks that were nearly full.
+    pub fn candidates_needed(&self, limit: usize) -> usize {
+        if self.trust.is_some() { limit + 2 * limit / WARY_DIVISOR } else { limit }
     }
 
     /// The part of `whole` that a line has earned.

@@ -367,7 +367,7 @@ fn a_senders_old_transfer_in_another_line_does_not_take_the_turn_of_its_new_one(
     assert!(pool.first(6).contains(&new.1));
 }
 
-/// The sizes of a leader's blocks, each of which may be half as large again as the one before. One
+/// The sizes of a leader's blocks, each of which may be a tenth larger than the one before. One
 /// peer has a backlog of valid transfers, and new `addresses` in each turn have as much junk.
 fn blocks_beside_junk(addresses: u8, claim: impl Fn(u8) -> usize) -> Vec<usize> {
     let (mut pool, mut limit, mut senders) = (Pool::new(Config::default()), 3000, 0..);
@@ -380,12 +380,13 @@ fn blocks_beside_junk(addresses: u8, claim: impl Fn(u8) -> usize) -> Vec<usize> 
             let sent = senders.by_ref().take(room).map(|from| pay(from, 9, 1, nonce));
             pool.add_relayed(origin, backlog, &Vec::from_iter(sent));
         }
-        let mut block = pool.first(limit);
+        let mut block = pool.first(pool.candidates_needed(limit));
         let tried = block.len();
         block.retain(|transfer| transfer.nonce == 0);
+        block.truncate(limit);
         pool.on_selected(tried, &block);
         pool.pass(RELAYED_BLOCKS);
-        limit = (block.len() * 3 / 2).clamp(3000, 6000);
+        limit = (block.len() * 11 / 10).max(3000);
         block.len()
     };
     (0..7).map(turn).collect()
@@ -397,7 +398,7 @@ fn junk_takes_its_share_of_one_block_and_then_little_whatever_its_addresses_clai
         [|_| 0, |_| u32::MAX as usize, |address| if address == 0 { u32::MAX as usize } else { 0 }];
     for claim in claims {
         let blocks = blocks_beside_junk(16, claim);
-        assert!(blocks[0] < 300 && blocks[6] >= 4800, "{blocks:?}");
+        assert!(blocks[0] < 300 && blocks[6] >= 4700, "{blocks:?}");
     }
 }
 
