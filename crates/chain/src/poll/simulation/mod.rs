@@ -189,9 +189,9 @@ fn thousand_seeds() {
             [figures[figures.len() / 2], figures[figures.len() - 1]]
         };
         println!(
-            "{attack:?}: {} of {seeds} seeds miss a limit. Median and worst: refused {:.3?}%, \
+            "{attack:?}: of {seeds} seeds, {:?} miss a limit. Median and worst: refused {:.3?}%, \
              delayed {:.3?}%, first lease {:.2?} s, {:.0?} calls, {:.0?} dials and {:.0?} KB a second",
-            outcomes.iter().filter(|it| !meets_the_limits(it)).count(),
+            Vec::from_iter((0..outcomes.len()).filter(|seed| !meets_the_limits(&outcomes[*seed]))),
             spread(|it| 100.0 * it.refused),
             spread(|it| 100.0 * it.delayed),
             spread(|it| it.first_lease_s),
