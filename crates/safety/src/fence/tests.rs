@@ -100,6 +100,16 @@ fn a_validators_own_timeout_counts_towards_a_dead_view() {
 }
 
 #[test]
+fn its_own_timeout_counts_also_after_the_engine_has_gone_back_to_an_earlier_view() {
+    let (voters, mut fence) = (voters(4), Fence::new(0, round(3, 7), false));
+    fence.catch_up(Epoch::new(3), Some(voters.clone()));
+    (1..3).for_each(|voter| fence.hear(voter, claim(round(3, 7), round(3, 7))));
+    fence.time_out(round(3, 8));
+    fence.time_out(round(3, 7));
+    assert_eq!(fence.allowance(round(3, 7), &voters), Nullify);
+}
+
+#[test]
 fn a_blank_answer_is_asked_for_again_only_once_the_set_has_made_a_block() {
     let voters = voters(4);
     let mut fence = heard(&voters, &[7]);
