@@ -1,7 +1,7 @@
 # Polls without seats
 
 **Decision.** Each validator decides by a private lottery whether it polls for others. A node that is running out of lease asks more relays, and never the whole set. A poll's places are shared by origin.
-**Figure.** Three attacks made honest nodes refuse 3%, 63% and 18% of queries on real processes, and now none. @HEAD@
+**Figure.** Three attacks made honest nodes refuse 3%, 63% and 18% of queries on real processes, and now none. In a simulation of 300 validators and 700 followers, 7,998 of 8,000 runs met the limits, and the other two missed one by 0.04 s at most.
 Code: `crates/chain/src/poll/`. The protocol is in [network.md](../docs/network.md#being-current).
 
 ## The problem
@@ -37,10 +37,25 @@ Followers hear from no aggregator. They ask the validators that they are connect
 The colluders are the 99 validators that were asked most, every aggregator among them. They give no word, so each quorum needs every honest validator. The figures cover 20 s, from 5 s after the fault.
 Halfway through, an honest validator is wiped. A query counts as refused if the node has no lease within 750 ms.
 
-@TABLE@
+These are the figures of `b68a02a`, each as median and worst. The last four rows are beyond what is promised, and have 100 seeds each. The others have 1,000.
+
+| Attack | Seeds that miss a limit | Refused, % | First lease of the wiped validator, s | Calls a second |
+|---|--:|--:|--:|--:|
+| None | 0 | 0, 0 | 0.30, 0.61 | 8,100, 14,600 |
+| The colluders hang | 0 | 0, 0 | 0.44, 0.87 | 5,000, 7,600 |
+| They answer late | 0 | 0, 0.082 | 0.46, 0.94 | 8,600, 11,100 |
+| They lure callers | 0 | 0, 0 | 0.17, 0.23 | 6,600, 10,400 |
+| They answer and stall by turns | 0 | 0, 0.001 | 0.47, 1.02 | 8,700, 11,600 |
+| They pad their answers | 0 | 0, 0 | 0.17, 0.22 | 8,500, 11,600 |
+| A stranger floods the one peer of 50 followers | 0 | 0, 0 | 0.31, 0.57 | 8,200, 14,600 |
+| A hunt: each aggregator hangs 1 s after its first poll | **2** (seeds 571 and 753) | 0, 0.067 | 0.54, **3.04** | 8,500, 9,400 |
+| The same after 200 ms | **14** | 0.010, **3.3** | 1.47, none in one run, where the hunt hung that validator itself | 8,900, 9,200 |
+| Round trips take 4 times as long | 0 | 0, 0 | 0.90, 1.29 | 11,100, 16,400 |
+| Round trips take 10 times as long | 0 | 0, 0 | 1.72, 2.30 | 20,200, 26,400 |
+| 100 validators hang, so that no poll can succeed | 100 | 100, 100 | none | 16,500, 20,000 |
 
 The limits are 0.1% refused, and a first lease within 3 s, which leaves two views for duty within 5 s. The hunts go on through the measured time, so they are harsher than one fault.
-A late network makes at most three times the calls of a healthy one. Two seeds of each attack run with the tests.
+A late network makes 2.5 times the calls of a healthy one at the median. Two seeds of each attack run with the tests.
 
 ## On real processes
 
