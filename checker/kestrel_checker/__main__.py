@@ -15,9 +15,11 @@ def main() -> int:
     parser.add_argument("folder", type=Path, help="the run's --out; verdict.json is written there")
     parser.add_argument("--untimed", action="store_true", help="judge no recovery time")
     parser.add_argument("--workers", type=int, default=min(os.cpu_count() or 1, 8))
+    parser.add_argument("--filler", type=int, help="computed accounts that the record omits")
     options = parser.parse_args()
 
     record = Record.read(options.folder / "record.jsonl.gz")
+    record.filler = options.filler or record.filler
     verdict = check(record, timed=not options.untimed, workers=options.workers)
     (options.folder / "verdict.json").write_text(json.dumps(verdict.to_json(), indent=1) + "\n")
     print(verdict)

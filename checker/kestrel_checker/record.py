@@ -2,6 +2,7 @@
 
 import gzip
 import json
+import re
 from collections import defaultdict
 from collections.abc import Iterable
 from pathlib import Path
@@ -26,6 +27,9 @@ class Record:
         if self.run["format"] != FORMAT:
             raise ValueError(f"cannot read a record of format {self.run['format']}")
         self.nodes = range(len(self.run["nodes"]))
+        arguments = " ".join(self.run["scenario"]["network"].get("testnet_args", []))
+        #: About how many accounts the first state has that no number names (docs/lab.md).
+        self.filler = int(found[1]) if (found := re.search(r"--filler[= ](\d+)", arguments)) else 0
         #: When the load and the probes stopped.
         self.finish = min((line["t"] for line in self["finish"]), default=self._last_time())
 

@@ -1,6 +1,5 @@
 """Executes the final blocks from genesis, and holds their bodies and roots against the headers."""
 
-import re
 from bisect import bisect_right
 from collections import defaultdict
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
@@ -21,7 +20,7 @@ Account = tuple[int, int]
 
 SHARDS = 2**trie.SHARD_BITS
 ACCOUNTS_A_JOB = 50_000
-#: The roots of so many accounts take about three minutes on eight cores, and 5 GB of memory.
+#: The keys of so many accounts take 4 GB of memory.
 MOST_ACCOUNTS_HASHED = 120_000_000
 
 
@@ -38,7 +37,8 @@ class Replay:
 
     def __init__(self, record: Record, chain: Chain, verdict: Verdict, workers: int) -> None:
         self.population = Population.from_json(record.run["accounts"])
-        self._fees, self._filler = chain.genesis.fees, _filler(record)
+        self._fees, self._filler = chain.genesis.fees, record.filler
+        self.is_huge = bool(self._filler) or self.population.accounts > MOST_ACCOUNTS_HASHED
         #: By serial: all that the clients made, the flaws of the invalid, and each final height.
         self.sent: dict[int, Payment] = {}
         self.flaws: dict[int, str] = {}
@@ -64,8 +64,7 @@ class Replay:
         many = partial(ProcessPoolExecutor, mp_context=get_context("forkserver"))
         with (many if workers > 1 else ThreadPoolExecutor)(workers) as pool:
             sign = partial(_body, self.population, chain.genesis.chain_id)
-            can_hash = not self._filler and self.population.accounts <= MOST_ACCOUNTS_HASHED
-            bodies, roots = pool.map(sign, self.blocks), self._roots(pool) if can_hash else []
+            bodies, roots = pool.map(sign, self.blocks), [] if self.is_huge else self._roots(pool)
             for header, body in zip(chain.headers, bodies):
                 if header.body != body:
                     verdict.breaks("valid-blocks", f"block {header.height} has another body")
@@ -137,12 +136,6 @@ class Replay:
             changes[key[0]][key] = self._past[number]
         histories = pool.map(partial(_shard_history, self.population.balance), founders, changes)
         return trie.roots(list(histories), self.height)
-
-
-def _filler(record: Record) -> int:
-    """About how many accounts the first state has that no number names (docs/lab.md)."""
-    arguments = " ".join(record.run["scenario"]["network"].get("testnet_args", []))
-    return int(found[1]) if (found := re.search(r"--filler[= ](\d+)", arguments)) else 0
 
 
 def _in_jobs(numbers: range) -> list[range]:

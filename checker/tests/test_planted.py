@@ -123,6 +123,20 @@ def test_a_state_too_large_to_hash_is_excused_only_its_roots(story):
     assert story.broken() == {"right-answer"}
 
 
+@pytest.mark.parametrize(
+    ("filler", "fetched", "broken"), [(0, 9, {"completes"}), (1, 0, {"completes"}), (1, 9, set())]
+)
+def test_only_a_huge_fill_that_still_moves_need_not_end(story, filler, fetched, broken):
+    story.lines[0]["scenario"]["network"]["testnet_args"] = [f"--filler={filler}"]
+    story.now += 10
+    restart(story, JOINER, "wipe")
+    story.status(JOINER, fill=0.1)
+    story.status(JOINER, fill=0.2, fetched=fetched)
+    for node in range(JOINER):
+        story.status(node)
+    assert story.broken() == broken
+
+
 def test_a_copied_root_that_becomes_final(story):
     story.block(root=WRONG_ROOT)
     assert story.broken() == {"own-root"}

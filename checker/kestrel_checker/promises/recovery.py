@@ -47,7 +47,9 @@ def nothing_stops(evidence: Evidence, verdict: Verdict) -> None:
             since = [line["status"] for line in statuses if line["t"] >= last.start]
             # Whoever has said so must still say so in the closing audit.
             audits = [line for line in record.by_node("audit")[node] if line["t"] > record.finish]
-            if not any(status["complete"] for status in since):
+            if evidence.replay.is_huge and _is_still_filling(statuses, record.finish):
+                verdict.count("fills excused since the run is too short for such a state")
+            elif not any(status["complete"] for status in since):
                 verdict.breaks("completes", f"node {node} was not complete in the end")
             elif not all(audit["claimed_complete"] for audit in audits):
                 verdict.breaks("true-complete", f"node {node} took back its `complete`")
@@ -100,6 +102,12 @@ def newcomers_do_not_lead(evidence: Evidence, verdict: Verdict) -> None:
         if (leader := signers.leader(header.epoch, header.view).vote_key) in resting:
             how = f"block {header.height} has a leader {ages[leader]:.1f} s old"
             verdict.breaks("settles", how)
+
+
+def _is_still_filling(statuses: list[dict], end: float) -> bool:
+    last = [line["status"] for line in statuses if end - DUTY_S <= line["t"] <= end]
+    rose = last and all(last[0][field] < last[-1][field] for field in ("fill", "fill_bytes"))
+    return bool(rose) and not last[-1]["complete"]
 
 
 def _can_get_state(evidence: Evidence, period: Period, node: int) -> bool:
