@@ -121,7 +121,7 @@ fn sorted(share: BufWriter<File>) -> Result<Vec<Record>> {
     let mut records = vec![[0; RECORD]; usize::try_from(file.stream_position()?)? / RECORD];
     file.rewind()?;
     file.read_exact(records.as_flattened_mut())?;
-    records.sort_unstable();
+    records.par_sort_unstable_by_key(|record| Key(split(record).0));
     if let Some(pair) = records.windows(2).find(|pair| split(&pair[0]).0 == split(&pair[1]).0) {
         let key = hex::encode(split(&pair[0]).0);
         bail!("an address is listed twice: keep one record of the one whose SHA-256 is {key}");

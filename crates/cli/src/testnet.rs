@@ -73,6 +73,9 @@ pub struct Shape {
     /// About the most memory for each node's state, in MiB [default: by the machine's memory]
     #[arg(long, value_name = "MB")]
     memory_mb: Option<NonZeroU32>,
+    /// How many of the newest final blocks each node keeps [default: all]
+    #[arg(long, value_name = "B")]
+    history_blocks: Option<NonZeroU64>,
     /// Give each full node a copy of the first state. By default they share its files by hard links
     #[arg(long)]
     copy_state: bool,

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kestrel_ledger::{Endpoint, MAX_VALIDATORS, MIN_VALIDATORS, Population};
-use kestrel_node::config::{Config, Listen, Network};
+use kestrel_node::config::{Chain, Config, Listen, Network};
 use serde::{Deserialize, Serialize};
 
 use super::Args;
@@ -96,6 +96,7 @@ impl<'a> Layout<'a> {
             listen: Listen { api, mesh, state },
             network: Network { peers, advertise: Some(self.state(index)) },
             state: self.args.shape.state(),
+            chain: Chain { history_blocks: self.args.shape.history_blocks, ..Chain::default() },
             ..Config::default()
         }
     }

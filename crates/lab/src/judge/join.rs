@@ -68,6 +68,8 @@ pub struct Join {
     pub fill_mb_per_s: Option<f64>,
     /// The longest that it was incomplete and held no more, from the last start of any node on.
     pub fill_pause_s: Option<f64>,
+    /// The most that a blank node's time left was off, as a share of the time that it then took.
+    pub time_left_error: Option<f64>,
     /// What a fill that was interrupted took beyond the first undisturbed one, as a share of it.
     pub fetched_twice: Option<f64>,
     /// What it took to be complete again, as a share of the first undisturbed fill.
@@ -152,6 +154,7 @@ impl Join {
             fill_mb,
             fill_mb_per_s: ratio(fill_mb, filled_until - stint.from),
             fill_pause_s: fill_pause(facts, &progress),
+            time_left_error: time_left_error(&progress),
             fetched_twice: None,
             refill: None,
         }
@@ -208,6 +211,19 @@ fn fill_pause(facts: &Facts, progress: &Progress) -> Option<f64> {
     let mut times = vec![*from];
     times.extend(moves.map(|pair| pair[1].0).chain([statuses.last()?.0]));
     times.windows(2).map(|pair| pair[1] - pair[0]).reduce(f64::max).filter(|_| progress.stint.fill)
+}
+
+/// From a tenth done on. In the last tenth of the time a second's pause would be all of what is
+/// left, so an error there is measured against that tenth. No estimate counts as all wrong.
+fn time_left_error(progress: &Progress) -> Option<f64> {
+    let complete = progress.complete().filter(|_| progress.stint.blank)?;
+    let least = (complete - progress.stint.from) / 10.0;
+    let judged = progress.statuses.iter().filter(|(_, said)| (0.1..1.0).contains(&said.fill));
+    let error = |(at, said): &(Time, Said)| {
+        let truth = complete - at;
+        said.seconds_left.map_or(1.0, |said| (said - truth).abs() / truth.max(least))
+    };
+    judged.filter(|(at, _)| *at < complete).map(error).reduce(f64::max)
 }
 
 /// The first audit after the claim, unless the node was restarted in between.

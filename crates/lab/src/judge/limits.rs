@@ -87,6 +87,7 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
         cold_query_p99_ms AtMost any(|join| Some(join.cold_query_ms?.p99));
         fetched_twice AtMost any(|join| join.fetched_twice);
         refill AtMost any(|join| join.refill);
+        time_left_error AtMost any(|join| join.time_left_error);
         fill_pause_s AtMost any(|join| join.fill_pause_s);
         next_block_s AtMost each(|join| join.next_block_s);
         first_vote_s AtMost added(|added| added.first_vote_s);

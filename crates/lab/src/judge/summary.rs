@@ -135,11 +135,12 @@ impl Display for Join {
         )?;
         writeln!(
             f,
-            "    fill: {:.1} MB at {} MB a second; {} jumps; complete {} s",
+            "    fill: {:.1} MB at {} MB a second; {} jumps; complete {} s; time left off by up to {}%",
             self.fill_mb,
             show(self.fill_mb_per_s, 1),
             self.jumps,
-            show(self.complete_s, 1)
+            show(self.complete_s, 1),
+            show(self.time_left_error.map(|share| 100.0 * share), 0)
         )
     }
 }

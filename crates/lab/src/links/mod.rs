@@ -5,10 +5,11 @@
 //! and its own traffic is never delayed, capped or lost. Nothing is named or mounted, so the
 //! kernel removes it all when the processes end, and no packet can reach a real network.
 
+mod device;
 mod shape;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     fs::{self, File},
     net::Ipv4Addr,
     os::fd::AsRawFd,
@@ -25,14 +26,13 @@ use nix::{
     unistd::{getegid, geteuid},
 };
 use parking_lot::{Condvar, Mutex, RwLock, RwLockWriteGuard};
-use tun_rs::{DeviceBuilder, SyncDevice};
 
+use self::device::{Batcher, Device};
 pub use self::shape::Paths;
 use self::shape::Wire;
 use crate::scenario::{Links, Network, Node};
 
 const FIRST_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 200, 0, 1);
-const PREFIX_BITS: u8 = 16;
 
 /// A node's address. The lab takes the one after the last node's.
 pub fn address(node: Node) -> Ipv4Addr {
@@ -47,23 +47,17 @@ pub struct Switch {
 }
 
 struct Port {
-    device: SyncDevice,
+    device: Device,
     namespace: File,
     inbox: Mutex<Inbox>,
     arrived: Condvar,
 }
 
-/// Packets on their way to one port, by the time they are due and then in order of sending.
+/// Packets on their way to one port's link, by the time they are due and then in order of sending.
 #[derive(Default)]
 struct Inbox {
-    packets: BTreeMap<(Instant, u64), (Leg, Vec<u8>)>,
+    packets: BTreeMap<(Instant, u64), Vec<u8>>,
     count: u64,
-}
-
-/// What a packet reaches when it is due: the receiver's link, and after that its device.
-enum Leg {
-    Wire,
-    Device,
 }
 
 impl Switch {
@@ -104,30 +98,29 @@ impl Switch {
     /// Sends what one node writes on its way.
     fn collect(&self, from: usize, mut wire: Wire) {
         let lab = self.ports.len() - 1;
-        let mut buffer = vec![0; 1 << 16];
-        while let Ok(length) = self.ports[from].device.recv(&mut buffer) {
-            let packet = &buffer[..length];
-            let Some(to) = destination(packet).filter(|to| *to <= lab) else { continue };
+        let mut batcher = Batcher::default();
+        self.ports[from].device.collect(|packets| {
+            // The packets of one segment all go to one port.
+            let to = packets.first().and_then(|packet| destination(packet));
+            let Some(to) = to.filter(|to| *to <= lab) else { return };
             if from == lab || to == lab {
-                // A packet that the kernel refuses is a lost packet.
-                let _ = self.ports[to].device.send(packet);
-            } else if let Some(sent) = wire.pass(Instant::now(), length)
-                && let Some(delay) = self.paths.read().cross(from, to, rand::random())
-            {
-                self.ports[to].post(sent + delay, Leg::Wire, packet.to_vec());
+                return self.ports[to].device.deliver(packets, &mut batcher);
             }
-        }
+            for packet in packets {
+                if let Some(sent) = wire.pass(Instant::now(), packet.len())
+                    && let Some(delay) = self.paths.read().cross(from, to, rand::random())
+                {
+                    self.ports[to].post(sent + delay, packet.to_vec());
+                }
+            }
+        });
     }
 }
 
 impl Port {
     /// Sets up the calling thread's namespace.
     fn open(index: usize, mtu: u16) -> Result<Self> {
-        let device = DeviceBuilder::new()
-            .ipv4(address(index), PREFIX_BITS, None)
-            .mtu(mtu)
-            .build_sync()
-            .context("links need /dev/net/tun")?;
+        let device = Device::open(address(index), mtu)?;
         Interface::try_from_name("lo")
             .and_then(|loopback| loopback.set_up(true))
             .map_err(|error| anyhow!("cannot bring loopback up: {error}"))?;
@@ -135,45 +128,44 @@ impl Port {
         Ok(Self { device, namespace, inbox: Mutex::default(), arrived: Condvar::new() })
     }
 
-    fn post(&self, due: Instant, leg: Leg, packet: Vec<u8>) {
+    fn post(&self, due: Instant, packet: Vec<u8>) {
         let mut inbox = self.inbox.lock();
         inbox.count += 1;
         let key = (due, inbox.count);
         if inbox.packets.first_key_value().is_none_or(|(first, _)| key < *first) {
             self.arrived.notify_one();
         }
-        inbox.packets.insert(key, (leg, packet));
+        inbox.packets.insert(key, packet);
     }
 
-    fn next_due(&self) -> (Instant, Leg, Vec<u8>) {
+    /// Waits until a packet reaches the link, or else `until`. Returns all that have, with when.
+    fn arrivals(&self, until: Option<Instant>) -> Vec<(Instant, Vec<u8>)> {
         let mut inbox = self.inbox.lock();
         loop {
-            let Some(first) = inbox.packets.first_entry() else {
-                self.arrived.wait(&mut inbox);
-                continue;
-            };
-            let due = first.key().0;
-            if due <= Instant::now() {
-                let (leg, packet) = first.remove();
-                return (due, leg, packet);
+            let first = inbox.packets.first_key_value().map(|((due, _), _)| *due);
+            match first.into_iter().chain(until).min() {
+                Some(due) if due <= Instant::now() => break,
+                Some(due) => drop(self.arrived.wait_until(&mut inbox, due)),
+                None => self.arrived.wait(&mut inbox),
             }
-            self.arrived.wait_until(&mut inbox, due);
         }
+        let arrived = inbox.packets.extract_if(..(Instant::now(), u64::MAX), |_, _| true);
+        arrived.map(|((due, _), packet)| (due, packet)).collect()
     }
 
-    /// Hands the node its packets as they fall due.
+    /// Hands the node its packets as they pass its link.
     fn deliver(&self, mut wire: Wire) {
+        let (mut queue, mut batcher) = (VecDeque::<(Instant, Vec<u8>)>::new(), Batcher::default());
         loop {
-            match self.next_due() {
-                // The wire is booked on arrival, not on sending, or a far sender's packet would
-                // hold up a near one's.
-                (due, Leg::Wire, packet) => {
-                    if let Some(passed) = wire.pass(due, packet.len()) {
-                        self.post(passed, Leg::Device, packet);
-                    }
-                }
-                (_, Leg::Device, packet) => drop(self.device.send(&packet)),
+            // The wire is booked on arrival, not on sending, or a far sender's packet would hold up
+            // a near one's.
+            for (due, packet) in self.arrivals(queue.front().map(|(passed, _)| *passed)) {
+                queue.extend(wire.pass(due, packet.len()).map(|passed| (passed, packet)));
             }
+            let now = Instant::now();
+            let passed = std::iter::from_fn(|| queue.pop_front_if(|(passed, _)| *passed <= now));
+            self.device.deliver(&Vec::from_iter(passed.map(|(_, packet)| packet)), &mut batcher);
+            thread::sleep(self.device.coalescing());
         }
     }
 }

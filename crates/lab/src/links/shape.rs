@@ -48,6 +48,8 @@ pub struct Paths {
     sites: Vec<usize>,
     blocked: HashSet<(Node, Node)>,
     loss: Vec<f64>,
+    /// What every path loses, with or without a fault.
+    least_loss: f64,
 }
 
 impl Paths {
@@ -64,12 +66,14 @@ impl Paths {
             sites: (0..network.nodes()).map(site).collect(),
             blocked: HashSet::new(),
             loss: vec![0.0; network.nodes()],
+            least_loss: links.loss,
         }
     }
 
     /// The delay one way, or `None` if the packet is lost. `luck` is uniform in [0, 1).
     pub fn cross(&self, from: Node, to: Node, luck: f64) -> Option<Duration> {
-        let lost = self.blocked.contains(&(from, to)) || luck < self.loss[from].max(self.loss[to]);
+        let loss = self.least_loss.max(self.loss[from]).max(self.loss[to]);
+        let lost = self.blocked.contains(&(from, to)) || luck < loss;
         let round_trip_ms = self.round_trip_ms[self.sites[from]][self.sites[to]];
         (!lost).then(|| Duration::from_secs_f64(round_trip_ms / 2000.0))
     }

@@ -10,20 +10,30 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use procfs::{Current, Meminfo};
 use rand::{Rng, RngExt, seq::IndexedRandom};
 use walkdir::WalkDir;
 
 use crate::{lab::Lab, record::Entry};
 
 const MIN_FREE_BYTES: u64 = 1 << 30;
+/// With less, a machine whose memory holds files and has no swap comes to a halt.
+const MIN_FREE_MEMORY_BYTES: u64 = 3 << 30;
 
-/// Ends the run before its nodes fill the machine's disk, which would spoil more than the run.
-pub async fn guard(lab: Arc<Lab>, folder: PathBuf) {
+/// Ends the run before its nodes fill the machine's disk, or its memory if they keep files there.
+/// Either would spoil more than the run.
+pub async fn guard(lab: Arc<Lab>, folder: PathBuf, has_files_in_memory: bool) {
     let free = || rustix::fs::statvfs(&folder).map(|disk| disk.f_bavail * disk.f_frsize);
-    while !free().is_ok_and(|bytes| bytes < MIN_FREE_BYTES) {
+    let memory = || Meminfo::current().ok()?.mem_available.filter(|_| has_files_in_memory);
+    let why = loop {
+        if free().is_ok_and(|bytes| bytes < MIN_FREE_BYTES) {
+            break "the disk is nearly full: use fewer nodes or accounts, or another --scratch";
+        }
+        if memory().is_some_and(|bytes| bytes < MIN_FREE_MEMORY_BYTES) {
+            break "the memory is nearly full: use fewer nodes or accounts";
+        }
         tokio::time::sleep(Duration::from_secs(1)).await;
-    }
-    let why = "the disk is nearly full: use fewer nodes or accounts, or another --scratch";
+    };
     lab.recorder.note(Entry::Failure { why: why.to_owned() });
 }
 
@@ -37,6 +47,14 @@ pub fn remove(folder: &Path) -> Result<()> {
         Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
         _ => Ok(()),
     }
+}
+
+/// Moves `folder` into `parent`, and leaves a link in its place.
+pub fn relocate(folder: &Path, parent: &Path) -> Result<()> {
+    let moved = parent.join(folder.file_name().context("a home has a name")?);
+    copy(folder, &moved)?;
+    remove(folder)?;
+    Ok(std::os::unix::fs::symlink(moved, folder)?)
 }
 
 /// Makes `to` a copy of `from`.

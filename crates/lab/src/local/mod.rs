@@ -47,6 +47,9 @@ pub struct Options {
     /// Where the nodes' data lives during the run
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
     scratch: PathBuf,
+    /// Where it lives for the nodes that a scenario keeps in memory
+    #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
+    memory_scratch: PathBuf,
     /// The first of the nodes' ports [default: a free range]
     #[arg(long, value_name = "P")]
     base_port: Option<u16>,
@@ -65,6 +68,8 @@ pub struct Local {
     logs: PathBuf,
     seed: String,
     scratch: Scratch,
+    /// For the homes of the nodes that start blank, if they are not in `scratch`.
+    memory: Option<Scratch>,
     _claims: Claims,
 }
 
@@ -78,6 +83,8 @@ impl Local {
     ) -> Result<Self> {
         let network = &scenario.network;
         let scratch = Scratch::new(&options.scratch)?;
+        let memory =
+            network.blank_in_memory.then(|| Scratch::new(&options.memory_scratch)).transpose()?;
         // A copy, so that a build during the run cannot change what a restart runs.
         let kestrel = scratch.path.join("kestrel");
         let built =
@@ -123,6 +130,7 @@ impl Local {
             logs: logs.to_owned(),
             seed: seed.to_owned(),
             scratch,
+            memory,
             _claims: claims,
         };
         for node in 0..network.nodes() {
@@ -155,7 +163,10 @@ impl Local {
         if scenario.timeline.iter().any(|step| matches!(step.action, Action::Flip { .. })) {
             testnet.arg("--copy-state");
         }
-        operator::output(testnet.args(&network.testnet_args)).map(drop)
+        operator::output(testnet.args(&network.testnet_args))?;
+        let Some(memory) = &self.memory else { return Ok(()) };
+        (self.first_blank..network.nodes())
+            .try_for_each(|node| disk::relocate(&self.home(node), &memory.path))
     }
 
     /// The test network's folder.
@@ -171,7 +182,7 @@ impl Local {
     pub fn observe(&self, lab: &Arc<Lab>) {
         let data = (0..lab.nodes.len()).map(|node| self.data(node)).collect();
         tokio::spawn(self.processes.clone().observe(lab.clone(), data));
-        tokio::spawn(disk::guard(lab.clone(), self.scratch.path.clone()));
+        tokio::spawn(disk::guard(lab.clone(), self.scratch.path.clone(), self.memory.is_some()));
     }
 
     /// Carries out an action on `nodes`. `others` are the far side of a partition.
