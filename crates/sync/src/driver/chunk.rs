@@ -59,10 +59,10 @@ impl<T: Transport> Job<T> {
             },
         };
         let (id, sent) = (self.fetch.id, Instant::now());
-        let Reply { took, demand, body, .. } = self.ask(shape).await?;
+        let Reply { demand, body, .. } = self.ask(shape).await?;
         let (bytes, latency) = (body.data().len(), sent.elapsed());
-        let took = (!matches!(body, Body::Refused(_))).then_some(took);
-        let arrival = Arrival { bytes, latency, took, demand };
+        let is_refusal = matches!(body, Body::Refused(_));
+        let arrival = Arrival { bytes, latency, is_refusal, demand };
         let _ = self.line.events.send(Event::Arrived(id.position, arrival));
 
         // The wait for the store's lock is no cost, and the disk's part is charged to whoever syncs.

@@ -50,6 +50,8 @@ pub(crate) struct Delivery {
 
 enum Event {
     Probed(PeerId, Option<Probe>),
+    /// The round trip of one of the fill's probes.
+    Timed(PeerId, Option<Duration>),
     /// With whether the peer says that it is complete.
     Replied(CallId, PeerId, bool),
     Looked(CallId, Result<Found, Failure>),
@@ -183,6 +185,9 @@ impl<T: Transport> Driver<T> {
             }
             (Event::Imported | Event::CannotStore(None, _), _) => self.is_importing = false,
             (Event::Sampled(target, keys, held), _) => self.ask_for_sample(now, target, keys, held),
+            (Event::Timed(peer, time), Some(fill)) => {
+                time.into_iter().for_each(|time| fill.on_probe(peer, time));
+            }
             (Event::Sized(size), Some(fill)) => fill.on_size(now, size),
             (Event::Surveyed(survey), Some(fill)) => fill.on_survey(now, survey),
             (Event::Foraged(survey), Some(fill)) => fill.on_forage(now, survey),
@@ -250,7 +255,8 @@ impl<T: Transport> Driver<T> {
             Contact { peer: id, round_trip, spared }
         }));
         for peer in self.peers.probes(now) {
-            self.spawn(self.line(peer).probe());
+            let probe = self.line(peer).probe();
+            self.spawn(async move { Event::Probed(peer, probe.await) });
         }
         self.fill.iter_mut().for_each(|fill| fill.tidy(now, &mut self.peers));
         let mut stats = self.shared.stats.lock();
@@ -300,6 +306,12 @@ impl<T: Transport> Driver<T> {
                 })
             }
             fill::Action::Fetch(fetch) => {
+                if fetch.probes {
+                    let (peer, probe) = (fetch.peer, self.line(fetch.peer).probe());
+                    self.spawn(
+                        async move { Event::Timed(peer, probe.await.map(|it| it.round_trip)) },
+                    );
+                }
                 let task = self.line(fetch.peer).fetch(fetch, self.rng.random());
                 self.spawn(task);
             }

@@ -30,16 +30,15 @@ pub(super) struct Line<T: Transport> {
 }
 
 impl<T: Transport> Line<T> {
-    pub async fn probe(self) -> Event {
+    pub async fn probe(self) -> Option<Probe> {
         let sent = Instant::now();
-        let answer = match timeout(PROBE_TIMEOUT, self.ask(&Request::Status)).await {
+        match timeout(PROBE_TIMEOUT, self.ask(&Request::Status)).await {
             Ok(Ok(Reply { complete, took, demand, body: Body::Status(held) })) => {
                 let round_trip = sent.elapsed().saturating_sub(took);
                 Some(Probe { round_trip, partial: (!complete).then_some(held), demand })
             }
             _ => None,
-        };
-        Event::Probed(self.id, answer)
+        }
     }
 
     /// Takes the urgent connection through its slow start, if it has one.

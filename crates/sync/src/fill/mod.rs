@@ -5,14 +5,13 @@
 //! missing on the next lap. So a restart, a jump and a cell found corrupt need no handling here.
 
 mod forage;
-mod headroom;
 mod pace;
 mod plan;
 mod sources;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use kestrel_trie::{Key, NodeId, Position};
@@ -67,6 +66,8 @@ pub(crate) struct Fetch {
     pub id: NodeId,
     pub want: Want,
     pub timeout: Duration,
+    /// Whether to probe the peer first, for [`Fill::on_probe`].
+    pub probes: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -91,8 +92,7 @@ pub(crate) struct Survey {
 pub(crate) struct Arrival {
     pub bytes: usize,
     pub latency: Duration,
-    /// The part of the latency that the server owns up to. `None` for a reply without data.
-    pub took: Option<Duration>,
+    pub is_refusal: bool,
     pub demand: Demand,
 }
 
@@ -126,8 +126,17 @@ enum Origin {
 struct Flight {
     chunk: Chunk,
     peer: PeerId,
+    sent: Instant,
     is_trial: bool,
+    is_late: bool,
     arrived: bool,
+}
+
+impl Flight {
+    /// Trials and late chunks may never come. They are outside the window, and nothing waits for them.
+    fn is_expected(&self) -> bool {
+        !self.is_trial && !self.is_late
+    }
 }
 
 /// What is known of the size of the state, which only decides how large the chunks are.
@@ -266,12 +275,15 @@ impl Fill {
         self.sources.landed(flight.peer);
         self.last_arrival = Some(now);
         self.allowance = self.allowance.map(|left| left.saturating_sub(arrival.bytes as u64));
-        if let Some(took) = arrival.took {
-            // Only chunks of about one size can be compared.
-            let kind = (arrival.bytes.max(1).ilog2() as usize / 4).clamp(2, 4) - 2;
-            let queued = self.sources.timed(flight.peer, kind, arrival.latency, took);
-            self.pace.arrived(now, arrival.bytes, arrival.latency, queued);
+        if !arrival.is_refusal {
+            self.sources.delivered(flight.peer, arrival.latency);
+            self.pace.arrived(now, arrival.latency);
         }
+    }
+
+    /// A probe has spent so long on the network.
+    pub fn on_probe(&mut self, peer: PeerId, travelled: Duration) {
+        self.pace.probed(self.sources.probed(peer, travelled, self.pace.is_idle()));
     }
 
     pub fn on_done(
@@ -281,7 +293,8 @@ impl Fill {
         outcome: Result<Stored, Failure>,
         peers: &mut Peers,
     ) {
-        let Some(Flight { mut chunk, peer, arrived, .. }) = self.flights.remove(&position) else {
+        let Some(Flight { mut chunk, peer, arrived, is_late, .. }) = self.flights.remove(&position)
+        else {
             return;
         };
         if !arrived {
@@ -299,7 +312,7 @@ impl Fill {
                 }
                 let is_cut_off = leaves >= MAX_LEAVES / 2;
                 if rest.is_empty() || is_cut_off {
-                    self.sources.succeeded(peer);
+                    self.sources.succeeded(peer, is_late);
                     chunk.surveyed = now;
                 } else {
                     self.sources.failed(now, peer, LONGEST_REST_AFTER_REFUSING);
@@ -355,7 +368,21 @@ impl Fill {
             let backlog = self.flights.values().filter(|flight| flight.arrived).count();
             self.pace.log(now, self.flights.len() - backlog, backlog, self.queue.len());
         }
+        self.find_late(now);
         self.sources.tidy(&peers.for_fill(now, Position::ROOT));
+    }
+
+    /// Chunks that are late together count once against their peer.
+    fn find_late(&mut self, now: Instant) {
+        let waiting = self.flights.values_mut().filter(|flight| !flight.arrived);
+        let (late, others): (Vec<_>, Vec<_>) = waiting.partition(|flight| flight.is_late);
+        let mut known: BTreeSet<_> = late.iter().map(|flight| flight.peer).collect();
+        for flight in others.into_iter().filter(|it| now > it.sent + self.pace.patience()) {
+            flight.is_late = true;
+            if known.insert(flight.peer) {
+                self.sources.on_late(flight.peer);
+            }
+        }
     }
 
     /// What to do now, while the store is incomplete.
@@ -397,7 +424,8 @@ impl Fill {
 
     fn next_fetch(&mut self, now: Instant, peers: &mut Peers) -> Option<Fetch> {
         let backlog = self.flights.values().filter(|flight| flight.arrived).count();
-        let in_window = self.flights.values().filter(|flight| !flight.arrived && !flight.is_trial);
+        let in_window =
+            self.flights.values().filter(|flight| !flight.arrived && flight.is_expected());
         let promised = (self.flights.len() - backlog + 1) as u64 * LARGEST_CHUNK;
         if (self.queue.is_empty() && self.forage.queue.is_empty())
             || self.allowance.is_some_and(|left| left < promised)
@@ -411,10 +439,11 @@ impl Fill {
             }
             self.assign(now, Origin::Forage, peers)
         })?;
-        self.pace.sent(now);
+        let probes = self.pace.sent(now);
         let Chunk { target, id, want, .. } = chunk;
-        self.flights.insert(id.position, Flight { chunk, peer, is_trial, arrived: false });
-        Some(Fetch { peer, target, id, want, timeout: self.pace.timeout() })
+        let flight = Flight { chunk, peer, sent: now, is_trial, is_late: false, arrived: false };
+        self.flights.insert(id.position, flight);
+        Some(Fetch { peer, target, id, want, timeout: self.pace.timeout(), probes })
     }
 
     /// The first chunk of a queue, the peer to ask for it, and whether that is a trial.
@@ -465,8 +494,8 @@ impl Fill {
             self.size = Size::Planned;
         }
         let Some(from) = plan.cursor else {
-            // A pass looks for holes in what the last one stored. A trial may never answer.
-            if self.queue.is_empty() && self.flights.values().all(|flight| flight.is_trial) {
+            // A pass looks for holes in what the last one stored.
+            if self.queue.is_empty() && !self.flights.values().any(Flight::is_expected) {
                 self.ask_after = plan.pass.down_to.is_none().then_some(now + PAUSE);
                 plan.next_pass();
             }

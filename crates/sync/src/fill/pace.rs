@@ -4,8 +4,9 @@
 //! is measured there.
 //!
 //! - **The link.** TCP alone would keep its queue full. So the window of chunks in flight follows
-//!   delay: it grows while they come about as fast as they ever have from their peers, and shrinks
-//!   once they queue for longer than [`TARGET_QUEUE`].
+//!   delay: it grows while the queue is shorter than [`TARGET_QUEUE`], and shrinks once it is longer.
+//!   The queue is measured by small probes on the lane that queries take. A chunk's own delay would
+//!   not do, since it also waits for lost packets and for its connection's congestion window.
 //! - **Cores and disk.** Chunks that have come take turns from the [`Background`]. No more are asked
 //!   for while too many are waiting for theirs.
 
@@ -13,8 +14,6 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use kestrel_work::Background;
-
-use super::headroom::Headroom;
 
 const TARGET_QUEUE: Duration = Duration::from_millis(20);
 const MIN_WINDOW: f64 = 1.0;
@@ -24,6 +23,7 @@ const FIRST_LATENCY: Duration = Duration::from_millis(100);
 const MAX_WINDOW: f64 = 256.0;
 /// The median of so many delays is used, so no one peer can move the window.
 const SAMPLES: usize = 5;
+const PROBE_EVERY: Duration = Duration::from_millis(15);
 const LATELY: Duration = Duration::from_millis(600);
 /// Time lost between two polls may be made up to this much.
 const SLACK: Duration = Duration::from_millis(5);
@@ -37,6 +37,7 @@ pub(super) struct Pace {
     latency: Duration,
     queued: VecDeque<Duration>,
     next_send: Option<Instant>,
+    next_probe: Option<Instant>,
     /// When each chunk of the last [`LATELY`] was asked for.
     sent: VecDeque<Instant>,
     /// When the window last held a chunk back. It grows only while it is what limits the rate.
@@ -46,7 +47,6 @@ pub(super) struct Pace {
     /// Since the last line of the log.
     longest_queue: Duration,
     background: Background,
-    headroom: Headroom,
 }
 
 impl Pace {
@@ -56,12 +56,12 @@ impl Pace {
             latency: FIRST_LATENCY,
             queued: VecDeque::new(),
             next_send: None,
+            next_probe: None,
             sent: VecDeque::new(),
             last_full: None,
             threads,
             longest_queue: Duration::ZERO,
             background,
-            headroom: Headroom::default(),
         }
     }
 
@@ -75,9 +75,14 @@ impl Pace {
         self.sent.len()
     }
 
-    /// When to give a chunk up.
+    /// When a chunk is late, so that others are asked for in its place.
+    pub fn patience(&self) -> Duration {
+        Duration::from_millis(300) + 4 * self.latency
+    }
+
+    /// When to give it up.
     pub fn timeout(&self) -> Duration {
-        Duration::from_millis(1500) + 4 * self.latency
+        Duration::from_millis(1200) + self.patience()
     }
 
     /// So many chunks are on the network, and a `backlog` of others has come and is not yet stored.
@@ -97,29 +102,42 @@ impl Pace {
         self.next_send?.checked_sub(SLACK).filter(|at| *at > now)
     }
 
-    pub fn sent(&mut self, now: Instant) {
+    /// A chunk is being asked for. Returns whether a probe should go ahead of it.
+    pub fn sent(&mut self, now: Instant) -> bool {
         if self.next_send.is_none() {
             self.background.start_slowly();
         }
         self.sent.push_back(now);
         // A window is spread over most of a round trip. Sent at once, it would all be queue.
-        let gap = self.latency.mul_f64(0.75 / self.window).max(self.headroom.spacing(now));
+        let gap = self.latency.mul_f64(0.75 / self.window);
         self.next_send = Some(self.next_send.map_or(now, |at| at.max(now)) + gap.min(LATELY));
+        let probes = self.next_probe <= Some(now);
+        self.next_probe = self.next_probe.max(probes.then(|| now + PROBE_EVERY));
+        probes
     }
 
-    /// A chunk of so many bytes came after `latency`, of which `queued` was more than its peer's best.
-    pub fn arrived(&mut self, now: Instant, bytes: usize, latency: Duration, queued: Duration) {
-        // An estimate that timeouts have blown up must not outlast them.
-        self.latency = ((7 * self.latency + latency) / 8).min(FIRST_LATENCY + 4 * latency);
+    /// Whether so little is asked for that any delay must have another cause.
+    pub fn is_idle(&self) -> bool {
+        self.window() < FIRST_WINDOW as usize
+    }
+
+    /// A probe took so much longer than its peer's best.
+    pub fn probed(&mut self, queued: Duration) {
         if self.queued.len() == SAMPLES {
             self.queued.pop_front();
         }
         self.queued.push_back(queued);
+    }
+
+    /// A chunk came after `latency`.
+    pub fn arrived(&mut self, now: Instant, latency: Duration) {
+        let latency = latency.min(self.patience());
+        // An estimate that timeouts have blown up must not outlast them.
+        self.latency = ((7 * self.latency + latency) / 8).min(FIRST_LATENCY + 4 * latency);
 
         // Over one round trip this moves the window to what would have met the target.
         let delay = self.queueing_delay();
         self.longest_queue = self.longest_queue.max(delay);
-        self.headroom.arrived(now, bytes, delay);
         let spare = TARGET_QUEUE.as_secs_f64() - delay.as_secs_f64();
         let step = (spare / self.latency.max(TARGET_QUEUE).as_secs_f64()).max(-0.5);
         if step < 0.0 || self.last_full.is_some_and(|at| now < at + 2 * self.latency) {
@@ -142,7 +160,6 @@ impl Pace {
             latency_ms = self.latency.as_millis(),
             queueing_ms = self.queueing_delay().as_millis(),
             longest_ms = longest.as_millis(),
-            ceiling_mb = self.headroom.ceiling(now).map(|rate| (rate / 1e6) as u64),
             share = format_args!("{:.2}", self.background.share()),
             backlog,
             queue,

@@ -10,6 +10,11 @@ use crate::peers::{Choice, PeerId};
 
 /// No more than a server lets one caller have.
 const MAX_IN_FLIGHT: usize = 32;
+/// Each chunk that a peer delivers in time leaves this share of its lateness. After one late chunk it
+/// is so on trial for the next eleven, and for good if more than about one in thirty is late.
+const FORGIVEN: f64 = 15.0 / 16.0;
+const SOUND_LATENESS: f64 = 0.5;
+const MOST_LATENESS: f64 = 4.0;
 const FIRST_REST: Duration = Duration::from_millis(100);
 /// How much farther a peer may be for each megabyte a second less that it serves.
 const A_MEGABYTE: Duration = Duration::from_millis(150);
@@ -20,10 +25,12 @@ const SPARING: Duration = Duration::from_secs(1);
 struct Source {
     in_flight: usize,
     latency: Option<Duration>,
-    /// The least time that a chunk of this kind has spent on the network.
-    best: [Option<Duration>; 3],
+    /// The least time that a probe has spent on the network.
+    best: Option<Duration>,
     /// In a row.
     failures: u32,
+    /// How often it was late, fading.
+    lateness: f64,
     resting_until: Option<Instant>,
 }
 
@@ -31,8 +38,8 @@ struct Source {
 pub(super) struct Sources(BTreeMap<PeerId, Source>);
 
 impl Sources {
-    /// The peer that should deliver soonest, unless it is crowded, and whether that is a trial: a peer that has failed, or
-    /// has yet to deliver, gets one chunk at a time. Without `may_try` it gets one only if there is
+    /// The peer that should deliver soonest, unless it is crowded, and whether that is a trial: a peer that has failed,
+    /// has been late, or has yet to deliver, gets one chunk at a time. Without `may_try` it gets one only if there is
     /// no sound peer at all.
     pub fn choose(
         &mut self,
@@ -45,7 +52,9 @@ impl Sources {
         }
         let sound = |choice: &Choice| {
             let source = &self.0[&choice.peer];
-            source.failures == 0 && (source.latency.is_some() || choice.delivers)
+            source.failures == 0
+                && source.lateness < SOUND_LATENESS
+                && (source.latency.is_some() || choice.delivers)
         };
         let best = choices.iter().filter(|choice| sound(choice)).map(|choice| choice.rank).min();
         let free = choices.iter().filter(|choice| {
@@ -75,25 +84,31 @@ impl Sources {
         self.0.entry(peer).and_modify(|source| source.in_flight -= 1);
     }
 
-    /// Notes a timing, and returns by how much its time on the network exceeds this peer's best.
-    pub fn timed(
-        &mut self,
-        peer: PeerId,
-        kind: usize,
-        latency: Duration,
-        took: Duration,
-    ) -> Duration {
+    /// A chunk came after `latency`.
+    pub fn delivered(&mut self, peer: PeerId, latency: Duration) {
         let source = self.0.entry(peer).or_default();
         source.latency = Some(source.latency.map_or(latency, |old| (3 * old + latency) / 4));
-        let travelled = latency.saturating_sub(took);
-        // The best creeps up, so that a route that has become longer does not look like a queue.
-        let best = source.best[kind].map_or(travelled, |best| travelled.min(best + best / 256));
-        source.best[kind] = Some(best);
-        travelled - best
     }
 
-    pub fn succeeded(&mut self, peer: PeerId) {
-        self.0.entry(peer).and_modify(|source| source.failures = 0);
+    /// Returns by how much a probe's time on the network exceeds this peer's best.
+    ///
+    /// The best rises only while the fill `is_idle`. A route that has become longer then stops
+    /// looking like a queue, and the fill's own queue never comes to look like the route.
+    pub fn probed(&mut self, peer: PeerId, travelled: Duration, is_idle: bool) -> Duration {
+        let best = self.0.entry(peer).or_default().best.get_or_insert(travelled);
+        *best = travelled.min(if is_idle { (3 * *best + travelled) / 4 } else { *best });
+        travelled - *best
+    }
+
+    pub fn succeeded(&mut self, peer: PeerId, was_late: bool) {
+        let source = self.0.entry(peer).or_default();
+        source.failures = 0;
+        source.lateness *= if was_late { 1.0 } else { FORGIVEN };
+    }
+
+    pub fn on_late(&mut self, peer: PeerId) {
+        let source = self.0.entry(peer).or_default();
+        source.lateness = (source.lateness + 1.0).min(MOST_LATENESS);
     }
 
     /// It rests twice as long for each failure in a row, up to `longest`.

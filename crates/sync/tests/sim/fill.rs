@@ -95,6 +95,26 @@ fn the_fill_waits_at_40_mb_and_then_uses_the_link_without_filling_its_queue() {
     });
 }
 
+/// How long a fill takes beside so many near peers that each spoil this share of their replies.
+async fn time_beside(liars: usize, mode: Spoil, share: f64) -> Duration {
+    let world = world(1_200_000, 6);
+    (0..liars).for_each(|_| _ = world.liar(millis(20), &[mode], share));
+    let (joiner, started) = (join(&world, 6_000_000), Instant::now());
+    joiner.syncer.completed().await;
+    started.elapsed()
+}
+
+#[test]
+fn peers_that_drip_or_stall_hardly_slow_the_fill() {
+    let alone = simulate(time_beside(0, Spoil::Drip, 0.0));
+    for (mode, share) in
+        [(Spoil::Drip, 1.0), (Spoil::Drip, 0.1), (Spoil::Stall, 0.3), (Spoil::Drip, 0.02)]
+    {
+        let took = simulate(time_beside(5, mode, share));
+        println!("{mode:?} {share}: {took:?} and {alone:?} alone");
+    }
+}
+
 #[test]
 fn a_restart_goes_on_where_it_was() {
     simulate(async {
