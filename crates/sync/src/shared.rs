@@ -20,7 +20,7 @@ pub(crate) struct Shared {
     pub reader: Reader,
     pub workers: Workers,
     pub turns: Background,
-    pub fill: Job,
+    pub fill: Arc<Job>,
     pub imports: Imports,
     pub stats: Mutex<Stats>,
     /// For keys that [`Queries`](crate::Queries) must ask of peers.
@@ -38,7 +38,7 @@ impl Shared {
             local: Local::new(store.clone(), config.recent_bytes),
             store,
             reader: Reader::start(config, turns.clone())?,
-            fill: turns.job(workers.fill_threads()),
+            fill: Arc::new(turns.job(workers.fill_threads())),
             turns,
             workers,
             imports: Imports::default(),

@@ -69,8 +69,8 @@ impl Background {
     /// A kind of work that is done on so many threads.
     pub fn job(&self, threads: usize) -> Job {
         // Each thread gets a second place, so that it never waits for work to be handed over.
-        let (places, (busy, paused)) = (Semaphore::new(2 * threads), Default::default());
-        Job { background: self.clone(), threads: threads as u32, places, busy, paused }
+        let (places, (busy, paused, times)) = (Semaphore::new(2 * threads), Default::default());
+        Job { background: self.clone(), threads: threads as u32, places, busy, paused, times }
     }
 
     /// Says what part of its deadline some urgent work used, or what part of its bound a queue has
@@ -129,6 +129,20 @@ pub struct Job {
     busy: Mutex<Debt>,
     /// Twice the time that has been spent in pauses.
     paused: Mutex<Debt>,
+    times: Mutex<JobTimes>,
+}
+
+/// Where the time of a job's pieces has gone, summed over all of them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct JobTimes {
+    /// Waiting for the share.
+    pub rested: Duration,
+    /// Waiting for blocks.
+    pub paused: Duration,
+    /// In their turns, which includes waiting for a thread, a core or a lock.
+    pub working: Duration,
+    /// What they were charged.
+    pub busy: Duration,
 }
 
 /// Leave to do one piece of a job's work.
@@ -142,7 +156,7 @@ impl Job {
     /// Waits until a piece of work may begin. Keep the result until it is done.
     pub async fn turn(&self) -> Turn<'_> {
         let place = self.places.acquire().await.expect("it is never closed");
-        let rest = self.busy.lock().owed(now());
+        let (began, rest) = (Instant::now(), self.busy.lock().owed(now()));
         if rest > SHORTEST_REST {
             sleep(rest).await;
         }
@@ -150,7 +164,25 @@ impl Job {
         let patience = LONGEST.saturating_sub(self.paused.lock().owed(now()) / 2);
         let _ = timeout(patience, blocks.wait_for(|blocks| blocks.paused_for == 0)).await;
         self.paused.lock().add(now(), rested.elapsed() / self.threads);
+        let mut times = self.times.lock();
+        times.rested += rested - began;
+        times.paused += rested.elapsed();
         Turn { job: self, began: Instant::now(), _place: place }
+    }
+
+    /// What it gives way to.
+    pub fn background(&self) -> &Background {
+        &self.background
+    }
+
+    /// How many threads do its work.
+    pub fn threads(&self) -> usize {
+        self.threads as usize
+    }
+
+    /// The times since this was last called.
+    pub fn take_times(&self) -> JobTimes {
+        std::mem::take(&mut self.times.lock())
     }
 
     /// Does a piece of [`blocking`] work in its turn, and charges it its [`busy_time`].
@@ -169,7 +201,10 @@ impl Job {
 impl Turn<'_> {
     /// Ends the turn. Its work kept a core or the disk busy for so long.
     pub fn charge(self, cost: Duration) {
-        let (Job { background, threads, busy, .. }, now) = (self.job, now());
+        let (Job { background, threads, busy, times, .. }, now) = (self.job, now());
+        let mut times = times.lock();
+        times.working += self.began.elapsed();
+        times.busy += cost;
         let cost = cost / *threads;
         background.throttle.lock().spend(now, cost);
         let mut busy = busy.lock();

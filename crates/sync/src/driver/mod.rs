@@ -130,7 +130,7 @@ impl<T: Transport> Driver<T> {
         #[cfg(not(feature = "baselines"))]
         let by_hash = false;
         let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
-        let threads = shared.workers.fill_threads();
+        let job = shared.fill.clone();
         Self {
             shared,
             transport: Arc::new(transport),
@@ -142,9 +142,7 @@ impl<T: Transport> Driver<T> {
             next_refresh: None,
             peers: Peers::new(rng.random()),
             lookups: Lookups::new(by_hash),
-            fill: config
-                .fill
-                .then(|| Fill::new(now(), Key(rng.random()), threads, config.background.clone())),
+            fill: config.fill.then(|| Fill::new(now(), Key(rng.random()), job)),
             is_importing: false,
             rng,
         }

@@ -12,10 +12,11 @@ mod sources;
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kestrel_trie::{Key, NodeId, Position};
-use kestrel_work::Background;
+use kestrel_work::Job;
 
 use self::forage::Forage;
 use self::pace::Pace;
@@ -172,8 +173,8 @@ pub(crate) struct Fill {
 
 impl Fill {
     /// Nodes that `start` in different places ask for different chunks, and can serve each other.
-    /// So many `threads` verify and store them.
-    pub fn new(now: Instant, start: Key, threads: usize, background: Background) -> Self {
+    /// The `job` verifies and stores them.
+    pub fn new(now: Instant, start: Key, job: Arc<Job>) -> Self {
         // Half a part could not be offered.
         let start = HeldMap::position(start.0[0]).first_key();
         Self {
@@ -186,7 +187,7 @@ impl Fill {
             forage: Forage::new(&start),
             flights: BTreeMap::new(),
             sources: Sources::default(),
-            pace: Pace::new(threads, background),
+            pace: Pace::new(job),
             next_log: now,
             last_arrival: None,
             allowance: Some(ALLOWANCE),

@@ -7,13 +7,14 @@
 //!   delay: it grows while the queue is shorter than [`TARGET_QUEUE`], and shrinks once it is longer.
 //!   The queue is measured by small probes on the lane that queries take. A chunk's own delay would
 //!   not do, since it also waits for lost packets and for its connection's congestion window.
-//! - **Cores and disk.** Chunks that have come take turns from the [`Background`]. No more are asked
+//! - **Cores and disk.** Chunks that have come take turns in the fill's [`Job`]. No more are asked
 //!   for while too many are waiting for theirs.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_work::Background;
+use kestrel_work::Job;
 
 const TARGET_QUEUE: Duration = Duration::from_millis(20);
 const MIN_WINDOW: f64 = 1.0;
@@ -42,15 +43,13 @@ pub(super) struct Pace {
     sent: VecDeque<Instant>,
     /// When the window last held a chunk back. It grows only while it is what limits the rate.
     last_full: Option<Instant>,
-    /// Those that verify and store chunks.
-    threads: usize,
     /// Since the last line of the log.
     longest_queue: Duration,
-    background: Background,
+    job: Arc<Job>,
 }
 
 impl Pace {
-    pub fn new(threads: usize, background: Background) -> Self {
+    pub fn new(job: Arc<Job>) -> Self {
         Self {
             window: FIRST_WINDOW,
             latency: FIRST_LATENCY,
@@ -59,9 +58,8 @@ impl Pace {
             next_probe: None,
             sent: VecDeque::new(),
             last_full: None,
-            threads,
             longest_queue: Duration::ZERO,
-            background,
+            job,
         }
     }
 
@@ -88,7 +86,9 @@ impl Pace {
     /// So many chunks are on the network, and a `backlog` of others has come and is not yet stored.
     pub fn may_send(&mut self, now: Instant, in_flight: usize, backlog: usize) -> bool {
         // A small share takes longer over the same backlog, and the oldest chunks would grow stale.
-        if backlog as f64 >= (BACKLOG_A_THREAD * self.threads) as f64 * self.background.share() {
+        if backlog as f64
+            >= (BACKLOG_A_THREAD * self.job.threads()) as f64 * self.job.background().share()
+        {
             return false;
         }
         if 4 * (in_flight + 1) >= 3 * self.window() {
@@ -105,7 +105,7 @@ impl Pace {
     /// A chunk is being asked for. Returns whether a probe should go ahead of it.
     pub fn sent(&mut self, now: Instant) -> bool {
         if self.next_send.is_none() {
-            self.background.start_slowly();
+            self.job.background().start_slowly();
         }
         self.sent.push_back(now);
         // A window is spread over most of a round trip. Sent at once, it would all be queue.
@@ -160,7 +160,8 @@ impl Pace {
             latency_ms = self.latency.as_millis(),
             queueing_ms = self.queueing_delay().as_millis(),
             longest_ms = longest.as_millis(),
-            share = format_args!("{:.2}", self.background.share()),
+            share = format_args!("{:.2}", self.job.background().share()),
+            times = ?self.job.take_times(),
             backlog,
             queue,
             "the fill's pace"

@@ -1,4 +1,5 @@
 use kestrel_trie::Hash;
+use kestrel_work::Background;
 
 use super::*;
 
@@ -8,8 +9,10 @@ const TARGET: Target = Target { height: 1, root: Hash([1; 32]) };
 /// lists one chunk, and `takes` so long.
 fn surveys(start: Key, takes: Duration) -> Vec<Position> {
     let (mut now, mut peers, mut asked) = (Instant::now(), Peers::new(1), Vec::new());
-    let (end, mut fill) =
-        (now + Duration::from_secs(120), Fill::new(now, start, 1, Background::default()));
+    let (end, mut fill) = (
+        now + Duration::from_secs(120),
+        Fill::new(now, start, Arc::new(Background::default().job(1))),
+    );
     fill.release();
     fill.on_size(now, Some(24.0));
     while now < end {

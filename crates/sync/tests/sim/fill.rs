@@ -107,11 +107,10 @@ async fn time_beside(liars: usize, mode: Spoil, share: f64) -> Duration {
 #[test]
 fn peers_that_drip_or_stall_hardly_slow_the_fill() {
     let alone = simulate(time_beside(0, Spoil::Drip, 0.0));
-    for (mode, share) in
-        [(Spoil::Drip, 1.0), (Spoil::Drip, 0.1), (Spoil::Stall, 0.3), (Spoil::Drip, 0.02)]
-    {
+    for (mode, share) in [(Spoil::Drip, 1.0), (Spoil::Stall, 0.3)] {
         let took = simulate(time_beside(5, mode, share));
-        println!("{mode:?} {share}: {took:?} and {alone:?} alone");
+        // The first chunks and the last may each wait for a timeout.
+        assert!(took < alone + 5 * SECOND, "{mode:?}: {took:?}, and {alone:?} alone");
     }
 }
 
