@@ -95,14 +95,13 @@ impl Validator {
         .await;
         let accounts = self.state.syncer.in_memory(&state, &keys).await;
         let gathered = began.elapsed();
-        let (syncer, tried, fees) =
-            (self.state.syncer.clone(), candidates.len(), self.genesis.fees());
+        let (node, tried, fees) = (self.state.clone(), candidates.len(), self.genesis.fees());
         let (transfers, after) = blocking(move || {
             let mut transfers = kestrel_mempool::select(&candidates, &accounts, fees);
             transfers.truncate(limit);
             let before = proof_of(&transfers, accounts, tried);
             let (transition, update) = Transition::compute(before, &transfers, fees)?;
-            let version = syncer.stage(&state, update)?;
+            let version = node.stage(&state, update)?;
             Ok::<_, Failure>((transfers, Staged { version, transition }))
         })
         .await?;

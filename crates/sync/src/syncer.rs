@@ -128,7 +128,8 @@ impl Syncer {
             (self.shared.local.clone(), Target::of(version), keys.to_vec());
         let gather = move || {
             keys.sort_unstable();
-            Fragment::gather(NodeId::root(target.root), &keys, &local.kept(target, &keys))
+            Fragment::gather_to_update(NodeId::root(target.root), &keys, &local.kept(target, &keys))
+                .0
         };
         self.shared.workers.run(Purpose::Witness, gather).await
     }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crate::node::Slot;
-use crate::{Hash, Leaf, Node, NodeId, Position, Side, View, spare};
+use crate::{Hash, Leaf, Node, NodeId, Position, Side, View};
 
 /// An immutable piece of a trie, hanging from one position.
 ///
@@ -85,12 +85,6 @@ impl Fragment {
     /// The heap memory that it holds, for caches to count.
     pub fn heap_bytes(&self) -> usize {
         self.slots.capacity() * size_of::<Slot>() + self.leaves.capacity() * size_of::<Leaf>()
-    }
-}
-
-impl Drop for Fragment {
-    fn drop(&mut self) {
-        spare::give(&mut self.slots);
     }
 }
 

@@ -6,6 +6,7 @@
 
 use std::borrow::Borrow;
 
+use crate::builder::Start;
 use crate::cores::{both, threads_for};
 use crate::leaf::{in_key_order, split};
 use crate::{Builder, Fragment, Hash, Key, Node, NodeId, Position, View};
@@ -28,6 +29,24 @@ impl Fragment {
         keys: &[Key],
         pieces: &[P],
     ) -> (Self, Vec<Key>) {
+        Self::gather_from(Builder::with_capacity, id, keys, pieces)
+    }
+
+    /// [`Self::gather_or_miss`], in the memory from [`reserve_for_update`](crate::reserve_for_update).
+    pub fn gather_to_update<P: Borrow<Self>>(
+        id: NodeId,
+        keys: &[Key],
+        pieces: &[P],
+    ) -> (Self, Vec<Key>) {
+        Self::gather_from(Builder::in_reserve, id, keys, pieces)
+    }
+
+    fn gather_from<P: Borrow<Self>>(
+        start: Start,
+        id: NodeId,
+        keys: &[Key],
+        pieces: &[P],
+    ) -> (Self, Vec<Key>) {
         let pieces = pieces.iter().map(Borrow::borrow);
         let (mut below, above): (Vec<&Self>, Vec<&Self>) =
             pieces.partition(|piece| id.position.contains(&piece.position));
@@ -36,7 +55,7 @@ impl Fragment {
         let keys = in_key_order(keys);
         let keys = id.position.select(&keys);
         let place = Place { position: id.position, hash: id.hash, keys, pieces: &below };
-        gathered(place, nodes, threads_for(keys.len()))
+        gathered(place, nodes, threads_for(keys.len()), start)
     }
 }
 
@@ -60,9 +79,14 @@ struct Gather<'a> {
 }
 
 /// `nodes` are those at `place` of the pieces that hang above it.
-fn gathered<'a>(place: Place<'a>, nodes: Vec<Node<'a>>, threads: usize) -> (Fragment, Vec<Key>) {
+fn gathered<'a>(
+    place: Place<'a>,
+    nodes: Vec<Node<'a>>,
+    threads: usize,
+    start: Start,
+) -> (Fragment, Vec<Key>) {
     let (position, keys) = (place.position, place.keys.len());
-    let builder = Builder::with_capacity(position, NODES_A_KEY * keys, keys);
+    let builder = start(position, NODES_A_KEY * keys, keys);
     let mut gather = Gather { builder, nodes, missed: Vec::new() };
     gather.push(place, 0, threads);
     (gather.builder.finish(), gather.missed)
@@ -114,7 +138,7 @@ impl<'a> Gather<'a> {
         self.descend(run..end, 0);
         let ((), (right, missed)) = both(
             || self.push(left, end, threads.div_ceil(2)),
-            || gathered(right, nodes.clone(), threads / 2),
+            || gathered(right, nodes.clone(), threads / 2, Builder::with_capacity),
         );
         self.builder.push(right.root());
         self.missed.extend(missed);

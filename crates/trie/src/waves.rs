@@ -31,7 +31,11 @@ pub(crate) struct Waves {
 
 impl Waves {
     pub fn new(position: Position, nodes: usize, leaves: usize) -> Self {
-        let builder = Builder::with_capacity(position, nodes, leaves);
+        Self::on(Builder::with_capacity(position, nodes, leaves))
+    }
+
+    /// `builder` is empty.
+    pub fn on(builder: Builder) -> Self {
         Self { builder, leaves: Vec::new(), branches: Vec::new() }
     }
 

@@ -22,6 +22,8 @@ const RETRY: Duration = Duration::from_millis(100);
 /// How long a follower waits for a neighbour with a block's witness, before it asks validators.
 const AWAIT_SOURCE: Duration = Duration::from_millis(1200);
 const AWAIT_WHEN_BEHIND: Duration = Duration::from_millis(300);
+/// What a key adds to a block's proof among billions of accounts.
+const NODES_A_KEY: usize = 33;
 
 /// Why the head did not move.
 enum Stuck {
@@ -125,6 +127,8 @@ impl State {
     async fn jump(&self, tip: &Block, on_final: &impl Fn(&Block)) -> Result<(), Stuck> {
         let (store, height, root) = (self.store.clone(), tip.height(), tip.header().state_root);
         info!(from = self.head().map(|head| head.height()), to = height, "jumping to the head");
+        let keys = 2 * tip.transfers().len();
+        self.expect_block_like(keys, keys * NODES_A_KEY);
         let backlog = self.backlog.clone();
         let head =
             blocking(move || backlog.drain().and_then(|()| store.jump(height, root))).await?;

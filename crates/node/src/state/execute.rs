@@ -14,7 +14,7 @@ use kestrel_consensus::{Ancestors, Invalid, Missing};
 use kestrel_ledger::{Block, Digest, ExecuteError, Header, Transition};
 use kestrel_store::Version;
 use kestrel_sync::{Phase, Priority, Unavailable};
-use kestrel_trie::Key;
+use kestrel_trie::{Key, Update, reserve_for_update};
 use kestrel_work::blocking;
 use tokio::time::{Instant, timeout};
 
@@ -149,6 +149,18 @@ impl State {
         }
     }
 
+    /// Keeps the state that a block's `update` of `parent` has led to.
+    pub fn stage(&self, parent: &Version, update: Update) -> Result<Version, Failure> {
+        self.expect_block_like(update.after().leaves().len(), update.after().root().node_count());
+        Ok(self.syncer.stage(parent, update)?)
+    }
+
+    /// Gets the memory ready for a block that follows one of so many keys and nodes, and so may be
+    /// half as large again.
+    pub(super) fn expect_block_like(&self, keys: usize, nodes: usize) {
+        self.storing.spawn_blocking(move || reserve_for_update(keys * 3 / 2, nodes * 3 / 2));
+    }
+
     /// Remembers the state after a block that this node built.
     pub fn built(&self, block: &Block, state: Staged) {
         self.runs.lock().insert(block, std::future::ready(Ok(state)).boxed().shared());
@@ -216,7 +228,7 @@ impl State {
             if transition.root() != block.header().state_root {
                 return Err(Invalid::Root.into());
             }
-            Ok(Staged { version: self.syncer.stage(&parent, update)?, transition })
+            Ok(Staged { version: self.stage(&parent, update)?, transition })
         })
         .await
     }
