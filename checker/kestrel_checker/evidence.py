@@ -68,6 +68,8 @@ class Evidence:
     def has_held_state(self, node: int, time: float) -> bool:
         """Whether the disk that the node has then had ever been complete."""
         condition = self.timeline.at(time).nodes[node]
+        if condition.harmed == -inf and self.timeline.periods[0].nodes[node].data == "own":
+            return True
         since = (x for x in self._statuses[node] if condition.harmed < x["t"] <= time)
         return condition.data in ("old", "flipped") or any(x["status"]["complete"] for x in since)
 

@@ -31,11 +31,14 @@ class Population:
         """The account's key in the trie."""
         return sha256(self.address(number))
 
+    def content(self, payment: Payment) -> bytes:
+        """The transfer without its signature. The hash of that is its id."""
+        sender, receiver, amount, nonce = payment
+        return self.address(sender) + self.address(receiver) + u64(amount) + u64(nonce)
+
     def sign(self, chain_id: bytes, payment: Payment) -> bytes:
         """All 144 bytes of the transfer."""
-        sender, receiver, amount, nonce = payment
-        address, secret = _key_pair(self.seed, sender)
-        content = address + self.address(receiver) + u64(amount) + u64(nonce)
+        content, secret = self.content(payment), _key_pair(self.seed, payment[0])[1]
         return content + crypto_sign(frame(b"kestrel/transfer/v1" + chain_id, content), secret)[:64]
 
 

@@ -1,10 +1,11 @@
 """Each test plants one fault in a good record. The checker must name just the promise it breaks."""
 
 import pytest
-from story import ABSENT, JOINER, STREAK, Story
+from story import ABSENT, JOINER, POPULATION, STREAK, Story
 
 from kestrel_checker.ledger import Header, body_digest
 from kestrel_checker.promises import recovery, state
+from kestrel_checker.wire import sha256, u64
 
 REFUSAL = {"error": {"code": "not_yet_available", "retryable": True}}
 WRONG_ROOT = b"\x66" * 32
@@ -467,6 +468,26 @@ def test_a_node_that_is_far_behind_and_reports_health(story, ready, broken):
     story.blocks(10)
     story.note("status", node=JOINER, status={**stuck, "ready": ready})
     assert story.broken() == broken
+
+
+@pytest.mark.parametrize("flaw", [None, "gap", "repeat", "omission", "amount", "error"])
+def test_a_stream_of_payments(story, flaw):
+    story.lines[0]["scenario"]["watch"]["payments"] = 1
+    story.note("payments_asked", node=0, reply={"ok": None}, **{"from": 3})
+    for height in {"gap": [3, 5], "repeat": [3, 3, 4]}.get(flaw, [3, 4]):
+        block = [line["block"] for line in story.lines if line["kind"] == "block"][height - 1]
+        parties = POPULATION.address(0), POPULATION.address(99 + height)
+        transfer = {"id": sha256(*parties, u64(1), u64(height - 1)).hex(), "nonce": str(height - 1)}
+        transfer |= {"from": parties[0].hex(), "to": parties[1].hex()}
+        transfer |= {"amount": "2" if flaw == "amount" else "1"}
+        event = {"height": height, "hash": block["hash"]}
+        event |= {"timestamp": Header(bytes.fromhex(block["header"])).timestamp}
+        event |= {"transfers": [] if flaw == "omission" else [transfer]}
+        story.note("payments", node=0, reply={"ok": event})
+    story.note(
+        "payments", node=0, reply={"error": {"code": "gone"}} if flaw == "error" else REFUSAL
+    )
+    assert story.broken() == ({"payments"} if flaw else set())
 
 
 def ask_fate(story: Story, serial: int, reply: dict) -> None:

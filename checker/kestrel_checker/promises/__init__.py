@@ -1,6 +1,6 @@
 """The judges. Each takes the evidence, and adds to the verdict under names in docs/promises.md."""
 
-from . import answers, fates, recovery, saved, stamps, state, votes
+from . import answers, fates, payments, recovery, saved, stamps, state, votes
 
 JUDGES = [
     votes.signatures_hold,
@@ -17,6 +17,7 @@ JUDGES = [
     stamps.stamps_are_their_leaders_clocks,
     fates.fates_are_true,
     fates.fates_survive_restarts,
+    payments.streams_miss_nothing,
     state.verified_state_is_kept,
     state.nothing_is_fetched_twice,
     state.complete_is_true,

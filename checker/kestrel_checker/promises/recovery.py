@@ -1,6 +1,7 @@
 """Faults may cost time, but only so much. The definitions are in docs/lab.md."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import accumulate
 
 from ..evidence import SLACK_S, Evidence, who
@@ -59,6 +60,9 @@ def nodes_return_to_duty(evidence: Evidence, verdict: Verdict) -> None:
     """Holds every honest node to the limit each time that the faults end, not just the victims."""
     votes, queries = evidence.record.by_node("vote"), evidence.record.by_node("query")
     for period, end, limit in _calm_periods(evidence):
+        if period.start < 0:
+            verdict.count("starts before the record, excused until it began")
+            period = replace(period, start=0.0)
         for node, condition in enumerate(period.nodes):
             if not (condition.active and condition.honest):
                 continue
