@@ -23,6 +23,8 @@ import { type Checkpoint, type Handover, Trust } from "./trust.js";
 import { Watch } from "./watch.js";
 
 const POLL_MS = 200;
+/** If an answer's block is so old, the other nodes are asked for a newer one. */
+const OLD_MS = 30_000;
 /** How long a node has to get a transfer final before the next one is tried. */
 const TURN_MS = 3000;
 
@@ -93,7 +95,8 @@ export class Client {
   ): Promise<Account> {
     const signal = this.#signal(options);
     const [hex, minHeight] = [addressToHex(address), givenHeight(options.minHeight ?? 0)];
-    return this.#nodes.ask(signal, async (node) => {
+    let newest: Account | undefined;
+    const question = async (node: Http) => {
       // A retired set could still sign a false block for one of its own heights.
       const floor = Math.max(minHeight, this.#height, this.#trust.firstHeight);
       const path = `/v1/accounts/${hex}?proof=true&min_height=${floor}`;
@@ -103,8 +106,15 @@ export class Client {
       );
       check(account.height >= floor, "the answer is older than was asked for");
       this.#height = Math.max(this.#height, account.height);
-      return account;
-    });
+      // An old truth verifies too. It may also be that the chain has halted or this clock is wrong,
+      // so the answer stands if no other node has a newer one.
+      if (Date.now() - account.timestamp < OLD_MS) return account;
+      newest = account;
+      throw new ApiError("old", `block ${account.height} is old by this clock`, false);
+    };
+    return this.#nodes
+      .ask(signal, question, () => newest !== undefined)
+      .catch((error) => newest ?? Promise.reject(error));
   }
 
   /** A final block. Waits for it if there is none at that height yet. */

@@ -1,6 +1,6 @@
 // What a call can throw, by whose fault it is. Only a `ConflictError` proves that a transfer failed.
 
-/** The caller's mistake. No node can cause this by what it says, and no other would do better. */
+/** The caller's mistake. No node can cause this by a falsehood, and no other would do better. */
 export class InputError extends RangeError {
   override name = "InputError";
 

@@ -26,9 +26,13 @@ export class Nodes {
 
   /**
    * Puts a question to one node after another, until one answers it, none can, or the signal ends
-   * it. Every route of the API is safe to repeat.
+   * it. Every route of the API is safe to repeat. While `isLastRound`, no node is asked again.
    */
-  async ask<T>(signal: AbortSignal, question: (node: Http) => Promise<T>): Promise<T> {
+  async ask<T>(
+    signal: AbortSignal,
+    question: (node: Http) => Promise<T>,
+    isLastRound = () => false,
+  ): Promise<T> {
     const [out, justAsked] = [new Map<Http, Fault>(), new Set<Http>()];
     let [pause, last]: [number, unknown] = [50, undefined];
     while (!signal.aborted) {
@@ -58,7 +62,7 @@ export class Nodes {
       } catch (error) {
         if (error instanceof ConflictError) throw error;
         const fault = asFault(error);
-        const isOut = !(fault instanceof ApiError && fault.retryable);
+        const isOut = isLastRound() || !(fault instanceof ApiError && fault.retryable);
         penalize(isOut ? PENALTY_MS : 0);
         if (signal.aborted) break;
         if (isOut) out.set(node.http, fault);

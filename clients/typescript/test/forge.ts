@@ -24,7 +24,7 @@ const secrets = new Map(
 );
 
 /** A made-up block at `height`, which the first `signers` of `set` sign. */
-type Forgery = { height: number; set: ValidatorSet; signers: number };
+type Forgery = { height: number; set: ValidatorSet; signers: number; ageMs?: number };
 
 /** An answer that `address` holds 127. */
 export function forge(genesis: Genesis, address: string, forgery: Forgery): AccountAnswer {
@@ -44,11 +44,16 @@ export function forgeBlock(genesis: Genesis, transfer: Transfer, forgery: Forger
   return { header, certificate: { encoded: certificate, headers: [] }, transfers };
 }
 
-function certify(genesis: Genesis, { height, set, signers }: Forgery, root: string, body: string) {
+function certify(
+  genesis: Genesis,
+  { height, set, signers, ageMs = 0 }: Forgery,
+  root: string,
+  body: string,
+) {
   const epoch = Math.floor(height / genesis.epoch_blocks);
   const zeros = (length: number) => new Uint8Array(length);
   const header = join(
-    ...[uint(8, height), zeros(32), uint(8, Date.now()), fromHex(root), fromHex(body)],
+    ...[uint(8, height), zeros(32), uint(8, Date.now() - ageMs), fromHex(root), fromHex(body)],
     ...[fromHex(setDigest(set)), uint(8, epoch), zeros(150)],
   );
 

@@ -124,6 +124,18 @@ describe("a real network", () => {
       .account(spender(9).address);
     assert.deepEqual([balance, faults], [1_000_000_000n, [`${url[0]} VerificationError`]]);
 
+    // True, and signed by every validator, but an hour old.
+    const { set } = network.client().checkpoint;
+    const old = first(
+      lying("/accounts/", () =>
+        forge(network.genesis, address, { height: 1, set, signers: 4, ageMs: 3_600_000 }),
+      ),
+    );
+    const heightFrom = async (url: string[]) =>
+      (await network.client({ url, fetch: old }).account(address)).height;
+    assert.equal(await heightFrom([url[0]!, "http://127.0.0.1:2"]), 1);
+    assert.ok((await heightFrom(url)) > 1);
+
     const key = AccountKey.generate();
     assert.equal(new AccountKey(key.exportSecret()).address, key.address);
     const lies = [

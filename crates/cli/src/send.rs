@@ -11,7 +11,7 @@ use std::{num::NonZeroU64, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_client::{AccountQuery, Error, Payment, VerifyingClient};
-use kestrel_ledger::{AccountKey, Address, Transfer, TransferId};
+use kestrel_ledger::{AccountKey, Address, Fees, Transfer, TransferId};
 use kestrel_node::home::Secret;
 
 use self::record::{Record, Stage};
@@ -71,7 +71,7 @@ impl Send {
             let (payment, stage) = last
                 .filter(|(last, _)| Some(last.transfer.id()) == self.resume)
                 .context("that is not this key's last payment: try `kestrel transfer ID`")?;
-            show(&payment)?;
+            show(&payment, genesis.fees())?;
             return report(finish(&mut client, &record, &payment, stage).await?);
         };
         if let Some((last, stage)) = last {
@@ -86,7 +86,7 @@ impl Send {
             let signed = self.sign_or_load(&mut client, &key, to, amount.get()).await;
             let payment = signed.context("nothing was sent")?;
             record.save(&payment, stage).context("nothing was sent")?;
-            show(&payment)?;
+            show(&payment, genesis.fees())?;
             if self.no_wait {
                 break payment;
             }
@@ -213,9 +213,12 @@ async fn clear(
     }
 }
 
-fn show(payment: &Payment) -> Result<()> {
+fn show(payment: &Payment, fees: Fees) -> Result<()> {
     say!("transfer {}", payment.transfer.id());
     say!("nonce    {}", payment.transfer.nonce);
+    if !fees.is_zero() {
+        say!("fees     {fees}");
+    }
     Ok(())
 }
 

@@ -78,7 +78,7 @@ impl NewGenesis {
             Genesis::new(root, validators, governance, self.epoch_blocks)?.with_fees(fees);
         genesis.check_possession()?;
         say!("{}", serde_json::to_string_pretty(&genesis)?);
-        eprintln!("{totals}");
+        eprintln!("{totals}\nfees: {fees}");
         if fees.account == 0 {
             eprintln!(
                 "warning: without --account-fee, anyone with funds can grow the state for nothing"

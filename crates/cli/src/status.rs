@@ -76,6 +76,7 @@ fn render(Overview { status, held, votes, .. }: &Overview) -> String {
         status.connected_validators.map(|count| ("mesh", format!("{count} other validators"))),
     );
     rows.push(("mempool", format!("{} transfers", status.pending_transfers)));
+    rows.extend((!status.fees.is_zero()).then(|| ("fees", status.fees.to_string())));
     if status.history_blocks_left > 0 {
         let (blocks, gigabytes) =
             (status.history_blocks_left, status.history_bytes_left as f64 / 1e9);

@@ -153,7 +153,7 @@ impl Client {
 
     /// Opens the stream of events. It has all that happens after this returns.
     pub async fn events(&self) -> Result<Events, Error> {
-        Ok(self.open("/v1/events").await?.passing_over_unknown())
+        Ok(self.open("/v1/events").await?.tolerant())
     }
 
     async fn open<T>(&self, path: &str) -> Result<Events<T>, Error> {

@@ -16,6 +16,12 @@ pub enum Error {
     /// The node says that a payment's nonce is used, perhaps by that very payment.
     #[error("the node rejected the transfer ({0:?})")]
     Rejected(RejectCode),
+    /// The node's answer is true, but of an old block. Only [`crate::Nodes::on_fault`] sees this.
+    #[error("the node's answer is of a block that is {seconds} s old by this machine's clock")]
+    Old {
+        /// The age of the block's timestamp.
+        seconds: u64,
+    },
     /// The node says that it belongs to another chain than the client's genesis.
     #[error("the node is on another chain ({0}): check its URL and the genesis file")]
     OtherChain(ChainId),
@@ -68,7 +74,8 @@ pub enum Error {
     NoNodes,
 }
 
-/// Whose fault an [`Error`] is. No node can cause a `Mistake` or a `Conflict` by what it says.
+/// Whose fault an [`Error`] is. No node can cause a `Mistake` or a `Conflict` by a falsehood. A lack
+/// of funds is true of a final block, though, which need not be the newest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ErrorKind {
     /// The caller's. No other node would do better.
@@ -85,9 +92,11 @@ impl Error {
     /// Whose fault it is.
     pub fn kind(&self) -> ErrorKind {
         match self {
-            Self::Api(_) | Self::Transport(_) | Self::Rejected(_) | Self::OtherChain(_) => {
-                ErrorKind::Unavailable
-            }
+            Self::Api(_)
+            | Self::Transport(_)
+            | Self::Rejected(_)
+            | Self::Old { .. }
+            | Self::OtherChain(_) => ErrorKind::Unavailable,
             Self::Malformed(_) | Self::Verify(_) | Self::Fork { .. } => ErrorKind::Lie,
             Self::Conflict { .. } => ErrorKind::Conflict,
             Self::Unpayable { .. }

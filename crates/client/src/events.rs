@@ -1,12 +1,13 @@
 //! Reads a node's server-sent events.
 
-use std::marker::PhantomData;
+use std::{marker::PhantomData, time::Duration};
 
 use bytes::BytesMut;
 use reqwest::Response;
 use serde::de::DeserializeOwned;
+use tokio::time::timeout;
 
-use crate::{Error, Event, client::MAX_REPLY_BYTES};
+use crate::{ApiError, Error, Event, client::MAX_REPLY_BYTES};
 
 /// A stream of one node's events, with no gaps.
 #[derive(Debug)]
@@ -16,18 +17,28 @@ pub struct Events<T = Event> {
     /// So many bytes at the start of the buffer hold no line break.
     searched: usize,
     passes_over_unknown: bool,
+    /// After so long without a byte, the node is taken to be gone.
+    silence: Duration,
     events: PhantomData<fn() -> T>,
 }
 
 impl<T> Events<T> {
     pub(crate) fn new(response: Response) -> Self {
-        let buffer = BytesMut::new();
-        Self { response, buffer, searched: 0, passes_over_unknown: false, events: PhantomData }
+        // A node that is well writes something every five seconds.
+        let (buffer, silence) = (BytesMut::new(), Duration::from_secs(30));
+        Self {
+            response,
+            buffer,
+            searched: 0,
+            passes_over_unknown: false,
+            silence,
+            events: PhantomData,
+        }
     }
 
-    /// For a stream to which later versions may add kinds of events.
-    pub(crate) fn passing_over_unknown(self) -> Self {
-        Self { passes_over_unknown: true, ..self }
+    /// For a stream that cannot be resumed, and to which later versions may add kinds of events.
+    pub(crate) fn tolerant(self) -> Self {
+        Self { passes_over_unknown: true, silence: Duration::MAX, ..self }
     }
 
     /// The next event, or `None` when the node ends the stream. An error ends it too: open a new
@@ -53,7 +64,9 @@ impl<T> Events<T> {
             if self.searched > MAX_REPLY_BYTES {
                 return Err(Error::malformed("an event is too long"));
             }
-            let Some(chunk) = self.response.chunk().await? else { return Ok(None) };
+            let chunk = timeout(self.silence, self.response.chunk()).await;
+            let chunk = chunk.map_err(|_| ApiError::not_yet("the stream has fallen silent"))?;
+            let Some(chunk) = chunk? else { return Ok(None) };
             self.buffer.extend_from_slice(&chunk);
         }
     }

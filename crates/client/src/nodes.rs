@@ -168,6 +168,11 @@ impl Call {
         None
     }
 
+    /// From now on, only the nodes that have not been asked are.
+    pub fn end_after_this_round(&mut self) {
+        self.deadline = Instant::now();
+    }
+
     fn is_overdue(&self) -> bool {
         Instant::now() >= self.deadline
     }

@@ -4,7 +4,7 @@
 //! fail, but not believe a falsehood. When one lies or fails it asks the next. The heights of its
 //! answers never go back.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use kestrel_ledger::{Address, Block, Checkpoint, Genesis, ProofError, Trust};
 
@@ -12,6 +12,13 @@ use crate::{
     AccountQuery, Client, Error, Nodes, Status, Verified, VerifyError, verify::verify_proven,
     verify_account,
 };
+
+/// If an answer's block is so old, the other nodes are asked for a newer one.
+const OLD_SECONDS: u64 = 30;
+
+fn age_in_seconds(answer: &Verified) -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().saturating_sub(answer.timestamp / 1000)
+}
 
 /// Asks one node or several, and checks all that they say.
 #[derive(Clone, Debug)]
@@ -68,11 +75,20 @@ impl VerifyingClient {
         address: &Address,
         query: AccountQuery,
     ) -> Result<Verified, Error> {
-        let mut call = self.nodes.call(self.patience);
+        let (mut call, mut newest) = (self.nodes.call(self.patience), None);
         loop {
-            let result = self.account_from(&call.next_node().await, address, query).await;
+            let mut result = self.account_from(&call.next_node().await, address, query).await;
+            // An old truth verifies too. It may also be that the chain has halted or this clock is
+            // wrong, so the answer stands if no other node has a newer one.
+            if let Ok(verified) = result
+                && let age @ OLD_SECONDS.. = age_in_seconds(&verified)
+            {
+                newest = Some(verified);
+                call.end_after_this_round();
+                result = Err(Error::Old { seconds: age });
+            }
             if let Some(result) = call.conclude(result) {
-                return result;
+                return result.or_else(|error| newest.ok_or(error));
             }
         }
     }

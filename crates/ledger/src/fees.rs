@@ -3,6 +3,8 @@
 //! Fees are burned. A fee that went to the leader would put one more account in every block, and
 //! would let a leader grow the state for nothing by paying itself.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Account, Rejection, Transfer, decimal};
@@ -48,5 +50,11 @@ impl Fees {
         accounts[from] = Some(sender);
         accounts[to] = Some(recipient);
         Ok(())
+    }
+}
+
+impl fmt::Display for Fees {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} a transfer, and {} more if it makes an account", self.transfer, self.account)
     }
 }

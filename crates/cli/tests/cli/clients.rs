@@ -1,5 +1,7 @@
 //! The command and the Rust client, with HTTPS and with nodes that lie or fail.
 
+use std::sync::OnceLock;
+
 use kestrel_client::{
     AccountKey, Client, Error, ErrorKind, Genesis, Nodes, Payment, VerifyingClient,
 };
@@ -80,6 +82,25 @@ fn commands_get_past_nodes_that_lie_fail_or_swallow_transfers() {
     assert!(output.stdout.starts_with(b"balance  20\n"), "{output:?}");
     let warning = format!("warning: {}: the node's answer does not verify", liars[0].url);
     assert!(output.stderr.starts_with(warning.as_bytes()), "{output:?}");
+}
+
+#[test]
+fn an_old_truth_stands_only_if_no_node_has_a_newer_one() {
+    static OF_GENESIS: OnceLock<Vec<u8>> = OnceLock::new();
+    let shell = Shell::with_testnet("");
+    let start = |node| shell.start_node(&format!("net/node{node}"), "");
+    let (_alone, friend) = (start(0), shell.ok("keygen friend.key"));
+    let liar =
+        Proxy::lying(&shell.api(0), "/accounts/", |it| OF_GENESIS.get_or_init(|| it).clone());
+    let balance = format!("balance {friend} --genesis net/genesis.json --api {},{DEAD}", liar.url);
+    shell.await_status("net/node0", |status| status["height"] == 0);
+    shell.ok(&format!("{balance} --stale"));
+
+    let _quorum = [1, 2].map(start);
+    shell.ok(&format!("send --key {KEY} --to {friend} --amount 5 --home net/node0"));
+    assert!(shell.ok(&balance).ends_with("height   0 (verified)"));
+    shell.await_status("net/node0", |status| status["ready"] == true);
+    assert!(shell.ok(&format!("{balance},{}", shell.api(0))).starts_with("balance  5\n"));
 }
 
 #[test]

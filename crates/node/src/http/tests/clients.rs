@@ -139,7 +139,7 @@ async fn connections_are_bounded_and_their_places_come_back() {
 #[tokio::test]
 async fn events_flow_while_the_threads_for_requests_are_taken() {
     let pool = Pool::start("answering", Urgency::Answer, NonZero::<usize>::MIN).unwrap();
-    let rig = Rig::starting_on(Limits::default(), pool.handle());
+    let rig = Rig::starting_on(Limits::default(), pool.handle(), pool.handle());
     let mut events = rig.client.events().await.unwrap();
 
     let ((taken, is_taken), (release, released)) = (oneshot::channel(), mpsc::channel::<()>());

@@ -69,10 +69,10 @@ struct Rig {
 impl Rig {
     /// A node that has only just started. Test accounts 0 to 9 hold 100 each.
     fn starting(limits: Limits) -> Self {
-        Self::starting_on(limits, &Handle::current())
+        Self::starting_on(limits, &Handle::current(), &Handle::current())
     }
 
-    fn starting_on(limits: Limits, answering: &Handle) -> Self {
+    fn starting_on(limits: Limits, answering: &Handle, searching: &Handle) -> Self {
         let value = Account { balance: 100, nonce: 0 }.to_value();
         let mut leaves: Vec<_> = (0..10).map(|i| Leaf { key: address(i).key(), value }).collect();
         leaves.sort_by_key(|leaf| leaf.key);
@@ -108,19 +108,22 @@ impl Rig {
         let bounds = kestrel_mempool::Config { capacity: 50, per_sender: 20, ..Default::default() };
         let mempool = Mempool::new(committee.genesis(), bounds);
         let api =
-            serve(listen, committee.genesis(), mempool, limits, answering, answering).unwrap();
+            serve(listen, committee.genesis(), mempool, limits, answering, searching).unwrap();
         let client = Client::new(&format!("http://{}", api.address())).unwrap();
         let (client, state) = (client.with_timeout(PATIENCE), State(Arc::new((0, state).into())));
         Self { api, client, committee, state, chains, folder }
     }
 
     fn running() -> Self {
-        let rig = Self::starting(Limits::default());
-        let (chain, network) = rig.chains[0].clone();
-        let index = TransferIndex::new(chain.clone(), rig.folder.path().join("index"), 100);
+        Self::starting(Limits::default()).attached()
+    }
+
+    fn attached(self) -> Self {
+        let (chain, network) = self.chains[0].clone();
+        let index = TransferIndex::new(chain.clone(), self.folder.path().join("index"), 100);
         tokio::spawn(index.clone().run());
-        rig.api.attach(rig.state.clone(), chain, index, network);
-        rig
+        self.api.attach(self.state.clone(), chain, index, network);
+        self
     }
 
     fn pay(&self, from: usize, amount: u64, nonce: u64) -> Transfer {

@@ -1,7 +1,11 @@
 //! The stream of payments.
 
-use kestrel_client::{Error, MAX_WATCHED, VerifyingClient};
+use std::{num::NonZero, sync::mpsc};
+
+use kestrel_client::{Error, MAX_WATCHED, VerifyingClient, retry};
 use kestrel_ledger::{Action, testing::candidate};
+use kestrel_work::{Pool, Urgency};
+use tokio::time::timeout;
 
 use super::*;
 
@@ -43,6 +47,20 @@ async fn a_stream_ends_at_a_block_that_the_node_lacks() {
     assert_eq!(stream.next().await.unwrap().unwrap().height, 1);
     assert_eq!(stream.next().await.unwrap_err().code(), Some(ErrorCode::NotYetAvailable));
     assert_eq!(stream.next().await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn blocks_are_searched_on_the_thread_for_that_and_nothing_else_waits_for_it() {
+    let pool = Pool::start("searching", Urgency::Background, NonZero::<usize>::MIN).unwrap();
+    let (release, released) = mpsc::channel::<()>();
+    pool.handle().spawn(async move { released.recv() });
+    let mut rig = Rig::starting_on(Limits::default(), &Handle::current(), pool.handle()).attached();
+    let mut stream = retry(PATIENCE, || rig.client.payments(&[Address([7; 32])], 1)).await.unwrap();
+    rig.finalize(Vec::new(), Vec::new(), true).await;
+    rig.client.block(1).await.unwrap();
+    assert!(timeout(Duration::from_millis(500), stream.next()).await.is_err());
+    drop(release);
+    assert_eq!(stream.next().await.unwrap().unwrap().height, 1);
 }
 
 #[tokio::test]
