@@ -15,7 +15,7 @@ mod debt;
 mod meter;
 mod throttle;
 
-use std::{io, num::NonZero};
+use std::{io, num::NonZero, time::Duration};
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::{runtime, task::JoinHandle};
@@ -58,6 +58,16 @@ impl Urgency {
     }
 }
 
+/// The settings of all of a node's runtimes.
+///
+/// A burst of blocking work starts a dozen threads, and tokio then hands work to each in turn, so
+/// by default none ever idles long enough to end. The allocator holds about 5 MB for each thread.
+pub fn runtime() -> runtime::Builder {
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder.thread_keep_alive(Duration::from_millis(100)).enable_all();
+    builder
+}
+
 /// A tokio runtime whose threads, the blocking ones too, have one urgency. Dropping it ends its
 /// tasks without waiting, and is allowed on another runtime.
 pub struct Pool {
@@ -68,11 +78,10 @@ pub struct Pool {
 impl Pool {
     /// Starts `threads` for async tasks. Those for blocking work are started as they are needed.
     pub fn start(name: &str, urgency: Urgency, threads: NonZero<usize>) -> io::Result<Self> {
-        let runtime = runtime::Builder::new_multi_thread()
+        let runtime = runtime()
             .worker_threads(threads.get())
             .thread_name(name)
             .on_thread_start(move || urgency.adopt())
-            .enable_all()
             .build()?;
         Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
     }
