@@ -7,7 +7,7 @@ use crate::{Fragment, Hash, Key, Leaf, Node, NodeId, Position, View, reserve};
 /// [`Builder::with_capacity`], or [`Builder::in_reserve`].
 pub(crate) type Start = fn(Position, usize, usize) -> Builder;
 
-/// A stack of subtrees, from which [`Builder::join`] makes branches until one is left.
+/// A stack of subtrees, from which [`Builder::join_as`] makes branches until one is left.
 ///
 /// It lets a store put proofs together from its cells without hashing
 /// anything twice. No sequence of calls gives a revealed node a hash that is not its own: misuse
@@ -81,14 +81,7 @@ impl Builder {
         }
     }
 
-    /// Replaces the top two subtrees by their branch, and hashes it.
-    #[inline]
-    pub fn join(&mut self) {
-        let (left, right) = self.top_two();
-        self.push_branch(Hash::of_branch(&left.hash, &right.hash));
-    }
-
-    /// The same without hashing, where the branch is known already.
+    /// Replaces the top two subtrees by their branch, which is known already and so needs no hashing.
     ///
     /// # Panics
     /// If the top two subtrees are not the children of `branch`.

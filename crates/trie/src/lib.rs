@@ -29,7 +29,7 @@
 //! ```
 //!
 //! Most callers need no more than that. The rest is for a store: [`Node`] walks a fragment,
-//! [`Builder`] assembles one, [`Verifier`] checks many at once by their [`Fringe`]s, [`Encoder`]
+//! [`Builder`] and [`HashingBuilder`] assemble one, [`Verifier`] checks many at once by their [`Fringe`]s, [`Encoder`]
 //! encodes without hashing, and [`stream::build`] hashes a trie too large for memory.
 //! `kestrel-store` keeps versions of this trie on disk, and `kestrel-sync` fetches it from peers.
 
@@ -67,3 +67,4 @@ pub use read::{Hole, Holes, Lookup};
 pub use reserve::reserve_for_update;
 pub use update::{OutsidePosition, Update};
 pub use verify::{Forest, Verifier};
+pub use waves::HashingBuilder;

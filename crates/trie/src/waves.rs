@@ -7,7 +7,7 @@
 use crate::hash::Preimage;
 use crate::leaf::split;
 use crate::node::Slot;
-use crate::{Builder, Hash, Leaf, Node, Position};
+use crate::{Builder, Fragment, Hash, Key, Leaf, Node, Position};
 
 /// Branches that may wait, which keeps them in the processor's cache until they are hashed.
 const MOST_WAITING: usize = 2048;
@@ -143,6 +143,56 @@ impl Waves {
         }
         self.leaves.clear();
         self.branches.clear();
+    }
+}
+
+/// A [`Builder`] for branches whose hashes are not known yet. It hashes many of them side by side,
+/// which takes less than half as long.
+pub struct HashingBuilder {
+    waves: Waves,
+    /// For each subtree on the stack.
+    stack: Vec<Wave>,
+}
+
+impl HashingBuilder {
+    /// As [`Builder::with_capacity`].
+    pub fn with_capacity(position: Position, nodes: usize, leaves: usize) -> Self {
+        Self { waves: Waves::new(position, nodes, leaves), stack: Vec::new() }
+    }
+
+    /// As [`Builder::push`].
+    pub fn push(&mut self, node: Node<'_>) {
+        self.stack.push(self.waves.push(node));
+    }
+
+    /// As [`Builder::push_hash`].
+    #[inline]
+    pub fn push_hash(&mut self, hash: Hash) {
+        self.stack.push(self.waves.push_hash(hash));
+    }
+
+    /// As [`Builder::push_top`].
+    pub fn push_top(&mut self, node: Node<'_>, levels: usize) {
+        self.waves.builder.push_top(node, levels);
+        self.stack.push(Wave(0));
+    }
+
+    /// As [`Builder::push_paths`].
+    pub fn push_paths(&mut self, node: Node<'_>, depth: usize, keys: &[Key]) {
+        self.waves.builder.push_paths(node, depth, keys);
+        self.stack.push(Wave(0));
+    }
+
+    /// Replaces the top two subtrees by their branch.
+    #[inline]
+    pub fn join(&mut self) {
+        let [right, left] = [(); 2].map(|()| self.stack.pop().expect("a branch has two children"));
+        self.stack.push(self.waves.join(left, right));
+    }
+
+    /// As [`Builder::finish`].
+    pub fn finish(self) -> Fragment {
+        self.waves.finish().finish()
     }
 }
 

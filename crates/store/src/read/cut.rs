@@ -3,8 +3,8 @@
 //! What is not held, or is damaged, comes out as a stub.
 
 use kestrel_trie::{
-    Builder, Encoder, Fragment, Hash, Key, Leaf, Node, NodeId, Position, View, side_by_side,
-    threads_for,
+    Builder, Encoder, Fragment, Hash, HashingBuilder, Key, Leaf, Node, NodeId, Position, View,
+    side_by_side, threads_for,
 };
 
 use super::cells::Cells;
@@ -20,7 +20,8 @@ const NODES_A_KEY: usize = 36;
 /// The least proof of sorted `keys`, which every vote waits for.
 pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Result<Fragment> {
     let part = |keys: &[Key]| {
-        let builder = Builder::with_capacity(Position::ROOT, NODES_A_KEY * keys.len(), keys.len());
+        let builder =
+            HashingBuilder::with_capacity(Position::ROOT, NODES_A_KEY * keys.len(), keys.len());
         Plan::new(snapshot.root(), Want::Keys(keys), usize::MAX).assemble(cells, builder)
     };
     let threads = threads_for(keys.len());
@@ -35,7 +36,7 @@ pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Result<
 /// The paths of sorted `keys` down to the cells, which are stubs.
 pub(crate) fn above_cells(snapshot: &Snapshot, keys: &[Key]) -> Fragment {
     let Plan { steps, tickets, .. } = Plan::new(snapshot.root(), Want::Keys(keys), usize::MAX);
-    let builder = Builder::new(Position::ROOT);
+    let builder = HashingBuilder::with_capacity(Position::ROOT, 0, 0);
     let mut assembly = Assembly { builder, steps: steps.into_iter(), open: Vec::new() };
     for ticket in tickets {
         assembly.next_cell();
@@ -75,7 +76,7 @@ pub(crate) fn subtree(
     });
     let Some((top, plan)) = plan else { return Ok(None) };
     let left_out = plan.left_out;
-    let found = plan.assemble(cells, Builder::new(top))?;
+    let found = plan.assemble(cells, HashingBuilder::with_capacity(top, 0, 0))?;
     let read = found.leaves().len() + found.root().stub_count() - left_out;
     Ok(match limit {
         Limit::Leaves(most) if top == position && found.leaves().len() <= most => {
@@ -223,7 +224,7 @@ impl<'k> Plan<'k> {
 
     /// Reads the cells and hashes every branch above them again, so that all of the result is
     /// verified or computed here.
-    fn assemble(self, cells: &Cells, builder: Builder) -> Result<Fragment> {
+    fn assemble(self, cells: &Cells, builder: HashingBuilder) -> Result<Fragment> {
         let mut assembly = Assembly { builder, steps: self.steps.into_iter(), open: Vec::new() };
         cells.verified(&self.tickets, &mut |number, node| {
             let (want, id) = (assembly.next_cell(), self.tickets[number].id);
@@ -245,7 +246,7 @@ impl<'k> Plan<'k> {
 }
 
 struct Assembly<'k> {
-    builder: Builder,
+    builder: HashingBuilder,
     steps: std::vec::IntoIter<Step<'k>>,
     /// For each branch that is being built, whether its left side is done.
     open: Vec<bool>,

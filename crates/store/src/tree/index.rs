@@ -188,17 +188,18 @@ impl Index {
             }
         }
         if let Mode::Live { floor } = mode {
-            above.sort_unstable_by_key(|step| step.at);
+            above.sort_unstable_by_key(|step| (step.level, step.at));
             above.dedup_by_key(|step| step.at);
-            // Children come after their parents.
-            for step in above.into_iter().rev() {
-                if is_kept(step.level.into()) {
-                    self.remember(step, old_nodes);
+            for level in above.chunk_by(|a, b| a.level == b.level).rev() {
+                for &step in level {
+                    if is_kept(step.level.into()) {
+                        self.remember(step, old_nodes);
+                    }
+                    if let Kind::Branch(branch) = &mut self.nodes[step.at as usize].kind {
+                        self.history.stamp(&mut branch.trail);
+                    }
                 }
-                if let Kind::Branch(Branch { trail, .. }) = &mut self.nodes[step.at as usize].kind {
-                    self.history.stamp(trail);
-                }
-                self.rehash_node(step.at as usize);
+                self.rehash_level(&Vec::from_iter(level.iter().map(|step| step.at)));
             }
             self.history.forget_before(floor);
             self.bases.release(frame.header.sequence, floor);
@@ -234,15 +235,6 @@ impl Index {
             levels.push(children.flat_map(|first| [first, first + 1]).collect());
         }
         levels.iter().rev().for_each(|level| self.rehash_level(level));
-    }
-
-    #[inline]
-    fn rehash_node(&mut self, at: usize) {
-        if let Kind::Branch(Branch { children, masked: false, .. }) = self.nodes[at].kind {
-            let first = children as usize;
-            let hash = Hash::of_branch(&self.nodes[first].hash, &self.nodes[first + 1].hash);
-            self.set_sum(at, first, hash);
-        }
     }
 
     #[inline]

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, ensure};
 use kestrel_filler::{Filler, Recipe};
 use kestrel_store::{Config, Store, Version};
-use kestrel_trie::{Builder, Fragment, Key, Leaf, Position, Side, Value, View};
+use kestrel_trie::{Fragment, HashingBuilder, Key, Leaf, Position, Side, Value, View};
 use parking_lot::Mutex;
 
 use super::super::{
@@ -174,7 +174,8 @@ impl Source {
 
 /// The branches of `proof` above `position`.
 fn path_to(proof: &Fragment, position: Position) -> Option<Fragment> {
-    let (mut builder, mut right_sides) = (Builder::new(Position::ROOT), Vec::new());
+    let (mut builder, mut right_sides) =
+        (HashingBuilder::with_capacity(Position::ROOT, 0, 0), Vec::new());
     let mut node = proof.root();
     for depth in 0..position.depth() {
         let View::Branch(left, right) = node.view() else { return None };
