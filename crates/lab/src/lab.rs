@@ -49,6 +49,8 @@ pub struct Lab {
     pub final_samples: Mutex<Vec<(Serial, TransferId)>>,
     /// What the last `surge` step multiplies the load's rate by.
     pub surge: Mutex<f64>,
+    /// The transfers of a `burst` step, until a lane takes them on.
+    pub burst: AtomicU64,
     seed: String,
 }
 
@@ -101,6 +103,7 @@ impl Lab {
             changed: Mutex::default(),
             final_samples: Mutex::default(),
             surge: Mutex::new(1.0),
+            burst: AtomicU64::new(0),
             seed: run.seed,
         }))
     }

@@ -97,6 +97,7 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
         finality_p50_ms AtMost windows(|window| Some(window.finality_ms?.p50));
         finality_p99_ms AtMost windows(|window| Some(window.finality_ms?.p99));
         finality_max_ms AtMost windows(|window| Some(window.finality_ms?.max));
+        overtaken_ms AtMost windows(|window| Some(window.overtaken_ms?.max));
         untouched_votes_on_time AtLeast windows(|window| window.untouched_votes_on_time);
         untouched_answers_good AtLeast windows(|window| window.untouched_answers_good);
         finalized AtLeast windows(|window| window.finalized);

@@ -1,5 +1,7 @@
 //! How the chain and the nodes fared in a span of time.
 
+use std::collections::HashMap;
+
 use serde::Serialize;
 
 use super::{
@@ -30,6 +32,8 @@ pub struct Window {
     pub finalized: Option<f64>,
     /// From due to final, for the transfers that fell due in it.
     pub finality_ms: Option<Spread>,
+    /// How much longer each of them waited than is usual for its second. See [`overtaken`].
+    pub overtaken_ms: Option<Spread>,
     /// The share of queries that got no answer from honest nodes that were up.
     pub refused: Option<f64>,
     /// The shares of votes on time and of good answers, of the nodes that no fault has touched.
@@ -83,11 +87,11 @@ impl Window {
         let heights = facts.head_at(from) + 1..=facts.head_at(until);
         let blocks = heights.clone().filter_map(|height| facts.replay.block(height));
         let transfers = blocks.map(|block| block.transfers).sum::<usize>() as f64;
-        let waits: Vec<f64> = (facts.replay.transfers())
+        let waits: Vec<(Time, f64)> = (facts.replay.transfers())
             .filter(|(due, _)| (from..until).contains(due))
             .map(|(due, height)| {
                 let at = height.and_then(|height| facts.final_at(height));
-                at.map_or(NEVER_MS, |at| 1000.0 * (at - due))
+                (due, at.map_or(NEVER_MS, |at| 1000.0 * (at - due)))
             })
             .collect();
 
@@ -111,7 +115,8 @@ impl Window {
             largest_gap_s: max(edges.windows(2).map(|pair| pair[1] - pair[0]))?,
             transfers_per_s: transfers / (until - from),
             finalized: ratio(transfers, waits.len() as f64),
-            finality_ms: Spread::of(waits),
+            finality_ms: Spread::of(waits.iter().map(|(_, wait)| *wait)),
+            overtaken_ms: overtaken(&waits),
             refused: refused(facts, from, until),
             untouched_votes_on_time: mean(ballots.map(|ballot| ballot.on_time().into())),
             untouched_answers_good: mean(answers.map(|answer| answer.good.into())),
@@ -176,6 +181,18 @@ impl Cost {
                 .and_then(|(last, middle)| ratio(last - middle, middle)),
         })
     }
+}
+
+/// Each wait less the median of the waits that began in the same second. For that median a batch
+/// counts once, so that a burst is set against the others and not against itself.
+fn overtaken(waits: &[(Time, f64)]) -> Option<Spread> {
+    let mut seconds = HashMap::<u64, Vec<f64>>::new();
+    for batch in waits.chunk_by(|a, b| a.0 == b.0) {
+        seconds.entry(batch[0].0 as u64).or_default().push(batch[0].1);
+    }
+    let usual = |(second, waits)| Some((second, Spread::of(waits)?.p50));
+    let usual: HashMap<u64, f64> = seconds.into_iter().filter_map(usual).collect();
+    Spread::of(waits.iter().map(|(due, wait)| wait - usual[&(*due as u64)]))
 }
 
 /// The nodes that began the chain honestly and with state, less those to which something was done

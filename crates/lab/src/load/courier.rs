@@ -100,6 +100,7 @@ impl Courier {
             if self.rng.random::<f64>() < self.lab.scenario.load.resend {
                 self.send_a_copy(parcel.clone());
             }
+            self.turn += usize::from(self.rng.random::<f64>() < self.lab.scenario.load.rotate);
             self.accepted.push_back((self.lab.head.load(Relaxed), parcel));
         } else {
             self.waiting.extend(parcel);

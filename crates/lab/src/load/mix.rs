@@ -37,7 +37,8 @@ impl<'a> Mix<'a> {
     pub fn draw(&mut self, count: u64, phase: &Phase) -> Vec<(Payment, Option<Flaw>)> {
         let mut drawn = Vec::new();
         for _ in 0..count {
-            let valid = self.valid(phase);
+            let from = self.sender(phase);
+            let valid = self.valid(from, phase);
             if self.rng.random::<f64>() < self.load.invalid {
                 drawn.push(self.spoil(valid));
             }
@@ -46,17 +47,27 @@ impl<'a> Mix<'a> {
         drawn
     }
 
-    fn valid(&mut self, phase: &Phase) -> Payment {
-        // Counts over all lanes without meeting another lane's.
-        let turn = self.drawn * LANES + self.lane;
+    /// `count` valid transfers of the lane's first sender.
+    pub fn burst(&mut self, count: u64, phase: &Phase) -> Vec<(Payment, Option<Flaw>)> {
+        (0..count).map(|_| (self.valid(self.lane, phase), None)).collect()
+    }
+
+    /// Counts the payments over all lanes without meeting another lane's.
+    fn turn(&self) -> u64 {
+        self.drawn * LANES + self.lane
+    }
+
+    fn sender(&mut self, phase: &Phase) -> Number {
+        let (senders, share) = (self.accounts.senders.end, phase.cold_senders);
+        if share >= 1.0 || (share > 0.0 && self.rng.random::<f64>() < share) {
+            return self.turn() % senders;
+        }
+        self.popular(senders, phase.sender_zipf, phase.shift) / LANES * LANES + self.lane
+    }
+
+    fn valid(&mut self, from: Number, phase: &Phase) -> Payment {
+        let turn = self.turn();
         self.drawn += 1;
-        let senders = self.accounts.senders.end;
-        let share = phase.cold_senders;
-        let from = if share >= 1.0 || (share > 0.0 && self.rng.random::<f64>() < share) {
-            turn % senders
-        } else {
-            self.popular(senders, phase.sender_zipf, phase.shift) / LANES * LANES + self.lane
-        };
         let (cold, Load { new, ground, .. }) = (phase.cold_receivers, self.load);
         let [often, seldom] = self.accounts.receivers.clone();
         let to = match self.rng.random::<f64>() {

@@ -92,6 +92,7 @@ fn run_lane(
             owed += phase.rate * ramp * *lab.surge.lock() / slots_a_second;
             drawn = mix.draw(owed as u64, &phase);
             owed = f64::fract(owed);
+            drawn.extend(mix.burst(lab.burst.swap(0, Relaxed), &phase));
         }
         let sign =
             |(payment, flaw): &(_, _)| mix::sign(&lab.accounts, &lab.chain_id, *payment, *flaw);

@@ -255,6 +255,7 @@ impl Local {
             | Action::Reread {}
             | Action::Junk(_)
             | Action::Surge { .. }
+            | Action::Burst { .. }
             | Action::Outages(_)
             | Action::Recover {} => {
                 bail!("this step does nothing to nodes")

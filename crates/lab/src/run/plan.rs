@@ -97,7 +97,7 @@ impl fmt::Display for Plan {
             let told = narrate::verb(step);
             let (action, settings) = told.split_once(' ').unwrap_or((&told, ""));
             let arguments = match &step.action {
-                Action::Surge { .. } => continue,
+                Action::Surge { .. } | Action::Burst { .. } => continue,
                 _ if nodes.is_empty() && step.action.needs_nodes() => continue,
                 Action::Start(launch) => launch.arguments().join(" "),
                 _ => settings.to_owned(),

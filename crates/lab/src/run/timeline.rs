@@ -125,6 +125,7 @@ impl<'a> Director<'a> {
             }
             Action::Junk(junk) => self.flood(*junk, &nodes).await?,
             Action::Surge { times } => *self.lab.surge.lock() = *times,
+            Action::Burst { transfers } => self.lab.burst.store(*transfers, Relaxed),
             Action::Measure {} | Action::Probe {} => {}
             Action::AddValidator { via: Some(via) }
             | Action::RemoveValidator { via: Some(via), .. } => {

@@ -39,6 +39,10 @@ pub enum Action {
     Surge {
         times: f64,
     },
+    /// So many transfers of one sender fall due at once.
+    Burst {
+        transfers: u64,
+    },
     /// Stands for steps that are drawn before the run. See `run::outages`.
     Outages(Outages),
     Start(Launch),
@@ -325,7 +329,7 @@ impl Action {
     pub fn needs_nodes(&self) -> bool {
         match self {
             Self::Wait(wait) => wait.fill.is_some() || wait.until.is_some() || wait.history,
-            Self::Measure {} | Self::Heal {} | Self::Surge { .. } => false,
+            Self::Measure {} | Self::Heal {} | Self::Surge { .. } | Self::Burst { .. } => false,
             _ => true,
         }
     }
