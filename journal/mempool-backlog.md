@@ -50,6 +50,27 @@ The first two were only reasoned. The simulation (`behind_a_backlog_a_busy_sende
 and only a busy one can lose anything. In [`junk-funded`](../scenarios/attacks/junk-funded.toml), where one of 16 attacking addresses claims the largest backlog, 99% of honest transfers were final in 1.28 s, against 1.15 s before the change
 (one run each, at a load average of over 120).
 
+## A sender whose nonces wait at several nodes
+
+A node parks a transfer that has lingered for four blocks behind a missing nonce, and puts it at the end of its outbox when it wakes. Behind a backlog every transfer lingers, and the missing
+nonce is simply waiting at another node. So such transfers waited twice. The simulation had hidden this, because it left the reviews out. It now has them, with 50 validators, 1,000 transfers a second
+for 100 s, blocks of 1,500, a halt of 25 s, and a node drawn anew for each transfer. In strict order of arrival the longest wait would be 26.5 s.
+
+| Waits in seconds | Median | p99 | Worst |
+|---|--:|--:|--:|
+| Parked after four blocks, as it was | 9.2 | 26.5 | 39.3 |
+| The same, and a woken transfer gets its old place back | 27.7 | 73.5 | 77.0 |
+| Not parked while the first entry of the outbox keeps changing | 9.5 | 25.9 | 26.5 |
+| **Not parked before its turn has passed, while a sixteenth of the outbox becomes final in four blocks** | 9.5 | 25.9 | **26.5** |
+
+The second was our first guess. We think that it fails because a busy sender's later nonces then reach the leader while earlier ones are parked elsewhere, and take places in a block that they cannot use.
+The third is as fair as the last, but an attacker could keep the first entry changing with two payments every few seconds, and so keep any amount of junk from being parked.
+The last costs that attacker one valid transfer for every sixteen of junk, every four blocks. Its price is that a single transfer behind a gap is parked after up to twelve blocks on a busy node, and not four.
+
+[`backlog.toml`](../scenarios/backlog.toml) shows the whole on real nodes: seven validators, a halt of 40 s at 3,000 transfers a second, clients that change nodes after every second request,
+and one sender with 15,000 transfers waiting. The lab's figure `overtaken_ms` is how much longer any transfer waited than was usual for its second. It was 3.3 s even before this change, since that backlog is gone in ten blocks.
+The same burst on a chain without a backlog was final within 2.5 s (one run, unpinned, at a load average of about 60).
+
 ## How much a leader takes
 
 It took six times the largest recent block, and at least 18,000. That was one more rule for a block's size: on a new chain, and after idle blocks, it held a block to 18,000 less the parent's transfers.

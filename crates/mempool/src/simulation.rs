@@ -22,7 +22,7 @@ use crate::{
     Config, Round,
     pool::{Identified, Pending, Pool},
     route::{Parcel, Receipt, Router, Standing, Turn, coming_turns, pause_for},
-    select,
+    select::{account, select},
     testing::{address, pay, state},
 };
 
@@ -40,8 +40,10 @@ struct Case {
     censor_every: u64,
     /// The most transfers in a block.
     block_limit: usize,
-    /// No block is made for so many seconds at the start, and the busiest sender keeps to one node.
+    /// No block is made for so many seconds at the start.
     halt: u64,
+    /// The busiest sender keeps to so many nodes.
+    busiest_entries: usize,
     rate: u64,
     seconds: u64,
 }
@@ -57,7 +59,7 @@ struct Node {
 enum Happening {
     Cut,
     Enter(Round),
-    Final(Box<Block>, Vec<Identified>),
+    Final(Box<Block>, Vec<Identified>, Fragment),
     Call { from: usize, to: usize, parcel: Parcel },
     Reply { to: usize, turn: Turn, receipt: Option<Receipt> },
 }
@@ -80,7 +82,8 @@ fn one_way_ms(from: usize, to: usize) -> u64 {
 }
 
 fn run(case: Case) -> Figures {
-    let Case { validators, down, followers, censor_every, block_limit, halt, rate, seconds } = case;
+    let Case { validators, down, followers, censor_every, block_limit, halt, .. } = case;
+    let Case { busiest_entries, rate, seconds, .. } = case;
     let mut accounts: Fragment = state((0..SENDERS).map(|index| (index, 1 << 40, 0)));
     let mut chain = Committee::new(validators, 20, accounts.id().hash);
     let (genesis, set) = (chain.genesis().clone(), chain.set().clone());
@@ -106,7 +109,7 @@ fn run(case: Case) -> Figures {
 
     let (busiest, mut busiest_waits) = (address(0), Vec::new());
 
-    for ms in 0..1000 * (seconds + 8) {
+    for ms in 0..1000 * (seconds + 8 + 2 * halt) {
         let now = start + Duration::from_millis(ms);
         let due = agenda.remove(&ms).unwrap_or_default();
         let mut after = |delay: u64, what| agenda.entry(ms + delay.max(1)).or_default().push(what);
@@ -134,13 +137,14 @@ fn run(case: Case) -> Figures {
                     let chosen = chosen.iter().map(|it| (it.id(), *it)).collect();
                     let mut header = chain.step().block.header().clone();
                     header.context.round = kestrel_ledger::engine::round(round.epoch, round.view);
-                    after(550, Happening::Final(Block::seal(header, Vec::new()).into(), chosen));
+                    let block = Block::seal(header, Vec::new()).into();
+                    after(550, Happening::Final(block, chosen, accounts.clone()));
                     let ends = genesis.epochs().is_last(height);
                     let first = Round { epoch: round.epoch + 1, view: 1 };
                     let (delay, next) = if ends { (560, first) } else { (350, next_view(round)) };
                     after(delay, Happening::Enter(next));
                 }
-                Happening::Final(block, transfers) => {
+                Happening::Final(block, transfers, state) => {
                     for (id, transfer) in &transfers {
                         let wait = ms - sent.remove(id).unwrap_or(ms);
                         waits.push(wait);
@@ -149,6 +153,11 @@ fn run(case: Case) -> Figures {
                     for node in &mut nodes {
                         node.pool.on_final(block.height(), &transfers);
                         node.head = Block::clone(&block);
+                        for sender in node.pool.due_for_review(usize::MAX) {
+                            let account = account(&state, &sender).unwrap();
+                            node.pool
+                                .review(&sender, account, block.height(), Fees::ZERO, |_| false);
+                        }
                     }
                     replan = true;
                 }
@@ -176,8 +185,8 @@ fn run(case: Case) -> Figures {
             let sender = (SENDERS as f64).powf(random.random()) as u64 - 1;
             let transfer = pay(sender, random.random_range(0..SENDERS), 1, nonces[sender as usize]);
             nonces[sender as usize] += 1;
-            let drawn = random.random_range(entries.clone());
-            let entry = if halt > 0 && sender == 0 { entries.start } else { drawn };
+            let drawn = random.random_range(0..entries.len());
+            let entry = entries.start + if sender == 0 { drawn % busiest_entries } else { drawn };
             nodes[entry].pool.submit(&[transfer]).unwrap();
             sent.insert(transfer.0, ms);
         }
@@ -224,7 +233,17 @@ fn run(case: Case) -> Figures {
 
 fn plain(validators: usize, rate: u64, seconds: u64) -> Case {
     let (censor_every, block_limit) = (u64::MAX, MAX_TRANSFERS);
-    Case { validators, down: 0, followers: 0, censor_every, block_limit, halt: 0, rate, seconds }
+    Case {
+        validators,
+        down: 0,
+        followers: 0,
+        censor_every,
+        block_limit,
+        halt: 0,
+        busiest_entries: usize::MAX,
+        rate,
+        seconds,
+    }
 }
 
 fn check_cases(validators: usize, rate: u64, seconds: u64) {
@@ -249,9 +268,17 @@ fn every_transfer_is_soon_final_among_a_hundred() {
 
 #[test]
 fn behind_a_backlog_a_busy_sender_on_one_node_waits_about_as_long_as_the_rest() {
-    let figures = run(Case { block_limit: 400, halt: 10, ..plain(50, 300, 40) });
+    let figures =
+        run(Case { block_limit: 400, halt: 10, busiest_entries: 1, ..plain(50, 300, 40) });
     assert!(figures.busiest_p50_ms < figures.p50_ms * 3 / 2, "{figures:?}");
     assert!(figures.worst_ms < 20_000, "{figures:?}");
+}
+
+#[test]
+fn behind_a_backlog_no_transfer_loses_its_place_for_a_nonce_that_waits_at_another_node() {
+    let case = Case { block_limit: 1500, halt: 25, ..plain(50, 1000, 60) };
+    // The first transfer of all waits for 26.5 s.
+    assert!(run(case).worst_ms < 30_000);
 }
 
 #[test]

@@ -183,7 +183,11 @@ impl Pool {
         self.paid_since = if skipped { height } else { remembered };
         for (id, _) in transfers {
             self.finals.insert(*id, height);
-            self.shelves.take(id);
+            let Some((shelf, place)) = self.shelves.locate(id) else { continue };
+            self.shelves.take_at(shelf, place);
+            if shelf == Shelf::Outbox {
+                self.review.on_served(place);
+            }
         }
         for (_, transfer) in transfers {
             let next = transfer.nonce.saturating_add(1);
@@ -205,6 +209,7 @@ impl Pool {
             self.shelves.take_at(shelf, place);
         }
         self.expire_parked();
+        self.review.on_final(self.clock, self.shelves.outbox.len());
     }
 
     /// The outbox after a place in it, oldest first, with each entry's place.

@@ -8,6 +8,10 @@
 //!
 //! Behind a backlog every transfer lingers, and to read them all again and again would take the time
 //! that the chain needs to catch up. So a pass ends at a batch in which little is wrong.
+//!
+//! Behind a backlog a missing nonce is also most likely waiting at another node, and a parked
+//! transfer would lose its place in line. So while the outbox moves, none is parked for a missing
+//! nonce before its turn has passed. Only transfers that apply move it, so junk alone cannot.
 
 use std::collections::HashSet;
 
@@ -19,7 +23,8 @@ use crate::{Dropped, screen::Accounts};
 /// Blocks after which a transfer lingers.
 pub(super) const LINGER_BLOCKS: u64 = 4;
 
-/// A pass goes on while it gets rid of at least one transfer for so many senders.
+/// A pass goes on while it gets rid of at least one transfer for so many senders. An outbox moves
+/// if one in so many of its transfers becomes final in [`LINGER_BLOCKS`].
 const WORTHWHILE: usize = 16;
 
 /// How far reviews have come, by places in the outbox.
@@ -32,6 +37,29 @@ pub(super) struct Progress {
     /// The senders in that pass's last batch, and the transfers that it has got rid of.
     batch: usize,
     removed: usize,
+    /// How many of the outbox's transfers have become final in this span of [`LINGER_BLOCKS`].
+    served: usize,
+    /// The last place that has become final, and the same when this span began.
+    furthest: u64,
+    furthest_before: u64,
+    /// If the outbox moves, the last place whose turn has passed.
+    passed: Option<u64>,
+}
+
+impl Progress {
+    /// The transfer at this place of the outbox has become final.
+    pub fn on_served(&mut self, place: u64) {
+        self.served += 1;
+        self.furthest = self.furthest.max(place);
+    }
+
+    /// A final block has left so many transfers `waiting` in the outbox.
+    pub fn on_final(&mut self, clock: u64, waiting: usize) {
+        if clock.is_multiple_of(LINGER_BLOCKS) {
+            self.passed = (self.served * WORTHWHILE >= waiting).then_some(self.furthest_before);
+            (self.served, self.furthest_before) = (0, self.furthest);
+        }
+    }
 }
 
 impl Pool {
@@ -88,6 +116,11 @@ impl Pool {
         entry.since + LINGER_BLOCKS <= self.clock
     }
 
+    fn awaits_its_turn(&self, id: &TransferId) -> bool {
+        let places = self.review.passed.zip(self.shelves.locate(id));
+        places.is_some_and(|(passed, (_, place))| place > passed)
+    }
+
     /// Whom the first of a sender's forwarded transfers pays. Whether that account exists decides
     /// the transfer's cost.
     pub fn next_recipient(&self, address: &Address) -> Option<Address> {
@@ -128,8 +161,11 @@ impl Pool {
             if let Some(cost) = cost.filter(|cost| nonce == next && *cost <= balance) {
                 balance -= if to == *address { cost - amount } else { cost };
                 next = next.saturating_add(1);
-            } else if entry.shelf == Shelf::Outbox && self.lingers(entry) {
+            } else if entry.shelf == Shelf::Outbox
                 // A young one behind a gap may only be waiting for one that went to another node.
+                && self.lingers(entry)
+                && !(nonce > next && self.awaits_its_turn(&id))
+            {
                 blocked.push(id);
             }
         }

@@ -77,6 +77,10 @@ impl Shelves {
         self.places.get(id).map(|(shelf, _)| *shelf)
     }
 
+    pub fn locate(&self, id: &TransferId) -> Option<(Shelf, u64)> {
+        self.places.get(id).copied()
+    }
+
     pub fn get(&self, id: &TransferId) -> Option<&Entry> {
         let (shelf, place) = self.places.get(id)?;
         let line = match shelf {

@@ -421,3 +421,21 @@ fn a_peer_that_forwards_anothers_transfer_first_cannot_keep_it_out() {
         assert_eq!((pool.origins(), pool.counts().relayed), (1, 10));
     }
 }
+
+#[test]
+fn a_gap_is_parked_once_its_turn_has_passed_or_if_the_outbox_hardly_moves() {
+    // Valid transfers stand before and behind the gap, and so many become final in each block.
+    let blocks_until_parked = |each_block: usize| {
+        let mut pool = Pool::new(Config::default());
+        let mut valid: Vec<_> = (2..402).map(|from| pay(from, 9, 1, 0)).collect();
+        let gap = pay(1, 9, 1, 5);
+        pool.submit(&[&valid[..200], &[gap], &valid[200..]].concat()).unwrap();
+        (1..40).find(|_| {
+            pool.finalize(&Vec::from_iter(valid.drain(..each_block.min(valid.len()))));
+            pool.review_all(100, 0);
+            pool.fates(&[gap]) == [Fate::Parked]
+        })
+    };
+    assert_eq!(blocks_until_parked(1), Some(LINGER_BLOCKS));
+    assert_eq!(blocks_until_parked(10), Some(20 + 2 * LINGER_BLOCKS));
+}
