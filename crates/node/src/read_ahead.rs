@@ -27,6 +27,9 @@ use tracing::debug;
 
 use crate::state::State;
 
+/// A batch is of use only once all of it is read, so it has no more keys than a core reads in
+/// about 70 ms, for each core.
+const BATCH_KEYS_A_CORE: usize = 2048;
 /// Loads that share the cores all end late. So the next begins only when the one before has ended,
 /// or has lasted so long that it is probably waiting for a disk or a peer.
 const OVERLAP_AFTER: Duration = Duration::from_millis(120);
@@ -113,6 +116,8 @@ async fn read<T>(
 ) -> (T, Vec<Transfer>) {
     let (began, limit, waiting) = (Instant::now(), waiting.limit, Arc::new(waiting));
     let (mut looks, mut reading) = (Looks::until(cut), Reading::default());
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let batch = MAX_HINT_KEYS.min(cores * BATCH_KEYS_A_CORE);
     let (mut looking, mut loading) = (JoinSet::new(), JoinSet::new());
     let mut loads_began = HashMap::<_, Instant>::new();
     let (mut parent, mut executed) = (std::pin::pin!(parent), None);
@@ -144,7 +149,7 @@ async fn read<T>(
                 looking.spawn_blocking(move || waiting.candidates());
             }
             () = until(load), if may_load => {
-                let (Some(keys), state) = (reading.next_batch(), state.clone()) else { continue };
+                let (Some(keys), state) = (reading.next_batch(batch), state.clone()) else { continue };
                 let _ = hints.send(keys.clone());
                 // It outlasts the turn, since what this block leaves is for the next.
                 let load = tokio::spawn(async move { state.read_ahead(keys).await });
@@ -225,9 +230,9 @@ impl Reading {
         Self { candidates, ..self }
     }
 
-    /// The next keys to load. A backlog is divided into batches of equal size.
-    fn next_batch(&mut self) -> Option<Vec<Key>> {
-        let size = self.waiting.len().checked_div(self.waiting.len().div_ceil(MAX_HINT_KEYS))?;
+    /// The next keys to load. A backlog is divided into equal batches of at `most` keys.
+    fn next_batch(&mut self, most: usize) -> Option<Vec<Key>> {
+        let size = self.waiting.len().checked_div(self.waiting.len().div_ceil(most))?;
         Some(self.waiting.drain(..size).collect())
     }
 }
@@ -272,9 +277,9 @@ mod tests {
         let transfers: Vec<_> = (0..10_000).map(pay).collect();
 
         let mut reading = Reading::default().with(transfers.clone(), 99);
-        assert_eq!(reading.next_batch().map(|keys| keys.len()), Some(100));
+        assert_eq!(reading.next_batch(8192).map(|keys| keys.len()), Some(100));
         let mut reading = reading.with(transfers.clone(), 10_000);
-        let batches: Vec<_> = std::iter::from_fn(|| reading.next_batch()).collect();
+        let batches: Vec<_> = std::iter::from_fn(|| reading.next_batch(8192)).collect();
         assert_eq!(batches.iter().map(Vec::len).collect::<Vec<_>>(), [4950, 4951]);
         assert_eq!(batches[0][0], transfers[99].to.key());
     }

@@ -155,9 +155,13 @@ impl Api {
         // The age of a block and the fill's speed must be watched, and not only when somebody asks.
         let api = Arc::downgrade(&self.0);
         tokio::spawn(async move {
-            while api.upgrade().map(|api| Self(api).status()).is_some()
-                && tips.changed().await.is_ok()
-            {}
+            while let Some(api) = api.upgrade().map(Self) {
+                // It takes the mempool's lock, and this thread serves votes.
+                kestrel_work::blocking(move || api.status()).await;
+                if tips.changed().await.is_err() {
+                    break;
+                }
+            }
         });
     }
 
