@@ -31,8 +31,8 @@ pub trait Application: Send + Sync + 'static {
         slot: Slot,
     ) -> impl Future<Output = Option<Built>> + Send;
 
-    /// Gets ready to propose a grandchild of a block that this node has executed. The call is dropped
-    /// when the block between them arrives.
+    /// Gets ready to propose a grandchild of a block that has just arrived, and may not be valid. The
+    /// call is dropped when the block between them arrives.
     fn expect_turn(
         &self,
         grandparent: Arc<Block>,
@@ -110,8 +110,6 @@ pub struct Built {
     pub block: Block,
     /// Consensus passes the turn unless this confirms the block.
     pub transition: Transition,
-    /// When its transfers were chosen. The next [`Slot::cut`] allows for the time since.
-    pub cut: Instant,
 }
 
 /// A view and its leader.

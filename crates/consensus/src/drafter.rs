@@ -45,8 +45,7 @@ pub(crate) struct Draft {
     pub block: Coded,
     pub transition: Transition,
     pub due: Instant,
-    /// From when its transfers were chosen.
-    pub took: Duration,
+    pub coded_in: Duration,
 }
 
 impl Drafter {
@@ -82,7 +81,6 @@ impl Drafter {
         let work = tokio::spawn(async move {
             let Reviews { host, blocks, block_size, hints, timing, .. } = &*reviews;
             let block = review.placed_block().await?.inner_shared();
-            review.verdict().await.filter(|is_valid| *is_valid)?;
             let limit = block_size.lock().limit();
             let expect = hints.sending(&roster, turn, Notice::Early, |hints| {
                 let turn = ComingTurn { round: turn, limit, hints };
@@ -146,8 +144,9 @@ impl Drafter {
             };
             host.propose(parent.clone(), blocks.ancestors_of(parent), slot)
         });
-        let Built { block, transition, cut } = propose.await?;
+        let Built { block, transition } = propose.await?;
+        let built = Instant::now();
         let block = blocks.encode(block, &self.roster.set).await;
-        Some(Draft { block, transition, due, took: cut.elapsed() })
+        Some(Draft { block, transition, due, coded_in: built.elapsed() })
     }
 }

@@ -11,8 +11,8 @@ const MAX_DEBT: u32 = 8;
 /// While time is made up, blocks are still this share of a block time apart, which leaves a
 /// validator that fetches its state enough time to keep step.
 const MIN_GAP: f64 = 0.7;
-/// The share of a block time set aside for building, until this validator has built a block.
-const FIRST_BUILD: f64 = 0.3;
+/// The share of a block time set aside for coding and syncing a block, until this validator has led.
+const FIRST_SEALING: f64 = 0.05;
 /// A block that is begun by this share of a block time earlier is hardly ever late.
 const MARGIN: f64 = 0.2;
 /// The share of a block time after which a block is due whose parent's time is not known.
@@ -22,8 +22,10 @@ const AFTER_UNSEEN: f64 = 0.45;
 pub(crate) struct Pace {
     block_time: Duration,
     newest: Option<Sighting>,
-    /// The mean of this validator's latest builds, in which the last counts for half.
-    build_time: Option<Duration>,
+    /// How long this validator took to execute the last three blocks.
+    executions: [Duration; 3],
+    /// The mean time to code and sync a block of its own, in which the last counts for half.
+    sealing: Duration,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -36,7 +38,8 @@ struct Sighting {
 
 impl Pace {
     pub fn new(block_time: Duration) -> Self {
-        Self { block_time, newest: None, build_time: None }
+        let sealing = block_time.mul_f64(FIRST_SEALING);
+        Self { block_time, newest: None, executions: Default::default(), sealing }
     }
 
     /// Records when a proposal at `height` was first seen.
@@ -69,19 +72,27 @@ impl Pace {
 
     /// How long before its time a block's transfers should be chosen.
     ///
+    /// To build a block is to execute it. A validator leads seldom, so it goes by the others' blocks.
+    ///
     /// A block that is early makes its payers wait, and one that is late is made up for by the next.
     /// So there is a margin only while the chain is further behind than one block can make up.
     pub fn head_start(&self) -> Duration {
         let late = self.newest.map_or(Duration::ZERO, |last| last.late);
         let margin = late.saturating_sub(self.block_time.mul_f64(1.0 - MIN_GAP));
-        let build_time = self.build_time.unwrap_or(self.block_time.mul_f64(FIRST_BUILD));
+        let mut executions = self.executions;
+        executions.sort_unstable();
+        let build_time = (executions[1] + self.sealing).min(self.block_time / 2);
         build_time + margin.min(self.block_time.mul_f64(MARGIN))
     }
 
-    /// Records how long a block took to build and store.
-    pub fn built_in(&mut self, took: Duration) {
-        let took = took.min(self.block_time / 2);
-        self.build_time = Some(self.build_time.map_or(took, |mean| (mean + took) / 2));
+    /// Records how long another leader's block took to execute.
+    pub fn executed_in(&mut self, took: Duration) {
+        self.executions = [took, self.executions[0], self.executions[1]];
+    }
+
+    /// Records how long this validator's own block took to code and sync.
+    pub fn sealed_in(&mut self, took: Duration) {
+        self.sealing = (self.sealing + took.min(self.block_time / 2)) / 2;
     }
 }
 
@@ -120,7 +131,8 @@ mod tests {
     #[test]
     fn a_block_is_begun_with_a_margin_only_while_the_chain_is_behind() {
         let (start, mut pace) = (Instant::now(), Pace::new(SECOND));
-        pace.built_in(SECOND / 10);
+        // Neither an empty block nor one that had to be fetched says how long building takes.
+        [1, 50, 900].into_iter().for_each(|ms| pace.executed_in(Duration::from_millis(ms)));
         let head_starts = [(0, 0), (1, 1200), (2, 4000), (9, 9000)].map(|(height, millis)| {
             pace.saw(height, start + Duration::from_millis(millis));
             pace.head_start().as_millis()

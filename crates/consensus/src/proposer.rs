@@ -100,12 +100,12 @@ impl Proposer {
             return review.verdict().await?.then_some(parent_commitment);
         }
 
-        let Draft { block, transition, due, took } =
+        let Draft { block, transition, due, coded_in } =
             self.drafter.finish(context, parent.clone()).await?;
         let drafted = Instant::now();
         let synced = blocks.store(round, block.clone()).await;
         guard.admit(Executed::new(&synced, parent.inner().header(), transition)?);
-        pace.lock().built_in(took + drafted.elapsed());
+        pace.lock().sealed_in(coded_in + drafted.elapsed());
         let commitment = block.commitment();
         *self.ready.lock() = Some(block);
         sleep_until(due.into()).await;

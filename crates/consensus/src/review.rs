@@ -327,12 +327,13 @@ impl Reviews {
             review.is_placed.send_replace(true);
             self.hints.proposed(round);
             review.waits_for(Abstention::Executing);
-            review.execution_began.get_or_init(Instant::now);
+            let began = review.execution_began.get_or_init(Instant::now);
             loop {
                 let ancestors = self.blocks.starting_with(parent.clone());
                 match self.host.execute(block.clone(), roster.set.clone(), ancestors).await {
                     Verdict::Valid(transition) => {
                         review.executed_at.get_or_init(Instant::now);
+                        self.pace.lock().executed_in(began.elapsed());
                         self.enter(round, Wait::Disk);
                         break Ok((parent, transition));
                     }

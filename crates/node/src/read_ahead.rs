@@ -122,7 +122,9 @@ async fn read<T>(
     let mut loads_began = HashMap::<_, Instant>::new();
     let (mut parent, mut executed) = (std::pin::pin!(parent), None);
     let (result, parent_took) = loop {
-        let look = looks.next(began).filter(|_| looking.is_empty());
+        // Behind a backlog a look is dear, and finds nothing that could be read any sooner.
+        let look =
+            looks.next(began).filter(|_| looking.is_empty() && reading.waiting.len() <= batch);
         let load =
             loads_began.values().max().map_or(Instant::now(), |newest| *newest + OVERLAP_AFTER);
         let may_load = !reading.waiting.is_empty()
@@ -140,7 +142,8 @@ async fn read<T>(
                 looks.load_time = loads_began.remove(&load).map_or(Duration::ZERO, |at| at.elapsed());
             }
             Some(Ok(found)) = looking.join_next() => {
-                reading = blocking(move || reading.with(found, limit)).await;
+                let (state, hints) = (state.clone(), hints.clone());
+                reading = blocking(move || reading.with(found, limit, |new| to_load(&state, &hints, new))).await;
                 looks.look_time = looks.last.map_or(Duration::ZERO, |last| last.elapsed());
             }
             () = until(look.unwrap_or(cut)), if look.is_some() => {
@@ -177,6 +180,17 @@ async fn read<T>(
         "read ahead"
     );
     (result, reading.candidates)
+}
+
+/// Those of the `new` keys that are not in memory. The others are hinted at once, for any validator
+/// that missed the hint on which this one read them. It blocks.
+fn to_load(state: &State, hints: &Hints, new: Vec<Key>) -> Vec<Key> {
+    let Some(head) = state.head() else { return new };
+    let lacking = state.syncer.to_read_ahead(&head, new.clone());
+    let (to_load, held): (_, Vec<_>) =
+        new.into_iter().partition(|key| lacking.binary_search(key).is_ok());
+    held.chunks(MAX_HINT_KEYS).for_each(|keys| _ = hints.send(keys.to_vec()));
+    to_load
 }
 
 /// Ready at once for a time that has come, which tokio's timer may not be.
@@ -223,10 +237,16 @@ struct Reading {
 }
 
 impl Reading {
-    /// Adds the keys of the first `limit` of the `candidates`.
-    fn with(mut self, candidates: Vec<Transfer>, limit: usize) -> Self {
+    /// Adds what `to_load` leaves of the new keys among the first `limit` of the `candidates`.
+    fn with(
+        mut self,
+        candidates: Vec<Transfer>,
+        limit: usize,
+        to_load: impl FnOnce(Vec<Key>) -> Vec<Key>,
+    ) -> Self {
         let named = candidates.iter().take(limit).flat_map(|transfer| [transfer.from, transfer.to]);
-        self.waiting.extend(named.filter(|it| self.known.insert(*it)).map(|it| it.key()));
+        let new = named.filter(|it| self.known.insert(*it)).map(|it| it.key()).collect();
+        self.waiting.extend(to_load(new));
         Self { candidates, ..self }
     }
 
@@ -276,9 +296,9 @@ mod tests {
         let pay = |n: u32| Transfer { to: Address(Key::of(&n.to_be_bytes()).0), ..paid };
         let transfers: Vec<_> = (0..10_000).map(pay).collect();
 
-        let mut reading = Reading::default().with(transfers.clone(), 99);
+        let mut reading = Reading::default().with(transfers.clone(), 99, |new| new);
         assert_eq!(reading.next_batch(8192).map(|keys| keys.len()), Some(100));
-        let mut reading = reading.with(transfers.clone(), 10_000);
+        let mut reading = reading.with(transfers.clone(), 10_000, |new| new);
         let batches: Vec<_> = std::iter::from_fn(|| reading.next_batch(8192)).collect();
         assert_eq!(batches.iter().map(Vec::len).collect::<Vec<_>>(), [4950, 4951]);
         assert_eq!(batches[0][0], transfers[99].to.key());

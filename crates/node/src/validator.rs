@@ -114,7 +114,7 @@ impl Validator {
         self.state.built(&block, after);
         let (mempool, chosen) = (self.mempool.clone(), block.transfers().to_vec());
         tokio::task::spawn_blocking(move || mempool.on_selected(tried, &chosen));
-        Ok(Built { block, transition, cut: began })
+        Ok(Built { block, transition })
     }
 }
 

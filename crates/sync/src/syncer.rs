@@ -104,15 +104,18 @@ impl Syncer {
 
     /// Brings the paths of `keys` into memory, as far as the deadline allows, for a block that may
     /// come a few heights after `version`. Those that have just been loaded cost nothing.
-    pub async fn read_ahead(&self, version: &Version, mut keys: Vec<Key>, deadline: Instant) {
-        let (local, target) = (self.shared.local.clone(), Target::of(version));
-        let lacking = move || {
-            keys.sort_unstable();
-            let recent = local.recent.lock().clone();
-            recent.lacking_soon(target, &keys)
-        };
+    pub async fn read_ahead(&self, version: &Version, keys: Vec<Key>, deadline: Instant) {
+        let (syncer, under) = (self.clone(), version.clone());
+        let lacking = move || syncer.to_read_ahead(&under, keys);
         let keys = self.shared.workers.run(Priority::Ahead.need().threads(), lacking).await;
         let _ = self.load(version, &keys, Priority::Ahead, deadline).await;
+    }
+
+    /// In order, those of `keys` that [`Self::read_ahead`] would have to load. It blocks.
+    pub fn to_read_ahead(&self, version: &Version, mut keys: Vec<Key>) -> Vec<Key> {
+        keys.sort_unstable();
+        let recent = self.shared.local.recent.lock().clone();
+        recent.lacking_soon(Target::of(version), &keys)
     }
 
     /// Those of the sorted `keys` that [`Self::in_memory`] would probably not settle. It blocks.

@@ -102,7 +102,7 @@ impl Host for Leader {
         slot.hints = adversary.hints(round, slot.hints);
         let built = self.host.propose(parent.clone(), ancestors, slot);
         async move {
-            let Built { mut block, mut transition, cut } = built.await?;
+            let Built { mut block, mut transition } = built.await?;
             if adversary.plan.has(Behaviour::BadRoot, round) {
                 let mut state_root =
                     Hash(adversary.plan.dice(Some(Behaviour::BadRoot), round).random());
@@ -121,7 +121,7 @@ impl Host for Leader {
                 block = stamped(&block, timestamp & !1);
             }
             *adversary.turn.lock() = Some(Turn { round, stamp: stamp.map(|it| it.0), second });
-            Some(Built { block, transition, cut })
+            Some(Built { block, transition })
         }
         .boxed()
     }

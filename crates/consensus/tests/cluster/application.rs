@@ -133,11 +133,7 @@ impl Application for TestNode {
         if self.behaviour.builds_on_its_own.load(SeqCst) {
             *self.behaviour.last_built.lock() = Some(Arc::new(block.clone()));
         }
-        Some(Built {
-            transition: Transition::forged(parent.header(), block.header()),
-            block,
-            cut: std::time::Instant::now(),
-        })
+        Some(Built { transition: Transition::forged(parent.header(), block.header()), block })
     }
 
     async fn expect_turn(&self, _: Arc<Block>, _: Ancestors, turn: kestrel_consensus::ComingTurn) {
