@@ -108,7 +108,8 @@ impl Store {
             return Ok(());
         }
         let head = || self.head().expect("a store never loses its head");
-        self.commit(&pieces, None, head, |writer| self.publish_head(writer))
+        // Imports are side by side already. Threads of their own would only escape the caller's account.
+        self.commit(Cores::ONE, &pieces, None, head, |writer| self.publish_head(writer))
     }
 
     pub(super) fn staged(&self) -> Vec<Version> {
@@ -162,7 +163,10 @@ impl Store {
             show();
             self.publish(writer);
         };
-        self.commit(&pieces, update, || version.clone(), publish)
+        let paths = Target { root: version.root(), pieces: &pieces, update }.paths();
+        Cores::share(paths / PATHS_A_THREAD, |cores| {
+            self.commit(cores, &pieces, update, || version.clone(), publish)
+        })
     }
 
     /// Drafts a change beside all others, and commits it under the writer's lock.
@@ -171,26 +175,25 @@ impl Store {
     /// the draft is made.
     fn commit(
         &self,
+        cores: Cores,
         pieces: &[&Fragment],
         update: Option<[&Fragment; 2]>,
-        head: impl Fn() -> Version + Send,
-        publish: impl FnOnce(&Writer) + Send,
+        head: impl Fn() -> Version,
+        publish: impl FnOnce(&Writer),
     ) -> Result<()> {
         let target = move |head: &Version| Target { root: head.root(), pieces, update };
-        Cores::share(target(&head()).paths() / PATHS_A_THREAD, move |cores| {
-            let (drafter, mut writer) = (self.drafter(cores), self.0.writer.lock());
-            let (watch, then) = (writer.watch(), head());
-            let unlocked = || drafter.draft(&watch.snapshot, target(&then));
-            let mut draft = MutexGuard::unlocked(&mut writer, unlocked)?;
+        let (drafter, mut writer) = (self.drafter(cores), self.0.writer.lock());
+        let (watch, then) = (writer.watch(), head());
+        let unlocked = || drafter.draft(&watch.snapshot, target(&then));
+        let mut draft = MutexGuard::unlocked(&mut writer, unlocked)?;
 
-            let (frames, now) = (watch.frames(), head());
-            if !frames.is_empty() {
-                draft = drafter.revise(&draft, &frames, &writer.stored, target(&now))?;
-            }
-            writer.commit(&self.0.files, now.height(), now.root(), draft, cores)?;
-            publish(&writer);
-            drop(writer);
-            Ok(())
-        })
+        let (frames, now) = (watch.frames(), head());
+        if !frames.is_empty() {
+            draft = drafter.revise(&draft, &frames, &writer.stored, target(&now))?;
+        }
+        writer.commit(&self.0.files, now.height(), now.root(), draft, cores)?;
+        publish(&writer);
+        drop(writer);
+        Ok(())
     }
 }
