@@ -1,11 +1,11 @@
-//! What a node gives to a crowd of followers. No I/O: time is an argument.
+//! What a validator gives to a crowd of followers. No I/O: time is an argument.
 //!
 //! Followers can get nearly everything from each other, so all validators together give a crowd of
 //! them one rate, which grows with the blocks and not with the crowd. Every reply counts against it, and only bulk data waits for
 //! it. A few followers are no crowd, and have the services' own budgets to themselves.
 //!
-//! A follower gives much more, but has a rate too: one that is many others' neighbour would fill its
-//! link with chunks, and its blocks and answers would queue behind them.
+//! A follower gives what its budget for serving allows. Its askers measure the queue on its link,
+//! and leave it alone while that is long.
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -21,8 +21,6 @@ use crate::{Caller, Lane};
 const BLOCKS_IN_ALL: f64 = 170.0;
 /// And at least so many bytes a second, which is the same at 3,000 transfers a block.
 const LEAST_IN_ALL: f64 = 75e6;
-/// Bytes a second from a follower, for each core: half of a modest link.
-const A_CORE: f64 = 12e6;
 const CROWD: usize = 6;
 /// Longer than a follower that lacks state goes without a probe.
 const PRESENT: Duration = Duration::from_secs(6);
@@ -35,11 +33,8 @@ const MOST_OWED: Duration = Duration::from_secs(6);
 const MOST_OWED_FOR_BULK: Duration = Duration::from_secs(60);
 /// A refused caller stays away so long for each that is present, so refusals have a fixed rate too.
 const A_CALLER: Duration = Duration::from_millis(100);
-/// The same at a follower, which sends a chunk in about that time.
-const A_NEIGHBOUR: Duration = Duration::from_millis(10);
 
 pub(crate) struct Allowance {
-    cores: usize,
     /// The size of the validator set, if this node is in it.
     validators: Option<usize>,
     /// Smoothed over about ten blocks.
@@ -50,9 +45,8 @@ pub(crate) struct Allowance {
 }
 
 impl Allowance {
-    pub(crate) fn new(cores: usize) -> Self {
+    pub(crate) fn new() -> Self {
         Self {
-            cores,
             validators: None,
             block_bytes: 0.0,
             paid_at: None,
@@ -74,9 +68,9 @@ impl Allowance {
             return;
         }
         let in_all = LEAST_IN_ALL.max(BLOCKS_IN_ALL * self.block_bytes);
-        let rate = self.validators.map_or(A_CORE * self.cores as f64, |n| in_all / n as f64);
         self.seen[self.hasher.hash_one(caller) as usize % BINS] = Some(now);
-        if self.is_crowded(now) {
+        if let Some(validators) = self.validators.filter(|_| self.is_crowded(now)) {
+            let rate = in_all / validators as f64;
             let most = if lane == Lane::Bulk { MOST_OWED_FOR_BULK } else { MOST_OWED };
             let owed = self.owed(now) + Duration::from_secs_f64(bytes as f64 / rate);
             self.paid_at = self.paid_at.max(Some(now + owed.min(most)));
@@ -90,8 +84,7 @@ impl Allowance {
     /// How long the caller should stay away with its bulk requests, if at all.
     pub(crate) fn wait(&self, caller: Caller, now: Instant) -> Option<Duration> {
         let over = self.owed(now).checked_sub(BURST).filter(|_| caller.validator.is_none())?;
-        let each = if self.validators.is_some() { A_CALLER } else { A_NEIGHBOUR };
-        Some(over.max(each * self.present(now) as u32))
+        Some(over.max(A_CALLER * self.present(now) as u32))
     }
 
     fn present(&self, now: Instant) -> usize {
@@ -118,7 +111,7 @@ mod tests {
         callers: u64,
         validator: Option<[u8; 32]>,
     ) -> usize {
-        let (mut allowance, start, mut bytes) = (Allowance::new(1), Instant::now(), 0);
+        let (mut allowance, start, mut bytes) = (Allowance::new(), Instant::now(), 0);
         allowance.share_with(validators);
         (0..100).for_each(|_| allowance.on_block(block_bytes));
         for tick in 0..10_000 {
@@ -147,7 +140,7 @@ mod tests {
     fn a_burst_of_chunks_is_paid_for_in_full_and_one_of_witnesses_is_not() {
         let caller = |instance| Caller { ip: [10, 0, 0, 1].into(), instance, validator: None };
         for (lane, waits) in [(Lane::Bulk, true), (Lane::Urgent, false)] {
-            let (mut allowance, now) = (Allowance::new(1), Instant::now());
+            let (mut allowance, now) = (Allowance::new(), Instant::now());
             allowance.share_with(Some(300));
             (0..100).for_each(|instance| allowance.sent(caller(instance), Lane::Urgent, 0, now));
             (0..16).for_each(|_| allowance.sent(caller(0), lane, 180_000, now));
@@ -157,8 +150,7 @@ mod tests {
     }
 
     #[test]
-    fn a_follower_gives_a_crowd_half_of_a_modest_link() {
-        assert!((1200..1250).contains(&served(None, 36, None)));
-        assert_eq!(served(None, 2, None), 2000);
+    fn a_follower_is_held_to_no_rate() {
+        assert_eq!(served(None, 36, None), 2000);
     }
 }

@@ -46,8 +46,7 @@ impl Server {
     pub(crate) fn new(identity: Arc<Identity>, counters: Arc<Counters>) -> Self {
         let admission = Mutex::new(Admission::new(Limits::default()));
         let rations = Arc::new(inbound::rations());
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let allowance = Mutex::new(Allowance::new(cores));
+        let allowance = Mutex::new(Allowance::new());
         Self { identity, counters, services: RwLock::default(), admission, rations, allowance }
     }
 

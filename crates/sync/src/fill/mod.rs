@@ -24,7 +24,7 @@ use self::plan::{GUESSED_SIZE, Plan};
 pub(crate) use self::plan::{Pass, estimate_size};
 use self::sources::Sources;
 use crate::check::Failure;
-use crate::peers::{Fault, PeerId, Peers};
+use crate::peers::{Fault, PeerId, Peers, Probe};
 use crate::wire::{Demand, HeldMap, MAX_LEAVES, Refusal, Target};
 
 /// All that the fill takes before it is released, less what may then be on its way.
@@ -282,9 +282,8 @@ impl Fill {
         }
     }
 
-    /// A probe has spent so long on the network.
-    pub fn on_probe(&mut self, peer: PeerId, travelled: Duration) {
-        self.pace.probed(self.sources.probed(peer, travelled, self.pace.is_idle()));
+    pub fn on_probe(&mut self, now: Instant, peer: PeerId, probe: &Probe) {
+        self.pace.probed(self.sources.probed(now, peer, probe, self.pace.is_idle()));
     }
 
     pub fn on_done(

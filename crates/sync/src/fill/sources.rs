@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crate::peers::{Choice, PeerId};
+use crate::peers::{Choice, PeerId, Probe};
 
 /// No more than a server lets one caller have.
 const MAX_IN_FLIGHT: usize = 32;
@@ -15,6 +15,14 @@ const MAX_IN_FLIGHT: usize = 32;
 const FORGIVEN: f64 = 15.0 / 16.0;
 const SOUND_LATENESS: f64 = 0.5;
 const MOST_LATENESS: f64 = 4.0;
+/// If a peer serves others too, and its probe waited longer than this, it is left alone for
+/// [`RESTS`] times the excess. The window cannot protect its link: each of a crowd would
+/// still have a chunk in flight there.
+const PEERS_QUEUE: Duration = Duration::from_millis(40);
+const RESTS: u32 = 8;
+const LONGEST_REST: Duration = Duration::from_secs(2);
+/// How much a probe may raise its peer's best.
+const CREEP: Duration = Duration::from_millis(1);
 const FIRST_REST: Duration = Duration::from_millis(100);
 /// How much farther a peer may be for each megabyte a second less that it serves.
 const A_MEGABYTE: Duration = Duration::from_millis(150);
@@ -32,6 +40,8 @@ struct Source {
     /// How often it was late, fading.
     lateness: f64,
     resting_until: Option<Instant>,
+    /// For the sake of its link, which is no fault of its own.
+    spared_until: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -62,7 +72,7 @@ impl Sources {
             let room =
                 if sound(choice) { MAX_IN_FLIGHT } else { usize::from(may_try || best != Some(0)) };
             source.in_flight < room
-                && source.resting_until <= Some(now)
+                && source.resting_until.max(source.spared_until) <= Some(now)
                 && best.is_none_or(|best| choice.rank <= best)
         });
         let chosen = free.min_by_key(|choice| {
@@ -94,10 +104,17 @@ impl Sources {
     ///
     /// The best rises only while the fill `is_idle`. A route that has become longer then stops
     /// looking like a queue, and the fill's own queue never comes to look like the route.
-    pub fn probed(&mut self, peer: PeerId, travelled: Duration, is_idle: bool) -> Duration {
-        let best = self.0.entry(peer).or_default().best.get_or_insert(travelled);
-        *best = travelled.min(if is_idle { (3 * *best + travelled) / 4 } else { *best });
-        travelled - *best
+    pub fn probed(&mut self, now: Instant, peer: PeerId, probe: &Probe, is_idle: bool) -> Duration {
+        let source = self.0.entry(peer).or_default();
+        let travelled = probe.round_trip;
+        let best = source.best.get_or_insert(travelled);
+        *best = travelled.min(if is_idle { *best + CREEP } else { *best });
+        let queued = travelled - *best;
+        if probe.demand.shared {
+            let rest = (RESTS * queued.saturating_sub(PEERS_QUEUE)).min(LONGEST_REST);
+            source.spared_until = source.spared_until.max(Some(now + rest));
+        }
+        queued
     }
 
     pub fn succeeded(&mut self, peer: PeerId, was_late: bool) {

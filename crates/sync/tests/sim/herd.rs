@@ -121,6 +121,39 @@ fn a_herd_that_gets_little_from_servers_takes_the_rest_from_itself() {
 }
 
 #[test]
+fn a_crowd_uses_the_link_of_its_only_source_without_filling_its_queue() {
+    simulate(async {
+        const LINK: u32 = 10_000_000;
+        let world = World::new(1, Chain::new(1, 250_000, 8, 0.0));
+        let source = world.honest(millis(50));
+        world.net.host(source, |host| host.upload = LINK);
+        let mut crowd = Vec::new();
+        for seed in 0..30 {
+            let joiner = world.join(config(seed, true));
+            world.net.host(joiner.host, |host| host.peers = Some(vec![Contact::new(source)]));
+            joiner.syncer.release_fill();
+            crowd.push(joiner);
+            sleep(millis(100)).await;
+        }
+        let (started, mut queues) = (Instant::now(), Vec::new());
+        let before = world.net.host(source, |host| host.served);
+        while crowd.iter().filter(|joiner| joiner.store.is_complete()).count() < 15 {
+            sleep(millis(20)).await;
+            queues.push(world.net.host(source, |host| host.upload_free.unwrap() - Instant::now()));
+        }
+        let served = world.net.host(source, |host| host.served) - before;
+        let used = served as f64 / started.elapsed().as_secs_f64() / f64::from(LINK);
+        queues.sort_unstable();
+        let (median, p90) = (queues[queues.len() / 2], queues[queues.len() * 9 / 10]);
+        // With a chunk in flight for each of them it would be 450 ms.
+        assert!(
+            used > 0.8 && median < millis(150) && p90 < millis(350),
+            "{used} {median:?} {p90:?}"
+        );
+    });
+}
+
+#[test]
 #[ignore = "a measurement"]
 fn figures_of_validators() {
     let (leaves, link) = (4_000_000, 7_000_000);

@@ -1,4 +1,4 @@
-//! A network in simulated time: round trips, a first-in first-out bottleneck into each node, lost
+//! A network in simulated time: round trips, a first-in first-out bottleneck into and out of each node, lost
 //! messages, and cuts.
 
 use std::collections::BTreeMap;
@@ -24,6 +24,9 @@ pub struct Host {
     pub delay: Duration,
     /// Into it. Zero is unlimited.
     pub bytes_a_second: u32,
+    /// Out of it. Zero is unlimited.
+    pub upload: u32,
+    pub upload_free: Option<Instant>,
     pub cut_off: bool,
     /// The share of messages to or from it that vanish.
     pub loss: f64,
@@ -74,6 +77,10 @@ impl Net {
     }
 
     async fn carry(&self, from: usize, to: usize, message: &Bytes) -> Result<(), Unreachable> {
+        let upload = |host: &mut Host| pass(&mut host.upload_free, host.upload, message);
+        if self.host(from, |host| host.upload > 0) {
+            sleep_until(self.host(from, upload)).await;
+        }
         let arrival = {
             let State { hosts, rng, started, trace } = &mut *self.0.lock();
             (started.elapsed(), from, to, message).hash(trace);
@@ -84,14 +91,17 @@ impl Net {
         };
         sleep(arrival.unwrap_or(SILENCE)).await;
         arrival.ok_or(Unreachable)?;
-        let through = self.host(to, |host| {
-            let takes = Duration::from_secs(message.len() as u64).checked_div(host.bytes_a_second);
-            let start = host.link_free.map_or(Instant::now(), |free| free.max(Instant::now()));
-            *host.link_free.insert(start + takes.unwrap_or_default())
-        });
-        sleep_until(through).await;
+        sleep_until(self.host(to, |host| pass(&mut host.link_free, host.bytes_a_second, message)))
+            .await;
         Ok(())
     }
+}
+
+/// When a message has passed a link that is `free` from then on.
+fn pass(free: &mut Option<Instant>, bytes_a_second: u32, message: &Bytes) -> Instant {
+    let takes = Duration::from_secs(message.len() as u64).checked_div(bytes_a_second);
+    let start = free.map_or(Instant::now(), |free| free.max(Instant::now()));
+    *free.insert(start + takes.unwrap_or_default())
 }
 
 pub struct Link {
