@@ -56,6 +56,10 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [How large a block to propose](block-size.md) | Replaced. What the proposer can execute in good time, without its parent's transfers. Two fixes made it worse |
 | [The leader reads ahead](reading-ahead.md) | It reads from two turns before, and proposes what is in memory. Alone that gained nothing |
 | [Hints](hints.md) | The coming leader names its keys, and all read or fetch them before the block exists |
+| [Hints from two blocks ahead](early-hints.md) | The leader after next hints too, so that all read a block ahead and one faulty leader leaves no block without hints |
+| [The stages of a vote](vote-stages.md) | A proposal is in one stage at a time, and each vote's event carries their times |
+| [Fresh memory](fresh-memory.md) | The slowest votes waited for the kernel to map memory. It is now mapped before the block comes |
+| [300 validators at full load](three-hundred-at-full-load.md) | What each sends and computes for a block. A large block goes through 150 relays |
 | [A header that names an earlier root](earlier-root.md) | Built and removed. It orders transfers 0.5 s sooner than hints do, but a balance can be proved 1.5 s later, and a vote means less |
 | [Catching up with a backlog](backlog.md) | Partly replaced. A leader takes a few blocks' worth, builds early, and sizes a burst by the quorum |
 | [One guard for every signature](signing-guard.md) | The rule sits where the key is: no vote for a block that was not executed and synced. Only executing makes the evidence |

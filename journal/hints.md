@@ -32,7 +32,8 @@ It can send none, and its block is then executed as blocks were before. It can s
 of them are begun once its block is here, so at most three loads of 8,192 keys outlast its turn. It can send the same hint to every member of a group, who all pass it on: each validator then gets and sends
 about √n copies of the turn's quota. A faulty relay can leave its group without hints for a block. The modes `no_hints`, `false_hints` and `hint_flood` of the adversary do the first three.
 
-MEASURED
+With 5 of 16 leaders sending none or false ones (`aad9ff1`), 94 to 98% of the joiners' votes were on time. The late ones were for blocks of 27,000 to 33,000 transfers without hints.
+[Hints from two blocks ahead](early-hints.md) came of that, and changed when hints are read and how many.
 
 ## What we got wrong
 

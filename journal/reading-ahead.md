@@ -42,7 +42,7 @@ Every row also has other changes of that hour, to the store, the fill and the ru
 | Reading ahead alone (`cf026ec`) | 1.00; 9,140 | 47 s, and growing | 425; 570 ms | 95 to 100% |
 | And hints (`b295b90`) | 1.05; 14,900 | 1.8; 3.6 s | 232; 370 ms | 94 to 100% |
 | Batches in a row, and from two turns before (`825af6a`) | 0.94; 14,800 | 2.4; 5.4 s | 269; 480 ms | 82 to 87% |
-MOREROWS
+| With the changes below (`57f8b4d`) | 1.00; 15,000 | 1.55; 2.76 s | 261; 268 to 340 ms | 100% |
 
 ## What we got wrong
 

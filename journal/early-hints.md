@@ -1,0 +1,39 @@
+# Hints from two blocks ahead
+
+**The leader after next also sends hints, for its own block and the one before, and a leader fills its block with whatever has been read.**
+
+Code: `crates/node/src/read_ahead.rs` and `crates/consensus/src/hints/`. This extends [hints](hints.md) and [reading ahead](reading-ahead.md).
+
+## The problem
+
+All runs are on 16 machines of 4 cores, 50 to 150 ms apart, with 1.5 billion computed accounts and 15,000 transfers a second. Four validators are joiners.
+
+With no backlog the chain nearly met its aims. But every start made a backlog, and it then carried 15,000 to 18,000 transfers a second on cores that were half idle. In one run the wait stayed at 12 s for 90 blocks.
+Blocks of 500 alternated with blocks of 39,000, and the large ones had the late votes. The leaders' logs showed four causes.
+
+1. **A leader had two blocks to read in the time of one.** It must read its parent's keys, to execute the parent, and then its own. Every other validator reads each block once, and had nothing to read for half of each second,
+   since hints were read only from the opening of their view.
+2. **A leader read transfers that it then did not propose.** Behind a backlog the mempool's fair order changes as more arrives. One leader read or queued 78,057 keys and proposed 17,041 transfers, because the rest of its last look had not been read.
+3. **Looking took longer than reading.** A look at 80,000 candidates took 100 to 200 ms of a turn of 300, and the keys that were already in memory then went through the same queue of batches as the new ones.
+4. **On one core, a batch of 8,192 keys was often unfinished at the cut.** A batch is read in the order of its keys, so half of one holds both accounts of almost no transfer. Leaders proposed 1, 2 or 53 transfers in front of thousands.
+
+## The design
+
+- The leader after next already read ahead. Now it sends those keys as *early hints*, from the arrival of its grandparent. So all validators read a block ahead, and a leader has no more to read than they.
+- A turn's hints are read from the opening of the turn before, and each of the two turns has its own three readers. False hints can then take half of the time, and no more.
+- Every transfer is now hinted by two leaders. A block lacks hints only if its leader and the next are both faulty.
+- A leader looks at twice as many candidates as it reads, and at the cut takes the first that are in memory. All of those were hinted by somebody.
+- It does not look again while over a batch of keys waits. Keys that are in memory are hinted at once, and skip the queue.
+- A batch has 2,048 keys for each core.
+- A load that has begun is finished, also when its turn is over. A load ahead leaves out the keys that another is bringing.
+
+| Not chosen | Why (reasoned) |
+|---|---|
+| Keeping to the transfers of the first look | Whoever reaches the leader first would own its block, and a relayed later nonce would hide an earlier one |
+| Shunning the hints of a leader whose last ones were false | An honest leader's hints are also often not in its own block. And among 300, each faulty leader would still have its first turn |
+| Hints that hold whole transfers, so that signatures are checked ahead | The [stages](vote-stages.md) showed that no vote waits for signatures |
+
+## The cut
+
+A leader chose its transfers as long before its block was due as its own last blocks had taken to build. Among 16 those are 16 s old, and among 300 five minutes. Blocks were ready about 150 ms early, and every payer waited for that.
+To build a block is to execute it, so a leader now goes by the median of the last three blocks that it executed, plus its own time to code and sync one.

@@ -1,0 +1,43 @@
+# What each of 300 validators does for a block of 15,000 transfers
+
+**Only the relays did not fit: each sent 13.7 MB for one block, which is 110 ms of its link. A large block now goes through 150 relays in place of 60, and each sends 5.5 MB.**
+This entry was worked out before the run, for 201 full validators and 99 joiners with 4 cores and 1 Gbit/s each. The costs of a key are from 16 machines with the same ratio of joiners to servers.
+
+Code: `crates/consensus/src/blocks/pieces.rs`.
+
+## For each block
+
+A block is 2.2 MB and touches 30,000 keys. It is coded into 300 shards of 22 KB, of which any 100 rebuild it.
+
+| Who | Sends | Receives | Of its link or cores |
+|---|---|---|---|
+| The leader | 6.6 MB of pieces, 2.2 MB to the next leader, and its vote to all | | 70 ms, before any piece is passed on |
+| Each of the two coming leaders | 0.25 to 0.5 MB of hints to each of 17 groups | Up to 6.6 MB of transfers in all: its own block's, and those of the two before | 35 to 70 ms each way, spread over the second |
+| A relay of hints, 34 of them | The same hints to 17 validators | | 35 to 70 ms, in bursts of 8 ms |
+| A relay of pieces, before | 110 KB to 125 validators | | **110 ms**, and 290 ms for a full block |
+| A relay of pieces, now | 44 KB to 126 validators | | 44 ms, and 120 ms for a full block |
+| Every validator | Two votes to three collectors | 2.8 MB in 63 pieces, and 0.5 to 1 MB of hints | 0.3 cores to check, gather and hash, and 0.15 to store |
+| A collector, 6 of them | A certificate to all | 300 votes | As at any load |
+| A full validator | Paths for 15,000 keys, 5 to 8 MB | | 0.85 cores to read its own paths, and 0.2 to serve |
+| A joiner | | 9.5 to 16 MB of paths, from up to 12 servers | 80 to 130 ms of its link ahead of the block, and 0.8 cores to verify, gather and store |
+
+That leaves a server about two cores and 110 MB a second for the fill. To complete in 25 minutes the herd needs 18 MB a second from each.
+
+## Why the relays mattered
+
+All of a relay's copies share its link, so they all arrive at the end. The last piece came 70 + 110 ms and one hop after the announcement, and a validator that is still short after 200 ms asks other relays.
+Everyone would then have asked, the relays' audiences would have doubled, and for a block of 30,000 the second round of asking would have gone to all 300.
+A piece of 110 KB is also larger than the first receive window of a connection, and any two of 300 validators exchange a piece only every twelfth block.
+
+| Option | Why not |
+|---|---|
+| Narrow pieces for every block | A validator with one core at 3,000 transfers a second would get 63 messages in place of 25, for a relay's saving of 13 ms |
+| One shard a piece | It needs all 300 as relays, and a third of them are joiners whose links are full |
+| A longer wait before asking | It is the time that a dead relay costs |
+
+A relay tells from a piece's width which of the two cuts it belongs to. A faulty leader can choose either, and they make the relays send the same in all.
+
+## What may still be missed
+
+- **The p99 from sending to final.** Relays, collectors for two votes, and the skipping of absent leaders each add a hop or two to the 2.5 s of 16 validators. While 99 are absent or new, one block in 27 follows three skipped views.
+- **The size of blocks.** Until the joiners vote, a certificate needs every one of the 201. [The rule](block-size-rule.md) gives the quorum 0.75 s, of which about 0.4 s are now hops. If the slowest machine takes 30 µs a transfer, blocks settle at the load itself, and a backlog never shrinks.
