@@ -51,7 +51,7 @@ pub(crate) struct Delivery {
 enum Event {
     Probed(PeerId, Option<Probe>),
     /// One of the fill's probes.
-    Timed(PeerId, Option<Probe>),
+    Timed(PeerId, fill::Queue, Option<Probe>),
     /// With whether the peer says that it is complete.
     Replied(CallId, PeerId, bool),
     Looked(CallId, Result<Found, Failure>),
@@ -183,14 +183,16 @@ impl<T: Transport> Driver<T> {
             }
             (Event::Imported | Event::CannotStore(None, _), _) => self.is_importing = false,
             (Event::Sampled(target, keys, held), _) => self.ask_for_sample(now, target, keys, held),
-            (Event::Timed(peer, Some(probe)), Some(fill)) => fill.on_probe(now, peer, &probe),
+            (Event::Timed(peer, queue, Some(probe)), Some(fill)) => {
+                fill.on_probe(now, peer, queue, &probe)
+            }
             (Event::Sized(size), Some(fill)) => fill.on_size(now, size),
             (Event::Surveyed(survey), Some(fill)) => fill.on_survey(now, survey),
             (Event::Foraged(survey), Some(fill)) => fill.on_forage(now, survey),
             (Event::Arrived(at, arrival), Some(fill)) => fill.on_arrival(now, at, &arrival, peers),
             (Event::Fetched(at, outcome), Some(fill)) => fill.on_done(now, at, outcome, peers),
             (Event::CannotStore(Some(at), _), Some(fill)) => fill.on_store_error(now, at),
-            (Event::Timed(_, None), _) | (_, None) => {}
+            (Event::Timed(.., None), _) | (_, None) => {}
         }
     }
 
@@ -301,11 +303,11 @@ impl<T: Transport> Driver<T> {
                     Event::Foraged(survey.ok().flatten())
                 })
             }
+            fill::Action::Probe(peer, queue) => {
+                let probe = self.line(peer).probe();
+                self.spawn(async move { Event::Timed(peer, queue, probe.await) });
+            }
             fill::Action::Fetch(fetch) => {
-                if fetch.probes {
-                    let (peer, probe) = (fetch.peer, self.line(fetch.peer).probe());
-                    self.spawn(async move { Event::Timed(peer, probe.await) });
-                }
                 let task = self.line(fetch.peer).fetch(fetch, self.rng.random());
                 self.spawn(task);
             }

@@ -59,6 +59,15 @@ pub(crate) enum Action {
     /// Fetch, check and store a chunk. Tell [`Fill::on_arrival`] if a reply comes, and then in any
     /// case [`Fill::on_done`].
     Fetch(Fetch),
+    /// Time a probe of this peer, for [`Fill::on_probe`].
+    Probe(PeerId, Queue),
+}
+
+/// The link whose queue a probe is to measure.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Queue {
+    Own,
+    Peers,
 }
 
 pub(crate) struct Fetch {
@@ -67,8 +76,6 @@ pub(crate) struct Fetch {
     pub id: NodeId,
     pub want: Want,
     pub timeout: Duration,
-    /// Whether to probe the peer first, for [`Fill::on_probe`].
-    pub probes: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -277,13 +284,16 @@ impl Fill {
         self.last_arrival = Some(now);
         self.allowance = self.allowance.map(|left| left.saturating_sub(arrival.bytes as u64));
         if !arrival.is_refusal {
-            self.sources.delivered(flight.peer, arrival.latency);
+            self.sources.delivered(now, flight.peer, arrival);
             self.pace.arrived(now, arrival.latency);
         }
     }
 
-    pub fn on_probe(&mut self, now: Instant, peer: PeerId, probe: &Probe) {
-        self.pace.probed(self.sources.probed(now, peer, probe, self.pace.is_idle()));
+    pub fn on_probe(&mut self, now: Instant, peer: PeerId, queue: Queue, probe: &Probe) {
+        let queued = self.sources.probed(now, peer, probe, self.pace.is_idle());
+        if queue == Queue::Own {
+            self.pace.probed(queued);
+        }
     }
 
     pub fn on_done(
@@ -390,6 +400,11 @@ impl Fill {
         self.drop_stale(now);
         let mut actions = Vec::new();
         while let Some(fetch) = self.next_fetch(now, peers) {
+            let own = self.pace.sent(now).then(|| self.sources.next_in_turn()).flatten();
+            actions.extend(own.map(|peer| Action::Probe(peer, Queue::Own)));
+            if self.sources.take_probe(now, fetch.peer) && own != Some(fetch.peer) {
+                actions.push(Action::Probe(fetch.peer, Queue::Peers));
+            }
             actions.push(Action::Fetch(fetch));
         }
         actions.extend(self.next_question(now));
@@ -439,11 +454,10 @@ impl Fill {
             }
             self.assign(now, Origin::Forage, peers)
         })?;
-        let probes = self.pace.sent(now);
         let Chunk { target, id, want, .. } = chunk;
         let flight = Flight { chunk, peer, sent: now, is_trial, is_late: false, arrived: false };
         self.flights.insert(id.position, flight);
-        Some(Fetch { peer, target, id, want, timeout: self.pace.timeout(), probes })
+        Some(Fetch { peer, target, id, want, timeout: self.pace.timeout() })
     }
 
     /// The first chunk of a queue, the peer to ask for it, and whether that is a trial.

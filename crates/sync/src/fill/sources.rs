@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use super::Arrival;
 use crate::peers::{Choice, PeerId, Probe};
 
 /// No more than a server lets one caller have.
@@ -19,6 +20,7 @@ const MOST_LATENESS: f64 = 4.0;
 /// [`RESTS`] times the excess. The window cannot protect its link: each of a crowd would
 /// still have a chunk in flight there.
 const PEERS_QUEUE: Duration = Duration::from_millis(40);
+const PROBE_EVERY: Duration = Duration::from_millis(100);
 const RESTS: u32 = 8;
 const LONGEST_REST: Duration = Duration::from_secs(2);
 /// How much a probe may raise its peer's best.
@@ -35,6 +37,10 @@ struct Source {
     latency: Option<Duration>,
     /// The least time that a probe has spent on the network.
     best: Option<Duration>,
+    /// Whether it has had its probe in this round.
+    has_had_turn: bool,
+    /// If it serves others too, when to look at the queue on its own link again.
+    next_probe: Option<Instant>,
     /// In a row.
     failures: u32,
     /// How often it was late, fading.
@@ -94,10 +100,28 @@ impl Sources {
         self.0.entry(peer).and_modify(|source| source.in_flight -= 1);
     }
 
-    /// A chunk came after `latency`.
-    pub fn delivered(&mut self, peer: PeerId, latency: Duration) {
+    pub fn delivered(&mut self, now: Instant, peer: PeerId, arrival: &Arrival) {
+        let latency = arrival.latency;
         let source = self.0.entry(peer).or_default();
         source.latency = Some(source.latency.map_or(latency, |old| (3 * old + latency) / 4));
+        source.next_probe = arrival.demand.shared.then(|| source.next_probe.unwrap_or(now));
+    }
+
+    /// Whom to probe for the queue on this node's link. Peers take turns, or a few that draw most
+    /// chunks to themselves could feign a queue, or hide one.
+    pub fn next_in_turn(&mut self) -> Option<PeerId> {
+        if self.0.values().all(|source| source.has_had_turn) {
+            self.0.values_mut().for_each(|source| source.has_had_turn = false);
+        }
+        let (peer, source) = self.0.iter_mut().find(|(_, source)| !source.has_had_turn)?;
+        source.has_had_turn = true;
+        Some(*peer)
+    }
+
+    /// Whether a peer that is being asked for a chunk is due a probe for the queue on its own link.
+    pub fn take_probe(&mut self, now: Instant, peer: PeerId) -> bool {
+        let due = self.0.entry(peer).or_default().next_probe.as_mut().filter(|at| **at <= now);
+        due.map(|at| *at = now + PROBE_EVERY).is_some()
     }
 
     /// Returns by how much a probe's time on the network exceeds this peer's best.

@@ -8,6 +8,7 @@ use kestrel_trie::Position;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::chain::{self, Chain};
+use crate::net::FalseQueue;
 use crate::world::{Joiner, SECOND, World, config, millis, server_config, simulate};
 
 fn world(leaves: usize, honest: usize) -> World {
@@ -111,6 +112,34 @@ fn peers_that_drip_or_stall_hardly_slow_the_fill() {
         let took = simulate(time_beside(5, mode, share));
         // The first chunks and the last may each wait for a timeout.
         assert!(took < alone + 5 * SECOND, "{mode:?}: {took:?}, and {alone:?} alone");
+    }
+}
+
+/// How long a fill takes, and the median time of a query meanwhile. Three peers of nine are the
+/// nearest, say that they are idle, and may lie to probes.
+async fn times_beside(false_queue: Option<FalseQueue>) -> (Duration, Duration) {
+    let world = world(3_000_000, 0);
+    (0..6).for_each(|_| _ = world.honest(millis(150)));
+    for peer in [(); 3].map(|()| world.honest(millis(100))) {
+        let demand = Some(Default::default());
+        world.net.host(peer, |host| (host.false_queue, host.demand) = (false_queue, demand));
+    }
+    let (joiner, started, mut queries) = (join(&world, 10_000_000), Instant::now(), Vec::new());
+    while !joiner.store.is_complete() {
+        queries.push(joiner.query(world.chain.random_key()).await.unwrap_or(SECOND));
+        sleep(millis(20)).await;
+    }
+    queries.retain(|time| !time.is_zero());
+    queries.sort();
+    (started.elapsed(), queries[queries.len() / 2])
+}
+
+#[test]
+fn a_third_of_the_peers_can_neither_feign_a_queue_nor_hide_one() {
+    let (fill, query) = simulate(times_beside(None));
+    for lie in [FalseQueue::Long, FalseQueue::Hidden] {
+        let times = simulate(times_beside(Some(lie)));
+        assert!(times.0 < fill * 3 / 2 && times.1 < query + millis(50), "{lie:?}: {times:?}");
     }
 }
 

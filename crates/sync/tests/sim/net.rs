@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kestrel_sync::wire::{Demand, Reply};
+use kestrel_sync::wire::{Demand, Reply, Request};
 use kestrel_sync::{Contact, Lane, Server, Transport, Unreachable};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -40,6 +40,16 @@ pub struct Host {
     pub site: Option<usize>,
     /// What its replies say that it serves, which stands for a herd that is not simulated.
     pub demand: Option<Demand>,
+    pub false_queue: Option<FalseQueue>,
+}
+
+/// How a host that serves promptly lies to probes about the queue on its asker's link.
+#[derive(Clone, Copy, Debug)]
+pub enum FalseQueue {
+    /// It keeps nine replies in ten back for 150 ms.
+    Long,
+    /// It says that it spent all of their time itself.
+    Hidden,
 }
 
 struct State {
@@ -126,11 +136,20 @@ impl Transport for Link {
     ) -> Result<Bytes, Unreachable> {
         self.net.carry(self.from, to, &request).await?;
         let server = self.net.host(to, |host| host.server.clone()).ok_or(Unreachable)?;
-        let net = self.net.clone();
+        let (net, is_probe) = (self.net.clone(), Request::decode(&request) == Ok(Request::Status));
         let charge = move |cpu| net.host(to, |host| host.cpu += cpu);
         let mut reply = kestrel_work::metered(server.handle(self.from, request), charge).await;
         if let Some(demand) = self.net.host(to, |host| host.demand) {
             reply = Reply { demand, ..Reply::decode(reply).unwrap() }.encode();
+        }
+        match self.net.host(to, |host| host.false_queue).filter(|_| is_probe) {
+            Some(FalseQueue::Long) if self.net.0.lock().rng.random_ratio(9, 10) => {
+                sleep(Duration::from_millis(150)).await;
+            }
+            Some(FalseQueue::Hidden) => {
+                reply = Reply { took: SILENCE, ..Reply::decode(reply).unwrap() }.encode();
+            }
+            _ => {}
         }
         assert!(reply.len() <= max_reply, "a reply is longer than its asker allows");
         self.net.host(to, |host| host.served += reply.len() as u64);
