@@ -15,6 +15,10 @@ tests:
       - {series: kestrel_peers, values: 0 8x29}
       - {series: kestrel_connected_validators, values: 0 2x29}
       - {series: kestrel_quorum, values: 3x30}
+      - {series: kestrel_quorum_margin, values: 0 1x29}
+      - {series: 'kestrel_validator_missing{validator="ab", address="a:1"}', values: 1 stale}
+      - {series: kestrel_protocol_approved, values: 2x30}
+      - {series: kestrel_protocol_newest, values: 2x30}
       - {series: kestrel_disk_low, values: 0x30}
       - {series: kestrel_state_complete, values: 0x30}
       - {series: kestrel_state_held_ratio, values: 0+0.001x30}
@@ -59,6 +63,24 @@ tests:
       - expr: count by (alertname) (max_over_time(ALERTS{alertstate="firing"}[30m]))
         eval_time: 30m
         exp_samples: [{labels: '{alertname="KestrelChainHalted"}', value: 1}]
+
+  - name: a validator is missing, a node that is cut off misses another, and a build is too old
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_quorum_margin{instance="a"}', values: 0x30}
+      - {series: 'kestrel_quorum_margin{instance="b"}', values: -1x30}
+      - {series: 'kestrel_validator_missing{instance="a", validator="1", address="down:1"}', values: 1x30}
+      - {series: 'kestrel_validator_missing{instance="b", validator="1", address="down:1"}', values: 1x30}
+      - {series: 'kestrel_validator_missing{instance="b", validator="2", address="up:1"}', values: 1x30}
+      - {series: kestrel_protocol_approved, values: 2x30}
+      - {series: kestrel_protocol_newest, values: 1x30}
+    promql_expr_test:
+      - expr: count by (alertname, address) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="KestrelNoQuorumMargin"}', value: 1}
+          - {labels: '{alertname="KestrelValidatorMissing", address="down:1"}', value: 1}
+          - {labels: '{alertname="KestrelUpgradeNeeded"}', value: 1}
 
   - name: a history that outgrows its disk, and a join that only takes its share
     interval: 10m

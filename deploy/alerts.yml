@@ -28,6 +28,24 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The validator is connected to too few others for a quorum. `kestrel validator list --ask` shows who is up."}
 
+      - alert: KestrelNoQuorumMargin
+        # The best view counts, since one node may be cut off. A halted chain has its own alert.
+        expr: max(kestrel_quorum_margin) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "One more failure halts the chain. `kestrel validator list` shows who is not signing."}
+
+      - alert: KestrelValidatorMissing
+        expr: count by (validator, address) (kestrel_validator_missing) > scalar(count(kestrel_quorum_margin)) / 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Most of these nodes see no votes from this validator. Tell its operator."}
+
+      - alert: KestrelUpgradeNeeded
+        expr: kestrel_protocol_approved > kestrel_protocol_newest
+        labels: {severity: page}
+        annotations: {summary: "The chain will switch to a protocol that this build does not speak, and the node will then stop. Upgrade it."}
+
       - alert: KestrelNotAnswering
         expr: kestrel_ready == 0
         for: 1m

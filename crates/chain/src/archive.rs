@@ -26,6 +26,8 @@ use crate::{framing, record::Record};
 /// The names carry the format's version.
 const SEGMENT_SUFFIX: &str = ".blocks-v1";
 const HANDOVERS: &str = "handovers-v1";
+/// An empty file of this name and a number keeps out the builds that could not read every record.
+const NEEDS_PROTOCOL: &str = "needs-protocol-";
 
 pub(crate) struct Archive {
     dir: PathBuf,
@@ -38,6 +40,8 @@ struct Segments {
     present: BTreeSet<u64>,
     /// Those known to have no gap, which need not be read again.
     whole: BTreeSet<u64>,
+    /// The newest protocol of any record.
+    protocol: u32,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -61,13 +65,19 @@ impl Unsynced {
 impl Archive {
     pub(crate) fn open(dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
-        let mut segments = Segments::default();
+        let mut segments = Segments { protocol: 1, ..Segments::default() };
         for entry in fs::read_dir(dir)? {
             let name = entry?.file_name();
             let number = name.to_str().and_then(|name| name.strip_suffix(SEGMENT_SUFFIX));
             segments.present.extend(number.and_then(|number| number.parse::<u64>().ok()));
+            let needs = name.to_str().and_then(|it| it.strip_prefix(NEEDS_PROTOCOL)?.parse().ok());
+            segments.protocol = segments.protocol.max(needs.unwrap_or(1));
         }
         Ok(Self { dir: dir.to_owned(), segments: Mutex::new(segments) })
+    }
+
+    pub(crate) fn protocol(&self) -> u32 {
+        self.segments.lock().protocol
     }
 
     pub(crate) fn get(&self, height: u64) -> io::Result<Lookup> {
@@ -93,6 +103,11 @@ impl Archive {
         for record in records {
             let height = record.height();
             let mut segments = self.segments.lock();
+            if record.protocol() > segments.protocol {
+                File::create(self.dir.join(format!("{NEEDS_PROTOCOL}{}", record.protocol())))?;
+                File::open(&self.dir)?.sync_all()?;
+                segments.protocol = record.protocol();
+            }
             let segment = self.create(height / HEIGHTS, &mut segments)?;
             let slot = segment.slot(height)?;
             let as_good = !slot.is_empty() && (slot.certified || record.certificate.is_none());

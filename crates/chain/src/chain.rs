@@ -12,7 +12,7 @@ use kestrel_ledger::{
     Block, Certificate, Checkpoint, FinalProof, Genesis, Handover, MAX_PROOF_HEADERS, NodeKey,
     ProofError, Tip, ValidatorSet,
 };
-use kestrel_net::Network;
+use kestrel_net::{Build, Network};
 use kestrel_safety::Freshness;
 use kestrel_work::Background;
 use parking_lot::Mutex;
@@ -69,6 +69,9 @@ impl Chain {
         let Config { dir, genesis, checkpoint, key, keep_blocks, background } = config;
         let disk = |source| OpenError::Disk { dir: dir.clone(), source };
         let archive = Archive::open(&dir).map_err(disk)?;
+        if archive.protocol() > *Build::this().protocols.end() {
+            return Err(OpenError::Protocol(archive.protocol()));
+        }
         let saved = archive.handovers().map_err(disk)?;
         let lineage = Lineage::restore(&genesis, checkpoint.as_ref(), saved)
             .map_err(|_| OpenError::ForeignCheckpoint)?;
@@ -211,6 +214,11 @@ impl Chain {
     /// The newest validator set known.
     pub fn validators(&self) -> ValidatorSet {
         self.shared.lineage().latest().clone()
+    }
+
+    /// The protocol of the next block, as far as this node knows.
+    pub fn protocol(&self) -> u32 {
+        self.shared.protocol()
     }
 
     /// Whether validators that were asked in the last few seconds knew of nothing final above the

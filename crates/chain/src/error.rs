@@ -55,6 +55,12 @@ pub enum OpenError {
     ForeignCheckpoint,
     #[error("the stored blocks contradict the pinned checkpoint: check it, or remove the data")]
     Contradicted,
+    #[error(
+        "the chain has switched to protocol {0}, and this build is {build}: install a release that \
+         speaks it; the data can stay",
+        build = kestrel_net::Build::this()
+    )]
+    Protocol(u32),
 }
 
 /// Why a block from consensus was not saved.

@@ -78,6 +78,7 @@ impl Shared {
         if newest.certificate.as_ref() != Some(&certificate) {
             newest = Record::new(newest.block, Some(certificate));
         }
+        let newest = self.as_in_force(newest);
         let mut records = self.take_ancestors(older, header.parent)?;
         self.advance(&newest)?;
         records.push(newest);
@@ -105,6 +106,7 @@ impl Shared {
                 Some(Err(error)) => return Err(error.into()),
                 Some(Ok(_)) | None => {}
             }
+            let record = self.as_in_force(record);
             self.remember(&record);
             records.push(record);
         }
@@ -121,9 +123,15 @@ impl Shared {
         self.check_no_conflict(&header)?;
         let certified = certificate.map(|certificate| Certified { header, certificate });
         let certificate = certified.map(|head| self.verify::<AddError>(&head)).transpose()?;
-        let record = Record::new(block, certificate);
+        let record = self.as_in_force(Record::new(block, certificate));
         self.advance(&record)?;
         Ok(record)
+    }
+
+    /// A record is kept and passed on in the protocol of its own epoch, however it came.
+    fn as_in_force(&self, record: Record) -> Record {
+        let protocol = self.lineage().protocol_at(record.height());
+        record.in_protocol(protocol)
     }
 
     /// Checks that a header is final. Returns a valid certificate for it, maybe an earlier one.
@@ -187,6 +195,7 @@ impl Shared {
         self.network.set_validators(members.map(|(_, address)| address));
         let handover = lineage.since(0).last().map_or(0, |handover| handover.0.header.height);
         self.lineage.send_replace(Arc::new(lineage));
+        self.network.set_protocol(self.protocol());
         self.freshness.send_modify(|freshness| freshness.saw_header(handover));
     }
 
@@ -212,6 +221,7 @@ impl Shared {
                 set,
                 next_set,
             }));
+            self.network.set_protocol(self.protocol());
             self.network.on_block(record.bytes().len());
             freshness.advanced(header.height, Instant::now());
             if header.height > before + 1 {

@@ -1,5 +1,8 @@
 //! A final block as it is kept and sent: the same bytes on disk and on the wire.
 
+#[cfg(feature = "next-protocol")]
+mod next_protocol;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,7 +20,10 @@ pub(crate) struct Record {
 
 impl Record {
     /// The longest encoding; a certificate is far shorter than the allowance for it.
+    #[cfg(not(feature = "next-protocol"))]
     pub(crate) const MAX_SIZE: usize = Block::MAX_SIZE + 1024;
+    #[cfg(feature = "next-protocol")]
+    pub(crate) const MAX_SIZE: usize = Block::MAX_SIZE + 1024 + next_protocol::MOST_GROWTH;
 
     pub(crate) fn new(block: Arc<Block>, certificate: Option<Certificate>) -> Self {
         let mut out = Writer::default();
@@ -26,8 +32,27 @@ impl Record {
         Self { block, certificate, bytes: out.finish() }
     }
 
+    /// The same record as `protocol` encodes it.
+    pub(crate) fn in_protocol(self, protocol: u32) -> Self {
+        match protocol {
+            _ if protocol == self.protocol() => self,
+            #[cfg(feature = "next-protocol")]
+            2 => next_protocol::encode(self),
+            _ => Self::new(self.block, self.certificate),
+        }
+    }
+
+    /// The protocol whose encoding it has. Since protocol 2 the first byte says so.
+    pub(crate) fn protocol(&self) -> u32 {
+        self.bytes[0].max(1).into()
+    }
+
     /// Hashes the whole block, so not for async threads.
     pub(crate) fn decode(bytes: Bytes) -> Result<Self, Malformed> {
+        #[cfg(feature = "next-protocol")]
+        if bytes.first() == Some(&next_protocol::TAG) && kestrel_net::Build::this().speaks(2) {
+            return next_protocol::decode(bytes);
+        }
         let mut reader = Reader::new(bytes.clone());
         let certificate = reader.optional()?;
         let block = Arc::new(reader.value()?);

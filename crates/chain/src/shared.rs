@@ -102,6 +102,13 @@ impl Shared {
         self.tip.borrow().as_ref().map_or(0, Tip::height)
     }
 
+    /// The newest protocol that is known to be in force.
+    pub(crate) fn protocol(&self) -> u32 {
+        let lineage = self.lineage();
+        let set_begins = self.genesis.epochs().first(lineage.latest().first_epoch());
+        lineage.protocol_at(set_begins.max(self.height().saturating_add(1)))
+    }
+
     /// The lowest height that the operator keeps.
     pub(crate) fn floor(&self) -> u64 {
         self.keep_blocks.map_or(0, |keep| self.height().saturating_sub(keep.max(1))) + 1

@@ -38,7 +38,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Runs and operates the nodes of a Kestrel payments chain.
 #[derive(Parser)]
-#[command(name = "kestrel", version)]
+#[command(name = "kestrel", version = &*kestrel_net::Build::this().to_string().leak())]
 enum Command {
     /// Make a home for a new node of an existing chain
     Init(setup::Init),

@@ -14,6 +14,7 @@ use crate::remote::{Remote, explain};
 const WIDTH: usize = 64;
 /// A block is due every second, and a dead leader costs a few.
 const STALLED_SECONDS: u64 = 10;
+const MISSING_SHOWN: usize = 3;
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
@@ -50,7 +51,7 @@ impl Args {
     }
 }
 
-fn render(Overview { status, held, votes, .. }: &Overview) -> String {
+fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
     let phase = match status.phase {
         Phase::Starting => "starting",
         Phase::CatchingUp => "catching up",
@@ -75,6 +76,17 @@ fn render(Overview { status, held, votes, .. }: &Overview) -> String {
     rows.extend(
         status.connected_validators.map(|count| ("mesh", format!("{count} other validators"))),
     );
+    rows.push(("margin", margin(status)));
+    let absent =
+        missing.iter().take(MISSING_SHOWN).map(|it| it.mesh_address.escape_debug().to_string());
+    let more =
+        (missing.len() > MISSING_SHOWN).then(|| "and more in `kestrel validator list`".into());
+    rows.extend(
+        (!missing.is_empty())
+            .then(|| ("missing", absent.chain(more).collect::<Vec<_>>().join(", "))),
+    );
+    rows.push(("version", status.version.escape_debug().to_string()));
+    rows.push(("protocol", protocol(status)));
     rows.push(("mempool", format!("{} transfers", status.pending_transfers)));
     rows.extend((!status.fees.is_zero()).then(|| ("fees", status.fees.to_string())));
     if status.history_blocks_left > 0 {
@@ -113,6 +125,23 @@ fn height(status: &Status) -> String {
         _ if status.ready => format!("{height}, in step with the chain"),
         _ => format!("{height}, not in touch with the chain"),
     }
+}
+
+pub fn margin(status: &Status) -> String {
+    match status.quorum_margin {
+        None => "not known yet".into(),
+        Some(1) => "1 more validator may fail".into(),
+        Some(margin @ 2..) => format!("{margin} more validators may fail"),
+        Some(0) => "NONE, one more failure halts the chain".into(),
+        Some(short) => format!("NO QUORUM, {} more must sign", short.unsigned_abs()),
+    }
+}
+
+pub fn protocol(Status { protocol, protocols, next_switch, .. }: &Status) -> String {
+    let Some(next) = next_switch else { return protocol.to_string() };
+    let warning =
+        if protocols.contains(&next.protocol) { "" } else { ", UPGRADE THIS NODE before then" };
+    format!("{protocol}, and {} from epoch {}{warning}", next.protocol, next.epoch)
 }
 
 fn fill(status: &Status) -> String {

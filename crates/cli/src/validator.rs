@@ -1,16 +1,18 @@
-//! `kestrel validator`: the set, and changes of it.
+//! `kestrel validator`: the set, and changes of it, of its governors and of the protocol.
 //!
 //! A change needs the approval of several governors. With all their keys at hand, one command signs
 //! and submits it. Otherwise `--out` writes it to a file, which goes from governor to governor for
 //! `sign`, offline if they like, and then to `submit`.
 
 mod change;
+mod draft;
 mod list;
+mod preflight;
 
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use kestrel_ledger::{Action, Endpoint, MeshKey};
+use kestrel_ledger::{Action, Address, Endpoint, Governance, MeshKey, Switch};
 use kestrel_node::home::{self, Secret};
 
 use self::change::{Delivery, Signing};
@@ -18,7 +20,7 @@ use crate::remote::Remote;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Show the validators, and the changes that are on their way
+    /// Show the validators, who is not signing, and the changes that are on their way
     List(list::Args),
     /// Print what governors need in order to add a node. It holds no secret
     Candidate(Candidate),
@@ -46,6 +48,38 @@ pub enum Command {
         /// Where nodes will ask it for state
         #[arg(long, value_name = "HOST:PORT")]
         state_address: Endpoint,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Put a new key in a validator's place, from the next epoch on
+    Replace {
+        /// Its mesh key, as `list` shows it
+        validator: MeshKey,
+        /// A file from `kestrel validator candidate`, with the new key
+        candidate: PathBuf,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Replace the governors and their threshold. The present ones approve this
+    Governors {
+        /// The address of a new governor's key. Repeat for each, also for those who stay
+        #[arg(long = "governor", value_name = "ADDRESS", required = true)]
+        #[arg(value_parser = Address::from_checksummed)]
+        governors: Vec<Address>,
+        /// How many of them must approve a change
+        #[arg(long, value_name = "N")]
+        threshold: u8,
+        #[command(flatten)]
+        signing: Signing,
+    },
+    /// Move the chain to the next protocol, once a quorum of validators says that it is ready
+    Switch {
+        /// The next protocol. The one in force calls off a switch that is still to come
+        #[arg(long, value_name = "N")]
+        protocol: u32,
+        /// The first epoch under it. `list` shows the present epoch
+        #[arg(long, value_name = "E")]
+        epoch: u64,
         #[command(flatten)]
         signing: Signing,
     },
@@ -82,8 +116,19 @@ impl Command {
             Self::Move { validator: mesh_key, mesh_address, state_address, signing } => {
                 signing.propose(Action::Move { mesh_key, mesh_address, state_address }).await
             }
+            Self::Replace { validator: old, candidate, signing } => {
+                signing.propose(Action::Replace { old, new: home::read_json(&candidate)? }).await
+            }
+            Self::Governors { governors: keys, threshold, signing } => {
+                let governance = Governance { threshold, keys };
+                governance.check()?;
+                signing.propose(Action::Governors(governance)).await
+            }
+            Self::Switch { protocol, epoch, signing } => {
+                signing.propose(Action::Switch(Switch { protocol, epoch })).await
+            }
             Self::Sign { change, keys, remote } => change::sign(&change, &keys, &remote.genesis()?),
-            Self::Submit { change, delivery } => delivery.submit(&home::read_json(&change)?).await,
+            Self::Submit { change, delivery } => delivery.submit(&change).await,
             Self::Checkpoint(remote) => {
                 let mut client = remote.verifying_client()?;
                 remote.connect(Some(client.trust().genesis())).await?;
@@ -100,8 +145,8 @@ pub struct Candidate {
     /// The node's home, for its key and its ports
     #[arg(long, env = "KESTREL_HOME", value_name = "DIR", required_unless_present = "key")]
     home: Option<PathBuf>,
-    /// The node's key file, where there is no home yet
-    #[arg(long, value_name = "FILE", requires_all = ["mesh_address", "state_address"])]
+    /// The node's key file, where there is no home yet or the home is to get a new key
+    #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
     /// Where other validators reach it [default: the advertised host, at the mesh port]
     #[arg(long, value_name = "HOST:PORT")]
@@ -114,20 +159,17 @@ pub struct Candidate {
 impl Candidate {
     fn run(self) -> Result<()> {
         let (mut mesh, mut state) = (self.mesh_address, self.state_address);
-        let key = match (self.key, self.home) {
-            (Some(key), _) => key,
-            (None, home) => {
-                let home = home.context("pass --home or --key")?;
-                let config = home::read_config(&home)?;
-                state = state.or(config.network.advertise);
-                let beside =
-                    |state: &Endpoint| Endpoint::new(state.host(), config.listen.mesh.port()).ok();
-                mesh = mesh.or(state.as_ref().and_then(beside));
-                home.join(home::KEY_FILE)
-            }
-        };
+        if let Some(home) = self.home.as_ref().filter(|_| mesh.is_none() || state.is_none()) {
+            let config = home::read_config(home)?;
+            state = state.or(config.network.advertise);
+            let beside =
+                |state: &Endpoint| Endpoint::new(state.host(), config.listen.mesh.port()).ok();
+            mesh = mesh.or(state.as_ref().and_then(beside));
+        }
+        let key = self.key.or(self.home.map(|home| home.join(home::KEY_FILE)));
+        let key = key.context("pass --home or --key")?;
         let (mesh, state) = mesh.zip(state).context(
-            "the node's address is not known: pass --state-address, or set network.advertise",
+            "the node's address is not known: pass --mesh-address and --state-address, or set network.advertise",
         )?;
         let candidate = Secret::read(&key)?.node_key().candidate(mesh, state);
         say!("{}", serde_json::to_string_pretty(&candidate)?);

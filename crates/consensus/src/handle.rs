@@ -8,7 +8,7 @@ use std::{
 };
 
 use commonware_runtime::{Runner as _, tokio as runtime};
-use kestrel_ledger::{Genesis, MAX_TRANSFERS, NodeKey, Tip};
+use kestrel_ledger::{Genesis, MAX_TRANSFERS, MeshKey, NodeKey, Tip};
 use tokio::sync::watch;
 use tracing::warn;
 
@@ -98,6 +98,17 @@ impl Handle {
     /// How many other validators, present or about to join, this node has a connection to.
     pub fn connected(&self) -> usize {
         self.status.connected.load(Relaxed)
+    }
+
+    /// Sets what this node tells the other validators: whether it has lately voted for a block.
+    pub fn set_signing(&self, is_signing: bool) {
+        self.status.signing.store(is_signing, Relaxed);
+    }
+
+    /// The validators that this node has a connection to, and whether each says that it is signing.
+    /// `None` in the first seconds, when some may not have connected or spoken yet.
+    pub fn peers_signing(&self) -> Option<Vec<(MeshKey, bool)>> {
+        self.status.peers_signing.lock().clone()
     }
 
     /// The most transfers that this node would now put in a block.

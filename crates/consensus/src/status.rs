@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
+use kestrel_ledger::MeshKey;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -13,6 +14,9 @@ pub(crate) struct Status {
     pub voting: AtomicBool,
     pub settling: AtomicBool,
     pub connected: AtomicUsize,
+    /// Written by the node.
+    pub signing: AtomicBool,
+    pub peers_signing: Mutex<Option<Vec<(MeshKey, bool)>>>,
     pub block_limit: AtomicUsize,
     pub turn: watch::Sender<Option<Turn>>,
     /// The epochs and views of the last few proposals. A faulty leader's may be ahead of its time.

@@ -167,6 +167,14 @@ fn the_chain_and_its_history_outlive_every_first_validator() {
 }
 
 #[test]
+fn the_chain_and_its_history_outlive_an_upgrade_of_every_node_and_a_switch_of_protocol() {
+    let run = run("upgrade");
+    let statuses = run.record().filter(|line| line["kind"] == "status");
+    let protocols: HashSet<_> = statuses.map(|line| line["status"]["protocol"].as_u64()).collect();
+    assert_eq!(protocols, [Some(1), Some(2)].into());
+}
+
+#[test]
 fn a_killed_lab_leaves_no_process_and_no_data() {
     let (out, scratch) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let nodes = || {

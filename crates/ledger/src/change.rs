@@ -4,6 +4,8 @@
 //! change applies once, and a digest of the validators that it changes, so that it applies to no
 //! others than those that the governors had in mind.
 
+use std::fmt;
+
 use bytes::BufMut;
 use commonware_codec::{Buf, EncodeSize, FixedSize, Read, ReadExt, Write};
 use serde::{Deserialize, Serialize};
@@ -187,6 +189,13 @@ impl Change {
 
     pub(crate) fn message(&self) -> Vec<u8> {
         [self.serial.to_bytes(), self.base.to_bytes(), self.action.to_bytes()].concat()
+    }
+}
+
+/// One line, for people.
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "change {}: {}", self.serial, self.action)
     }
 }
 

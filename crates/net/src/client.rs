@@ -112,7 +112,11 @@ impl Client {
         };
         let response = exchange.await.map_err(|_| CallError::Disconnected)?;
         if !response.status().is_success() {
-            return Err(wire::error_of(response.status()));
+            let error = wire::error_of(response.status());
+            if error == CallError::WrongVersion {
+                self.identity.report_mismatch(peer, response.headers());
+            }
+            return Err(error);
         }
         wire::read_body(response.into_body(), service.max_reply, |_| Ok(())).await
     }

@@ -84,7 +84,7 @@ impl Discovery {
             let this = self.clone();
             self.client.runtime.spawn(async move {
                 let outcome = this.exchange(&peer).await;
-                if let Err(error @ (CallError::WrongNetwork | CallError::WrongVersion)) = outcome {
+                if let Err(error @ CallError::WrongNetwork) = outcome {
                     tracing::warn!(%peer, "{error}");
                 }
                 this.directory.change(|book, now| book.greeted(&peer, outcome, now));

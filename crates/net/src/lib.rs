@@ -7,6 +7,7 @@
 //!   call takes two round trips and a warm one takes one. Dropping the future cancels the call,
 //!   on the server too. A dead connection fails its calls in about three seconds, but a live peer
 //!   may hold a call for ever, so **the caller sets the deadline**.
+//! - A peer whose [`Build`] does not speak the protocol in force is refused, and both sides log why.
 //! - [`Network::register`] puts a [`Service`] behind a [`ServiceId`].
 //! - [`Network::peers`] is the working set: a random, slowly changing sample of the validators and
 //!   of the other nodes, biased towards near ones and kept connected.
@@ -31,6 +32,7 @@ mod directory;
 mod discovery;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod handshake;
 mod inbound;
 mod network;
 mod origin;
@@ -43,6 +45,7 @@ mod service;
 mod socket;
 mod wire;
 
+pub use handshake::Build;
 pub use network::{Config, Network};
 pub use origin::{Origin, address_block};
 pub use peer::{InvalidPeer, Peer, PeerInfo};

@@ -138,6 +138,11 @@ impl Network {
         self.server.allowance.lock().share_with(self.is_validator().then_some(count));
     }
 
+    /// Says which protocol is known to be in force. Peers that do not speak it are refused from now on.
+    pub fn set_protocol(&self, protocol: u32) {
+        self.identity.set_protocol(protocol);
+    }
+
     /// Says how large the newest block is. What a validator gives a crowd grows with that.
     pub fn on_block(&self, bytes: usize) {
         self.server.allowance.lock().on_block(bytes);

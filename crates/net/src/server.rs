@@ -139,11 +139,14 @@ impl Server {
             _ = poll_fn(|cx| respond.poll_reset(cx)) => return,
             outcome = self.dispatch(&visitor, request, charge) => outcome,
         };
+        let mut head = Response::new(());
+        if outcome == Err(CallError::WrongVersion) {
+            head.headers_mut().insert(wire::VERSION_HEADER, self.identity.greeting());
+        }
         let (status, body) = match outcome {
             Ok(reply) => (StatusCode::OK, reply),
             Err(error) => (wire::status_of(error), Bytes::new()),
         };
-        let mut head = Response::new(());
         *head.status_mut() = status;
         // An error here means that the caller has gone.
         let _ = respond.send_response(head, false).and_then(|mut out| out.send_data(body, true));
@@ -155,7 +158,11 @@ impl Server {
         request: Request<RecvStream>,
         mut charge: Charge,
     ) -> Result<Bytes, CallError> {
-        let (instance, lane) = self.identity.admit(request.headers())?;
+        let (instance, lane) = self.identity.admit(request.headers()).inspect_err(|error| {
+            if *error == CallError::WrongVersion {
+                self.identity.report_mismatch(&visitor.ip, request.headers());
+            }
+        })?;
         let name = request.uri().path().trim_start_matches('/');
         let (id, service) = self.services.read().get(name).cloned().ok_or(CallError::NoService)?;
         visitor.spend(id.cost);

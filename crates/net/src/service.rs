@@ -116,8 +116,8 @@ pub enum CallError {
     /// The peer belongs to another chain.
     #[error("the peer belongs to another chain")]
     WrongNetwork,
-    /// The peer speaks another version of the protocol.
-    #[error("the peer speaks another protocol version")]
+    /// One of the two does not speak the protocol that is in force.
+    #[error("the peer speaks another protocol")]
     WrongVersion,
     /// The address leads back to this node.
     #[error("the address is this node's own")]

@@ -2,17 +2,20 @@
 //!
 //! The headers repeat on every request, where header compression shrinks each to one byte.
 
-use std::sync::OnceLock;
+use std::{fmt, sync::OnceLock, time::Instant};
 
 use bytes::{Bytes, BytesMut};
 use h2::RecvStream;
 use http::{HeaderMap, HeaderValue, Request, StatusCode};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
-use crate::{CallError, Lane, Peer, ServiceId, pass::Passes};
+use crate::{
+    CallError, Lane, Peer, ServiceId,
+    handshake::{Greeting, Reported},
+    pass::Passes,
+};
 
-const VERSION: &str = "1";
-const VERSION_HEADER: &str = "kestrel-version";
+pub(crate) const VERSION_HEADER: &str = "kestrel-version";
 const NETWORK_HEADER: &str = "kestrel-network";
 const INSTANCE_HEADER: &str = "kestrel-instance";
 const LANE_HEADER: &str = "kestrel-lane";
@@ -50,6 +53,8 @@ pub(crate) fn error_of(status: StatusCode) -> CallError {
 pub(crate) struct Identity {
     network: HeaderValue,
     instance: u64,
+    greeting: RwLock<(Greeting, HeaderValue)>,
+    reported: Mutex<Reported>,
     pub(crate) passes: RwLock<Passes>,
 }
 
@@ -57,12 +62,31 @@ impl Identity {
     pub(crate) fn new(network_id: [u8; 32], instance: u64, name: Peer) -> Self {
         let network =
             HeaderValue::try_from(hex::encode(network_id)).expect("hex is a valid header");
-        Self { network, instance, passes: Passes::new(network_id, name).into() }
+        let (greeting, reported) = (greeting_at(0).into(), Mutex::default());
+        Self { network, instance, greeting, reported, passes: Passes::new(network_id, name).into() }
+    }
+
+    pub(crate) fn set_protocol(&self, protocol: u32) {
+        if self.greeting.read().0.in_force < protocol {
+            *self.greeting.write() = greeting_at(protocol);
+        }
+    }
+
+    pub(crate) fn greeting(&self) -> HeaderValue {
+        self.greeting.read().1.clone()
+    }
+
+    /// Logs why this node cannot work with `peer`, which sent these headers.
+    pub(crate) fn report_mismatch(&self, peer: &dyn fmt::Display, headers: &HeaderMap) {
+        let (own, other) = (self.greeting.read().0.clone(), greeting_in(headers));
+        if self.reported.lock().is_news(other.as_ref(), Instant::now()) {
+            tracing::warn!("protocol mismatch: {peer} {}", own.mismatch(other.as_ref()));
+        }
     }
 
     pub(crate) fn request(&self, service: ServiceId, lane: Lane) -> Request<()> {
         Request::post(format!("http://kestrel/{}", service.name))
-            .header(VERSION_HEADER, VERSION)
+            .header(VERSION_HEADER, self.greeting())
             .header(NETWORK_HEADER, &self.network)
             .header(INSTANCE_HEADER, self.instance)
             .header(LANE_HEADER, if lane == Lane::Urgent { "urgent" } else { "bulk" })
@@ -85,11 +109,13 @@ impl Identity {
     /// Checks a request's headers, and returns the caller's instance and the lane.
     pub(crate) fn admit(&self, headers: &HeaderMap) -> Result<(u64, Lane), CallError> {
         let text = |name| headers.get(name).and_then(|value| value.to_str().ok());
-        if text(VERSION_HEADER) != Some(VERSION) {
-            return Err(CallError::WrongVersion);
-        }
         if headers.get(NETWORK_HEADER) != Some(&self.network) {
             return Err(CallError::WrongNetwork);
+        }
+        let (own, encoded) = &*self.greeting.read();
+        let is_alike = headers.get(VERSION_HEADER) == Some(encoded);
+        if !is_alike && !greeting_in(headers).is_some_and(|other| own.fits(&other)) {
+            return Err(CallError::WrongVersion);
         }
         let instance = text(INSTANCE_HEADER).and_then(|text| text.parse().ok());
         let instance = instance.ok_or(CallError::Malformed)?;
@@ -102,6 +128,16 @@ impl Identity {
             _ => Err(CallError::Malformed),
         }
     }
+}
+
+fn greeting_at(protocol: u32) -> (Greeting, HeaderValue) {
+    let greeting = Greeting::own(protocol);
+    let encoded = greeting.encode().try_into().expect("a version is a valid header");
+    (greeting, encoded)
+}
+
+fn greeting_in(headers: &HeaderMap) -> Option<Greeting> {
+    Greeting::parse(headers.get(VERSION_HEADER)?.to_str().ok()?)
 }
 
 /// Reads a whole body of at most `limit` bytes. `charge` may refuse each piece as it arrives.

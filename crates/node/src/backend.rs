@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use futures::future::BoxFuture;
-use kestrel_client::{AccountQuery, ApiError, Phase, Role, Status, Traffic};
+use kestrel_client::{AccountQuery, ApiError, MissingValidator, Phase, Role, Status, Traffic};
 use kestrel_consensus::{Handle, Turn};
 use kestrel_ledger::{Address, MeshKey};
 use kestrel_mempool::{Host, Mempool, Round};
@@ -12,6 +12,7 @@ use kestrel_net::Network;
 use kestrel_sync::Server;
 use kestrel_trie::Fragment;
 
+use crate::attendance::Attendance;
 use crate::host::HostWarnings;
 use crate::stall::Lag;
 use crate::state::{State, is_whole};
@@ -30,6 +31,7 @@ pub struct Backend {
     pub disk: Disk,
     pub host: HostWarnings,
     pub lag: Lag,
+    pub attendance: Attendance,
     /// Whether the node has started to answer queries.
     pub answers: Arc<AtomicBool>,
     /// Empty on a node that has never been a validator.
@@ -95,7 +97,10 @@ impl http::Backend for Backend {
         let member = self.consensus.get().filter(|_| is_member);
         let behind = self.lag.lasted();
         let by_purpose = self.traffic_by_purpose().into_iter();
+        let (quorum_margin, missing_validators) = self.attendance.margin();
         Status {
+            quorum_margin,
+            missing_validators,
             height: head.as_ref().map(|head| head.height()),
             state_root: head.as_ref().map(|head| head.root()),
             voting: behind.is_none() && self.consensus.get().is_some_and(Handle::voting),
@@ -124,6 +129,10 @@ impl http::Backend for Backend {
             leader: turn.map(|turn| turn.leader as u32),
             ..Status::default()
         }
+    }
+
+    fn missing(&self) -> Vec<MissingValidator> {
+        self.attendance.missing()
     }
 
     fn held(&self) -> Vec<f32> {

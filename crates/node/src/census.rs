@@ -1,64 +1,115 @@
-//! Asks validators whether they hold the whole state, before one of them is removed.
+//! Asks nodes directly how they are, before the validators or the protocol are changed.
 //!
 //! The question goes to the state port, the one address of a validator that the chain records and
-//! anyone can reach. The answer is the validator's own word: of f + 1 who say yes, one is honest.
+//! anyone can reach. The answer is the node's own word: of f + 1 who say the same, one is honest.
 
 use std::{io, net::Ipv4Addr, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use kestrel_ledger::{ChainId, MeshKey, Validator, Wire};
-use kestrel_net::{Config, Lane, Network, ServiceId};
+use kestrel_ledger::{
+    Action, ChainId, Change, MeshKey, NodeKey, Readiness, ReadySignature, Validator, Wire,
+};
+use kestrel_net::{Build, CallError, Config, Lane, Network, ServiceId};
+use serde::{Deserialize, Serialize};
 
-/// The request is empty. The reply is the node's mesh key, then 1 if it is complete and else 0.
-const CENSUS: ServiceId = ServiceId::new("census").max_request(0).max_reply(33);
+/// The request is empty, or a change that switches the protocol. The reply is a [`Report`] in JSON,
+/// to which later releases can add.
+const CENSUS: ServiceId = ServiceId::new("census").max_request(2048).max_reply(2048).cost_us(500);
 const PATIENCE: Duration = Duration::from_secs(5);
 const AT_ONCE: usize = 128;
 
-/// What a validator says of its state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Holding {
-    /// It holds all of it.
-    Complete,
-    /// It does not.
-    Partial,
-    /// It did not answer, or another node answered at its address.
-    Unknown,
+/// What a node says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Its name.
+    pub key: MeshKey,
+    /// What it runs.
+    pub build: Build,
+    /// What it is doing.
+    #[serde(flatten)]
+    pub health: Health,
+    /// Its word that it is ready for the switch that was asked about.
+    pub ready: Option<ReadySignature>,
 }
 
-/// Answers for the node named `key`. `is_complete` must not block.
+/// What a node is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// It holds the whole state.
+    pub complete: bool,
+    /// It is in touch with the chain.
+    pub following: bool,
+    /// It has voted for one of the last few blocks.
+    pub signing: bool,
+}
+
+/// Why there is no report.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum NoReport {
+    #[error("no answer")]
+    Silent,
+    #[error("another node answers at its address")]
+    OtherNode,
+    #[error("a node of another chain answers at its address")]
+    OtherChain,
+    #[error("it shares no protocol with this command")]
+    OtherProtocol,
+}
+
+/// Answers for the node that has `key`. `health` must not block.
 pub(crate) fn serve(
     network: &Network,
-    key: MeshKey,
-    is_complete: impl Fn() -> bool + Send + Sync + 'static,
+    chain: ChainId,
+    key: NodeKey,
+    health: impl Fn() -> Health + Send + Sync + 'static,
 ) {
-    network.register(CENSUS, move |_, _, _| std::future::ready(reply(key, is_complete())));
+    network.register(CENSUS, move |_, _, request: Bytes| {
+        let build = Build::this().clone();
+        let is_spoken =
+            |it: &Change| matches!(it.action, Action::Switch(to) if build.speaks(to.protocol));
+        let switch = Change::from_bytes(&request).ok().filter(is_spoken);
+        let ready = switch.map(|change| Readiness::sign(&key, &chain, &change));
+        let report = Report { key: key.mesh_key(), build, health: health(), ready };
+        std::future::ready(serde_json::to_vec(&report).expect("it has a JSON form").into())
+    });
 }
 
-/// Asks each of `validators`, from outside any node. The answers are in the same order.
+/// Asks each of `validators`, from outside any node, and also whether it is ready for `switch`. The
+/// answers are in the same order.
 pub async fn take(
     chain: &ChainId,
     validators: impl IntoIterator<Item = &Validator>,
-) -> io::Result<Vec<Holding>> {
+    switch: Option<&Change>,
+) -> io::Result<Vec<Result<Report, NoReport>>> {
     let listen = (Ipv4Addr::LOCALHOST, 0).into();
     let network =
         Network::bind(Config { network_id: chain.0, listen, advertise: None, seeds: Vec::new() })?;
-    let answers = stream::iter(validators).map(|validator| ask(&network, validator));
+    let request = Bytes::from(switch.map(Wire::to_bytes).unwrap_or_default());
+    let answers = stream::iter(validators).map(|it| ask(&network, it, request.clone()));
     let answers = answers.buffered(AT_ONCE).collect().await;
     network.close();
     Ok(answers)
 }
 
-async fn ask(network: &Network, validator: &Validator) -> Holding {
-    let Ok(peer) = validator.state_address.to_string().parse() else { return Holding::Unknown };
-    let call = network.call(&peer, CENSUS, Lane::Urgent, Bytes::new());
+async fn ask(network: &Network, validator: &Validator, request: Bytes) -> Result<Report, NoReport> {
+    let peer = validator.state_address.to_string().parse().or(Err(NoReport::Silent))?;
+    let call = network.call(&peer, CENSUS, Lane::Urgent, request);
     match tokio::time::timeout(PATIENCE, call).await {
-        Ok(Ok(bytes)) if bytes == reply(validator.mesh_key, true) => Holding::Complete,
-        Ok(Ok(bytes)) if bytes == reply(validator.mesh_key, false) => Holding::Partial,
-        _ => Holding::Unknown,
+        Ok(Ok(bytes)) => serde_json::from_slice(&bytes)
+            .ok()
+            .filter(|report: &Report| report.key == validator.mesh_key)
+            .ok_or(NoReport::OtherNode),
+        Ok(Err(CallError::WrongNetwork)) => Err(NoReport::OtherChain),
+        Ok(Err(CallError::WrongVersion)) => Err(NoReport::OtherProtocol),
+        _ => Err(NoReport::Silent),
     }
 }
 
-fn reply(key: MeshKey, complete: bool) -> Bytes {
-    [key.to_bytes(), vec![u8::from(complete)]].concat().into()
+/// Whether anything takes a connection at the validator's address in the mesh. A follower does, so
+/// that this can be tried before it is added.
+pub async fn reaches_mesh(validator: &Validator) -> bool {
+    let dial = tokio::net::TcpStream::connect(validator.mesh_address.to_string());
+    matches!(tokio::time::timeout(PATIENCE, dial).await, Ok(Ok(_)))
 }

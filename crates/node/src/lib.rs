@@ -15,8 +15,10 @@
 
 #[cfg(feature = "adversary")]
 mod adversary;
+mod attendance;
 mod backend;
 pub mod census;
+mod changes;
 pub mod config;
 mod disk;
 mod duty;

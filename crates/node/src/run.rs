@@ -4,10 +4,10 @@
 //! dialling of the mesh and the fence all run side by side.
 
 use std::convert::Infallible;
-use std::net::TcpListener;
+use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kestrel_chain::{Chain, TransferIndex};
 use kestrel_client::Event;
@@ -18,7 +18,9 @@ use kestrel_sync::{Server, Syncer};
 use kestrel_work::blocking;
 use tracing::info;
 
+use crate::attendance::Attendance;
 use crate::backend::Backend;
+use crate::census::Health;
 use crate::duty::Duty;
 use crate::home::{self, Home};
 use crate::http::{self, Api};
@@ -27,7 +29,7 @@ use crate::state::{Opening, State, is_whole};
 use crate::state_link::{self, StateLink};
 use crate::upstream::Upstream;
 use crate::validator::Validator;
-use crate::{Disk, Error, Options, census, stall};
+use crate::{Disk, Error, Options, census, changes, stall};
 
 /// Runs a node, a validator or a follower as the chain says, until `shutdown` or a fatal error.
 ///
@@ -60,6 +62,7 @@ async fn run_on(
         never = lag.watch(|| state.is_behind()) => never,
         never = host.watch(state) => match never {},
         full = disk.watch() => Err(Some(full)),
+        outdated = changes::watch(&state.chain, node.backend.own, node.home.genesis.epochs()) => Err(Some(outdated)),
         conflict = state.chain.halted() => Err(Some(conflict.into())),
     };
     info!(unwritten_blocks = state.backlog.blocks(), "stopping");
@@ -118,8 +121,13 @@ impl Node {
             chain.holds_genesis().await;
         }
 
-        let (own, counted) = (home.key.mesh_key(), store.clone());
-        census::serve(&network, own, move || is_whole(&counted));
+        let (own, attendance) = (home.key.mesh_key(), Attendance::default());
+        let (counted, followed, votes) = (store.clone(), chain.clone(), attendance.clone());
+        census::serve(&network, *home.genesis.chain_id(), home.key.clone(), move || Health {
+            complete: is_whole(&counted),
+            following: followed.is_current(),
+            signing: votes.is_signing(&followed),
+        });
 
         let upstream = Upstream::serve(&network);
         let link = StateLink::new(network.clone(), upstream.clone());
@@ -133,8 +141,21 @@ impl Node {
         let backlog = config.state.backlog_bytes();
         let state = State::new(store, syncer, chain.clone(), upstream, backlog, pools);
         let (host, lag, answers, consensus) = Default::default();
-        let backend =
-            Backend { own, state, network, server, mempool, disk, host, lag, answers, consensus };
+        let backend = Backend {
+            own,
+            state,
+            network,
+            server,
+            mempool,
+            disk,
+            host,
+            lag,
+            attendance,
+            answers,
+            consensus,
+        };
+        let Backend { network, consensus, attendance, .. } = backend.clone();
+        tokio::spawn(attendance.run(own, chain.clone(), network, consensus));
         let entered = pools.forwarding.handle().enter();
         backend.mempool.start(backend.network.clone(), own, chain.tip(), backend.clone());
         drop(entered);
@@ -167,7 +188,11 @@ impl Node {
 
         let mut tips = state.chain.tip();
         // The sender is in the chain, so this cannot fail.
-        let _ = tips.wait_for(|tip| is_called_on(&own, &home.genesis, tip.as_ref())).await;
+        tokio::select! {
+            biased;
+            _ = tips.wait_for(|tip| is_called_on(&own, &home.genesis, tip.as_ref())) => {}
+            () = hold_port(home.config.listen.mesh) => {}
+        }
         // A vote says that its block is on the disk, so the folders of both must be there to stay.
         let (path, folder) = (home.path().to_owned(), home.consensus_dir());
         blocking(move || home::create_durably(&path, &folder)).await?;
@@ -177,6 +202,7 @@ impl Node {
             mempool: mempool.clone(),
             api: self.api.clone(),
             duty: duty.clone(),
+            attendance: self.backend.attendance.clone(),
         };
         let mut config =
             kestrel_consensus::Config::new(home.consensus_dir(), home.config.listen.mesh);
@@ -205,6 +231,17 @@ fn is_called_on(own: &MeshKey, genesis: &Genesis, tip: Option<&Tip>) -> bool {
     };
     [&tip.set, &tip.next_set].iter().any(|set| set.index_of(own).is_some())
         || tip.block.header().changes.iter().any(adds_it)
+}
+
+/// Takes connections and closes them, so that governors can try a follower's port before they add it.
+async fn hold_port(address: SocketAddr) {
+    if let Ok(listener) = tokio::net::TcpListener::bind(address).await {
+        loop {
+            let _ = listener.accept().await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+    std::future::pending().await
 }
 
 fn open_mempool(home: &Home) -> Mempool {

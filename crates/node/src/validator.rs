@@ -13,10 +13,12 @@ use kestrel_ledger::{
     Block, Certificate, Draft, Genesis, Touched, Transfer, Transition, ValidatorSet,
 };
 use kestrel_mempool::Mempool;
+use kestrel_net::Build;
 use kestrel_trie::{Fragment, Key};
 use kestrel_work::blocking;
 use tracing::{debug, warn};
 
+use crate::attendance::Attendance;
 use crate::duty::Duty;
 use crate::http::Api;
 use crate::read_ahead::{self, Waiting};
@@ -31,9 +33,17 @@ pub struct Validator {
     pub mempool: Mempool,
     pub api: Api,
     pub duty: Arc<Duty>,
+    pub attendance: Attendance,
 }
 
 impl Validator {
+    /// Never returns under a protocol that this build does not speak. The node is then stopping.
+    async fn ensure_protocol_is_spoken(&self, set: &ValidatorSet, height: u64) {
+        if !Build::this().speaks(set.switch().protocol_in(self.genesis.epochs().of(height))) {
+            std::future::pending().await
+        }
+    }
+
     async fn judge(
         &self,
         block: Arc<Block>,
@@ -150,6 +160,7 @@ impl Application for Validator {
     }
 
     async fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Option<Built> {
+        self.ensure_protocol_is_spoken(&slot.set, parent.height() + 1).await;
         let built = self.build(parent, ancestors, slot).await;
         built.inspect_err(|reason| debug!(%reason, "passing the turn")).ok()
     }
@@ -170,6 +181,7 @@ impl Application for Validator {
     }
 
     async fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Verdict {
+        self.ensure_protocol_is_spoken(&set, block.height()).await;
         match self.judge(block, set, ancestors).await {
             Ok(staged) => Verdict::Valid(staged.transition),
             Err(Failure::Invalid(reason)) => Verdict::Invalid(reason),
@@ -193,6 +205,7 @@ impl Application for Validator {
     }
 
     fn observe(&self, event: Event) {
+        self.attendance.observe(&event);
         if let Some(event) = for_clients(event, &self.state.stopwatches) {
             self.duty.observe(&event);
             self.api.publish(event);

@@ -7,12 +7,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{ApiError, Client, Validators, retry};
-use kestrel_ledger::{Action, Change, Genesis, MeshKey, ValidatorSet};
-use kestrel_node::{
-    census::{self, Holding},
-    home::{self, HomeError, Secret},
-};
+use kestrel_ledger::{Action, Change, Genesis, Switch, ValidatorSet};
+use kestrel_node::home::HomeError;
 
+use super::{draft::Draft, preflight::Survey};
 use crate::remote::Remote;
 
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -37,7 +35,7 @@ pub struct Signing {
 
 #[derive(clap::Args)]
 pub struct Delivery {
-    /// Remove a validator even if too few of the rest hold the whole state
+    /// Send it even if too few validators would be signing afterwards, or hold the whole state
     #[arg(long)]
     force: bool,
     /// Return once the node has accepted the change, before it is final
@@ -51,87 +49,100 @@ impl Signing {
     pub async fn propose(self, action: Action) -> Result<()> {
         let remote = &self.delivery.remote;
         let genesis = remote.genesis()?;
-        let (set, mut earlier) = if self.offline {
-            (remote.verifying_client()?.trust().latest().clone(), Vec::new())
+        let (set, mut earlier, epoch) = if self.offline {
+            let set = remote.verifying_client()?.trust().latest().clone();
+            (set.clone(), Vec::new(), set.first_epoch())
         } else {
             let known = validators(&remote.connect(Some(&genesis)).await?).await?;
-            (known.next, known.pending)
+            (known.next, known.pending, known.epoch)
         };
         for file in &self.after {
-            earlier.push(home::read_json(file)?);
+            earlier.push(Draft::read(file, &genesis)?.change);
         }
-        let mut change = Change::new(&set.apply(&earlier, set.first_epoch())?, action);
-        approve(&mut change, &self.keys, &genesis)?;
+        let mut draft = Draft::new(&set.apply(&earlier, epoch + 1)?, action, &genesis);
+        draft.approve(&self.keys)?;
         match self.out {
             Some(path) if path.exists() => Err(HomeError::Exists { path }.into()),
-            Some(path) => {
-                home::write_json(&path, &change)?;
-                show(&change, &genesis)
-            }
-            None => self.delivery.submit(&change).await,
+            Some(path) => draft.write(&path, &genesis).and_then(|()| draft.show()),
+            None => self.delivery.deliver(draft, &genesis).await,
         }
     }
 }
 
 /// Without keys it only shows the change, so that a governor can read it before signing.
 pub fn sign(file: &Path, keys: &[PathBuf], genesis: &Genesis) -> Result<()> {
-    let mut change = home::read_json(file)?;
+    let mut draft = Draft::read(file, genesis)?;
     if !keys.is_empty() {
-        approve(&mut change, keys, genesis)?;
-        home::write_json(file, &change)?;
+        draft.approve(keys)?;
+        draft.write(file, genesis)?;
     }
-    show(&change, genesis)
+    draft.show()
 }
 
 impl Delivery {
-    pub async fn submit(&self, change: &Change) -> Result<()> {
+    pub async fn submit(&self, file: &Path) -> Result<()> {
         let genesis = self.remote.genesis()?;
-        change
-            .check_approved(genesis.chain_id(), genesis.governance())
-            .context("nothing was sent")?;
-        let client = self.remote.connect(Some(&genesis)).await?;
+        self.deliver(Draft::read(file, &genesis)?, &genesis).await
+    }
 
-        // The node checks all this too, but it cannot know what the other validators hold.
-        let Validators { next, mut pending, .. } = validators(&client).await?;
-        pending.retain(|other| (next.serial()..change.serial).contains(&other.serial));
-        pending.push(change.clone());
-        let after = next.apply(&pending, next.first_epoch()).context("nothing was sent")?;
-        if let (Action::Remove(leaver), false) = (&change.action, self.force) {
-            ensure_state_survives(leaver, &after, &genesis).await?;
-        }
+    async fn deliver(&self, draft: Draft, genesis: &Genesis) -> Result<()> {
+        draft.check_approved().context("nothing was sent")?;
+        let client = self.remote.connect(Some(genesis)).await?;
+        let change = self.prepare(draft.change, validators(&client).await?, genesis).await?;
 
-        retry(PATIENCE, || client.change_validators(change)).await?;
-        say!("{}", describe(change));
+        retry(PATIENCE, || client.change_validators(&change)).await?;
+        say!("{change}");
         if self.no_wait {
             return Ok(());
         }
         let Validators { next, .. } = wait_final(&client, change.serial).await?;
         ensure!(
-            has_taken_effect(&next, &change.action),
+            has_taken_effect(&next, &change.action, genesis),
             "another change took number {}: see `kestrel validator list`, and make this one again",
             change.serial
         );
-        let epoch = next.first_epoch();
+        let epoch = match change.action {
+            Action::Governors(_) => {
+                say!("final; the new governors approve every later change");
+                return Ok(());
+            }
+            Action::Switch(Switch { epoch, .. }) => epoch,
+            _ => next.first_epoch(),
+        };
         say!("final; in effect from epoch {epoch}, at height {}", genesis.epochs().first(epoch));
         Ok(())
     }
-}
 
-/// With f + 1 complete validators, an honest one can always give a joiner any part of the state.
-async fn ensure_state_survives(
-    leaver: &MeshKey,
-    rest: &ValidatorSet,
-    genesis: &Genesis,
-) -> Result<()> {
-    let answers = census::take(genesis.chain_id(), rest.iter()).await?;
-    let complete = answers.iter().filter(|answer| **answer == Holding::Complete).count();
-    let needed = rest.faults() + 1;
-    ensure!(
-        complete >= needed,
-        "only {complete} of the validators that would remain without {leaver} hold the whole \
-         state, and {needed} must: wait until more are complete, or pass --force"
-    );
-    Ok(())
+    /// Sees that the chain would survive `change`, and adds the validators' word to a switch.
+    async fn prepare(
+        &self,
+        mut change: Change,
+        known: Validators,
+        genesis: &Genesis,
+    ) -> Result<Change> {
+        let (Validators { epoch, current, next, mut pending, .. }, chain) =
+            (known, genesis.chain_id());
+        pending.retain(|other| (next.serial()..change.serial).contains(&other.serial));
+        pending.push(change.clone());
+        let after = next.apply(&pending, epoch + 1).context("nothing was sent")?;
+        let is_switch = matches!(change.action, Action::Switch(_));
+        if matches!(change.action, Action::Governors(_)) || (self.force && !is_switch) {
+            return Ok(change);
+        }
+
+        let survey = Survey::take(chain, &change, &current, &after).await?;
+        if is_switch {
+            change.ready = Some(survey.readiness(chain, &change)?);
+        }
+        if change.action.leaver().is_some() {
+            survey.ensure_state_survives()?;
+        }
+        if !self.force {
+            survey.ensure_quorum()?;
+        }
+        survey.warn();
+        Ok(change)
+    }
 }
 
 async fn wait_final(client: &Client, serial: u64) -> Result<Validators> {
@@ -146,48 +157,19 @@ async fn wait_final(client: &Client, serial: u64) -> Result<Validators> {
 }
 
 /// Whether `set` is as `action` would have left it.
-fn has_taken_effect(set: &ValidatorSet, action: &Action) -> bool {
+fn has_taken_effect(set: &ValidatorSet, action: &Action, genesis: &Genesis) -> bool {
     match action {
-        Action::Add(candidate) => set.iter().any(|member| *member == candidate.validator),
+        Action::Add(new) | Action::Replace { new, .. } => set.iter().any(|it| *it == new.validator),
         Action::Remove(key) => set.index_of(key).is_none(),
         Action::Move { mesh_key, mesh_address, state_address } => set.iter().any(|member| {
             (&member.mesh_key, &member.mesh_address, &member.state_address)
                 == (mesh_key, mesh_address, state_address)
         }),
-        Action::Replace { new, .. } => set.iter().any(|member| *member == new.validator),
-        Action::Governors(_) | Action::Switch(_) => false,
+        Action::Governors(governors) => set.governance(genesis) == governors,
+        Action::Switch(to) => [*to, Switch { epoch: 0, ..*to }].contains(&set.switch()),
     }
 }
 
 pub async fn validators(client: &Client) -> Result<Validators> {
     Ok(retry(PATIENCE, || client.validators()).await?)
-}
-
-fn approve(change: &mut Change, keys: &[PathBuf], genesis: &Genesis) -> Result<()> {
-    if let Action::Add(candidate) = &change.action {
-        let holds = candidate.proves_possession();
-        ensure!(holds, "the candidate's proof of possession does not hold: ask for its file again");
-    }
-    for file in keys {
-        let key = Secret::read(file)?.account_key();
-        change
-            .approve(genesis.chain_id(), genesis.governance(), &key)
-            .with_context(|| file.display().to_string())?;
-    }
-    Ok(())
-}
-
-fn show(change: &Change, genesis: &Genesis) -> Result<()> {
-    say!("{}", describe(change));
-    say!("applies only to membership {}", change.base);
-    match change.check_approved(genesis.chain_id(), genesis.governance()) {
-        Ok(()) => say!("approved; send it with `kestrel validator submit`"),
-        Err(why) => say!("not ready: {why}"),
-    }
-    Ok(())
-}
-
-/// One line, for people.
-pub fn describe(change: &Change) -> String {
-    format!("change {}: {}", change.serial, change.action)
 }

@@ -23,8 +23,12 @@ mod mistakes;
 mod opening;
 mod payments;
 mod proxy;
+mod runbook;
+mod set;
 mod shell;
 #[cfg(target_os = "linux")]
 mod slow_disk;
 mod testnet;
+#[cfg(feature = "next-protocol")]
+mod upgrade;
 mod watch;

@@ -118,13 +118,18 @@ impl Shell {
 
     /// The status and the JSON of a node's reply to a request with no body.
     pub fn request(&self, node: u16, method: &str, path: &str) -> (u16, Value) {
+        let (status, body) = self.text(node, method, path);
+        (status, serde_json::from_str(&body).unwrap_or_default())
+    }
+
+    pub fn text(&self, node: u16, method: &str, path: &str) -> (u16, String) {
         let mut link =
             TcpStream::connect((Ipv4Addr::LOCALHOST, self.base_port + 3 * node)).unwrap();
         link.set_read_timeout(Some(PATIENCE)).unwrap();
         write!(link, "{method} {path} HTTP/1.0\r\nContent-Length: 0\r\n\r\n").unwrap();
         let reply = io::read_to_string(link).unwrap();
         let (head, body) = reply.split_once("\r\n\r\n").unwrap();
-        (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap_or_default())
+        (head[9..12].parse().unwrap(), body.into())
     }
 
     /// Waits until the status of the node at `home` satisfies `wanted`.
@@ -173,6 +178,7 @@ impl Drop for Running {
         if let Ok(None) = self.child.try_wait() {
             // Not SIGKILL, which would orphan a devnet's nodes.
             let _ = kill_process(Pid::from_child(&self.child), Signal::TERM);
+            let _ = kill_process(Pid::from_child(&self.child), Signal::CONT);
             let _ = self.child.wait();
         }
         if thread::panicking() {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kestrel_ledger::{ChainId, Fees};
+use kestrel_ledger::{ChainId, Fees, MeshKey, Switch};
 use kestrel_trie::Hash;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -83,9 +83,25 @@ pub struct Status {
     #[serde(default)]
     #[schema(value_type = super::schema::Fees)]
     pub fees: Fees,
-    /// The version of the build, as `kestrel --version` prints it.
+    /// The version of the build, which `kestrel --version` prints too.
     #[serde(default)]
     pub version: String,
+    /// The protocols that the build speaks.
+    #[serde(default)]
+    pub protocols: Vec<u32>,
+    /// The protocol in force for the next block, as far as it knows.
+    #[serde(default)]
+    pub protocol: u32,
+    /// The switch of protocol that is approved and still to come.
+    #[schema(value_type = Option<super::schema::Switch>)]
+    pub next_switch: Option<Switch>,
+    /// How many more validators may fail before the chain halts: those that are signing, less the
+    /// quorum. Negative on a halted chain. Null in its first seconds, and on a follower that reaches
+    /// no validator.
+    pub quorum_margin: Option<i64>,
+    /// The indices in the current set of the validators that are not signing. `/v1/overview` names them.
+    #[serde(default)]
+    pub missing_validators: Vec<u32>,
     /// When the process started, in Unix milliseconds.
     pub started_ms: u64,
     /// The epoch that it is voting in.
@@ -163,6 +179,23 @@ pub struct Overview {
     pub votes: Vec<VoteRecord>,
     /// The nodes that it knows.
     pub peers: Vec<Peer>,
+    /// The validators that are not signing.
+    #[serde(default)]
+    pub missing: Vec<MissingValidator>,
+}
+
+/// A member of the current set that has voted for none of the last few blocks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MissingValidator {
+    /// Its index in the set.
+    pub index: u32,
+    /// Its name.
+    #[schema(value_type = Hex32)]
+    pub mesh_key: MeshKey,
+    /// Where the other validators look for it.
+    pub mesh_address: String,
+    /// Whether they have a connection to it all the same.
+    pub connected: bool,
 }
 
 /// What a validator did about one proposal.

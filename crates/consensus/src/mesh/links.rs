@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
     convert::Infallible,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -23,17 +23,18 @@ use tokio::{
 
 use super::{
     Inlet, Outlet,
-    pulse::{Action, Pulse},
+    pulse::{Action, Pulse, settling_time},
 };
-use crate::Error;
+use crate::{Error, status::Status};
 
 const TICK: Duration = Duration::from_millis(250);
 /// How long a handshake waits for the same peer's old connection, or our call to it, to end.
 const MAKE_WAY: Duration = Duration::from_secs(1);
 /// For the transport to let go of a connection that has closed.
 const RELEASE: Duration = Duration::from_millis(20);
-const QUESTION: &[u8] = &[0];
-const ANSWER: &[u8] = &[1];
+/// A message is one of these, and then 1 if its sender is signing and else 0.
+const QUESTION: u8 = 0;
+const ANSWER: u8 = 1;
 
 pub(super) struct Links {
     me: PublicKey,
@@ -71,28 +72,63 @@ impl Links {
     }
 
     /// Asks after quiet peers, answers theirs, and hangs up on the silent.
-    pub async fn run(&self, (outlet, inlet): (Outlet, Inlet)) -> Result<Infallible, Error> {
+    pub async fn run(
+        &self,
+        (outlet, inlet): (Outlet, Inlet),
+        status: &Status,
+    ) -> Result<Infallible, Error> {
         tokio::select! {
-            failed = answer(outlet.clone(), inlet) => failed,
-            never = self.ask(outlet) => match never {},
+            failed = self.answer(outlet.clone(), inlet, status) => failed,
+            never = self.ask(outlet, status) => match never {},
         }
     }
 
-    async fn ask(&self, mut outlet: Outlet) -> Infallible {
+    async fn ask(&self, mut outlet: Outlet, status: &Status) -> Infallible {
+        let started = Instant::now();
         loop {
             let _ = timeout(TICK, self.doubts.notified()).await;
-            let (now, open, mut quiet) = (Instant::now(), self.open.borrow(), Vec::new());
+            let (now, open, signing) =
+                (Instant::now(), self.open.borrow(), status.signing.load(Relaxed));
+            let (mut to_ask, mut to_tell, mut peers) = (Vec::new(), Vec::new(), Vec::new());
             for (peer, link) in open.iter() {
-                match link.pulse.lock().poll(open.len(), now) {
-                    Some(Action::Ask) => quiet.push(peer.clone()),
+                let mut pulse = link.pulse.lock();
+                match pulse.poll(open.len(), signing, now) {
+                    Some(Action::Ask) => to_ask.push(peer.clone()),
+                    Some(Action::Tell) => to_tell.push(peer.clone()),
                     Some(Action::HangUp) => link.hang_up.notify_one(),
                     None => {}
                 }
+                peers.push((peer.into(), pulse.peer_signs));
             }
-            if !quiet.is_empty() {
-                outlet.send(Recipients::Some(quiet), QUESTION, true);
+            let mut published = status.peers_signing.lock();
+            if published.is_some() || now - started >= settling_time(open.len()) {
+                *published = Some(peers);
+            }
+            for (kind, peers) in [(QUESTION, to_ask), (ANSWER, to_tell)] {
+                if !peers.is_empty() {
+                    outlet.send(Recipients::Some(peers), vec![kind, signing.into()], true);
+                }
             }
         }
+    }
+
+    async fn answer(
+        &self,
+        mut outlet: Outlet,
+        mut inlet: Inlet,
+        status: &Status,
+    ) -> Result<Infallible, Error> {
+        while let Ok((peer, message)) = inlet.recv().await {
+            let link = self.open.borrow().get(&peer).cloned();
+            let (Some(link), &[kind, peer_signs, ..]) = (link, message.as_ref()) else { continue };
+            let (mut pulse, signing) = (link.pulse.lock(), status.signing.load(Relaxed));
+            pulse.peer_signs = peer_signs == 1;
+            if kind == QUESTION {
+                pulse.told(signing, Instant::now());
+                outlet.send(Recipients::One(peer), vec![ANSWER, signing.into()], true);
+            }
+        }
+        Err(Error::Stopped("the mesh"))
     }
 
     /// When two call each other, each transport would refuse the other. So the higher key holds the
@@ -115,15 +151,6 @@ impl Links {
         let _ = timeout(MAKE_WAY, self.watch().wait_for(|open| !open.contains_key(peer))).await;
         sleep(RELEASE).await;
     }
-}
-
-async fn answer(mut outlet: Outlet, mut inlet: Inlet) -> Result<Infallible, Error> {
-    while let Ok((peer, message)) = inlet.recv().await {
-        if message.as_ref() == QUESTION {
-            outlet.send(Recipients::One(peer), ANSWER, true);
-        }
-    }
-    Err(Error::Stopped("the mesh"))
 }
 
 /// Shows one of our own handshakes in [`Links`] until it ends or is dropped.

@@ -141,11 +141,12 @@ pub(crate) fn start(
     let running = network.start();
     let (publish, connected) = watch::channel(Arc::from([]));
     let dialing = members.keep_connected(me, oracle.clone(), links.clone(), publish);
+    let status = status.clone();
     let task = async move {
         tokio::select! {
             _ = running => Err(Error::Stopped("the mesh")),
             never = dialing => match never {},
-            failed = links.run(pulses) => failed,
+            failed = links.run(pulses, &status) => failed,
         }
     };
     Mesh {

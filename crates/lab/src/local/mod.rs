@@ -44,6 +44,9 @@ pub struct Options {
     /// or a build with the scenario's `full_features`]
     #[arg(long, value_name = "FILE")]
     kestrel_full: Option<PathBuf>,
+    /// The binary for steps with `next` [default: a build with the feature `next-protocol`]
+    #[arg(long, value_name = "FILE")]
+    kestrel_next: Option<PathBuf>,
     /// Where the nodes' data lives during the run
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
     scratch: PathBuf,
@@ -64,6 +67,8 @@ pub struct Local {
     kestrel: PathBuf,
     /// The binary of the nodes that start with state.
     kestrel_full: PathBuf,
+    /// The binary that also speaks the next protocol, if a step needs it.
+    kestrel_next: Option<PathBuf>,
     first_blank: Node,
     logs: PathBuf,
     seed: String,
@@ -103,6 +108,13 @@ impl Local {
                 .with_context(|| format!("cannot read {}", built.display()))?;
         }
 
+        let mut kestrel_next = None;
+        if scenario.timeline.iter().any(|step| step.action.needs_next_build()) {
+            let built = options.kestrel_next.clone().map_or_else(|| build::next(&kestrel), Ok)?;
+            fs::copy(&built, kestrel_next.insert(kestrel.with_file_name("kestrel-next")))
+                .with_context(|| format!("cannot read {}", built.display()))?;
+        }
+
         let mut claims = Claims::default();
         let base_port =
             options.base_port.map_or_else(|| claims.ports(3 * network.nodes() as u16), Ok)?;
@@ -126,6 +138,7 @@ impl Local {
             cores,
             kestrel,
             kestrel_full,
+            kestrel_next,
             first_blank: network.validators - network.blank,
             logs: logs.to_owned(),
             seed: seed.to_owned(),
@@ -248,7 +261,12 @@ impl Local {
             Action::RemoveValidator { via, force } => {
                 each(&mut |node| self.remove_validator(lab, node, *via, *force))?;
             }
+            Action::ReplaceGovernors {} => self.replace_governors(lab)?,
+            Action::SwitchProtocol { protocol, after_epochs, refused } => {
+                self.switch_protocol(lab, *protocol, *after_epochs, *refused)?;
+            }
             Action::Wait(_)
+            | Action::Restart(_)
             | Action::Measure {}
             | Action::Probe {}
             | Action::Audit {}
@@ -268,7 +286,10 @@ impl Local {
         let log = File::options().append(true).open(self.log(node))?;
         let network = self.switch.as_ref().map(|switch| switch.namespace(node));
         let kestrel = if node < self.first_blank { &self.kestrel_full } else { &self.kestrel };
-        let mut command = Confine::command(kestrel, &self.cores[node], network);
+        let next = self.kestrel_next.as_ref().filter(|_| launch.next);
+        let mut command = Confine::command(next.unwrap_or(kestrel), &self.cores[node], network);
+        // A build with all features then plays the release before it.
+        command.envs(next.is_none().then_some(("KESTREL_WITHOUT_NEXT_PROTOCOL", "1")));
         command.args(["run", "--home"]).arg(self.home(node)).args(launch.arguments());
         if !launch.misbehave.is_empty() {
             let colludes = launch.misbehave.iter().any(|mode| mode == "collude");
@@ -302,7 +323,7 @@ impl Local {
     }
 
     fn command(&self) -> std::process::Command {
-        Confine::command(&self.kestrel, &[], None)
+        Confine::command(self.kestrel_next.as_ref().unwrap_or(&self.kestrel), &[], None)
     }
 
     fn home(&self, node: Node) -> PathBuf {

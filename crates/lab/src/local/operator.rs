@@ -2,8 +2,8 @@
 
 use std::{fs, process::Command, sync::atomic::Ordering::Relaxed};
 
-use anyhow::{Context, Result, ensure};
-use kestrel_ledger::{Endpoint, MeshKey};
+use anyhow::{Context, Result, bail, ensure};
+use kestrel_ledger::{Endpoint, Genesis, MeshKey};
 use kestrel_node::{
     config::Config,
     home::{self, CONFIG_FILE, GENESIS_FILE, KEY_FILE, Secret},
@@ -11,6 +11,8 @@ use kestrel_node::{
 
 use super::{Local, disk};
 use crate::{lab::Lab, scenario::Node};
+
+const SIGNING_KEYS: [&str; 2] = ["0.key", "1.key"];
 
 /// Runs a command to its end, and gives its output or its complaint.
 pub fn output(command: &mut Command) -> Result<Vec<u8>> {
@@ -54,7 +56,8 @@ impl Local {
         let mut describe = self.command();
         describe.args(["validator", "candidate", "--home"]).arg(self.home(node));
         fs::write(&candidate, output(&mut describe)?)?;
-        self.govern(lab, via, self.command().args(["validator", "add"]).arg(candidate))
+        // A scenario may well add a validator while others are down.
+        self.govern(lab, via, self.command().args(["validator", "add", "--force"]).arg(candidate))
     }
 
     pub(super) fn remove_validator(
@@ -69,6 +72,45 @@ impl Local {
         self.govern(lab, via, remove.args(force.then_some("--force")))
     }
 
+    /// The new keys take the names of the old ones.
+    pub(super) fn replace_governors(&self, lab: &Lab) -> Result<()> {
+        let file = |name: &str| self.folder().join("governance").join(name);
+        let mut replace = self.command();
+        replace.args(["validator", "governors", "--threshold=2"]);
+        for name in SIGNING_KEYS {
+            let address =
+                output(self.command().arg("keygen").arg(file(name).with_extension("new")))?;
+            replace.arg("--governor").arg(str::from_utf8(&address)?.trim());
+        }
+        self.govern(lab, None, &mut replace)?;
+        SIGNING_KEYS
+            .iter()
+            .try_for_each(|it| Ok(fs::rename(file(it).with_extension("new"), file(it))?))
+    }
+
+    pub(super) fn switch_protocol(
+        &self,
+        lab: &Lab,
+        protocol: u32,
+        after_epochs: u64,
+        refused: bool,
+    ) -> Result<()> {
+        let genesis: Genesis = home::read_json(&self.folder().join(GENESIS_FILE))?;
+        let epoch = genesis.epochs().of(lab.head.load(Relaxed)) + after_epochs;
+        let mut switch = self.command();
+        switch.args([
+            "validator",
+            "switch",
+            &format!("--protocol={protocol}"),
+            &format!("--epoch={epoch}"),
+        ]);
+        match self.govern(lab, None, &mut switch) {
+            Err(error) if refused && error.to_string().contains("are ready") => Ok(()),
+            Ok(()) if refused => bail!("the switch was not refused"),
+            outcome => outcome,
+        }
+    }
+
     /// Signs a change with two of the test network's governors, and waits until it is final.
     fn govern(&self, lab: &Lab, via: Option<Node>, command: &mut Command) -> Result<()> {
         // A node that was killed a moment ago can still count as up.
@@ -80,7 +122,7 @@ impl Local {
         command
             .args(["--api", newest.client.url(), "--genesis"])
             .arg(self.folder().join(GENESIS_FILE));
-        for key in ["0.key", "1.key"] {
+        for key in SIGNING_KEYS {
             command.arg("--key").arg(self.folder().join("governance").join(key));
         }
         output(command).map(drop)

@@ -58,6 +58,8 @@ impl Outside {
                     | Action::Heal {}
                     | Action::AddValidator { .. }
                     | Action::RemoveValidator { .. }
+                    | Action::ReplaceGovernors {}
+                    | Action::SwitchProtocol { .. }
             );
             if invisible && times[index].is_none() {
                 bail!("step {index} cannot be seen from here: give its time with --start or --at");

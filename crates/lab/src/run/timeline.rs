@@ -24,7 +24,7 @@ use crate::{
     load::Generator,
     local::Local,
     record::{Done, Entry, Time, Timing},
-    scenario::{Action, Group, Junk, Node, Step, Target},
+    scenario::{Action, Ending, Group, Junk, Launch, Milestone, Node, Step, Target, Wait},
     watch,
 };
 
@@ -123,6 +123,7 @@ impl<'a> Director<'a> {
             Action::Reread {} => {
                 try_join_all(nodes.iter().map(|node| watch::reread(&self.lab, *node))).await?;
             }
+            Action::Restart(launch) => return self.restart(launch, nodes).await,
             Action::Junk(junk) => self.flood(*junk, &nodes).await?,
             Action::Surge { times } => *self.lab.surge.lock() = *times,
             Action::Burst { transfers } => self.lab.burst.store(*transfers, Relaxed),
@@ -136,6 +137,18 @@ impl<'a> Director<'a> {
         }
         self.record(began, Timing::Own, step, nodes, Vec::new());
         self.follow_stints().await
+    }
+
+    /// The record shows the steps that this one is made of.
+    async fn restart(&mut self, launch: &Launch, nodes: Vec<Node>) -> Result<()> {
+        let step = |action| Step { name: None, who: None, action };
+        let working = Wait { until: Some(Milestone::Working), ..Wait::default() };
+        for node in nodes {
+            self.act(&step(Action::Kill { how: Ending::Clean }), vec![node]).await?;
+            self.act(&step(Action::Start(launch.clone())), vec![node]).await?;
+            wait::wait(&self.lab, &working, &[node], None).await?;
+        }
+        Ok(())
     }
 
     async fn flood(&self, junk: Junk, nodes: &[Node]) -> Result<()> {

@@ -30,6 +30,16 @@ pub async fn wait(lab: &Lab, wait: &Wait, nodes: &[Node], planned: Option<Time>)
     if wait.history {
         try_join_all(nodes.iter().map(|node| history(lab, *node, deadline))).await?;
     }
+    for node in nodes.iter().filter(|_| wait.protocol.is_some()) {
+        while lab.nodes[*node].client.status().await.ok().map(|it| it.protocol) != wait.protocol {
+            ensure!(
+                lab.now() < deadline,
+                "node {node} is not at that protocol by height {}",
+                head()
+            );
+            sleep(POLL).await;
+        }
+    }
     let mut behind =
         if wait.until.is_some() || wait.fill.is_some() { nodes.to_vec() } else { vec![] };
     loop {

@@ -46,6 +46,8 @@ pub enum Action {
     /// Stands for steps that are drawn before the run. See `run::outages`.
     Outages(Outages),
     Start(Launch),
+    /// Stops each node cleanly and starts it again, and waits until it works before it takes the next.
+    Restart(Launch),
     /// Ends the process.
     Kill {
         #[serde(default)]
@@ -103,6 +105,16 @@ pub enum Action {
         via: Option<Node>,
         #[serde(default)]
         force: bool,
+    },
+    /// Has the governors hand over to new keys.
+    ReplaceGovernors {},
+    /// Schedules `protocol` for so many epochs after the present one.
+    SwitchProtocol {
+        protocol: u32,
+        after_epochs: u64,
+        /// The run fails unless the command is refused, for want of validators that are ready.
+        #[serde(default)]
+        refused: bool,
     },
 }
 
@@ -232,6 +244,8 @@ pub struct Launch {
     pub misbehave_share: Option<f64>,
     /// Needs a build with the feature `baselines`.
     pub baseline: Option<String>,
+    /// Runs the build with the feature `next-protocol`.
+    pub next: bool,
     /// Further arguments for `kestrel run`.
     pub args: Vec<String>,
 }
@@ -243,6 +257,7 @@ impl Default for Launch {
             misbehave: Vec::new(),
             misbehave_share: None,
             baseline: None,
+            next: false,
             args: Vec::new(),
         }
     }
@@ -277,6 +292,8 @@ pub struct Wait {
     pub until: Option<Milestone>,
     /// The step's nodes have each served every final block since genesis.
     pub history: bool,
+    /// The step's nodes each say that this protocol is in force.
+    pub protocol: Option<u32>,
     /// The run fails if the wait takes this much longer than its seconds and blocks should.
     pub timeout_s: Option<f64>,
     /// The run also fails if a planned step comes first, which otherwise just ends the wait.
@@ -311,6 +328,10 @@ impl Action {
         matches!(self, Self::Partition { .. } | Self::Loss { .. })
     }
 
+    pub fn needs_next_build(&self) -> bool {
+        matches!(self, Self::Start(launch) | Self::Restart(launch) if launch.next)
+    }
+
     pub fn needs_shim(&self) -> bool {
         matches!(self, Self::Disk(_) | Self::Skew { .. }) || self.cuts_power()
     }
@@ -328,8 +349,18 @@ impl Action {
     /// Whether the step makes no sense without `who`.
     pub fn needs_nodes(&self) -> bool {
         match self {
-            Self::Wait(wait) => wait.fill.is_some() || wait.until.is_some() || wait.history,
-            Self::Measure {} | Self::Heal {} | Self::Surge { .. } | Self::Burst { .. } => false,
+            Self::Wait(wait) => {
+                wait.fill.is_some()
+                    || wait.until.is_some()
+                    || wait.history
+                    || wait.protocol.is_some()
+            }
+            Self::Measure {}
+            | Self::Heal {}
+            | Self::Surge { .. }
+            | Self::Burst { .. }
+            | Self::ReplaceGovernors {}
+            | Self::SwitchProtocol { .. } => false,
             _ => true,
         }
     }

@@ -158,6 +158,18 @@ fn register_status(registry: &mut Registry, api: &Api) {
     if let Some(count) = status.connected_validators {
         gauge("connected_validators", "Other validators connected for votes", count as f64);
     }
+    if let Some(margin) = status.quorum_margin {
+        gauge(
+            "quorum_margin",
+            "How many more validators may fail before the chain halts",
+            margin as f64,
+        );
+    }
+    let (newest, next) = (status.protocols.last().copied().unwrap_or(0), status.next_switch);
+    gauge("protocol", "The protocol in force", status.protocol.into());
+    gauge("protocol_newest", "The newest protocol that the build speaks", newest.into());
+    let next = next.map_or(status.protocol, |switch| switch.protocol);
+    gauge("protocol_approved", "The protocol after any switch that is still to come", next.into());
     if let Some(disk) = status.disk {
         gauge("disk_free_bytes", "Room on the disk that holds its data", disk.free_bytes as f64);
         gauge("disk_size_bytes", "The size of that disk", disk.total_bytes as f64);
@@ -180,6 +192,15 @@ fn register_status(registry: &mut Registry, api: &Api) {
         warnings.get_or_create(&[("code", warning.code)]).set(1);
     }
     registry.register("host_warning", "1 for each thing that is wrong with its machine", warnings);
+    let build = Family::<Labels<1>, Gauge>::default();
+    build.get_or_create(&[("version", status.version)]).set(1);
+    registry.register("build_info", "Always 1, with the version of the build", build);
+    let missing = Family::<Labels<2>, Gauge>::default();
+    for it in api.0.node.get().iter().flat_map(|node| node.backend.missing()) {
+        let labels = [("validator", it.mesh_key.to_string()), ("address", it.mesh_address)];
+        missing.get_or_create(&labels).set(1);
+    }
+    registry.register("validator_missing", "1 for each validator that is not signing", missing);
     let bytes = api.0.metrics.peer_bytes.clone();
     for (purpose, traffic) in status.bytes_by_purpose {
         for (direction, count) in [("received", traffic.received), ("sent", traffic.sent)] {

@@ -40,7 +40,7 @@ use std::{
 
 use futures::future::BoxFuture;
 use kestrel_chain::{Chain, TransferIndex};
-use kestrel_client::{AccountQuery, ApiError, Event, Status};
+use kestrel_client::{AccountQuery, ApiError, Event, MissingValidator, Status};
 use kestrel_ledger::{Address, Genesis};
 use kestrel_mempool::Mempool;
 use kestrel_net::Network;
@@ -54,8 +54,11 @@ use self::reply::{Refusal, Reply};
 /// What the API needs from the node's state.
 pub trait Backend: Send + Sync + 'static {
     /// The node's status. Called often, on async threads. The API itself fills in `chain_id`,
-    /// `version`, `started_ms`, `peers`, `block_age_ms`, `pending_transfers` and the fill's rate and time left.
+    /// the build, the protocol, `started_ms`, `peers`, `block_age_ms`, `pending_transfers` and the fill's rate and time left.
     fn status(&self) -> Status;
+
+    /// The validators that are not signing.
+    fn missing(&self) -> Vec<MissingValidator>;
 
     /// The key space in equal parts, about a thousand at most, each with the share of it that is
     /// held. Called on a blocking thread.

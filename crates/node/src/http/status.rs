@@ -4,6 +4,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use axum::{Json, extract::State};
 use kestrel_client::{ApiError, Overview, Peer, Status};
+use kestrel_net::Build;
 use kestrel_work::blocking;
 
 use super::{
@@ -11,6 +12,7 @@ use super::{
     reply::{Refusal, Reply},
     sender::Sender,
 };
+use crate::changes;
 
 impl Api {
     /// How long this node has been without a new final block.
@@ -26,6 +28,8 @@ impl Api {
         if let Some(node) = self.0.node.get() {
             status = node.backend.status();
             status.peers = node.network.peers().iter().filter(|peer| peer.connected).count() as u64;
+            status.protocol = node.chain.protocol();
+            status.next_switch = changes::coming_switch(&node.chain, self.0.genesis.epochs());
             status.block_age_ms = self.block_age().map(|age| age.as_millis() as u64);
             (status.history_blocks_left, status.history_bytes_left) = node.chain.missing_history();
             let rate = self.0.fill_rate.lock().observe(Instant::now(), status.fill);
@@ -33,12 +37,14 @@ impl Api {
             status.fill_rate = if growing { rate } else { 0.0 };
             status.fill_seconds_left = growing.then(|| (1.0 - status.fill) / rate);
         }
-        let held = self.0.mempool.counts();
+        let (held, build) = (self.0.mempool.counts(), Build::this());
         let started = self.0.started.duration_since(UNIX_EPOCH).unwrap_or_default();
         Status {
             chain_id: Some(*self.0.genesis.chain_id()),
-            version: env!("CARGO_PKG_VERSION").into(),
             fees: self.0.genesis.fees(),
+            version: build.version.clone(),
+            protocols: build.protocols.clone().collect(),
+            protocol: status.protocol.max(*build.protocols.start()),
             started_ms: started.as_millis() as u64,
             pending_transfers: (held.outbox + held.parked + held.relayed) as u64,
             ..status
@@ -69,7 +75,8 @@ pub(super) async fn overview(State(api): State<Api>, sender: Sender) -> Json<Ove
         });
         let (status, peers) = (api.status(), peers.collect());
         let held = node.map(|node| node.backend.held()).unwrap_or_default();
-        Json(Overview { status, held, peers, votes: api.0.votes.lock().records() })
+        let missing = node.map(|node| node.backend.missing()).unwrap_or_default();
+        Json(Overview { status, held, peers, missing, votes: api.0.votes.lock().records() })
     })
     .await
 }

@@ -43,7 +43,7 @@ function fillRate({ complete, fill_rate, fill_seconds_left }) {
 
 function drawStatus(status) {
   for (const phase of $("phases").children) phase.ariaCurrent = phase.dataset.phase === status.phase;
-  show("identity", `${status.role} on chain ${status.chain_id.slice(0, 8)}`);
+  show("identity", `${status.role} on chain ${status.chain_id.slice(0, 8)}, release ${status.version}, protocol ${status.protocol}`);
   show("height", status.height === null ? "–" : count(status.height));
   const trouble = heightTrouble(status);
   show("lag", trouble ?? "In step with the chain");
@@ -116,6 +116,18 @@ function drawVotes(votes) {
   fillTable("misses", misses.slice(-3).reverse().map((vote) => [name(vote), story(vote)]));
 }
 
+function drawValidators({ quorum_margin: margin, next_switch: next, protocols }, missing) {
+  const outlook = margin > 0 ? `${margin} more may fail before the chain halts.`
+    : margin === 0 ? "One more failure halts the chain." : `The chain is halted until ${-margin} more sign.`;
+  const summary = `${missing.length ? `${missing.length} not` : "All are"} signing. ${outlook}`;
+  show("margin", margin === null ? "It is not known yet who is signing." : summary);
+  $("quorum").hidden = margin === null || margin > 0;
+  show("quorum", `Validators: ${summary}`);
+  fillTable("missing", missing.map((it) => [`${it.mesh_address} (${it.mesh_key.slice(0, 8)})`, it.connected ? "connected, not signing" : "unreachable"]));
+  $("upgrade").hidden = !next || protocols.includes(next.protocol);
+  if (next) show("upgrade", `Upgrade this node: the chain switches to protocol ${next.protocol} in epoch ${count(next.epoch)}.`);
+}
+
 function drawPeers(peers) {
   show("connected", `· ${peers.filter((peer) => peer.connected).length} of ${peers.length} connected`);
   // By address, so that the rows keep still.
@@ -139,6 +151,7 @@ async function refresh() {
   drawStatus(overview.status);
   drawMap(overview.held);
   drawVotes(overview.votes.slice(-60));
+  drawValidators(overview.status, overview.missing);
   drawPeers(overview.peers);
 }
 

@@ -33,6 +33,7 @@ impl Backend for State {
             state_root: Some(state.id().hash),
             ready: true,
             connected_validators: Some(3),
+            quorum_margin: Some(0),
             disk: Some(DiskSpace { free_bytes: 1, total_bytes: 2, low: false }),
             host_warnings: vec![HostWarning { code: "few_files".into(), message: String::new() }],
             // What a node counts under `blocks` can fall.
@@ -40,6 +41,16 @@ impl Backend for State {
                 .into(),
             ..Status::default()
         }
+    }
+
+    fn missing(&self) -> Vec<kestrel_client::MissingValidator> {
+        let (mesh_key, mesh_address) = (node_key(0).mesh_key(), "a:1".into());
+        vec![kestrel_client::MissingValidator {
+            index: 0,
+            mesh_key,
+            mesh_address,
+            connected: false,
+        }]
     }
 
     fn held(&self) -> Vec<f32> {

@@ -1,0 +1,124 @@
+//! Asks the validators whether the chain would survive a change. No node can know that alone.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use kestrel_ledger::{Action, ChainId, Change, Readiness, Validator, ValidatorSet};
+use kestrel_node::census::{self, NoReport, Report};
+
+/// For how long the count is repeated while it falls short, since a node may have only just started.
+const PATIENCE: Duration = Duration::from_secs(5);
+const NAMES_SHOWN: usize = 3;
+
+/// What each member of the set after a change says.
+pub struct Survey<'a> {
+    after: &'a ValidatorSet,
+    reports: Vec<Result<Report, NoReport>>,
+    /// Those that would not sign, each with the reason.
+    absent: Vec<String>,
+}
+
+impl<'a> Survey<'a> {
+    /// `current` is in office, and `after` will be once `change` has taken effect.
+    pub async fn take(
+        chain: &ChainId,
+        change: &Change,
+        current: &ValidatorSet,
+        after: &'a ValidatorSet,
+    ) -> Result<Self> {
+        let began = Instant::now();
+        let switch = Some(change).filter(|it| matches!(it.action, Action::Switch(_)));
+        loop {
+            let reports = census::take(chain, after.iter(), switch).await?;
+            let verdicts = after.iter().zip(&reports).map(async |(member, report)| {
+                let is_in_place = current.iter().any(|it| it == member);
+                let why = why_absent(member, report, is_in_place, after.switch().protocol).await?;
+                Some(format!("{} ({why})", member.state_address))
+            });
+            let absent = join_all(verdicts).await.into_iter().flatten().collect();
+            let survey = Self { after, reports, absent };
+            if survey.live() >= after.quorum() || began.elapsed() >= PATIENCE {
+                return Ok(survey);
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    }
+
+    fn live(&self) -> usize {
+        self.after.len() - self.absent.len()
+    }
+
+    fn names(&self) -> String {
+        let more = self.absent.len().saturating_sub(NAMES_SHOWN);
+        let names = self.absent[..self.absent.len() - more].join(", ");
+        if more > 0 { format!("{names} and {more} more") } else { names }
+    }
+
+    /// Fails unless a quorum would sign.
+    pub fn ensure_quorum(&self) -> Result<()> {
+        let (live, size, quorum) = (self.live(), self.after.len(), self.after.quorum());
+        ensure!(
+            live >= quorum,
+            "this would halt the chain: only {live} of {size} validators would sign, and {quorum} \
+             must. Missing: {}. Nothing was sent; bring them up, or pass --force",
+            self.names()
+        );
+        Ok(())
+    }
+
+    pub fn warn(&self) {
+        if let (Some(margin), false) =
+            (self.live().checked_sub(self.after.quorum()), self.absent.is_empty())
+        {
+            let outlook = match margin {
+                0 => "one more failure would halt the chain".into(),
+                _ => format!("{margin} more may fail"),
+            };
+            eprintln!("warning: as things are, {} would not sign, and {outlook}", self.names());
+        }
+    }
+
+    /// With f + 1 complete validators, an honest one can always give a joiner any part of the state.
+    pub fn ensure_state_survives(&self) -> Result<()> {
+        let complete = self.reports.iter().flatten().filter(|it| it.health.complete).count();
+        let needed = self.after.faults() + 1;
+        ensure!(
+            complete >= needed,
+            "only {complete} of the validators that would remain hold the whole state, and \
+             {needed} must: wait until more are complete, or pass --force"
+        );
+        Ok(())
+    }
+
+    /// The word of those who are ready for a switch, which leaves the members as they are.
+    pub fn readiness(&self, chain: &ChainId, change: &Change) -> Result<Readiness> {
+        let words = self.reports.iter().map(|report| report.as_ref().ok()?.ready);
+        Readiness::gather(words, chain, change, self.after).map_err(|error| {
+            anyhow::anyhow!("{error}. Not ready: {}. Nothing was sent", self.names())
+        })
+    }
+}
+
+/// A validator that `is_in_place` keeps its key and its addresses. Any other has yet to be connected.
+async fn why_absent(
+    member: &Validator,
+    report: &Result<Report, NoReport>,
+    is_in_place: bool,
+    protocol: u32,
+) -> Option<String> {
+    let Report { build, health, .. } = match report {
+        Ok(report) => report,
+        Err(why) => return Some(why.to_string()),
+    };
+    if !build.speaks(protocol) {
+        Some(format!("runs {build}"))
+    } else if is_in_place {
+        (!health.signing).then(|| "not signing".into())
+    } else if !health.following {
+        Some("not in touch with the chain".into())
+    } else {
+        let is_reached = census::reaches_mesh(member).await;
+        (!is_reached).then(|| format!("nothing listens at {}", member.mesh_address))
+    }
+}

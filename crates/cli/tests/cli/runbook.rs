@@ -1,0 +1,95 @@
+//! Runs the runbook's recipes as they are written.
+
+use std::{fs, os::unix::fs::symlink, process::Command};
+
+use rustix::process::Signal;
+
+use crate::shell::{Running, Shell};
+
+const RUNBOOK: &str = include_str!("../../../../docs/runbook.md");
+/// Makes a build with the feature `next-protocol` play the release before it.
+const OLD_BUILD: (&str, &str) = ("KESTREL_WITHOUT_NEXT_PROTOCOL", "1");
+
+/// A node of the test network, as its operator has installed it.
+pub struct Machine {
+    home: String,
+    pub has_next_build: bool,
+    process: Option<Running>,
+}
+
+impl Machine {
+    pub fn start(shell: &mut Shell, node: usize) -> Self {
+        let mut machine =
+            Self { home: format!("net/node{node}"), has_next_build: false, process: None };
+        machine.restart(shell);
+        machine
+    }
+
+    pub fn restart(&mut self, shell: &mut Shell) {
+        self.process.take().into_iter().for_each(|it| assert!(it.stop(Signal::TERM).success()));
+        shell.variables.extend((!self.has_next_build).then(|| (OLD_BUILD.0, OLD_BUILD.1.into())));
+        self.process = Some(shell.start_node(&self.home, ""));
+        shell.variables.retain(|(name, _)| *name != OLD_BUILD.0);
+        shell.await_status(&self.home, |_| true);
+    }
+
+    pub fn process(&mut self) -> Running {
+        self.process.take().unwrap()
+    }
+
+    /// Runs each command under `heading` on this machine, with `blanks` filled in, and returns what
+    /// they printed. Only `systemctl` and the copying of binaries are imitated.
+    pub fn follow(&mut self, shell: &mut Shell, heading: &str, blanks: &[(&str, &str)]) -> String {
+        let section = RUNBOOK.split_once(&format!("# {heading}\n")).unwrap().1;
+        let section = section.split("\n#").next().unwrap().replace("\\\n", "");
+        let _ = fs::create_dir(shell.path("bin"));
+        let _ = symlink(env!("CARGO_BIN_EXE_kestrel"), shell.path("bin/kestrel"));
+        let mut printed = String::new();
+        for line in section.lines().filter_map(|line| line.strip_prefix("    ")) {
+            let line =
+                blanks.iter().fold(line.to_owned(), |line, (blank, it)| line.replace(blank, it));
+            match line.split(' ').collect::<Vec<_>>()[..] {
+                ["systemctl", "restart", "kestrel"] => self.restart(shell),
+                ["install", from, _] => self.has_next_build = from == "target/release/kestrel",
+                ["cp", "/usr/local/bin/kestrel", _] => {}
+                _ => {
+                    let path = format!("{}:/usr/bin:/bin", shell.path("bin").display());
+                    let mut sh = Command::new("timeout");
+                    sh.args(["120", "sh", "-ec", &line]).current_dir(shell.path("")).env_clear();
+                    let output =
+                        sh.env("PATH", path).env("KESTREL_HOME", &self.home).output().unwrap();
+                    printed += &String::from_utf8_lossy(&[output.stdout, output.stderr].concat());
+                    assert!(output.status.success(), "{line}: {printed}");
+                }
+            }
+        }
+        printed
+    }
+}
+
+/// A running test network whose first two governors' keys are `alice.key` and `bob.key`.
+pub fn network(validators: usize, followers: usize) -> (Shell, Vec<Machine>) {
+    let mut shell = Shell::new();
+    let (size, port) =
+        (format!("--validators {validators} --followers {followers}"), shell.base_port);
+    shell.ok(&format!("testnet net {size} --accounts 300 --epoch-blocks 6 --base-port {port}"));
+    for (index, name) in ["alice.key", "bob.key"].into_iter().enumerate() {
+        fs::copy(shell.path(&format!("net/governance/{index}.key")), shell.path(name)).unwrap();
+    }
+    let machines =
+        (0..validators + followers).map(|node| Machine::start(&mut shell, node)).collect();
+    await_margin(&shell, 0..validators + followers, (validators as i64 - 1) / 3);
+    (shell, machines)
+}
+
+#[track_caller]
+pub fn await_margin(shell: &Shell, nodes: impl IntoIterator<Item = usize>, margin: i64) {
+    for node in nodes {
+        shell.await_status(&format!("net/node{node}"), |status| status["quorum_margin"] == margin);
+    }
+}
+
+#[track_caller]
+pub fn await_log(shell: &Shell, node: usize, text: &str) {
+    crate::shell::eventually(|| shell.read(&format!("net/node{node}.log")).contains(text));
+}

@@ -1,0 +1,156 @@
+//! Who is signing, and changes of the validators and the governors.
+
+use rustix::process::Signal;
+
+use crate::{
+    runbook::{await_log, await_margin, network},
+    shell::{Shell, eventually},
+};
+
+const GOVERNORS: &str = "--home net/node0 --key alice.key --key bob.key";
+
+fn mesh_key(shell: &Shell, node: usize) -> String {
+    shell.json("net/genesis.json")["validators"][node]["mesh_key"].as_str().unwrap().into()
+}
+
+fn changes_so_far(shell: &Shell) -> u64 {
+    shell.get(0, "/v1/validators").1["next_serial"].as_u64().unwrap()
+}
+
+#[test]
+fn every_node_knows_who_is_missing_while_the_chain_runs_and_when_it_has_halted() {
+    let (mut shell, mut machines) = network(4, 1);
+    let address = format!("127.0.0.1:{}", shell.base_port + 3 * 3 + 1);
+    let hung = machines[3].process();
+    hung.signal(Signal::STOP);
+    await_margin(&shell, [0, 1, 2, 4], 0);
+    let are_unreachable = |shell: &Shell, node: usize, count: usize| {
+        let overview = shell.get(node as u16, "/v1/overview").1;
+        let missing = overview["missing"].as_array().unwrap();
+        missing.len() == count && missing.iter().all(|it| it["connected"] == false)
+    };
+    for node in [0, 4] {
+        eventually(|| are_unreachable(&shell, node, 1));
+        let list = machines[node].follow(&mut shell, "Watch the quorum", &[]);
+        let missing: Vec<_> = list.lines().filter(|line| line.contains("UNREACHABLE")).collect();
+        assert!(missing.len() == 1 && missing[0].contains(&mesh_key(&shell, 3)), "{list}");
+        let status = shell.ok(&format!("status --home net/node{node}"));
+        assert!(status.contains("one more failure halts") && status.contains(&address), "{status}");
+        let metrics = shell.text(node as u16, "GET", "/metrics").1;
+        assert!(metrics.contains("\nkestrel_quorum_margin 0"), "{metrics}");
+        assert!(metrics.contains(&format!("address=\"{address}\"}} 1")), "{metrics}");
+        await_log(&shell, node, &format!("({address}); one more failure halts the chain"));
+    }
+
+    machines[2].process().stop(Signal::KILL);
+    await_margin(&shell, [0, 1, 4], -1);
+    eventually(|| are_unreachable(&shell, 4, 2));
+    assert_eq!(shell.ok("validator list --home net/node4").matches("UNREACHABLE").count(), 2);
+
+    hung.signal(Signal::CONT);
+    machines[2].restart(&mut shell);
+    await_margin(&shell, 0..5, 1);
+    await_log(&shell, 0, "all validators are signing");
+}
+
+#[test]
+fn a_change_that_would_halt_the_chain_is_refused_unless_forced() {
+    let (shell, mut machines) = network(5, 1);
+    shell.ok("init --home absent --genesis net/genesis.json --host 127.0.0.1 --base-port 1");
+    shell.write("absent.json", shell.ok("validator candidate --home absent"));
+    let candidate = "validator candidate --home net/node5";
+    shell.write("walled.json", shell.ok(&format!("{candidate} --mesh-address 127.0.0.1:1")));
+    shell.write("good.json", shell.ok(candidate));
+    machines[4].process().stop(Signal::KILL);
+    await_margin(&shell, 0..4, 0);
+
+    shell.fails(
+        &format!("validator add absent.json {GOVERNORS}"),
+        "only 4 of 6 validators would sign, and 5 must",
+    );
+    shell
+        .fails(&format!("validator add walled.json {GOVERNORS}"), "nothing listens at 127.0.0.1:1");
+    let elsewhere = "--mesh-address 127.0.0.1:1 --state-address 127.0.0.1:2";
+    shell.fails(
+        &format!("validator move {} {elsewhere} {GOVERNORS}", mesh_key(&shell, 1)),
+        "would halt",
+    );
+    assert_eq!(changes_so_far(&shell), 0);
+
+    let added = shell.output(&format!("validator add good.json {GOVERNORS}"));
+    let warning = String::from_utf8(added.stderr).unwrap();
+    assert!(added.status.success() && warning.contains("one more failure"), "{warning}");
+    await_log(&shell, 5, "this node is now a validator");
+    await_log(&shell, 0, "change 0: add");
+    await_log(&shell, 0, "6 validators, of which 5 must sign");
+
+    // Five of seven are a quorum, and five of eight are not.
+    shell.await_status("net/node5", |status| status["voting"] == true);
+    shell.ok(&format!("validator add absent.json {GOVERNORS}"));
+    shell.ok("init --home other --genesis net/genesis.json --host 127.0.0.1 --base-port 4");
+    shell.write("other.json", shell.ok("validator candidate --home other"));
+    shell.fails(&format!("validator add other.json {GOVERNORS}"), "--force");
+    shell.ok(&format!("validator add other.json {GOVERNORS} --force"));
+    await_margin(&shell, [0], -1);
+}
+
+#[test]
+fn a_key_is_rotated_as_the_runbook_says() {
+    let (mut shell, mut machines) = network(4, 0);
+    let old = mesh_key(&shell, 3);
+    shell.write("same.json", shell.ok("validator candidate --home net/node3"));
+    shell.fails(&format!("validator replace {old} same.json {GOVERNORS}"), "already has");
+
+    let printed = machines[3].follow(&mut shell, "Rotate a validator's key", &[("MESH_KEY", &old)]);
+    assert!(printed.contains("another node answers"), "{printed}");
+    shell
+        .await_status("net/node3", |status| status["voting"] == true && status["complete"] == true);
+    await_margin(&shell, 0..4, 1);
+    assert!(!shell.ok("validator list --home net/node0").contains(&old));
+
+    // No block is final without the new key now.
+    machines[1].process().stop(Signal::KILL);
+    let friend = shell.ok("keygen friend.key");
+    shell.ok(&format!("send --home net/node3 --key net/spenders/0.key --to {friend} --amount 5"));
+}
+
+#[test]
+fn the_governors_are_replaced_as_the_runbook_says() {
+    let (mut shell, mut machines) = network(4, 0);
+    let [x, y, z] = ["x", "y", "z"].map(|name| shell.ok(&format!("keygen {name}.key")));
+    let by = |keys: &str| {
+        format!("validator governors --governor {x} --threshold 1 --home net/node0 {keys}")
+    };
+    shell.fails(&by("--key alice.key"), "1 of the 2 approvals");
+    shell.fails(&by("--key x.key --key y.key"), "not a governance key");
+    shell.fails(
+        &format!("validator governors --governor {x} --threshold 2 {GOVERNORS}"),
+        "threshold",
+    );
+    shell.ok(&by("--key alice.key --key bob.key --out stale.json"));
+    assert_eq!(changes_so_far(&shell), 0);
+
+    let blanks = [("ADDRESS1", &*x), ("ADDRESS2", &*y), ("ADDRESS3", &*z)];
+    machines[0].follow(&mut shell, "Replace the governors", &blanks);
+    assert!(shell.ok("validator list --home net/node0").contains(&format!("any 2 of {x} {y} {z}")));
+    shell.fails(&by("--key alice.key --key bob.key"), "not a governance key");
+    shell.fails("validator submit stale.json --home net/node0", "already used");
+    // The old governors sign for the right number and base, with a file that calls them the governors.
+    shell.ok(&by("--out forged.json"));
+    let mut forged = shell.json("forged.json");
+    forged.as_object_mut().unwrap().remove("governors_in_office");
+    shell.write("forged.json", forged.to_string());
+    shell.ok("validator sign forged.json --home net/node0 --key alice.key --key bob.key");
+    shell.fails("validator submit forged.json --home net/node0", "does not hold");
+
+    // Every node is restarted after the handover, and the new governors sign with no network.
+    await_log(&shell, 3, "a new validator set is in office");
+    machines.iter_mut().for_each(|machine| machine.restart(&mut shell));
+    shell.ok(&by("--out change.json"));
+    for key in ["z.key", "y.key"] {
+        shell.ok(&format!("validator sign change.json --genesis net/genesis.json --key {key}"));
+    }
+    shell.ok("validator submit change.json --home net/node2");
+    assert!(shell.ok("validator list --home net/node2").contains(&format!("any 1 of {x}\n")));
+    shell.ok(&format!("balance {x} --home net/node1"));
+}

@@ -1,0 +1,162 @@
+//! Which build a node runs, and whether two nodes can work together. No I/O.
+//!
+//! Every request, and every refusal for this reason, carries a [`Greeting`]. Two nodes work together
+//! if both speak the protocol in force, which is the newer of the two that they know to be. So a
+//! node that is behind is let in to learn of a switch, provided that it can follow it.
+
+use std::{
+    collections::HashSet,
+    fmt,
+    ops::RangeInclusive,
+    sync::LazyLock,
+    time::{Duration, Instant},
+};
+
+use serde::{Deserialize, Serialize};
+
+const MAX_VERSION_LEN: usize = 40;
+/// A mismatch is logged once for each build in this time, and for so many builds at most.
+const REPORT_EVERY: Duration = Duration::from_mins(10);
+const REPORTED_BUILDS: usize = 32;
+
+/// A release of the node, and the protocols that it speaks.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Build {
+    /// Such as `0.2.0`.
+    pub version: String,
+    /// A release that brings a protocol also speaks the one before.
+    pub protocols: RangeInclusive<u32>,
+}
+
+impl Build {
+    /// The one that is running.
+    pub fn this() -> &'static Self {
+        static THIS: LazyLock<Build> = LazyLock::new(|| {
+            let version = env!("CARGO_PKG_VERSION");
+            // With this variable, one binary can play both releases in a test.
+            #[cfg(feature = "next-protocol")]
+            if std::env::var_os("KESTREL_WITHOUT_NEXT_PROTOCOL").is_none() {
+                return Build { version: format!("{version}+next"), protocols: 1..=2 };
+            }
+            Build { version: version.into(), protocols: 1..=1 }
+        });
+        &THIS
+    }
+
+    /// Whether it can take part in a chain on which `protocol` is in force.
+    pub fn speaks(&self, protocol: u32) -> bool {
+        self.protocols.contains(&protocol)
+    }
+}
+
+impl fmt::Display for Build {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (version, oldest, newest) =
+            (self.version.escape_debug(), self.protocols.start(), self.protocols.end());
+        match oldest == newest {
+            true => write!(f, "{version} (protocol {oldest})"),
+            false => write!(f, "{version} (protocols {oldest} to {newest})"),
+        }
+    }
+}
+
+/// What a node says of itself: `VERSION OLDEST NEWEST IN_FORCE`. Later releases may add words.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Greeting {
+    pub build: Build,
+    pub in_force: u32,
+}
+
+impl Greeting {
+    /// That of this build, on a chain that is known to have reached `protocol`.
+    pub fn own(protocol: u32) -> Self {
+        let build = Build::this().clone();
+        Self { in_force: protocol.max(*build.protocols.start()), build }
+    }
+
+    pub fn encode(&self) -> String {
+        let Build { version, protocols } = &self.build;
+        format!("{version} {} {} {}", protocols.start(), protocols.end(), self.in_force)
+    }
+
+    /// `None` also for the releases before 0.2.0, which knew of no protocols.
+    pub fn parse(text: &str) -> Option<Self> {
+        let mut words = text.split(' ');
+        let version = words.next().filter(|it| it.len() <= MAX_VERSION_LEN)?.into();
+        let mut number = || words.next()?.parse().ok();
+        Some(Self {
+            build: Build { version, protocols: number()?..=number()? },
+            in_force: number()?,
+        })
+    }
+
+    pub fn fits(&self, other: &Self) -> bool {
+        let in_force = self.in_force.max(other.in_force);
+        self.build.speaks(in_force) && other.build.speaks(in_force)
+    }
+
+    /// The rest of a sentence about a peer that does not fit.
+    pub fn mismatch(&self, other: Option<&Self>) -> String {
+        let own = &self.build;
+        let Some(Self { build, in_force }) = other else {
+            return format!("runs a release before 0.2.0, and this node {own}: upgrade that node");
+        };
+        let in_force = self.in_force.max(*in_force);
+        let (who, says) =
+            if own.speaks(in_force) { ("that", "") } else { ("this", "it says that ") };
+        format!(
+            "runs {build} and this node {own}, but {says}the chain is at protocol {in_force}: upgrade {who} node"
+        )
+    }
+}
+
+/// The mismatches that were logged lately.
+#[derive(Default)]
+pub(crate) struct Reported(Option<Instant>, HashSet<Option<Build>>);
+
+impl Reported {
+    pub fn is_news(&mut self, other: Option<&Greeting>, now: Instant) -> bool {
+        if self.0.is_none_or(|since| now - since >= REPORT_EVERY) {
+            *self = Self(Some(now), HashSet::new());
+        }
+        self.1.len() < REPORTED_BUILDS && self.1.insert(other.map(|it| it.build.clone()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn greeting(text: &str) -> Greeting {
+        Greeting::parse(text).unwrap()
+    }
+
+    #[test]
+    fn neighbouring_releases_fit_until_the_switch() {
+        let [old, new, switched, later] =
+            ["0.2.0 1 1 1", "0.3.0 1 2 1", "0.3.0 1 2 2", "0.4.0 2 3 2 more"].map(greeting);
+        for (one, other, fit) in [
+            (&old, &new, true),
+            (&new, &switched, true),
+            (&new, &later, true),
+            (&old, &switched, false),
+            (&old, &later, false),
+        ] {
+            assert_eq!((one.fits(other), other.fits(one)), (fit, fit));
+        }
+        assert!(old.mismatch(Some(&switched)).ends_with("protocol 2: upgrade this node"));
+        assert!(switched.mismatch(Some(&old)).ends_with("protocol 2: upgrade that node"));
+        assert_eq!(Greeting::parse("1"), None);
+        assert_eq!(greeting(&switched.encode()), switched);
+    }
+
+    #[test]
+    fn a_stranger_cannot_fill_the_log() {
+        let (mut reported, start) = (Reported::default(), Instant::now());
+        let mut lines = |at| {
+            let builds = (0..1000).map(|number| greeting(&format!("{} 9 9 9", number / 2)));
+            builds.filter(|it| reported.is_news(Some(it), at)).count()
+        };
+        assert_eq!([start, start, start + REPORT_EVERY].map(&mut lines), [32, 0, 32]);
+    }
+}
