@@ -4,8 +4,8 @@
 import { ApiError, ConflictError, InputError, VerificationError } from "./errors.js";
 import { Http, sleep } from "./http.js";
 
-/** A node that takes longer than a block for each answer cannot keep a client up to date. */
-const SLOW_MS = 1000;
+/** With slower answers, a client that is behind would not get through four blocks a second. */
+const SLOW_MS = 250;
 /** A node goes behind the others for this many times as long as it kept the client waiting. */
 const PENALTY_FACTOR = 8;
 /** And for so long after a lie, or a refusal that is not retryable. Well within a call's 30 s. */

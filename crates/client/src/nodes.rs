@@ -11,8 +11,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::{Client, Error, ErrorCode, ErrorKind};
 
-/// A node that takes longer than a block for each answer cannot keep a client up to date.
-const SLOW: Duration = Duration::from_secs(1);
+/// With slower answers, a client that is behind would not get through four blocks a second.
+const SLOW: Duration = Duration::from_millis(250);
 /// A node goes behind the others for this many times as long as it kept the client waiting.
 const PENALTY_FACTOR: u32 = 8;
 /// And for so long after a lie, or a refusal that is not retryable.

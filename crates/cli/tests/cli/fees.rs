@@ -47,6 +47,28 @@ fn fees_are_burned_and_what_cannot_pay_them_is_parked() {
 }
 
 #[test]
+fn a_founder_is_shown_the_accounts_and_the_fees_of_a_new_genesis() {
+    let shell = Shell::with_testnet("");
+    for node in 0..4 {
+        shell.write(
+            &format!("c{node}"),
+            shell.ok(&format!("validator candidate --home net/node{node}")),
+        );
+    }
+    let owner = shell.ok("keygen owner.key");
+    shell.write("accounts.csv", format!("address,balance\n{owner},500\n"));
+    let line = format!(
+        "genesis c0 c1 c2 c3 --accounts-file accounts.csv --governor {owner} --threshold 1"
+    );
+    let output = shell.output(&format!("{line} --transfer-fee 1 --account-fee 100"));
+    let told = "1 accounts, with a supply of 500\nfees: 1 a transfer, and 100 more if it makes an account\n";
+    assert!(output.stderr.starts_with(told.as_bytes()), "{output:?}");
+    let genesis: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(genesis["fees"], serde_json::json!({"transfer": "1", "account": "100"}));
+    shell.fails(&format!("{line} --account-fee 500"), "the fees leave nothing");
+}
+
+#[test]
 fn fees_are_part_of_the_chain_id_and_must_be_payable() {
     let shell = Shell::with_testnet("--transfer-fee 3");
     let mut genesis = shell.json("net/genesis.json");
