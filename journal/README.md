@@ -90,6 +90,9 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Transfers that never apply](mempool-junk.md) | Judge each batch by a sample of four, which nobody without funds can pass. Review what lingers |
 | [A transfer keeps its place](keeping-a-place.md) | A second copy gives a transfer more time at a leader, and does not send it to the back |
 | [Paid once](paid-once.md) | Each payment has a signature of its own, and a receipt needs those bytes in a final block |
+| [Fees](fees.md) | Two fixed fees, paid by the sender and burned. The mempool reads a recipient only for a transfer that lingers |
+| [Streams of payments](payment-streams.md) | One event for every block, and never a step over one. Clients verify whole blocks, since only those show that nothing was left out |
+| [Clients that get past bad nodes](client-failover.md) | Nodes are ranked by the time that they have wasted, and four lies that verify are met one by one |
 | [One core, in the order of urgency](one-core.md) | A runtime for each urgency, and queries in batches. Shedding them did harm |
 | [The HTTP server](http-api.md) | An accept loop of our own, with budgets in bytes |
 
@@ -104,6 +107,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Planted bugs](planted-bugs.md) | Each promise has a bug that one named check must catch. With the gaps that they showed, and the survivors of `cargo-mutants` |
 | [Faults that meet partial state](faults-on-partial-state.md) | Half the validators of a drawn run hold part of the state. With a stricter `fresh`, colluders, and a power cut that undoes names |
 | [Running it as an operator would](operating.md) | Under real systemd and Prometheus, a halted chain looked healthy and the unit gave up too soon. A full disk warns, and ends in one clear line |
+| [Warnings about the host](host-warnings.md) | The disk and the clock are judged by the last 24 blocks, with no trial. The container files are untried |
 | [Mistakes that cannot be undone](irreversible-mistakes.md) | Addresses have a checksum, and input that is well formed but probably wrong is refused |
 | [Attacking the mends](attacking-the-mends.md) | A payment that is resumed or retried must be named. With six other defects, and what held |
 | [Attacking freshness](attacking-freshness.md) | After a start or a pause a poll needs a quorum. One unit of money could take all of a leader's room. With what held |

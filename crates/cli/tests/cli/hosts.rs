@@ -34,14 +34,23 @@ fn a_node_names_what_is_wrong_with_its_host_for_as_long_as_that_lasts() {
 
 #[test]
 fn a_node_warns_when_its_peers_are_faster_than_its_disk() {
+    warns_behind(Gate::on_reads, "slow_reads");
+}
+
+#[test]
+fn a_node_warns_when_the_state_of_blocks_waits_for_its_disk() {
+    warns_behind(Gate::on_writes, "slow_writes");
+}
+
+fn warns_behind(gate: fn(&Shell) -> Gate, code: &str) {
     let mut shell = Shell::new();
     let port = shell.base_port;
     shell.ok(&format!("testnet net --validators 4 --accounts 50000 --base-port {port}"));
     let _others = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
     let _node = start_gated(&mut shell, "net/node3", "");
     shell.await_status("net/node3", |it| it["complete"] == true && it["ready"] == true);
-    let (_gate, _load) = (Gate::on_reads(&shell), Load::start(&shell, 0, 50));
-    shell.await_status("net/node3", |status| warns(status, "slow_reads"));
+    let (_gate, _load) = (gate(&shell), Load::start(&shell, 0, 50));
+    shell.await_status("net/node3", |status| warns(status, code));
 }
 
 /// No container is involved. Paths, host names and ports are replaced by ones of this machine.
