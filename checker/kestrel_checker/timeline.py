@@ -65,7 +65,7 @@ class Condition:
     @property
     def byzantine(self) -> bool:
         """Whether it may sign, stamp, send and withhold anything, and report none of it."""
-        named_only = ("starve", "no_block", "late_block")
+        named_only = ("starve", "no_block", "late_block", "junk_block")
         return not self.modes.isdisjoint(["byzantine", "collude", *named_only, *BEHAVIOURS])
 
     @property

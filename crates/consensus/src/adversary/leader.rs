@@ -6,7 +6,10 @@ use commonware_consensus::{marshal::coding::types::CodedBlock, types::Round};
 use commonware_cryptography::Digested;
 use commonware_parallel::Sequential;
 use futures::{FutureExt, future::BoxFuture};
-use kestrel_ledger::{Block, Certificate, Header, Transition, ValidatorSet};
+use kestrel_ledger::{
+    Address, Block, Certificate, Header, MAX_TRANSFERS, Signature, Transfer, Transition,
+    ValidatorSet,
+};
 use kestrel_trie::{Hash, Key};
 use rand::RngExt;
 
@@ -78,6 +81,14 @@ pub(super) fn stamped(block: &Block, timestamp: u64) -> Block {
     Block::seal(Header { timestamp, ..block.header().clone() }, block.transfers().to_vec())
 }
 
+fn forged_transfers() -> Vec<Transfer> {
+    let forge = |nonce| {
+        let [from, to] = rand::random::<[_; 2]>().map(Address);
+        Transfer { from, to, amount: 1, nonce, signature: Signature([0; 64]) }
+    };
+    (0..MAX_TRANSFERS as u64).map(forge).collect()
+}
+
 pub(super) async fn encode(block: Block, set: &ValidatorSet) -> Coded {
     let digest = Block::digest(&block).into();
     let block = Digested::precomputed(Arc::new(block), digest);
@@ -113,6 +124,11 @@ impl Host for Leader {
                 );
                 transition = Transition::forged(parent.header(), block.header());
                 adversary.plan.did(Behaviour::BadRoot, round);
+            }
+            if adversary.plan.has(Behaviour::JunkBlock, round) {
+                block = Block::seal(block.header().clone(), forged_transfers());
+                transition = Transition::forged(parent.header(), block.header());
+                adversary.plan.did(Behaviour::JunkBlock, round);
             }
             let mut second = None;
             if adversary.plan.has(Behaviour::TwoBlocks, round) {
