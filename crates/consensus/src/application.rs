@@ -44,6 +44,9 @@ pub trait Application: Send + Sync + 'static {
     /// first 64 bits as these. That may be false. A few such calls run at a time.
     fn read_ahead(&self, turn: Turn, keys: Vec<Key>) -> impl Future<Output = ()> + Send;
 
+    /// For about how many keys this node would have to ask its peers, were it to execute `block` now.
+    fn keys_to_fetch(&self, block: Arc<Block>) -> impl Future<Output = usize> + Send;
+
     /// Checks a block's header and signatures, and computes its state root from verified data.
     /// `set` signs the block. `ancestors` begins with the parent, which it always has at hand.
     ///

@@ -25,6 +25,7 @@ pub(crate) trait Host: Send + Sync {
         turn: ComingTurn,
     ) -> Call<()>;
     fn read_ahead(&self, turn: Turn, keys: Vec<Key>) -> Call<()>;
+    fn keys_to_fetch(&self, block: Arc<Block>) -> Call<usize>;
     fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Call<Verdict>;
     fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) -> Call<()>;
     fn observe(&self, event: Event);
@@ -79,6 +80,10 @@ impl<A: Application> Host for Hosted<A> {
 
     fn read_ahead(&self, turn: Turn, keys: Vec<Key>) -> Call<()> {
         self.call(|node| async move { node.read_ahead(turn, keys).await })
+    }
+
+    fn keys_to_fetch(&self, block: Arc<Block>) -> Call<usize> {
+        self.call(|node| async move { node.keys_to_fetch(block).await })
     }
 
     fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Call<Verdict> {

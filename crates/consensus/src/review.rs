@@ -249,6 +249,7 @@ impl Reviews {
             unfinished
         });
         if let Some(sample) = review.sample() {
+            review.notarized_at.get().inspect(|_| self.hints.executed(sample.transfers));
             let mut block_size = self.block_size.lock();
             block_size.record(review.round, sample);
             self.status.block_limit.store(block_size.best(), Relaxed);
@@ -324,6 +325,12 @@ impl Reviews {
                 self.pace.lock().saw(block.height(), review.seen);
             }
             self.block_size.lock().saw_block();
+            review.waits_for(Abstention::Oversized);
+            tokio::select! {
+                biased;
+                () = self.becomes_affordable(&block) => {}
+                () = self.certified.any_of(std::slice::from_ref(&commitment)) => {}
+            }
             review.is_placed.send_replace(true);
             self.hints.proposed(round);
             review.waits_for(Abstention::Executing);
@@ -347,14 +354,23 @@ impl Reviews {
         let ((parent, transition), synced) = futures::try_join!(execute, store)?;
         let executed = Executed::new(&synced, parent.header(), transition).ok_or(Invalid::Root)?;
 
-        self.hints.executed(block.transfers().len());
-
         // Clocks differ, so ours may hold back our part in a notarization and nothing after it.
         if block.header().timestamp > (SystemTime::now() + MAX_CLOCK_SKEW).epoch_millis() {
             review.waits_for(Abstention::Timestamp);
             self.certified.any_of(&[commitment]).await;
         }
         Ok(executed)
+    }
+
+    /// Waits until hints have left no more of the block's paths to fetch than a block is expected to
+    /// have. A leader's word must not fill a joiner's link, or the next blocks' paths come late.
+    async fn becomes_affordable(&self, block: &Arc<Block>) {
+        let expected = self.hints.expected_keys();
+        while 2 * block.transfers().len() > expected
+            && self.host.keys_to_fetch(block.clone()).await > expected
+        {
+            sleep(self.timing.reading()).await;
+        }
     }
 
     fn time_after_parent(&self, review: &Review, parent: Commitment) {

@@ -180,6 +180,13 @@ impl Application for Validator {
         }
     }
 
+    async fn keys_to_fetch(&self, block: Arc<Block>) -> usize {
+        let (syncer, lacking) = (self.state.syncer.clone(), 1.0 - self.state.store.progress());
+        let Some(head) = self.state.head().filter(|_| lacking > 0.0) else { return 0 };
+        let unread = blocking(move || syncer.not_in_memory(&head, &block.keys()).len()).await;
+        (unread as f64 * lacking) as usize
+    }
+
     async fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Verdict {
         self.ensure_protocol_is_spoken(&set, block.height()).await;
         match self.judge(block, set, ancestors).await {

@@ -156,6 +156,10 @@ impl Host for Leader {
         self.host.read_ahead(turn, keys)
     }
 
+    fn keys_to_fetch(&self, block: Arc<Block>) -> BoxFuture<'static, usize> {
+        self.host.keys_to_fetch(block)
+    }
+
     fn caught_up(&self) -> BoxFuture<'static, ()> {
         self.host.caught_up()
     }

@@ -146,7 +146,12 @@ impl<S: Sender<PublicKey = PublicKey>> Hints<S> {
         quota.proposed(round);
     }
 
-    /// Records that a block of so many transfers was valid.
+    /// The most keys that the next block is expected to have.
+    pub fn expected_keys(&self) -> usize {
+        self.quota.lock().keys_of(1)
+    }
+
+    /// Records that a block of so many transfers was notarized.
     pub fn executed(&self, transfers: usize) {
         self.quota.lock().executed(transfers);
     }

@@ -44,8 +44,13 @@ impl Quota {
 
     /// The most keys for one turn.
     pub fn keys(&self) -> usize {
+        self.keys_of(BLOCKS)
+    }
+
+    /// The most keys that so many blocks are expected to have.
+    pub fn keys_of(&self, blocks: usize) -> usize {
         let transfers = self.block_size.map_or(MAX_TRANSFERS, |size| GROWTH * size);
-        (BLOCKS * 2 * transfers.min(MAX_TRANSFERS)).max(MAX_HINT_KEYS)
+        (blocks * 2 * transfers.min(MAX_TRANSFERS)).max(MAX_HINT_KEYS)
     }
 
     /// Counts a hint that is allowed, and whose signature holds.
@@ -60,7 +65,7 @@ impl Quota {
         self.turns.entry(round).or_default().is_proposed = true;
     }
 
-    /// Records the size of a valid block. Any leader can make a large one that is not valid.
+    /// Records the size of a notarized block. Any leader can propose a large one at no cost.
     pub fn executed(&mut self, transfers: usize) {
         self.block_size = Some(transfers.max(self.block_size.unwrap_or(0) * 7 / 8));
     }

@@ -41,6 +41,8 @@ pub struct Behaviour {
     /// The same, but before the parent of its block is here.
     pub hints_early: AtomicBool,
     pub lacks_data: AtomicBool,
+    /// It would have to fetch every key of a block.
+    pub is_blank: AtomicBool,
     /// It reaches validators, but nobody tells it of blocks that it has missed.
     pub is_uninformed: AtomicBool,
     pub proposes_wrong_root: AtomicBool,
@@ -144,6 +146,10 @@ impl Application for TestNode {
 
     async fn read_ahead(&self, _: kestrel_consensus::Turn, keys: Vec<Key>) {
         self.record.lock().hinted.entry(self.index).or_default().extend(keys);
+    }
+
+    async fn keys_to_fetch(&self, block: Arc<Block>) -> usize {
+        2 * block.transfers().len() * usize::from(self.behaviour.is_blank.load(SeqCst))
     }
 
     async fn execute(&self, block: Arc<Block>, set: ValidatorSet, mut line: Ancestors) -> Verdict {

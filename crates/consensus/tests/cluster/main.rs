@@ -127,6 +127,25 @@ async fn neither_leaders_that_send_no_block_nor_a_halt_shrink_the_next_block() {
 }
 
 #[tokio::test]
+async fn a_joiner_fetches_for_an_oversized_block_only_once_a_quorum_has_voted_for_it() {
+    let network = running(7, 1000).await;
+    network.blocks(8).await;
+    network.behaviour(6).is_blank.store(true, SeqCst);
+    network.behaviour(0).proposes_wrong_root.store(true, SeqCst);
+    network.behaviour(0).transfers.store(MAX_TRANSFERS, SeqCst);
+    let gave_up =
+        |log: &Log| log.abstentions.contains(&(6, kestrel_consensus::Abstention::Oversized));
+    network.until("the joiner has let a block go", gave_up).await;
+
+    network.behaviour(0).proposes_wrong_root.store(false, SeqCst);
+    let has_executed_a_large_one = |log: &Log| {
+        let mut large = log.finals.values().filter(|(block, _)| !block.transfers().is_empty());
+        large.any(|(block, _)| log.executed.contains(&(6, block.digest())))
+    };
+    network.until("it has executed a large block", has_executed_a_large_one).await;
+}
+
+#[tokio::test]
 async fn a_wrong_root_gets_no_honest_vote() {
     let network = running(4, 1000).await;
     network.behaviour(0).proposes_wrong_root.store(true, SeqCst);
