@@ -111,6 +111,6 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Mistakes that cannot be undone](irreversible-mistakes.md) | Addresses have a checksum, and input that is well formed but probably wrong is refused |
 | [Attacking the mends](attacking-the-mends.md) | A payment that is resumed or retried must be named. With six other defects, and what held |
 | [Attacking freshness](attacking-freshness.md) | After a start or a pause a poll needs a quorum. One unit of money could take all of a leader's room. With what held |
-| [Attacking the pipeline](attacking-the-pipeline.md) | No wrong answer and no lost data, but six ways to take the chain's capacity or a joiner's. Four addresses left 28% of payments final |
+| [Attacking the pipeline](attacking-the-pipeline.md) | No wrong answer and no lost data, but eight ways to take the chain's capacity or a joiner's. Four addresses left 28% of payments final |
 | [Attacking the store](attacking-the-store.md) | Note the synced frame before deleting files, and recover from every run. With twelve other defects, and what held |
 | [A second reading](second-reading.md) | One validator could stop the relays, and a leader could have a made-up chain executed. With what held |

@@ -1,10 +1,10 @@
 # Attacking hints, the size rule and the mempool's shares
 
-**No attack gave a wrong answer or lost data, but six took the chain's capacity or a joiner's, and each cause was removed.**
+**No attack gave a wrong answer or lost data, but eight took the chain's capacity or a joiner's, and each cause was removed.**
 In the worst, four addresses that paid nothing left 1,385 of 5,000 transfers a second final. Now 4,961 are.
-Five of the six had one form: a rule learned from a measurement that the attacker could make for it.
+Most had one form: a rule learned from a measurement that the attacker could make for it.
 
-Runs are on one shared machine of 32 cores at a load average of 35 to 90, unpinned, one run each.
+Runs are on one shared machine of 32 cores at a load average of 35 to 160, unpinned, one run each.
 
 | Attacker | What it did | Before | Now | Kept as |
 |---|---|---|---|---|
@@ -14,6 +14,8 @@ Runs are on one shared machine of 32 cores at a load average of 35 to 90, unpinn
 | A third of the leaders | Announced a block and sent it 2 s later | A size limit of 2,375 in the rule's model | 40,000 | a test of `block_size` |
 | Two leaders of seven | The same, 1.5 s later | A joiner's fill had 6 to 32% of its cores | All of them, from its fourth second | `attacks/leaders-late`, a test of `duty` |
 | One validator | Gave false hints, and served only complete nodes | A joiner answered 19 of 60 queries | 60 | the simulation `slow_disks` |
+| Two leaders of seven | Proposed 40,000 forged transfers | A joiner cast 81% of its votes on time, and was never on duty | All on time | `attacks/leaders-junk` |
+| Three peers of nine | Drew the fill's chunks, and lied to its probes | A fill took 28.7 s in place of 12.6 | 14.9 s | the simulation `fill` |
 
 ## Junk shrank the blocks
 
@@ -58,6 +60,27 @@ A hint of four times a block's keys is within its quota, and makes a disk late t
 A node that had turned to its peers [read for nobody](slow-disks.md), for up to 128 s. It now reads up to 32 keys at a time for a node that lacks them. Each costs 4 ms of its budget for serving, which is shared fairly among the callers.
 To judge hints apart from blocks would not do: a large block with a wrong root has the same effect, and is as cheap.
 
+## A forged block filled a joiner's link
+
+A joiner asked for the paths of any proposal, while it checked the signatures beside that. A block of 40,000 forged transfers between random accounts costs its leader nothing, and has 13 times the keys of a block of 3,000.
+Full nodes refused it within 0.4 s and the next leader went on, but the joiner's 200 Mbit/s were still busy, and it also stored what came: its state grew to 463 MB in a minute, against 129 MB now.
+With 50 ms between the nodes its votes were just in time (921 ms at the 99th percentile), and with 150 ms a fifth were late.
+
+| Option | |
+|---|---|
+| Check the signatures first, or a sample of the senders | Reasoned. One funded key can sign for 40,000 recipients, under a wrong root |
+| Cancel the fetch when the view fails | Reasoned. All requests have gone out by then |
+| Make size a rule of validity | Reasoned. Validators know different recent blocks, so they could disagree |
+| **Wait for the quorum's votes if more keys are lacking than twice a recent block has** | Chosen. Keys that hints have brought do not count, and a complete node never waits |
+
+Only notarized blocks now count as recent, also for the quota of hints. Otherwise a leader could double that figure in each turn with valid blocks that it never lets become final.
+The price is that an honest block which is over twice the recent size, and was not hinted, fails if the quorum needs a joiner. The size rule then makes the next one smaller.
+
+## Peers could feign a queue, or hide one
+
+The fill measures its link's queue by the median of five probes, and each probe went to the peer that got the next chunk. Near peers that say they are idle get most chunks. By delaying their probes they made
+a fill 2.3 to 3.3 times slower in the simulation. By claiming the queue's time as their own they let it grow, and a query's median rose from 127 to 199 ms. With all peers probed in turn, those figures are 1.15 times and 137 ms.
+
 ## What held
 
 These were read for an attack, and none was found.
@@ -67,11 +90,15 @@ These were read for an attack, and none was found.
 - **The log and the cache of cells.** A payment controls at most 48 bytes in a row of a frame, and a slice's header has 117. A cached cell is hashed like any other.
 - **Mending.** A rebuilt subtree must have its trusted hash. Two lies about a chunk make it be fetched whole, which is the most that they cost.
 - **The cache of signatures** is keyed by a salted hash of all of a transfer's bytes, and remembers only whole batches that held.
+- **A flood of hints**, by two leaders of seven, left every vote of a joiner with no state on time (385 ms at the 99th percentile, with 50 ms between the nodes). This one was run.
+- **Fees, governors and the switch of protocol.** The leader's choice and the execution share one function for fees. A validator's readiness is signed for one change on one chain, apart from its votes.
 - **Polls.** A level is a list of 32-byte nonces under its own hash, and a reply is now bounded before it is passed on.
 
 ## What remains
 
 - The order of leaders follows from the keys and the epoch's number, so colluders can choose their places in one epoch. Four late blocks in a row still lower the limit.
 - A leader that withholds its block from the next leader alone makes that one fetch it. We reckon that the child is then up to 0.3 s late, and did not measure it.
+- Junk that stays under a quarter of a leader's candidates is not noticed, and counts against its limit.
+- A joiner that has yet to see a notarized block fetches for a proposal of any size.
 - Whoever has 16,384 old transfers of one sender can fill that sender's places at a leader that has not seen it pay lately.
 - A faulty validator that passes on the transfers it has seen takes away the credit for them, from all honest lines alike.

@@ -36,6 +36,8 @@ pub struct Behaviour {
     pub stalls: AtomicBool,
     /// Transfers in each block that it proposes, as far as its slot allows.
     pub transfers: AtomicUsize,
+    /// Its blocks are full, whatever its slot allows.
+    pub ignores_limit: AtomicBool,
     /// It hints one key in each of its turns.
     pub hints: AtomicBool,
     /// The same, but before the parent of its block is here.
@@ -116,6 +118,7 @@ impl Application for TestNode {
         }
         let lies = self.behaviour.proposes_wrong_root.load(SeqCst);
         let count = match self.behaviour.is_swamped.load(SeqCst) {
+            _ if self.behaviour.ignores_limit.load(SeqCst) => MAX_TRANSFERS,
             true => slot.limit,
             false => self.behaviour.transfers.load(SeqCst).min(slot.limit),
         };

@@ -132,7 +132,7 @@ async fn a_joiner_fetches_for_an_oversized_block_only_once_a_quorum_has_voted_fo
     network.blocks(8).await;
     network.behaviour(6).is_blank.store(true, SeqCst);
     network.behaviour(0).proposes_wrong_root.store(true, SeqCst);
-    network.behaviour(0).transfers.store(MAX_TRANSFERS, SeqCst);
+    network.behaviour(0).ignores_limit.store(true, SeqCst);
     let gave_up =
         |log: &Log| log.abstentions.contains(&(6, kestrel_consensus::Abstention::Oversized));
     network.until("the joiner has let a block go", gave_up).await;
