@@ -32,7 +32,7 @@ impl Fragment {
         Self::gather_from(Builder::with_capacity, id, keys, pieces)
     }
 
-    /// [`Self::gather_or_miss`], in the memory from [`reserve_for_update`](crate::reserve_for_update).
+    /// [`Self::gather_or_miss`], in the memory from [`reserve_after_update`](crate::reserve_after_update).
     pub fn gather_to_update<P: Borrow<Self>>(
         id: NodeId,
         keys: &[Key],

@@ -64,7 +64,7 @@ pub use leaf::{Key, Leaf, Side, Value};
 pub use node::{Node, View};
 pub use position::{NodeId, Position};
 pub use read::{Hole, Holes, Lookup};
-pub use reserve::reserve_for_update;
+pub use reserve::reserve_after_update;
 pub use update::{OutsidePosition, Update};
 pub use verify::{Forest, Verifier};
 pub use waves::HashingBuilder;

@@ -14,7 +14,7 @@ use kestrel_consensus::{Ancestors, Invalid, Missing};
 use kestrel_ledger::{Block, Digest, ExecuteError, Header, Transition};
 use kestrel_store::Version;
 use kestrel_sync::{Phase, Priority, Unavailable};
-use kestrel_trie::{Key, Update, reserve_for_update};
+use kestrel_trie::{Key, Update, reserve_after_update};
 use kestrel_work::blocking;
 use tokio::time::{Instant, timeout};
 
@@ -155,10 +155,9 @@ impl State {
         Ok(self.syncer.stage(parent, update)?)
     }
 
-    /// Gets the memory ready for a block that follows one of so many keys and nodes, and so may be
-    /// half as large again.
+    /// Gets the memory ready for a block that follows one of so many keys and nodes.
     pub(super) fn expect_block_like(&self, keys: usize, nodes: usize) {
-        self.storing.spawn_blocking(move || reserve_for_update(keys * 3 / 2, nodes * 3 / 2));
+        self.storing.spawn_blocking(move || reserve_after_update(keys, nodes));
     }
 
     /// Remembers the state after a block that this node built.
