@@ -279,11 +279,13 @@ class Genesis:
         self.possessions = [bytes.fromhex(each["possession"]) for each in fields["validators"]]
         self.set = ValidatorSet(0, 0, tuple(sorted(self.validators)))
         self.fees = Fees(**{name: int(fee) for name, fee in fields.get("fees", {}).items()})
+        trusting = fields.get("trusting")
         candidates = [v.encode() + proof for v, proof in zip(self.validators, self.possessions)]
         self.chain_id = sha256(
             b"kestrel/genesis/v1" + self.state_root + u64(self.epoch_blocks),
             self.governance.encode() + listed(candidates),
             self.fees.encode(),
+            b"\2" + u64(trusting["period_s"]) + u64(trusting["since_ms"]) if trusting else b"",
         )
 
     def header(self) -> Header:

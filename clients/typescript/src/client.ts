@@ -34,6 +34,8 @@ export interface ClientOptions {
   genesis: Genesis;
   /** A validator set to trust in place of that of genesis. */
   checkpoint?: Checkpoint;
+  /** Believe the genesis or the checkpoint although the chain's trusting period has run out. */
+  acceptExpired?: boolean;
   /** How long a call keeps trying if it is given no signal. 30 s by default. */
   timeoutMs?: number;
   /** Told whenever a node lies or fails, even if another then answers. */
@@ -64,6 +66,7 @@ export class Client {
       "the genesis or the checkpoint",
       () => new Trust(options.genesis, options.checkpoint),
     );
+    if (options.acceptExpired) this.#trust.vouch(Date.now());
     const send = options.fetch ?? fetch;
     const { url, onFault = () => {} } = options;
     this.#nodes = new Nodes([url].flat(), (url, init) => send(url, init), onFault);

@@ -14,6 +14,8 @@ export interface Genesis {
   validators: (Validator & { possession: Hex })[];
   /** Decimal strings. Left out when both are zero. */
   fees?: { transfer: string; account: string };
+  /** How long a genesis or a checkpoint may be believed, and when the chain was founded. */
+  trusting?: { period_s: number; since_ms: number };
 }
 
 /** What a transfer costs its sender on top of the amount. Both are burned. */
@@ -30,7 +32,7 @@ export function feesOf({ fees }: Genesis): Fees {
 
 /** The first validator set. Throws unless the file's contents give its chain id. */
 export function firstSet(genesis: Genesis): ValidatorSet {
-  const { governance, validators } = genesis;
+  const { governance, validators, trusting } = genesis;
   const fees = feesOf(genesis);
   const chainId = hash(
     text("kestrel/genesis/v1"),
@@ -41,6 +43,7 @@ export function firstSet(genesis: Genesis): ValidatorSet {
     ...(fees.transfer || fees.account
       ? [uint(1, 1), uint(8, fees.transfer), uint(8, fees.account)]
       : []),
+    ...(trusting ? [uint(1, 2), uint(8, trusting.period_s), uint(8, trusting.since_ms)] : []),
   );
   check(chainId === genesis.chain_id, "the genesis file does not match its chain id");
   const members = validators.map(({ possession: _, ...validator }) => validator);

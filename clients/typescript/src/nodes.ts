@@ -61,6 +61,7 @@ export class Nodes {
         return answer;
       } catch (error) {
         if (error instanceof ConflictError) throw error;
+        if (error instanceof InputError && error.code === "expired") throw error;
         const fault = asFault(error);
         const isOut = isLastRound() || !(fault instanceof ApiError && fault.retryable);
         penalize(isOut ? PENALTY_MS : 0);

@@ -2,7 +2,7 @@
 
 import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
 import { frame, fromHex, type Hex, text } from "./bytes.js";
-import { check, UnknownSetError } from "./errors.js";
+import { check, InputError, UnknownSetError } from "./errors.js";
 import { firstSet, type Genesis } from "./genesis.js";
 import { decodeCertificate, decodeHeader, type Header } from "./header.js";
 import { nextSet, quorum, setDigest, type ValidatorSet } from "./validators.js";
@@ -13,6 +13,8 @@ const VOTE_DST = "BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 export interface Checkpoint {
   chain_id: Hex;
   set: ValidatorSet;
+  /** When the set was last known to be in office, on a chain with a trusting period. */
+  in_office_ms?: number;
 }
 
 export interface Handover {
@@ -23,6 +25,8 @@ export interface Handover {
 export class Trust {
   /** Newest first. */
   readonly #sets: [ValidatorSet, ...ValidatorSet[]];
+  /** For each set, as in a checkpoint. */
+  readonly #inOffice = new Map<ValidatorSet, number>();
   /** Unpacking a key takes milliseconds, and a set has hundreds. */
   readonly #keys = new Map<Hex, typeof bls.G2.Point.BASE>();
 
@@ -33,16 +37,38 @@ export class Trust {
     const first = firstSet(genesis);
     check(!checkpoint || checkpoint.chain_id === genesis.chain_id, "another chain's checkpoint");
     this.#sets = [checkpoint?.set ?? first];
+    this.vouch(checkpoint?.in_office_ms ?? 0);
+  }
+
+  /** Takes the caller's word that the newest set was in office at that time, in Unix milliseconds. */
+  vouch(time: number): void {
+    const [newest, trusting] = [this.#sets[0], this.genesis.trusting];
+    if (!trusting) return;
+    this.#inOffice.set(newest, Math.max(time, this.#inOffice.get(newest) ?? trusting.since_ms));
+  }
+
+  /** Throws if the newest set was last known to be in office longer ago than the trusting period. */
+  #checkAge(): void {
+    const period = this.genesis.trusting?.period_s;
+    const age = (Date.now() - (this.#inOffice.get(this.#sets[0]) ?? 0)) / 1000;
+    if (period === undefined || age <= period) return;
+    throw new InputError(
+      `the genesis or checkpoint is ${Math.ceil(age)} s old, and the chain's trusting period is ${period} s. ` +
+        "Get a newer checkpoint from a node that you trust, with `kestrel validator checkpoint`, or set `acceptExpired`",
+      "expired",
+    );
   }
 
   /** The newest set. Keep it between runs, so that retired keys cannot make up a history. */
   get checkpoint(): Checkpoint {
-    return { chain_id: this.genesis.chain_id, set: this.#sets[0] };
+    return this.checkpointAt(Infinity);
   }
 
   /** The newest known set from which the block at `height` and all later ones can be verified. */
   checkpointAt(height: number): Checkpoint {
-    return { ...this.checkpoint, set: this.#setOf(height) ?? this.#sets.at(-1)! };
+    const set = this.#setOf(height) ?? this.#sets.at(-1)!;
+    const time = this.#inOffice.get(set);
+    return { chain_id: this.genesis.chain_id, set, ...(time ? { in_office_ms: time } : {}) };
   }
 
   /** False for a block from before the checkpoint. */
@@ -66,7 +92,9 @@ export class Trust {
     check((header.height + 1) % this.genesis.epoch_blocks === 0, "a handover is mid-epoch");
     check(header.changes.length > 0, "a handover has no changes");
     this.#certify(header, handover.certificate);
+    const time = this.checkpoint.in_office_ms ?? 0;
     this.#sets.unshift(nextSet(this.#sets[0], header.changes, header.epoch + 1));
+    this.vouch(time);
   }
 
   /** Checks a finality proof, and returns its first header. */
@@ -84,6 +112,7 @@ export class Trust {
   }
 
   #certify(header: Header, encoded: Hex): void {
+    this.#checkAge();
     const { epoch, block, proposal, signed, signature } = decodeCertificate(encoded);
     check(block === header.digest, "the certificate is for another block");
     const heightsEpoch = Math.floor(header.height / this.genesis.epoch_blocks);
@@ -103,6 +132,8 @@ export class Trust {
     const message = frame([text("kestrel/consensus/v1"), chainId, text("_FINALIZE")], proposal);
     const keys = signers.map((signer) => signer.vote_key);
     check(this.#holds(signature, message, keys), "the certificate's signature does not hold");
+    // A retired set could have put any time there.
+    if (set === this.#sets[0]) this.vouch(header.timestamp);
   }
 
   #holds(signature: Uint8Array, message: Uint8Array, keys: Hex[]): boolean {

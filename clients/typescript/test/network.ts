@@ -23,7 +23,7 @@ export class Network {
   readonly #nodes: ChildProcess[] = [];
   #basePort = 0;
 
-  async start(flags = ""): Promise<void> {
+  async start(flags = "", runFlags: string[] = []): Promise<void> {
     this.#basePort = await freePorts(3 * NODES);
     const shape = "--validators 4 --followers 1 --accounts 200 --epoch-blocks 4";
     await this.cli(
@@ -32,7 +32,9 @@ export class Network {
     for (let node = 0; node < NODES; node++) {
       const log = openSync(join(this.#folder, `${node}.log`), "w");
       const home = join(this.#folder, `net/node${node}`);
-      this.#nodes.push(spawn(KESTREL, ["run", "--home", home], { stdio: ["ignore", log, log] }));
+      this.#nodes.push(
+        spawn(KESTREL, ["run", "--home", home, ...runFlags], { stdio: ["ignore", log, log] }),
+      );
     }
   }
 

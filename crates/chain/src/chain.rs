@@ -9,8 +9,8 @@ use std::{
 };
 
 use kestrel_ledger::{
-    Block, Certificate, Checkpoint, FinalProof, Genesis, Handover, MAX_PROOF_HEADERS, NodeKey,
-    ProofError, Tip, ValidatorSet,
+    Block, Certificate, Checkpoint, Expired, FinalProof, Genesis, Handover, MAX_PROOF_HEADERS,
+    NodeKey, ProofError, Tip, ValidatorSet, unix_ms,
 };
 use kestrel_net::{Build, Network};
 use kestrel_safety::Freshness;
@@ -31,6 +31,7 @@ use crate::{
     lineage::Lineage,
     poll, serve,
     shared::{Shared, WRITES},
+    trusting::{self, Start, own_checkpoint},
 };
 
 /// What a chain is opened with.
@@ -43,6 +44,8 @@ pub struct Config {
     pub genesis: Genesis,
     /// A newer validator set to start trusting from.
     pub checkpoint: Option<Checkpoint>,
+    /// Whether to start although the trusting period has run out.
+    pub accepts_expired: bool,
     /// Signs this node's word on its head, which counts while it is a validator.
     pub key: NodeKey,
     /// How many of the newest blocks to keep. `None` keeps them all.
@@ -66,15 +69,31 @@ impl Chain {
     /// Opens the archive, serves it, and starts looking for the head. Must be called inside a tokio
     /// runtime, which it blocks for a few milliseconds.
     pub fn open(config: Config, network: Network) -> Result<Self, OpenError> {
-        let Config { dir, genesis, checkpoint, key, keep_blocks, background } = config;
+        let Config { dir, genesis, mut checkpoint, accepts_expired, key, keep_blocks, background } =
+            config;
         let disk = |source| OpenError::Disk { dir: dir.clone(), source };
         let archive = Archive::open(&dir).map_err(disk)?;
         if archive.protocol() > *Build::this().protocols.end() {
             return Err(OpenError::Protocol(archive.protocol()));
         }
         let saved = archive.handovers().map_err(disk)?;
-        let lineage = Lineage::restore(&genesis, checkpoint.as_ref(), saved)
-            .map_err(|_| OpenError::ForeignCheckpoint)?;
+        let restore = |checkpoint: Option<&Checkpoint>, saved| {
+            Lineage::restore(&genesis, checkpoint, saved).or(Err(OpenError::ForeignCheckpoint))
+        };
+        let mut lineage = restore(checkpoint.as_ref(), saved)?;
+        let mut trusted_for = None;
+        if let Some(trusting) = genesis.trusting() {
+            let (own, pinned) = (own_checkpoint(&dir, &genesis), checkpoint.as_ref());
+            let start = match Start::decide(trusting, pinned, own, lineage.latest(), unix_ms()) {
+                Err(_) if accepts_expired => Start { time_left: trusting.period(), from: None },
+                start => start?,
+            };
+            trusted_for = Some((trusting.period(), start.time_left));
+            if start.from.is_some() {
+                checkpoint = start.from;
+                lineage = restore(checkpoint.as_ref(), archive.handovers().map_err(disk)?)?;
+            }
+        }
 
         // A block that cannot be verified, as after the loss of the handovers, is just not the tip.
         let newest = archive.newest_certified().map_err(disk)?;
@@ -114,6 +133,7 @@ impl Chain {
             may_backfill: Default::default(),
             missing_blocks: Default::default(),
             conflict: Default::default(),
+            expired: Default::default(),
         });
         // Before any write, so that keeping fewer blocks is a way out of a full disk.
         shared.archive.drop_below(shared.floor()).map_err(disk)?;
@@ -125,6 +145,16 @@ impl Chain {
         chain.spawn(history::backfill(chain.shared.clone()));
         chain.spawn(follow::run(chain.shared.clone()));
         chain.spawn(poll::run(chain.shared.clone(), callers));
+        if let Some((period, time_left)) = trusted_for {
+            let this = chain.clone();
+            chain.spawn(async move {
+                let _ = this
+                    .shared
+                    .expired
+                    .set(trusting::keep(this.clone(), dir, period, time_left).await);
+                this.close();
+            });
+        }
         let this = chain.clone();
         chain.spawn(async move {
             this.caught_up().await;
@@ -273,6 +303,12 @@ impl Chain {
     /// Waits for proof that two blocks are final at one height, upon which the node must stop.
     pub async fn halted(&self) -> Conflict {
         *self.shared.conflict.wait().await
+    }
+
+    /// Waits until the node has not been current for the whole trusting period. It has then stopped
+    /// following, and must end.
+    pub async fn expired(&self) -> Expired {
+        *self.shared.expired.wait().await
     }
 
     /// Stops following and fetching. Serving ends with the network.

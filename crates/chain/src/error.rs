@@ -61,6 +61,10 @@ pub enum OpenError {
         build = kestrel_net::Build::this()
     )]
     Protocol(u32),
+    #[error(
+        "{0}, and name it as `checkpoint` under [chain] in config.toml. Or run once with --accept-expired"
+    )]
+    Expired(#[from] kestrel_ledger::Expired),
 }
 
 /// Why a block from consensus was not saved.

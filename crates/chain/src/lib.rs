@@ -32,6 +32,7 @@ mod record;
 mod round;
 mod serve;
 mod shared;
+mod trusting;
 mod wire;
 
 #[cfg(feature = "adversary")]
@@ -39,3 +40,4 @@ pub use adversary::Misbehave;
 pub use chain::{Chain, Config};
 pub use error::{Absent, AddError, Conflict, OpenError};
 pub use index::{Search, TransferIndex};
+pub use trusting::own_checkpoint;

@@ -78,6 +78,7 @@ pub(crate) struct Shared {
     /// How many of the blocks that it is to keep the archive lacks.
     pub(crate) missing_blocks: AtomicU64,
     pub(crate) conflict: SetOnce<Conflict>,
+    pub(crate) expired: SetOnce<kestrel_ledger::Expired>,
 }
 
 /// A write under way.

@@ -5,7 +5,7 @@ use std::{collections::HashMap, env, fs, net::Ipv4Addr, path::PathBuf};
 use anyhow::{Context, Result, anyhow, bail};
 use futures::future::select_ok;
 use kestrel_client::{Client, Error, Nodes, VerifyingClient};
-use kestrel_ledger::{Genesis, Trust};
+use kestrel_ledger::{Genesis, Trust, unix_ms};
 use kestrel_node::{config::Listen, home};
 use parking_lot::Mutex;
 
@@ -32,6 +32,9 @@ pub struct Remote {
     /// A validator set to trust in place of genesis's [default: the home's]
     #[arg(long, value_name = "FILE")]
     checkpoint: Option<PathBuf>,
+    /// Believe the genesis or the checkpoint although the chain's trusting period has run out
+    #[arg(long)]
+    accept_expired: bool,
 }
 
 impl Remote {
@@ -97,14 +100,19 @@ impl Remote {
         }
     }
 
-    pub fn verifying_client(&self) -> Result<VerifyingClient> {
+    /// Where trust begins, however old that is.
+    pub fn trust(&self) -> Result<Trust> {
         let genesis = self.genesis()?;
-        let trust = match (&self.checkpoint, &self.home()) {
+        Ok(match (&self.checkpoint, &self.home()) {
             (Some(file), _) => Trust::pinned(&genesis, &home::read_json(file)?)?,
-            (None, Some(home)) => home::read_trust(home, &home::read_config(home)?, &genesis)?,
+            (None, Some(home)) => home::read_trust(home, &genesis)?,
             (None, None) => Trust::new(&genesis),
-        };
-        Ok(VerifyingClient::pinned(self.nodes()?, &genesis, &trust.checkpoint())?)
+        })
+    }
+
+    pub fn verifying_client(&self) -> Result<VerifyingClient> {
+        let trust = unless_expired(self.trust()?, self.accept_expired)?;
+        Ok(VerifyingClient::pinned(self.nodes()?, trust.genesis(), &trust.checkpoint())?)
     }
 
     /// The first node to answer that it is on the right chain. Calls that retry would take long to
@@ -124,6 +132,16 @@ impl Remote {
         });
         Ok(select_ok(attempts).await?.0)
     }
+}
+
+/// An expired `trust` that `is_accepted` counts as that of this moment.
+pub fn unless_expired(mut trust: Trust, is_accepted: bool) -> Result<Trust> {
+    match trust.check_age(unix_ms()) {
+        Err(_) if is_accepted => trust.vouch(unix_ms()),
+        Err(expired) => bail!("{expired}, and pass it as --checkpoint. Or pass --accept-expired"),
+        Ok(()) => {}
+    }
+    Ok(trust)
 }
 
 /// Turns a failure to connect into advice.

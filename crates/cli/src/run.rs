@@ -19,6 +19,9 @@ pub struct Args {
     /// Whether to fetch all missing state in the background [default: as the config says]
     #[arg(long)]
     fill: Option<Switch>,
+    /// Believe the genesis, the checkpoint or the data although the trusting period has run out
+    #[arg(long)]
+    accept_expired: bool,
     /// Log one JSON object a line
     #[arg(long)]
     log_json: bool,
@@ -60,6 +63,7 @@ impl Args {
         logging::start(self.log_json);
         panics::install_hook(&home);
         let options = kestrel_node::Options {
+            accepts_expired: self.accept_expired,
             #[cfg(feature = "adversary")]
             adversary: self.adversary,
             #[cfg(feature = "baselines")]

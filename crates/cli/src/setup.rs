@@ -3,15 +3,19 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use kestrel_ledger::{Address, Checkpoint, Endpoint, Epochs, Fees, Genesis, Governance, Trust};
+use kestrel_ledger::{
+    Address, Endpoint, Epochs, Fees, Genesis, Governance, Trust, Trusting, unix_ms,
+};
 use kestrel_node::{
     config::Config,
     home::{self, Home, Secret},
 };
 
-use crate::{accounts::Accounts, keys::make_durable};
+use crate::{accounts::Accounts, keys::make_durable, remote::unless_expired};
 
 const CHECKPOINT_FILE: &str = "checkpoint.json";
+
+const DAY_S: u64 = 86_400;
 
 #[derive(clap::Args)]
 pub struct NewGenesis {
@@ -34,6 +38,43 @@ pub struct NewGenesis {
     epoch_blocks: Epochs,
     #[command(flatten)]
     fees: FeeArgs,
+    #[command(flatten)]
+    trusting: TrustingArgs,
+}
+
+/// A new chain's trusting period.
+#[derive(Clone, Copy, clap::Args)]
+pub struct TrustingArgs {
+    /// How old a genesis or a checkpoint may be, such as 14d, 36h or 90s, or `off`
+    /// [default: 14d, and off in a test network]
+    #[arg(long, value_name = "SPAN", value_parser = parse_period)]
+    trusting_period: Option<u64>,
+    /// The Unix time, in seconds, from which genesis itself ages. With it, the same command gives the
+    /// same chain at any time [default: now]
+    #[arg(long, value_name = "TIME")]
+    founded: Option<u64>,
+}
+
+impl TrustingArgs {
+    /// A period of 0 seconds is none.
+    pub fn or(self, default_s: u64) -> Result<Option<Trusting>> {
+        let since_s = self.founded.unwrap_or(unix_ms() / 1000);
+        let is_plausible = since_s < unix_ms() / 1000 + 366 * DAY_S;
+        ensure!(
+            is_plausible,
+            "--founded is over a year in the future: it takes seconds since 1970"
+        );
+        let period_s = Some(self.trusting_period.unwrap_or(default_s)).filter(|it| *it > 0);
+        Ok(period_s.map(|period_s| Trusting { period_s, since_ms: 1000 * since_s }))
+    }
+}
+
+fn parse_period(text: &str) -> Result<u64, &'static str> {
+    let mut units = [("s", 1), ("m", 60), ("h", 3600), ("d", DAY_S)].into_iter();
+    let seconds =
+        units.find_map(|(unit, s)| text.strip_suffix(unit)?.parse::<u64>().ok()?.checked_mul(s));
+    let seconds = seconds.filter(|it| Trusting::PERIODS_S.contains(it));
+    seconds.or((text == "off").then_some(0)).ok_or("expected 10s to 36525d, such as 14d, or `off`")
 }
 
 /// A new chain's fees, which are burned.
@@ -76,6 +117,7 @@ impl NewGenesis {
         let governance = Governance { threshold: self.threshold, keys: self.governors };
         let genesis =
             Genesis::new(root, validators, governance, self.epoch_blocks)?.with_fees(fees);
+        let genesis = genesis.with_trusting(self.trusting.or(14 * DAY_S)?)?;
         genesis.check_possession()?;
         say!("{}", serde_json::to_string_pretty(&genesis)?);
         eprintln!("{totals}\nfees: {fees}");
@@ -102,6 +144,9 @@ pub struct Init {
     /// Trust this validator set in place of genesis's (from `kestrel validator checkpoint`)
     #[arg(long, value_name = "FILE")]
     checkpoint: Option<PathBuf>,
+    /// Believe the genesis or the checkpoint although the chain's trusting period has run out
+    #[arg(long)]
+    accept_expired: bool,
     /// The API takes this port, votes the next and state the one after
     #[arg(long, value_name = "P", default_value_t = 9000)]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=65533))]
@@ -121,13 +166,15 @@ impl Init {
     pub fn run(self) -> Result<()> {
         let genesis: Genesis = home::read_json(&self.genesis)?;
         genesis.check_possession().context("get the genesis file again")?;
-        let checkpoint: Option<Checkpoint> =
-            self.checkpoint.as_deref().map(home::read_json).transpose()?;
-        if let Some(checkpoint) = &checkpoint {
-            Trust::pinned(&genesis, checkpoint)?;
-        }
+        let trust = match &self.checkpoint {
+            Some(file) => Trust::pinned(&genesis, &home::read_json(file)?)?,
+            None => Trust::new(&genesis),
+        };
+        let checkpoint = Some(unless_expired(trust, self.accept_expired)?.checkpoint());
+        let checkpoint = checkpoint.filter(|it| self.checkpoint.is_some() || it.in_office_ms > 0);
         let secret = self.key.as_deref().map_or_else(|| Ok(Secret::generate()), Secret::read)?;
         let mut config = self.config()?;
+        config.chain.checkpoint = checkpoint.as_ref().map(|_| CHECKPOINT_FILE.into());
         // Under two names, a validator would count as two peers.
         let (founders, name) = (genesis.validators(), secret.node_key().mesh_key());
         if let Some(founder) = founders.iter().find(|founder| founder.mesh_key == name) {
@@ -172,7 +219,6 @@ impl Init {
             config.network.advertise =
                 Some(advertise.context("--host takes a name or an IP address, without a port")?);
         }
-        config.chain.checkpoint = self.checkpoint.as_ref().map(|_| CHECKPOINT_FILE.into());
         Ok(config)
     }
 }

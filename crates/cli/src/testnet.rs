@@ -25,7 +25,7 @@ use self::layout::Layout;
 pub use self::layout::{NODES_FILE, Node};
 use crate::{
     accounts::Accounts,
-    setup::{FeeArgs, parse_epochs},
+    setup::{FeeArgs, TrustingArgs, parse_epochs},
 };
 
 const GOVERNORS: u64 = 3;
@@ -90,6 +90,8 @@ pub struct Shape {
     epoch_blocks: Epochs,
     #[command(flatten)]
     fees: FeeArgs,
+    #[command(flatten)]
+    trusting: TrustingArgs,
     /// How many of the made-up accounts have a key [default: a twentieth, at least 1000]
     #[arg(long, value_name = "N")]
     spenders: Option<u64>,
@@ -107,6 +109,7 @@ impl Args {
 
     pub fn write(&self) -> Result<Genesis> {
         let layout = Layout::new(self)?;
+        self.shape.trusting.or(0)?;
         let chosen: Vec<usize> =
             self.only.map_or_else(|| (0..layout.len()).collect(), |only| vec![only]);
         let home_of = |index: usize| self.dir.join(layout.node(index).home);
@@ -193,7 +196,7 @@ impl Args {
         let governance = Governance { threshold: THRESHOLD, keys };
         let genesis =
             Genesis::new(root, validators.collect(), governance, self.shape.epoch_blocks)?;
-        Ok(genesis.with_fees(self.shape.fees.into()))
+        Ok(genesis.with_fees(self.shape.fees.into()).with_trusting(self.shape.trusting.or(0)?)?)
     }
 
     fn write_shared_files(

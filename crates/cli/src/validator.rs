@@ -12,6 +12,7 @@ mod preflight;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use kestrel_client::AccountQuery;
 use kestrel_ledger::{Action, Address, Endpoint, Governance, MeshKey, Switch};
 use kestrel_node::home::{self, Secret};
 
@@ -133,6 +134,11 @@ impl Command {
                 let mut client = remote.verifying_client()?;
                 remote.connect(Some(client.trust().genesis())).await?;
                 client.follow_sets().await?;
+                // The newest block says when the set was last in office.
+                if client.trust().genesis().trusting().is_some() {
+                    let query = AccountQuery { stale: true, ..AccountQuery::default() };
+                    client.account_with(&Address([0; 32]), query).await?;
+                }
                 say!("{}", serde_json::to_string_pretty(&client.trust().checkpoint())?);
                 Ok(())
             }

@@ -63,6 +63,9 @@ pub enum Error {
     /// The client was started from a checkpoint, and cannot verify what came before that.
     #[error("block {0} is older than the checkpoint: use an older checkpoint, or none")]
     BeforeCheckpoint(u64),
+    /// The genesis or the checkpoint is older than the chain's trusting period.
+    #[error("{0}, or accept this one with `VerifyingClient::accept_expired`")]
+    Expired(#[from] kestrel_ledger::Expired),
     /// The node's address is not one.
     #[error("`{0}` is not an address such as http://127.0.0.1:9000 or https://node.example.org")]
     BadUrl(String),
@@ -102,6 +105,7 @@ impl Error {
             Self::Unpayable { .. }
             | Self::InvalidPayment(_)
             | Self::BeforeCheckpoint(_)
+            | Self::Expired(_)
             | Self::BadUrl(_)
             | Self::Authorities(_)
             | Self::NoNodes => ErrorKind::Mistake,

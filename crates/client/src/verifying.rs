@@ -4,9 +4,9 @@
 //! fail, but not believe a falsehood. When one lies or fails it asks the next. The heights of its
 //! answers never go back.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
-use kestrel_ledger::{Address, Block, Checkpoint, Genesis, ProofError, Trust};
+use kestrel_ledger::{Address, Block, Checkpoint, Genesis, ProofError, Trust, unix_ms};
 
 use crate::{
     AccountQuery, Client, Error, Nodes, Status, Verified, VerifyError, verify::verify_proven,
@@ -17,7 +17,7 @@ use crate::{
 const OLD_SECONDS: u64 = 30;
 
 fn age_in_seconds(answer: &Verified) -> u64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().saturating_sub(answer.timestamp / 1000)
+    unix_ms().saturating_sub(answer.timestamp) / 1000
 }
 
 /// Asks one node or several, and checks all that they say.
@@ -54,6 +54,12 @@ impl VerifyingClient {
         Self { patience, ..self }
     }
 
+    /// Believes its genesis or checkpoint for another trusting period, however old that is.
+    pub fn accept_expired(mut self) -> Self {
+        self.trust.vouch(unix_ms());
+        self
+    }
+
     /// The nodes, for questions whose answers cannot be verified.
     pub fn nodes(&self) -> &Nodes {
         &self.nodes
@@ -77,6 +83,7 @@ impl VerifyingClient {
     ) -> Result<Verified, Error> {
         let (mut call, mut newest) = (self.nodes.call(self.patience), None);
         loop {
+            self.trust.check_age(unix_ms())?;
             let mut result = self.account_from(&call.next_node().await, address, query).await;
             // An old truth verifies too. It may also be that the chain has halted or this clock is
             // wrong, so the answer stands if no other node has a newer one.
@@ -110,6 +117,7 @@ impl VerifyingClient {
             return Err(VerifyError::TooOld { height: verified.height, least }.into());
         }
         self.height = verified.height;
+        self.trust.renew(verified.height, verified.timestamp);
         Ok(verified)
     }
 
@@ -124,6 +132,7 @@ impl VerifyingClient {
         }
         let mut call = self.nodes.call(self.patience);
         loop {
+            self.trust.check_age(unix_ms())?;
             let result = self.block_from(&call.next_node().await, height).await;
             if let Some(result) = call.conclude(result) {
                 return result;
@@ -135,6 +144,7 @@ impl VerifyingClient {
         let proven = node.proven_block(height).await?;
         self.verify(node, |trust| verify_proven(trust, height, &proven)).await?;
         self.height = self.height.max(height);
+        self.trust.renew(height, proven.block.header().timestamp);
         Ok(proven.block)
     }
 
@@ -164,6 +174,7 @@ impl VerifyingClient {
     pub async fn follow_sets(&mut self) -> Result<(), Error> {
         let mut call = self.nodes.call(self.patience);
         loop {
+            self.trust.check_age(unix_ms())?;
             let result = self.sets_from(&call.next_node().await).await;
             if let Some(result) = call.conclude(result) {
                 return result;

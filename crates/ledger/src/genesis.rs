@@ -10,7 +10,8 @@ use kestrel_trie::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, Candidate, ChainId, ChangeError, Digest, Epochs, Fees, Governance, Header, ValidatorSet,
+    Block, Candidate, ChainId, ChangeError, Digest, Epochs, Fees, Governance, Header, Trusting,
+    ValidatorSet,
     amendments::Amendments,
     engine::{self, Context},
     wire::{tagged_hash, write_list},
@@ -39,6 +40,8 @@ struct File {
     validators: Vec<Candidate>,
     #[serde(default, skip_serializing_if = "Fees::is_zero")]
     fees: Fees,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    trusting: Option<Trusting>,
 }
 
 /// Why something is not a genesis.
@@ -49,6 +52,8 @@ pub enum GenesisError {
     ChainId,
     #[error("epoch_blocks must lie in {:?}", Epochs::LENGTHS)]
     EpochLength,
+    #[error("a trusting period must have {:?} seconds", Trusting::PERIODS_S)]
+    TrustingPeriod,
     #[error(transparent)]
     Rules(#[from] ChangeError),
 }
@@ -68,12 +73,18 @@ impl Genesis {
             governance,
             validators,
             fees: Fees::ZERO,
+            trusting: None,
         })
     }
 
     /// The same genesis with these fees, and so with another chain id.
     pub fn with_fees(self, fees: Fees) -> Self {
         Self::build(File { fees, ..self.into() }).expect("all else was checked before")
+    }
+
+    /// The same genesis with this trusting period, and so with another chain id.
+    pub fn with_trusting(self, trusting: Option<Trusting>) -> Result<Self, GenesisError> {
+        Self::build(File { trusting, ..self.into() })
     }
 
     /// Checks `file` and gives it its true chain id.
@@ -89,6 +100,12 @@ impl Genesis {
         // Each optional setting has a tag, and is left out at its default.
         if !file.fees.is_zero() {
             (1u8, file.fees.transfer, file.fees.account).write(&mut bytes);
+        }
+        if let Some(Trusting { period_s, since_ms }) = file.trusting {
+            if !Trusting::PERIODS_S.contains(&period_s) {
+                return Err(GenesisError::TrustingPeriod);
+            }
+            (2u8, period_s, since_ms).write(&mut bytes);
         }
         file.chain_id = ChainId(tagged_hash("kestrel/genesis/v1", &bytes));
 
@@ -128,6 +145,11 @@ impl Genesis {
     /// What transfers cost.
     pub fn fees(&self) -> Fees {
         self.0.file.fees
+    }
+
+    /// How long a genesis or a checkpoint may be believed. `None` is for ever.
+    pub fn trusting(&self) -> Option<Trusting> {
+        self.0.file.trusting
     }
 
     /// How heights fall into epochs.

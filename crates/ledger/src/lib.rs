@@ -31,6 +31,7 @@ pub mod testing;
 mod transfer;
 mod transition;
 mod trust;
+mod trusting;
 mod validator;
 mod wire;
 
@@ -61,5 +62,6 @@ pub use switch::{Readiness, Switch};
 pub use transfer::Transfer;
 pub use transition::Transition;
 pub use trust::{Checkpoint, Tip, Trust};
+pub use trusting::{Expired, Trusting, unix_ms};
 pub use validator::{Candidate, MAX_VALIDATORS, MIN_VALIDATORS, Validator};
 pub use wire::{DecodeError, Wire, decimal};

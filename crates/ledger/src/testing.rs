@@ -19,7 +19,7 @@ use kestrel_trie::Hash;
 use crate::{
     AccountKey, Action, Block, Candidate, Certificate, ChainId, Change, ChangeError, Draft,
     Endpoint, Epochs, Genesis, Governance, Header, MAX_GOVERNORS, MeshKey, NodeKey, Readiness, Tip,
-    Transfer, ValidatorSet, Wire,
+    Transfer, Trusting, ValidatorSet, Wire,
     engine::{self, Context, Proposal, Votes},
     wire::tagged_hash,
 };
@@ -89,6 +89,12 @@ impl Committee {
                 .expect("a valid genesis");
         let (head, set) = (genesis.block().clone(), genesis.validators().clone());
         Self { genesis, keys: Vec::new(), head, set }
+    }
+
+    /// The same chain, not yet begun, with a trusting period.
+    pub fn with_trusting(self, trusting: Trusting) -> Self {
+        let genesis = self.genesis.with_trusting(Some(trusting)).expect("a valid period");
+        Self { head: genesis.block().clone(), genesis, ..self }
     }
 
     /// The genesis.

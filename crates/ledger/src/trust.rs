@@ -3,15 +3,15 @@
 //! [`Trust`] learns each validator set from the one before, at the cost of one certificate for each
 //! epoch that changed the set. It cannot know that it has seen the newest handover: a quorum of the
 //! newest set that it knows is believed for any later epoch. Against keys that were retired long
-//! ago and have since leaked, pin a [`Checkpoint`].
+//! ago and have since leaked, pin a [`Checkpoint`], and ask [`Trust::check_age`] before each use.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, Certificate, Certified, ChainId, FinalProof, Genesis, Handover, Header, ProofError,
-    ValidatorSet,
+    Block, Certificate, Certified, ChainId, Expired, FinalProof, Genesis, Handover, Header,
+    ProofError, ValidatorSet,
 };
 
 /// A validator set that an operator vouches for.
@@ -22,6 +22,14 @@ pub struct Checkpoint {
     pub chain_id: ChainId,
     /// The set.
     pub set: ValidatorSet,
+    /// When the set was last known to be in office, in milliseconds since 1970. The trusting period
+    /// runs from then. It is 0 on a chain that has none.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub in_office_ms: u64,
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 /// The newest certified block, and who signs around it.
@@ -43,12 +51,18 @@ pub struct Trust {
     genesis: Genesis,
     /// Oldest first, never empty.
     sets: Vec<ValidatorSet>,
+    /// For each set, as in a [`Checkpoint`].
+    in_office_ms: Vec<u64>,
 }
 
 impl Trust {
     /// Knows the first set.
     pub fn new(genesis: &Genesis) -> Self {
-        Self { genesis: genesis.clone(), sets: vec![genesis.validators().clone()] }
+        Self {
+            genesis: genesis.clone(),
+            sets: vec![genesis.validators().clone()],
+            in_office_ms: vec![0],
+        }
     }
 
     /// Knows the checkpoint's set, and believes no certificate from before it.
@@ -56,7 +70,11 @@ impl Trust {
         if checkpoint.chain_id != *genesis.chain_id() {
             return Err(ProofError::OtherChain);
         }
-        Ok(Self { genesis: genesis.clone(), sets: vec![checkpoint.set.clone()] })
+        Ok(Self {
+            genesis: genesis.clone(),
+            sets: vec![checkpoint.set.clone()],
+            in_office_ms: vec![checkpoint.in_office_ms],
+        })
     }
 
     /// The chain's genesis.
@@ -71,13 +89,42 @@ impl Trust {
 
     /// The newest set known, for others to pin.
     pub fn checkpoint(&self) -> Checkpoint {
-        Checkpoint { chain_id: *self.genesis.chain_id(), set: self.latest().clone() }
+        self.checkpoint_at(u64::MAX)
     }
 
     /// The newest known set from which the block at `height` and all later ones can be verified.
     pub fn checkpoint_at(&self, height: u64) -> Checkpoint {
-        let set = self.set_for(self.genesis.epochs().of(height)).unwrap_or(&self.sets[0]);
-        Checkpoint { set: set.clone(), ..self.checkpoint() }
+        let epoch = self.genesis.epochs().of(height);
+        let index = self.sets.partition_point(|set| set.first_epoch() <= epoch).saturating_sub(1);
+        let (set, in_office_ms) = (self.sets[index].clone(), self.in_office_ms[index]);
+        Checkpoint { chain_id: *self.genesis.chain_id(), set, in_office_ms }
+    }
+
+    /// Fails if the newest set was last known to be in office longer ago than the trusting period.
+    pub fn check_age(&self, now_ms: u64) -> Result<(), Expired> {
+        let in_office_ms = self.in_office_ms[self.sets.len() - 1];
+        self.genesis.trusting().map_or(Ok(()), |it| it.time_left(in_office_ms, now_ms).map(drop))
+    }
+
+    /// Takes the timestamp of a verified block as proof that the newest set was in office then.
+    /// Unless that set signed it, nothing changes: a retired one could have put any time there.
+    pub fn renew(&mut self, height: u64, timestamp: u64) {
+        if self.genesis.epochs().of(height) >= self.latest().first_epoch() {
+            self.vouch(timestamp);
+        }
+    }
+
+    /// Takes the caller's word that the newest set was in office at that time.
+    pub fn vouch(&mut self, time_ms: u64) {
+        if let (Some(_), Some(known)) = (self.genesis.trusting(), self.in_office_ms.last_mut()) {
+            *known = time_ms.max(*known);
+        }
+    }
+
+    fn hand_over(&mut self, next: ValidatorSet, header: &Header) {
+        self.vouch(header.timestamp);
+        self.sets.push(next);
+        self.in_office_ms.push(self.in_office_ms[self.sets.len() - 2]);
     }
 
     /// The set that signs `epoch`, as far as is known. `None` before the checkpoint.
@@ -95,7 +142,7 @@ impl Trust {
             return Err(ProofError::OldHandover);
         }
         let next = self.verify(&handover.0)?.next(header, &self.genesis)?;
-        self.sets.push(next);
+        self.hand_over(next, header);
         Ok(())
     }
 
@@ -106,7 +153,7 @@ impl Trust {
         if header.set != self.latest().digest() {
             return Err(ProofError::WrongSet);
         }
-        self.sets.push(self.latest().next(header, &self.genesis)?);
+        self.hand_over(self.latest().next(header, &self.genesis)?, header);
         Ok(())
     }
 

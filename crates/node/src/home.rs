@@ -18,7 +18,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use kestrel_ledger::{Checkpoint, Genesis, NodeKey, Trust};
+use kestrel_ledger::{Checkpoint, Genesis, NodeKey, Trust, unix_ms};
 use serde::de::DeserializeOwned;
 
 pub use self::secret::Secret;
@@ -99,8 +99,8 @@ pub struct Home {
     pub genesis: Genesis,
     /// The node's keys.
     pub key: NodeKey,
-    /// Where trust begins: at the pinned checkpoint, or else at genesis.
-    pub trust: Trust,
+    /// Where trust begins, if not at genesis.
+    pub checkpoint: Option<Checkpoint>,
     path: PathBuf,
     data: PathBuf,
     _lock: File,
@@ -133,10 +133,10 @@ impl Home {
         let config = read_config(path)?;
         let genesis: Genesis = read_json(&path.join(GENESIS_FILE))?;
         let key = Secret::read(&path.join(KEY_FILE))?.node_key();
-        let trust = read_trust(path, &config, &genesis)?;
+        let checkpoint = read_checkpoint(path, &config, &genesis)?;
         let data = path.join(DATA_DIR);
         let _lock = data::claim(path, genesis.chain_id())?;
-        Ok(Self { config, genesis, key, trust, path: path.into(), data, _lock })
+        Ok(Self { config, genesis, key, checkpoint, path: path.into(), data, _lock })
     }
 
     /// Renames the state of a stopped node, whatever its format, so that the node joins again.
@@ -205,12 +205,29 @@ pub fn read_config(home: &Path) -> Result<Config, HomeError> {
     text.parse().map_err(|error| HomeError::malformed(&path, error))
 }
 
-/// Where trust begins for the home at `home`, which may be in use.
-pub fn read_trust(home: &Path, config: &Config, genesis: &Genesis) -> Result<Trust, HomeError> {
-    let Some(file) = &config.chain.checkpoint else { return Ok(Trust::new(genesis)) };
-    let path = home.join(file);
-    Trust::pinned(genesis, &read_json::<Checkpoint>(&path)?)
-        .map_err(|error| HomeError::malformed(&path, error))
+/// The operator's checkpoint, if there is one.
+fn read_checkpoint(
+    home: &Path,
+    config: &Config,
+    genesis: &Genesis,
+) -> Result<Option<Checkpoint>, HomeError> {
+    let Some(path) = config.chain.checkpoint.as_ref().map(|file| home.join(file)) else {
+        return Ok(None);
+    };
+    let checkpoint = read_json(&path)?;
+    Trust::pinned(genesis, &checkpoint).map_err(|error| HomeError::malformed(&path, error))?;
+    Ok(Some(checkpoint))
+}
+
+/// Where trust begins for a command that is given the home at `home`, which may be in use. Once the
+/// operator's checkpoint or genesis has expired, that is the node's own checkpoint.
+pub fn read_trust(home: &Path, genesis: &Genesis) -> Result<Trust, HomeError> {
+    let pin = |checkpoint: Checkpoint| Trust::pinned(genesis, &checkpoint).ok();
+    let given = read_checkpoint(home, &read_config(home)?, genesis)?.and_then(pin);
+    let given = given.unwrap_or_else(|| Trust::new(genesis));
+    let is_recent = |trust: &Trust| trust.check_age(unix_ms()).is_ok();
+    let own = kestrel_chain::own_checkpoint(&chain_dir(home), genesis).and_then(pin);
+    Ok(own.filter(|own| is_recent(own) && !is_recent(&given)).unwrap_or(given))
 }
 
 /// Reads a genesis, a checkpoint or the like.

@@ -1,4 +1,4 @@
-//! Ways of running that exist only for tests and comparisons. A default build has none.
+//! Ways of running for one start. All but the first exist only for tests and comparisons, in no default build.
 
 use kestrel_sync::ServerConfig;
 use kestrel_work::Background;
@@ -6,6 +6,8 @@ use kestrel_work::Background;
 /// See [`run`](crate::run()).
 #[derive(Clone, Debug, Default)]
 pub struct Options {
+    /// Whether to start although the trusting period has run out.
+    pub accepts_expired: bool,
     /// How to attack other nodes.
     #[cfg(feature = "adversary")]
     pub adversary: crate::Adversary,

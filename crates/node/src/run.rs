@@ -63,6 +63,7 @@ async fn run_on(
         never = host.watch(state) => match never {},
         full = disk.watch() => Err(Some(full)),
         outdated = changes::watch(&state.chain, node.backend.own, node.home.genesis.epochs()) => Err(Some(outdated)),
+        expired = state.chain.expired() => Err(Some(kestrel_chain::OpenError::from(expired).into())),
         conflict = state.chain.halted() => Err(Some(conflict.into())),
     };
     info!(unwritten_blocks = state.backlog.blocks(), "stopping");
@@ -112,7 +113,7 @@ impl Node {
             reason,
         })?;
         let network = open_network(&home)?;
-        let chain = open_chain(&home, &network, pools)?;
+        let chain = open_chain(&home, &options, &network, pools)?;
         #[cfg(feature = "adversary")]
         chain.misbehave(options.adversary.false_heads());
         tokio::spawn(stall::report(chain.tip()));
@@ -267,11 +268,17 @@ fn open_network(home: &Home) -> Result<Network, Error> {
     Network::bind(config).map_err(|reason| Error::Listen { setting: "state", address, reason })
 }
 
-fn open_chain(home: &Home, network: &Network, pools: &Pools) -> Result<Chain, Error> {
+fn open_chain(
+    home: &Home,
+    options: &Options,
+    network: &Network,
+    pools: &Pools,
+) -> Result<Chain, Error> {
     let config = kestrel_chain::Config {
         dir: home.chain_dir(),
         genesis: home.genesis.clone(),
-        checkpoint: home.config.chain.checkpoint.as_ref().map(|_| home.trust.checkpoint()),
+        checkpoint: home.checkpoint.clone(),
+        accepts_expired: options.accepts_expired,
         key: home.key.clone(),
         background: pools.background.clone(),
         keep_blocks: home.config.chain.history_blocks.map(u64::from),

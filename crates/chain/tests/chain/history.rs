@@ -95,7 +95,8 @@ async fn a_pinned_node_ignores_retired_keys_and_still_serves_the_old_handovers()
     world.change(Action::Add(testing::candidate(4)));
     world.change(Action::Remove(testing::node_key(0).mesh_key()));
     let chain_id = *world.genesis().chain_id();
-    let checkpoint = Some(Checkpoint { chain_id, set: world.committee.set().clone() });
+    let checkpoint =
+        Some(Checkpoint { chain_id, set: world.committee.set().clone(), in_office_ms: 0 });
     world.grow(5);
 
     let mut elsewhere = world.committee.clone();

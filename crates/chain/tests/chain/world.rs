@@ -113,6 +113,7 @@ impl World {
             checkpoint: options.checkpoint,
             key: testing::node_key(index),
             keep_blocks: options.keep_blocks,
+            accepts_expired: false,
             background: Default::default(),
         };
         Node { chain: Chain::open(config, network.clone()).unwrap(), network, dir }

@@ -50,7 +50,7 @@ impl Signing {
         let remote = &self.delivery.remote;
         let genesis = remote.genesis()?;
         let (set, mut earlier, epoch) = if self.offline {
-            let set = remote.verifying_client()?.trust().latest().clone();
+            let set = remote.trust()?.latest().clone();
             (set.clone(), Vec::new(), set.first_epoch())
         } else {
             let known = validators(&remote.connect(Some(&genesis)).await?).await?;

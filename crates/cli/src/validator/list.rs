@@ -63,9 +63,9 @@ impl Args {
             };
             let report = reports.get(row).map_or_else(String::new, |report| match report {
                 Ok(Report { build, health, .. }) if health.complete => {
-                    format!("  complete  {build}")
+                    format!("  {build}  complete")
                 }
-                Ok(Report { build, .. }) => format!("  partial  {build}"),
+                Ok(Report { build, .. }) => format!("  {build}  partial"),
                 Err(why) => format!("  {why}"),
             });
             let fate = match next.index_of(mesh_key).and_then(|index| next.get(index)) {

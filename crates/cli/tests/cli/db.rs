@@ -19,7 +19,7 @@ fn a_state_of_the_old_format_is_set_aside_by_one_command_and_the_blocks_stay() {
     let shell = Shell::with_testnet("");
     let mut nodes: Vec<_> = (0..4).map(|n| shell.start_node(&format!("net/node{n}"), "")).collect();
     shell.await_status("net/node0", |status| status["height"].as_u64() > Some(2));
-    assert_eq!(shell.get(0, "/v1/status").1["version"], env!("CARGO_PKG_VERSION"));
+    assert_eq!(shell.get(0, "/v1/status").1["version"], kestrel_net::Build::this().version);
     let first_block = shell.get(0, "/v1/blocks/1");
     shell.fails(RESET, "in use");
     nodes.drain(..).for_each(|node| assert!(node.stop(Signal::TERM).success()));

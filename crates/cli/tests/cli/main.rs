@@ -29,6 +29,7 @@ mod shell;
 #[cfg(target_os = "linux")]
 mod slow_disk;
 mod testnet;
+mod trusting;
 #[cfg(feature = "next-protocol")]
 mod upgrade;
 mod watch;

@@ -18,9 +18,12 @@ pub struct Machine {
 }
 
 impl Machine {
+    pub fn stopped(node: usize) -> Self {
+        Self { home: format!("net/node{node}"), has_next_build: false, process: None }
+    }
+
     pub fn start(shell: &mut Shell, node: usize) -> Self {
-        let mut machine =
-            Self { home: format!("net/node{node}"), has_next_build: false, process: None };
+        let mut machine = Self::stopped(node);
         machine.restart(shell);
         machine
     }

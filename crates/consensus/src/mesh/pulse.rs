@@ -104,6 +104,7 @@ mod tests {
         let at = |seconds| start + Duration::from_secs(seconds);
         let mut pulse = Pulse::new(false, start);
         pulse.heard(at(1));
+        pulse.told(true, at(1));
         assert_eq!(pulse.poll(6, true, at(2)), None);
         assert_eq!(pulse.poll(6, true, at(3)), Some(Action::Ask));
         pulse.heard(at(4));

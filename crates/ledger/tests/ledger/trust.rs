@@ -61,7 +61,8 @@ fn a_checkpoint_shuts_out_what_old_keys_can_forge() {
     let forged = signed_by(&mut chain, header, genesis.validators());
     assert!(Trust::new(&genesis).verify(&forged).is_ok());
 
-    let checkpoint = Checkpoint { chain_id: *genesis.chain_id(), set: chain.set().clone() };
+    let checkpoint =
+        Checkpoint { chain_id: *genesis.chain_id(), set: chain.set().clone(), in_office_ms: 0 };
     let checkpoint = serde_json::from_str(&serde_json::to_string(&checkpoint).unwrap()).unwrap();
     let pinned = Trust::pinned(&genesis, &checkpoint).unwrap();
     assert!(pinned.verify(&head).is_ok());
@@ -115,4 +116,27 @@ fn a_block_is_final_through_its_descendants() {
     assert_eq!(verdict(|all| drop(all.remove(1))), ProofError::BrokenChain);
     assert_eq!(verdict(Vec::clear), ProofError::BrokenChain);
     assert_eq!(verdict(|all| all.truncate(2)), ProofError::OtherBlock);
+}
+
+#[test]
+fn trust_expires_unless_the_newest_set_is_seen_in_office() {
+    // Test blocks are a second apart.
+    let mut chain =
+        committee().with_trusting(kestrel_ledger::Trusting { period_s: 10, since_ms: 0 });
+    let mut trust = Trust::new(chain.genesis());
+    let lasts_until = |trust: &Trust| (0..).find(|s| trust.check_age(1000 * s + 1).is_err());
+    assert_eq!(lasts_until(&trust), Some(10));
+
+    enact(&mut chain, add(4));
+    trust.advance(&finish_epoch(&mut chain).handover().unwrap()).unwrap();
+    assert_eq!(lasts_until(&trust), Some(17));
+    trust.renew(3, 500_000);
+    assert_eq!(lasts_until(&trust), Some(17), "a retired set signed that");
+    trust.renew(9, 30_000);
+    trust.renew(10, 0);
+    assert_eq!(lasts_until(&trust), Some(40));
+
+    let pinned = |height| Trust::pinned(chain.genesis(), &trust.checkpoint_at(height)).unwrap();
+    assert_eq!([7, 8].map(|height| lasts_until(&pinned(height))), [Some(17), Some(40)]);
+    assert!(Trust::new(committee().genesis()).check_age(u64::MAX).is_ok());
 }

@@ -105,6 +105,7 @@ fn vectors() -> Value {
         let value = hex::encode(Account { balance, nonce }.to_value().as_bytes());
         json!({"balance": balance.to_string(), "nonce": nonce.to_string(), "value": value})
     });
+    let trusting = kestrel_ledger::Trusting { period_s: 1_209_600, since_ms: 1_800_000_000_000 };
     let transfer_namespace = [b"kestrel/transfer/v1".as_slice(), &id.0].concat();
     json!({
         "population": people,
@@ -129,6 +130,7 @@ fn vectors() -> Value {
             "set": set(&amended.next_set),
             "after_handover": under_amended.certified(),
         },
+        "genesis_with_a_trusting_period": genesis.clone().with_trusting(Some(trusting)).unwrap(),
         "must_fail": {
             "short_of_a_quorum": changed[1].certified(),
             "retired_set_after_handover": {"header": by_retired, "certificate": retired},

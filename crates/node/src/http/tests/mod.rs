@@ -107,6 +107,7 @@ impl Rig {
                 checkpoint: None,
                 key: node_key(index),
                 keep_blocks: None,
+                accepts_expired: false,
                 background: Default::default(),
             };
             let chain = Chain::open(config, network.clone()).unwrap();
