@@ -32,7 +32,7 @@ use crate::{
 pub(crate) struct Adapter {
     roster: Roster,
     reviews: Arc<Reviews>,
-    proposer: Arc<Proposer>,
+    pub proposer: Arc<Proposer>,
     blocks: Blocks,
 }
 
@@ -143,7 +143,7 @@ impl Relay for Adapter {
 
     fn broadcast(&mut self, commitment: Commitment, plan: Plan<PublicKey>) -> Feedback {
         if let Plan::Propose { round } = plan {
-            self.proposer.send(round, commitment);
+            self.proposer.accept(round, commitment);
         }
         Feedback::Ok
     }

@@ -161,6 +161,7 @@ impl Engines {
     fn start_engine(&self, roster: Roster, floor: Floor<Guarded, Commitment>) -> Handle<()> {
         let (epoch, timing) = (roster.epoch, self.reviews.timing);
         let adapter = Adapter::new(roster.clone(), self.reviews.clone());
+        let proposer = adapter.proposer.clone();
         let config = simplex::Config {
             scheme: roster.scheme.clone(),
             elector: roster.clone(),
@@ -191,7 +192,10 @@ impl Engines {
         };
 
         let (outbox, of) = (self.reviews.outbox.clone(), roster.clone());
-        let votes = Tap::new(move |vote| outbox.encoded_vote(&of, vote));
+        let votes = Tap::new(move |vote| {
+            outbox.encoded_vote(&of, vote);
+            proposer.after_vote();
+        });
         let (outbox, of, sorters) =
             (self.reviews.outbox.clone(), roster.clone(), self.sorters.clone());
         let certificates = Tap::new(move |certificate| {

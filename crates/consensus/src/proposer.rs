@@ -26,6 +26,8 @@ pub(crate) struct Proposer {
     drafter: Drafter,
     /// Built, and waiting for the engine to accept it.
     ready: Mutex<Option<Coded>>,
+    /// Accepted, and waiting for this node's vote to announce it.
+    accepted: Mutex<Option<(Round, Coded)>>,
     /// The latest of our turns that validators have timed out in, and how many have.
     timeouts: watch::Sender<(Round, usize)>,
 }
@@ -37,6 +39,7 @@ impl Proposer {
             reviews,
             roster,
             ready: Mutex::new(None),
+            accepted: Mutex::new(None),
             timeouts: watch::Sender::new((Round::zero(), 0)),
         }
     }
@@ -120,11 +123,20 @@ impl Proposer {
         }
     }
 
-    /// Sends the block that `propose` named. A block proposed again is with everyone already.
-    pub fn send(&self, round: Round, commitment: Commitment) {
+    /// The engine has accepted the block that `propose` named. A block proposed again is with everyone already.
+    pub fn accept(&self, round: Round, commitment: Commitment) {
         let ready = self.ready.lock().take();
         if let Some(block) = ready.filter(|block| block.commitment() == commitment) {
             self.reviews.proposed(round, commitment, block.inner().height());
+            *self.accepted.lock() = Some((round, block));
+        }
+    }
+
+    /// Sends the accepted block, now that a vote has left. On a slow link the vote that announces a
+    /// block would wait behind its pieces, and the next leader would set its time by that.
+    pub fn after_vote(&self) {
+        let accepted = self.accepted.lock().take();
+        if let Some((round, block)) = accepted {
             self.reviews.blocks.spread(round, &block);
         }
     }
