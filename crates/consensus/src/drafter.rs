@@ -79,9 +79,9 @@ impl Drafter {
         }
         let (reviews, roster) = (self.reviews.clone(), self.roster.clone());
         let work = tokio::spawn(async move {
-            let Reviews { host, blocks, block_size, hints, timing, .. } = &*reviews;
+            let Reviews { host, blocks, hints, timing, .. } = &*reviews;
             let block = review.placed_block().await?.inner_shared();
-            let limit = block_size.lock().limit();
+            let limit = reviews.block_limit();
             let expect = hints.sending(&roster, turn, Notice::Early, |hints| {
                 let turn = ComingTurn { round: turn, limit, hints };
                 host.expect_turn(block.clone(), blocks.ancestors_of(block), turn)
@@ -126,7 +126,7 @@ impl Drafter {
     }
 
     async fn build(self, context: Context, parent: Coded) -> Option<Draft> {
-        let Reviews { host, blocks, pace, block_size, hints, timing, .. } = &*self.reviews;
+        let Reviews { host, blocks, pace, hints, timing, .. } = &*self.reviews;
         self.early.lock().expecting = None;
         let (asked, parent) = (Instant::now(), parent.inner_shared());
         let due = pace.lock().due(parent.height(), asked);
@@ -137,7 +137,7 @@ impl Drafter {
                 context,
                 set: self.roster.set.clone(),
                 timestamp: (SystemTime::now() + wait).epoch_millis(),
-                limit: block_size.lock().limit(),
+                limit: self.reviews.block_limit(),
                 cut,
                 deadline: cut.max(asked + timing.reading()),
                 hints,

@@ -8,7 +8,7 @@ use std::{
 };
 
 use commonware_runtime::{Runner as _, tokio as runtime};
-use kestrel_ledger::{Genesis, MAX_TRANSFERS, MeshKey, NodeKey, Tip};
+use kestrel_ledger::{Genesis, MeshKey, NodeKey, Tip};
 use tokio::sync::watch;
 use tracing::warn;
 
@@ -39,7 +39,7 @@ pub fn spawn(
     TcpListener::bind(config.listen).map_err(|error| Error::Listen(config.listen, error))?;
     std::fs::create_dir_all(&config.directory).map_err(Error::Start)?;
 
-    let status = Arc::new(Status { block_limit: MAX_TRANSFERS.into(), ..Status::default() });
+    let status = Arc::new(Status::default());
     let (stop, stopping) = watch::channel(false);
     let (report, failure) = watch::channel(None);
     let host = host::on_current_runtime(application);

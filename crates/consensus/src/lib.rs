@@ -29,7 +29,7 @@
 //! | `hints` | passes on the keys that the coming leader will touch, to be read before its block exists |
 //! | `mesh`, `outbox` | connections between validators, and what goes out on them |
 //! | `routes`, `newcomers`, `presence` | in a large set: who works for all, who is spared, who is alive though unheard |
-//! | `pace`, `block_size`, `clock` | when a block is due; how large it may be; noticing that the wall clock was set back |
+//! | `pace`, `block_size`, `slow_start`, `clock` | when a block is due; how large it may be, and how fast blocks may grow; noticing that the wall clock was set back |
 //! | `damage` | starting afresh when files are corrupt |
 //! | `adversary` | a Byzantine validator, only in builds with that feature |
 
@@ -64,6 +64,7 @@ mod proposer;
 mod review;
 mod roster;
 mod routes;
+mod slow_start;
 mod status;
 mod verdict;
 mod wiring;

@@ -18,7 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use commonware_codec::{Decode, DecodeExt, Encode, ReadExt};
+use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::{
     Roundable,
     simplex::types::{Certificate, Vote},
@@ -39,7 +39,7 @@ use crate::{
     guard::{Guard, Guarded},
     host::Host,
     mesh::{Connected, Outlet},
-    presence::{self, NOTICE, NULLIFY},
+    presence::{self, NOTICE},
     progress::{Entry, Progress},
     roster::Roster,
     routes::{Job, Routes},
@@ -171,12 +171,10 @@ impl Outbox {
         self.certificates.in_epoch(epoch).send(Recipients::Some(few), bytes, true);
     }
 
-    /// Takes a vote from `peer`. Those that missed a certificate may be too few to make it again, and
+    /// Takes `peer`'s `nullify` of `round`. Those that missed a certificate may be too few to make it again, and
     /// too many for the others to go on without them.
-    pub fn help_straggler(&self, progress: &Progress, peer: &PublicKey, mut vote: IoBuf) {
-        if let Ok(NULLIFY) = u8::read(&mut vote)
-            && let Ok(round) = Round::read(&mut vote)
-            && let Some(entry) = progress.way_out_of(round, self.timing.retry() / 2)
+    pub fn help_straggler(&self, progress: &Progress, peer: &PublicKey, round: Round) {
+        if let Some(entry) = progress.way_out_of(round, self.timing.retry() / 2)
             && self.has_voted_within(self.timing.grace())
         {
             let to = Recipients::One(peer.clone());

@@ -19,7 +19,8 @@ use crate::{guard::Guarded, roster::Roster, routes::Routes};
 pub(crate) const NOTICE: u64 = 3;
 /// More views than pass while a sign is remembered.
 const SOON: u64 = 16;
-/// The engine's tag for a `nullify`.
+/// The engine's tags for two kinds of vote.
+pub(crate) const NOTARIZE: u8 = 0;
 pub(crate) const NULLIFY: u8 = 1;
 const NO_SIGNATURE: [u8; <Guarded as Scheme>::Signature::SIZE] = [0; _];
 

@@ -127,7 +127,7 @@ impl Proposer {
     pub fn accept(&self, round: Round, commitment: Commitment) {
         let ready = self.ready.lock().take();
         if let Some(block) = ready.filter(|block| block.commitment() == commitment) {
-            self.reviews.proposed(round, commitment, block.inner().height());
+            self.reviews.proposed(round, commitment, block.inner());
             *self.accepted.lock() = Some((round, block));
         }
     }

@@ -45,6 +45,7 @@ use crate::{
     pace::Pace,
     progress::Progress,
     roster::Roster,
+    slow_start::SlowStart,
     status::Status,
 };
 
@@ -64,6 +65,7 @@ pub(crate) struct Reviews {
     pub progress: Arc<Progress>,
     pub pace: Mutex<Pace>,
     pub block_size: Mutex<BlockSize>,
+    pub slow_start: Arc<Mutex<SlowStart>>,
     pub status: Arc<Status>,
     pub epochs: Epochs,
     pub timing: Timing,
@@ -197,17 +199,25 @@ impl Reviews {
     pub fn notarized(self: &Arc<Self>, roster: &Roster, proposal: &Proposal) {
         self.certified(proposal.round, proposal.payload);
         if let Some(review) = self.of(roster, proposal.round, proposal.payload) {
-            review.notarized_at.get_or_init(Instant::now);
+            if review.notarized_at.set(Instant::now()).is_ok() {
+                self.slow_start.lock().voted(proposal.round, Instant::now());
+            }
             review.notarized.send_replace(Some(proposal.clone()));
         }
     }
 
     /// Records this node's own proposal as it is sent.
-    pub fn proposed(&self, round: Round, commitment: Commitment, height: u64) {
-        let review = Review::new(round, commitment, Stage::Valid);
+    pub fn proposed(&self, round: Round, commitment: Commitment, block: &Block) {
+        let (review, height) = (Review::new(round, commitment, Stage::Valid), block.height());
+        self.slow_start.lock().proposed(round, block, review.seen);
         self.pace.lock().saw(height, review.seen);
         self.open.lock().insert((round, commitment), review);
         self.announce(round, commitment, Some(height));
+    }
+
+    /// The most transfers for a block that is begun now.
+    pub fn block_limit(&self) -> usize {
+        self.block_size.lock().limit().min(self.slow_start.lock().limit(Instant::now()))
     }
 
     /// Waits a little for a running execution of `block`, so that the node need not begin another.
@@ -250,9 +260,8 @@ impl Reviews {
         });
         if let Some(sample) = review.sample() {
             review.notarized_at.get().inspect(|_| self.hints.executed(sample.transfers));
-            let mut block_size = self.block_size.lock();
-            block_size.record(review.round, sample);
-            self.status.block_limit.store(block_size.best(), Relaxed);
+            self.block_size.lock().record(review.round, sample);
+            self.status.block_limit.store(self.block_limit(), Relaxed);
         }
         if !self.guard.has_notarized(review.round) {
             let (epoch, view) = (review.round.epoch().get(), review.round.view().get());
@@ -353,6 +362,9 @@ impl Reviews {
         let store = async { Ok(self.blocks.store(round, coded.clone()).await) };
         let ((parent, transition), synced) = futures::try_join!(execute, store)?;
         let executed = Executed::new(&synced, parent.header(), transition).ok_or(Invalid::Root)?;
+
+        self.slow_start.lock().proposed(round, &block, review.seen);
+        self.slow_start.lock().voted(round, Instant::now());
 
         // Clocks differ, so ours may hold back our part in a notarization and nothing after it.
         if block.header().timestamp > (SystemTime::now() + MAX_CLOCK_SKEW).epoch_millis() {

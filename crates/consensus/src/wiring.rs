@@ -1,8 +1,9 @@
 //! Puts the parts of consensus together, and runs them until one fails.
 
-use std::{convert::Infallible, num::NonZeroUsize, sync::Arc};
+use std::{convert::Infallible, num::NonZeroUsize, sync::Arc, time::Instant};
 
-use commonware_consensus::types::Epoch;
+use commonware_codec::Read;
+use commonware_consensus::types::{Epoch, Round};
 use commonware_cryptography::Signer;
 use commonware_runtime::{
     IoBuf, Strategizer, Supervisor,
@@ -29,11 +30,13 @@ use crate::{
     mesh::{self, Members},
     outbox::Outbox,
     pace::Pace,
+    presence::{NOTARIZE, NULLIFY},
     prober::Prober,
     progress::Progress,
     review::Reviews,
     roster::Schemes,
     routes::Routes,
+    slow_start::SlowStart,
     status::Status,
 };
 
@@ -93,6 +96,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         status: status.clone(),
     };
     let sorters = Arc::new(Sorters::default());
+    let slow_start = Arc::new(Mutex::new(SlowStart::new(timing, config.started)));
     members.follow(&me, &genesis, tip.borrow().as_ref());
 
     let catch_up = {
@@ -134,6 +138,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             progress: progress.clone(),
             pace: Mutex::new(Pace::new(config.block_time)),
             block_size: Mutex::new(BlockSize::new(timing)),
+            slow_start: slow_start.clone(),
             status: status.clone(),
             epochs: genesis.epochs(),
             timing,
@@ -166,10 +171,16 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             failed = engines.run(tip) => failed,
         }
     };
-    let help = |peer: &_, vote: &IoBuf| outbox.help_straggler(&progress, peer, vote.clone());
+    // The engine drops the votes that come after a certificate, and these two want just those.
+    let notice =
+        |peer: &_, vote: &IoBuf| match <(u8, Round)>::read_cfg(&mut vote.clone(), &((), ())) {
+            Ok((NOTARIZE, round)) => slow_start.lock().voted(round, Instant::now()),
+            Ok((NULLIFY, round)) => outbox.help_straggler(&progress, peer, round),
+            _ => {}
+        };
     tokio::select! {
         failed = mesh.task => failed,
-        failed = sorters.votes.run(mesh.votes.1, help) => failed,
+        failed = sorters.votes.run(mesh.votes.1, notice) => failed,
         failed = sorters.certificates.run(mesh.certificates.1, |_, _| {}) => failed,
         failed = sorters.requests.run(mesh.certificate_requests.1, |_, _| {}) => failed,
         failed = relay.listen(mesh.pieces.1) => failed,

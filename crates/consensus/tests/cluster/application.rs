@@ -106,7 +106,7 @@ impl Application for TestNode {
         if self.behaviour.stalls.load(SeqCst) {
             return std::future::pending().await;
         }
-        self.record.lock().limits.push(slot.limit);
+        self.record.lock().limits.push((slot.context.leader.clone(), slot.limit));
         let own = self.behaviour.last_built.lock().take();
         if let Some(own) = own {
             slot.context.parent.1 = commitment(own.clone(), &slot.set).await;

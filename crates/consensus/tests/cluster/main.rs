@@ -121,9 +121,15 @@ async fn neither_leaders_that_send_no_block_nor_a_halt_shrink_the_next_block() {
     network.blocks(10).await;
     network.kill(2..5).await;
     sleep(BLOCK_TIME * 15).await;
+    let before = network.record.lock().limits.len();
     network.start(2..5);
-    network.blocks(3).await;
-    assert!(network.record.lock().limits.iter().all(|&limit| limit == MAX_TRANSFERS));
+    network.blocks(7).await;
+    // A validator that restarts has seen no block be carried, and begins with the initial size.
+    let restarted = [2, 3, 4].map(|it| kestrel_ledger::testing::node_key(it).mesh().public_key());
+    for (index, (leader, limit)) in network.record.lock().limits.iter().enumerate() {
+        let has_restarted = index >= before && restarted.contains(leader);
+        assert_eq!(*limit, if has_restarted { 4000 } else { MAX_TRANSFERS });
+    }
 }
 
 #[tokio::test]

@@ -6,6 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use commonware_cryptography::ed25519::PublicKey;
 use kestrel_consensus::{Abstention, Event, Step};
 use kestrel_ledger::{Block, Certificate, Change, Digest, Genesis, Tip, Trust};
 use kestrel_trie::Key;
@@ -30,8 +31,8 @@ pub struct Log {
     pub executed: HashSet<(usize, Digest)>,
     /// The parents of the blocks that leaders have built.
     pub built_on: Vec<Digest>,
-    /// The most transfers that each of those blocks was allowed.
-    pub limits: Vec<usize>,
+    /// The most transfers that each of those blocks was allowed, and its leader.
+    pub limits: Vec<(PublicKey, usize)>,
     /// The parents of the blocks that validators were asked to execute.
     pub executed_on: HashSet<Digest>,
     pub notarized: HashMap<(usize, Digest), Instant>,

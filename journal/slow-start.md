@@ -1,0 +1,57 @@
+# Draining a backlog at the slowest validator's pace
+
+**Decision.** A block may hold three times the mean of the recent ones, and more only while every vote comes early. A leader is sent its share of a backlog once, and not while a block is on its way to it.
+After a halt, a validator on a link of 50 Mbit/s was off duty for 35 s. It is now on duty within 5 s, and the backlog takes about 18 s longer to drain.
+
+Code: `crates/consensus/src/slow_start.rs`, and `Demand` in `crates/mempool/src/route/mod.rs`. [The size rule](block-size-rule.md) still caps every block.
+
+## The problem
+
+Three runs of a batch of 78 broke the promise `duty`: `starved-joiner`, `only-complete-node-jumps` and `random-14`. All have validators on links of 50 Mbit/s, and a halt during which clients go on sending.
+The first two failed again at once on `b68a02a`. In both the nodes were back on duty within seconds, and the late votes came 10 to 40 s afterwards, while the backlog was drained. The record's bytes by purpose showed two causes.
+
+- **The size limit was 40,000 on a chain that had only ever carried 1,000 a block.** Small blocks gave no sample, and each restart began at the full size. Three blocks of 28,000 to 39,000 transfers came in a row, 14 MB in all.
+  The slow validator then fetched the same blocks again by several paths, each of which gave up and began again, and needed 20 s for what its link can carry in 3.
+- **Forwarding took 3 to 5 MB a second each way, of a link's 6.** Clients that wait send again through other nodes, so every node held all of the backlog. Copies took no room at a leader, so each node sent all of it for every turn.
+  Calls timed out, and began again from the front. The chain made ten blocks in 30 s.
+
+## What was tried
+
+`starved-joiner` with the failing seed, on one shared machine at a load average of 40 to 100. Each row adds to the one before, and is one run unless it says otherwise. The limit is 15 s.
+
+| Design | Largest block | The slow validator's return to duty |
+|---|--:|---|
+| As it was | 38,789 | 34.8 s |
+| Blocks double while the last vote is early, and otherwise grow by a tenth | 19,099 | 35.0 s. A vote that was too late to be seen passed for none, and forwarding filled the link |
+| The slowest recent vote counts. A leader gets only the front of a backlog, and more as that becomes final | 11,182 | 38.0 s; with another run 32.1 s. Each turn still took 5.5 blocks' worth of transfers |
+| A leader gets its share once, and 0.3 s after the proposal | 12,037 | 28.1 s; with another seed 29.6 s |
+| **No growth beyond three times the mean, unless every vote is early** | 7,442 | **1.6 s; with another seed 4.2 s** |
+
+The link bore blocks of up to about 8,500. Any rule that always lets blocks grow reaches that: with a tenth in two blocks, a backlog of 115,000 ends near 10,000.
+
+## Why the mean
+
+A validator that is slow and one that pretends to be look the same. So a late vote must not be able to cap the chain's throughput, which is why the first designs always grew by a tenth. That was too fast to protect anyone,
+and still slow enough to be a weapon: any rise of the load would have been spread over many blocks.
+
+What a slow validator may fairly ask is that a *backlog* be drained gently. It may not ask that the *load* be turned away. The mean of the recent blocks tells the two apart without any trust in what nodes say of their queues.
+A steady chain has a limit of three times its load whatever anyone does, and a higher load raises the mean by about 4% a block.
+
+| Also considered | Why not |
+|---|---|
+| The mean alone, with no look at the votes | Every network would take 45 s to go from a trickle to 15,000 a second, however fast |
+| Each node reports how many transfers its clients send | Transfers that are sent again look like new ones, and behind a backlog they are most of them |
+| Offer transfers by id before sending them | It saves only the copies. A leader would still be sent five blocks' worth for its one |
+| Drain at full speed, and be done before the limit | That is how these runs used to pass, when they did |
+
+## The costs
+
+- A backlog of 115,000 took 22 s to drain, where three full blocks took 4. The chain's other validators could have carried those.
+- A load that jumps from a trickle to 15,000 a second is carried after about eight blocks if all votes come within 0.33 s, and after 45 if some validator always takes over 0.5 s. A chain that has had under eight blocks with transfers carries it at once.
+- After every validator has restarted, blocks begin at the size of the last one.
+- In a set of over 20 a validator sees only a few votes besides the certificate, so the slowest is mostly unseen. It is then protected only by the growth of a half at most.
+
+## Wrong guesses
+
+- **That the size of blocks was all of it.** With blocks of 4,000 and nothing else changed, `only-complete-node-jumps` got worse (86 s), because the backlog lasted longer and forwarding filled the links for all of that time.
+- **That `keeps-state` had failed for the same reason.** It had [causes of its own](returning.md#mending-with-no-complete-peer).
