@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use kestrel_ledger::{Address, MeshKey, Tip};
-use kestrel_net::{Caller, Lane, Network};
+use kestrel_net::{Caller, Lane, Network, address_block};
 use kestrel_trie::{Fragment, Lookup};
 use tokio::{
     runtime::Handle,
@@ -19,7 +19,7 @@ use tokio::{
 
 use crate::{
     Mempool, Round,
-    route::{Parcel, Receipt, Router, Standing, Turn, coming_turns, pause_for},
+    route::{Demand, Parcel, Receipt, Router, Standing, Turn, coming_turns, pause_for},
     select::account,
     wire::{Forwarded, SERVICE},
 };
@@ -80,7 +80,12 @@ impl Mempool {
     ) -> Bytes {
         self.0.forwarding.lock().bytes_received += request.len() as u64;
         let Some(forwarded) = Forwarded::decode(request) else { return Bytes::new() };
-        let declined = |standing| Receipt { standing, taken: 0, pause: Duration::ZERO };
+        let declined = |standing| Receipt {
+            standing,
+            taken: 0,
+            demand: Demand::default(),
+            pause: Duration::ZERO,
+        };
         let receipt = match host.round() {
             None => declined(Standing::Absent),
             Some(round) if round > forwarded.round => declined(Standing::Over),
@@ -90,9 +95,11 @@ impl Mempool {
                 let mut work = JoinSet::new();
                 let relay = async move {
                     self.0.pool.lock().set_block_limit(host.block_limit());
+                    let (origin, backlog) = (address_block(caller.ip), forwarded.backlog);
                     let taken = self.relay(caller, forwarded).await;
-                    let pause = pause_for(self.0.pool.lock().origins());
-                    Receipt { standing: Standing::Coming, taken, pause }
+                    let pool = self.0.pool.lock();
+                    let (demand, pause) = (pool.demand(origin, backlog), pause_for(pool.origins()));
+                    Receipt { standing: Standing::Coming, taken, demand, pause }
                 };
                 work.spawn_on(relay, &runtime);
                 work.join_next().await.and_then(Result::ok).unwrap_or(declined(Standing::Absent))

@@ -21,5 +21,10 @@ pub fn message(bytes: &[u8]) -> Option<Vec<u8>> {
 pub fn messages(changes: Vec<Change>, transfers: Vec<Transfer>) -> Vec<Vec<u8>> {
     let (taken, pause) = (transfers.len(), Duration::from_millis(20));
     let call = Forwarded { round: Round { epoch: 1, view: 2 }, backlog: taken, changes, transfers };
-    vec![call.encode().into(), Receipt { standing: Standing::Coming, taken, pause }.encode().into()]
+    vec![
+        call.encode().into(),
+        Receipt { standing: Standing::Coming, taken, demand: Default::default(), pause }
+            .encode()
+            .into(),
+    ]
 }

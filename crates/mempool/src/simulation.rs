@@ -169,8 +169,9 @@ fn run(case: Case) -> Figures {
                         true => (Standing::Over, 0),
                         false => (Standing::Coming, pool.add_relayed(origin, backlog, &batch)),
                     };
-                    let receipt =
-                        Some(Receipt { standing, taken, pause: pause_for(pool.origins()) });
+                    pool.set_block_limit(block_limit);
+                    let (demand, pause) = (pool.demand(origin, backlog), pause_for(pool.origins()));
+                    let receipt = Some(Receipt { standing, taken, demand, pause });
                     after(one_way_ms(from, to), Happening::Reply { to: from, turn, receipt });
                 }
                 Happening::Reply { to, turn, receipt } => {

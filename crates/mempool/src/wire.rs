@@ -7,11 +7,11 @@ use commonware_codec::{Decode, Encode, FixedSize};
 use kestrel_ledger::{Change, Header, MAX_CHANGES, Transfer};
 use kestrel_net::ServiceId;
 
-use crate::route::{BATCH, Receipt, Round, Standing};
+use crate::route::{BATCH, Demand, Receipt, Round, Standing};
 
 /// A header can hold as many changes as a call, so its bound covers those and the numbers.
 const MAX_CALL_SIZE: usize = Header::MAX_SIZE + BATCH * Transfer::SIZE;
-const RECEIPT_SIZE: usize = u8::SIZE + 2 * u16::SIZE;
+const RECEIPT_SIZE: usize = u8::SIZE + 2 * u16::SIZE + 2 * u32::SIZE;
 
 pub(crate) const SERVICE: ServiceId =
     ServiceId::new("mempool").max_request(MAX_CALL_SIZE).max_reply(RECEIPT_SIZE).cost_us(100);
@@ -43,14 +43,18 @@ impl Receipt {
     const STANDINGS: [Standing; 3] = [Standing::Coming, Standing::Over, Standing::Absent];
 
     pub fn encode(self) -> Bytes {
-        (self.standing as u8, self.taken as u16, self.pause.as_millis() as u16).encode()
+        let (share, lacking) = (self.demand.share as u32, self.demand.lacking as u32);
+        let pause = self.pause.as_millis() as u16;
+        (self.standing as u8, self.taken as u16, share, lacking, pause).encode()
     }
 
     pub fn decode(bytes: Bytes) -> Option<Self> {
-        let (standing, taken, pause) = <(u8, u16, u16)>::decode_cfg(bytes, &((), (), ())).ok()?;
+        let (standing, taken, share, lacking, pause) =
+            <(u8, u16, u32, u32, u16)>::decode_cfg(bytes, &((), (), (), (), ())).ok()?;
         Some(Self {
             standing: *Self::STANDINGS.get(usize::from(standing))?,
             taken: taken.into(),
+            demand: Demand { share: share as usize, lacking: lacking as usize },
             pause: Duration::from_millis(pause.into()),
         })
     }

@@ -15,12 +15,13 @@ use foldhash::{HashMap, HashSet};
 use kestrel_ledger::{Address, Transfer};
 
 use super::{Entry, Origin, Pool, Shelf};
+use crate::route::Demand;
 
 /// How many blocks' worth a leader takes from its peers: two that are not final yet, and its own.
 /// To take a whole backlog would make the chain slower the further it was behind.
 const BLOCKS_TAKEN: usize = 3;
 /// However small blocks have to be, hundreds of peers must each have room for a few transfers.
-const LEAST_ROOM: usize = 18_000;
+const LEAST_ROOM: usize = 12_000;
 /// For so many blocks a leader remembers junk. That is several turns of the largest set.
 const WARY_BLOCKS: u64 = 3600;
 /// Meanwhile the usual parts of a block are divided by this. What does not apply then takes a fifth
@@ -100,6 +101,18 @@ impl Pool {
         let backlogs = Backlogs::of(others.map(|(_, other)| other.backlog).chain([backlog]));
         let held = self.shelves.origins.get(&origin).map_or(0, |it| it.line.len());
         self.room_of(origin, backlog, &backlogs).saturating_sub(held)
+    }
+
+    /// How much a peer with this `backlog` should send for our turn. Our own clients count as a peer.
+    pub fn demand(&self, origin: Origin, backlog: usize) -> Demand {
+        let others = self.shelves.origins.iter().filter(|(other, _)| **other != origin);
+        let own = self.shelves.outbox.len();
+        let backlogs = Backlogs::of(others.map(|(_, other)| other.backlog).chain([backlog, own]));
+        let lacking = self.room().saturating_sub(self.shelves.in_line());
+        Demand {
+            share: self.room_of(origin, backlog, &backlogs),
+            lacking: backlogs.part(backlog, lacking),
+        }
     }
 
     /// What the peers' parts are parts of.

@@ -106,6 +106,11 @@ impl Shelves {
         self.origins.values().flat_map(|peer| &peer.line).map(|(place, entry)| (*place, &**entry))
     }
 
+    /// How many different transfers are in the outbox or came from peers.
+    pub fn in_line(&self) -> usize {
+        self.places.len() - self.parked.len()
+    }
+
     pub fn has_copies(&self) -> bool {
         self.outbox.len() + self.parked.len() + self.relayed() > self.places.len()
     }

@@ -1,6 +1,7 @@
 use kestrel_ledger::{Account, Fees};
 
 use super::{review::LINGER_BLOCKS, *};
+use crate::route::Demand;
 use crate::testing::{address, pay};
 
 const CONFIG: Config = Config { capacity: 40, per_sender: 10, parked_blocks: 20, remembered: 100 };
@@ -277,6 +278,15 @@ fn a_leader_takes_three_blocks_worth_of_a_backlog() {
     assert_eq!(pool.relay_room(peer(1), 1 << 20), 3 * MAX_TRANSFERS);
     pool.set_block_limit(10_000);
     assert_eq!(pool.relay_room(peer(1), 1 << 20), 30_000);
+}
+
+#[test]
+fn a_leader_that_has_a_backlog_itself_wants_only_a_part_of_a_peers_copies() {
+    let mut pool = Pool::new(Config::default());
+    pool.set_block_limit(5000);
+    assert_eq!(pool.demand(peer(1), 20_000), Demand { share: 15_000, lacking: 15_000 });
+    pool.submit(&(0..20_000).map(|from| pay(from, 0, 1, 0)).collect::<Vec<_>>()).unwrap();
+    assert_eq!(pool.demand(peer(1), 20_000), Demand { share: 7500, lacking: 0 });
 }
 
 #[test]

@@ -7,7 +7,8 @@
 //! of the chain by itself, and a lying leader can lose a transfer no more than its own turn.
 //!
 //! Each turn has a cursor into the outbox. A turn that enters the window starts at zero, so it
-//! gets all that is not final yet. That is the whole of retrying.
+//! gets all that is not final yet. That is the whole of retrying. Behind a backlog it gets only the
+//! front of the outbox, as far as its leader has [demand](Demand) for it.
 
 mod schedule;
 #[cfg(test)]
@@ -37,6 +38,9 @@ const RETRY: Duration = Duration::from_millis(500);
 /// is brought up to date when it becomes the first, which is nearly always before its cut.
 const LATER_GATHER: u32 = 5;
 const LONGEST_GATHER: Duration = Duration::from_secs(1);
+/// A turn enters the window as a block is proposed. Unless it is the first in line, a large outbox
+/// waits for so long, so that it does not share the leader's link with that block.
+const AFTER_THE_BLOCK: Duration = Duration::from_millis(300);
 /// The most transfers in one call.
 pub(crate) const BATCH: usize = 16_384;
 /// The most in a turn's first call. Batches double for as long as the leader takes them whole.
@@ -78,8 +82,21 @@ pub(crate) struct Receipt {
     pub standing: Standing,
     /// How many transfers from the front need not be sent again.
     pub taken: usize,
+    pub demand: Demand,
     /// How long it asks us to gather the next batch.
     pub pause: Duration,
+}
+
+/// How much of a backlog a leader wants for its turn.
+///
+/// Its room comes free as blocks become final. To fill that again would take its link for
+/// transfers that its one block cannot hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Demand {
+    /// So many in all.
+    pub share: usize,
+    /// And so many more now in any case, because it is short, as when many were copies of each other.
+    pub lacking: usize,
 }
 
 /// One call to make.
@@ -97,9 +114,12 @@ pub(crate) struct Parcel {
 struct Delivery {
     /// `None` until the leader answers.
     standing: Option<Standing>,
+    is_in_window: bool,
     /// The place in the outbox up to which the leader has everything.
     cursor: u64,
     delivered: usize,
+    /// As in the latest receipt.
+    demand: Option<Demand>,
     /// The next batch's size, once the leader has taken a whole one or left part of one.
     batch: Option<usize>,
     /// The revision of the pending changes that the leader has.
@@ -149,6 +169,10 @@ impl Router {
                     continue;
                 }
                 let delivery = self.deliveries.entry(turn.clone()).or_default();
+                if live < WINDOW && !std::mem::replace(&mut delivery.is_in_window, true) {
+                    let is_burst = pool.counts().outbox > FIRST_BATCH;
+                    delivery.later_not_before = is_burst.then_some(now + AFTER_THE_BLOCK);
+                }
                 if delivery.is_free(now, live == 0) {
                     let load = (live < WINDOW).then_some((pool, revision));
                     parcels.extend(delivery.next(now, turn, load));
@@ -163,7 +187,7 @@ impl Router {
     pub fn on_receipt(&mut self, now: Instant, turn: &Turn, receipt: Option<Receipt>) {
         let Some(delivery) = self.deliveries.get_mut(turn) else { return };
         let Some(call) = delivery.call.take() else { return };
-        let Some(Receipt { standing: Standing::Coming, taken, pause }) = receipt else {
+        let Some(Receipt { standing: Standing::Coming, taken, demand, pause }) = receipt else {
             // It may be restarting, and have lost what it took.
             *delivery = Delivery {
                 standing: Some(receipt.map_or(Standing::Absent, |receipt| receipt.standing)),
@@ -172,6 +196,7 @@ impl Router {
             };
             return;
         };
+        delivery.demand = Some(demand);
         delivery.on_taken(now, &call, taken, pause);
     }
 }
@@ -217,6 +242,13 @@ impl Delivery {
             && self.call.as_ref().is_none_or(|call| now < call.began + PATIENCE)
     }
 
+    /// How many more the leader may be sent, if so many are in the outbox.
+    fn allowance(&self, backlog: usize) -> usize {
+        let most = TURN_LIMIT.saturating_sub(self.delivered);
+        let binding = self.demand.filter(|demand| backlog > demand.share);
+        binding.map_or(most, |it| it.share.saturating_sub(self.delivered).max(it.lacking).min(most))
+    }
+
     /// Begins a call if there is anything to tell or to learn. `load` is the pool and the revision
     /// of the changes; without it the leader is only greeted.
     fn next(&mut self, now: Instant, turn: &Turn, load: Option<(&Pool, u64)>) -> Option<Parcel> {
@@ -224,8 +256,7 @@ impl Delivery {
         if let Some((pool, newest)) = load
             && self.standing != Some(Standing::Absent)
         {
-            let room =
-                self.batch.unwrap_or(FIRST_BATCH).min(TURN_LIMIT.saturating_sub(self.delivered));
+            let room = self.batch.unwrap_or(FIRST_BATCH).min(self.allowance(pool.counts().outbox));
             let waiting = pool.outbox_after(self.cursor).take(room);
             (places, transfers) = waiting.map(|(place, transfer)| (place, *transfer)).unzip();
             revision = newest;

@@ -15,6 +15,7 @@ struct Bench {
     pool: Pool,
     turns: Vec<Turn>,
     now: Instant,
+    demand: Demand,
 }
 
 impl Bench {
@@ -26,7 +27,7 @@ impl Bench {
         let mut pool = Pool::new(Config::default());
         pool.submit(&(0..transfers).map(|from| pay(from, 0, 1, 0)).collect::<Vec<_>>()).unwrap();
         let turns = (1..=10).map(turn).collect();
-        Self { router: Router::default(), pool, turns, now: Instant::now() }
+        Self { router: Router::default(), pool, turns, now: Instant::now(), demand: ALL }
     }
 
     /// Runs for a while, and returns (view, transfers) of each call that carried any.
@@ -40,7 +41,8 @@ impl Bench {
                 let (view, taken) = (turn.round.view, transfers.len());
                 sent.extend((taken > 0).then_some((view, taken)));
                 if let Some(standing) = standing(view) {
-                    let receipt = Receipt { standing, taken, pause: pause_for(1) };
+                    let receipt =
+                        Receipt { standing, taken, demand: self.demand, pause: pause_for(1) };
                     self.router.on_receipt(self.now, &turn, Some(receipt));
                 }
             }
@@ -49,6 +51,7 @@ impl Bench {
     }
 }
 
+const ALL: Demand = Demand { share: usize::MAX, lacking: 0 };
 const COMING: fn(u64) -> Option<Standing> = |_| Some(Standing::Coming);
 
 #[test]
@@ -100,7 +103,8 @@ fn what_a_full_leader_did_not_take_comes_again() {
     let mut bench = Bench::new(5);
     bench.turns.truncate(1);
     let parcel = bench.router.poll(bench.now, &[bench.turns.clone()], &bench.pool, 0).remove(0);
-    let receipt = Receipt { standing: Standing::Coming, taken: 2, pause: Duration::ZERO };
+    let receipt =
+        Receipt { standing: Standing::Coming, taken: 2, demand: ALL, pause: Duration::ZERO };
     bench.router.on_receipt(bench.now, &parcel.turn, Some(receipt));
     assert_eq!(bench.run(1000, COMING), [(1, 3)]);
 }
@@ -110,7 +114,8 @@ fn a_full_leader_is_offered_little_until_it_has_room_again() {
     let mut bench = Bench::new(FIRST_BATCH as u64);
     bench.turns.truncate(1);
     let parcel = bench.router.poll(bench.now, &[bench.turns.clone()], &bench.pool, 0).remove(0);
-    let receipt = Receipt { standing: Standing::Coming, taken: 0, pause: Duration::ZERO };
+    let receipt =
+        Receipt { standing: Standing::Coming, taken: 0, demand: ALL, pause: Duration::ZERO };
     bench.router.on_receipt(bench.now, &parcel.turn, Some(receipt));
     let sent = bench.run(1000, COMING);
     assert_eq!(sent[..2], [(1, LEAST_BATCH), (1, 2 * LEAST_BATCH)]);
@@ -125,6 +130,24 @@ fn a_backlog_goes_in_bounded_batches_and_a_bounded_number_a_turn() {
     let sent = bench.run(1000, COMING);
     assert!(sent.iter().all(|(_, count)| *count <= BATCH));
     assert_eq!(sent.iter().map(|(_, count)| count).sum::<usize>(), TURN_LIMIT);
+}
+
+#[test]
+fn a_leader_is_sent_its_share_of_a_backlog_and_more_only_while_it_is_short() {
+    let sent = |lacking| {
+        let mut bench = Bench { demand: Demand { share: 5000, lacking }, ..Bench::new(5200) };
+        bench.turns.truncate(1);
+        bench.run(2000, COMING)
+    };
+    assert_eq!(sent(0), [(1, FIRST_BATCH), (1, 904)]);
+    assert_eq!(sent(150)[2..], [(1, 150), (1, 50)]);
+}
+
+#[test]
+fn a_backlog_for_the_second_leader_waits_until_the_block_has_passed() {
+    let mut bench = Bench::new(FIRST_BATCH as u64 + 1);
+    assert_eq!(bench.run(200, COMING), [(1, FIRST_BATCH), (1, 1)]);
+    assert_eq!(bench.run(200, COMING), [(2, FIRST_BATCH), (2, 1)]);
 }
 
 #[test]
