@@ -26,12 +26,14 @@ pub struct Region {
 }
 
 impl Region {
-    /// Whether all of it is held and has this hash, and checksums can be relied on for its leaves.
-    pub fn is_whole(&self, hash: Hash) -> bool {
+    /// The share of it that is held, which is 1 only if all is. `None` if it has another hash or
+    /// nothing is held, or checksums cannot be relied on for its leaves.
+    pub fn held(&self, hash: Hash) -> Option<f64> {
         let id = NodeId { position: self.position, hash };
-        let is_it = &mut |place: Place<'_>| place.id() == id && place.missing() == Share::NONE;
-        *self.snapshot.sequence >= self.cells.trusted_from.load(Relaxed)
-            && self.snapshot.root().seek(self.position, Reach::Current, is_it) == Some(true)
+        let missing = &mut |place: Place<'_>| (place.id() == id).then(|| place.missing());
+        let missing = self.snapshot.root().seek(self.position, Reach::Current, missing)??;
+        let is_trusted = *self.snapshot.sequence >= self.cells.trusted_from.load(Relaxed);
+        (is_trusted && missing != Share::ALL).then(|| missing.held())
     }
 
     /// Divides it into its cells, or into subtrees where those lie more than `levels` down. Each
@@ -59,7 +61,7 @@ impl Region {
     }
 
     /// The hash of each part. Only a part that lies inside a cell takes a read, and is `None` if
-    /// there are too many of those.
+    /// there are too many of those, or if a hole of the cell covers it.
     pub fn hashes(&self, parts: &[Position]) -> Result<Vec<Option<Hash>>> {
         let (mut hashes, mut reads) = (vec![None; parts.len()], Reads::default());
         locate(self.snapshot.root(), parts, 0, &mut |place, inside, first| {

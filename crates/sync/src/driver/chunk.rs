@@ -32,12 +32,14 @@ struct Job<T: Transport> {
     line: Line<T>,
     fetch: Fetch,
     salt: u64,
+    /// As its latest reply said.
+    peer_is_complete: bool,
 }
 
 impl<T: Transport> Line<T> {
     pub async fn fetch(self, fetch: Fetch, salt: u64) -> Event {
         let position = fetch.id.position;
-        let mut job = Job { line: self, fetch, salt };
+        let mut job = Job { line: self, fetch, salt, peer_is_complete: true };
         let outcome = job.run().await;
         match job.line.counted(outcome) {
             Ok(Ok(stored)) => Event::Fetched(position, Ok(stored)),
@@ -49,7 +51,17 @@ impl<T: Transport> Line<T> {
 
 impl<T: Transport> Job<T> {
     async fn run(&mut self) -> Result<Result<Stored, kestrel_store::Error>, Failure> {
-        let want = self.fetch.want;
+        match self.attempt(self.fetch.want).await {
+            // It lacks some of the changes, and another try would not bring them. Its paths may help.
+            Err(Failure::Mismatch) if !self.peer_is_complete => self.attempt(Want::Leaves).await,
+            outcome => outcome,
+        }
+    }
+
+    async fn attempt(
+        &mut self,
+        want: Want,
+    ) -> Result<Result<Stored, kestrel_store::Error>, Failure> {
         let (shape, old) = match want {
             Want::Levels(levels) => (Shape::Levels(levels), None),
             Want::Leaves => (Shape::Leaves, None),
@@ -59,7 +71,8 @@ impl<T: Transport> Job<T> {
             },
         };
         let (id, sent) = (self.fetch.id, Instant::now());
-        let Reply { demand, body, .. } = self.ask(shape).await?;
+        let Reply { demand, body, complete, .. } = self.ask(shape).await?;
+        self.peer_is_complete = complete;
         let (bytes, latency) = (body.data().len(), sent.elapsed());
         let is_refusal = matches!(body, Body::Refused(_));
         let arrival = Arrival { bytes, latency, is_refusal, demand };

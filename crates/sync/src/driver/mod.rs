@@ -186,7 +186,9 @@ impl<T: Transport> Driver<T> {
             (Event::Timed(peer, queue, Some(probe)), Some(fill)) => {
                 fill.on_probe(now, peer, queue, &probe)
             }
-            (Event::Sized(size), Some(fill)) => fill.on_size(now, size),
+            (Event::Sized(size), Some(fill)) => {
+                fill.on_size(now, size, self.shared.store.stats().head_bytes)
+            }
             (Event::Surveyed(survey), Some(fill)) => fill.on_survey(now, survey),
             (Event::Foraged(survey), Some(fill)) => fill.on_forage(now, survey),
             (Event::Arrived(at, arrival), Some(fill)) => fill.on_arrival(now, at, &arrival, peers),

@@ -20,8 +20,8 @@ use kestrel_work::Job;
 
 use self::forage::Forage;
 use self::pace::Pace;
-use self::plan::{GUESSED_SIZE, Plan};
 pub(crate) use self::plan::{Pass, estimate_size};
+use self::plan::{Plan, guess_size};
 use self::sources::Sources;
 use crate::check::Failure;
 use crate::peers::{Fault, PeerId, Peers, Probe};
@@ -56,7 +56,7 @@ pub(crate) enum Action {
     Survey { from: Position, pass: Pass, limit: usize },
     /// The same within the parts that are `offered`, for [`Fill::on_forage`].
     Forage { from: Position, offered: HeldMap, depth: usize, limit: usize },
-    /// Fetch, check and store a chunk. Tell [`Fill::on_arrival`] if a reply comes, and then in any
+    /// Fetch, check and store a chunk. Tell [`Fill::on_arrival`] of each reply, and then in any
     /// case [`Fill::on_done`].
     Fetch(Fetch),
     /// Time a probe of this peer, for [`Fill::on_probe`].
@@ -227,8 +227,9 @@ impl Fill {
         self.ask_after = Some(now + PAUSE_FOR_DISK);
     }
 
-    pub fn on_size(&mut self, now: Instant, log_size: Option<f64>) {
-        self.plan.get_or_insert_with(|| Plan::new(GUESSED_SIZE, self.start));
+    /// `stored_bytes` are those of the store's cells, stale ones included.
+    pub fn on_size(&mut self, now: Instant, log_size: Option<f64>, stored_bytes: u64) {
+        self.plan.get_or_insert_with(|| Plan::new(guess_size(stored_bytes), self.start));
         self.size = log_size.map_or(Size::Unknown { ask_after: Some(now + PAUSE) }, Size::Arrived);
     }
 
@@ -278,9 +279,10 @@ impl Fill {
         peers: &mut Peers,
     ) {
         let Some(flight) = self.flights.get_mut(&position) else { return };
-        flight.arrived = true;
+        if !std::mem::replace(&mut flight.arrived, true) {
+            self.sources.landed(flight.peer);
+        }
         peers.in_demand(flight.peer, arrival.demand);
-        self.sources.landed(flight.peer);
         self.last_arrival = Some(now);
         self.allowance = self.allowance.map(|left| left.saturating_sub(arrival.bytes as u64));
         if !arrival.is_refusal {

@@ -16,9 +16,12 @@ const MOST_LEVELS_HIGHER: usize = 4;
 /// Keys that are all alike make a deep trie of few leaves.
 const MAX_CHUNK_DEPTH: usize = 32;
 
-/// The size to plan for until it is known. It is low, since chunks that turn out too large merely
-/// come in several replies.
-pub(super) const GUESSED_SIZE: f64 = 16.0;
+/// The size to plan for until it is known, which it may never be if no peer is complete. For a blank
+/// store it is low, since chunks that turn out too large merely come in several replies. But those
+/// could not be mended, so an old state counts by its bytes, at about 40 a leaf.
+pub(super) fn guess_size(stored_bytes: u64) -> f64 {
+    (stored_bytes as f64 / 40.0).log2().max(16.0)
+}
 
 /// The base-two logarithm of the number of leaves, from how deep some random keys' paths end.
 /// `proof` is verified, so no peer can bend the estimate.

@@ -14,7 +14,7 @@ fn surveys(start: Key, takes: Duration) -> Vec<Position> {
         Fill::new(now, start, Arc::new(Background::default().job(1))),
     );
     fill.release();
-    fill.on_size(now, Some(24.0));
+    fill.on_size(now, Some(24.0), 0);
     while now < end {
         now += Duration::from_millis(50);
         let Some(Action::Survey { from, pass, .. }) = fill.poll(now, &mut peers).pop() else {

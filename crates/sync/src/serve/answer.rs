@@ -167,7 +167,7 @@ impl Paths {
 }
 
 fn subtree(version: &Version, id: NodeId, shape: &Shape) -> Result<Body, Error> {
-    if let Some(body) = of_whole_subtree(version, id, shape)? {
+    if let Some(body) = without_hashing(version, id, shape)? {
         return Ok(body);
     }
     let limit = match shape {
@@ -186,15 +186,21 @@ fn subtree(version: &Version, id: NodeId, shape: &Shape) -> Result<Body, Error> 
     })
 }
 
-/// The answer, if the version holds all of the subtree. No leaf is hashed for it.
-fn of_whole_subtree(version: &Version, id: NodeId, shape: &Shape) -> Result<Option<Body>, Error> {
-    Ok(match (shape, version.region(id.position)) {
+/// The answer, if it can be had from the stored bytes and the hashes in memory.
+///
+/// A server that holds only some of a subtree still tells what has changed in it. If it has executed
+/// the blocks that the asker skipped, it holds every leaf that they changed.
+fn without_hashing(version: &Version, id: NodeId, shape: &Shape) -> Result<Option<Body>, Error> {
+    let region = version.region(id.position);
+    let held = region.as_ref().and_then(|region| region.held(id.hash));
+    Ok(match (shape, region) {
         (Shape::Levels(_), _) => None,
         (Shape::Leaves, _) => version.export(id, CHUNK)?.map(|it| Body::Fragments(it.into())),
         (_, None) => Some(Body::Refused(Refusal::Busy { retry_after: UNTIL_WRITTEN })),
-        (_, Some(region)) if !region.is_whole(id.hash) => None,
+        _ if held.is_none() => None,
         (Shape::Compare(theirs), Some(region)) => {
-            Some(Body::Differences(theirs.compare(&region.hashes(theirs.parts())?)))
+            let hashes = region.hashes(theirs.parts())?;
+            Some(Body::Differences(theirs.compare(&hashes, held == Some(1.0))))
         }
         (Shape::Changes(parts, digest), Some(region)) => {
             region.leaves(&parts.0, CHUNK)?.map(|all| {

@@ -63,12 +63,12 @@ impl Fingerprints {
         &self.parts.0
     }
 
-    /// One bit for each part, from the high bit of the first byte on, which is set unless it has the
-    /// hash that stands for it in `hashes`.
-    pub fn compare(&self, hashes: &[Option<Hash>]) -> Bytes {
+    /// One bit for each part, from the high bit of the first byte on, which is set if another hash
+    /// stands for it in `hashes`. Where none does, it is set if the server `has_all` the leaves.
+    pub fn compare(&self, hashes: &[Option<Hash>], has_all: bool) -> Bytes {
         let mut bits = vec![0; self.prints.len().div_ceil(8)];
         for (index, (hash, theirs)) in hashes.iter().zip(&self.prints).enumerate() {
-            let differs = hash.is_none_or(|hash| print(self.salt, &hash) != *theirs);
+            let differs = hash.map_or(has_all, |hash| print(self.salt, &hash) != *theirs);
             bits[index / 8] |= u8::from(differs) << (7 - index % 8);
         }
         bits.into()

@@ -279,17 +279,43 @@ fn a_herd_serves_itself_when_the_one_full_node_has_a_small_budget() {
 #[test]
 fn the_last_complete_node_completes_again_after_a_jump() {
     simulate(async {
-        let world = world(200_000, 1);
+        let world = world(2_000_000, 1);
         let (node, peer) = (join(&world, 25_000_000), world.join(config(7, false)));
         node.syncer.completed().await;
         for _ in 0..30 {
-            world.chain.grow(200);
+            world.chain.grow(600);
             peer.step().await.unwrap();
         }
         world.net.host(0, |host| host.cut_off = true);
         node.step().await.unwrap();
+        let before = node.syncer.stats().fill.received;
         let completed = timeout(3600 * SECOND, node.syncer.completed()).await;
         assert!(completed.is_ok(), "after an hour it holds {}", node.store.progress());
+        let received = node.syncer.stats().fill.received - before;
+        assert!(received < 30 * 600 * 60, "{received} bytes, as if it had fetched paths");
+        node.audit();
+    });
+}
+
+/// Neither peer can rebuild a subtree for it, so it has to put their paths together.
+#[test]
+fn so_does_one_whose_peers_each_executed_half_of_the_blocks() {
+    simulate(async {
+        let world = world(200_000, 1);
+        let node = join(&world, 25_000_000);
+        node.syncer.completed().await;
+        let blocks: Vec<_> = (0..10).map(|_| world.chain.grow(200)).collect();
+        let head = world.chain.store.head().unwrap();
+        for half in blocks.chunks(5) {
+            let store = chain::open(MemoryDisk::new(), 4);
+            store.jump(head.height(), head.root()).unwrap();
+            let keys: Vec<_> = half.iter().flat_map(chain::Block::keys).collect();
+            store.import(&[head.prove(&keys).unwrap()]).unwrap();
+            world.serve(&store, millis(50), server_config());
+        }
+        world.net.host(0, |host| host.cut_off = true);
+        node.step().await.unwrap();
+        timeout(600 * SECOND, node.syncer.completed()).await.unwrap();
         node.audit();
     });
 }
