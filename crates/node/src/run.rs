@@ -117,7 +117,8 @@ impl Node {
         #[cfg(feature = "adversary")]
         chain.misbehave(options.adversary.false_heads());
         tokio::spawn(stall::report(chain.tip()));
-        let (store, opening) = Opening::begin(home.path().into(), config.state.store()).await?;
+        let (store, opening) =
+            Opening::begin(home.path().into(), config.state.store(), &chain).await?;
         if store.head().is_some_and(|head| head.height() == 0) {
             chain.holds_genesis().await;
         }

@@ -99,3 +99,29 @@ fn a_kill_before_the_store_has_opened_loses_nothing() {
     assert!(node.stop(Signal::TERM).success());
     assert_whole(&shell);
 }
+
+#[test]
+fn blocks_that_a_crash_lost_do_not_keep_a_node_from_duty_after_peers_have_pruned_their_roots() {
+    let mut shell = Shell::new();
+    let port = shell.base_port;
+    let flags = "--validators 4 --accounts 50000 --retain-blocks 2";
+    shell.ok(&format!("testnet net {flags} --base-port {port}"));
+    let node = start_gated(&mut shell, HOME, "");
+    let _peers = [1, 2, 3].map(|n| shell.start_node(&format!("net/node{n}"), ""));
+    let _load = Load::start(&shell, 1, 50);
+    shell.await_status(HOME, |status| status["height"].as_u64() > Some(3));
+    let writes = Gate::on_writes(&shell);
+    shell.await_status(HOME, |status| status["unwritten_blocks"].as_u64() >= Some(3));
+    node.stop(Signal::KILL);
+    drop(writes);
+    await_blocks(&shell, 1, 28);
+
+    let (node, gate) = start_with_a_slow_disk(&mut shell);
+    shell.await_status(HOME, |status| status["voting"] == true && status["ready"] == true);
+    let log = shell.read("net/node0.log");
+    assert!(log.contains("executing again") && !log.contains(OPENED), "{log}");
+    drop(gate);
+    shell.await_status(HOME, |status| status["complete"] == true);
+    assert!(node.stop(Signal::TERM).success());
+    assert!(shell.ok(&format!("db verify --home {HOME}")).contains("holes     0\n"));
+}

@@ -12,7 +12,7 @@ use kestrel_work::blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
 
-use super::catch_up::{Situation, Step};
+use super::catch_up::{REPLAY_TIME, Situation, Step};
 use super::execute::PATIENCE;
 use super::{Failure, State};
 use crate::Error;
@@ -107,10 +107,11 @@ impl State {
         let Some(head) = self.head() else { return self.jump(&tip, on_final).await };
         // A store that is opening holds nothing yet, but a jump would cost it all the same.
         let saved = self.store.saved();
+        let last = self.chain.block(head.height()).await.map_or(0, |block| block.transfers().len());
         let situation = Situation {
             head: head.height(),
             tip: tip.height(),
-            transfers: tip.transfers().len(),
+            transfers: tip.transfers().len().max(last),
             complete: self.store.is_complete() || saved.complete,
             held: self.store.progress().max(saved.share),
             has_next_block: self.chain.block(head.height() + 1).await.is_ok(),
@@ -145,7 +146,7 @@ impl State {
         heights: RangeInclusive<u64>,
         on_final: &impl Fn(&Block),
     ) -> Result<(), Stuck> {
-        let Ok(Ok(mut blocks)) = timeout(PATIENCE, self.chain.fetch(heights)).await else {
+        let Ok(Ok(mut blocks)) = timeout(REPLAY_TIME, self.chain.fetch(heights)).await else {
             return Err(Stuck::Missing("no peer delivered the skipped blocks".into()));
         };
         // A neighbour has the witness of each block that it executed, and not of a run of them.

@@ -7,19 +7,19 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use super::open::BEYOND_A_CRASH;
+
 /// How long a node that was away may replay. With its start, it is then on duty within 3 s.
-const REPLAY_TIME: Duration = Duration::from_millis(1500);
-/// What fetching and executing a transfer takes: 0.35 s for 15,000 on four cores at 1.5 billion
-/// accounts, and 0.07 s for 3,000 on one core at 20 million.
-const A_TRANSFER: Duration = Duration::from_micros(23);
+pub const REPLAY_TIME: Duration = Duration::from_millis(1500);
+/// What fetching and executing a transfer takes on one core that is also opening the store: 0.3 s
+/// for 3,000. Four cores need a quarter of that, but to jump needlessly costs only some mending.
+const A_TRANSFER: Duration = Duration::from_micros(100);
 /// The longest gaps to replay, however small the blocks are.
 const COMPLETE_GAP: u64 = 24;
 const PARTIAL_GAP: u64 = 16;
 /// With next to nothing held there is nothing to lose. This much is just a late block or two.
 const BARE_GAP: u64 = 3;
 const BARE_SHARE: f64 = 0.01;
-/// Further than a crash can set back the state of a node that was voting.
-const BEYOND_A_CRASH: u64 = 64;
 /// Blocks whose witnesses are fetched as one.
 const BATCH: u64 = 6;
 /// Failed replays before a jump is the lesser evil.
@@ -30,7 +30,7 @@ const TRIES: u32 = 3;
 pub struct Situation {
     pub head: u64,
     pub tip: u64,
-    /// How many transfers the tip has, which stands for the blocks before it.
+    /// How many transfers the tip or the head has, whichever has more. It stands for those between.
     pub transfers: usize,
     pub complete: bool,
     /// The share of the state that is held.
@@ -64,7 +64,7 @@ impl Situation {
                 return Step::Replay(self.head + 1..=self.head + 1);
             }
             Self { failures: TRIES.., .. } => 0,
-            Self { complete: true, .. } => COMPLETE_GAP.min(self.affordable()),
+            Self { failures: 0, complete: true, .. } => COMPLETE_GAP.min(self.affordable()),
             Self { failures: 0, held, .. } if *held >= BARE_SHARE => {
                 // The witnesses hang from the head's root, which peers must not have pruned.
                 PARTIAL_GAP.min(self.window).min(self.affordable())
@@ -117,7 +117,7 @@ mod tests {
     #[test]
     fn few_large_blocks_are_replayed_by_a_node_that_was_away() {
         for held in [0.5, 1.0] {
-            let large = |gap| Situation { transfers: 15_000, ..behind(gap, held) };
+            let large = |gap| Situation { transfers: 3500, ..behind(gap, held) };
             assert_eq!(large(4).step(), Step::Replay(101..=104));
             assert_eq!(large(5).step(), Step::Jump);
             assert_ne!(Situation { has_next_block: true, ..large(16) }.step(), Step::Jump);
@@ -146,8 +146,8 @@ mod tests {
 
     #[test]
     fn no_gap_is_tried_for_ever() {
-        assert_eq!(Situation { failures: 1, ..behind(4, 0.5) }.step(), Step::Jump);
         for held in [0.0, 0.5, 1.0] {
+            assert_eq!(Situation { failures: 1, ..behind(4, held) }.step(), Step::Jump);
             assert_eq!(Situation { failures: TRIES, ..behind(1, held) }.step(), Step::Jump);
         }
     }

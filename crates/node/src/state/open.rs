@@ -1,15 +1,24 @@
 //! Opens the store on a thread of its own, so that a large state does not keep the node from duty.
+//!
+//! A crash can leave the state a few blocks behind the archive. A complete node must execute those,
+//! since after a power cut of every node nobody else may hold what they changed. It does that on the
+//! same thread, and meanwhile goes on from the root of the last of them.
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use kestrel_chain::Chain;
+use kestrel_consensus::Invalid;
 #[cfg(feature = "filler")]
 use kestrel_filler::Filler as Folder;
+use kestrel_ledger::{Block, ExecuteError, Fees, Tip};
 #[cfg(not(feature = "filler"))]
 use kestrel_store::Folder;
-use kestrel_store::{Config, Store};
+use kestrel_store::{Config, Store, Version};
+use kestrel_trie::Update;
 use kestrel_work::{Urgency, blocking};
 use tokio::sync::oneshot;
 use tokio::time::timeout;
@@ -20,6 +29,9 @@ use crate::{Error, home};
 
 /// A small store opens within this time, and the node then has no need of witnesses.
 const PATIENCE: Duration = Duration::from_millis(250);
+
+/// Further than a crash can set back the state of a node that was voting.
+pub(super) const BEYOND_A_CRASH: u64 = 64;
 
 /// [`Store::begin_open`] for the home at `home`, which the caller has open.
 pub fn open_store(home: &Path, config: Config) -> Result<(Store, kestrel_store::Opening), Error> {
@@ -32,17 +44,29 @@ pub fn open_store(home: &Path, config: Config) -> Result<(Store, kestrel_store::
 }
 
 /// The work of opening the store, unless it is done.
-pub struct Opening(Option<oneshot::Receiver<Result<(), kestrel_store::Error>>>);
+pub struct Opening(Option<oneshot::Receiver<Result<(), Error>>>);
 
 impl Opening {
     /// Returns once the store knows its head. Until it has opened, it holds nothing of that.
-    pub async fn begin(home: PathBuf, config: Config) -> Result<(Store, Self), Error> {
+    pub async fn begin(
+        home: PathBuf,
+        config: Config,
+        chain: &Chain,
+    ) -> Result<(Store, Self), Error> {
         let began = Instant::now();
-        let (store, rest) = blocking(move || open_store(&home, config)).await?;
+        let (store, mut rest) = blocking(move || open_store(&home, config)).await?;
+        let lost = lost_blocks(&store, chain).await;
+        if let Some(last) = lost.last() {
+            info!(blocks = lost.len(), "executing again the blocks whose state was not written");
+            rest.skip_to(last.height(), last.header().state_root);
+        }
+        let (mut lost, fees) = (lost.into_iter(), chain.genesis().fees());
         let (done, result) = oneshot::channel();
         let finish = move || {
             Urgency::Soon.adopt();
-            let opened = rest.finish();
+            let opened = rest.finish_with(|parent| {
+                lost.next().map_or(Ok(None), |block| execute(parent, &block, fees))
+            });
             if began.elapsed() > PATIENCE {
                 info!(after = ?began.elapsed(), "the state has been read");
             }
@@ -59,7 +83,7 @@ impl Opening {
         let Some(result) = &mut self.0 else { return Ok(()) };
         let opened = result.await.expect("opening the store panicked");
         self.0 = None;
-        Ok(opened?)
+        opened
     }
 
     /// Waits for the store to open, and then looks after it for good.
@@ -67,4 +91,30 @@ impl Opening {
         self.finished().await?;
         super::upkeep::upkeep(store, pools).await
     }
+}
+
+/// The blocks in the archive that follow the head of a complete store. A partial one needs peers
+/// for them, as for any other block.
+async fn lost_blocks(store: &Store, chain: &Chain) -> Vec<Arc<Block>> {
+    let Some(head) = store.head().filter(|_| store.saved().complete) else { return Vec::new() };
+    let (mut blocks, tip) = (Vec::new(), chain.tip().borrow().as_ref().map_or(0, Tip::height));
+    for height in head.height() + 1..=tip.min(head.height() + BEYOND_A_CRASH) {
+        let Ok(block) = chain.block(height).await else { break };
+        blocks.push(block);
+    }
+    blocks
+}
+
+/// `None` if the block meets a damaged cell. It blocks.
+fn execute(parent: &Version, block: &Block, fees: Fees) -> Result<Option<Update>, Error> {
+    let reason =
+        match kestrel_ledger::execute(parent.prove(&block.keys())?, block.transfers(), fees) {
+            Ok(update) if update.after().hash() == block.header().state_root => {
+                return Ok(Some(update));
+            }
+            Ok(_) => Invalid::Root,
+            Err(ExecuteError::Missing(_)) => return Ok(None),
+            Err(error) => Invalid::Transfers(error),
+        };
+    Err(Error::InvalidFinalBlock { height: block.height(), reason })
 }

@@ -28,6 +28,13 @@ pub(super) struct Change {
     update: Option<Staged>,
 }
 
+impl Change {
+    /// The one that leads to a `staged` version from its parent.
+    pub fn block(staged: &Version) -> Self {
+        Self { pieces: Vec::new(), update: staged.staged() }
+    }
+}
+
 /// A change that was made while the store was opening.
 pub(super) struct Deferred {
     pub version: Version,

@@ -4,7 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::{Mutex, MutexGuard, RwLock};
+use kestrel_trie::{Hash, Update};
+use parking_lot::{Mutex, RwLock};
 
 use super::change::{Change, Deferred};
 use super::{Saved, Shared, Status, Store};
@@ -34,7 +35,9 @@ pub struct Opening {
     store: Store,
     log: Log,
     runs: Vec<Arc<CellFile>>,
-    head: Option<Version>,
+    /// The head that the log has, and the one that the store showed first.
+    logged: Option<Version>,
+    target: Option<Version>,
     has_lost_frames: bool,
 }
 
@@ -91,7 +94,8 @@ impl Store {
             status: Mutex::new(Status { saved, is_opening: true, ..Status::default() }),
             scrub: Default::default(),
         }));
-        Ok((store.clone(), Opening { store, log, runs, head, has_lost_frames }))
+        let (logged, target) = (head.clone(), head);
+        Ok((store.clone(), Opening { store, log, runs, logged, target, has_lost_frames }))
     }
 }
 
@@ -112,17 +116,31 @@ fn names(disk: &dyn Disk) -> Result<Vec<Name>> {
 }
 
 impl Opening {
+    /// Makes a later version the head at once, for an owner that has the blocks which lead there.
+    /// [`Self::finish_with`] executes those. Call it before the store is used, and only if it has a head.
+    pub fn skip_to(&mut self, height: u64, root: Hash) {
+        let target = Version::bare(self.store.0.cells.clone(), height, root);
+        self.store.0.catalog.write().kept = [target.clone()].into();
+        self.target = Some(target);
+    }
+
     /// Reads the state on several cores, which takes about 3 s for each billion leaves. After an
     /// error the store is of no use.
     pub fn finish(self) -> Result<()> {
-        let Self { store, log, runs, head, has_lost_frames } = self;
-        let (shared, retain) = (&store.0, store.0.config.retain);
-        let recovered = recover(&shared.files, shared.config, log, runs)?;
+        self.finish_with(|_| Ok(None))
+    }
 
-        let (mut deferred, mut writer) = (shared.deferred.lock(), shared.writer.lock());
-        *writer = recovered;
-        writer.is_suspect |= has_lost_frames || (head.is_some() && writer.restorable.is_empty());
-        if head.is_none() {
+    /// The same, and then it stores the blocks up to the version that was skipped to, ahead of any
+    /// later change. `execute` is given each parent. Once it returns `None`, the rest is a jump.
+    pub fn finish_with<E: From<Error>>(
+        self,
+        mut execute: impl FnMut(&Version) -> Result<Option<Update>, E>,
+    ) -> Result<(), E> {
+        let Self { store, log, runs, logged, target, has_lost_frames } = self;
+        let (shared, retain) = (&store.0, store.0.config.retain);
+        let mut writer = recover(&shared.files, shared.config, log, runs)?;
+        writer.is_suspect |= has_lost_frames || (logged.is_some() && writer.restorable.is_empty());
+        if logged.is_none() {
             writer.restorable.clear();
         }
         if writer.is_suspect {
@@ -130,21 +148,26 @@ impl Opening {
             shared.cells.trusted_from.store(u64::MAX, Relaxed);
             shared.cells.damaged_reads.fetch_add(1, Relaxed);
         }
-        if let Some(head) = &head {
-            // What is left has another root, so it counts as stale, as after a jump.
-            if writer.restorable.is_empty() {
-                MutexGuard::unlocked(&mut writer, || {
-                    store.change(head, &Change::default(), || ())
-                })?;
+        *shared.writer.lock() = writer;
+
+        if let Some((mut head, target)) = logged.zip(target) {
+            // This writes nothing, unless what is left has another root and so counts as stale.
+            store.change(&head, &Change::default(), || ())?;
+            while head.height() < target.height()
+                && let Some(update) = execute(&head)?
+            {
+                head = head.child(update);
+                store.change(&head, &Change::block(&head), || ())?;
             }
-            head.store(writer.stored.clone());
-            let mut catalog = shared.catalog.write();
-            for older in writer.restorable.iter().rev().skip(1) {
-                let version =
-                    Version::bare(shared.cells.clone(), older.height, older.snapshot.top.hash);
-                version.store(older.snapshot.clone());
-                catalog.prepend(version, retain);
-            }
+            store.change(&target, &Change::default(), || ())?;
+        }
+
+        let (mut deferred, mut writer) = (shared.deferred.lock(), shared.writer.lock());
+        for older in writer.restorable.iter().rev().skip(1) {
+            let version =
+                Version::bare(shared.cells.clone(), older.height, older.snapshot.top.hash);
+            version.store(older.snapshot.clone());
+            shared.catalog.write().prepend(version, retain);
         }
         writer.most_missing = writer.missing();
         drop(writer);

@@ -51,6 +51,30 @@ fn blocks_are_executed_from_witnesses_while_the_store_is_opening() {
 }
 
 #[test]
+fn blocks_that_a_crash_lost_are_stored_before_what_came_while_the_store_was_opening() {
+    for (executed, is_complete) in [(3, true), (2, false)] {
+        let (source, disk) = (loaded(5000), MemoryDisk::new());
+        Store::open_on(disk.clone(), SMALL).unwrap().load(genesis(5000)).unwrap();
+        let last = [(); 3].map(|()| commit(&source, 1000))[2].clone();
+
+        let (store, mut opening) = Store::begin_open(disk.clone(), SMALL).unwrap();
+        opening.skip_to(last.height(), last.root());
+        assert_eq!(execute(&store, &last, 10), commit(&source, 10));
+        let again = |parent: &Version| {
+            let changes = changes(parent, 1000);
+            let keys: Vec<_> = changes.iter().map(|leaf| leaf.key).collect();
+            let update = parent.prove(&keys)?.update(&changes).unwrap();
+            Ok::<_, Error>((parent.height() < executed).then_some(update))
+        };
+        opening.finish_with(again).unwrap();
+        for store in [store, Store::open_on(disk, SMALL).unwrap()] {
+            assert_eq!((store.head(), store.is_complete()), (source.head(), is_complete));
+            assert_eq!(store.heights(), Some(1..=4));
+        }
+    }
+}
+
+#[test]
 fn a_jump_while_the_store_is_opening_ends_its_claim_to_be_complete() {
     let (source, disk) = (loaded(5000), MemoryDisk::new());
     Store::open_on(disk.clone(), SMALL).unwrap().load(genesis(5000)).unwrap();

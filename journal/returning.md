@@ -1,0 +1,45 @@
+# Coming back with an old state
+
+**Decision.** Nothing that a returning node does for its old state may keep it from duty. The blocks that a crash lost are executed while the store opens, a gap is replayed only if one core could do that in 1.5 s, and the state is mended from whichever peers hold the changes.
+The only complete node of a network, away for 30 blocks, fetched 7 to 22 MB and was complete after 16 to 37 s. It now fetches 0.4 MB and is complete after 6 s.
+
+This builds on [mending](mending.md) and on [when to jump](executing-and-catching-up.md).
+
+## Blocks that a crash lost
+
+A crash leaves the state a block or two behind the archive. A complete node must execute those blocks, since after a power cut of every node nobody else may hold what they changed.
+It did that before it went on duty. Its peers' witnesses served for two minutes, until they had pruned those roots. After that it had to wait for its store to open, which takes 12 s for 150 million accounts on a busy machine. A blank node waits for nothing.
+
+| Option | Why not |
+|---|---|
+| Skip the blocks if enough peers say that they are complete | Liars could then make the last holder of some accounts give them up |
+| Sync the state before each block is final | It puts the slowest write on every vote's path, to spare a rare restart |
+| Jump in memory, and let the [write backlog](write-backlog.md) replay before it writes the jump | The backlog holds 16 blocks, and a store can take longer than that to open. The status would also need a new kind of incompleteness |
+| **Execute them as the last step of opening the store** | Chosen |
+
+The archive is then the state's redo log. At its start the node takes the root of the last block that it has as its head, and goes on from there with witnesses as on any store that is opening. Changes that are made meanwhile wait in memory, as before.
+The opening thread executes the lost blocks from the disk and stores them ahead of those changes, so no jump ever reaches the disk before them. A block that does not give its root still stops the node.
+
+`blocks_that_a_crash_lost_do_not_keep_a_node_from_duty_after_peers_have_pruned_their_roots` kills a real node with three states unwritten, and starts it 28 blocks later on a disk whose reads are held up. It votes and answers before the disk is let go.
+
+## Replay or jump
+
+A gap was replayed if it would take under 1.5 s at 23 µs a transfer. That had been measured on a node that was running. One that has just started is also opening its store, on the same core, and fetches every path.
+On 60 machines of one core with 20 million accounts, 20 validators that came back after 13 to 16 s replayed 15 to 25 blocks at 0.25 to 0.4 s each. They were on duty after 5 to 11 s, where blank ones took 2 to 3.
+
+The estimate is now 100 µs, so five blocks of 3,000 are replayed at most. It goes by the larger of the tip and the node's own last block, since a tip may be empty by chance. And a complete node whose first try fails now jumps, as a partial one does. It used to try three times, for 2 s each.
+
+## Mending with no complete peer
+
+In `only-complete-node-jumps` the three other validators hold a fifth of the state, and every account that the skipped blocks changed. The checker allows the returning node 2 to 2.5 MB. There were two causes, and the first hid the second.
+
+| One run each, unless two are given | Fetched | Complete after |
+|---|--:|--:|
+| As it was | 7.3 MB; 14.6 and 22.2 in other runs | 16.4 s; 37 s |
+| A server that holds part of a subtree compares and sends changes too | 0.7 MB, but 9.2 when the skipped blocks had 4,500 transfers | 5.1 s |
+| **The chunks are planned by the size of the old state** | **0.4 and 0.3 MB** | 6.0 and 6.2 s |
+
+- **A server answered a comparison only for a subtree that it held whole.** Otherwise it sent all that it had, most of which the asker had too. It now counts the parts of which it knows nothing as unchanged, which is right if it executed the skipped blocks.
+  The asker checks the hash as ever. If that is wrong it takes that peer's paths, so changes that are spread over several peers still add up.
+- **The fill learns the state's size from the paths of random keys, and no peer could give those.** So it planned for 65,000 accounts, and each chunk was a sixteenth of 5 million. A chunk with over 16,384 leaves in changed cells cannot be mended, and was fetched plainly.
+  `the_last_complete_node_completes_again_after_a_jump` had too small a state to show this. With 2 million leaves it receives 12.7 MB on the old code, and must stay under 1.1.
