@@ -12,6 +12,7 @@ tests:
       - {series: kestrel_voting, values: 0 1x29}
       - {series: kestrel_ready, values: 0 1x29}
       - {series: kestrel_behind_seconds, values: 0x30}
+      - {series: kestrel_unwritten_blocks, values: 0 5 1x28}
       - {series: kestrel_peers, values: 0 8x29}
       - {series: kestrel_connected_validators, values: 0 2x29}
       - {series: kestrel_quorum, values: 3x30}
@@ -39,6 +40,7 @@ tests:
       - {series: kestrel_voting, values: 0x30}
       - {series: kestrel_ready, values: 0x30}
       - {series: kestrel_behind_seconds, values: 10+60x30}
+      - {series: kestrel_unwritten_blocks, values: 16x30}
       - {series: kestrel_peers, values: 1x30}
       - {series: kestrel_connected_validators, values: 1x30}
       - {series: kestrel_quorum, values: 3x30}
@@ -51,7 +53,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 30m
-        exp_samples: [{labels: "{}", value: 11}]
+        exp_samples: [{labels: "{}", value: 12}]
 
   - name: a halted chain pages once
     interval: 1m

@@ -58,6 +58,13 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Blocks are coming, but the node's state does not follow them. Check its disk, its processor and its log."}
 
+      - alert: KestrelWritesBehind
+        # At 16 blocks the node stops voting and answering, and the alerts above page.
+        expr: kestrel_unwritten_blocks > 3
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The disk writes the state more slowly than blocks come. Look for what else uses it, or give the node a faster one."}
+
       - alert: KestrelDiskLow
         expr: kestrel_disk_low == 1
         for: 1m

@@ -28,11 +28,13 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [A witness by name](witness-by-name.md) | Replaced. Ask for a block's paths at the first sight of its proposal, as far as the link affords. With the first two seconds of a join |
 | [Paths in memory](paths-in-memory.md) | Keep what was read for five blocks, and gather proofs and replies from it in one walk. Ask by key alone, on warmed connections |
 | [Slow disks](slow-disks.md) | Race a late disk against peers, and use the winner alone for a growing time |
+| [Answering before the state is written](write-backlog.md) | The head is the newest executed final state, and up to 16 blocks wait for the writer |
 | [The fill](fill.md) | The store is the only record of progress. The window follows delay. Its pauses are replaced |
 | [The fill's pace](fill-pace.md) | No fixed rate: the link's queue, the slack of votes and blocks, and the writer's backlog decide |
 | [Whole cells ahead of a block](cells-ahead.md) | Built and removed: a joiner fetches only paths |
 | [The refill after a jump](refill.md) | Send a digest of the old leaves, and get only those that are not in it |
 | [Mending after a short outage](mending.md) | Jump, compare the hashes of cells, and mend only those that differ |
+| [Coming back with an old state](returning.md) | Blocks that a crash lost are executed while the store opens, and incomplete peers can mend a state |
 | [Keeping all that was verified](keeping-verified-state.md) | Nothing verified is dropped, and only what is synced is reported as held |
 | [Serving state](serving.md) | One budget for bytes and CPU. Refuse, do not queue |
 | [Paying for work as it is done](paying-for-work.md) | Requests are charged in steps and stopped between them. Strangers have accounts and threads of their own |
@@ -53,6 +55,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | Entry | What was decided |
 |---|---|
 | [One rule for a block's size](block-size-rule.md) | What the best of the last four proposals suggests, so that stalling leaders shrink nothing. The first version collapsed |
+| [Draining a backlog at the slowest validator's pace](slow-start.md) | A block holds up to three times the mean, and more only while every vote is early. A leader is sent its share of a backlog once |
 | [How large a block to propose](block-size.md) | Replaced. What the proposer can execute in good time, without its parent's transfers. Two fixes made it worse |
 | [The leader reads ahead](reading-ahead.md) | It reads from two turns before, and proposes what is in memory. Alone that gained nothing |
 | [Hints](hints.md) | The coming leader names its keys, and all read or fetch them before the block exists |
