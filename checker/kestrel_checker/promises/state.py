@@ -89,7 +89,8 @@ def complete_is_true(evidence: Evidence, verdict: Verdict) -> None:
         answered = {query["account"] for query in asked if "ok" in query["reply"]}
         refused = {query["account"] for query in asked if "error" in query["reply"]} - answered
         if refused or not answered or not audit["answered_all"]:
-            verdict.breaks("true-complete", f"{who(audit)} said `complete`, and lacks accounts")
+            how = "lacks accounts" if refused else "gave no reply in the audit"
+            verdict.breaks("true-complete", f"{who(audit)} said `complete`, and {how}")
 
 
 def partial_state_is_met(evidence: Evidence, verdict: Verdict) -> None:
