@@ -30,7 +30,7 @@ pub struct Mutant {
 pub enum Check {
     /// The checker must find the bug's promise broken in the short form of this fault scenario.
     Scenario { scenario: String },
-    /// This test must fail. Its `target` is `lib`, or the name of an integration test.
+    /// This test must fail. Its `target` is `lib`, `bins`, or the name of an integration test.
     Test { package: String, target: String, test: String },
 }
 

@@ -54,7 +54,10 @@ impl Workshop {
         target: &str,
         test: &str,
     ) -> Result<bool> {
-        let target = if target == "lib" { "--lib".to_owned() } else { format!("--test={target}") };
+        let target = match target {
+            "lib" | "bins" => format!("--{target}"),
+            name => format!("--test={name}"),
+        };
         let tests = ["test", "--locked", "--all-features", "--package", package, &target];
         self.compile(mutant, &[&tests[..], &["--no-run"]].concat())?;
         let mut cargo = Command::new("timeout");

@@ -125,3 +125,23 @@ fn write(
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::{Address, testing::account_key};
+
+    use super::*;
+
+    #[test]
+    fn of_two_commands_that_found_no_file_the_first_keeps_it() {
+        let pay = |nonce| Payment {
+            transfer: account_key(0).transfer(&ChainId([0; 32]), Address([7; 32]), 1, nonce),
+            unused_at: 0,
+        };
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("invoice");
+        assert!(create(&file, &pay(0)).unwrap());
+        assert!(!create(&file, &pay(1)).unwrap());
+        assert_eq!(read(&file).unwrap(), Some(pay(0)));
+    }
+}

@@ -128,3 +128,18 @@ pub(super) async fn events(State(api): State<Api>, sender: Sender) -> Reply<Resp
     let response = api.0.hub.respond(sender.address, api.0.hub.subscribe().map(Ok))?;
     Ok((Extension(Prompt), response).into_response())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_reader_that_has_missed_an_event_gets_no_later_one() {
+        let hub = Hub::new(1);
+        let mut late = Box::pin(hub.subscribe());
+        for _ in 0..=BACKLOG {
+            hub.events.send("data: {}\n\n".into()).unwrap();
+        }
+        assert_eq!(late.next().await, None);
+    }
+}

@@ -58,6 +58,7 @@ fn requests_that_cost_more_than_their_deposits_are_stopped_and_others_are_not() 
     let (mut greedy, modest) = ([0; MAX_OPEN_A_CALLER].map(&mut admit), admit(1));
     for ticket in &mut greedy {
         while budget.may_go_on(now, ticket).is_ok() {
+            assert!(ticket.spent.bytes as u64 <= 10 * RATE, "nothing stops it");
             budget.charge(now, ticket, REPLY);
         }
     }
