@@ -24,6 +24,8 @@ LIGHTER = {"load": {"rate": 500}, "watch": {"probes": 10, "background_probes": 4
 CLOCK_SPREAD_S = 3590
 #: On such a link a million accounts take about ten seconds to fetch, so faults fall into fills.
 JOINER_MBIT_S = 50
+#: In one of so many runs the chain switches to the next protocol during a round of faults.
+RUNS_AN_UPGRADE = 4
 
 
 def draw(seed: str, rounds: int, base: Path, sizes: range, most_accounts: int = 1_000_000) -> str:
@@ -38,7 +40,10 @@ def draw(seed: str, rounds: int, base: Path, sizes: range, most_accounts: int = 
     plan.start(plan.nodes)
     plan.wait(height=5)
     plan.await_votes(plan.unfilled)
-    for _ in range(rounds):
+    upgraded_in = random.Random(f"{seed}/upgrade").randrange(rounds * RUNS_AN_UPGRADE)
+    for number in range(rounds):
+        if number == upgraded_in:
+            plan.upgrade()
         faults.round()
     faults.fill_up(sorted(plan.unfilled))
     plan.steps.append({"do": "reread", "who": "everyone"})

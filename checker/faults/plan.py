@@ -38,6 +38,8 @@ class Plan:
         self.whole = set(range(validators - blank))
         #: Those that are started with the fill off, and so stay incomplete.
         self.unfilled: set[int] = set()
+        #: What every start needs, once the nodes have the build with the next protocol.
+        self.build: dict = {}
 
     @property
     def members(self) -> frozenset[int]:
@@ -125,6 +127,15 @@ class Plan:
         else:
             self._add("remove_validator", [node], via=sound[0], force=True)
 
+    def upgrade(self) -> None:
+        """On a chain with no fault. The switch takes effect up to three epochs later."""
+        self.build = {"next": True}
+        self._add("restart", set(self.nodes) - self.unfilled, **self.build)
+        self._add("restart", self.unfilled, **self.build, fill=False)
+        self._add("wait", self.whole, until="complete")
+        self.steps.append({"do": "replace_governors"})
+        self.steps.append({"do": "switch_protocol", "protocol": 2, "after_epochs": 2})
+
     def await_new_set(self) -> None:
         """Waits until the newest set is in office, if the chain surely gets there."""
         if len(self.sets) > 1 and self._is_live():
@@ -155,6 +166,7 @@ class Plan:
     def _launch(self, who: set[int], **settings) -> None:
         self.stopped -= who
         self.doomed |= who & self.full
+        settings |= self.build
         self._add("start", who - self.unfilled, **settings)
         self._add("start", who & self.unfilled, **settings, fill=False)
 

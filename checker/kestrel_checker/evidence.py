@@ -18,6 +18,8 @@ from .wire import Reader, varint
 SLACK_S = 2.0
 #: For how long one piece of evidence keeps a node current (docs/network.md).
 CURRENT_S = 3.5
+#: The lab waits so long for a reply (docs/record.md).
+REPLY_S = 2.0
 
 
 class Evidence:

@@ -9,6 +9,7 @@ from .record import Record
 
 #: Steps that do nothing to a node.
 PASSIVE = {"wait", "measure", "probe", "audit", "reread", "snapshot", "junk", "surge", "burst"}
+PASSIVE |= {"replace_governors", "switch_protocol"}
 FAULTS = {"kill", "pause", "wipe", "restore", "flip", "partition", "loss", "disk", "skew"}
 #: The ways to spoil a reply for state, and those with which none is of any use.
 STATE_LIES = ("corrupt", "omit", "missing", "stall", "drip", "junk", "lure")

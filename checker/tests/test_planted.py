@@ -490,6 +490,25 @@ def test_a_stream_of_payments(story, flaw):
     assert story.broken() == ({"payments"} if flaw else set())
 
 
+@pytest.mark.parametrize(
+    ("is_down", "margin", "is_true"),
+    [(True, 0, True), (True, 1, False), (False, 1, True), (False, 0, False), (False, None, False)],
+)
+def test_a_margin_that_counts_the_wrong_validators(story, is_down, margin, is_true):
+    if is_down:
+        story.kill(1)
+    story.blocks(20)
+    story.status(0)
+    story.last("status")["status"]["quorum_margin"] = margin
+    assert story.broken() == (set() if is_true else {"true-margin"})
+
+
+@pytest.mark.parametrize(("protocol", "broken"), [(1, set()), (2, {"one-chain"})])
+def test_a_protocol_that_no_block_has_brought(story, protocol, broken):
+    story.last("status")["status"]["protocol"] = protocol
+    assert story.broken() == broken
+
+
 def ask_fate(story: Story, serial: int, reply: dict) -> None:
     """The transfer with this serial is in the block one higher."""
     story.note("fate", node=JOINER, asked=story.now, serial=serial, reply=reply)

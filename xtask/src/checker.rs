@@ -24,7 +24,7 @@ pub fn test() -> Result<()> {
 
 /// Runs fault scenarios on a release build, and judges their records.
 pub fn faults(arguments: &[&str]) -> Result<()> {
-    cargo("build --locked --release --features adversary")?;
+    cargo("build --locked --release --features adversary,next-protocol")?;
     let lab = in_target("--lab", "release/kestrel-lab")?;
     python(&[&["-m", "faults", &lab], arguments].concat())
 }

@@ -1,6 +1,6 @@
 """The judges. Each takes the evidence, and adds to the verdict under names in docs/promises.md."""
 
-from . import answers, fates, payments, recovery, saved, stamps, state, votes
+from . import answers, fates, payments, recovery, reports, saved, stamps, state, votes
 
 JUDGES = [
     votes.signatures_hold,
@@ -14,6 +14,7 @@ JUDGES = [
     answers.ready_is_true,
     saved.everyone_names_one_chain,
     saved.transfers_are_kept,
+    reports.protocol_is_the_chains,
     stamps.stamps_are_their_leaders_clocks,
     fates.fates_are_true,
     fates.fates_survive_restarts,
@@ -27,4 +28,5 @@ JUDGES = [
 TIMED_JUDGES = [
     recovery.nodes_return_to_duty,
     recovery.newcomers_do_not_lead,
+    reports.margin_is_true,
 ]

@@ -6,13 +6,10 @@ from itertools import accumulate
 from math import inf
 
 from .. import trie
-from ..evidence import CURRENT_S, SLACK_S, Evidence, who
+from ..evidence import CURRENT_S, REPLY_S, SLACK_S, Evidence, who
 from ..replay import encode
 from ..verdict import Verdict
 from ..wire import Invalid, require
-
-#: The lab waits so long for a reply (docs/record.md).
-REPLY_S = 2.0
 
 
 def answers_are_right(evidence: Evidence, verdict: Verdict) -> None:
