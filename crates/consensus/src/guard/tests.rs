@@ -1,10 +1,14 @@
 use std::sync::Arc;
 
+use commonware_codec::{Decode, Encode};
 use commonware_consensus::{
     simplex::types::{Finalize, Notarize, Nullify},
     types::{Epoch, View},
 };
-use commonware_cryptography::{Signer, certificate::Scheme};
+use commonware_cryptography::{
+    Signer,
+    certificate::{Scheme, Verifier},
+};
 use commonware_parallel::Sequential;
 use kestrel_ledger::{
     engine::Proposal,
@@ -182,6 +186,14 @@ fn a_vote_or_a_certificate_holds_only_for_what_was_signed() {
     let certificate = Committee::new(4, 100, Hash([0; 32])).step().certificate;
     let mut finalization = certificate.to_finalization::<Guarded>();
     assert!(finalization.verify(rng, &bench.scheme, &Sequential));
+    let encoded = finalization.certificate.encode();
+    assert!(encoded.len() <= Guarded::max_certificate_size(4));
+    for most in
+        [bench.scheme.certificate_codec_config(), Guarded::certificate_codec_config_unbounded()]
+    {
+        let decoded = Decode::decode_cfg(encoded.clone(), &most);
+        assert_eq!(decoded.ok().as_ref(), Some(&finalization.certificate));
+    }
     finalization.proposal.payload = bench.blocks[1];
     assert!(!finalization.verify(rng, &bench.scheme, &Sequential));
 }
