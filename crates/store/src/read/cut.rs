@@ -20,6 +20,7 @@ const NODES_A_KEY: usize = 36;
 /// The least proof of sorted `keys`, which every vote waits for.
 pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Result<Fragment> {
     let part = |keys: &[Key]| {
+        snapshot.prefetch(keys);
         let builder =
             HashingBuilder::with_capacity(Position::ROOT, NODES_A_KEY * keys.len(), keys.len());
         Plan::new(snapshot.root(), Want::Keys(keys), usize::MAX).assemble(cells, builder)

@@ -270,29 +270,29 @@ impl Index {
         }
     }
 
-    /// Brings paths from the top, which is at `depth`, into the processor's cache. A walk waits for
-    /// one node after another, and this asks for a whole level at once.
-    pub fn prefetch<P>(
-        &self,
-        mut depth: usize,
-        paths: impl Iterator<Item = P>,
+    /// Brings paths into the processor's cache. A walk waits for one node after another, and this
+    /// asks for a whole level at once.
+    ///
+    /// Each path comes with its range, and the depth of that range's top.
+    pub fn prefetch<'a, P>(
+        paths: impl Iterator<Item = (&'a Self, usize, P)>,
         turns_right: impl Fn(&P, usize) -> bool,
     ) {
-        let mut walks: Vec<_> = paths.map(|path| (path, 0)).collect();
+        let mut walks: Vec<_> = paths.map(|(index, depth, path)| (index, depth, path, 0)).collect();
         while !walks.is_empty() {
-            walks.retain_mut(|(path, at)| match self.nodes[*at as usize].kind {
+            walks.retain_mut(|(index, depth, path, at)| match index.nodes[*at as usize].kind {
                 Kind::Branch(Branch { children, .. }) => {
                     // Two nodes lie on up to three lines of the cache, and the third is the next's.
-                    (0..3).for_each(|next| prefetch_index(&self.nodes, children as usize + next));
-                    *at = children + u32::from(turns_right(path, depth));
+                    (0..3).for_each(|next| prefetch_index(&index.nodes, children as usize + next));
+                    *at = children + u32::from(turns_right(path, *depth));
+                    *depth += 1;
                     true
                 }
                 Kind::Cell(Address { edits, .. }) => {
-                    prefetch_index(&self.overlay, (edits as usize).saturating_sub(LINK_BYTES));
+                    prefetch_index(&index.overlay, (edits as usize).saturating_sub(LINK_BYTES));
                     false
                 }
             });
-            depth += 1;
         }
     }
 

@@ -3,6 +3,8 @@
 //! A walk holds a range's lock while it is inside, and never reads the disk there. For each cell
 //! that it wants it takes a [`Ticket`], which stays good whatever is written or merged meanwhile.
 
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kestrel_trie::{Hash, Key, NodeId, Position, Side};
@@ -25,6 +27,38 @@ impl Snapshot {
     pub fn root(&self) -> Place<'_> {
         Place { position: Position::ROOT, at: At::Top(&self.top, *self.sequence) }
     }
+
+    /// [`Place::prefetch`] for sorted keys in all ranges side by side, if their paths fit the
+    /// processor's cache. A batch that is read ahead has only a key or two in each range.
+    pub fn prefetch(&self, keys: &[Key]) {
+        const WORTHWHILE: RangeInclusive<usize> = 8..=512;
+        if !WORTHWHILE.contains(&keys.len()) {
+            return;
+        }
+        let (mut tops, mut ranges) = (VecDeque::from([(&*self.top, 0, keys)]), Vec::new());
+        while let Some((top, depth, keys)) = tops.pop_front() {
+            match &top.kind {
+                // It never waits for one lock while it holds others.
+                top::Kind::Range(range) => {
+                    ranges.extend(range.try_read().map(|it| (it, depth, keys)))
+                }
+                top::Kind::Branch { children, .. } => {
+                    let sides =
+                        keys.split_at(keys.partition_point(|key| !turns_right(&key, depth)));
+                    let sides =
+                        children.iter().zip([sides.0, sides.1]).filter(|it| !it.1.is_empty());
+                    tops.extend(sides.map(|(top, keys)| (&**top, depth + 1, keys)));
+                }
+            }
+        }
+        let paths = (ranges.iter())
+            .flat_map(|(index, depth, keys)| keys.iter().map(|key| (&**index, *depth, key)));
+        Index::prefetch(paths, turns_right);
+    }
+}
+
+fn turns_right(key: &&Key, depth: usize) -> bool {
+    key.side(depth) == Side::Right
 }
 
 /// A cursor at one branch or cell.
@@ -165,12 +199,8 @@ impl<'a> Place<'a> {
     #[inline]
     pub fn prefetch(self, keys: &[impl AsRef<Key>]) {
         if let At::Top(Top { kind: top::Kind::Range(range), .. }, _) = self.at {
-            let turns_right = |key: &&Key, depth| key.side(depth) == Side::Right;
-            range.read().prefetch(
-                self.position.depth(),
-                keys.iter().map(AsRef::as_ref),
-                turns_right,
-            );
+            let (index, depth) = (range.read(), self.position.depth());
+            Index::prefetch(keys.iter().map(|key| (&*index, depth, key.as_ref())), turns_right);
         }
     }
 

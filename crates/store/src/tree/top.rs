@@ -130,7 +130,8 @@ impl Top {
             Kind::Range(range) => {
                 let mut index = range.write();
                 let new = frames.iter().filter(|(frame, _)| frame.header.sequence > own.as_of);
-                index.prefetch(depth, new.flat_map(|it| it.1.paths()), |it, at| it.turns_right(at));
+                let paths = new.flat_map(|it| it.1.paths()).map(|path| (&*index, depth, path));
+                Index::prefetch(paths, |path, depth| path.turns_right(depth));
                 for (frame, records) in frames {
                     if !records.is_empty() && own.admit(frame.header.sequence) {
                         index.apply(depth, frame, *records, mode);
