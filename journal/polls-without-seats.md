@@ -60,13 +60,13 @@ A late network makes 2.5 times the calls of a healthy one at the median. Two see
 ## On real processes
 
 One machine with 32 cores, at a load average of 60 to 140. The old node had one gauge added, so that the lab could find its aggregators. It ran once, with the seed `audit`, which gives the liars all 16 seats.
-The new node ran twice, at `5054575` less one mend and at `3614cd6`, with other seeds.
+The figures for the new node are of one run each at `a3487d3`, on a separate machine of 8 cores, with another seed.
 
 | `scenarios/attacks/` | Refused, `db2b322` | Now | Slowest time to duty, `db2b322` | Now |
 |---|--:|--:|--:|--:|
-| `polls-hung`: 16 of 49 hang, every aggregator among them | 3.4% | 0 | 89 s | @HUNG@ |
-| `polls-late`: 16 of 49 answer one poll in three, after 3.3 s | 63% | 0 | never | @LATE@ |
-| `polls-one-peer`: a stranger takes the places | 18%, all at the one follower | 0 | 56 s | @ONE@ |
+| `polls-hung`: 16 of 49 hang, every aggregator among them | 3.4% | 0 | 89 s | 2.9 s |
+| `polls-late`: 16 of 49 answer one poll in three, after 3.3 s | 63% | 0 | never | 3.0 s |
+| `polls-one-peer`: a stranger takes the places | 18%, all at the one follower | 0 | 56 s | 1.7 s |
 
 The old node's slowest were followers. Its wiped validator reached duty in 3.0 to 3.2 s in these runs, though in the audit's runs of the first attack it never did.
 
