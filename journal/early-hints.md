@@ -37,3 +37,6 @@ Blocks of 500 alternated with blocks of 39,000, and the large ones had the late 
 
 A leader chose its transfers as long before its block was due as its own last blocks had taken to build. Among 16 those are 16 s old, and among 300 five minutes. Blocks were ready about 150 ms early, and every payer waited for that.
 To build a block is to execute it, so a leader now goes by the median of the last three blocks that it executed, plus its own time to code and sync one.
+
+It also began 200 ms earlier while the chain was behind its schedule. One failed start put a run 8 s behind, and since joiners keep a schedule of their own and make up nothing, it stayed behind for 130 s. All that time
+leaders had 0.3 s to read, some blocks were ready 250 ms early, and others held 4,000 transfers. That margin is gone.

@@ -30,7 +30,7 @@ are made up; more is an outage.
 
 A view begins about 0.3 s after the proposal before it, so the leader has idle time. It builds, encodes
 and syncs its block in that time, starting twice its last build time before the block is due (0.45 s
-the first time). Starting any earlier would only make the block's transfers older.
+the first time). Starting any earlier would only make the block's transfers older. [A later entry](early-hints.md#the-cut) has the present rule.
 
 ## Timeouts
 

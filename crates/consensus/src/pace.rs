@@ -13,8 +13,6 @@ const MAX_DEBT: u32 = 8;
 const MIN_GAP: f64 = 0.7;
 /// The share of a block time set aside for coding and syncing a block, until this validator has led.
 const FIRST_SEALING: f64 = 0.05;
-/// A block that is begun by this share of a block time earlier is hardly ever late.
-const MARGIN: f64 = 0.2;
 /// The share of a block time after which a block is due whose parent's time is not known.
 const AFTER_UNSEEN: f64 = 0.45;
 
@@ -74,15 +72,12 @@ impl Pace {
     ///
     /// To build a block is to execute it. A validator leads seldom, so it goes by the others' blocks.
     ///
-    /// A block that is early makes its payers wait, and one that is late is made up for by the next.
-    /// So there is a margin only while the chain is further behind than one block can make up.
+    /// There is no margin. An early block makes its payers wait and leaves less time for reading, and
+    /// a late one is made up for by the next.
     pub fn head_start(&self) -> Duration {
-        let late = self.newest.map_or(Duration::ZERO, |last| last.late);
-        let margin = late.saturating_sub(self.block_time.mul_f64(1.0 - MIN_GAP));
         let mut executions = self.executions;
         executions.sort_unstable();
-        let build_time = (executions[1] + self.sealing).min(self.block_time / 2);
-        build_time + margin.min(self.block_time.mul_f64(MARGIN))
+        (executions[1] + self.sealing).min(self.block_time / 2)
     }
 
     /// Records how long another leader's block took to execute.
@@ -129,15 +124,11 @@ mod tests {
     }
 
     #[test]
-    fn a_block_is_begun_with_a_margin_only_while_the_chain_is_behind() {
-        let (start, mut pace) = (Instant::now(), Pace::new(SECOND));
-        // Neither an empty block nor one that had to be fetched says how long building takes.
+    fn neither_an_empty_block_nor_a_slow_one_says_how_long_building_takes() {
+        let mut pace = Pace::new(SECOND);
         [1, 50, 900].into_iter().for_each(|ms| pace.executed_in(Duration::from_millis(ms)));
-        let head_starts = [(0, 0), (1, 1200), (2, 4000), (9, 9000)].map(|(height, millis)| {
-            pace.saw(height, start + Duration::from_millis(millis));
-            pace.head_start().as_millis()
-        });
-        assert_eq!(head_starts, [100, 100, 300, 100]);
+        pace.sealed_in(Duration::from_millis(10));
+        assert_eq!(pace.head_start(), Duration::from_millis(80));
     }
 
     #[test]

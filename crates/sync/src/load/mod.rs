@@ -195,7 +195,7 @@ impl Load {
         let doubted = self.doubts_disk();
         // Reading what is held of a block takes about as long as a round trip, so they overlap.
         let asks_first =
-            self.priority == Priority::Witness && runs.len() > 1 && !local.store.is_complete();
+            self.priority != Priority::Query && runs.len() > 1 && !local.store.is_complete();
         let reading = Reading::new(runs, self.priority, 1 + u32::from(asks_first), doubted);
         let (mut asked, mut was_late, spent) = (None, false, reader.spent());
         if plan != Plan::PeersFirst {
