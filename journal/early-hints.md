@@ -24,7 +24,8 @@ Blocks of 500 alternated with blocks of 39,000, and the large ones had the late 
 - Every transfer is now hinted by two leaders. A block lacks hints only if its leader and the next are both faulty.
 - A leader looks at twice as many candidates as it reads, and at the cut takes the first that are in memory. All of those were hinted by somebody.
 - It does not look again while over a batch of keys waits. Keys that are in memory are hinted at once, and skip the queue.
-- A batch has 2,048 keys for each core.
+- A batch has 2,048 keys for each core. Batches are read one after another, since three side by side were all unfinished at the cut.
+- A joiner asks its peers for the paths that it lacks before it reads those that it holds.
 - A load that has begun is finished, also when its turn is over. A load ahead leaves out the keys that another is bringing.
 
 | Not chosen | Why (reasoned) |

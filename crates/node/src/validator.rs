@@ -26,6 +26,7 @@ use crate::stages::{Stopwatches, round_of};
 use crate::state::{Failure, Staged, State};
 
 const RETRY_ARCHIVE: Duration = Duration::from_secs(1);
+const CHECK_OPENED: Duration = Duration::from_millis(20);
 
 pub struct Validator {
     pub genesis: Genesis,
@@ -157,6 +158,11 @@ fn proof_of(chosen: &[Transfer], proof: Fragment, candidates: usize) -> Fragment
 impl Application for Validator {
     async fn caught_up(&self) {
         self.state.chain.caught_up().await;
+        // A node votes while its store opens, on witnesses from its peers. On a new chain those are
+        // opening theirs too, and the first views with transfers would fail.
+        while self.state.store.is_opening() && self.state.tip_height() == 0 {
+            tokio::time::sleep(CHECK_OPENED).await;
+        }
     }
 
     async fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Option<Built> {

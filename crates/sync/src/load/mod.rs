@@ -190,39 +190,52 @@ impl Load {
 
     /// Reads `runs`, unless the disk is or becomes too slow.
     async fn begin(&self, runs: Arc<[Arc<Run>]>) -> Read<Begun> {
-        let (began, Shared { local, reader, turns, .. }) = (Instant::now(), &*self.shared);
+        let (mut began, Shared { local, reader, .. }) = (Instant::now(), &*self.shared);
         let plan = local.sources.lock().plan(began.into_std(), self.priority);
         let doubted = self.doubts_disk();
         // Reading what is held of a block takes about as long as a round trip, so they overlap.
         let asks_first =
             self.priority != Priority::Query && runs.len() > 1 && !local.store.is_complete();
         let reading = Reading::new(runs, self.priority, 1 + u32::from(asks_first), doubted);
-        let (mut asked, mut was_late, spent) = (None, false, reader.spent());
-        if plan != Plan::PeersFirst {
-            let read = async {
-                if asks_first {
-                    asked = self.ask(reading.holes(reader).await?);
-                }
-                reading.finish(reader).await
-            };
-            let mut read = pin!(read);
-            while !was_late {
-                match timeout(WATCH, &mut read).await {
-                    Ok(read) => {
-                        read?;
-                        break;
-                    }
-                    Err(_) if self.priority == Priority::Ahead && turns.is_hashing() => {}
-                    Err(_) => {
-                        was_late = plan == Plan::DiskFirst
-                            && reading
-                                .progress()
-                                .is_late(began.elapsed(), reader.spent().since(spent));
-                    }
-                }
+        let mut begun = Begun { reading, asked: None, was_late: false, doubted };
+        if plan == Plan::PeersFirst || begun.is_read() {
+            return Ok(begun);
+        }
+        let (reading, spent) = (&begun.reading, reader.spent());
+        let is_late = |began: Instant| {
+            plan == Plan::DiskFirst
+                && reading.progress().is_late(began.elapsed(), reader.spent().since(spent))
+        };
+        if asks_first {
+            let holes = self.unless(|| is_late(began), reading.holes(reader)).await?;
+            begun.was_late = holes.is_none();
+            begun.asked = holes.and_then(|holes| self.ask(holes));
+        }
+        if !begun.was_late {
+            let waiting = Instant::now();
+            let _first = reader.first_in_line(self.priority).await;
+            began += waiting.elapsed();
+            begun.was_late =
+                self.unless(|| is_late(began), reading.finish(reader)).await?.is_none();
+        }
+        Ok(begun)
+    }
+
+    /// The result of `read`, or `None` once it `is_late`.
+    async fn unless<T>(
+        &self,
+        is_late: impl Fn() -> bool,
+        read: impl Future<Output = Read<T>>,
+    ) -> Read<Option<T>> {
+        let mut read = pin!(read);
+        loop {
+            match timeout(WATCH, &mut read).await {
+                Ok(read) => return read.map(Some),
+                Err(_) if self.priority == Priority::Ahead && self.shared.turns.is_hashing() => {}
+                Err(_) if is_late() => return Ok(None),
+                Err(_) => {}
             }
         }
-        Ok(Begun { reading, asked, was_late, doubted })
     }
 
     /// Gets whatever was not read or not held, as far as peers deliver it by the deadline.

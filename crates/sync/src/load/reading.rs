@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -12,7 +13,8 @@ use kestrel_store::{Error, Version};
 use kestrel_trie::{Fragment, Hole, Key};
 use kestrel_work::{Background, Urgency, awake_time};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::sync::MutexGuard;
+use tokio::time::{Instant, timeout};
 
 use super::prefixes::Prefixes;
 use super::priority::Priority;
@@ -24,6 +26,8 @@ use crate::workers::Pool;
 const KEYS_A_RUN: usize = 256;
 /// For a disk that has lately been too slow, and may do only a hundred reads a second.
 pub(super) const KEYS_A_SHORT_RUN: usize = 32;
+/// The load in front may be waiting for a disk that hangs.
+const LONGEST_IN_LINE: Duration = Duration::from_millis(600);
 
 pub(crate) type Read<T> = Result<T, Arc<Error>>;
 
@@ -72,6 +76,8 @@ pub(crate) struct Reader {
     /// By priority.
     pools: [Pool; 3],
     turns: Background,
+    /// Held by the load ahead that is reading.
+    line: tokio::sync::Mutex<()>,
     /// By all steps since the start.
     spent: Mutex<Spent>,
     #[cfg(feature = "adversary")]
@@ -88,10 +94,20 @@ impl Reader {
                 Pool::start("read-query", threads, cores.div_ceil(2).min(4), Urgency::Answer)?,
             ],
             turns,
+            line: Default::default(),
             spent: Mutex::default(),
             #[cfg(feature = "adversary")]
             slow_disk: config.slow_disk.clone(),
         })
+    }
+
+    /// Loads ahead read one after another, since side by side all would end late, and half of a load
+    /// is of no use. Keep the result while reading.
+    pub async fn first_in_line(&self, priority: Priority) -> Option<MutexGuard<'_, ()>> {
+        if priority != Priority::Ahead {
+            return None;
+        }
+        timeout(LONGEST_IN_LINE, self.line.lock()).await.ok()
     }
 
     pub fn spent(&self) -> Spent {
