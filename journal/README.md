@@ -83,6 +83,10 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 |---|---|
 | [Headers and set changes](headers-and-set-changes.md) | Every header repeats its epoch's changes, so that a handover stands alone |
 | [What an approval binds to](approvals.md) | Governors sign the digest of the validators that a change applies to, and not only its number |
+| [Replacing governors and keys](replacing-keys.md) | Each is one numbered change. New governors take over with the next change, and a key is swapped in one step |
+| [A trusting period](trusting-period.md) | It runs from when a node was last current, and not from a block's timestamp |
+| [Upgrading without a halt](protocol-switch.md) | A switch of protocol names its epoch, and needs a quorum's signed word. The longest gap in a rehearsal was 1.23 s |
+| [Knowing who is signing](who-is-signing.md) | One byte in the mesh's keep-alive messages. Certificates alone showed 15 of 60 healthy validators as missing |
 | [Replacing every first validator](growth.md) | Every node keeps all handovers and dials its seeds, so genesis outlives its validators |
 | [The block archive](archive.md) | A file for each 1,024 heights, and no recovery: damage is a gap to fetch again |
 | [Finding a transfer after a restart](transfer-index.md) | A sorted file for each 64 blocks, as a cache of the archive. A miss lists the heights that were searched |

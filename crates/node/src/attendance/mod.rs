@@ -126,7 +126,11 @@ impl Attendance {
                 || state.accounts.iter().filter_map(|it| decode(&set, &it.reply)).collect();
             let accounts: Vec<_> = own_account.map_or_else(hearsay, |own| vec![own]);
             let accounts: Vec<_> = accounts.iter().map(Vec::as_slice).collect();
-            let roll = Roll::new(&set, &accounts, &certified, now);
+            let mut roll = Roll::new(&set, &accounts, &certified, now);
+            // Just after a restart, the others still speak of the process before.
+            if let Some(index) = set.index_of(&own).filter(|_| !is_signing) {
+                roll.standings[index] = Standing::Connected;
+            }
             // Certificates alone can show that nobody is missing, but not that somebody is.
             state.roll = Some(roll).filter(|it| !accounts.is_empty() || it.missing().count() == 0);
             state.roll.iter().for_each(|roll| log.note(roll, now));
@@ -223,7 +227,10 @@ impl Log {
             _ if missing.is_empty() => info!("all validators are signing"),
             margin @ 1.. => info!("{who}; {margin} more may fail"),
             0 => warn!("{who}; one more failure halts the chain"),
-            short => warn!("{who}; the chain is halted until {} of them sign", -short),
+            short => warn!(
+                "{who}; unless this node is cut off, the chain is halted until {} of them sign",
+                -short
+            ),
         }
     }
 }

@@ -118,7 +118,7 @@ function drawVotes(votes) {
 
 function drawValidators({ quorum_margin: margin, next_switch: next, protocols }, missing) {
   const outlook = margin > 0 ? `${margin} more may fail before the chain halts.`
-    : margin === 0 ? "One more failure halts the chain." : `The chain is halted until ${-margin} more sign.`;
+    : margin === 0 ? "One more failure halts the chain." : `Unless this node is cut off, the chain is halted until ${-margin} more sign.`;
   const summary = `${missing.length ? `${missing.length} not` : "All are"} signing. ${outlook}`;
   show("margin", margin === null ? "It is not known yet who is signing." : summary);
   $("quorum").hidden = margin === null || margin > 0;
