@@ -41,6 +41,8 @@ With chunks of the usual size, 262,000 of them would take two round trips each, 
 
 ## Replay or jump
 
+*Both of these have changed since: see [coming back with an old state](returning.md).*
+
 A replay keeps the node complete and off duty, and a jump the opposite. A node that was away replays if the gap, at 23 µs for each transfer of the newest block, takes under 1.5 s: 4 blocks at 15,000 transfers and 21 at 3,000.
 That figure is a constant from measurements, since a node that has just started has none of its own.
 

@@ -48,6 +48,21 @@ peers reads only [a few keys for a joiner](attacking-the-pipeline.md#false-hints
 In an earlier run of 299 blocks, with a healthy peer at the same site and no flood of queries, the figures were the same. The load average was then up to 140, and no healthy node took its state from peers.
 The simulation (`sync/tests/sim/slow_disks.rs`) also has disks that are just in time, a disk that recovers, peers that vanish, and a network in which every disk is slow.
 
+A later run on `8fd42d3`, at a load average of 80, again had 100% of 299 votes on time and 100% good answers on both nodes. Their votes took 149 and 154 ms at the median and 337 and 323 at p99, against 117 and 216 for the healthy nodes.
+
+## Reads that never return
+
+A node whose reads all hung stayed on duty for about 80 s, and then its [write backlog](write-backlog.md) filled. The reads were the writer's. A block only adds *edits* to a cell, but a cell with over 1,400 bytes of them was read and written anew, and an account that changes in every block gets there in 80.
+
+| Option | |
+|---|---|
+| Allow more edits, or leave the rewriting to the upkeep | It only puts the read off, and a hot cell is slower to decode meanwhile |
+| Make such a cell a hole, and fetch it from peers | The node would give up verified state because its disk was slow for a moment |
+| **Drop the edits that later ones override** | Chosen. It happens in memory as the edits pass 1,050 bytes, so the log and its format stay as they are |
+
+A real node whose reads of its runs were held up then stayed level with the chain, voting and ready, for all of the 240 s that it was watched. `storing_blocks_reads_nothing_however_often_their_accounts_change` keeps that so.
+It cannot last for ever. A cell that gains about 30 new accounts must still be read to be divided, and merging must read, so the edits in memory reach their budget in the end. The node then says that it is behind.
+
 ## What went wrong on the way
 
 - **A new try of the disk cost a view.** In the first run a slow node was leader just as its time with peers ended. Two loads put about 3,000 reads in the queue, and its own block took a second longer to go out. That is why a doubted disk now gets one run at a time.

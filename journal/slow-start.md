@@ -8,7 +8,7 @@ Code: `crates/consensus/src/slow_start.rs`, and `Demand` in `crates/mempool/src/
 ## The problem
 
 Three runs of a batch of 78 broke the promise `duty`: `starved-joiner`, `only-complete-node-jumps` and `random-14`. All have validators on links of 50 Mbit/s, and a halt during which clients go on sending.
-The first two failed again at once on `b68a02a`. In both the nodes were back on duty within seconds, and the late votes came 10 to 40 s afterwards, while the backlog was drained. The record's bytes by purpose showed two causes.
+The first two failed again at once on `b68a02a`, and the third in its second run, after blocks of 10,000 to 12,700 transfers. In all the nodes were back on duty within seconds, and the late votes came 10 to 40 s afterwards, while the backlog was drained. The record's bytes by purpose showed two causes.
 
 - **The size limit was 40,000 on a chain that had only ever carried 1,000 a block.** Small blocks gave no sample, and each restart began at the full size. Three blocks of 28,000 to 39,000 transfers came in a row, 14 MB in all.
   The slow validator then fetched the same blocks again by several paths, each of which gave up and began again, and needed 20 s for what its link can carry in 3.

@@ -181,6 +181,26 @@ impl Cell {
     }
 }
 
+/// The same edits of the cell at `depth`, less each patch that a later one overrides. `None` if
+/// they are not all leaves and patches.
+pub(crate) fn without_overridden(mut bytes: &[u8], depth: usize) -> Option<Vec<u8>> {
+    // Each with the path that it patches. No leaf is ever deleted, so a path always means the same.
+    let mut edits: Vec<(&[u8], Option<&[u8]>)> = Vec::new();
+    while let Some(&kind) = bytes.first() {
+        let (length, path) = match kind {
+            PUT..PATCH => (1 + 32 - depth / 8 + usize::from(kind - PUT), None),
+            PATCH..STUB => {
+                let end = 2 + usize::from(*bytes.get(1)?);
+                (end + usize::from(kind - PATCH), Some(bytes.get(2..end)?))
+            }
+            _ => return None,
+        };
+        edits.retain(|(_, earlier)| path.is_none() || *earlier != path);
+        edits.push((bytes.split_off(..length)?, path));
+    }
+    Some(edits.into_iter().flat_map(|(edit, _)| edit).copied().collect())
+}
+
 fn checksum(bytes: &[u8]) -> u32 {
     XxHash3_64::oneshot(bytes) as u32
 }

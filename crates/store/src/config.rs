@@ -35,8 +35,10 @@ impl Default for Config {
 const SMALL_CELL_BYTES: usize = 900;
 /// A subtree of more never is, so that keys ground into one cell cannot make it slow to check.
 const LARGE_CELL_BYTES: usize = 5120;
-/// A cell whose edits come to more is written anew, so that a hot key cannot make it slow to read.
+/// A cell whose edits come to more is written anew, so that they cannot make it slow to read.
 const MOST_EDIT_BYTES: usize = 1400;
+/// As they pass this, those that later ones override are dropped from memory.
+pub(crate) const MANY_EDIT_BYTES: usize = MOST_EDIT_BYTES / 4 * 3;
 /// Bytes merged for each byte logged. The log then holds this fraction of the state, and a restart
 /// reads that much.
 pub(crate) const MERGE_PACE: u64 = 12;

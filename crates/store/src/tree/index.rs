@@ -14,6 +14,8 @@ use super::bases::Bases;
 use super::history::{History, is_kept};
 use super::node::Trail;
 pub(crate) use super::node::{Address, Branch, Kind, Node};
+use crate::cell::without_overridden;
+use crate::config::MANY_EDIT_BYTES;
 use crate::files::CellFile;
 use crate::log::frame::Frame;
 use crate::log::record::{Change, Content, Records};
@@ -147,6 +149,20 @@ impl Index {
         self.nodes[at as usize].kind = Kind::Cell(address);
     }
 
+    /// Drops the overridden edits of a cell whose edits have just become many by the last `added`
+    /// bytes. Otherwise a key that changes in every block would soon make the writer read its cell.
+    fn condense(&mut self, at: u32, depth: usize, added: usize) {
+        let Kind::Cell(address) = self.nodes[at as usize].kind else { return };
+        let is_due =
+            (1..=added).contains(&self.edit_bytes(address).saturating_sub(MANY_EDIT_BYTES));
+        let fewer = is_due.then(|| without_overridden(&self.edits(address), depth)).flatten();
+        // The old links stay, so to save little would only take more memory.
+        if let Some(fewer) = fewer.filter(|fewer| 3 * fewer.len() <= 2 * MANY_EDIT_BYTES) {
+            self.nodes[at as usize].kind = Kind::Cell(Address { edits: 0, ..address });
+            self.add_edits(at, &fewer);
+        }
+    }
+
     /// Applies one frame's records for this range, whose top is at `depth`.
     pub fn apply(&mut self, depth: usize, frame: &Frame, records: Records<'_>, mode: Mode) {
         let (is_live, mut above) = (matches!(mode, Mode::Live { .. }), Vec::new());
@@ -180,7 +196,7 @@ impl Index {
                     above.push(step);
                 }
                 (Change::Cell { hash, missing, content }, Kind::Cell(_)) => {
-                    self.set_content(step.at, content, frame);
+                    self.set_content(step.at, path.depth(), content, frame);
                     let node = &mut self.nodes[step.at as usize];
                     (node.hash, node.missing) = (hash, missing);
                 }
@@ -217,9 +233,12 @@ impl Index {
         }
     }
 
-    fn set_content(&mut self, at: u32, content: Content<'_>, frame: &Frame) {
+    fn set_content(&mut self, at: u32, depth: usize, content: Content<'_>, frame: &Frame) {
         match content {
-            Content::Edited(edits) => self.add_edits(at, edits),
+            Content::Edited(edits) => {
+                self.add_edits(at, edits);
+                self.condense(at, depth, edits.len());
+            }
             Content::Stored(address) => {
                 let heap = frame.heap(address.heap).filter(|_| address.length > 0);
                 self.set_base(at, heap.map(|heap| (heap, address.offset)), address.length);

@@ -57,6 +57,26 @@ fn an_account_that_changes_in_every_block_costs_little() {
     assert!(store.check().unwrap().is_sound());
 }
 
+/// So a complete node can store blocks from its peers' witnesses while its disk gives no reads.
+#[test]
+fn storing_blocks_reads_nothing_however_often_their_accounts_change() {
+    let (source, disk) = (loaded(10_000), MemoryDisk::new());
+    let store = Store::open_on(disk.clone(), Config { retain: 3, ..Config::default() }).unwrap();
+    store.load(genesis(10_000)).unwrap();
+    let reads = store.stats().reads;
+    for height in 1..=500 {
+        let changes: Vec<_> = (0..300).map(|account| leaf(account, height)).collect();
+        let keys: Vec<_> = changes.iter().map(|leaf| leaf.key).collect();
+        let update = source.head().unwrap().prove(&keys).unwrap().update(&changes).unwrap();
+        store.finalize(&store.stage(&store.head().unwrap(), update).unwrap()).unwrap();
+        apply(&source, &changes);
+    }
+    assert_eq!(store.stats().reads, reads);
+    for store in [store, Store::open_on(disk, SMALL).unwrap()] {
+        assert!(store.check().unwrap().is_sound() && store.head() == source.head());
+    }
+}
+
 #[test]
 fn a_state_that_grows_from_nothing_gets_the_cells_of_a_load() {
     let (grown, all) = (blank(), genesis(100_000));
