@@ -65,7 +65,8 @@ fn storing_blocks_reads_nothing_however_often_their_accounts_change() {
     store.load(genesis(10_000)).unwrap();
     let reads = store.stats().reads;
     for height in 1..=500 {
-        let changes: Vec<_> = (0..300).map(|account| leaf(account, height)).collect();
+        // One after another, they stop changing.
+        let changes: Vec<_> = (height..600).map(|account| leaf(account, height)).collect();
         let keys: Vec<_> = changes.iter().map(|leaf| leaf.key).collect();
         let update = source.head().unwrap().prove(&keys).unwrap().update(&changes).unwrap();
         store.finalize(&store.stage(&store.head().unwrap(), update).unwrap()).unwrap();
