@@ -20,6 +20,9 @@ The options were reasoned, and only the last was built.
 - **A penalty that only orders.** No node is ever excluded. A refused connection wastes no time and costs nothing. A hung node is tried once in 90 s.
   The Rust client asks every node before it gives up, however long the others took.
 
+Ordering alone had a fault that a surviving planted bug showed. An honest node waits up to 900 ms for the next block, which earned it 7 s of penalty, and a dead
+node that refused at once was asked again and again meanwhile. Now no node is asked twice before the others have been, unless they have over 10 s of penalty left.
+
 ## Lies that verify
 
 Checking proofs was not enough. Each of these gets past it.

@@ -8,8 +8,10 @@ import { Http, sleep } from "./http.js";
 const SLOW_MS = 250;
 /** A node goes behind the others for this many times as long as it kept the client waiting. */
 const PENALTY_FACTOR = 8;
-/** And for so long after a lie, or a refusal that is not retryable. Well within a call's 30 s. */
-const PENALTY_MS = 10_000;
+/** And for so long after a lie, or a refusal that is not retryable. Less than a call's 30 s. */
+const PENALTY_MS = 20_000;
+/** All other nodes are asked before one is asked again, except those with more penalty left than this. */
+const SHORT_PENALTY_MS = 10_000;
 
 export type Fault = ApiError | VerificationError;
 
@@ -41,9 +43,11 @@ export class Nodes {
         throw faults.find((fault) => fault instanceof VerificationError) ?? faults[0];
       }
       // A question may last for hours, so even a node that has lied is asked again after a while.
-      const node = this.#ranked().find(
-        (it) => !out.has(it.http) || it.penalty < performance.now(),
-      )!;
+      const now = performance.now();
+      const able = this.#ranked().filter((it) => !out.has(it.http) || it.penalty < now);
+      const node =
+        able.find((it) => !justAsked.has(it.http) && it.penalty < now + SHORT_PENALTY_MS) ??
+        able[0]!;
       if (justAsked.has(node.http)) {
         await sleep(pause * (0.5 + Math.random()), signal);
         pause = Math.min(2 * pause, 250);

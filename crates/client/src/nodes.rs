@@ -17,6 +17,8 @@ const SLOW: Duration = Duration::from_millis(250);
 const PENALTY_FACTOR: u32 = 8;
 /// And for so long after a lie, or a refusal that is not retryable.
 const PENALTY: Duration = Duration::from_secs(60);
+/// A call asks all other nodes before it asks one again, except those with more penalty left than this.
+const SHORT_PENALTY: Duration = Duration::from_secs(10);
 /// The pause before a node is asked again in one call doubles from the first to the second.
 pub(crate) const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(250)];
 
@@ -71,7 +73,7 @@ impl Nodes {
 
     /// The node that a call would begin with.
     pub(crate) fn best(&self) -> Client {
-        self.nth(self.first_among(|_| true).unwrap_or(0))
+        self.nth(self.first_among(|_, _| true).unwrap_or(0))
     }
 
     pub(crate) fn call(&self, patience: Duration) -> Call {
@@ -80,9 +82,11 @@ impl Nodes {
         Call { nodes, deadline, standings, pause: PAUSES[0], node: 0, began: now, lie: None }
     }
 
-    fn first_among(&self, is_eligible: impl Fn(usize) -> bool) -> Option<usize> {
+    fn first_among(&self, is_eligible: impl Fn(usize, Instant) -> bool) -> Option<usize> {
         let penalties = self.penalties.lock();
-        (0..penalties.len()).filter(|node| is_eligible(*node)).min_by_key(|node| penalties[*node])
+        (0..penalties.len())
+            .filter(|node| is_eligible(*node, penalties[*node]))
+            .min_by_key(|node| penalties[*node])
     }
 }
 
@@ -124,9 +128,14 @@ enum Standing {
 impl Call {
     /// The node to ask now. Pass its result to [`Self::conclude`].
     pub async fn next_node(&mut self) -> Client {
-        let unasked = || self.nodes.first_among(|node| self.standings[node] == Standing::Unasked);
-        let any = || self.nodes.first_among(|node| self.standings[node] != Standing::Out);
-        let node = self.is_overdue().then(unasked).flatten().or_else(any);
+        let (is_overdue, soon) = (self.is_overdue(), Instant::now() + SHORT_PENALTY);
+        let is_due = |node: usize, penalty| match self.standings[node] {
+            Standing::Unasked => is_overdue || penalty < soon,
+            Standing::Asked => !is_overdue && penalty < soon,
+            Standing::JustAsked | Standing::Out => false,
+        };
+        let any = || self.nodes.first_among(|node, _| self.standings[node] != Standing::Out);
+        let node = self.nodes.first_among(is_due).or_else(any);
         self.node = node.expect("a call with no node left has ended");
         if self.standings[self.node] == Standing::JustAsked {
             sleep(self.pause).await;
@@ -194,7 +203,12 @@ mod tests {
     async fn ask(nodes: &Nodes) -> Result<String, Error> {
         let answer = async |node: Client| {
             let name = node.url().trim_start_matches("http://");
-            sleep(Duration::from_secs(if matches!(name, "hung" | "slow") { 10 } else { 0 })).await;
+            let seconds = match name {
+                "hung" | "slow" => 10,
+                "waiting" => 1,
+                _ => 0,
+            };
+            sleep(Duration::from_secs(seconds)).await;
             match name {
                 "liar" => Err(VerifyError::Contradiction.into()),
                 "pruned" => Err(ApiError::new(ErrorCode::Gone, "gone").into()),
@@ -218,6 +232,15 @@ mod tests {
     async fn a_node_that_is_right_but_slow_is_left() {
         let nodes = nodes(&["slow", "honest"]);
         assert_eq!([ask(&nodes).await.unwrap(), ask(&nodes).await.unwrap()], ["slow", "honest"]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_refuses_at_once_holds_up_none_that_takes_a_second() {
+        let (nodes, began) = (nodes(&["behind", "waiting"]), Instant::now());
+        for _ in 0..5 {
+            assert_eq!(ask(&nodes).await.unwrap(), "waiting");
+        }
+        assert_eq!(began.elapsed().as_secs(), 5);
     }
 
     #[tokio::test(start_paused = true)]

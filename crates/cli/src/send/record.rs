@@ -103,7 +103,8 @@ pub fn remove(path: &Path, lost: &Payment) -> Result<()> {
 
 fn open(path: &Path) -> Result<Option<File>> {
     match File::open(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        // A link to nowhere is not a free name, and the file that it meant may hold a payment.
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !path.is_symlink() => Ok(None),
         opened => Ok(Some(opened.with_context(|| format!("cannot open {}", path.display()))?)),
     }
 }

@@ -1,6 +1,6 @@
 //! The command and the Rust client, with HTTPS and with nodes that lie or fail.
 
-use std::sync::OnceLock;
+use std::{sync::OnceLock, time::Duration};
 
 use kestrel_client::{
     AccountKey, Client, Error, ErrorKind, Genesis, Nodes, Payment, VerifyingClient,
@@ -82,6 +82,25 @@ fn commands_get_past_nodes_that_lie_fail_or_swallow_transfers() {
     assert!(output.stdout.starts_with(b"balance  20\n"), "{output:?}");
     let warning = format!("warning: {}: the node's answer does not verify", liars[0].url);
     assert!(output.stderr.starts_with(warning.as_bytes()), "{output:?}");
+}
+
+/// The only node that passes transfers on has lied, and so ranks below the one that swallows them.
+#[test]
+fn a_payment_is_offered_to_every_node_whatever_its_rank() {
+    let (shell, _nodes) = start();
+    let genesis: Genesis = read_json(&shell.path("net/genesis.json")).unwrap();
+    let liars = [
+        Proxy::lying(&shell.api(0), "/accounts/", inflate),
+        Proxy::lying(&shell.api(0), "/v1/transfers", |_| r#"{"accepted":1,"rejected":[]}"#.into()),
+    ];
+    let nodes = Nodes::new(liars.iter().map(|liar| Client::new(&liar.url).unwrap()));
+    let client = VerifyingClient::new(nodes.unwrap(), &genesis);
+    let mut client = client.with_patience(Duration::from_secs(40));
+    let key = Secret::read(&shell.path(KEY)).unwrap().account_key();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let payment = client.prepare(&key, key.address(), 5).await.unwrap();
+        client.send(&payment).await.unwrap();
+    });
 }
 
 #[test]
