@@ -41,3 +41,8 @@ To build a block is to execute it, so a leader now goes by the median of the las
 
 It also began 200 ms earlier while the chain was behind its schedule. One failed start put a run 8 s behind, and since joiners keep a schedule of their own and make up nothing, it stayed behind for 130 s. All that time
 leaders had 0.3 s to read, some blocks were ready 250 ms early, and others held 4,000 transfers. That margin is gone.
+
+## Faulty leaders
+
+`scenarios/attacks/bad-hints.toml` was run on one busy machine with 3 million accounts and 6,000 transfers a second, for 75 blocks (`2fb6979`). Of a faulty leader's 12,000 keys the joiner had yet to fetch 230 to 1,030 when the block came.
+Those were the transfers that arrived after the next leader's last early look, and they still cost a round trip. In the second epoch the two led one after the other, and the first one's blocks lacked about 9,000 keys each. All votes were on time, with a p99 of 347 ms.
