@@ -61,9 +61,9 @@ pub struct Status {
     pub connected_validators: Option<u64>,
     /// The bytes that the fill has received since the start.
     pub fill_bytes: u64,
-    /// The growth of `fill` over the latest part of the fill, in shares of the state a second.
+    /// The mean growth of `fill` since the fill got under way, in shares of the state a second.
     pub fill_rate: f64,
-    /// When the state would be complete at that rate. Null unless it is growing.
+    /// When the state is expected to be complete. Null unless it is growing.
     pub fill_seconds_left: Option<f64>,
     /// Old blocks that it will fetch, at up to 4 MB a second, while its state is complete.
     /// `history_blocks` in its settings bounds them.

@@ -1,49 +1,67 @@
-//! The fill's speed, for the status. No I/O, and time is an argument.
+//! The fill's speed and its time left, for the status. No I/O, and time is an argument.
 //!
-//! The fill gives way to votes for seconds at a time, so its speed over the last few says little.
-//! Its start is slow for reasons that do not come back. So the speed is the mean over the latest
-//! half of what has been fetched, and at most over the latest quarter of the state.
+//! The fill gives way to votes for seconds or minutes at a time, so its recent speed says less than
+//! its mean. Its start is slow for reasons that do not come back, and is left out of that.
 
-use std::{
-    collections::VecDeque,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
-/// The times at which the fill had reached certain shares of the state, oldest first.
+/// When the store held what share of the state.
+type Mark = (Instant, f64);
+
 #[derive(Default)]
-pub(super) struct FillRate {
-    marks: VecDeque<(Instant, f64)>,
-    /// The share at which this fill began.
-    began: f64,
+pub(super) struct FillRate(Option<Run>);
+
+/// A fill since its beginning, a jump or a stall.
+struct Run {
+    first: Mark,
+    /// Where the mean is taken from, once the start is over.
+    settled: Option<Mark>,
     /// The newest share, and since when it has been that.
-    newest: Option<(Instant, f64)>,
+    newest: Mark,
+}
+
+pub(super) struct Estimate {
+    /// The share of the state that is gained each second.
+    pub rate: f64,
+    pub seconds_left: f64,
 }
 
 impl FillRate {
-    const SPACING: f64 = 0.001;
-    const LONGEST: f64 = 0.25;
-    /// A fill that has not grown for so long has no speed.
+    /// The start lasts for this share of what was missing.
+    const START: f64 = 0.05;
+    /// A share that falls by more shows a jump.
+    const JUMP: f64 = 0.001;
     const STALLED: Duration = Duration::from_secs(15);
+    /// The first part of the state takes this much longer than the last, since the witnesses of
+    /// blocks take less of the link and the cores as more is held.
+    const SPEEDUP: f64 = 0.15;
 
-    /// Notes the share that is held now, and returns its growth a second.
-    pub fn observe(&mut self, now: Instant, fill: f64) -> f64 {
-        // After a jump it begins again.
-        let newest = self.newest.filter(|(_, before)| fill >= before - Self::SPACING);
-        if newest.is_none() {
-            (self.marks, self.began) = ([(now, fill)].into(), fill);
+    /// Notes the share that is held now. `None` unless it is growing.
+    pub fn observe(&mut self, now: Instant, fill: f64) -> Option<Estimate> {
+        let mark = (now, fill);
+        self.0.take_if(|Run { newest: (since, held), .. }| {
+            fill < *held - Self::JUMP || (fill <= *held && now > *since + Self::STALLED)
+        });
+        let run = self.0.get_or_insert(Run { first: mark, settled: None, newest: mark });
+        if fill > run.newest.1 {
+            run.newest = mark;
         }
-        let (grew, _) =
-            *self.newest.insert(newest.filter(|(_, it)| fill <= *it).unwrap_or((now, fill)));
-        if self.marks.back().is_some_and(|(_, last)| fill >= last + Self::SPACING) {
-            self.marks.push_back((now, fill));
+        let start = Self::START * (1.0 - run.first.1);
+        if fill >= run.first.1 + start {
+            run.settled.get_or_insert(mark);
         }
-        let from = fill - ((fill - self.began) / 2.0).min(Self::LONGEST);
-        while self.marks.get(1).is_some_and(|(_, share)| *share <= from) {
-            self.marks.pop_front();
-        }
-        let (then, before) = self.marks[0];
-        let is_growing = now > then && now < grew + Self::STALLED;
-        if is_growing { (fill - before).max(0.0) / (now - then).as_secs_f64() } else { 0.0 }
+        let settled = run.settled.filter(|(_, held)| fill >= held + start / 2.0);
+        let (then, before) = settled.unwrap_or(run.first);
+        let (seconds, left) = ((now - then).as_secs_f64(), Self::work_left(fill));
+        (fill > before && seconds > 0.0).then(|| Estimate {
+            rate: (fill - before) / seconds,
+            seconds_left: seconds * left / (Self::work_left(before) - left),
+        })
+    }
+
+    fn work_left(fill: f64) -> f64 {
+        let missing = 1.0 - fill;
+        missing + Self::SPEEDUP * missing * missing / 2.0
     }
 }
 
@@ -51,8 +69,8 @@ impl FillRate {
 mod tests {
     use super::*;
 
-    /// For each second, the share that is held and the speed that is reported.
-    fn observe(growth: impl Iterator<Item = f64>) -> Vec<(f64, f64)> {
+    /// For each second, the share that is held and what is reported.
+    fn observe(growth: impl Iterator<Item = f64>) -> Vec<(f64, Option<Estimate>)> {
         let (start, mut rate, mut fill) = (Instant::now(), FillRate::default(), 0.0);
         let look = |(second, growth)| {
             fill += growth;
@@ -62,18 +80,20 @@ mod tests {
     }
 
     #[test]
-    fn neither_a_slow_start_nor_short_pauses_spoil_the_speed() {
+    fn neither_a_slow_start_nor_short_pauses_spoil_the_time_left() {
         let growth = |second| if second < 20 || second % 10 < 4 { 0.0 } else { 0.002 };
-        let seen = observe((0..800).map(growth));
-        let mut after_a_tenth = seen.iter().filter(|(fill, _)| *fill > 0.1);
-        assert!(after_a_tenth.all(|(_, rate)| (0.0011..0.0013).contains(rate)));
+        let seen = observe((0..853).map(growth));
+        for (second, (_, said)) in seen[..800].iter().enumerate().filter(|(_, it)| it.0 > 0.1) {
+            let error = said.as_ref().unwrap().seconds_left / (853 - second) as f64 - 1.0;
+            assert!(error.abs() < 0.2, "{error} at {second} s");
+        }
     }
 
     #[test]
     fn a_fill_that_has_stalled_has_no_speed_and_one_after_a_jump_has_its_own() {
         let growth = [&[0.01; 50][..], &[0.0; 20], &[-0.5], &[0.1; 5]].concat();
         let seen = observe(growth.into_iter());
-        assert_eq!(seen[69].1, 0.0);
-        assert!((seen[75].1 - 0.1).abs() < 1e-9);
+        assert!(seen[69].1.is_none());
+        assert!((seen[75].1.as_ref().unwrap().rate - 0.1).abs() < 1e-9);
     }
 }

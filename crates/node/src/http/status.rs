@@ -32,10 +32,10 @@ impl Api {
             status.next_switch = changes::coming_switch(&node.chain, self.0.genesis.epochs());
             status.block_age_ms = self.block_age().map(|age| age.as_millis() as u64);
             (status.history_blocks_left, status.history_bytes_left) = node.chain.missing_history();
-            let rate = self.0.fill_rate.lock().observe(Instant::now(), status.fill);
-            let growing = !status.complete && rate > 0.0;
-            status.fill_rate = if growing { rate } else { 0.0 };
-            status.fill_seconds_left = growing.then(|| (1.0 - status.fill) / rate);
+            let estimate = self.0.fill_rate.lock().observe(Instant::now(), status.fill);
+            let estimate = estimate.filter(|_| !status.complete);
+            status.fill_rate = estimate.as_ref().map_or(0.0, |it| it.rate);
+            status.fill_seconds_left = estimate.map(|it| it.seconds_left);
         }
         let (held, build) = (self.0.mempool.counts(), Build::this());
         let started = self.0.started.duration_since(UNIX_EPOCH).unwrap_or_default();
