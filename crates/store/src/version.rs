@@ -140,7 +140,12 @@ impl Version {
     /// The subtree at `position`, for comparing it with another store's. `None` until this version
     /// is written.
     pub fn region(&self, position: Position) -> Option<Region> {
-        Some(Region { cells: self.0.cells.clone(), snapshot: self.snapshot()?, position })
+        Some(Region {
+            cells: self.0.cells.clone(),
+            snapshot: self.snapshot()?,
+            position,
+            keeps_cells: false,
+        })
     }
 
     /// How long the reads for a proof of `keys` take, with nothing else done.

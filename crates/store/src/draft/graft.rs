@@ -56,7 +56,7 @@ pub(super) struct Walk<'a> {
     pub parts: Vec<Goal<'a>>,
     /// The masks, and the edits of cells that need not be read.
     pub records: Batch,
-    /// Cells in whose place a fragment has a whole subtree.
+    /// Cells with holes in whose place a fragment has a whole subtree.
     pub replaced: Vec<Goal<'a>>,
     /// Cells that have to be read, and a ticket for each.
     pub changed: Vec<(Goal<'a>, CellBytes)>,
@@ -117,11 +117,13 @@ impl<'a> Walk<'a> {
     }
 
     fn cell(&mut self, cell: &CellAt<'_>, goal: Goal<'a>) {
-        if goal.sources.revealing(goal.want).is_some_and(|node| node.is_whole()) {
+        // A complete cell from before a jump differs in a leaf or two, which take less room as edits.
+        let is_mended = cell.missing == Share::NONE && cell.base_bytes() > 0;
+        if !is_mended && goal.sources.revealing(goal.want).is_some_and(|node| node.is_whole()) {
             self.replaced.push(goal);
         } else {
-            // A block's cells were read a moment ago, to execute it.
-            let is_for_key = goal.sources.after().is_some();
+            // These cells were read a moment ago, to execute a block or to ask for their changes.
+            let is_for_key = is_mended || goal.sources.after().is_some();
             self.changed.push((goal, CellBytes::of(cell)));
             self.tickets.push(Ticket { is_for_key, ..cell.ticket() });
         }

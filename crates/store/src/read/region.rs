@@ -23,9 +23,17 @@ pub struct Region {
     pub(crate) cells: Arc<Cells>,
     pub(crate) snapshot: Snapshot,
     pub(crate) position: Position,
+    pub(crate) keeps_cells: bool,
 }
 
 impl Region {
+    /// The same, for a caller that will import changes to the cells that it reads. Those then stay
+    /// in the cache, as the cells of a key do.
+    #[must_use]
+    pub fn to_be_mended(self) -> Self {
+        Self { keeps_cells: true, ..self }
+    }
+
     /// The share of it that is held, which is 1 only if all is. `None` if it has another hash or
     /// nothing is held, or checksums cannot be relied on for its leaves.
     pub fn held(&self, hash: Hash) -> Option<f64> {
@@ -92,6 +100,7 @@ impl Region {
         if reads.bytes > MOST_BYTES {
             return Ok(None);
         }
+        reads.tickets.iter_mut().for_each(|ticket| ticket.is_for_key = self.keeps_cells);
         self.cells.decoded(&reads.tickets, &mut |number, cell| {
             for part in reads.parts[number].0 {
                 leaves.extend_from_slice(part.select(cell.map_or(&[], |cell| &cell.leaves)));

@@ -165,12 +165,14 @@ fn after_a_jump_only_the_changed_leaves_are_fetched() {
         let world = world(200_000, 3);
         let joiner = join(&world, 25_000_000);
         run_until(&world, &joiner, 30, || joiner.store.is_complete()).await;
-        let blank = fill_bytes(&joiner);
+        let (blank, disk) = (fill_bytes(&joiner), joiner.store.stats().disk_bytes);
         (0..10).for_each(|_| drop(world.chain.grow(1000)));
         joiner.step().await.unwrap();
         assert!(!joiner.store.is_complete());
         run_until(&world, &joiner, 30, || joiner.store.is_complete()).await;
         assert!(fill_bytes(&joiner) - blank < blank / 6);
+        // Over half of the cells have changed, and writing them anew would take their room twice.
+        assert!(joiner.store.stats().disk_bytes < disk * 5 / 4);
         joiner.audit();
     });
 }

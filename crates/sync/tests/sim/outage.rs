@@ -79,8 +79,9 @@ fn figures() {
                 chain::maintain(&joiner.store);
                 let (theirs, stats) = (served() - served_before, joiner.syncer.stats());
                 println!(
-                    "{blocks} blocks, {way:?}: {:.2?} of CPU and {theirs:.2?} of the servers', \
+                    "{blocks} blocks, {way:?}: {:.1} MB written, {:.2?} of CPU and {theirs:.2?} of the servers', \
                      {:.1} MB in and {:.1} out in {} requests",
+                    joiner.store.stats().written_bytes as f64 / 1e6,
                     cpu_time() - began - theirs,
                     (stats.fill.received + stats.witness.received) as f64 / 1e6,
                     (stats.fill.sent + stats.witness.sent) as f64 / 1e6,
