@@ -113,6 +113,7 @@ impl<T: Transport> Job<T> {
         let mut differences = vec![true; whole.len()];
         if whole.len() >= LEAST_TO_COMPARE {
             let reply = self.ask(Shape::Compare(Fingerprints::new(salt, &whole))).await?;
+            let _ = self.line.events.send(Event::Calling(position, None));
             let Some(found) = check::differences(reply.body, whole.len())? else { return Ok(None) };
             differences = found;
         }
@@ -137,6 +138,7 @@ impl<T: Transport> Job<T> {
 
     async fn ask(&self, shape: Shape) -> Result<Reply, Failure> {
         let Fetch { target, id, timeout: patience, .. } = self.fetch;
+        let _ = self.line.events.send(Event::Calling(id.position, Some(Instant::now().into_std())));
         let reply = timeout(patience, self.line.ask(&Request::Subtree { target, id, shape })).await;
         reply.map_err(|_| Failure::TimedOut)?
     }

@@ -60,6 +60,7 @@ enum Event {
     Sized(Option<f64>),
     Surveyed(Option<Survey>),
     Foraged(Option<Survey>),
+    Calling(Position, Option<Instant>),
     Arrived(Position, Arrival),
     Fetched(Position, Result<Stored, Failure>),
     Imported,
@@ -191,6 +192,7 @@ impl<T: Transport> Driver<T> {
             }
             (Event::Surveyed(survey), Some(fill)) => fill.on_survey(now, survey),
             (Event::Foraged(survey), Some(fill)) => fill.on_forage(now, survey),
+            (Event::Calling(at, sent), Some(fill)) => fill.on_call(at, sent),
             (Event::Arrived(at, arrival), Some(fill)) => fill.on_arrival(now, at, &arrival, peers),
             (Event::Fetched(at, outcome), Some(fill)) => fill.on_done(now, at, outcome, peers),
             (Event::CannotStore(Some(at), _), Some(fill)) => fill.on_store_error(now, at),

@@ -56,8 +56,8 @@ pub(crate) enum Action {
     Survey { from: Position, pass: Pass, limit: usize },
     /// The same within the parts that are `offered`, for [`Fill::on_forage`].
     Forage { from: Position, offered: HeldMap, depth: usize, limit: usize },
-    /// Fetch, check and store a chunk. Tell [`Fill::on_arrival`] of each reply, and then in any
-    /// case [`Fill::on_done`].
+    /// Fetch, check and store a chunk. Tell [`Fill::on_call`] of each request, [`Fill::on_arrival`] of
+    /// each reply with state, and then in any case [`Fill::on_done`].
     Fetch(Fetch),
     /// Time a probe of this peer, for [`Fill::on_probe`].
     Probe(PeerId, Queue),
@@ -134,7 +134,8 @@ enum Origin {
 struct Flight {
     chunk: Chunk,
     peer: PeerId,
-    sent: Instant,
+    /// Since when it has waited for its peer. A chunk to mend waits for this node in between.
+    sent: Option<Instant>,
     is_trial: bool,
     is_late: bool,
     arrived: bool,
@@ -271,6 +272,11 @@ impl Fill {
         if origin == Origin::Forage { &mut self.forage.queue } else { &mut self.queue }
     }
 
+    /// A request for this chunk has gone out, or with `None` has been answered.
+    pub fn on_call(&mut self, position: Position, sent: Option<Instant>) {
+        self.flights.entry(position).and_modify(|flight| flight.sent = sent);
+    }
+
     pub fn on_arrival(
         &mut self,
         now: Instant,
@@ -389,7 +395,10 @@ impl Fill {
         let waiting = self.flights.values_mut().filter(|flight| !flight.arrived);
         let (late, others): (Vec<_>, Vec<_>) = waiting.partition(|flight| flight.is_late);
         let mut known: BTreeSet<_> = late.iter().map(|flight| flight.peer).collect();
-        for flight in others.into_iter().filter(|it| now > it.sent + self.pace.patience()) {
+        for flight in others
+            .into_iter()
+            .filter(|it| it.sent.is_some_and(|at| now > at + self.pace.patience()))
+        {
             flight.is_late = true;
             if known.insert(flight.peer) {
                 self.sources.on_late(flight.peer);
@@ -457,7 +466,7 @@ impl Fill {
             self.assign(now, Origin::Forage, peers)
         })?;
         let Chunk { target, id, want, .. } = chunk;
-        let flight = Flight { chunk, peer, sent: now, is_trial, is_late: false, arrived: false };
+        let flight = Flight { chunk, peer, sent: None, is_trial, is_late: false, arrived: false };
         self.flights.insert(id.position, flight);
         Some(Fetch { peer, target, id, want, timeout: self.pace.timeout() })
     }

@@ -16,15 +16,15 @@ use std::time::{Duration, Instant};
 
 use kestrel_work::Job;
 
-const TARGET_QUEUE: Duration = Duration::from_millis(20);
+const TARGET_QUEUE: Duration = Duration::from_millis(15);
 const MIN_WINDOW: f64 = 1.0;
 const FIRST_WINDOW: f64 = 2.0;
 const FIRST_LATENCY: Duration = Duration::from_millis(100);
 /// Enough for a gigabit link to peers that answer in 300 ms.
 const MAX_WINDOW: f64 = 256.0;
-/// The median of so many delays is used, so no one peer can move the window.
-const SAMPLES: usize = 5;
-const PROBE_EVERY: Duration = Duration::from_millis(15);
+/// The median of so many delays is used, so a few peers cannot move the window.
+const SAMPLES: usize = 7;
+const PROBE_EVERY: Duration = Duration::from_millis(10);
 const LATELY: Duration = Duration::from_millis(600);
 /// Time lost between two polls may be made up to this much.
 const SLACK: Duration = Duration::from_millis(5);
@@ -108,8 +108,8 @@ impl Pace {
             self.job.background().start_slowly();
         }
         self.sent.push_back(now);
-        // A window is spread over most of a round trip. Sent at once, it would all be queue.
-        let gap = self.latency.mul_f64(0.75 / self.window);
+        // A window is spread over nearly a round trip. Sent at once, it would all be queue.
+        let gap = self.latency.mul_f64(0.9 / self.window);
         self.next_send = Some(self.next_send.map_or(now, |at| at.max(now)) + gap.min(LATELY));
         let probes = self.next_probe <= Some(now);
         self.next_probe = self.next_probe.max(probes.then(|| now + PROBE_EVERY));
