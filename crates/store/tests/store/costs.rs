@@ -134,6 +134,11 @@ fn a_fill_beside_blocks_needs_little_more_room_than_the_state() {
             joiner.import(&[head.subtree(id.position, ALL).unwrap().unwrap()]).unwrap();
         }
         peak = peak.max(joiner.stats().disk_bytes);
+        // The oldest version still has cells with holes that the fill has replaced since.
+        let then = height.saturating_sub(12).max(1);
+        let changes = random_changes(300_000, 30, then);
+        let keys = Vec::from_iter(changes.iter().map(|leaf| leaf.key));
+        assert_eq!(joiner.version_at(then).unwrap().prove(&keys).unwrap().holes(&keys), []);
     }
     let stats = joiner.stats();
     assert!(joiner.is_complete() && peak < stats.head_bytes * 6 / 5, "{peak} {stats:?}");
