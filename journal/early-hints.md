@@ -25,7 +25,7 @@ Blocks of 500 alternated with blocks of 39,000, and the large ones had the late 
 - A leader looks at twice as many candidates as it reads, and at the cut takes the first that are in memory. All of those were hinted by somebody.
 - It does not look again while over a batch of keys waits. Keys that are in memory are hinted at once, and skip the queue.
 - A batch has 2,048 keys for each core. Batches are read one after another, since three side by side were all unfinished at the cut.
-- A joiner asks its peers for the paths that it lacks before it reads those that it holds.
+- A joiner asks its peers for the paths that it lacks before it reads those that it holds, also while it hashes the parent. The replies wait for that to end.
 - A load that has begun is finished, also when its turn is over. A load ahead leaves out the keys that another is bringing.
 
 | Not chosen | Why (reasoned) |

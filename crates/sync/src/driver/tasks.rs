@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout};
 use super::Event;
 use crate::check::{self, Failure};
 use crate::fill::{Pass, Survey};
-use crate::lookup::Call;
+use crate::lookup::{Call, Need};
 use crate::peers::{PROBE_TIMEOUT, PeerId, Probe};
 use crate::shared::Shared;
 use crate::wire::{Body, HeldMap, Purpose, Reply, Request, Target};
@@ -66,6 +66,9 @@ impl<T: Transport> Line<T> {
         let outcome = async {
             let Reply { complete, body, .. } = self.ask(&request).await?;
             let _ = self.events.send(Event::Replied(id, self.id, complete));
+            if need == Need::Ahead {
+                self.shared.turns.after_hashing().await;
+            }
             self.shared.workers.run(need.threads(), move || check::paths(body, &holes, bits)).await
         };
         Event::Looked(id, self.counted(outcome.await))

@@ -119,6 +119,15 @@ impl Reader {
         (all.awake, all.asleep) = (all.awake + step.awake, all.asleep + step.asleep);
     }
 
+    /// Waits while a block is being hashed, if the reading is ahead of its own.
+    async fn give_way(&self, priority: Priority) {
+        if priority == Priority::Ahead && self.turns.is_hashing() {
+            let began = Instant::now();
+            self.turns.after_hashing().await;
+            self.count(Spent { awake: began.elapsed(), ..Spent::default() });
+        }
+    }
+
     /// The result of `work`, and where its time went.
     async fn step<T: Send + 'static>(
         &self,
@@ -126,11 +135,6 @@ impl Reader {
         run: Arc<Run>,
         work: fn(&Run) -> T,
     ) -> (T, Spent) {
-        if priority == Priority::Ahead && self.turns.is_hashing() {
-            let began = Instant::now();
-            self.turns.after_hashing().await;
-            self.count(Spent { awake: began.elapsed(), ..Spent::default() });
-        }
         #[cfg(feature = "adversary")]
         if let Some(disk) = &self.slow_disk {
             let (began, counted) = (Instant::now(), run.clone());
@@ -174,21 +178,26 @@ impl Reading {
 
     /// Reads the runs that have not been read.
     pub async fn finish(&self, reader: &Reader) -> Read<()> {
-        self.pass(reader, self.unread().cloned().collect(), |run| run.read().map(drop)).await?;
+        let (unread, read) = (self.unread().cloned().collect(), |run: &Run| run.read().map(drop));
+        self.pass(reader, unread, read, || reader.give_way(self.priority)).await?;
         Ok(())
     }
 
     /// The holes that reading would find. This is quicker, as it enters no complete subtree.
+    /// It does not give way to a block, so that peers can answer while that is hashed.
     pub async fn holes(&self, reader: &Reader) -> Read<Vec<Hole>> {
         let find = |run: &Run| Ok(run.version.holes(&run.keys)?);
-        Ok(self.pass(reader, self.runs.to_vec(), find).await?.into_iter().flatten().collect())
+        let found = self.pass(reader, self.runs.to_vec(), find, || std::future::ready(())).await?;
+        Ok(found.into_iter().flatten().collect())
     }
 
-    async fn pass<T: Send + 'static>(
+    /// Does `work` on each of the `runs`, each once it is their `turn`.
+    async fn pass<T: Send + 'static, F: Future>(
         &self,
         reader: &Reader,
         runs: Vec<Arc<Run>>,
         work: fn(&Run) -> Read<T>,
+        turn: impl Fn() -> F + Copy,
     ) -> Read<Vec<T>> {
         let threads = reader.pools[self.priority as usize].threads();
         let (mut runs, mut steps, mut results) =
@@ -198,6 +207,7 @@ impl Reading {
             let most = if self.progress().is_congested() { 1 } else { 2 * threads };
             let more = runs.by_ref().take(most.saturating_sub(steps.len()));
             steps.extend(more.map(|run| async move {
+                turn().await;
                 (run.keys.len(), reader.step(self.priority, run, work).await)
             }));
             let Some((keys, (result, spent))) = steps.next().await else {
