@@ -449,3 +449,28 @@ fn a_gap_is_parked_once_its_turn_has_passed_or_if_the_outbox_hardly_moves() {
     assert_eq!(blocks_until_parked(1), Some(LINGER_BLOCKS));
     assert_eq!(blocks_until_parked(10), Some(20 + 2 * LINGER_BLOCKS));
 }
+
+proptest::proptest! {
+    /// A release build stops on a panic, and peers choose what the pool holds.
+    #[test]
+    fn no_mix_of_copies_rivals_and_blocks_breaks_the_indexes(
+        steps in proptest::collection::vec((0..8u8, 0..3u64, 1..3u64, 0..5u64, 0..99usize), 0..200),
+    ) {
+        let mut pool = Pool::new(Config { capacity: 12, ..CONFIG });
+        for (what, from, amount, nonce, number) in steps {
+            let sent = [pay(from, 9, amount, nonce), pay(from + 1, 9, 1, nonce)];
+            match what {
+                0 => drop(pool.submit(&sent)),
+                1 => pool.finalize(&sent[..usize::from(number < 9)]),
+                2 => pool.review_all(1, nonce / 2),
+                3 => pool.on_selected(number * 1000 + 2, &sent.map(|(_, transfer)| transfer)),
+                _ => drop(pool.add_relayed(peer(what), number, &sent)),
+            }
+            let block = pool.candidates(&[(address(from), nonce)].into_iter().collect(), number);
+            let distinct: std::collections::HashSet<_> = block.iter().map(Transfer::id).collect();
+            assert_eq!(distinct.len(), block.len());
+        }
+        pool.pass(RELAYED_BLOCKS);
+        assert_eq!((pool.origins(), pool.counts().relayed), (0, 0));
+    }
+}
