@@ -66,7 +66,7 @@ class Condition:
     @property
     def byzantine(self) -> bool:
         """Whether it may sign, stamp, send and withhold anything, and report none of it."""
-        named_only = ("starve", "no_block", "late_block", "junk_block")
+        named_only = ("starve", "no_block", "late_block", "junk_block", "unbacked_parent")
         return not self.modes.isdisjoint(["byzantine", "collude", *named_only, *BEHAVIOURS])
 
     @property

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use commonware_consensus::{marshal::coding::types::CodedBlock, types::Round};
-use commonware_cryptography::Digested;
+use commonware_cryptography::{Committable, Digested};
 use commonware_parallel::Sequential;
 use futures::{FutureExt, future::BoxFuture};
 use kestrel_ledger::{
@@ -38,7 +38,10 @@ pub(super) struct Turn {
     round: Round,
     /// The behaviour that chose the timestamp.
     pub stamp: Option<Behaviour>,
-    pub second: Option<Coded>,
+    /// A block that some or all validators get in place of the first, and the behaviour that made it.
+    pub second: Option<(Behaviour, Coded)>,
+    /// The first block, if all got that.
+    only: Option<Arc<Block>>,
 }
 
 impl Adversary {
@@ -79,6 +82,14 @@ impl Adversary {
 /// A block as valid as `block`.
 pub(super) fn stamped(block: &Block, timestamp: u64) -> Block {
     Block::seal(Header { timestamp, ..block.header().clone() }, block.transfers().to_vec())
+}
+
+/// `block` with `parent` in place of the one that consensus chose.
+async fn as_child_of(parent: &Block, block: &Block, set: &ValidatorSet) -> Coded {
+    let (height, digest) = (parent.height() + 1, Block::digest(parent));
+    let mut header = Header { height, parent: digest, ..block.header().clone() };
+    header.context.parent.1 = encode(parent.clone(), set).await.commitment();
+    encode(Block::seal(header, block.transfers().to_vec()), set).await
 }
 
 fn forged_transfers() -> Vec<Transfer> {
@@ -133,10 +144,21 @@ impl Host for Leader {
             let mut second = None;
             if adversary.plan.has(Behaviour::TwoBlocks, round) {
                 let timestamp = block.header().timestamp;
-                second = Some(encode(stamped(&block, timestamp | 1), &set).await);
+                second = Some((
+                    Behaviour::TwoBlocks,
+                    encode(stamped(&block, timestamp | 1), &set).await,
+                ));
                 block = stamped(&block, timestamp & !1);
             }
-            *adversary.turn.lock() = Some(Turn { round, stamp: stamp.map(|it| it.0), second });
+            let last = adversary.turn.lock().as_ref().and_then(|turn| turn.only.clone());
+            if let Some(last) =
+                last.filter(|_| adversary.plan.has(Behaviour::UnbackedParent, round))
+            {
+                second = Some((Behaviour::UnbackedParent, as_child_of(&last, &block, &set).await));
+            }
+            let only = second.is_none().then(|| Arc::new(block.clone()));
+            *adversary.turn.lock() =
+                Some(Turn { round, stamp: stamp.map(|it| it.0), second, only });
             Some(Built { block, transition })
         }
         .boxed()

@@ -48,8 +48,8 @@ pub(super) fn vote(scene: &Scene<'_>, mut bytes: IoBuf, letters: &mut Vec<Letter
     };
 
     let turn = scene.adversary.turn(round);
-    if let Some(second) = turn.as_ref().and_then(|turn| turn.second.as_ref()) {
-        replace(TwoBlocks, letters, scene.vote_for(&vote, second.commitment())?);
+    if let Some((behaviour, second)) = turn.as_ref().and_then(|turn| turn.second.as_ref()) {
+        replace(*behaviour, letters, scene.vote_for(&vote, second.commitment())?);
     } else if let Some([even, odd]) = scene.adversary.twins(round) {
         let for_even = IoBuf::from((epoch, scene.vote_for(&vote, even)?).encode());
         letters.iter_mut().for_each(|letter| letter.bytes = for_even.clone());
@@ -130,11 +130,12 @@ pub(super) fn piece(scene: &Scene<'_>, bytes: IoBuf, letters: &mut Vec<Letter>) 
     // Only a leader names an audience.
     if audience.is_some() {
         hold_back(round, letters);
-        if let Some(second) = scene.adversary.turn(round).and_then(|turn| turn.second) {
+        if let Some((behaviour, second)) = scene.adversary.turn(round).and_then(|turn| turn.second)
+        {
             let shards =
                 second.shards(&Sequential)[piece.first.into()..][..piece.shards.len()].into();
             let other = Piece { commitment: second.commitment(), shards, ..piece };
-            replace(TwoBlocks, letters, scene.split(TwoBlocks, round), other);
+            replace(behaviour, letters, scene.split(behaviour, round), other);
         }
         scene.withhold((WithholdPieces, round), letters, scene.split(WithholdPieces, round));
     } else if scene.adversary.plan.dice(Some(BadRelay), round).random() {

@@ -8,20 +8,14 @@ use std::{
     time::Duration,
 };
 
-use commonware_consensus::marshal::coding::types::{CodedBlock, coding_config_for_participants};
-use commonware_cryptography::{Committable, Digested, Sha256};
-use commonware_parallel::Sequential;
 use kestrel_consensus::{
     Ancestors, Application, Built, Event, Invalid, Missing, Slot, Step, Verdict,
 };
 use kestrel_ledger::{
     Address, Block, Certificate, Digest, Draft, Genesis, Header, MAX_TRANSFERS, Tip, Transition,
-    ValidatorSet,
-    engine::{Coding, Commitment},
-    testing::account_key,
+    ValidatorSet, testing::account_key,
 };
 use kestrel_trie::{Hash, Key};
-use parking_lot::Mutex;
 use tokio::{sync::watch, time::sleep};
 
 use crate::{network::BLOCK_TIME, record::Record};
@@ -48,9 +42,6 @@ pub struct Behaviour {
     /// It reaches validators, but nobody tells it of blocks that it has missed.
     pub is_uninformed: AtomicBool,
     pub proposes_wrong_root: AtomicBool,
-    /// If so, it builds each block on its own last one, which nobody notarized.
-    pub builds_on_its_own: AtomicBool,
-    pub last_built: Mutex<Option<Arc<Block>>>,
     /// After its `notarize` at this height, the engine freezes until the node is killed.
     pub freezes_at: AtomicU64,
 }
@@ -74,13 +65,6 @@ pub fn root_after(parent: Digest) -> Hash {
     Hash(Key::of(&parent.0).0)
 }
 
-async fn commitment(block: Arc<Block>, set: &ValidatorSet) -> Commitment {
-    let (digest, counts) = (block.digest().into(), set.len() as u16);
-    let block = Digested::precomputed(block, digest);
-    let counts = coding_config_for_participants(counts);
-    CodedBlock::<Block, Coding, Sha256>::encode(block, counts, &Sequential).await.commitment()
-}
-
 /// Moves a node's tip forward, never back.
 pub fn advance(tip: &watch::Sender<Option<Tip>>, newer: Tip) {
     tip.send_if_modified(|tip| {
@@ -99,7 +83,7 @@ impl Application for TestNode {
         let _ = self.tip.subscribe().wait_for(is_there).await;
     }
 
-    async fn propose(&self, mut parent: Arc<Block>, _: Ancestors, mut slot: Slot) -> Option<Built> {
+    async fn propose(&self, parent: Arc<Block>, _: Ancestors, slot: Slot) -> Option<Built> {
         if self.behaviour.lacks_data.load(SeqCst) {
             return None;
         }
@@ -107,11 +91,6 @@ impl Application for TestNode {
             return std::future::pending().await;
         }
         self.record.lock().limits.push((slot.context.leader.clone(), slot.limit));
-        let own = self.behaviour.last_built.lock().take();
-        if let Some(own) = own {
-            slot.context.parent.1 = commitment(own.clone(), &slot.set).await;
-            parent = own;
-        }
         if self.behaviour.hints.load(SeqCst) {
             let _ = slot.hints.send(vec![hinted_key(slot.context.round.view().get())]);
             tokio::time::sleep_until(slot.cut.into()).await;
@@ -135,9 +114,6 @@ impl Application for TestNode {
         log.executed.insert((self.index, block.digest()));
         log.built_on.push(parent.digest());
         log.wrong.extend(lies.then(|| block.digest()));
-        if self.behaviour.builds_on_its_own.load(SeqCst) {
-            *self.behaviour.last_built.lock() = Some(Arc::new(block.clone()));
-        }
         Some(Built { transition: Transition::forged(parent.header(), block.header()), block })
     }
 

@@ -14,7 +14,7 @@ mod record;
 use std::{fs, path::Path, sync::atomic::Ordering::SeqCst, time::Duration};
 
 use commonware_cryptography::Signer;
-use kestrel_consensus::{Invalid, Missing};
+use kestrel_consensus::{Abstention, Invalid, Missing};
 use kestrel_ledger::{Block, MAX_TRANSFERS};
 use network::{BLOCK_TIME, Network};
 use record::Log;
@@ -139,8 +139,7 @@ async fn a_joiner_fetches_for_an_oversized_block_only_once_a_quorum_has_voted_fo
     network.behaviour(6).is_blank.store(true, SeqCst);
     network.behaviour(0).proposes_wrong_root.store(true, SeqCst);
     network.behaviour(0).ignores_limit.store(true, SeqCst);
-    let gave_up =
-        |log: &Log| log.abstentions.contains(&(6, kestrel_consensus::Abstention::Oversized));
+    let gave_up = |log: &Log| log.abstentions.contains(&(6, Abstention::Oversized));
     network.until("the joiner has let a block go", gave_up).await;
 
     network.behaviour(0).proposes_wrong_root.store(false, SeqCst);
@@ -164,10 +163,16 @@ async fn a_wrong_root_gets_no_honest_vote() {
 
 #[tokio::test]
 async fn nothing_is_executed_on_a_parent_that_only_its_leader_stands_behind() {
-    let network = running(4, 1000).await;
+    use kestrel_consensus::adversary::{Behaviour::UnbackedParent, Plan};
+    let mut network = Network::new(4, 0, 1000);
+    network.corrupt(0, &Plan::fixed(0, vec![UnbackedParent], 1.0));
+    network.start(0..4);
     network.behaviour(0).proposes_wrong_root.store(true, SeqCst);
-    network.behaviour(0).builds_on_its_own.store(true, SeqCst);
-    network.until("a chain of wrong blocks", |log| log.wrong.len() >= 4).await;
+    let has_waited = |log: &Log| {
+        let waits = log.abstentions.iter().filter(|(_, why)| *why == Abstention::UncertifiedParent);
+        waits.count() >= 2 || !log.executed_on.is_disjoint(&log.wrong)
+    };
+    network.until("children of wrong blocks have reached the others", has_waited).await;
     network.blocks(3).await;
     let log = network.record.lock();
     assert!(log.executed_on.is_disjoint(&log.wrong));
