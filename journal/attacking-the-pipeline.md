@@ -52,7 +52,8 @@ The same delay made every node's vote late, and each took that for a sign of its
 up to 300 ms, and beyond that only as far as the two proposals before it waited too. A slow link therefore shows two blocks later than it did. A node's own work counts at once, as before.
 
 **Leaders that send no block at all shrink nothing.** With two of seven doing so (`attacks/leaders-stall`), the chain made 0.70 blocks a second and carried 14,904 of 15,000 transfers a second,
-in blocks of up to 39,153. Finality was 1.6 s at the median and 3.6 s at the 99th percentile.
+in blocks of up to 39,153. Finality was 1.6 s at the median and 3.6 s at the 99th percentile. Once blocks had to earn their growth (`b251533`), another run
+carried the same load at 2.6 and 6.7 s.
 
 ## False hints silenced the honest servers
 
@@ -83,6 +84,15 @@ a fill 2.3 to 3.3 times slower in the simulation. By claiming the queue's time a
 
 ## What held
 
+Three attacks were run and did no harm.
+
+- **A flood of hints**, by two leaders of seven, left every vote of a joiner with no state on time (385 ms at the 99th percentile, with 50 ms between the nodes).
+- **A stranger's requests for random paths**, to disks that do 6,000 operations a second (`attacks/cold-paths`), raised the 99th percentile of finality from 1.2 to 1.5 s.
+  Serving is charged CPU time and not reads, and the lab's slow disk has no deep queue, so a real one may fare worse.
+- **All at once.** Two colluders of seven sent wrong roots, twin, late and forged blocks, false hints and false state. Meanwhile nodes with unwritten states lost power or stopped cleanly, one was paused
+  beyond the window, and at last all five honest ones lost power. The checker found no wrong answer among 36,899 and no block lost. It did find one vote 20 ms past its second, which put a joiner's return to duty
+  at 34 s. That vote waited for its block's pieces while a node waited 2.5 s for cores, and we did not establish the cause.
+
 These were read for an attack, and none was found.
 
 - **Paths in memory.** Entries are chosen by height and by 8 bytes of a key, and either can be made to collide. But `Fragment::gather` takes a node only by its hash, so a wrong choice costs a second load.
@@ -90,8 +100,9 @@ These were read for an attack, and none was found.
 - **The log and the cache of cells.** A payment controls at most 48 bytes in a row of a frame, and a slice's header has 117. A cached cell is hashed like any other.
 - **Mending.** A rebuilt subtree must have its trusted hash. Two lies about a chunk make it be fetched whole, which is the most that they cost.
 - **The cache of signatures** is keyed by a salted hash of all of a transfer's bytes, and remembers only whole batches that held.
-- **A flood of hints**, by two leaders of seven, left every vote of a joiner with no state on time (385 ms at the 99th percentile, with 50 ms between the nodes). This one was run.
 - **Fees, governors and the switch of protocol.** The leader's choice and the execution share one function for fees. A validator's readiness is signed for one change on one chain, apart from its votes.
+- **The trusting period.** Only the newest set's blocks renew it, and a faulty leader's timestamp adds an hour at most.
+- **The stream of payments.** It never steps over a block, and the verifying client checks whole blocks. We did find that one node could hold a client back with old or slow answers, which `9796b5f` and `c8a8cd1` mend.
 - **Polls.** A level is a list of 32-byte nonces under its own hash, and a reply is now bounded before it is passed on.
 
 ## What remains
@@ -99,6 +110,9 @@ These were read for an attack, and none was found.
 - The order of leaders follows from the keys and the epoch's number, so colluders can choose their places in one epoch. Four late blocks in a row still lower the limit.
 - A leader that withholds its block from the next leader alone makes that one fetch it. We reckon that the child is then up to 0.3 s late, and did not measure it.
 - Junk that stays under a quarter of a leader's candidates is not noticed, and counts against its limit.
+- After all validators have restarted, one that votes late on purpose holds the growth of blocks to about 4% a block (computed).
 - A joiner that has yet to see a notarized block fetches for a proposal of any size.
 - Whoever has 16,384 old transfers of one sender can fill that sender's places at a leader that has not seen it pay lately.
 - A faulty validator that passes on the transfers it has seen takes away the credit for them, from all honest lines alike.
+
+None of these attacks was run at 1.5 billion accounts, or among more than seven validators.
