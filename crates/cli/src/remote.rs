@@ -105,7 +105,7 @@ impl Remote {
         let genesis = self.genesis()?;
         Ok(match (&self.checkpoint, &self.home()) {
             (Some(file), _) => Trust::pinned(&genesis, &home::read_json(file)?)?,
-            (None, Some(home)) => home::read_trust(home, &genesis)?,
+            (None, Some(home)) => home::read_trust(home, &genesis, self.accept_expired)?,
             (None, None) => Trust::new(&genesis),
         })
     }

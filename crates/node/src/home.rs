@@ -220,14 +220,19 @@ fn read_checkpoint(
 }
 
 /// Where trust begins for a command that is given the home at `home`, which may be in use. Once the
-/// operator's checkpoint or genesis has expired, that is the node's own checkpoint.
-pub fn read_trust(home: &Path, genesis: &Genesis) -> Result<Trust, HomeError> {
+/// operator's checkpoint or genesis has expired, that is the node's own checkpoint, which cannot verify
+/// older blocks.
+pub fn read_trust(
+    home: &Path,
+    genesis: &Genesis,
+    accepts_expired: bool,
+) -> Result<Trust, HomeError> {
     let pin = |checkpoint: Checkpoint| Trust::pinned(genesis, &checkpoint).ok();
     let given = read_checkpoint(home, &read_config(home)?, genesis)?.and_then(pin);
     let given = given.unwrap_or_else(|| Trust::new(genesis));
     let is_recent = |trust: &Trust| trust.check_age(unix_ms()).is_ok();
     let own = kestrel_chain::own_checkpoint(&chain_dir(home), genesis).and_then(pin);
-    Ok(own.filter(|own| is_recent(own) && !is_recent(&given)).unwrap_or(given))
+    Ok(own.filter(|own| is_recent(own) && !is_recent(&given) && !accepts_expired).unwrap_or(given))
 }
 
 /// Reads a genesis, a checkpoint or the like.
