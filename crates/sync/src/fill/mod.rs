@@ -32,6 +32,9 @@ const ALLOWANCE: u64 = 40_000_000;
 /// Unless it is released sooner, it does not begin for so long. Receiving it would take the core
 /// from the first vote, which gains nothing by it.
 const FIRST_VOTE: Duration = Duration::from_secs(3);
+const USUAL_CHUNK: f64 = 150_000.0;
+/// The requests for a chunk's changes have about this share of its bytes, however few changes come.
+const LEAST_SHARE: f64 = 0.125;
 /// No chunk of random keys is longer.
 const LARGEST_CHUNK: u64 = 512 << 10;
 /// A chunk surveyed longer ago is surveyed again, now or on the next lap, before peers prune its root.
@@ -293,7 +296,9 @@ impl Fill {
         self.allowance = self.allowance.map(|left| left.saturating_sub(arrival.bytes as u64));
         if !arrival.is_refusal {
             self.sources.delivered(now, flight.peer, arrival);
-            self.pace.arrived(now, arrival.latency);
+            let is_mended = flight.chunk.want == Want::Changes;
+            let share = if is_mended { arrival.bytes as f64 / USUAL_CHUNK } else { 1.0 };
+            self.pace.arrived(now, arrival.latency, share.clamp(LEAST_SHARE, 1.0));
         }
     }
 

@@ -129,8 +129,9 @@ impl Pace {
         self.queued.push_back(queued);
     }
 
-    /// A chunk came after `latency`.
-    pub fn arrived(&mut self, now: Instant, latency: Duration) {
+    /// A chunk came after `latency`. Its reply had this `share` of the bytes of a whole chunk. The
+    /// smaller they are, the more of them fit into the queue that is to spare.
+    pub fn arrived(&mut self, now: Instant, latency: Duration, share: f64) {
         let latency = latency.min(self.patience());
         // An estimate that timeouts have blown up must not outlast them.
         self.latency = ((7 * self.latency + latency) / 8).min(FIRST_LATENCY + 4 * latency);
@@ -140,6 +141,7 @@ impl Pace {
         self.longest_queue = self.longest_queue.max(delay);
         let spare = TARGET_QUEUE.as_secs_f64() - delay.as_secs_f64();
         let step = (spare / self.latency.max(TARGET_QUEUE).as_secs_f64()).max(-0.5);
+        let step = step.max((step / share).min(1.0));
         if step < 0.0 || self.last_full.is_some_and(|at| now < at + 2 * self.latency) {
             self.window = (self.window + step).clamp(MIN_WINDOW, MAX_WINDOW);
         }

@@ -195,6 +195,25 @@ fn after_a_short_gap_only_the_changed_cells_are_read() {
 }
 
 #[test]
+fn mending_from_far_peers_takes_less_than_half_as_long_as_a_blank_fill() {
+    simulate(async {
+        let world = world(2_000_000, 0);
+        (0..9).for_each(|_| _ = world.honest(millis(150)));
+        let (joiner, started) = (join(&world, 25_000_000), Instant::now());
+        joiner.syncer.completed().await;
+        let blank = started.elapsed();
+        (0..5).for_each(|_| drop(world.chain.grow(8000)));
+        joiner.store.flush().unwrap();
+        let returned = world.start(joiner.host, joiner.disk.after_power_loss(1), config(9, true));
+        let started = Instant::now();
+        returned.step().await.unwrap();
+        returned.syncer.release_fill();
+        returned.syncer.completed().await;
+        assert!(started.elapsed() < blank / 2, "{:?} against {blank:?}", started.elapsed());
+    });
+}
+
+#[test]
 fn one_honest_peer_is_enough_to_mend() {
     simulate(async {
         let world = world(100_000, 1);
