@@ -11,14 +11,18 @@ use crate::config::Config;
 use crate::imports::Imports;
 use crate::load::Reader;
 use crate::load::local::Local;
+use crate::lookup::Need;
 use crate::stats::Stats;
-use crate::workers::Workers;
+use crate::wire::Purpose;
+use crate::workers::{Pool, Workers};
 
 pub(crate) struct Shared {
     pub store: Store,
     pub local: Arc<Local>,
     pub reader: Reader,
     pub workers: Workers,
+    /// For paths that are read ahead. That takes tens of milliseconds at a time, and no query may wait for it.
+    ahead: Pool,
     pub turns: Background,
     pub fill: Arc<Job>,
     pub imports: Imports,
@@ -34,17 +38,24 @@ impl Shared {
     pub fn new(store: Store, config: &Config) -> io::Result<Self> {
         let workers = Workers::start("sync", config.threads, Urgency::Answer)?;
         let turns = config.background.clone();
+        let threads = workers.pool(Purpose::Query).threads();
         Ok(Self {
             local: Local::new(store.clone(), config.recent_bytes),
             store,
             reader: Reader::start(config, turns.clone())?,
-            fill: Arc::new(turns.job(workers.fill_threads())),
+            fill: Arc::new(turns.job(workers.pool(Purpose::Fill).threads())),
             turns,
+            ahead: Pool::start("sync-ahead", config.threads, threads, Urgency::Answer)?,
             workers,
             imports: Imports::default(),
             stats: Mutex::default(),
             cold_queries: Mutex::new(RateLimit::new(config.cold_queries_a_second)),
             cold_loads: Mutex::new(RateLimit::new(config.cold_queries_a_second)),
         })
+    }
+
+    /// The threads that verify and join paths for this need.
+    pub fn pool(&self, need: Need) -> &Pool {
+        if need == Need::Ahead { &self.ahead } else { self.workers.pool(need.purpose()) }
     }
 }

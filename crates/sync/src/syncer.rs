@@ -107,7 +107,7 @@ impl Syncer {
     pub async fn read_ahead(&self, version: &Version, keys: Vec<Key>, deadline: Instant) {
         let (syncer, under) = (self.clone(), version.clone());
         let lacking = move || syncer.to_read_ahead(&under, keys);
-        let keys = self.shared.workers.run(Priority::Ahead.need().threads(), lacking).await;
+        let keys = self.shared.pool(Priority::Ahead.need()).run(lacking).await;
         let _ = self.load(version, &keys, Priority::Ahead, deadline).await;
     }
 

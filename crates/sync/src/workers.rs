@@ -95,9 +95,8 @@ impl Workers {
         ]))
     }
 
-    /// How many threads do the fill's work.
-    pub fn fill_threads(&self) -> usize {
-        self.0[Purpose::Fill as usize].threads
+    pub fn pool(&self, purpose: Purpose) -> &Pool {
+        &self.0[purpose as usize]
     }
 
     /// As [`Pool::run`].
@@ -106,7 +105,7 @@ impl Workers {
         purpose: Purpose,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        self.0[purpose as usize].run(work).await
+        self.pool(purpose).run(work).await
     }
 
     /// Reads a clock of the calling thread. Inline work takes no time, as in a simulation.

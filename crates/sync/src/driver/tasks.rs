@@ -69,7 +69,7 @@ impl<T: Transport> Line<T> {
             if need == Need::Ahead {
                 self.shared.turns.after_hashing().await;
             }
-            self.shared.workers.run(need.threads(), move || check::paths(body, &holes, bits)).await
+            self.shared.pool(need).run(move || check::paths(body, &holes, bits)).await
         };
         Event::Looked(id, self.counted(outcome.await))
     }

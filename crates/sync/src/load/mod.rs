@@ -313,7 +313,7 @@ impl Load {
             let top = version.prove_without_reading(&keys);
             (top.holes(&keys), top)
         };
-        let (holes, top) = self.shared.workers.run(self.priority.need().threads(), top).await;
+        let (holes, top) = self.shared.pool(self.priority.need()).run(top).await;
         let mut pieces = Pieces { read: vec![top.into()], fetched: Vec::new() };
         if !holes.is_empty() {
             let delivery = self.ask(holes)?.await.ok().filter(|delivery| delivery.whole)?;
@@ -372,7 +372,7 @@ impl Load {
         if keys <= FEW_KEYS {
             return work();
         }
-        self.shared.workers.run(self.priority.need().threads(), work).await
+        self.shared.pool(self.priority.need()).run(work).await
     }
 
     fn runs(&self, sorted: &[Key]) -> Arc<[Arc<Run>]> {

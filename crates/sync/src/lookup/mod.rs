@@ -29,14 +29,10 @@ pub(crate) enum Need {
 }
 
 impl Need {
+    /// A peer treats paths that are read ahead as a witness, since it has them in memory and a vote
+    /// will need them within the second.
     pub fn purpose(self) -> Purpose {
         if self == Self::Query { Purpose::Query } else { Purpose::Witness }
-    }
-
-    /// Whose threads do its work here. A peer treats paths that are read ahead as a witness, since
-    /// it has them in memory and a vote will need them within the second.
-    pub fn threads(self) -> Purpose {
-        if self == Self::Ahead { Purpose::Query } else { self.purpose() }
     }
 }
 
