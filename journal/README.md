@@ -30,7 +30,10 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Slow disks](slow-disks.md) | Race a late disk against peers, and use the winner alone for a growing time |
 | [Answering before the state is written](write-backlog.md) | The head is the newest executed final state, and up to 16 blocks wait for the writer |
 | [The fill](fill.md) | The store is the only record of progress. The window follows delay. Its pauses are replaced |
-| [The fill's pace](fill-pace.md) | No fixed rate: the link's queue, the slack of votes and blocks, and the writer's backlog decide |
+| [The fill's pace](fill-pace.md) | No fixed rate: the link's queue, the slack of votes and blocks, and the writer's backlog decide. Its ceiling is replaced |
+| [Measuring the link's queue with probes](fill-probes.md) | A chunk's own delay is no queue. With probes the fill takes all of a gigabit link, and passes over peers that are late |
+| [One way for background work to give way](background-work.md) | Every job takes turns, and is charged its time on a core or the disk. With the fill's time left |
+| [The room that a fill needs](room-for-a-fill.md) | Replaced cells are deleted at once, merging rests during a fill, and mended cells take edits |
 | [Whole cells ahead of a block](cells-ahead.md) | Built and removed: a joiner fetches only paths |
 | [The refill after a jump](refill.md) | Send a digest of the old leaves, and get only those that are not in it |
 | [Mending after a short outage](mending.md) | Jump, compare the hashes of cells, and mend only those that differ |

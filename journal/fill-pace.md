@@ -1,8 +1,8 @@
 # The fill's pace
 
 **Decision.** The fill has no fixed rate. It takes what the link's queue, the slack of votes and blocks, and the writer's backlog leave, and it stands aside while a block is executed.
-At 1.5 billion accounts and 15,000 transfers a second it runs at @RATE@ on a gigabit link, where the earlier rules gave 8 to 20.
-This replaces the pauses of [the fill](fill.md) and the fixed rate of [a herd](herds.md).
+At 1.5 billion accounts and 15,000 transfers a second it runs at 61 to 78 MB a second on a gigabit link, where the earlier rules gave 8 to 20.
+This replaces the pauses of [the fill](fill.md) and the fixed rate of [a herd](herds.md). The ceiling and the followers' fixed rate have since given way to [probes](fill-probes.md), and the throttle now serves [all background work](background-work.md).
 
 *Machines* means 16 validators on separate machines of 4 cores, of which 4 are joiners on 1 Gbit/s, 50 to 150 ms from the others. The servers compute their 1.5 billion accounts. Each row is one
 run of 60 to 100 blocks. The store and the block's path changed between the runs too, so only rows that say so isolate one change. *Lab* is one machine whose load average was 40 to 140 on 32 cores.
@@ -50,7 +50,7 @@ The window that follows delay keeps the median queue at 20 ms, and we expected t
 | The window alone | 65 to 76 | 81 to 88, 242 to 274 ms | all |
 | **With the ceiling and the pause** | 61 to 66 | **64 to 65, 131 to 150 ms** | all |
 | The same, two later runs | 64 to 78 | 70 to 72, 165 to 195 ms | all |
-@ROWS@
+
 The first ceiling grew by 3% a second from wherever a spike left it. One spike while connections were still cold held a joiner at 28 to 50 MB a second for most of a minute. Now none is set in the first 4 s, it doubles in 8 s without a spike,
 and it is lifted if spikes go on at 60% of the best rate.
 
@@ -80,7 +80,7 @@ the further levels would need a pass of their own, which [cost more than it save
 | Before (`db2b322`) | 1.63 s | 265, 573 ms | 269 ms | 48.3 s |
 | The throttle (`8471d35`) | 1.48 s | 233, 486 ms | 185 ms | 41.7 s |
 | With the ceiling and the pause, while a profiler ran on the joiner's core | 37.5 s | 177, 882 ms | 161 ms | 60.2 s |
-@ONE@
+
 In the lab, with cores to spare, it took 37.1 s against 43.2.
 
 ## A crowd of followers

@@ -19,7 +19,7 @@ size, or read the last column as 10 minutes at 250 million. One run each, on one
 | A digest of every leaf, as it was | 5.2 + 2.0 s; 1 + 49 | 5.9 + 2.1 s; 10 + 49 | **6.6 + 2.4 s**; 55 + 49 |
 | Replay the blocks | 0.49 s; 2 | 5.7 s; 17 | 52 s; 104 |
 | Fetch the paths of their keys | 0.71 + 0.21 s; 10 | 3.8 + 1.8 s; 71 + 2 | 17 + 6.8 s; 307 + 13 |
-| **Compare cells, then a digest of those that differ** | **0.42 + 0.19 s**; 1 + 8 | **2.0 + 0.8 s**; 10 + 17 | @LAST@; 55 + 44 |
+| **Compare cells, then a digest of those that differ** | **0.42 + 0.19 s**; 1 + 8 | **2.0 + 0.8 s**; 10 + 17 | CPU not recorded; 55 + 44 |
 
 Replaying and paths need the skipped blocks, whose bytes are included at 144 a transfer. Checking and decoding those is not included. The second row is today's code with the comparison turned off.
 
@@ -57,5 +57,15 @@ node that can compute its root is still starting. The price is that after a cras
 |---|---|---|---|---|
 | Before | 60 s | 1.6 s | 17.0 s | 43.2 s |
 | **Now** | 60 s | 2.1 s | **8.6 s** | 37.1 s |
-@OUT@
+
 With 150 million accounts and 15,000 transfers a second, on the same machine at a load of 115, it was complete after 92 s, of which opening the store took 12, and its first vote came after 9 s. That run says little.
+
+## On separate machines
+
+With 250 million real accounts and 15,000 transfers a second, on four hyperthreads, a node that was stopped for 60 s was complete after 45.7 s, and after 35.0 s at `fed2ea3`. The aim is 30. Opening the store took 5 s of that.
+With 20 million accounts on one core, nodes that were away for 70 s took 19 to 46 s at `42e196f`, and a blank one 51 s. Three faults showed in those runs.
+
+- Each chunk with many changed cells started a pool of threads to be stored, whose time nobody was charged (`d9e1c48`).
+- A chunk's wait for this node's own threads [made its peer count as late](fill-probes.md#peers-that-drip-or-stall).
+- The window grew as if each reply were a whole chunk, and a chunk to mend takes two round trips. From peers 150 ms away it doubled every 3 s. Simulated with 2 million leaves of which 2% had changed,
+  mending took 6.9 s and a blank fill 6.4. It now grows up to eight times as fast while replies are small, and mending takes 2.6 s (`0109e9a`).
