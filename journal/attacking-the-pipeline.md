@@ -86,7 +86,8 @@ a fill 2.3 to 3.3 times slower in the simulation. By claiming the queue's time a
 
 Three attacks were run and did no harm.
 
-- **A flood of hints**, by two leaders of seven, left every vote of a joiner with no state on time (385 ms at the 99th percentile, with 50 ms between the nodes).
+- **A flood of hints**, by two leaders of seven, left every vote of a joiner with no state on time (385 ms at the 99th percentile, with 50 ms between the nodes; 695 ms with 150).
+  With forged blocks as well its votes from duty on were still on time, but only just (970 ms). The chain then made 0.63 blocks a second, and 94.9% of the window's transfers became final within it, against a limit of 95%.
 - **A stranger's requests for random paths**, to disks that do 6,000 operations a second (`attacks/cold-paths`), raised the 99th percentile of finality from 1.2 to 1.5 s.
   Serving is charged CPU time and not reads, and the lab's slow disk has no deep queue, so a real one may fare worse.
 - **All at once.** Two colluders of seven sent wrong roots, twin, late and forged blocks, false hints and false state. Meanwhile nodes with unwritten states lost power or stopped cleanly, one was paused
