@@ -18,8 +18,9 @@ use kestrel_ledger::{Block, MAX_TRANSFERS};
 
 use crate::config::Timing;
 
-/// What any block may hold. With the paths of its keys, that is half a second of a 50 Mbit/s link.
-const INITIAL: usize = 4000;
+/// What any block may hold. With the paths of its keys, that is a quarter of a second of a 50 Mbit/s
+/// link, which also carries the next block's paths and the fill.
+const INITIAL: usize = 2000;
 /// A block may always hold so many times the mean, which has a memory of about so many blocks.
 const HEADROOM: f64 = 3.0;
 const MEAN_OF: f64 = 45.0;
@@ -32,8 +33,9 @@ const MOST_GROWTH: f64 = 1.5;
 
 pub(crate) struct SlowStart {
     timing: Timing,
-    /// `None` until a block has been seen.
-    mean: Option<f64>,
+    /// That of the highest block seen.
+    height: u64,
+    mean: f64,
     recent: BTreeMap<Round, Proposal>,
 }
 
@@ -49,15 +51,16 @@ impl SlowStart {
     /// any load that comes.
     pub fn new(timing: Timing, now: Instant) -> Self {
         let genesis = Proposal { transfers: MAX_TRANSFERS, seen: now, last_vote: Duration::ZERO };
-        Self { timing, mean: None, recent: [(Round::zero(), genesis)].into() }
+        Self { timing, height: 0, mean: 0.0, recent: [(Round::zero(), genesis)].into() }
     }
 
     /// Notes a valid block, whose proposal was first `seen` then.
     pub fn proposed(&mut self, round: Round, block: &Block, seen: Instant) {
-        // The chain is not new, although this process is.
-        if self.mean.is_none() && block.height() > REMEMBERED as u64 {
+        // After a start or an absence, what it remembers may be of a chain that was new long ago.
+        if block.height() > self.height + REMEMBERED as u64 {
             self.recent.clear();
         }
+        self.height = self.height.max(block.height());
         self.insert(round, block.transfers().len(), seen);
     }
 
@@ -65,8 +68,7 @@ impl SlowStart {
         if self.recent.contains_key(&round) {
             return;
         }
-        let mean = self.mean.get_or_insert(0.0);
-        *mean += (transfers as f64 - *mean) / MEAN_OF;
+        self.mean += (transfers as f64 - self.mean) / MEAN_OF;
         if transfers > 0 {
             self.recent.insert(round, Proposal { transfers, seen, last_vote: Duration::ZERO });
         }
@@ -88,15 +90,15 @@ impl SlowStart {
         // Until a block is that old, a vote that is still on its way would pass for none.
         let earned =
             |it: &Proposal| it.transfers as f64 * if now >= it.seen + early { growth } else { 1.0 };
-        let size =
-            self.recent.values().map(earned).fold(HEADROOM * self.mean.unwrap_or(0.0), f64::max);
+        let size = self.recent.values().map(earned).fold(HEADROOM * self.mean, f64::max);
         INITIAL.max(size as usize)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use kestrel_ledger::engine::round;
+    use kestrel_ledger::{engine::round, testing::Committee};
+    use kestrel_trie::Hash;
 
     use super::*;
 
@@ -121,25 +123,38 @@ mod tests {
     #[test]
     fn a_backlog_grows_blocks_by_half_while_every_validator_is_quick() {
         let sizes = sizes(&[&[1000; 2], &[MAX_TRANSFERS; 7]], 5);
-        assert_eq!(sizes[2..], [4000, 4000, 6000, 6000, 9000, 9000, 13_500]);
+        assert_eq!(sizes[2..], [2000, 2000, 3000, 3000, 4500, 4500, 6750]);
     }
 
     #[test]
     fn a_backlog_of_a_hundred_thousand_makes_no_vote_of_a_slow_validator_late() {
-        let sizes = &sizes(&[&[1000; 100], &[MAX_TRANSFERS; 21]], 100)[100..];
+        let sizes = &sizes(&[&[1000; 100], &[MAX_TRANSFERS; 24]], 100)[100..];
         assert!(sizes.iter().sum::<usize>() > 100_000);
         assert!(sizes.iter().all(|size| size * 100 < 900_000), "{sizes:?}");
     }
 
     #[test]
     fn a_validator_that_is_always_late_only_delays_a_load_that_more_than_triples() {
-        assert_eq!(sizes(&[&[15_000; 60]], 10_000)[59], 15_000);
+        assert_eq!(sizes(&[&[15_000; 70]], 10_000)[69], 15_000);
         assert_eq!(sizes(&[&[5000; 200], &[14_000]], 10_000)[200], 14_000);
     }
 
     #[test]
+    fn a_chain_is_new_only_to_a_validator_that_has_seen_it_begin() {
+        let (mut chain, now) = (Committee::new(4, 100, Hash::EMPTY), Instant::now());
+        let blocks: Vec<_> = (0..20).map(|_| chain.step().block).collect();
+        let limit_after = |seen: &[usize]| {
+            let mut rule = SlowStart::new(Timing { block: SECOND }, now);
+            seen.iter().for_each(|&at| rule.proposed(round(0, 1 + at as u64), &blocks[at], now));
+            rule.limit(now)
+        };
+        assert_eq!(limit_after(&Vec::from_iter(0..20)), MAX_TRANSFERS);
+        assert_eq!([&[19][..], &[5, 19]].map(limit_after), [INITIAL; 2]);
+    }
+
+    #[test]
     fn a_size_is_kept_through_a_few_small_blocks_and_forgotten_after_many() {
-        let after_small = |blocks| sizes(&[&[9000; 6], &vec![1; blocks], &[9000]], 5).pop();
-        assert_eq!([REMEMBERED - 1, REMEMBERED].map(after_small), [Some(9000), Some(INITIAL)]);
+        let after_small = |blocks| sizes(&[&[9000; 10], &vec![1; blocks], &[9000]], 5).pop();
+        assert!(after_small(REMEMBERED - 1) == Some(9000) && after_small(REMEMBERED) < Some(3000));
     }
 }

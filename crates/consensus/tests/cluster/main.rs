@@ -128,7 +128,7 @@ async fn neither_leaders_that_send_no_block_nor_a_halt_shrink_the_next_block() {
     let restarted = [2, 3, 4].map(|it| kestrel_ledger::testing::node_key(it).mesh().public_key());
     for (index, (leader, limit)) in network.record.lock().limits.iter().enumerate() {
         let has_restarted = index >= before && restarted.contains(leader);
-        assert_eq!(*limit, if has_restarted { 4000 } else { MAX_TRANSFERS });
+        assert_eq!(*limit, if has_restarted { 2000 } else { MAX_TRANSFERS });
     }
 }
 

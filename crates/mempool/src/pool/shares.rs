@@ -21,7 +21,7 @@ use crate::route::Demand;
 /// To take a whole backlog would make the chain slower the further it was behind.
 const BLOCKS_TAKEN: usize = 3;
 /// However small blocks have to be, hundreds of peers must each have room for a few transfers.
-const LEAST_ROOM: usize = 12_000;
+const LEAST_ROOM: usize = 6000;
 /// For so many blocks a leader remembers junk. That is several turns of the largest set.
 const WARY_BLOCKS: u64 = 3600;
 /// Meanwhile the usual parts of a block are divided by this. What does not apply then takes a fifth
