@@ -56,6 +56,14 @@ and it is lifted if spikes go on at 60% of the best rate.
 
 What limits the fill now is the joiner's CPU. A chunk of 210 KB costs 2 to 3 ms, blocks and reading ahead take over two cores, and the machine is 75 to 85% busy. Once the load stopped, the same joiners filled at the link's rate.
 
+## A link too slow for one chunk
+
+`just-complete` has a link of 10 Mbit/s with a queue of 100 ms. In one batch a vote there took 1.01 s. The window was at its least, but one chunk is 120 to 240 ms of that link and overflows the queue by itself.
+Probes showed delays of 400 to 660 ms, which is TCP waiting to send a lost packet again, and votes waited as long.
+
+A pause between chunks would not shorten the burst. So a window that is under two while the delay is four times its target now counts chunks of an eighth the size, until it has grown to 16.
+In two runs each on a busy machine, the joiner's slowest vote went from 535 and 436 ms to 279 and 405, and it was complete as soon, after 47 to 49 s. Four runs prove little about a fault that showed once in five.
+
 ## The top first
 
 Witnesses are asked for from the point where the joiner's knowledge ends, so each level of the top that it holds takes a hash off every path. Simulated with a 75th of the state, the blocks and the link, and multiplied back

@@ -532,6 +532,8 @@ impl Fill {
             return None;
         };
         self.asking = true;
-        Some(Action::Survey { from, pass: plan.pass, limit: 4 + wanted / 2 })
+        let down = if plan.leaves().is_some() { self.pace.levels_down() } else { 0 };
+        let pass = Pass { depth: plan.pass.depth + down, ..plan.pass };
+        Some(Action::Survey { from, pass, limit: 4 + wanted / 2 })
     }
 }

@@ -7,6 +7,7 @@
 //!   delay: it grows while the queue is shorter than [`TARGET_QUEUE`], and shrinks once it is longer.
 //!   The queue is measured by small probes on the lane that queries take. A chunk's own delay would
 //!   not do, since it also waits for lost packets and for its connection's congestion window.
+//!   Where one chunk is too much for the link, the window counts chunks of an eighth the size.
 //! - **Cores and disk.** Chunks that have come take turns in the fill's [`Job`]. No more are asked
 //!   for while too many are waiting for theirs.
 
@@ -19,6 +20,8 @@ use kestrel_work::Job;
 const TARGET_QUEUE: Duration = Duration::from_millis(15);
 const MIN_WINDOW: f64 = 1.0;
 const FIRST_WINDOW: f64 = 2.0;
+/// Small chunks lie so many levels below the usual ones.
+const SMALL_CHUNK_LEVELS: usize = 3;
 const FIRST_LATENCY: Duration = Duration::from_millis(100);
 /// Enough for a gigabit link to peers that answer in 300 ms.
 const MAX_WINDOW: f64 = 256.0;
@@ -34,6 +37,7 @@ const BACKLOG_A_THREAD: usize = 128;
 
 pub(super) struct Pace {
     window: f64,
+    has_small_chunks: bool,
     /// From asking to having, smoothed over all peers.
     latency: Duration,
     queued: VecDeque<Duration>,
@@ -52,6 +56,7 @@ impl Pace {
     pub fn new(job: Arc<Job>) -> Self {
         Self {
             window: FIRST_WINDOW,
+            has_small_chunks: false,
             latency: FIRST_LATENCY,
             queued: VecDeque::new(),
             next_send: None,
@@ -145,6 +150,16 @@ impl Pace {
         if step < 0.0 || self.last_full.is_some_and(|at| now < at + 2 * self.latency) {
             self.window = (self.window + step).clamp(MIN_WINDOW, MAX_WINDOW);
         }
+        // At 10 Mbit/s a usual chunk overflows a queue of 100 ms by itself, and votes lose packets.
+        self.has_small_chunks |= self.window < FIRST_WINDOW && delay > 4 * TARGET_QUEUE;
+        if self.has_small_chunks && self.window() >> SMALL_CHUNK_LEVELS >= FIRST_WINDOW as usize {
+            (self.has_small_chunks, self.window) = (false, FIRST_WINDOW);
+        }
+    }
+
+    /// How many levels below the usual chunks to ask for.
+    pub fn levels_down(&self) -> usize {
+        if self.has_small_chunks { SMALL_CHUNK_LEVELS } else { 0 }
     }
 
     /// Nothing has come for a whole timeout, so the link may be far slower than it seemed.

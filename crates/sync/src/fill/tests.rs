@@ -73,3 +73,17 @@ fn chunks_to_mend_are_larger_the_fewer_cells_have_changed() {
         assert!(plan.pass.depth.abs_diff(depth) <= 1, "{:?} at {changed}", plan.pass);
     }
 }
+
+#[test]
+fn chunks_are_small_only_while_one_is_too_much_for_the_link() {
+    let (mut pace, now) = (Pace::new(Arc::new(Background::default().job(1))), Instant::now());
+    let mut levels_after = |queued_millis| {
+        for _ in 0..100 {
+            pace.may_send(now, pace.window(), 0);
+            pace.probed(Duration::from_millis(queued_millis));
+            pace.arrived(now, Duration::from_millis(50), 1.0);
+        }
+        pace.levels_down()
+    };
+    assert_eq!([30, 200, 30, 0].map(&mut levels_after), [0, 3, 3, 0]);
+}
