@@ -1,6 +1,6 @@
 # The memory for the next block is mapped before the block comes
 
-**After each block, a thread of low priority writes to the two arrays that a block half as large again would need.**
+**After each block, a thread of low priority writes to the two arrays that a block twice as large would need.**
 The first write to memory took 2.5 ms a megabyte on our virtual machines, so each block that was larger than any before waited 300 to 1,000 ms for the kernel. That halves the part of it that falls on a vote.
 
 Code: `crates/trie/src/reserve.rs`.
@@ -32,6 +32,13 @@ So the pool, which had been added against this very cost, did nothing that the a
 
 **Touching memory and freeing it did not work.** A background thread took 240 MB from the allocator after each block, wrote to it and freed it, so that the next large array would get it. The heap grew from 2.5 to 4.0 GB, and the
 votes' page faults did not fall. The allocator evidently gave the voting threads other memory. That variant was never committed.
+
+**At first every block used the reserved arrays**, which were half as large again as it needed. At 15,000 transfers a second that raised the heap from 2.6 to 3.5 GB. Now only a block that is a quarter larger than the mean gets them, and the heap is 2.8 GB.
+
+## Where the heap goes
+
+That validator had 31 million accounts. With an allocator that gives all freed memory back at once it took 1.6 GB, and 45% more CPU time. So about 1 GB is freed memory that is kept on purpose, and 0.8 GB (reckoned) is the paths of recent blocks.
+At 1.5 billion accounts the tree adds 3.2 GB, the cache of cells 0.26, and a test disk's tables 0.6. Longer paths and a backlog's larger blocks make up the rest of the 7.7 to 8.5 GB that such a validator takes.
 
 ## What is left
 

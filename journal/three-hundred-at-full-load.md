@@ -40,4 +40,12 @@ A relay tells from a piece's width which of the two cuts it belongs to. A faulty
 ## What may still be missed
 
 - **The p99 from sending to final.** Relays, collectors for two votes, and the skipping of absent leaders each add a hop or two to the 2.5 s of 16 validators. While 99 are absent or new, one block in 27 follows three skipped views.
-- **The size of blocks.** Until the joiners vote, a certificate needs every one of the 201. [The rule](block-size-rule.md) gives the quorum 0.75 s, of which about 0.4 s are now hops. If the slowest machine takes 30 µs a transfer, blocks settle at the load itself, and a backlog never shrinks.
+- **The size of blocks.** Until the joiners vote, a certificate needs every one of the 201, and so waits for the slowest machine in each block. [The rule](block-size-rule.md) gave the quorum 0.75 s, of which about 0.4 s are now hops.
+  If the slowest takes 30 µs a transfer, blocks settle at the load itself, and a backlog never shrinks. The last quarter of the second is meant for validators that are slower than the quorum, and here there are none.
+  So in a set with collectors the quorum's time now rises to 0.9 s with the number of absent validators. This is reasoned: the rehearsal did not need it.
+
+## The rehearsal
+
+Sixty machines, of which 18 joined blank with the fill on, for 115 s (`12bd006`, one run). The chain made 0.998 blocks a second, and a payment was final after 1.67 s at the median and 2.98 s at p99.
+Two of the joiners' 2,121 votes were late, and two of the full validators'. Pieces took 131 ms at the median and 414 at p99, where among 16 they take about 80 and 210. Before the join, with 42 validators for a quorum of 41,
+blocks behind a backlog held 22,500 transfers.

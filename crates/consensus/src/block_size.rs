@@ -28,8 +28,10 @@ const SAMPLES: usize = 4;
 const INTERVAL: f64 = 1.2;
 /// The share of a block time for executing. A leader executes the parent and then its own block.
 const EXECUTION: f64 = 0.45;
-/// The share of a block time for a quorum to vote. The rest is for reading the next block ahead.
+/// The share of a block time for a quorum to vote. The rest is for the validators that are slower.
 const NOTARIZATION: f64 = 0.75;
+/// The same if none is slower, because the quorum needs every validator that is there.
+const NOTARIZATION_BY_ALL: f64 = 0.9;
 /// The most by which a sample is scaled up, and the same while any is late.
 const GROWTH: f64 = 1.5;
 const CAUTIOUS_GROWTH: f64 = 1.1;
@@ -49,6 +51,8 @@ pub(crate) struct Sample {
     pub execution: Duration,
     /// From its first sight until a quorum had voted for it.
     pub notarization: Duration,
+    /// The validators that were absent, as a share of the most that may be.
+    pub absent: f64,
 }
 
 /// How long after its parent's proposal, and after its parent's notarization, a block was proposed.
@@ -94,8 +98,8 @@ impl BlockSize {
     /// Learns from the proposal of `round`.
     pub fn record(&mut self, round: Round, sample: Sample) {
         let spare = |share: f64, took| share * self.timing.block.div_duration_f64(took);
-        let scale =
-            spare(EXECUTION, sample.execution).min(spare(NOTARIZATION, sample.notarization));
+        let for_quorum = NOTARIZATION + sample.absent * (NOTARIZATION_BY_ALL - NOTARIZATION);
+        let scale = spare(EXECUTION, sample.execution).min(spare(for_quorum, sample.notarization));
         // The parent's leader may have announced its block long before it sent it.
         let interval = sample.after_parent.map(|after| {
             after.proposal.min(after.notarization + self.timing.block.mul_f64(NOTARIZATION))
@@ -147,6 +151,7 @@ mod tests {
         quorum_cost: u32,
         leader_cost: u32,
         latency: Duration,
+        absent: f64,
         /// How long the last block took to be notarized.
         parent_took: Duration,
     }
@@ -161,6 +166,7 @@ mod tests {
                 quorum_cost,
                 leader_cost: 0,
                 latency,
+                absent: 0.0,
                 parent_took: Duration::ZERO,
             }
         }
@@ -175,7 +181,8 @@ mod tests {
             let proposal = TIMING.block.max(work(self.leader_cost)).max(parent_took);
             let after_parent = Some(AfterParent { proposal, notarization: proposal - parent_took });
             self.view += 1;
-            let sample = Sample { transfers, after_parent, execution, notarization };
+            let sample =
+                Sample { transfers, after_parent, execution, notarization, absent: self.absent };
             self.size.record(round(0, self.view), sample);
             notarization == needed
         }
@@ -293,6 +300,16 @@ mod tests {
         let mut chain = Chain { leader_cost: 60, ..Chain::new(5, 5) };
         chain.drain(100);
         assert!((21_000..23_000).contains(&chain.size.best()));
+    }
+
+    #[test]
+    fn a_quorum_that_needs_everyone_gets_the_time_that_slower_validators_would_have() {
+        let settled = |absent| {
+            let mut chain = Chain { absent, ..Chain::new(5, 50) };
+            chain.drain(100);
+            chain.size.best()
+        };
+        assert!(settled(0.0) < 15_000 && (15_000..18_000).contains(&settled(1.0)));
     }
 
     #[test]

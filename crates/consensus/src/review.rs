@@ -144,7 +144,7 @@ impl Review {
     }
 
     /// How the block has fared until now, if it was executed here and not found invalid.
-    fn sample(&self) -> Option<Sample> {
+    fn sample(&self, absent: f64) -> Option<Sample> {
         let (block, began) = (self.block.get()?, self.execution_began.get()?);
         let or_now = |at: &OnceLock<Instant>| at.get().copied().unwrap_or_else(Instant::now);
         (*self.stage.borrow() != Stage::Invalid).then(|| Sample {
@@ -152,6 +152,7 @@ impl Review {
             after_parent: self.after_parent.get().copied(),
             execution: or_now(&self.executed_at) - *began,
             notarization: or_now(&self.notarized_at) - self.seen,
+            absent,
         })
     }
 
@@ -258,7 +259,7 @@ impl Reviews {
             }
             unfinished
         });
-        if let Some(sample) = review.sample() {
+        if let Some(sample) = review.sample(self.absent(&roster)) {
             review.notarized_at.get().inspect(|_| self.hints.executed(sample.transfers));
             self.block_size.lock().record(review.round, sample);
             self.status.block_limit.store(self.block_limit(), Relaxed);
@@ -269,6 +270,16 @@ impl Reviews {
             tracing::debug!(epoch, view, %reason, "abstained");
             self.host.observe(Event::Abstain { epoch, view, reason });
         }
+    }
+
+    /// [`Sample::absent`]. In a small set a certificate follows the last vote at once, so there is no
+    /// time to give.
+    fn absent(&self, roster: &Roster) -> f64 {
+        if self.outbox.routes.is_direct(roster) {
+            return 0.0;
+        }
+        let absent = roster.set.len().saturating_sub(self.outbox.connected.borrow().len() + 1);
+        (absent as f64 / roster.set.faults().max(1) as f64).min(1.0)
     }
 
     /// A notarized block may yet be built on, so its review goes on until something is final.
