@@ -9,7 +9,7 @@ rolled back, and the chain switched over. It made 0.998 to 1.007 blocks a second
 Four validators were moved from `v0.1.0` to `487d791` one at a time. The chain halted at two and two, and no log said why. Both builds called themselves 0.1.0, and
 both sent the version `1` with every request, because nothing had forced anybody to raise it.
 
-That is three faults: a change of bytes went unnoticed, builds could not tell that they differed, and there was no way to make an incompatible change on purpose. Tests that pin the bytes answer the first.
+That is three faults: a change of bytes went unnoticed, builds could not tell that they differed, and there was no way to make an incompatible change on purpose. [The pins](../tests/pins/README.md) answer the first.
 
 ## Who decides that enough validators are ready
 

@@ -3,8 +3,8 @@
 use std::sync::LazyLock;
 
 use kestrel_ledger::{
-    Account, Action, Change, Genesis, Tip, Transfer,
-    testing::{Committee, account_key, candidate},
+    Account, Action, Change, Genesis, Governance, Switch, Tip, Transfer,
+    testing::{Committee, account_key, candidate, governor_key},
 };
 use kestrel_store::{Config, MemoryDisk, Store};
 use kestrel_trie::{Fragment, Key, Leaf, Position};
@@ -60,6 +60,9 @@ pub static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
             mesh_address: "[fd00::7]:9001".parse().unwrap(),
             state_address: "node.example.org:9002".parse().unwrap(),
         },
+        Action::Replace { old: candidate(2).validator.mesh_key, new: candidate(5) },
+        Action::Governors(Governance { threshold: 1, keys: vec![governor_key(3).address()] }),
+        Action::Switch(Switch { protocol: 2, epoch: 9 }),
     ];
     let changes = committee.changes(actions);
     let tips = [

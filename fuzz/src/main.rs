@@ -1,7 +1,8 @@
 //! One libFuzzer program for every decoder that faces a peer, a client or the disk.
 //!
 //! `TARGET` names what to fuzz, and its seeds are written to the folder `CORPUS`. With neither, the
-//! names are listed. `SCRATCH` is a folder for the targets that need real files. Run it through
+//! names are listed, or with `PINS` the seeds, for `cargo xtask pins`.
+//! `SCRATCH` is a folder for the targets that need real files. Run it through
 //! `cargo xtask fuzz`; `docs/fuzzing.md` says what is checked.
 
 #![no_main]
@@ -16,6 +17,8 @@ mod text;
 
 use std::{env, fs, path::PathBuf, process, sync::OnceLock};
 
+use kestrel_net::Build;
+use sha2::{Digest, Sha256};
 use target::Target;
 
 static TARGET: OnceLock<Target> = OnceLock::new();
@@ -24,7 +27,33 @@ libfuzzer_sys::fuzz_target!(init: choose(), |bytes: &[u8]| {
     TARGET.get().expect("chosen at the start").run(bytes);
 });
 
+/// Longer seeds are pinned by their hash.
+const PINNED_IN_FULL: usize = 160;
+
+fn print_pins() {
+    let groups = [state::targets, peers::targets, ledger::targets, disk::targets];
+    let targets = groups.into_iter().flat_map(|group| group());
+    let hex = |bytes: &[u8]| bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
+    // The seeds of these say how to damage a file.
+    for target in targets.filter(|target| !target.name.ends_with("_damage")) {
+        for (index, seed) in target.seeds.iter().enumerate() {
+            let pin = match str::from_utf8(seed) {
+                Ok(text) if target.name.starts_with("net_") => {
+                    format!("{:?}", text.replace(&Build::this().version, "VERSION"))
+                }
+                _ if seed.len() <= PINNED_IN_FULL => hex(seed),
+                _ => format!("{} bytes, SHA-256 {}", seed.len(), hex(&Sha256::digest(seed))),
+            };
+            println!("{}/{index} {pin}", target.name);
+        }
+    }
+}
+
 fn choose() {
+    if env::var_os("PINS").is_some() {
+        print_pins();
+        process::exit(0);
+    }
     let groups = [state::targets, peers::targets, ledger::targets, text::targets, disk::targets];
     let mut targets = groups.into_iter().flat_map(|group| group());
     let Ok(name) = env::var("TARGET") else {

@@ -57,6 +57,23 @@ def test_it_says_when_blocks_have_stopped(page):
     page.unroute_all(behavior="wait")
 
 
+def test_it_says_who_is_missing_and_when_one_more_failure_halts_the_chain(page):
+    def one_missing(route):
+        overview = route.fetch().json()
+        overview["status"] |= {"quorum_margin": 0, "next_switch": {"protocol": 9, "epoch": 70}}
+        overview["missing"] = [{"index": 1, "mesh_key": "ab" * 32, "mesh_address": "down:9001", "connected": False}]
+        route.fulfill(json=overview)
+
+    expect(page.locator("#margin")).to_have_text("All are signing. 1 more may fail before the chain halts.")
+    expect(page.locator("#quorum")).to_be_hidden()
+    page.route("**/v1/overview", one_missing)
+    expect(page.locator("#quorum")).to_be_visible()
+    expect(page.locator("#quorum")).to_contain_text("One more failure halts the chain")
+    expect(page.locator("#missing")).to_contain_text("down:9001")
+    expect(page.locator("#upgrade")).to_contain_text("switches to protocol 9")
+    page.unroute_all(behavior="wait")
+
+
 def test_it_says_when_the_node_does_not_answer(page):
     expect(page.locator("#duty")).to_have_text("Voting")
     page.route("**/v1/overview", lambda route: route.abort())

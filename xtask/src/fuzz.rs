@@ -13,6 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use crate::tools::{cargo, install_package, run, succeeds, target_folder};
 
+const PROGRAM: &str = "debug/kestrel-fuzz";
 const USAGE: &str =
     "usage: cargo xtask fuzz [--jobs=N] [TARGET...] [-runs=N and libFuzzer's other flags]";
 
@@ -40,15 +41,8 @@ fn campaign(name: &str, arguments: &[&str]) -> Result<()> {
         }
     }
 
-    build()?;
-    let (program, folder) =
-        (target_folder()?.join("debug/kestrel-fuzz"), target_folder()?.join(name));
-    let listing = Command::new(&program)
-        .env("SCRATCH", folder.join("scratch"))
-        .env_remove("TARGET")
-        .output()?;
-    ensure!(listing.status.success(), "{}", String::from_utf8_lossy(&listing.stderr));
-    let all = String::from_utf8(listing.stdout)?;
+    let (all, folder) = (listing(&[])?, target_folder()?.join(name));
+    let program = target_folder()?.join(PROGRAM);
     if targets.is_empty() {
         targets.extend(all.lines());
     }
@@ -74,6 +68,23 @@ fn campaign(name: &str, arguments: &[&str]) -> Result<()> {
     let failed = failed.into_inner().expect("no job panics");
     ensure!(failed.is_empty(), "{failed:?} failed; see {}", folder.display());
     Ok(())
+}
+
+/// A line for each seed of a binary format.
+pub fn pins() -> Result<String> {
+    listing(&[("PINS", "1")])
+}
+
+/// What the program prints when it is given no target.
+fn listing(variables: &[(&str, &str)]) -> Result<String> {
+    build()?;
+    let scratch = target_folder()?.join("fuzz-scratch");
+    let _ = fs::remove_dir_all(&scratch);
+    let mut command = Command::new(target_folder()?.join(PROGRAM));
+    let listing =
+        command.env("SCRATCH", scratch).env_remove("TARGET").envs(variables.to_vec()).output()?;
+    ensure!(listing.status.success(), "{}", String::from_utf8_lossy(&listing.stderr));
+    Ok(String::from_utf8(listing.stdout)?)
 }
 
 fn build() -> Result<()> {

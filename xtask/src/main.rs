@@ -5,6 +5,7 @@ mod checker;
 mod fuzz;
 mod mutants;
 mod peers;
+mod pins;
 mod python;
 mod tools;
 mod typescript;
@@ -22,6 +23,7 @@ const USAGE: &str = "usage: cargo xtask COMMAND
   typescript        test the TypeScript client against a real network
   peers             check that benches/peers still compiles
   fuzz [--help]     fuzz the decoders
+  pins [--update]   check or rewrite the pinned bytes of messages and files
   faults [--help]   run fault scenarios, and judge them with the checker
   check DIR         judge one run's record with the checker
   mutants [--help]  plant bugs one at a time, and see that a test catches each
@@ -36,6 +38,8 @@ fn main() -> Result<()> {
         ["typescript"] => typescript::check(),
         ["peers"] => peers::check(),
         ["fuzz", rest @ ..] => fuzz::fuzz(rest),
+        ["pins"] => pins::check(),
+        ["pins", "--update"] => pins::update(),
         ["faults", rest @ ..] => checker::faults(rest),
         ["check", rest @ ..] => checker::check(rest),
         ["mutants", rest @ ..] => mutants::command(rest),
@@ -64,7 +68,8 @@ fn test() -> Result<()> {
         peers.join().expect("it does not panic")
     })?;
     fuzz::test()?;
-    checker::test()
+    checker::test()?;
+    pins::check()
 }
 
 /// A small network under load, and a blank validator that joins it.

@@ -113,3 +113,19 @@ pub async fn reaches_mesh(validator: &Validator) -> bool {
     let dial = tokio::net::TcpStream::connect(validator.mesh_address.to_string());
     matches!(tokio::time::timeout(PATIENCE, dial).await, Ok(Ok(_)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_report_keeps_its_form_and_a_later_release_may_add_to_it() {
+        let key = "11".repeat(32);
+        let build = r#"{"version":"0.2.0","protocols":{"start":1,"end":2}}"#;
+        let fields = format!(
+            r#""key":"{key}","build":{build},"complete":true,"following":true,"signing":false,"ready":null"#
+        );
+        let report: Report = serde_json::from_str(&format!(r#"{{{fields},"new":1}}"#)).unwrap();
+        assert_eq!(serde_json::to_string(&report).unwrap(), format!("{{{fields}}}"));
+    }
+}

@@ -22,6 +22,7 @@ mod mistakes;
 #[cfg(target_os = "linux")]
 mod opening;
 mod payments;
+mod pins;
 mod proxy;
 mod runbook;
 mod set;

@@ -1,5 +1,5 @@
 //! Pins every byte that another implementation must agree on. After a deliberate change of format,
-//! run with `UPDATE_VECTORS=1` and review the difference.
+//! run `cargo xtask pins --update` and review the difference.
 
 use std::{env, fs};
 
@@ -141,7 +141,7 @@ fn vectors() -> Value {
 #[test]
 fn the_vectors_file_is_what_the_code_makes() {
     let made = serde_json::to_string_pretty(&vectors()).unwrap() + "\n";
-    if env::var_os("UPDATE_VECTORS").is_some() {
+    if env::var_os("UPDATE_PINS").is_some() {
         fs::write(VECTORS, &made).unwrap();
     }
     let pinned: Value = serde_json::from_slice(&fs::read(VECTORS).unwrap()).unwrap();
