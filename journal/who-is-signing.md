@@ -58,7 +58,8 @@ One run: 31 validators, so with collectors, and 2 followers. They were at three 
 | 1 more killed, which halts the chain | -1 | 3 s | 7 s |
 | All 11 back | 10 | 7 s | 8 s |
 
-Once a node showed the true value, it kept it until the next step. The times for 300 validators in the runbook are worked out from the mesh's timers, and not measured.
+Once a node showed the true value, it kept it until the next step. On 60 separate machines (`42e196f`, 3,000 transfers a second), 17 validators were killed twice. Each time the margin went from 19 to 2 within
+5 s, and was 19 again within 7 s of their start. The times for 300 validators in the runbook are worked out from the mesh's timers, and not measured.
 
 ## Before a change of the set
 
