@@ -32,8 +32,9 @@ Sixteen machines of four hyperthreads, 1 Gbit/s, 15,000 transfers a second. Each
 | 1.5 billion computed, before (`b68a02a`) | 62 and 77 | all | 798 to 860; 651 ms |
 | 250 million real (`fed2ea3`) | 62 and 81, to the end | all | 698 to 720; 530 ms |
 | 1.5 billion computed, with 100 ms to the nearest peer (`42e196f`) | 37 and 51; a follower 68 | all | 837 to 874; 760 ms |
+| The same size, a herd of 18 among 60 validators (`12bd006`) | 42 to 106, median 71 | all, from duty on | 801 to 937 for five of them; 781 ms |
 
-The aim of 100 MB a second is **missed** on these machines. Once the load ends, the same joiners take 120. The fill's log says where its threads' time goes, and a profile showed the machine 85% busy:
+The slowest of the herd would be complete in 22 minutes, by a straight line through its first two. The aim of 100 MB a second is **missed** on these machines. Once the load ends, the same joiners take 120. The fill's log says where its threads' time goes, and a profile showed the machine 85% busy:
 blocks and their witnesses take about half of it, the network tunnel a tenth, and the fill a fifth to a quarter. A chunk costs 15 ms a MB there, and 8 or 9 on a whole core.
 
 We looked for a cheaper chunk and left it. Verifying takes 190 ns a leaf on a whole core, about half of it in SHA-256 at sixteen lanes, and no other function has over 8% of the fill's time.

@@ -25,7 +25,7 @@ Taking the lowest chunk delay among several peers was not built. At 35 MB a seco
 A probe is a request for the peer's status, sent ahead of a chunk at most every 10 ms. The best time now rises only while the window is at its least. At first the probe went to whoever got the chunk,
 and [three near peers could then feign a queue or hide one](attacking-the-pipeline.md). Peers now take turns, and the median is of seven.
 
-With three servers, the lab gave 98 MB a second, and 60 with loss. There the limit is 32 chunks in flight for each peer, and 4 MB of receive buffer for the far ones.
+With three servers, the lab gave 98 MB a second, and 60 with loss. There the limit seems to be 32 chunks in flight for each peer, and 4 MB of receive buffer for the far ones.
 
 ## Peers that drip or stall
 
@@ -53,7 +53,8 @@ too much for 80 Mbit/s. Now an asker also probes a source that says it serves ot
 | The window alone, which at this speed is also what the fixed rate gave | 98% | 594; 629 ms |
 | **With rests** | 91% | **108; 249 ms** |
 
-On a link that the fixed rate did fit, it kept the queue shorter than this does. No real crowd has been run since.
+On a link that the fixed rate did fit, it kept the queue shorter than this does. With 24 real followers on links of 80 Mbit/s, on one machine at a load of 100, the slowest was complete after 26.5 s before all these changes and 23.8 s after.
+But the median follower's cold query p99 **rose** from 191 to 342 ms. That is one run each, and we did not find the cause. No crowd has been run on separate machines since.
 
 ## What it did not cure
 
