@@ -108,7 +108,7 @@ impl State {
         // A store that is opening holds nothing yet, but a jump would cost it all the same.
         let saved = self.store.saved();
         let last = self.chain.block(head.height()).await.map_or(0, |block| block.transfers().len());
-        let situation = Situation {
+        let mut situation = Situation {
             head: head.height(),
             tip: tip.height(),
             transfers: tip.transfers().len().max(last),
@@ -119,6 +119,12 @@ impl State {
             window,
             failures,
         };
+        // Two blocks may be no guide to those between them. A replay has to fetch them all anyway.
+        if !situation.has_next_block && situation.step() != Step::Jump {
+            let gap = self.fetch(head.height() + 1..=tip.height()).await?;
+            let transfers: usize = gap.iter().map(|block| block.transfers().len()).sum();
+            situation.transfers = transfers / gap.len();
+        }
         match situation.step() {
             Step::Jump => self.jump(&tip, on_final).await,
             Step::Replay(heights) => self.replay(head, heights, on_final).await,
@@ -146,9 +152,7 @@ impl State {
         heights: RangeInclusive<u64>,
         on_final: &impl Fn(&Block),
     ) -> Result<(), Stuck> {
-        let Ok(Ok(mut blocks)) = timeout(REPLAY_TIME, self.chain.fetch(heights)).await else {
-            return Err(Stuck::Missing("no peer delivered the skipped blocks".into()));
-        };
+        let mut blocks = self.fetch(heights).await?;
         // A neighbour has the witness of each block that it executed, and not of a run of them.
         let is_relayed = self.chain.is_relayed() && !self.store.is_complete();
         let source = if is_relayed { self.find_source(head.height() + 1).await } else { None };
@@ -172,6 +176,12 @@ impl State {
             self.publish(head.clone());
         }
         Ok(())
+    }
+
+    async fn fetch(&self, heights: RangeInclusive<u64>) -> Result<Vec<Arc<Block>>, Stuck> {
+        let blocks =
+            timeout(REPLAY_TIME, self.chain.fetch(heights)).await.ok().and_then(Result::ok);
+        blocks.ok_or_else(|| Stuck::Missing("no peer delivered the skipped blocks".into()))
     }
 
     async fn find_source(&self, height: u64) -> Option<Source> {

@@ -30,7 +30,7 @@ const TRIES: u32 = 3;
 pub struct Situation {
     pub head: u64,
     pub tip: u64,
-    /// How many transfers the tip or the head has, whichever has more. It stands for those between.
+    /// About how many transfers each block of the gap has.
     pub transfers: usize,
     pub complete: bool,
     /// The share of the state that is held.
