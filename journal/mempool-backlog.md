@@ -61,15 +61,26 @@ for 100 s, blocks of 1,500, a halt of 25 s, and a node drawn anew for each trans
 | Parked after four blocks, as it was | 9.2 | 26.5 | 39.3 |
 | The same, and a woken transfer gets its old place back | 27.7 | 73.5 | 77.0 |
 | Not parked while the first entry of the outbox keeps changing | 9.5 | 25.9 | 26.5 |
-| **Not parked before its turn has passed, while a sixteenth of the outbox becomes final in four blocks** | 9.5 | 25.9 | **26.5** |
+| **Not parked before its turn has passed, while the outbox moves** | 9.5 | 25.9 | **26.5** |
 
 The second was our first guess. We think that it fails because a busy sender's later nonces then reach the leader while earlier ones are parked elsewhere, and take places in a block that they cannot use.
 The third is as fair as the last, but an attacker could keep the first entry changing with two payments every few seconds, and so keep any amount of junk from being parked.
-The last costs that attacker one valid transfer for every sixteen of junk, every four blocks. Its price is that a single transfer behind a gap is parked after up to twelve blocks on a busy node, and not four.
+In the last, an outbox moves if one in 64 of its transfers becomes final in four blocks, so that attacker must pay for as many. Its price is that a single transfer behind a gap is parked after up to eight blocks on a busy node, and not four.
 
 [`backlog.toml`](../scenarios/backlog.toml) shows the whole on real nodes: seven validators, a halt of 40 s at 3,000 transfers a second, clients that change nodes after every second request,
-and one sender with 15,000 transfers waiting. The lab's figure `overtaken_ms` is how much longer any transfer waited than was usual for its second. It was 3.3 s even before this change, since that backlog is gone in ten blocks.
-The same burst on a chain without a backlog was final within 2.5 s (one run, unpinned, at a load average of about 60).
+and one sender with 15,000 transfers waiting. The lab's figure `overtaken_ms` is how much longer any transfer waited than was usual for its second. The limit is 6 s. These are single runs, unpinned, at load averages of 60 to 80.
+
+| | The backlog is gone after | `overtaken_ms` |
+|---|--:|--:|
+| Blocks grow to 20,000 at once, and transfers are parked as before | 10 blocks | 3,300 |
+| Blocks [begin at 4,000](../crates/consensus/src/slow_start.rs). A turn has passed once any later place has become final, and an outbox moves at one in 16 | 23 blocks | **8,800** |
+| The same blocks. A turn has passed once *only* later places become final, and an outbox moves at one in 64. Three seeds | 24 blocks | 3,500; 3,700; 4,500 |
+
+The simulation had passed the second, because its clients never resend. The lab's do, so every outbox has copies all along its line, and one copy that became final through another node made all turns seem past.
+About 3 s of what is left is the burst itself, which fills four blocks. The same burst on a chain without a backlog is final within 2.5 to 4.0 s.
+
+**Service is in the order of arrival, and not shared out among senders.** A sender with 15,000 waiting holds up those behind it by as many places, and a node takes at most 16,384 of one sender.
+A queue for each sender would let the others pass, but anyone can be thousands of senders, so it would protect nobody from an attacker (reasoned).
 
 ## How much a leader takes
 

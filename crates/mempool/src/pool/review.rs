@@ -23,9 +23,10 @@ use crate::{Dropped, screen::Accounts};
 /// Blocks after which a transfer lingers.
 pub(super) const LINGER_BLOCKS: u64 = 4;
 
-/// A pass goes on while it gets rid of at least one transfer for so many senders. An outbox moves
-/// if one in so many of its transfers becomes final in [`LINGER_BLOCKS`].
+/// A pass goes on while it gets rid of at least one transfer for so many senders.
 const WORTHWHILE: usize = 16;
+/// An outbox moves if one in so many of its transfers becomes final in [`LINGER_BLOCKS`].
+const MOVING: usize = 64;
 
 /// How far reviews have come, by places in the outbox.
 #[derive(Default)]
@@ -39,10 +40,10 @@ pub(super) struct Progress {
     removed: usize,
     /// How many of the outbox's transfers have become final in this span of [`LINGER_BLOCKS`].
     served: usize,
-    /// The last place that has become final, and the same when this span began.
-    furthest: u64,
-    furthest_before: u64,
-    /// If the outbox moves, the last place whose turn has passed.
+    /// The first of their places. The last would say little, since a client that resends through
+    /// other nodes leaves copies all along the line.
+    first_served: Option<u64>,
+    /// If the outbox moves, the place before which all turns have passed.
     passed: Option<u64>,
 }
 
@@ -50,14 +51,14 @@ impl Progress {
     /// The transfer at this place of the outbox has become final.
     pub fn on_served(&mut self, place: u64) {
         self.served += 1;
-        self.furthest = self.furthest.max(place);
+        self.first_served = self.first_served.into_iter().chain([place]).min();
     }
 
     /// A final block has left so many transfers `waiting` in the outbox.
     pub fn on_final(&mut self, clock: u64, waiting: usize) {
         if clock.is_multiple_of(LINGER_BLOCKS) {
-            self.passed = (self.served * WORTHWHILE >= waiting).then_some(self.furthest_before);
-            (self.served, self.furthest_before) = (0, self.furthest);
+            let is_moving = std::mem::take(&mut self.served) * MOVING >= waiting;
+            self.passed = self.first_served.take().filter(|_| is_moving);
         }
     }
 }

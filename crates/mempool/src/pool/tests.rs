@@ -447,7 +447,7 @@ fn a_gap_is_parked_once_its_turn_has_passed_or_if_the_outbox_hardly_moves() {
         })
     };
     assert_eq!(blocks_until_parked(1), Some(LINGER_BLOCKS));
-    assert_eq!(blocks_until_parked(10), Some(20 + 2 * LINGER_BLOCKS));
+    assert_eq!(blocks_until_parked(10), Some(20 + LINGER_BLOCKS));
 }
 
 proptest::proptest! {
