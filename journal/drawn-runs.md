@@ -1,0 +1,46 @@
+# Runs drawn from a seed
+
+**The lab draws traffic and outages from the run's seed, and spells the outages out as ordinary steps before the run begins.**
+The same plan can then be printed for whoever runs 60 separate machines, while an attached lab follows it from one start time.
+The first such run of [`rough.toml`](../scenarios/rough.toml) missed its limit of 10 s to duty by 52 s, and showed two causes that no written scenario had.
+
+Code: `crates/lab/src/run/{plan,outages}.rs` and `load/traffic.rs`. [docs/lab.md](../docs/lab.md#drawn-outages) is the manual.
+
+## The problem
+
+Every scenario had one mix of traffic, with nine picks in ten on hot accounts, and faults that came one at a time at times chosen by their author. Workloads written apart from the project
+found slow votes and returns of a minute on large networks, which none of ours had shown. The checker does draw faults, but for at most 22 nodes on one machine, and its steps wait for the nodes' progress.
+Nobody can carry out such a timeline on other machines without talking to the lab.
+
+## The options
+
+These were reasoned, and only the last was built.
+
+| Option | |
+|---|---|
+| The lab commands the machines | It would need a remote shell and credentials, and a partition would cut off its own commands |
+| Each machine draws its own faults | Nothing keeps the absent within a third, and the judge does not know who should be on duty |
+| A script writes a scenario file for each seed, as the checker's does | Two tools must agree on a format, and the limits would live in generated files |
+| **A step, `outages`, that stands for drawn steps** | The record holds only ordinary steps, so the judge and the checker needed no change to read it |
+
+A plan is lines of text with four fields, because a shell loop on each machine must be able to follow it. Traffic needs no plan: the lab sends it itself, and its eight lanes draw the same phases from the same seed.
+
+## What the draws respect
+
+- At most f validators have lately lost their disks, as the promises assume. Peers that lie only about state vote as usual, and do not count among the absent.
+- Over f may be away for a while, so the chain halts in some runs. No node can be on duty then, so `duty_with_quorum_s` counts from the end of the halt.
+  A halt excuses a node only if it came in the 45 s and 45 blocks that the node needs to show duty. Otherwise one halt late in a run would hide every earlier miss.
+- Times away are drawn by their order of magnitude. Drawn evenly from 10 s to 10 minutes, only one outage in twelve would be under a minute, where replaying and jumping meet.
+
+## What the first runs showed
+
+Sixty separate machines of one core, 20 million accounts, 50 to 150 ms between sites, and one run each.
+
+| Run | Result | Cause |
+|---|---|---|
+| `one-core/headroom`, at `cbc83d3` | Passed. 0.999 blocks a second at 5,900 transfers a second, and a p99 of 1.8 s afterwards | Six votes were late, for one block of 19,000 |
+| `rough`, at `c076f30` | **62 s to duty**, where the median was 3.3 | After a halt of 33 s, blocks of 11,000 to 21,000 kept the median vote at 0.5 to 0.7 s, and made up to 11 of the slower machines late. They also came 2 to 3 s apart, so they drained the backlog no faster than blocks of 7,000 would have |
+| The same run | 5 to 11 s to duty for complete nodes that were away for 13 to 16 s | They replayed 15 to 25 blocks on the core that was still opening their store |
+| `one-core/return`, at `42e196f` | Duty in 2.5 s, but one returning node took 1.05 times as long to be complete as when it was blank | |
+
+A plan cannot allow for a machine that vanishes. One run with exactly f away was void because four more were lost, and the chain halted.
