@@ -50,6 +50,8 @@ pub(crate) struct Needs {
     /// The keys that the `others` are bringing.
     pub awaited: Vec<Key>,
     pub others: Vec<watch::Receiver<()>>,
+    /// What those are reading from the store.
+    pub their_runs: Vec<Arc<Run>>,
 }
 
 impl Local {
@@ -72,16 +74,17 @@ impl Local {
         // In this order, a load that ends meanwhile is seen at least once.
         let (under_way, recent) = (self.under_way.lock().clone(), self.recent.lock().clone());
         let (mut cover, mut others) = (recent.cover(target, keys), Vec::new());
-        let (kept, mut awaited) = (cover.pieces(), cover.rest.clone());
+        let (mut their_runs, mut awaited) = (Vec::new(), cover.rest.clone());
         for load in under_way {
             let is_worth_it =
                 priority == Priority::Ahead || 2 * load.keys.count_in(keys) >= load.keys.len();
             if is_worth_it && cover.take(load.height, &load.keys) {
                 others.push(load.ended);
+                their_runs.extend(load.runs.iter().cloned());
             }
         }
         awaited.retain(|key| !others.is_empty() && cover.rest.binary_search(key).is_err());
-        Needs { keys: cover.rest, kept, awaited, others }
+        Needs { kept: cover.pieces(), keys: cover.rest, awaited, others, their_runs }
     }
 
     /// The fragments in memory from which to gather the paths of the sorted `keys`.

@@ -121,7 +121,7 @@ impl Load {
     ) -> Read<(Arc<Fragment>, usize)> {
         let (began, local, target) = (Instant::now(), &self.shared.local, self.target());
         let load = self.clone();
-        let (keys, Needs { keys: lacking, kept, awaited, others }, runs) = self
+        let (keys, Needs { keys: lacking, kept, awaited, others, their_runs }, runs) = self
             .compute(keys.len(), move || {
                 keys.sort_unstable();
                 keys.dedup();
@@ -140,6 +140,13 @@ impl Load {
             is_kept.then(|| local.announce(target.height, Prefixes::of(keys.iter()), runs.clone()));
 
         let others = others.into_iter().map(|mut load| async move { load.changed().await });
+        let others = async {
+            tokio::select! {
+                biased;
+                _ = join_all(others) => Vec::new(),
+                paths = self.take_over(their_runs) => paths,
+            }
+        };
         let obtain = async |runs, then| {
             enter(Phase::Reading);
             let begun = self.begin(runs).await?;
@@ -149,11 +156,11 @@ impl Load {
         let own = obtain(runs, Phase::Sharing);
         let waiting =
             (self.priority == Priority::Witness).then(|| self.shared.turns.wait_for_paths());
-        let (pieces, _) = tokio::join!(biased; own, timeout_at(self.deadline, join_all(others)));
+        let (pieces, theirs) = tokio::join!(biased; own, timeout_at(self.deadline, others));
         drop(waiting);
         enter(Phase::Gathering);
         let (mut pieces, obtained) = (pieces?, began.elapsed());
-        pieces.read.extend(kept);
+        pieces.read.extend(kept.into_iter().chain(theirs.unwrap_or_default()));
         let waited_for = awaited.len();
         let (mut proof, mut unsettled) = self.gather(&keys, pieces, awaited).await;
 
@@ -181,6 +188,26 @@ impl Load {
             );
         }
         Ok((proof, unsettled.len()))
+    }
+
+    /// Reads, on a block's own threads, the `runs` of the loads that it waits for. Their threads give
+    /// way to most other work, and on a busy core take several times as long.
+    ///
+    /// Returns the paths if the store had them all. Otherwise it never ends, since those loads are
+    /// already asking peers for the rest.
+    async fn take_over(&self, runs: Vec<Arc<Run>>) -> Vec<Arc<Fragment>> {
+        if self.priority == Priority::Witness && !runs.is_empty() && !self.doubts_disk() {
+            let reading = Reading::new(runs.into(), self.priority, 1, false);
+            // A run keeps its error for the load that it belongs to.
+            let _ = reading.finish(&self.shared.reader).await;
+            let whole = |run: &Arc<Run>| {
+                run.held().filter(|held| held.holes.is_empty()).map(|held| held.paths.clone())
+            };
+            if let Some(paths) = reading.runs.iter().map(whole).collect() {
+                return paths;
+            }
+        }
+        std::future::pending().await
     }
 
     /// [`Self::begin`] for sorted keys.
