@@ -103,6 +103,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Fees](fees.md) | Two fixed fees, paid by the sender and burned. The mempool reads a recipient only for a transfer that lingers |
 | [Streams of payments](payment-streams.md) | One event for every block, and never a step over one. Clients verify whole blocks, since only those show that nothing was left out |
 | [Clients that get past bad nodes](client-failover.md) | Nodes are ranked by the time that they have wasted, and four lies that verify are met one by one |
+| [What hints cost one core](one-core-cost.md) | Idle threads end, and a vote reads for itself what it would wait for. Hints still cost 7 to 19% of the CPU and 140 MB |
 | [One core, in the order of urgency](one-core.md) | A runtime for each urgency, and queries in batches. Shedding them did harm |
 | [The HTTP server](http-api.md) | An accept loop of our own, with budgets in bytes |
 
@@ -110,6 +111,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 
 | Entry | What was decided |
 |---|---|
+| [Runs drawn from a seed](drawn-runs.md) | Traffic and overlapping outages are drawn before the run, into a plan that any machine can carry out |
 | [Measuring from outside](lab.md) | Links carry packets and not streams, and one judge serves the report and the timeline |
 | [Faults on real processes](faults.md) | A checker that shares no code with the node judges each record. With the bugs that it found |
 | [A Byzantine validator](byzantine.md) | Honest code behind a seeded filter that holds its key. It found that attackers could hide a timeout from the next leader |

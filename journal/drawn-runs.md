@@ -41,6 +41,7 @@ Sixty separate machines of one core, 20 million accounts, 50 to 150 ms between s
 | `one-core/headroom`, at `cbc83d3` | Passed. 0.999 blocks a second at 5,900 transfers a second, and a p99 of 1.8 s afterwards | Six votes were late, for one block of 19,000 |
 | `rough`, at `c076f30` | **62 s to duty**, where the median was 3.3 | After a halt of 33 s, blocks of 11,000 to 21,000 kept the median vote at 0.5 to 0.7 s, and made up to 11 of the slower machines late. They also came 2 to 3 s apart, so they drained the backlog no faster than blocks of 7,000 would have |
 | The same run | 5 to 11 s to duty for complete nodes that were away for 13 to 16 s | They replayed 15 to 25 blocks on the core that was still opening their store |
-| `one-core/return`, at `42e196f` | Duty in 2.5 s, but one returning node took 1.05 times as long to be complete as when it was blank | |
+| `one-core/return`, at `42e196f` | Duty in 2.5 s, but one returning node took 1.05 times as long to be complete as when it was blank | Not followed. Mending has changed since |
+| `rough`, at `0fbd62f`, another seed | **34 s to duty**, and 18 s for one more. The median was 1.9 s | A vote [waited for a thread of low priority](one-core-cost.md#a-vote-that-waited-for-a-lesser-thread) on a slow machine. The 18 s were not followed |
 
 A plan cannot allow for a machine that vanishes. One run with exactly f away was void because four more were lost, and the chain halted.
