@@ -159,6 +159,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn changes_count_only_if_they_rebuild_the_trusted_subtree() {
+        let leaf = |key, value| Leaf { key: Key::of(&[key]), value: Value::new(&[value]).unwrap() };
+        let trusted = Fragment::from_leaves(Position::ROOT, &[leaf(0, 1), leaf(1, 2)]).unwrap();
+        let mend = |changed: &[Leaf]| {
+            let old = Old { same: Vec::new(), leaves: vec![leaf(0, 1), leaf(1, 1)] };
+            subtree(Body::Leaves(wire::encode_leaves(changed.iter())), trusted.id(), Some(old))
+        };
+        assert_eq!(mend(&[leaf(1, 2)]), Ok(trusted.clone()));
+        assert_eq!(mend(&[leaf(1, 3)]), Err(Failure::Mismatch));
+        assert_eq!(mend(&[]), Err(Failure::Mismatch));
+    }
+
+    #[test]
     fn leaves_that_would_make_a_huge_subtree_are_not_built() {
         let leaf = |key| Leaf { key, value: Value::new(&[1]).unwrap() };
         let old: Vec<_> = (0..100u8).map(|index| leaf(Key::of(&[index]))).collect();
