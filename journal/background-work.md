@@ -33,8 +33,10 @@ Sixteen machines of four hyperthreads, 1 Gbit/s, 15,000 transfers a second. Each
 | 250 million real (`fed2ea3`) | 62 and 81, to the end | all | 698 to 720; 530 ms |
 | 1.5 billion computed, with 100 ms to the nearest peer (`42e196f`) | 37 and 51; a follower 68 | all | 837 to 874; 760 ms |
 | The same size, a herd of 18 among 60 validators (`12bd006`) | 42 to 106, median 71 | all, from duty on | 801 to 937 for five of them; 781 ms |
+| **250 million real (`0abb99d`)** | **91 and 100, to the end** | all while incomplete | 353 to 477; 443 ms |
 
-The slowest of the herd would be complete in 22 minutes, by a straight line through its first two. The aim of 100 MB a second is **missed** on these machines. Once the load ends, the same joiners take 120. The fill's log says where its threads' time goes, and a profile showed the machine 85% busy:
+The slowest of the herd would be complete in 22 minutes, by a straight line through its first two. The aim of 100 MB a second is about met at 250 million accounts, and **missed** on these machines at 1.5 billion. The last row may have had faster machines than the second.
+Once the load ends, the same joiners take 120. The fill's log says where its threads' time goes, and a profile showed the machine 85% busy:
 blocks and their witnesses take about half of it, the network tunnel a tenth, and the fill a fifth to a quarter. A chunk costs 15 ms a MB there, and 8 or 9 on a whole core.
 
 We looked for a cheaper chunk and left it. Verifying takes 190 ns a leaf on a whole core, about half of it in SHA-256 at sixteen lanes, and no other function has over 8% of the fill's time.
@@ -49,4 +51,5 @@ The lab now reports the worst error from a tenth done on (`time_left_error`). Re
 | The mean since a twentieth was done | 39%, 67%; 43%, 54% | 13%, all |
 | **The same, expecting the end to be 15% faster than the start** | **30%, 85%; 33%, 55%** | **7%, all** |
 
-The 15% was chosen on these and six shorter runs, so the last row flatters a little. The aim of a fifth at all times holds where the link sets the pace, and is missed where the cores do.
+The 15% was chosen on these and six shorter runs, so the last row flatters a little. In a later run with 250 million accounts the worst errors were 9% and 21%, and on one core 24%.
+The aim of a fifth at all times is so met only where the pace is even.

@@ -61,3 +61,7 @@ But the median follower's cold query p99 **rose** from 191 to 342 ms. That is on
 On separate machines of four hyperthreads, at 15,000 transfers a second, the joiner runs out of CPU before the link is full: see [background work](background-work.md#on-separate-machines). There a cold query's p99
 was 290 to 345 ms with the fill on and 130 to 180 with it off. With the ceiling it had been 184 to 207, in a run that differed in other ways too. The slow queries come in bursts of about 300 ms, as often at 25 MB a second as at 75, and beside slow
 loads of hinted paths. Those shared two threads with queries, and now have their own (`0abb99d`).
+With that, and 250 million real accounts, the p99 was 87 and 93 ms beside a fill of 91 to 100 MB a second. Those joiners had peers at their own site. At 1.5 billion the aim of a round trip plus 100 ms has not been shown.
+
+On one core and 200 Mbit/s the headline fill took 46.9 s at `0abb99d`, and 38.0 s before these changes, on other machines. About 5 s of the difference were spent at the limit of 40 MB, waiting for three prompt votes. After that it ran at about 20 MB a second, where the
+link leaves 22 or 23.

@@ -69,3 +69,5 @@ With 20 million accounts on one core, nodes that were away for 70 s took 19 to 4
 - A chunk's wait for this node's own threads [made its peer count as late](fill-probes.md#peers-that-drip-or-stall).
 - The window grew as if each reply were a whole chunk, and a chunk to mend takes two round trips. From peers 150 ms away it doubled every 3 s. Simulated with 2 million leaves of which 2% had changed,
   mending took 6.9 s and a blank fill 6.4. It now grows up to eight times as fast while replies are small, and mending takes 2.6 s (`0109e9a`).
+
+With all three fixed, the node with 250 million accounts was on duty after 2.2 s and **complete after 25.0 s**, for 71 MB (`0abb99d`, one run). Ten minutes away has not been run at that size.

@@ -31,7 +31,8 @@ Having the fill write runs in place of heaps was considered. It would hold 14 MB
 | 2 and 3 alone | 1.21 | 1.37 |
 | **1 to 3** (`7c6ff60`) | **1.16** | **1.37** |
 
-Of the 0.16, the log is 0.11. Cells are three times as large at the real size, so we expect about 1.1 there, or 62 GB for a state of 57. On separate machines with 250 million real accounts, two joiners and the full nodes peaked at 13.2 and
+Of the 0.16, the log is 0.11. Cells are three times as large at the real size, but the last two minutes' cells with holes stay as long as old versions do. We expect about 64 GB there, for a state of 57.
+Two minutes into such a fill, 18 joiners each had 5 GB more than they had fetched, whether that was 5 or 12 GB. On separate machines with 250 million real accounts, two joiners and the full nodes peaked at 13.2 and
 12.2 GB with their block history. In that run blocks change six times as much of the state each second.
 
 Mending 5 million leaves in the simulation of [a short outage](mending.md), one run each:
