@@ -29,6 +29,7 @@ The first two failed again at once on `b68a02a`, and the third in its second run
 
 On separate machines that version (`8fd42d3`) still failed 3 of 5 runs of `starved-joiner`. A validator that had been stopped at height 6 took the chain for new when it came back, and proposed 31,000 transfers.
 It also failed 2 of 5 runs of `only-complete-node-jumps`, by votes of 1.15 and 1.21 s for blocks of 4,000, which was then the least limit. A filling joiner also fetches 2 MB of paths for such a block. The least limit is now 2,000.
+A vote first counted as early within 0.5 s. On the shared machine that let blocks grow to 5,800 in that scenario, whose last votes took 0.34, 0.60 and then 1.17 s. It is now 0.4 s.
 
 The link bore blocks of up to about 8,500. Any rule that always lets blocks grow reaches that: with a tenth in two blocks, a backlog of 115,000 ends near 10,000.
 
@@ -50,7 +51,7 @@ A steady chain has a limit of three times its load whatever anyone does, and a h
 ## The costs
 
 - A backlog of 115,000 took 22 s to drain, where three full blocks took 4. The chain's other validators could have carried those.
-- A load that jumps from a trickle to 15,000 a second is carried after about twelve blocks if all votes come within 0.33 s, and after 60 if some validator always takes over 0.5 s. A chain that has had under eight blocks with transfers carries it at once.
+- A load that jumps from a trickle to 15,000 a second is carried after about twelve blocks if all votes come within 0.27 s, and after 60 if some validator always takes over 0.4 s. A chain that has had under eight blocks with transfers carries it at once.
 - After every validator has restarted, blocks begin at the size of the last one.
 - In a set of over 20 a validator sees only a few votes besides the certificate, so the slowest is mostly unseen. It is then protected only by the growth of a half at most.
 

@@ -28,7 +28,8 @@ const MEAN_OF: f64 = 45.0;
 /// those are theirs once in 6,500 times.
 const REMEMBERED: usize = 8;
 /// Blocks grow in proportion to how much sooner than this share of a block time the last vote came.
-const LAST_VOTE: f64 = 0.5;
+/// On a busy link the next vote can take twice as long for the same size.
+const LAST_VOTE: f64 = 0.4;
 const MOST_GROWTH: f64 = 1.5;
 
 pub(crate) struct SlowStart {
