@@ -27,15 +27,16 @@ The opening thread executes the lost blocks from the disk and stores them ahead 
 A gap was replayed if it would take under 1.5 s at 23 µs a transfer. That had been measured on a node that was running. One that has just started is also opening its store, on the same core, and fetches every path.
 On 60 machines of one core with 20 million accounts, 20 validators that came back after 13 to 16 s replayed 15 to 25 blocks at 0.25 to 0.4 s each. They were on duty after 5 to 11 s, where blank ones took 2 to 3.
 
-The estimate is now 100 µs, so five blocks of 3,000 are replayed at most. A complete node whose first try fails now jumps, as a partial one does. It used to try three times, for 2 s each.
+The estimate is now 100 µs, so five blocks of 3,000 are replayed at most. It goes by the larger of the tip and the node's own last block, since a tip may be empty by chance. A complete node whose first try fails now jumps, as a partial one does. It used to try three times, for 2 s each.
 
-We first judged a gap by the larger of the tip and the node's own last block. Under uneven traffic both were small for one node, which then replayed 14 blocks and was on duty after 9.7 s. So a gap that looks cheap is now fetched, and judged again by what it really holds.
+One joiner still replayed 14 blocks after a crash, and was on duty after 9.7 s. Its archive had one block more than its state, so it took itself for a node that is running late, which may replay any 16.
+That now counts only once the head has moved. We first blamed the estimate, and fetched each gap to count its transfers (`aca1515`). The record showed that the estimate had not been consulted, so that was taken out again.
 
 | 60 machines of one core, 20 million accounts, 3,000 transfers a second. One run each | Away | On duty after |
 |---|---|---|
 | 20 complete validators in `rough.toml`, before | 13 to 16 s | 5 to 11 s |
 | 17 in `one-core/return.toml`, before. They jumped | 60 to 90 s | 1.6 to 2.5 s; blank, 1.0 to 2.3 s |
-| 19 in `rough.toml` with another seed, with the new estimate but before the second look | 11 to 28 s | 17 within 3.2 s. One took 9.7 s, as told above. One took 17.8 s, for a vote of 1.07 s on a later block of 8,841 transfers |
+| 19 in `rough.toml` with another seed, with the new estimate but before that last change | 11 to 28 s | 17 within 3.2 s. One took 9.7 s, as told above. One took 17.8 s, for a vote of 1.07 s on a later block of 8,841 transfers |
 
 ## Mending with no complete peer
 

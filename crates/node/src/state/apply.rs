@@ -58,12 +58,13 @@ impl State {
         window: u64,
         on_final: impl Fn(&Block),
     ) -> Result<Infallible, Error> {
-        let mut failures = 0;
+        let (mut failures, at_start) = (0, self.head());
         loop {
             self.backlog.has_room().await;
             let tip = self.tip_above_head().await;
             let before = self.head().map(|head| head.height());
-            match self.advance(tip, window, failures, &on_final).await {
+            let is_starting = self.head() == at_start;
+            match self.advance(tip, window, failures, is_starting, &on_final).await {
                 Ok(()) => failures = 0,
                 Err(Stuck::Missing(reason)) => {
                     debug!(reason, "cannot replay a final block yet");
@@ -102,13 +103,14 @@ impl State {
         tip: Arc<Block>,
         window: u64,
         failures: u32,
+        is_starting: bool,
         on_final: &impl Fn(&Block),
     ) -> Result<(), Stuck> {
         let Some(head) = self.head() else { return self.jump(&tip, on_final).await };
         // A store that is opening holds nothing yet, but a jump would cost it all the same.
         let saved = self.store.saved();
         let last = self.chain.block(head.height()).await.map_or(0, |block| block.transfers().len());
-        let mut situation = Situation {
+        let situation = Situation {
             head: head.height(),
             tip: tip.height(),
             transfers: tip.transfers().len().max(last),
@@ -118,13 +120,8 @@ impl State {
             disk_is_slow: self.syncer.is_disk_slow(),
             window,
             failures,
+            is_starting,
         };
-        // Two blocks may be no guide to those between them. A replay has to fetch them all anyway.
-        if !situation.has_next_block && situation.step() != Step::Jump {
-            let gap = self.fetch(head.height() + 1..=tip.height()).await?;
-            let transfers: usize = gap.iter().map(|block| block.transfers().len()).sum();
-            situation.transfers = transfers / gap.len();
-        }
         match situation.step() {
             Step::Jump => self.jump(&tip, on_final).await,
             Step::Replay(heights) => self.replay(head, heights, on_final).await,
@@ -152,7 +149,9 @@ impl State {
         heights: RangeInclusive<u64>,
         on_final: &impl Fn(&Block),
     ) -> Result<(), Stuck> {
-        let mut blocks = self.fetch(heights).await?;
+        let Ok(Ok(mut blocks)) = timeout(REPLAY_TIME, self.chain.fetch(heights)).await else {
+            return Err(Stuck::Missing("no peer delivered the skipped blocks".into()));
+        };
         // A neighbour has the witness of each block that it executed, and not of a run of them.
         let is_relayed = self.chain.is_relayed() && !self.store.is_complete();
         let source = if is_relayed { self.find_source(head.height() + 1).await } else { None };
@@ -176,12 +175,6 @@ impl State {
             self.publish(head.clone());
         }
         Ok(())
-    }
-
-    async fn fetch(&self, heights: RangeInclusive<u64>) -> Result<Vec<Arc<Block>>, Stuck> {
-        let blocks =
-            timeout(REPLAY_TIME, self.chain.fetch(heights)).await.ok().and_then(Result::ok);
-        blocks.ok_or_else(|| Stuck::Missing("no peer delivered the skipped blocks".into()))
     }
 
     async fn find_source(&self, height: u64) -> Option<Source> {

@@ -30,7 +30,7 @@ const TRIES: u32 = 3;
 pub struct Situation {
     pub head: u64,
     pub tip: u64,
-    /// About how many transfers each block of the gap has.
+    /// How many transfers the tip or the head has, whichever has more. It stands for those between.
     pub transfers: usize,
     pub complete: bool,
     /// The share of the state that is held.
@@ -43,6 +43,8 @@ pub struct Situation {
     pub window: u64,
     /// Replays from this head that failed although peers were in reach.
     pub failures: u32,
+    /// Whether the head has not moved since the start.
+    pub is_starting: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -78,11 +80,11 @@ impl Situation {
         }
     }
 
-    /// How many blocks can be replayed in good time. A node that has the next one was not away: it
-    /// is running late, and its next blocks are probably executed already.
+    /// How many blocks can be replayed in good time. A node that has the next one, and not just
+    /// from before its start, is running late, and its next blocks are probably executed already.
     fn affordable(&self) -> u64 {
         let blocks = REPLAY_TIME.div_duration_f64(A_TRANSFER * self.transfers as u32) as u64;
-        if self.has_next_block { u64::MAX } else { blocks.max(BARE_GAP) }
+        if self.has_next_block && !self.is_starting { u64::MAX } else { blocks.max(BARE_GAP) }
     }
 }
 
@@ -102,6 +104,7 @@ mod tests {
             disk_is_slow: false,
             window: 120,
             failures: 0,
+            is_starting: false,
         }
     }
 
@@ -122,6 +125,12 @@ mod tests {
             assert_eq!(large(5).step(), Step::Jump);
             assert_ne!(Situation { has_next_block: true, ..large(16) }.step(), Step::Jump);
         }
+    }
+
+    #[test]
+    fn a_block_that_a_crash_left_unwritten_does_not_make_a_joiner_replay_its_absence() {
+        let late = Situation { transfers: 3000, has_next_block: true, ..behind(14, 0.5) };
+        assert_eq!(Situation { is_starting: true, ..late }.step(), Step::Jump);
     }
 
     #[test]
