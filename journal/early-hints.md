@@ -1,7 +1,7 @@
 # Hints from two blocks ahead
 
 **The leader after next also sends hints, for its own block and the one before, and a leader fills its block with whatever has been read.**
-Behind a backlog, 12 validators of 4 cores then carried about 21,000 transfers a second where they had carried 15,000 to 18,000. With 5 of 16 leaders sending no hints or false ones, 99% of the joiners' votes were on time, where 94 to 98% had been.
+Behind a backlog, validators of 4 cores then carried 20,700 transfers a second where they had carried 15,000 to 18,000. With 5 of 16 leaders sending no hints or false ones, 99% of the joiners' votes were on time, where 94 to 98% had been.
 
 Code: `crates/node/src/read_ahead.rs` and `crates/consensus/src/hints/`. This extends [hints](hints.md) and [reading ahead](reading-ahead.md).
 
@@ -46,20 +46,21 @@ leaders had 0.3 s to read, some blocks were ready 250 ms early, and others held 
 ## The runs
 
 Each row is one run with four joiners, under the conditions above, and each commit has other changes too. The machines differ by a factor of three in speed, and were not the same in all runs.
+The figures are of 115 to 220 s with the joiners, but those of `c076f30` are of the 28 s before its halt.
 
 | Commit | What it has | Sending to final, p50; p99 | Vote p99: full nodes; joiners | Behind a backlog |
 |---|---|---|---|---|
 | `b68a02a` | Before | 1.60; 4.7 s | 651; 726 to 934 ms | The start's backlog lasted 50 s |
-| `cbc83d3` | Before, after a bad start | 12; 18 s | 1,291; 1,262 ms | 15,000 a second, so it never ended |
+| `cbc83d3` | Before, after a bad start | about 12; 18 s | 1,291; 1,262 ms | 15,000 a second, so it never ended |
 | `c076f30` | Early hints | 1.55; 2.69 s | 528; 695 ms | The start's lasted 25 s. After a halt of 15 s it carried 18,500 a second, and took 66 s |
-| `42e196f` | And no break in reading, and the new cut | 1.65; 2.97 s | 767; 453 to 874 ms | 22,000 a second before the joiners came. It was behind its schedule for most of the run |
+| `42e196f` | And no break in reading, and the new cut | 1.65; 2.97 s | 767; 453 to 874 ms | 20,700 a second before the joiners came. It was behind its schedule for most of the run |
 | `fed2ea3`, with 250 million real accounts | Early hints, and [mapped memory](fresh-memory.md) | 1.40; 2.51 s | 526; 705 ms | |
 
 The aims are 1.6 and 2.5 s, 700 ms, and 45 s after a halt. What is left of the p99 is the turns of slow leaders, above all of joiners with the fill on: their blocks leave out the last second's transfers, and the next block is large.
 
 ## Faulty leaders
 
-On the separate machines, 5 of 16 leaders sent no hints or false ones (`8fd42d3`). Three of the four joiners' 552 votes were late, all for a block that had no hints or followed a late one, or that was a joiner's first. A payment took 1.59 s at the median and 3.0 s at p99.
+On the separate machines, 5 of 16 leaders sent no hints or false ones (`8fd42d3`). Three of the four joiners' 550 or so votes were late: one joiner's first, and two for a faulty leader's block that followed another's. A payment took 1.59 s at the median and 3.0 s at p99.
 
 `scenarios/attacks/bad-hints.toml` was run on one busy machine with 3 million accounts and 6,000 transfers a second, for 75 blocks (`2fb6979`). Of a faulty leader's 12,000 keys the joiner had yet to fetch 230 to 1,030 when the block came.
 Those were the transfers that arrived after the next leader's last early look, and they still cost a round trip. In the second epoch the two led one after the other, and the first one's blocks lacked about 9,000 keys each. All votes were on time, with a p99 of 347 ms.
