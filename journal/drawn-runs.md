@@ -43,5 +43,6 @@ Sixty separate machines of one core, 20 million accounts, 50 to 150 ms between s
 | The same run | 5 to 11 s to duty for complete nodes that were away for 13 to 16 s | They replayed 15 to 25 blocks on the core that was still opening their store |
 | `one-core/return`, at `42e196f` | Duty in 2.5 s, but one returning node took 1.05 times as long to be complete as when it was blank | Not followed. Mending has changed since |
 | `rough`, at `0fbd62f`, another seed | **34 s to duty**, and 18 s for one more. The median was 1.9 s | A vote [waited for a thread of low priority](one-core-cost.md#a-vote-that-waited-for-a-lesser-thread) on a slow machine. The 18 s were not followed |
+| The same run | 9.7 s to duty for a node that restarted with 1.3% of the state | It replayed 20 blocks from witnesses, at about 2 s for six, where a jump would have taken 2 s in all |
 
 A plan cannot allow for a machine that vanishes. One run with exactly f away was void because four more were lost, and the chain halted.

@@ -1,7 +1,7 @@
 # What hints cost one core
 
 **Reading ahead and hints cut the time from sending to final by about 300 ms, and cost a validator on one core 7 to 19% more CPU and about 140 MB more heap. That cost was made smaller, and was not removed.**
-What mattered more on one core was a vote that waited for threads of low priority. It now reads for itself, which took the late votes of two starved nodes from 33 of 49 to 4 of 109.
+What mattered more on one core was a vote that waited for threads of low priority. It now reads for itself, which took the late votes of two starved nodes from 33 of 49 in one run to 4 of 109 in another.
 
 Code: `work::runtime`, `trie::HashingBuilder`, `store/tree/place.rs` and `sync/load/mod.rs`.
 
@@ -18,7 +18,8 @@ one core a node, on loopback, at 3,000 transfers a second. The machine was share
 | 7 validators, 20 million accounts, with all but the last two changes | 161; 526 | | 173; 697 |
 | 5 validators, 20 million accounts, 120 old versions, with all but the last change | 202; 661 | 202; 819 | 240; 959 |
 
-Other work on the block's path landed between the rows, so only figures in one row compare.
+Other work on the block's path landed between the rows, so only figures in one row compare. Under the headline conditions on separate machines, one run each and on different machines,
+full validators used about 0.24 cores and 650 MB at `487d791`, and 0.30 cores and 970 MB at `0abb99d`. The median from sending to final was 1.47 and 1.13 s.
 
 ## Where the heap goes
 
@@ -28,7 +29,7 @@ Fifteen threads belonged to a pool that never runs more than three tasks: a burs
 | Tried, one node each | Heap, MB | CPU | Kept |
 |---|--:|---|---|
 | Nothing | 556 | | |
-| **Idle threads end after 100 ms** | 455 to 486 | the same | yes |
+| **Idle threads end after 100 ms** | 456 to 477 | the same | yes |
 | The same after 25 ms | 450 | the same | no |
 | At most 2 blocking threads a pool, and 4 in the main one | 486 | the same | no: a disk that hangs would take them all |
 | No huge pages | 445 | 6% more | no |
