@@ -46,7 +46,7 @@ leaders had 0.3 s to read, some blocks were ready 250 ms early, and others held 
 ## The runs
 
 Each row is one run with four joiners, under the conditions above, and each commit has other changes too. The machines differ by a factor of three in speed, and were not the same in all runs.
-The figures are of 115 to 220 s with the joiners, but those of `c076f30` are of the 28 s before its halt.
+The figures are of 115 to 220 s with the joiners, but those of the two runs with a halt are of about 30 s before it.
 
 | Commit | What it has | Sending to final, p50; p99 | Vote p99: full nodes; joiners | Behind a backlog |
 |---|---|---|---|---|
@@ -55,12 +55,17 @@ The figures are of 115 to 220 s with the joiners, but those of `c076f30` are of 
 | `c076f30` | Early hints | 1.55; 2.69 s | 528; 695 ms | The start's lasted 25 s. After a halt of 15 s it carried 18,500 a second, and took 66 s |
 | `42e196f` | And no break in reading, and the new cut | 1.65; 2.97 s | 767; 453 to 874 ms | 20,700 a second before the joiners came. It was behind its schedule for most of the run |
 | `fed2ea3`, with 250 million real accounts | Early hints, and [mapped memory](fresh-memory.md) | 1.40; 2.51 s | 526; 705 ms | |
+| `0abb99d` | All of this entry | 1.53; 2.47 s | 727; 749 ms | After a halt of 15 s it carried about 21,000 a second, and p99 was under 3 s again after 41 s. Two returning nodes had late votes for its blocks, and took 19 and 22 s to duty |
+| `0abb99d`, with 250 million real accounts and two joiners | All of this entry | **1.20; 1.88 s** | 442; 353 to 477 ms | |
 
 The aims are 1.6 and 2.5 s, 700 ms, and 45 s after a halt. What is left of the p99 is the turns of slow leaders, above all of joiners with the fill on: their blocks leave out the last second's transfers, and the next block is large.
 
 ## Faulty leaders
 
 On the separate machines, 5 of 16 leaders sent no hints or false ones (`8fd42d3`). Three of the four joiners' 550 or so votes were late: one joiner's first, and two for a faulty leader's block that followed another's. A payment took 1.59 s at the median and 3.0 s at p99.
+
+**Leaders that also waste their turns are not dealt with.** With 5 of 16 flooding hints and proposing forged transfers (`0abb99d`), the chain made 0.59 blocks a second. So the honest blocks held 25,000 to 40,000 transfers,
+about one vote in ten was late, and the joiners took 48 s or more to reach duty. The honest leaders have to carry the load in the turns that are left, and these machines cannot vote on such blocks in a second.
 
 `scenarios/attacks/bad-hints.toml` was run on one busy machine with 3 million accounts and 6,000 transfers a second, for 75 blocks (`2fb6979`). Of a faulty leader's 12,000 keys the joiner had yet to fetch 230 to 1,030 when the block came.
 Those were the transfers that arrived after the next leader's last early look, and they still cost a round trip. In the second epoch the two led one after the other, and the first one's blocks lacked about 9,000 keys each. All votes were on time, with a p99 of 347 ms.
