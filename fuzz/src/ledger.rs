@@ -40,20 +40,20 @@ fn batch(transfers: &[Transfer]) -> Vec<u8> {
     transfers.iter().flat_map(Wire::to_bytes).collect()
 }
 
-/// A batch as the API takes it. If it applies, it neither makes nor destroys money.
+/// A batch as the API takes it. If it applies, it makes no money, and burns exactly its fees.
 fn transfers(bytes: &[u8]) -> bool {
     let transfers = bytes.chunks(Transfer::SIZE).map(Transfer::from_bytes);
     let Ok(transfers) = transfers.collect::<Result<Vec<_>, _>>() else { return false };
     assert_eq!(batch(&transfers), bytes);
     let witness = STATE.prove(Position::ROOT, &kestrel_ledger::keys(&transfers)).unwrap();
-    let Ok(update) = execute(witness, &transfers, Fees { transfer: 1, account: 2 }) else {
-        return false;
-    };
+    let fees = Fees { transfer: 1, account: 2 };
+    let Ok(update) = execute(witness, &transfers, fees) else { return false };
     let [before, after] = [update.before(), update.after()].map(|fragment| {
         let accounts = fragment.leaves().iter().map(|leaf| Account::from_value(&leaf.value));
         accounts.map(|account| account.unwrap().balance).sum::<u64>()
     });
-    assert_eq!(before, after);
+    let made = update.after().leaves().len() - update.before().leaves().len();
+    assert_eq!(before, after + fees.transfer * transfers.len() as u64 + fees.account * made as u64);
     true
 }
 
