@@ -104,6 +104,7 @@ The audit measured 7 ms for the old design with 100 followers, and 30 for its ag
 ## A late block
 
 Leases once ran from a block's timestamp, so one late block made many nodes refuse together. The schedule knows nothing of blocks. In `polls-hung` the chain stood still for 3 s and no query was refused.
+On separate machines, gaps of 3.3 s (16 validators, `b68a02a`) and 4.9 s (60 validators, `12bd006`) had 0.00% of queries refused. One of 7.9 s in `rough` had 0.52%.
 A node that cannot *fetch* a block which the validators call final still refuses after 2 to 3.5 s, as the promise of freshness requires.
 
 ## What remains

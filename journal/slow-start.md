@@ -1,7 +1,7 @@
 # Draining a backlog at the slowest validator's pace
 
 **Decision.** A block may hold three times the mean of the recent ones, and more only while every vote comes early. A leader is sent its share of a backlog once, and not while a block is on its way to it.
-After a halt, a validator on a link of 50 Mbit/s was off duty for 35 s. It is now on duty within 5 s, and the backlog takes about 18 s longer to drain.
+After a halt, a validator on a link of 50 Mbit/s was off duty for 35 s. It is now on duty within 5 s in most runs ([one still failed](#what-still-fails)), and the backlog takes about 20 s longer to drain.
 
 Code: `crates/consensus/src/slow_start.rs`, and `Demand` in `crates/mempool/src/route/mod.rs`. [The size rule](block-size-rule.md) still caps every block.
 
@@ -50,10 +50,17 @@ A steady chain has a limit of three times its load whatever anyone does, and a h
 
 ## The costs
 
-- A backlog of 115,000 took 22 s to drain, where three full blocks took 4. The chain's other validators could have carried those.
+- A backlog of 115,000 took 22 to 26 s to drain, where three full blocks took 4. The chain's other validators could have carried those.
 - A load that jumps from a trickle to 15,000 a second is carried after about twelve blocks if all votes come within 0.27 s, and after 60 if some validator always takes over 0.4 s. A chain that has had under eight blocks with transfers carries it at once.
 - After every validator has restarted, blocks begin at the size of the last one.
 - In a set of over 20 a validator sees only a few votes besides the certificate, so the slowest is mostly unseen. It is then protected only by the growth of a half at most.
+
+## What still fails
+
+On separate machines at `132559b`, `starved-joiner` passed 3 of 3 runs and `only-complete-node-jumps` 2 of 3. In the run that failed, a node refused queries because no peer delivered in time,
+while its link of 50 Mbit/s carried a fill of 2.5 MB a second and the backlog. That is not fixed. The later change from 0.5 to 0.4 s was not aimed at it, and has run only on the shared machine (3 of 3 passed).
+
+A validator that does fall behind on a slow link still fetches the same blocks by several paths.
 
 ## Wrong guesses
 
