@@ -34,7 +34,7 @@ A plan is lines of text with four fields, because a shell loop on each machine m
 
 ## What the first runs showed
 
-Sixty separate machines of one core, 20 million accounts, 50 to 150 ms between sites, and one run each.
+Sixty separate machines of one core, 20 million accounts, 50 to 150 ms between sites, and one run each, unless a row says otherwise.
 
 | Run | Result | Cause |
 |---|---|---|
@@ -44,5 +44,7 @@ Sixty separate machines of one core, 20 million accounts, 50 to 150 ms between s
 | `one-core/return`, at `42e196f` | Duty in 2.5 s, but one returning node took 1.05 times as long to be complete as when it was blank | Not followed. Mending has changed since |
 | `rough`, at `0fbd62f`, another seed | **34 s to duty**, and 18 s for one more. The median was 1.9 s | A vote [waited for a thread of low priority](one-core-cost.md#a-vote-that-waited-for-a-lesser-thread) on a slow machine. The 18 s were not followed |
 | The same run | 9.7 s to duty for a node that restarted with 1.3% of the state | It replayed 20 blocks from witnesses, at about 2 s for six, where a jump would have taken 2 s in all |
+| `one-core/power-cut`, at `132559b`, with 10 of 40 machines | Passed. The largest gap was 2.0 s, and the slowest transfer took 3.2 s | |
+| `one-core/queries`, at `132559b`, with 16 machines | **[Failed](one-core-cost.md#2000-cold-queries-a-second)** | Not found |
 
 A plan cannot allow for a machine that vanishes. One run with exactly f away was void because four more were lost, and the chain halted.

@@ -68,13 +68,13 @@ The third is as fair as the last, but an attacker could keep the first entry cha
 In the last, an outbox moves if one in 64 of its transfers becomes final in four blocks, so that attacker must pay for as many. Its price is that a single transfer behind a gap is parked after up to eight blocks on a busy node, and not four.
 
 [`backlog.toml`](../scenarios/backlog.toml) shows the whole on real nodes: seven validators, a halt of 40 s at 3,000 transfers a second, clients that change nodes after every second request,
-and one sender with 15,000 transfers waiting. The lab's figure `overtaken_ms` is how much longer any transfer waited than was usual for its second. The limit is 6 s. These are single runs, unpinned, at load averages of 60 to 80.
+and one sender with 15,000 transfers waiting. The lab's figure `overtaken_ms` is how much longer any transfer waited than was usual for its second. The limit is 6 s. These are single runs, unpinned, at load averages of 20 to 80.
 
 | | The backlog is gone after | `overtaken_ms` |
 |---|--:|--:|
 | Blocks grow to 20,000 at once, and transfers are parked as before | 10 blocks | 3,300 |
 | Blocks [begin at 4,000](../crates/consensus/src/slow_start.rs). A turn has passed once any later place has become final, and an outbox moves at one in 16 | 23 blocks | **8,800** |
-| The same blocks. A turn has passed once *only* later places become final, and an outbox moves at one in 64. Three seeds | 24 blocks | 3,500; 3,700; 4,500 |
+| The same blocks. A turn has passed once *only* later places become final, and an outbox moves at one in 64. Four seeds | about 24 blocks | 3,500; 3,700; 4,500; 5,700 |
 
 The simulation had passed the second, because its clients never resend. The lab's do, so every outbox has copies all along its line, and one copy that became final through another node made all turns seem past.
 About 3 s of what is left is the burst itself, which fills four blocks. The same burst on a chain without a backlog is final within 2.5 to 4.0 s.

@@ -71,3 +71,7 @@ This change has not been run on separate machines.
 ## 2,000 cold queries a second
 
 `one-core/queries.toml` on one machine, cut to 7 validators with each on a core of its own: the joiner missed none of 118 votes, over 99.95% of the answers were good, and it used 0.36 of its core. That is one run.
+
+**On separate machines it failed** (16 validators, `132559b`, one run that was cut off before its report). For the first 7 s the queries timed out or their connections were reset, and the first vote came after 12.5 s.
+From 22 s on, 71% of the queries were answered within a second. The lab itself asked unevenly, between 550 and 3,200 times a second, so its own machine may have been overloaded too.
+The beginning looks like the [storm of connections](one-core.md#what-failed) seen before, but the cause was not found.
