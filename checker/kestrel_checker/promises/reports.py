@@ -48,7 +48,8 @@ def margin_is_true(evidence: Evidence, verdict: Verdict) -> None:
 
     for line in evidence.honest("status"):
         period, since = evidence.timeline.at(line["t"]), line["t"] - shows_s - REPLY_S
-        if "quorum_margin" not in line["status"] or period.start > since:
+        # A start that is dated before the record was only planned then, and may have come later.
+        if "quorum_margin" not in line["status"] or max(period.start, 0) > since:
             continue
         headers = chain.headers[evidence.head_at(since) : evidence.head_at(line["t"]) + 2]
         down = keys_that_are_down(period.start)
