@@ -85,6 +85,6 @@ fn damaged_archive() -> Target {
         assert!(found.iter().all(|item| written.contains(item)));
         true
     })
-    // A slot's length is believed up to that of the longest record.
+    // A slot's length is believed up to the end of its file.
     .with_slack(4 << 20)
 }

@@ -77,7 +77,8 @@ impl Segment {
 
     /// The record that a slot points at, or `None` if either is damaged.
     pub(super) fn record(&self, height: u64, slot: Slot) -> io::Result<Option<Bytes>> {
-        if slot.len as usize > Record::MAX_SIZE {
+        let end = slot.offset.saturating_add(slot.len.into());
+        if slot.len as usize > Record::MAX_SIZE || end > self.0.metadata()?.len() {
             return Ok(None);
         }
         let mut bytes = vec![0; slot.len as usize];
