@@ -31,6 +31,8 @@ It was of `52f6a3d`. Of 74 bugs 69 were caught, and one run was spoilt because i
 | `serving-is-free`: a request is charged only its deposit | The test looped for ever, which counts as an error | The loop has a bound |
 
 Of the bugs that were added next, `mended-without-hash` survived the simulation, because the store compares the hash a second time. The first comparison now has a test of its own.
+`swallowed-transfer` survived its first test too, and is now caught by one that offers a payment to nodes of every rank.
+All 110 bugs were then caught at `54b5459`, in a run that was shared among 17 machines with `--share`.
 
 The first row is the lesson. A change that made the product safer silently disarmed an attacker in a test, and the test stayed green. Only running the planted bugs shows that, so they must be run again after each large change.
 
