@@ -41,6 +41,13 @@ An entry holds 58 bits of a hash, so it only suggests a block. The node reads th
 damage can make a wrong answer. Each bucket has a checksum, so that a damaged file is not reported as searched. The hash has a random seed
 for each file, because a sender can grind ids.
 
+At first a start checked only each file's header. A random fault run (seed `5b1fe07a/2`, on `0a4d13f`) killed a node about 40 ms after block 64
+became final, as it wrote its first file. After the restart that file answered 17 searches, and the 18th got a retryable 503 with nothing
+under `searched`. Within the next second the node's data grew by 20,480 bytes, as it would if the file had lacked its last five pages and was
+made again. No answer was wrong, but such a refusal could have come at any time in the hour after a crash. Now a start also reads each file's
+last bucket, which ends the file. Syncing and renaming would have done too, at the price of a sync of 7.8 MB on the disk that votes wait for.
+Damage in the middle of a file is still found only by the search that meets it, which is refused.
+
 ## What a miss means
 
 Both refusals carry `searched`. It is a 404 only when the node is current and has searched its whole window, and otherwise the retryable 503.

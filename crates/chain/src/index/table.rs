@@ -99,12 +99,17 @@ pub(super) struct Table {
 }
 
 impl Table {
+    /// Refuses a file that a crash cut short, so that it is made again before a search needs it.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let header = read(&File::open(path)?, 0, HEADER_WORDS)?;
+        let file = File::open(path)?;
+        let header = read(&file, 0, HEADER_WORDS)?;
         let [seed, buckets, ref heights @ .., sum] = header[..] else { unreachable!("67 words") };
         intact(path.extension().is_some_and(|extension| extension == EXTENSION))?;
         intact(sum == checksum(0, &header[..header.len() - 1]))?;
-        Ok(Self { path: path.into(), seed, buckets, heights: heights.into() })
+        let table = Self { path: path.into(), seed, buckets, heights: heights.into() };
+        // The entries of the last bucket end the file.
+        table.entries(&file, buckets - 1)?;
+        Ok(table)
     }
 
     pub fn path(&self) -> &Path {
@@ -117,16 +122,21 @@ impl Table {
 
     /// The heights that may hold `id`.
     pub fn candidates(&self, id: &TransferId) -> io::Result<Vec<u64>> {
-        const MOST: u64 = (BLOCKS * MAX_TRANSFERS) as u64;
-        let (file, wanted) = (File::open(&self.path)?, fingerprint(self.seed, id));
-        let bucket = self.bucket_of(wanted);
-        let listing = read(&file, HEADER_WORDS + bucket * BUCKET_WORDS, BUCKET_WORDS)?;
-        let [first, count, sum] = listing[..] else { unreachable!("three words") };
-        intact(first <= MOST && count <= MOST)?;
-        let entries = read(&file, HEADER_WORDS + self.buckets * BUCKET_WORDS + first, count)?;
-        intact(sum == checksum(self.seed ^ bucket, &entries))?;
+        let wanted = fingerprint(self.seed, id);
+        let entries = self.entries(&File::open(&self.path)?, self.bucket_of(wanted))?;
         let matching = entries.into_iter().filter(|entry| entry & !PLACE == wanted);
         Ok(matching.map(|entry| self.heights[(entry & PLACE) as usize]).collect())
+    }
+
+    /// Reads one bucket, and checks it against its checksum.
+    fn entries(&self, file: &File, bucket: u64) -> io::Result<Vec<u64>> {
+        const MOST: u64 = (BLOCKS * MAX_TRANSFERS) as u64;
+        let listing = read(file, HEADER_WORDS + bucket * BUCKET_WORDS, BUCKET_WORDS)?;
+        let [first, count, sum] = listing[..] else { unreachable!("three words") };
+        intact(first <= MOST && count <= MOST)?;
+        let entries = read(file, HEADER_WORDS + self.buckets * BUCKET_WORDS + first, count)?;
+        intact(sum == checksum(self.seed ^ bucket, &entries))?;
+        Ok(entries)
     }
 
     /// Buckets divide the range of fingerprints evenly and in order.

@@ -118,3 +118,16 @@ async fn a_damaged_table_is_never_reported_as_searched_and_is_made_again() {
         index.finds_all(1..=64).await;
     }
 }
+
+#[tokio::test]
+async fn a_table_that_a_crash_cut_short_is_made_again_before_a_search_misses() {
+    let mut world = world(64);
+    let node = world.start_full(FOLLOWER).await;
+    Running::start(&node, 64).finds_all(1..=64).await;
+    for lost in [1, 4096, 10_200] {
+        let [table] = &tables(&node)[..] else { panic!("64 blocks make one table") };
+        let bytes = fs::read(table).unwrap();
+        fs::write(table, &bytes[..bytes.len() - lost]).unwrap();
+        Running::start(&node, 64).finds_all(1..=64).await;
+    }
+}
