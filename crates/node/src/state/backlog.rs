@@ -2,7 +2,7 @@
 //!
 //! A node answers from such a state and executes the next block on it, so neither waits for the
 //! disk. A crash loses the backlog and nothing else: the blocks are in the archive, and the next
-//! start executes them again.
+//! start executes them again. An incomplete node jumps over them if that would take too long.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;

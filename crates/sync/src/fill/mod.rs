@@ -125,6 +125,15 @@ struct Chunk {
     origin: Origin,
 }
 
+impl Chunk {
+    /// Whether asking for `position` as well would fetch something twice. A larger chunk of the lap
+    /// does not count: perhaps no peer can serve it, and its parts must still be foraged.
+    fn precludes(&self, position: Position) -> bool {
+        position.contains(&self.id.position)
+            || (self.origin == Origin::Forage && self.id.position.contains(&position))
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Origin {
     /// The lap waits for it, so that what is held is of one piece and can be offered.
@@ -258,9 +267,9 @@ impl Fill {
         for &id in &survey.missing {
             let Some(plan) = &self.plan else { return };
             let want = plan.levels(id.position).map_or(leaves, Want::Levels);
-            let overlaps = |other: &Position| id.position.contains(other);
             let queued = self.queue.iter().chain(&self.forage.queue);
-            if !self.flights.keys().chain(queued.map(|chunk| &chunk.id.position)).any(overlaps) {
+            let mut known = self.flights.values().map(|flight| &flight.chunk).chain(queued);
+            if !known.any(|chunk| chunk.precludes(id.position)) {
                 let few_chunks = NEARLY_DONE.1 / (id.position.depth() as f64).exp2();
                 let is_awaited =
                     want != leaves || 1.0 - survey.progress < NEARLY_DONE.0.max(few_chunks);

@@ -45,6 +45,26 @@ fn a_lap_that_nobody_serves_stays_at_the_beginning_of_its_part() {
 }
 
 #[test]
+fn a_lap_of_small_chunks_leaves_out_what_is_being_foraged() {
+    let (now, at) = (Instant::now(), |part, depth| Position::of(&Key([part; 32]), depth));
+    let mut fill = Fill::new(now, Key([0; 32]), Arc::new(Background::default().job(1)));
+    fill.on_size(now, Some(19.0), 0);
+    let plan = fill.plan.as_mut().unwrap();
+    while plan.leaves().is_none() {
+        plan.next_pass();
+    }
+    let survey = |positions: &[Position]| {
+        let ids = positions.iter().map(|&position| NodeId { position, hash: TARGET.root });
+        let missing = ids.collect();
+        Some(Survey { target: TARGET, missing, next: None, salvage: false, progress: 0.0 })
+    };
+    fill.on_forage(now, survey(&[at(8, 7)]));
+    fill.on_survey(now, survey(&[at(7, 10), at(8, 10), at(9, 10), at(10, 10)]));
+    let queued = fill.queue.iter().chain(&fill.forage.queue).map(|chunk| chunk.id.position);
+    assert_eq!(queued.collect::<Vec<_>>(), [at(7, 10), at(10, 10), at(8, 7)]);
+}
+
+#[test]
 fn a_lap_goes_back_over_the_end_of_the_key_space_and_never_forward() {
     let (start, at) = (Key([200; 32]), |part| Position::of(&Key([part; 32]), 12));
     let mut plan = Plan::new(24.0, start);
