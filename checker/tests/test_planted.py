@@ -271,32 +271,6 @@ def test_a_store_that_is_opening_hides_no_loss(story, restarts, fill_after, brok
     assert story.broken() == broken
 
 
-@pytest.mark.parametrize(
-    ("fill", "unwritten", "how", "first_final", "is_jump"),
-    [
-        (0.5, 5, "crash", 0, True),
-        (1.0, 5, "crash", 0, False),
-        (0.5, 1, "crash", 0, False),
-        (0.5, 5, "clean", 0, False),
-        (0.5, 5, "crash", 4, False),
-    ],
-)
-def test_only_a_jump_over_unwritten_blocks_lowers_the_fill_at_one_height(
-    story, fill, unwritten, how, first_final, is_jump
-):
-    finals = [x["event"] for x in story.lines if x.get("event", {}).get("type") == "final"]
-    event = next(it for it in finals if it["height"] == story.head.height - first_final)
-    restart(story, JOINER, "wipe")
-    story.status(JOINER, fill=fill)
-    story.last("status")["status"]["unwritten_blocks"] = unwritten
-    story.kill(JOINER, how)
-    story.start([JOINER])
-    story.note("event", node=JOINER, event=event)
-    story.status(JOINER, fill=0.0)
-    story.block()
-    assert story.broken() == (set() if is_jump else {"keeps-state"})
-
-
 def test_pruning_that_takes_a_live_node_unnoticed(story):
     story.audit(0, last_reply=REFUSAL)
     assert story.broken() == {"true-complete"}

@@ -34,8 +34,6 @@ class Change:
 def verified_state_is_kept(evidence: Evidence, verdict: Verdict) -> None:
     """Only skipped blocks or a harmed disk may lower `fill`: no restart, power cut or pruning."""
     for change in _changes(evidence):
-        if change.skipped and min(change.skipped) <= change.earlier["status"]["height"]:
-            verdict.count("restarts excused since a jump passed over unwritten blocks")
         if change.harmed or change.skipped:
             continue
         before, now = change.earlier["status"], change.line["status"]
@@ -127,24 +125,7 @@ def _changes(evidence: Evidence) -> Iterator[Change]:
         harmed = wiped or condition.harmed > earlier["t"] or condition.flipped
         heights = range(earlier["status"]["height"] + 1, line["status"]["height"] + 1)
         skipped = [at for at in heights if at not in executed[line["node"], condition.harmed]]
-        skipped += _unwritten_and_skipped(evidence, earlier, line)
         yield Change(earlier, line, earlier["t"] < condition.started, harmed, skipped)
-
-
-def _unwritten_and_skipped(evidence: Evidence, earlier: dict, line: dict) -> list[int]:
-    """The blocks that a crash took from an incomplete node's backlog, if it then jumped over them.
-
-    The jump shows as a new process whose first final block is the last one of the old process.
-    """
-    node, before = line["node"], earlier["status"]
-    unwritten, started = before.get("unwritten_blocks", 0), evidence.timeline.of(line).started
-    if unwritten < 2 or before["complete"] or earlier["t"] > started:
-        return []
-    crashed = any(p.nodes[node].crashed for p in evidence.timeline.between(earlier["t"], started))
-    finals = (x for x in evidence.record["final"] if x["node"] == node and x["t"] > started)
-    if not crashed or next(finals, {}).get("height") != before["height"]:
-        return []
-    return list(range(before["height"] - unwritten + 1, before["height"] + 1))
 
 
 def _may_be_opening(evidence: Evidence, earlier: dict, line: dict) -> bool:
