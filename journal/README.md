@@ -44,7 +44,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 | [Peers that lure](luring-peers.md) | A claim of being idle draws no requests, and a slow witness is raced one stripe at a time |
 | [A herd of validators](herds.md) | Servers say what they send, and joiners even it out. Its fixed rate is replaced |
 | [A crowd of followers](swarm.md) | Validators give a crowd a fixed rate. Followers pass on blocks, witnesses and the state |
-| [Kestrel's own size](kestrel-scale.md) | 1.5 billion accounts, mostly computed from a seed. The target at 15,000 transfers a second is missed |
+| [Kestrel's own size](kestrel-scale.md) | 1.5 billion accounts, mostly computed from a seed. The target at 15,000 transfers a second was missed then, and is met since hints |
 | [Finding the head](finding-the-head.md) | The head is verified two round trips after the start |
 | [Current without a clock](current-without-a-clock.md) | Only a poll with a nonce makes a node current. A few validators poll on behalf of all |
 | [A quorum in every poll](quorum-polls.md) | With f + 1, one liar kept a validator answering from an old chain. A chain without a quorum now answers only as stale |

@@ -38,7 +38,7 @@ rest. Each row is one run, and reading ahead and hints arrived over the same com
 | `394574b` | The best rate of four, times 0.9 s. Full blocks until there are four samples. Halve after 12 failed views | **Collapse: 0.18 to 0.45 blocks a second.** Leaders took over 1.2 s to build 40,000 transfers and lost their turns, so there were no samples, and nothing shrank for 18 s at a time |
 | `399223a` | The first sample counts. Halve from the fourth timeout in a row | With hints, 1.05 blocks a second and all of the load. In two more runs, behind a backlog, 0.63 to 0.83: blocks swung between 8,000 and 40,000, and 15 to 20% of the joiners' votes were late |
 | `24cea0c` | A sample suggests at most 1.5 times its size, and 1.1 times while any was late. The quorum has 0.75 s | **1.00 blocks a second and all of the load**, with every vote of four joiners on time. But with 250 million real accounts on disk and four filling joiners, 0.73 a second, in blocks of up to 40,000 |
-| `b91b59c` | A block is also late if it follows its parent by over 1.2 s | Not yet measured |
+| `b91b59c` | A block is also late if it follows its parent by over 1.2 s | With those real accounts, 0.999 blocks a second and all of the load. [A slow start](slow-start.md) was added later |
 
 ## Wrong guesses
 

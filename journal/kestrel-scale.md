@@ -2,7 +2,7 @@
 
 **The target.** A joiner on 4 cores and 1 Gbit/s joins 1.5 billion accounts at 15,000 transfers a second, is on duty within 5 s, and votes on time in 99% of 300 blocks.
 
-**It is still missed**, by less. In the last two runs the joiner was on duty after 2.8 and 3.6 s, but only 96% and 95% of its votes were on time, and the chain carried 14,300 and 14,500 transfers a second at 0.91 blocks a second.
+**This entry is from before [hints](hints.md) and [the present store](store-cells.md), which [meet the target](../docs/benchmarks.md#at-the-real-size).** At the time it was missed. In the last two runs the joiner was on duty after 2.8 and 3.6 s, but only 96% and 95% of its votes were on time, and the chain carried 14,300 and 14,500 transfers a second at 0.91 blocks a second.
 At first it was 72%, with no 30 in a row, at 11,900 and 0.70. [The later runs](#the-later-runs) come after the first six.
 A real state of 100 million accounts on disk passes through to `complete`.
 
