@@ -14,14 +14,14 @@ mod qmdb;
 mod attack;
 #[path = "../../../crates/lab/src/local/child.rs"]
 mod child;
-#[allow(dead_code)]
-#[path = "../../../crates/lab/src/links/mod.rs"]
-mod links;
+#[allow(dead_code, unused_imports)]
+#[path = "../../../crates/lab/src"]
+mod lab {
+    pub mod links;
+    pub mod scenario;
+}
 #[path = "../../../crates/lab/src/bench/state/meter.rs"]
 mod meter;
-#[allow(dead_code, unused_imports)]
-#[path = "../../../crates/lab/src/scenario/mod.rs"]
-mod scenario;
 #[path = "../../../crates/lab/src/bench/state/workload.rs"]
 mod workload;
 
@@ -34,6 +34,7 @@ use clap::{Parser, Subcommand, ValueEnum};
 use serde::{Deserialize, Serialize};
 
 use self::child::Confine;
+use self::lab::{links, scenario};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
