@@ -6,7 +6,8 @@ to be in both.
 
 from .chain import Chain
 from .evidence import Evidence
-from .promises import JUDGES, TIMED_JUDGES
+from .parallel import spread
+from .promises import JUDGES, JUDGES_OF_EACH_NODE, TIMED_JUDGES
 from .record import Record
 from .replay import Replay
 from .timeline import Timeline
@@ -20,6 +21,17 @@ def check(record: Record, *, timed: bool = True, workers: int = 1) -> Verdict:
     replay = Replay(record, chain, verdict, workers)
     evidence = Evidence(record, Timeline(record), chain, replay)
     verdict.count("faults", evidence.timeline.faults)
-    for judge in JUDGES + (TIMED_JUDGES if timed else []):
-        judge(evidence, verdict)
+
+    groups = [evidence.about(record.nodes[first::workers]) for first in range(workers)]
+    cases = [(judge, evidence) for judge in JUDGES + (TIMED_JUDGES if timed else [])]
+    cases += [(judge, group) for judge in JUDGES_OF_EACH_NODE for group in groups]
+    for part in spread(_hear, cases, workers):
+        verdict.add(part)
+    replay.compare_with_headers(verdict)
+    return verdict
+
+
+def _hear(case: tuple) -> Verdict:
+    (judge, evidence), verdict = case, Verdict()
+    judge(evidence, verdict)
     return verdict

@@ -1,6 +1,7 @@
 """`python -m kestrel_checker DIR`: exits with 0 if every promise was kept, and 1 if not."""
 
 import argparse
+import gc
 import json
 import os
 import sys
@@ -18,6 +19,8 @@ def main() -> int:
     parser.add_argument("--filler", type=int, help="computed accounts that the record omits")
     options = parser.parse_args()
 
+    # Nearly everything lives to the end, so looking for cycles in it only takes time.
+    gc.disable()
     record = Record.read(options.folder / "record.jsonl.gz")
     record.filler = options.filler or record.filler
     verdict = check(record, timed=not options.untimed, workers=options.workers)

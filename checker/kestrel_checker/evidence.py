@@ -1,7 +1,8 @@
 """All that a judge of a promise may look at."""
 
 from bisect import bisect_right
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
+from copy import copy
 from functools import cache
 from itertools import accumulate
 from math import inf
@@ -25,6 +26,7 @@ REPLY_S = 2.0
 class Evidence:
     def __init__(self, record: Record, timeline: Timeline, chain: Chain, replay: Replay) -> None:
         self.record, self.timeline, self.chain, self.replay = record, timeline, chain, replay
+        self._nodes: Container[int] = record.nodes
         self._statuses = record.by_node("status")
         #: The first sight anywhere of each block, by its hash in hex.
         self.first_sight: dict[str, dict] = {}
@@ -34,15 +36,23 @@ class Evidence:
         finals = list(self.honest("final"))
         self._final_times = [event["t"] for event in finals]
         self._heads = list(accumulate((event["height"] for event in finals), max))
+        self._any_heads = list(accumulate((event["height"] for event in record["final"]), max))
         self._proposals = chain.proposals()
         self._new_keys: dict[tuple[int, float], bytes] = {}
         self._find_new_keys()
         # It looks at every node, and is asked again for every node.
         self.leader_of = cache(self.leader_of)
 
+    def about(self, nodes: Container[int]) -> "Evidence":
+        """The same, but `honest` gives only the lines of those nodes."""
+        narrowed = copy(self)
+        narrowed._nodes = nodes
+        return narrowed
+
     def honest(self, kind: str) -> Iterator[dict]:
         """The lines of one kind, less those from nodes that were told to misbehave."""
-        return (line for line in self.record[kind] if self.timeline.of(line).honest)
+        lines = (line for line in self.record[kind] if line["node"] in self._nodes)
+        return (line for line in lines if self.timeline.of(line).honest)
 
     def head_at(self, time: float) -> int:
         """The newest height that any honest node had called final."""
@@ -56,7 +66,8 @@ class Evidence:
 
     def told_of(self, height: int, time: float) -> dict[int, float]:
         """The nodes that had called that height or a later one final, and when each last did."""
-        said = self.record["final"][: bisect_right(self.record["final"], time, key=_time)]
+        finals, first = self.record["final"], bisect_right(self._any_heads, height - 1)
+        said = finals[first : bisect_right(finals, time, key=_time)]
         return {event["node"]: event["t"] for event in said if event["height"] >= height}
 
     def is_incomplete(self, line: dict) -> bool:

@@ -1,7 +1,7 @@
 """The accounts of a test network, which a record names by number (docs/record.md)."""
 
 from dataclasses import dataclass
-from functools import cache
+from functools import lru_cache
 
 from nacl.bindings import crypto_sign, crypto_sign_seed_keypair
 
@@ -46,6 +46,6 @@ def _derive(kind: bytes, seed: str, number: int) -> bytes:
     return sha256(b"kestrel/testnet/", kind, b"/", u64(number), seed.encode())
 
 
-@cache
+@lru_cache(maxsize=2**18)
 def _key_pair(seed: str, number: int) -> tuple[bytes, bytes]:
     return crypto_sign_seed_keypair(_derive(b"account", seed, number))

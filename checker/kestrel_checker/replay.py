@@ -1,15 +1,15 @@
 """Executes the final blocks from genesis, and holds their bodies and roots against the headers."""
 
+import itertools
 from bisect import bisect_right
-from collections import defaultdict
-from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
+from collections.abc import Sequence
 from functools import partial
 from math import inf
-from multiprocessing import get_context
 
 from . import trie
 from .chain import Chain
 from .ledger import MAX_TRANSFERS, body_digest
+from .parallel import spread
 from .population import Payment, Population
 from .record import Record
 from .verdict import Verdict
@@ -50,25 +50,34 @@ class Replay:
             self.sent.update(enumerate(map(tuple, batch["transfers"]), batch["first"]))
             self.flaws.update((batch["first"] + index, flaw) for index, flaw in batch["flaws"])
 
+        def body(line: dict) -> bytes:
+            payments = (self.sent[serial] for serial in line["transfers"])
+            chain_id = chain.genesis.chain_id
+            return body_digest([self.population.sign(chain_id, payment) for payment in payments])
+
+        # Signing everything again takes longest, so it goes on beside the replay and the judges.
+        lines = record["block"][: chain.height]
+        known = itertools.takewhile(lambda line: _were_sent(line["transfers"]), lines)
+        self._bodies = spread(body, list(known), workers)
+        self._headers, self._workers = chain.headers, workers
+
         #: By height.
         self.blocks: list[list[Payment]] = [[]]
         self._newest_due = [-inf]
-        self._past: dict[int, list[tuple[int, Account]]] = defaultdict(list)
+        self._past: dict[int, list[tuple[int, Account]]] = {}
         try:
-            for line in record["block"][: chain.height]:
+            for line in lines:
                 self._execute(line["transfers"])
         except Invalid as why:
             verdict.breaks("valid-blocks", f"block {len(self.blocks)} {why}")
         verdict.count("transfers", len(self.final))
 
-        many = partial(ProcessPoolExecutor, mp_context=get_context("forkserver"))
-        with (many if workers > 1 else ThreadPoolExecutor)(workers) as pool:
-            sign = partial(_body, self.population, chain.genesis.chain_id)
-            bodies, roots = pool.map(sign, self.blocks), [] if self.is_huge else self._roots(pool)
-            for header, body in zip(chain.headers, bodies):
-                if header.body != body:
-                    verdict.breaks("valid-blocks", f"block {header.height} has another body")
-        for header, root in zip(chain.headers, roots):
+    def compare_with_headers(self, verdict: Verdict) -> None:
+        for header, body in zip(self._headers[1:], self._bodies):
+            if header.body != body:
+                verdict.breaks("valid-blocks", f"block {header.height} has another body")
+        roots = [] if self.is_huge else self._roots()
+        for header, root in zip(self._headers, roots):
             if header.state_root != root:
                 verdict.breaks("own-root", f"final block {header.height} has a wrong root")
         verdict.count("roots", len(roots))
@@ -100,50 +109,61 @@ class Replay:
 
     def _execute(self, serials: list) -> None:
         changed: dict[int, Account] = {}
+        pasts, fees, founders = self._past, self._fees, self.population.accounts
+        untouched = self.population.balance, 0
 
         def read(number: int) -> Account | None:
             if account := changed.get(number):
                 return account
-            return past[-1][1] if (past := self._past.get(number)) else self.account(number, 0)
+            if past := pasts.get(number):
+                return past[-1][1]
+            return untouched if number < founders else None
 
         require(len(serials) <= MAX_TRANSFERS, "holds too many transfers")
-        for serial in serials:
-            require(isinstance(serial, int), "holds a transfer that nobody sent, or holds it again")
-            require(self.flaws.get(serial) != "signature", "holds a forged transfer")
-            sender, receiver, amount, nonce = self.sent[serial]
-            balance, due = read(sender) or (0, 0)
-            cost = amount + self._fees.transfer + (0 if read(receiver) else self._fees.account)
+        require(_were_sent(serials), "holds a transfer that nobody sent, or holds it again")
+        require("signature" not in map(self.flaws.get, serials), "holds a forged transfer")
+        payments = [self.sent[serial] for serial in serials]
+        for sender, receiver, amount, nonce in payments:
+            (balance, due), paid = read(sender) or (0, 0), read(receiver)
+            cost = amount + fees.transfer + (0 if paid else fees.account)
             require(nonce == due and amount >= 1 and cost <= balance, "holds an invalid transfer")
             changed[sender] = balance - cost, nonce + 1
-            balance, nonce = read(receiver) or (0, 0)
+            balance, nonce = changed[sender] if receiver == sender else paid or (0, 0)
             changed[receiver] = balance + amount, nonce
-        self.final.update(dict.fromkeys(serials, self.height + 1))
+        height = self.height + 1
+        self.final.update(dict.fromkeys(serials, height))
         self._newest_due.append(max([self._newest_due[-1], *map(self._due.get, serials)]))
-        self.blocks.append([self.sent[serial] for serial in serials])
+        self.blocks.append(payments)
         for number, account in changed.items():
-            self._past[number].append((self.height, account))
+            pasts.setdefault(number, []).append((height, account))
 
-    def _roots(self, pool: Executor) -> list[bytes]:
-        everyone, touched = range(self.population.accounts), list(self._past)
+    def _roots(self) -> list[bytes]:
+        population, touched = self.population, list(self._past)
+        everyone = _in_jobs(range(population.accounts))
         founders = [bytearray() for _ in range(SHARDS)]
-        for shards in pool.map(partial(_sharded_keys, self.population), _in_jobs(everyone)):
+        for shards in spread(partial(_sharded_keys, population), everyone, self._workers):
             for shard, keys in zip(founders, shards):
                 shard += keys
 
         changes = [{} for _ in range(SHARDS)]
-        keys = pool.map(self.population.key, touched, chunksize=ACCOUNTS_A_JOB // 10)
-        for number, key in zip(touched, keys):
+        keys = spread(lambda job: list(map(population.key, job)), _in_jobs(touched), self._workers)
+        for number, key in zip(touched, itertools.chain.from_iterable(keys)):
             changes[key[0]][key] = self._past[number]
-        histories = pool.map(partial(_shard_history, self.population.balance), founders, changes)
-        return trie.roots(list(histories), self.height)
+
+        def history(shard: int) -> trie.History:
+            return _shard_history(population.balance, founders[shard], changes[shard])
+
+        return trie.roots(list(spread(history, range(SHARDS), self._workers)), self.height)
 
 
-def _in_jobs(numbers: range) -> list[range]:
-    return [numbers[first : first + ACCOUNTS_A_JOB] for first in numbers[::ACCOUNTS_A_JOB]]
+def _were_sent(transfers: list) -> bool:
+    """The record writes out any transfer that has no serial."""
+    return set(map(type, transfers)) <= {int}
 
 
-def _body(population: Population, chain_id: bytes, payments: list[Payment]) -> bytes:
-    return body_digest([population.sign(chain_id, payment) for payment in payments])
+def _in_jobs(numbers: Sequence[int]) -> list[Sequence[int]]:
+    firsts = range(0, len(numbers), ACCOUNTS_A_JOB)
+    return [numbers[first : first + ACCOUNTS_A_JOB] for first in firsts]
 
 
 def _sharded_keys(population: Population, numbers: range) -> list[bytearray]:

@@ -102,6 +102,10 @@ class Period:
     def troubled(self) -> bool:
         return any(node.troubled for node in self.nodes)
 
+    @cached_property
+    def has_liars(self) -> bool:
+        return any(node.active and not node.honest for node in self.nodes)
+
     def peers(self, node: int) -> dict[int, Condition]:
         """The other nodes that can hear a request from this one, and whose reply reaches it."""
         return {
@@ -113,7 +117,14 @@ class Period:
 
     def useful_peers(self, node: int) -> list[int]:
         """Those from which the node might get state."""
-        return [peer for peer, other in self.peers(node).items() if not other.withholds_state]
+        if node not in self._useful_peers:
+            peers = self.peers(node).items()
+            self._useful_peers[node] = [peer for peer, other in peers if not other.withholds_state]
+        return self._useful_peers[node]
+
+    @cached_property
+    def _useful_peers(self) -> dict[int, list[int]]:
+        return {}
 
 
 class Timeline:

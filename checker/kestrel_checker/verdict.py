@@ -31,6 +31,12 @@ class Verdict:
     def breaks(self, promise: str, how: str) -> None:
         self.broken[promise].append(how)
 
+    def add(self, other: "Verdict") -> None:
+        self.counts.update(other.counts)
+        self.recoveries += other.recoveries
+        for promise, hows in other.broken.items():
+            self.broken[promise] += hows
+
     def to_json(self) -> dict:
         broken = {name: hows[:100] for name, hows in self.broken.items()}
         return {"checked": self.counts, "broken": broken, "recoveries": self.recoveries}

@@ -2,13 +2,13 @@
 
 from . import answers, fates, payments, recovery, reports, saved, stamps, state, votes
 
+#: The costly ones, which need to see only one node's lines at a time.
+JUDGES_OF_EACH_NODE = [votes.signatures_hold, answers.answers_are_right]
 JUDGES = [
-    votes.signatures_hold,
     votes.roots_are_computed,
     votes.blocks_are_synced_first,
     votes.no_vote_contradicts_another,
     votes.old_disks_catch_up,
-    answers.answers_are_right,
     answers.heights_are_final,
     answers.answers_are_fresh,
     answers.ready_is_true,

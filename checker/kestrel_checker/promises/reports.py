@@ -4,6 +4,7 @@ from collections import defaultdict
 from functools import cache
 
 from ..evidence import REPLY_S, SLACK_S, Evidence, who
+from ..ledger import ValidatorSet
 from ..timeline import Period
 from ..verdict import Verdict
 
@@ -46,22 +47,29 @@ def margin_is_true(evidence: Evidence, verdict: Verdict) -> None:
         down = (node for node, condition in enumerate(period.nodes) if not condition.active)
         return {evidence.vote_key(node, start) for node in down} if _is_plain(period) else None
 
+    @cache
+    def bounds(start: float, first: int, last: int) -> tuple[ValidatorSet, int, int] | None:
+        """The set, and how few and how many of it can have signed from one height to another."""
+        headers, down = chain.headers[first : last + 1], keys_that_are_down(start)
+        if down is None or not headers:
+            return None
+        epochs = {(header.height + 1) // chain.genesis.epoch_blocks for header in headers}
+        signers, *others = {chain.set_of(epoch) for epoch in epochs | {headers[0].epoch}}
+        signing = [voters[header.digest.hex()] for header in headers[1:]]
+        least = len(signers.vote_keys.intersection(*signing)) if signing else 0
+        return None if others else (signers, least, len(signers.vote_keys - down))
+
     for line in evidence.honest("status"):
         period, since = evidence.timeline.at(line["t"]), line["t"] - shows_s - REPLY_S
         # A start that is dated before the record was only planned then, and may have come later.
         if "quorum_margin" not in line["status"] or max(period.start, 0) > since:
             continue
-        headers = chain.headers[evidence.head_at(since) : evidence.head_at(line["t"]) + 2]
-        down = keys_that_are_down(period.start)
-        if down is None or line["t"] > evidence.record.finish:
+        if line["t"] > evidence.record.finish or line["status"]["height"] is None:
             continue
-        epochs = {(header.height + 1) // chain.genesis.epoch_blocks for header in headers}
-        signers, *others = {chain.set_of(epoch) for epoch in epochs | {headers[0].epoch}}
-        if others or line["status"]["height"] is None:
+        known = bounds(period.start, evidence.head_at(since), evidence.head_at(line["t"]) + 1)
+        if known is None:
             continue
-        signing = [voters[header.digest.hex()] for header in headers[1:]]
-        least = len(signers.vote_keys.intersection(*signing)) if signing else 0
-        most, margin = len(signers.vote_keys - down), line["status"]["quorum_margin"]
+        (signers, least, most), margin = known, line["status"]["quorum_margin"]
         verdict.count("margins")
         verdict.count("margins beside validators that were down", most < len(signers.members))
         if margin is None and least >= signers.quorum:

@@ -137,6 +137,6 @@ def _is_undisturbed(evidence: Evidence, change: Change) -> bool:
     """Whether all that came meanwhile can have been true, asked for once, and stored in time."""
     node = change.line["node"]
     periods = evidence.timeline.between(change.earlier["t"] - SLACK_S, change.line["t"] + SLACK_S)
-    lies = any(other.active and not other.honest for p in periods for other in p.nodes)
+    lies = any(period.has_liars for period in periods)
     crashes = any(p.nodes[node].crashed for p in periods if p.start > change.earlier["t"])
     return not (lies or crashes or any(period.troubled for period in periods))
