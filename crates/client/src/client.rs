@@ -7,14 +7,12 @@ use reqwest::{Certificate, RequestBuilder, Response, Url, header::CONTENT_TYPE, 
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
+use crate::params::MAX_REPLY_BYTES;
 use crate::{
     AccountAnswer, AccountQuery, ApiError, BlockAnswer, BlockPayments, ChangeAccepted, Error,
     ErrorCode, Events, Handovers, Overview, Status, Submitted, TransferFate, Validators,
     nodes::PAUSES,
 };
-
-/// A few times the largest block in JSON. A hostile node can make a client hold no more.
-pub(crate) const MAX_REPLY_BYTES: usize = 32 << 20;
 
 /// A connection to one node's API. Clones share their sockets.
 #[derive(Clone, Debug)]

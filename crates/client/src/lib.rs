@@ -25,6 +25,7 @@ mod client;
 mod error;
 mod events;
 mod nodes;
+mod params;
 mod payment;
 mod types;
 mod verify;

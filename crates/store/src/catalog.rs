@@ -2,12 +2,8 @@
 
 use std::collections::VecDeque;
 
+use crate::params::{MAX_STAGED_VERSIONS, VERSIONS_WITH_WITNESSES};
 use crate::version::Version;
-
-/// How many versions behind the head still remember their child's witness.
-const RECENT: usize = 3;
-/// Staged versions that can be found by their root. Any more live only as long as their handles.
-const MOST_STAGED: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct Catalog {
@@ -28,7 +24,7 @@ impl Catalog {
     }
 
     pub fn stage(&mut self, version: Version) {
-        if self.staged.len() == MOST_STAGED {
+        if self.staged.len() == MAX_STAGED_VERSIONS {
             self.staged.remove(0);
         }
         self.staged.push(version);
@@ -42,7 +38,7 @@ impl Catalog {
         let mut gone: Vec<_> = self.kept.drain(..self.kept.len() - keep).collect();
         gone.extend(self.staged.extract_if(.., |staged| !staged.descends_from(&head)));
         self.kept.push_back(head);
-        if let Some(old) = self.kept.iter().nth_back(RECENT + 1) {
+        if let Some(old) = self.kept.iter().nth_back(VERSIONS_WITH_WITNESSES + 1) {
             old.forget_witnesses();
         }
         gone

@@ -16,8 +16,6 @@ const PATCH: u8 = 64;
 const STUB: u8 = 254;
 
 const CHECKSUM_BYTES: usize = 4;
-/// No leaf or stub takes more.
-pub(crate) const MOST_ENTRY_BYTES: usize = 67;
 
 /// A decoded cell.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

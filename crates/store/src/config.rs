@@ -2,8 +2,10 @@
 
 use kestrel_trie::{Fringe, Position};
 
-use crate::cell::MOST_ENTRY_BYTES;
-use crate::tree::index;
+use crate::params::{
+    ENTRY_BYTES, LARGE_CELL_BYTES, MAX_EDIT_BYTES, RESTORED_VERSIONS, SMALL_CELL_BYTES,
+    TREE_NODE_BYTES,
+};
 
 /// How much a store keeps.
 #[derive(Clone, Copy, Debug)]
@@ -31,33 +33,10 @@ impl Default for Config {
     }
 }
 
-/// A subtree of so few bytes is always one cell. That is about 23 leaves.
-const SMALL_CELL_BYTES: usize = 900;
-/// A subtree of more never is, so that keys ground into one cell cannot make it slow to check.
-const LARGE_CELL_BYTES: usize = 5120;
-/// A cell whose edits come to more is written anew, so that they cannot make it slow to read.
-const MOST_EDIT_BYTES: usize = 1400;
-/// As they pass this, those that later ones override are dropped from memory.
-pub(crate) const MANY_EDIT_BYTES: usize = MOST_EDIT_BYTES / 4 * 3;
-/// Bytes merged for each byte logged. The log then holds this fraction of the state, and a restart
-/// reads that much.
-pub(crate) const MERGE_PACE: u64 = 12;
-/// A restart brings back so many versions behind the head. Each costs a replay with hashing.
-const RESTORED_VERSIONS: usize = 16;
-
-/// About what a leaf without its value, or a stub, takes in a cell.
-const ENTRY_BYTES: usize = 33;
-
-// A cell's length is stored in 15 bits. The longest is an overfull one with all the edits that it
-// may take, below one more stub, where each entry is as long as can be.
-const _: () = assert!(
-    (LARGE_CELL_BYTES / 4 * 5 / ENTRY_BYTES + 1) * MOST_ENTRY_BYTES + MOST_EDIT_BYTES < 32_000
-);
-
 impl Config {
     /// The depth at which the hashes of the cells would take half of the memory.
     fn affordable_depth(&self) -> usize {
-        let cells = self.memory_bytes / 2 / (2 * size_of::<index::Node>() as u64);
+        let cells = self.memory_bytes / 2 / (2 * TREE_NODE_BYTES as u64);
         cells.max(1).ilog2() as usize
     }
 
@@ -74,7 +53,7 @@ impl Config {
 
     /// Whether a cell with a base of so many bytes may have so many bytes of edits.
     pub(crate) fn takes_edits(&self, base: usize, edits: usize, cell: Position) -> bool {
-        edits <= MOST_EDIT_BYTES && base <= self.overfull_bytes(cell.depth())
+        edits <= MAX_EDIT_BYTES && base <= self.overfull_bytes(cell.depth())
     }
 
     /// Whether these leaves and stubs are to be one cell. A branch is never undone, so a cell with

@@ -5,8 +5,7 @@ use std::io;
 
 use rayon::prelude::*;
 
-const MOST_THREADS: usize = 8;
-const LEAST_SHARED_RECORDS: usize = 256;
+use crate::params::{MAX_THREADS, MIN_SHARED_RECORDS};
 
 /// Says whether the present thread is one of several that share a piece of work.
 #[derive(Clone, Copy)]
@@ -29,7 +28,7 @@ impl Cores {
 
     /// One core, if so many records are too few to share.
     pub fn for_records(self, count: usize) -> Self {
-        Self { are_several: self.are_several && count >= LEAST_SHARED_RECORDS }
+        Self { are_several: self.are_several && count >= MIN_SHARED_RECORDS }
     }
 
     /// What `side` makes of 0 and of 1.
@@ -58,5 +57,5 @@ pub(crate) fn pool(threads: usize) -> io::Result<rayon::ThreadPool> {
 
 fn affordable(threads: usize) -> usize {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    threads.min(cores).clamp(1, MOST_THREADS)
+    threads.min(cores).clamp(1, MAX_THREADS)
 }

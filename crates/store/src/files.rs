@@ -17,9 +17,7 @@ use twox_hash::XxHash3_64;
 use crate::config::Config;
 use crate::disk::{Disk, File};
 use crate::error::{Error, Result};
-
-/// New cells go to heaps for at most 2 to this power ranges of keys.
-const MOST_STRIPE_LEVELS: u32 = 4;
+use crate::params::MAX_STRIPE_LEVELS;
 
 /// The name of a file. Runs sort from the oldest to the newest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -225,7 +223,7 @@ impl Files {
     ) -> Result<Extent> {
         let mut list = self.list.lock();
         let heaps = (list.bytes / config.heap_bytes() / 4).max(1);
-        let depth = heaps.ilog2().min(MOST_STRIPE_LEVELS) as usize;
+        let depth = heaps.ilog2().min(MAX_STRIPE_LEVELS) as usize;
         let stripe =
             (position.ancestor(if position.depth() >= depth { depth } else { 0 }), lifetime);
         let with_room = |number: &u32| {

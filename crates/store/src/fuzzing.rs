@@ -59,7 +59,7 @@ pub fn records(mut records: &[u8]) -> Option<()> {
             height: 0,
             root: Hash::EMPTY,
             missing: Share::ALL,
-            salvage: false,
+            has_stale_state: false,
             suspect: false,
         };
         let (frame, mode) = (Frame::new(header, batch.clone(), &[]), Mode::Live { floor: 0 });

@@ -43,12 +43,13 @@
 //!
 //! From the bottom up, each using only those before it:
 //!
-//! 1. `disk` and `files` keep bytes, and `cores` shares work between threads.
+//! 1. `params` and `config` give the sizes, `disk` and `files` keep bytes, and `cores` shares
+//!    work between threads.
 //! 2. `cell` and `log` are the formats of a cell and of a change.
 //! 3. `tree` is all that is in memory, and `run` is a subtree of it in a file.
 //! 4. `read` cuts fragments out of it, `draft` works out a change's records, and `merge` makes a
 //!    new run. None of them changes what a reader sees.
-//! 5. `writer` commits a draft to the log and the tree, and `recover` does so again after a restart.
+//! 5. `commit` writes a draft to the log and the tree, and `recover` does so again after a restart.
 //! 6. `version` and `catalog` keep the versions, and `api` has the public calls and takes the locks.
 //!
 //! `docs/store-files.md` says when a file may be deleted, and what a recovery relies on.
@@ -56,6 +57,7 @@
 mod api;
 mod catalog;
 mod cell;
+mod commit;
 mod config;
 mod cores;
 mod disk;
@@ -68,14 +70,14 @@ pub mod fuzzing;
 pub mod layout;
 mod log;
 mod merge;
+mod params;
 mod read;
 mod recover;
 mod run;
+mod selection;
 mod share;
 mod tree;
 mod version;
-mod want;
-mod writer;
 
 pub use api::{Missing, Opening, Saved, Search, Stats, Store};
 pub use config::Config;
@@ -85,5 +87,5 @@ pub use disk::{Disk, File, Folder, snapshot};
 pub use error::Error;
 pub use read::audit::Report;
 pub use read::region::Region;
+pub use selection::Limit;
 pub use version::Version;
-pub use want::Limit;

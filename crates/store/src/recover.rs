@@ -8,19 +8,17 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use crate::commit::Writer;
 use crate::config::Config;
 use crate::cores::Cores;
 use crate::error::Result;
 use crate::files::{CellFile, Files, Name};
 use crate::log::frame::{Frame, Header};
 use crate::log::{Log, Segment};
+use crate::params::SEGMENTS_A_WAVE;
 use crate::run::{Outline, Run};
 use crate::tree::index::Mode;
 use crate::tree::top::Top;
-use crate::writer::Writer;
-
-/// So many segments are in memory at once.
-const SEGMENTS_A_WAVE: usize = 64;
 
 /// The writer as it was after the log's last frame. `runs` are sorted.
 ///

@@ -10,15 +10,13 @@ use kestrel_trie::{Fragment, Hash, Hole, Key, Lookup, NodeId, Position, Update};
 use parking_lot::Mutex;
 
 use crate::error::Result;
+use crate::params::WITNESSES_A_VERSION;
 use crate::read::cells::Cells;
 use crate::read::region::Region;
-use crate::read::{cut, holes};
+use crate::read::{extract, holes};
+use crate::selection::Limit;
 use crate::share::Share;
 use crate::tree::Snapshot;
-use crate::want::Limit;
-
-/// How many children's witnesses a version remembers.
-const WITNESSES: usize = 4;
 
 /// A handle that keeps one version readable, even after it has left the window.
 ///
@@ -82,7 +80,8 @@ impl Version {
             return Ok(proof);
         }
         let (stored, layers) = self.layers();
-        let stored = stored.map(|stored| cut::prove(&self.0.cells, &stored, &keys)).transpose()?;
+        let stored =
+            stored.map(|stored| extract::prove(&self.0.cells, &stored, &keys)).transpose()?;
         Ok(match stored {
             Some(proof) if layers.is_empty() && proof.hash() == self.root() => proof,
             _ => self.paths(&layers, &keys, stored),
@@ -92,7 +91,7 @@ impl Version {
     /// As much of [`Version::prove`] as takes no read of the disk: all but the inside of the cells.
     pub fn prove_without_reading(&self, keys: &[Key]) -> Fragment {
         let (keys, (stored, layers)) = (sorted(keys), self.layers());
-        self.paths(&layers, &keys, stored.map(|stored| cut::above_cells(&stored, &keys)))
+        self.paths(&layers, &keys, stored.map(|stored| extract::above_cells(&stored, &keys)))
     }
 
     /// The holes that [`Version::prove`] would leave for `keys`, but for any in cells not yet known
@@ -110,7 +109,7 @@ impl Version {
     pub fn subtree(&self, position: Position, limit: Limit) -> Result<Option<Fragment>> {
         let (stored, layers) = self.layers();
         let is_only_stored = stored.is_some() && layers.is_empty();
-        let stored = stored.map(|stored| cut::subtree(&self.0.cells, &stored, position, limit));
+        let stored = stored.map(|stored| extract::subtree(&self.0.cells, &stored, position, limit));
         let (stored, reached) = stored.transpose()?.flatten().unzip();
         if is_only_stored {
             return Ok(stored);
@@ -120,9 +119,9 @@ impl Version {
         let Some(hash) = path.node(position).map(|node| node.hash()) else { return Ok(None) };
         let newer = layers.iter().filter_map(|layer| layer.node(position));
         let pieces: Vec<_> =
-            newer.map(|node| cut::limited(node, position, limit)).chain(stored).collect();
+            newer.map(|node| extract::limited(node, position, limit)).chain(stored).collect();
         let all = Fragment::stub(NodeId { position, hash }).merge(&pieces);
-        Ok(Some(cut::limited(all.root(), position, limit)))
+        Ok(Some(extract::limited(all.root(), position, limit)))
     }
 
     /// The encoding of the subtree `id` within [`Limit::Leaves`], several times as fast as by
@@ -132,7 +131,7 @@ impl Version {
     pub fn export(&self, id: NodeId, most_leaves: usize) -> Result<Option<Vec<u8>>> {
         let trusted_from = self.0.cells.trusted_from.load(Relaxed);
         match self.snapshot().filter(|stored| *stored.sequence >= trusted_from) {
-            Some(stored) => cut::export(&self.0.cells, &stored, id, most_leaves),
+            Some(stored) => extract::export(&self.0.cells, &stored, id, most_leaves),
             None => Ok(None),
         }
     }
@@ -151,7 +150,7 @@ impl Version {
     /// How long the reads for a proof of `keys` take, with nothing else done.
     #[cfg(feature = "bench")]
     pub fn time_bare_reads(&self, keys: &[Key]) -> Result<std::time::Duration> {
-        let time = |stored| cut::time_bare_reads(&self.0.cells, &stored, &sorted(keys));
+        let time = |stored| extract::time_bare_reads(&self.0.cells, &stored, &sorted(keys));
         self.layers().0.map_or(Ok(Default::default()), time)
     }
 
@@ -191,7 +190,7 @@ impl Version {
         let (before, after) = update.shared();
         let root = after.hash();
         let mut witnesses = self.0.witnesses.lock();
-        if witnesses.len() == WITNESSES {
+        if witnesses.len() == WITNESSES_A_VERSION {
             witnesses.remove(0);
         }
         witnesses.push(before.clone());

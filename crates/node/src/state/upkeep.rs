@@ -53,7 +53,7 @@ async fn patrol(store: Store, job: Job) -> Result<Infallible, Error> {
         let store = store.clone();
         let read = move || {
             let share = store.stats().head_bytes * PATROL_REST.as_secs() / PATROL_LAP.as_secs();
-            store.patrol(from, share.max(LEAST_PATROL_BYTES) as usize)
+            store.scrub(from, share.max(LEAST_PATROL_BYTES) as usize)
         };
         match job.run(read).await {
             Ok(next) => from = next,

@@ -11,15 +11,13 @@ use kestrel_trie::{Fragment, Hash, NodeId, Update};
 use parking_lot::MutexGuard;
 
 use super::{Saved, Shared, Store};
+use crate::commit::Writer;
 use crate::cores::Cores;
 use crate::draft::{Drafter, Target};
 use crate::error::{Error, Result};
 use crate::merge::Caller;
+use crate::params::PATHS_A_THREAD;
 use crate::version::{Staged, Version};
-use crate::writer::Writer;
-
-/// Fewer paths are not worth a thread.
-const PATHS_A_THREAD: usize = 1000;
 
 /// What makes a version the head, or adds to the head.
 #[derive(Default)]

@@ -11,20 +11,18 @@ use crate::config::Config;
 use crate::cores::{Cores, pool};
 use crate::draft::Draft;
 use crate::error::{Error, Result};
+use crate::params::LEAF_BYTES;
 use crate::run::{Run, RunWriter};
 use crate::share::Share;
 use crate::tree::top::Top;
 use crate::version::Version;
-
-/// About what a leaf takes in a run.
-const LEAF_BYTES: usize = 40;
 
 impl Store {
     /// Stores these leaves, in ascending order of key, as height 0 of a store that has no head.
     ///
     /// It is durable once it returns, and if it is cut short there is still no head.
     pub fn load(&self, leaves: impl IntoIterator<Item = Leaf>) -> Result<Version> {
-        let (_upkeep, files) = (self.0.upkeep.lock(), &self.0.files);
+        let (_maintenance, files) = (self.0.maintenance.lock(), &self.0.files);
         if self.head().is_some() || self.is_opening() {
             return Err(Error::NotEmpty);
         }

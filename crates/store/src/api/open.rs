@@ -10,6 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use super::change::{Change, Deferred};
 use super::{Saved, Shared, Status, Store};
 use crate::catalog::Catalog;
+use crate::commit::Writer;
 use crate::config::Config;
 use crate::disk::{Disk, Folder};
 use crate::error::{Error, Result};
@@ -19,7 +20,6 @@ use crate::read::cells::Cells;
 use crate::recover::recover;
 use crate::share::Share;
 use crate::version::Version;
-use crate::writer::Writer;
 
 /// Changes whenever the meaning of any stored byte does.
 const FORMAT: u32 = 4;
@@ -87,7 +87,7 @@ impl Store {
             config,
             files,
             cells,
-            upkeep: Mutex::default(),
+            maintenance: Mutex::default(),
             deferred: Mutex::new(Some(Vec::new())),
             writer: Mutex::new(Writer::new(config, Log::default())),
             catalog: RwLock::new(catalog),

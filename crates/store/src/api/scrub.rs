@@ -1,4 +1,4 @@
-//! Damage: a slow patrol at all times, a quick search once any has been met, and its repair.
+//! Damage: a slow scrub at all times, a quick search once any has been met, and its repair.
 //!
 //! A disk that spoiled one cell has usually spoiled others, and those stay unnoticed until they are
 //! read. So the whole head is read, a slice at a time, until a lap ends without any damage. A
@@ -17,19 +17,18 @@ use crate::draft::collides;
 use crate::error::Result;
 use crate::files::{CellFile, Name};
 use crate::log::Segment;
+use crate::params::SCRUB_SLICE_BYTES;
 use crate::read::audit::{Report, audit};
 use crate::run::Outline;
 use crate::tree::{Reach, Shape, Snapshot};
-
-const BYTES_A_SLICE: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct Scrub {
     /// The damaged reads that came before the last whole lap began.
     settled: AtomicU64,
     lap: Mutex<Option<Lap>>,
-    /// Counts the files that the patrol has read.
-    patrolled: AtomicUsize,
+    /// Counts the files that the slow scrub has read.
+    scrubbed_files: AtomicUsize,
 }
 
 struct Lap {
@@ -54,42 +53,42 @@ impl Store {
     /// Hashes about so many bytes of the head's cells, starting at the key `from`, and checks one
     /// of the files that a restart would read. So rot is found where nobody else reads. Returns
     /// where to go on next time, which wraps round at the end.
-    pub fn patrol(&self, from: Key, bytes: usize) -> Result<Key> {
+    pub fn scrub(&self, from: Key, bytes: usize) -> Result<Key> {
         let Some(head) = self.snapshot() else { return Ok(from) };
         let next = audit(&self.0.cells, &head, from, bytes, &mut Report::default())?;
 
-        let _upkeep = self.0.upkeep.lock();
-        let (needed, turn) = (self.needed(), self.0.scrub.patrolled.fetch_add(1, Relaxed));
+        let _maintenance = self.0.maintenance.lock();
+        let (needed, turn) = (self.needed(), self.0.scrub.scrubbed_files.fetch_add(1, Relaxed));
         if let Some(file) = turn.checked_rem(needed.len()).map(|at| &needed[at])
             && let Some(name) = self.damage_in(file)?
         {
             tracing::warn!(file = %name, "a file of the state is damaged, and will be replaced");
-            self.renew(false);
+            self.rewrite_all(false);
         }
         Ok(next.unwrap_or(Position::ROOT.first_key()))
     }
 
     /// Reads and hashes all of the head, and all else that a restart needs. What it finds damaged
-    /// is then mended like any other damage.
+    /// is then repaired like any other damage.
     pub fn check(&self) -> Result<Report> {
         let (mut report, mut next) = (Report::default(), Some(Position::ROOT.first_key()));
         let Some(head) = self.snapshot() else { return Ok(report) };
         while let Some(from) = next {
-            next = audit(&self.0.cells, &head, from, 16 * BYTES_A_SLICE, &mut report)?;
+            next = audit(&self.0.cells, &head, from, 16 * SCRUB_SLICE_BYTES, &mut report)?;
         }
-        let _upkeep = self.0.upkeep.lock();
+        let _maintenance = self.0.maintenance.lock();
         for file in self.needed() {
             report.damaged_files.extend(self.damage_in(&file)?.map(|name| name.to_string()));
         }
         if !report.damaged_files.is_empty() {
-            self.renew(true);
+            self.rewrite_all(true);
         }
         Ok(report)
     }
 
-    fn renew(&self, is_urgent: bool) {
+    fn rewrite_all(&self, is_urgent: bool) {
         let mut writer = self.0.writer.lock();
-        writer.renew(is_urgent);
+        writer.rewrite_all(is_urgent);
         self.publish_head(&writer);
     }
 
@@ -124,14 +123,14 @@ impl Store {
     }
 
     /// Does a slice of the search, and returns whether there was one to do.
-    pub(super) fn scrub(&self) -> Result<bool> {
+    pub(super) fn search_for_damage(&self) -> Result<bool> {
         let (cells, mut lap) = (&self.0.cells, self.0.scrub.lap.lock());
         let Some(head) = self.snapshot().filter(|_| self.is_suspect()) else { return Ok(false) };
         let Lap { damaged_before, next } = lap.take().unwrap_or_else(|| Lap {
             damaged_before: cells.damaged_reads.load(Relaxed),
             next: Position::ROOT.first_key(),
         });
-        match audit(cells, &head, next, BYTES_A_SLICE, &mut Report::default())? {
+        match audit(cells, &head, next, SCRUB_SLICE_BYTES, &mut Report::default())? {
             Some(next) => *lap = Some(Lap { damaged_before, next }),
             None => self.0.scrub.settled.store(damaged_before, Relaxed),
         }
@@ -143,7 +142,7 @@ impl Store {
     }
 
     /// Turns the damaged cells that readers met into holes, so that the fill sees them.
-    pub(super) fn mend(&self) -> Result<()> {
+    pub(super) fn damage_to_holes(&self) -> Result<()> {
         let cells = &self.0.cells;
         while !cells.damaged.lock().is_empty() && !self.is_opening() && self.head().is_some() {
             let (damaged, watch) = (cells.damaged.lock().clone(), self.0.writer.lock().watch());
@@ -164,19 +163,19 @@ impl Store {
 
     /// The damage may have been in an old version, so the head's cells there are read again.
     fn still_damaged(&self, head: &Snapshot, at: &BTreeSet<Position>) -> Result<Vec<NodeId>> {
-        let (mut tickets, mut lost) = (Vec::new(), Vec::new());
+        let (mut cell_refs, mut lost) = (Vec::new(), Vec::new());
         for &position in at {
-            head.root().seek(position, Reach::Stale, &mut |place| {
-                place.open(|_, shape| match shape {
+            head.root().seek(position, Reach::Stale, &mut |cursor| {
+                cursor.open(|_, shape| match shape {
                     Shape::Cell(cell) if cell.id.position == position => {
-                        tickets.push(cell.ticket())
+                        cell_refs.push(cell.cell_ref())
                     }
                     _ => {}
                 })
             });
         }
-        self.0.cells.verified(&tickets, &mut |number, node| {
-            lost.extend(node.is_none().then_some(tickets[number].id));
+        self.0.cells.verified(&cell_refs, &mut |number, node| {
+            lost.extend(node.is_none().then_some(cell_refs[number].id));
         })?;
         Ok(lost)
     }

@@ -4,10 +4,10 @@ use kestrel_trie::{Fragment, NodeId};
 
 use super::Store;
 use crate::error::Result;
+use crate::selection::Limit;
 use crate::share::Share;
-use crate::tree::{Place, Reach};
+use crate::tree::{Cursor, Reach};
 use crate::version::Version;
-use crate::want::Limit;
 
 /// Looks at one version in each step, newest first, and gives that version if it holds the node.
 ///
@@ -37,9 +37,9 @@ impl Search {
     fn is_in(&mut self, version: &Version) -> Result<bool> {
         let id = self.id;
         if let Some(stored) = version.snapshot() {
-            let nearest = &mut |place: Place<'_>| match place.position == id.position {
-                true => (place.id(), Share::NONE),
-                false => (place.id(), place.missing()),
+            let nearest = &mut |cursor: Cursor<'_>| match cursor.position == id.position {
+                true => (cursor.id(), Share::NONE),
+                false => (cursor.id(), cursor.missing()),
             };
             match stored.root().seek(id.position, Reach::Current, nearest) {
                 Some((found, _)) if found == id => {}

@@ -2,12 +2,15 @@
 //!
 //! They go through io_uring where the kernel allows that, and through threads where it does not.
 
+#[cfg(target_os = "linux")]
+mod ring;
+
 use std::{io, thread};
 
 use super::File;
 
 /// Fewer reads are made one after another.
-const LEAST_READS: usize = 3;
+const MIN_READS: usize = 3;
 const THREADS: usize = 32;
 /// What the threads read before any of it is handed on.
 const READS_A_ROUND: usize = 2048;
@@ -24,7 +27,7 @@ pub(crate) struct Read<'a> {
 pub(crate) type Visit<'a> = &'a mut dyn FnMut(Option<&[u8]>);
 
 impl Read<'_> {
-    pub(super) fn now<'b>(&self, buffer: &'b mut Vec<u8>) -> io::Result<Option<&'b [u8]>> {
+    fn now<'b>(&self, buffer: &'b mut Vec<u8>) -> io::Result<Option<&'b [u8]>> {
         buffer.resize(self.length, 0);
         Ok(self.file.read(self.offset, buffer)?.then_some(buffer))
     }
@@ -33,12 +36,12 @@ impl Read<'_> {
 #[derive(Default)]
 pub(crate) struct Reader {
     #[cfg(target_os = "linux")]
-    rings: super::ring::Rings,
+    rings: ring::Rings,
 }
 
 impl Reader {
     pub fn read(&self, reads: &[Read<'_>], visit: Visit<'_>) -> io::Result<()> {
-        if reads.len() < LEAST_READS || reads.iter().any(|read| read.file.descriptor().is_none()) {
+        if reads.len() < MIN_READS || reads.iter().any(|read| read.file.descriptor().is_none()) {
             let mut buffer = Vec::new();
             return reads.iter().try_for_each(|read| read.now(&mut buffer).map(&mut *visit));
         }

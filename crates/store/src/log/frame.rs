@@ -19,7 +19,7 @@ use crate::share::Share;
 const SLICE_BYTES: usize = 4096;
 const SLICE_HEADER_BYTES: usize = 117;
 const SPAN_BYTES: usize = 20;
-const SALVAGE: u8 = 1;
+const STALE_STATE: u8 = 1;
 const SUSPECT: u8 = 2;
 
 /// All that recovery needs to know, if this frame is the last.
@@ -38,7 +38,7 @@ pub(crate) struct Header {
     /// So much of the head is missing, not counting damage that this frame's block met.
     pub missing: Share,
     /// Whether stale state from before a jump may be kept.
-    pub salvage: bool,
+    pub has_stale_state: bool,
     /// Whether a frame or a run was lost, and the cells have not all been hashed since.
     pub suspect: bool,
 }
@@ -126,7 +126,9 @@ impl Slice {
             out.put_u64_le(field);
         }
         out.put_slice(&header.root.0);
-        out.put_u8((SALVAGE * u8::from(header.salvage)) | (SUSPECT * u8::from(header.suspect)));
+        out.put_u8(
+            (STALE_STATE * u8::from(header.has_stale_state)) | (SUSPECT * u8::from(header.suspect)),
+        );
         for field in [header.missing.to_bits(), number, count, spans, body.len() as u32] {
             out.put_u32_le(field);
         }
@@ -156,7 +158,7 @@ impl Slice {
             height,
             root,
             missing: Share::from_bits(missing)?,
-            salvage: flags & SALVAGE != 0,
+            has_stale_state: flags & STALE_STATE != 0,
             suspect: flags & SUSPECT != 0,
         };
         let slice = Self { header, attempt: bytes.get_u64_le(), number, count, spans };

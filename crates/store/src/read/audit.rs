@@ -4,7 +4,7 @@ use kestrel_trie::{Key, NodeId};
 
 use super::cells::Cells;
 use crate::error::Result;
-use crate::tree::{Place, Shape, Snapshot, Ticket};
+use crate::tree::{CellRef, Cursor, Shape, Snapshot};
 
 /// A report lists at most so many cells.
 const LISTED: usize = 1000;
@@ -44,9 +44,9 @@ pub(crate) fn audit(
 ) -> Result<Option<Key>> {
     let mut slice = Slice::new(from, bytes);
     slice.add(snapshot.root(), true);
-    report.cells += slice.tickets.len() as u64;
+    report.cells += slice.cell_refs.len() as u64;
     report.holes += slice.masks;
-    cells.verified(&slice.tickets, &mut |number, node| {
+    cells.verified(&slice.cell_refs, &mut |number, node| {
         let is_current = u64::from(slice.is_current[number]);
         report.leaves += is_current * node.map_or(0, |node| node.leaves().len() as u64);
         report.holes += is_current * node.map_or(1, |node| node.stub_count() as u64);
@@ -54,7 +54,7 @@ pub(crate) fn audit(
             report.damaged_cells += 1;
             report
                 .damaged
-                .extend((report.damaged.len() < LISTED).then_some(slice.tickets[number].id));
+                .extend((report.damaged.len() < LISTED).then_some(slice.cell_refs[number].id));
         }
     })?;
     Ok(slice.next)
@@ -64,28 +64,28 @@ struct Slice {
     from: Key,
     bytes_left: usize,
     next: Option<Key>,
-    tickets: Vec<Ticket>,
-    /// For each ticket, whether no mask is above it.
+    cell_refs: Vec<CellRef>,
+    /// For each reference, whether no mask is above it.
     is_current: Vec<bool>,
     masks: u64,
 }
 
 impl Slice {
     fn new(from: Key, bytes: usize) -> Self {
-        let (next, tickets, is_current, masks) = Default::default();
-        Self { from, bytes_left: bytes.max(1), next, tickets, is_current, masks }
+        let (next, cell_refs, is_current, masks) = Default::default();
+        Self { from, bytes_left: bytes.max(1), next, cell_refs, is_current, masks }
     }
 
-    fn add(&mut self, place: Place<'_>, is_current: bool) {
-        let first = place.position.first_key();
-        if first < self.from && !place.position.covers(&self.from) {
+    fn add(&mut self, cursor: Cursor<'_>, is_current: bool) {
+        let first = cursor.position.first_key();
+        if first < self.from && !cursor.position.covers(&self.from) {
             return;
         }
         if self.bytes_left == 0 {
             self.next = self.next.or(Some(first));
             return;
         }
-        place.open(|_, shape| match shape {
+        cursor.open(|_, shape| match shape {
             Shape::Branch { children, masked } => {
                 self.masks += u64::from(masked && is_current && first >= self.from);
                 children.into_iter().for_each(|child| self.add(child, is_current && !masked));
@@ -93,7 +93,7 @@ impl Slice {
             Shape::Cell(cell) => {
                 let bytes = cell.base_bytes() + cell.edit_bytes();
                 self.bytes_left = self.bytes_left.saturating_sub(bytes);
-                self.tickets.push(cell.ticket());
+                self.cell_refs.push(cell.cell_ref());
                 self.is_current.push(is_current);
             }
         });

@@ -13,7 +13,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 
 use crate::files::Name;
-use crate::tree::Ticket;
+use crate::tree::CellRef;
 
 /// What the cache and the allocator add to a cell.
 const OVERHEAD_BYTES: u64 = 200;
@@ -39,14 +39,14 @@ impl CellCache {
         Self { shards: std::array::from_fn(shard), bytes_a_shard: bytes / SHARDS as u64 }
     }
 
-    pub fn get(&self, ticket: &Ticket) -> Option<Arc<[u8]>> {
-        let location = location(ticket)?;
+    pub fn get(&self, cell_ref: &CellRef) -> Option<Arc<[u8]>> {
+        let location = location(cell_ref)?;
         self.shard(location).lock().bases.get(&location).cloned()
     }
 
-    /// `base` was read for this ticket, and its checksum was right.
-    pub fn offer(&self, ticket: &Ticket, base: &[u8]) {
-        let Some(location) = location(ticket) else { return };
+    /// `base` was read for this reference, and its checksum was right.
+    pub fn offer(&self, cell_ref: &CellRef, base: &[u8]) {
+        let Some(location) = location(cell_ref) else { return };
         let (base, weight) = (Arc::from(base), |base: &[u8]| base.len() as u64 + OVERHEAD_BYTES);
         let shard = &mut *self.shard(location).lock();
         shard.bytes += weight(&base);
@@ -69,7 +69,7 @@ impl CellCache {
 }
 
 /// `None` for a cell that is not for this cache.
-fn location(ticket: &Ticket) -> Option<Location> {
-    let base = ticket.base.as_ref().filter(|_| ticket.is_for_key)?;
+fn location(cell_ref: &CellRef) -> Option<Location> {
+    let base = cell_ref.base.as_ref().filter(|_| cell_ref.is_for_key)?;
     base.file.bypasses_page_cache().then_some((base.file.name, base.offset))
 }

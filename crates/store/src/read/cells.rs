@@ -1,4 +1,4 @@
-//! Reading cells by their tickets, and remembering those that turn out to be damaged.
+//! Reading cells by their references, and remembering those that turn out to be damaged.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -9,16 +9,11 @@ use parking_lot::Mutex;
 use crate::cell::Cell;
 use crate::disk::parallel::{Read, Reader};
 use crate::error::Result;
+use crate::params::{ENTRIES_A_BATCH, MAX_READ_BYTES};
 use crate::read::cache::CellCache;
 use crate::read::failure::Failure;
 use crate::share::Share;
-use crate::tree::{Base, Ticket};
-
-/// Cells that follow each other in a file are read as one, up to about so many bytes. A chunk of
-/// a fill is then several reads, and its first cells are decoded while the rest arrive.
-const LONGEST_READ: usize = 40 << 10;
-/// So many leaves and stubs are hashed side by side, and stay in the processor's cache.
-const ENTRIES_A_BATCH: usize = 700;
+use crate::tree::{Base, CellRef};
 
 pub(crate) struct Cells {
     pub cache: CellCache,
@@ -43,29 +38,29 @@ impl Cells {
     /// damaged. Only a checksum vouches for the content.
     pub fn decoded(
         &self,
-        tickets: &[Ticket],
+        cell_refs: &[CellRef],
         visit: &mut dyn FnMut(usize, Option<&Cell>),
     ) -> Result<()> {
-        let cached: Vec<_> = tickets.iter().map(|ticket| self.cache.get(ticket)).collect();
+        let cached: Vec<_> = cell_refs.iter().map(|cell_ref| self.cache.get(cell_ref)).collect();
         let to_read =
-            |number: usize| tickets[number].base.as_ref().filter(|_| cached[number].is_none());
+            |number: usize| cell_refs[number].base.as_ref().filter(|_| cached[number].is_none());
         let (mut cell, mut next) = (Cell::default(), 0);
         // `bytes` are what is left of the read that serves this cell, if one does.
         let mut give = |number: usize, bytes: &mut Option<&[u8]>| {
-            let ticket @ Ticket { id, missing, edits, .. } = &tickets[number];
+            let cell_ref @ CellRef { id, missing, edits, .. } = &cell_refs[number];
             let read = to_read(number).map(|it| bytes.as_mut()?.split_off(..it.length.into()));
             let base = read.unwrap_or(Some(cached[number].as_deref().unwrap_or_default()));
             let is_sound = base.and_then(|base| cell.decode(id.position, base, edits)).is_some()
                 && Share::of_fringe(cell.fringe(), id.position) == *missing
-                && !has_lost_its_base(ticket, &cell);
+                && !has_lost_its_base(cell_ref, &cell);
             if !is_sound {
                 self.report(id.position);
             } else if let Some(Some(base)) = read {
-                self.cache.offer(ticket, base);
+                self.cache.offer(cell_ref, base);
             }
             visit(number, is_sound.then_some(&cell));
         };
-        let (reads, ends) = coalesce((0..tickets.len()).map(to_read));
+        let (reads, ends) = coalesce((0..cell_refs.len()).map(to_read));
         self.reads.fetch_add(reads.len() as u64, Relaxed);
         let mut ends = ends.into_iter();
         let done = self.reader.read(&reads, &mut |mut bytes| {
@@ -74,26 +69,26 @@ impl Cells {
             next = end;
         });
         if let Err(error) = done {
-            self.failure.note(&tickets[next..ends.next().unwrap_or(next)]);
+            self.failure.note(&cell_refs[next..ends.next().unwrap_or(next)]);
             return Err(error.into());
         }
-        (next..tickets.len()).for_each(|number| give(number, &mut None));
+        (next..cell_refs.len()).for_each(|number| give(number, &mut None));
         Ok(())
     }
 
     /// The same with each cell as nodes, which were hashed and compared with the cell's hash.
     pub fn verified(
         &self,
-        tickets: &[Ticket],
+        cell_refs: &[CellRef],
         visit: &mut dyn FnMut(usize, Option<Node<'_>>),
     ) -> Result<()> {
-        let fresh = || Verifier::with_capacity((ENTRIES_A_BATCH + 200).min(64 * tickets.len()));
+        let fresh = || Verifier::with_capacity((ENTRIES_A_BATCH + 200).min(64 * cell_refs.len()));
         let (mut verifier, mut batch, mut entries) = (fresh(), Vec::new(), 0);
-        self.decoded(tickets, &mut |number, cell| {
-            let id = tickets[number].id;
+        self.decoded(cell_refs, &mut |number, cell| {
+            let id = cell_refs[number].id;
             batch.push((number, cell.and_then(|cell| verifier.read(cell.fringe(), id))));
             entries += cell.map_or(0, |cell| cell.leaves.len() + cell.stubs.len());
-            let is_last = number + 1 == tickets.len();
+            let is_last = number + 1 == cell_refs.len();
             if entries < ENTRIES_A_BATCH && !is_last {
                 return;
             }
@@ -102,7 +97,7 @@ impl Cells {
             for (number, tree) in batch.drain(..) {
                 let node = tree.and_then(|tree| forest.node(tree));
                 if tree.is_some() && node.is_none() {
-                    self.report(tickets[number].id.position);
+                    self.report(cell_refs[number].id.position);
                     // Its checksum was right, so a file is lost, and others may be wrong too.
                     self.trusted_from.store(u64::MAX, Relaxed);
                 }
@@ -113,8 +108,8 @@ impl Cells {
     }
 
     #[cfg(feature = "bench")]
-    pub fn read_and_discard(&self, tickets: &[Ticket]) -> Result<()> {
-        let bases = tickets.iter().map(|ticket| ticket.base.as_ref());
+    pub fn read_and_discard(&self, cell_refs: &[CellRef]) -> Result<()> {
+        let bases = cell_refs.iter().map(|cell_ref| cell_ref.base.as_ref());
         Ok(self.reader.read(&coalesce(bases).0, &mut |_| {})?)
     }
 
@@ -128,7 +123,7 @@ impl Cells {
 
 /// A cell whose file is gone looks like one that never had a base, and no checksum tells them apart.
 /// Few cells are complete without a base, so hashing those costs little.
-fn has_lost_its_base(Ticket { id, missing, base, .. }: &Ticket, cell: &Cell) -> bool {
+fn has_lost_its_base(CellRef { id, missing, base, .. }: &CellRef, cell: &Cell) -> bool {
     let hash = || Fragment::from_fringe(id.position, cell.fringe()).map(|it| it.hash());
     base.is_none() && *missing == Share::NONE && hash() != Some(id.hash)
 }
@@ -142,7 +137,7 @@ fn coalesce<'a>(bases: impl Iterator<Item = Option<&'a Base>>) -> (Vec<Read<'a>>
         let continued = reads.pop_if(|last| {
             std::ptr::addr_eq(last.file, file)
                 && last.offset + last.length as u64 == offset
-                && last.length < LONGEST_READ
+                && last.length < MAX_READ_BYTES
         });
         let start = continued.unwrap_or(Read { file, offset, length: 0 });
         ends.truncate(reads.len());

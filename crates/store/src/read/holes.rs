@@ -5,7 +5,7 @@ use kestrel_trie::{Fragment, Fringe, Hole, Key, NodeId, Position};
 use super::cells::Cells;
 use crate::error::Result;
 use crate::share::Share;
-use crate::tree::{Place, Shape, Snapshot, Ticket};
+use crate::tree::{CellRef, Cursor, Shape, Snapshot};
 
 /// A hole, and the keys that pass through it.
 type Found<'k> = (NodeId, &'k [Key]);
@@ -19,9 +19,9 @@ pub(crate) fn find(
 ) -> Result<Vec<Hole>> {
     let (mut old, mut partial) = (Vec::new(), (Vec::new(), Vec::new()));
     in_tree(stored.root(), keys, &mut old, &mut partial);
-    let (tickets, their_keys) = partial;
-    cells.decoded(&tickets, &mut |number, cell| {
-        let (id, keys) = (tickets[number].id, their_keys[number]);
+    let (cell_refs, their_keys) = partial;
+    cells.decoded(&cell_refs, &mut |number, cell| {
+        let (id, keys) = (cell_refs[number].id, their_keys[number]);
         match cell {
             Some(cell) => in_cell(cell.fringe(), id.position, keys, &mut old),
             None => old.push((id, keys)),
@@ -46,22 +46,22 @@ pub(crate) fn find(
 }
 
 fn in_tree<'k>(
-    place: Place<'_>,
+    cursor: Cursor<'_>,
     keys: &'k [Key],
     holes: &mut Vec<Found<'k>>,
-    partial: &mut (Vec<Ticket>, Vec<&'k [Key]>),
+    partial: &mut (Vec<CellRef>, Vec<&'k [Key]>),
 ) {
-    if keys.is_empty() || place.missing() == Share::NONE {
+    if keys.is_empty() || cursor.missing() == Share::NONE {
         return;
     }
-    place.open(|place, shape| match shape {
-        Shape::Branch { masked: true, .. } => holes.push((place.id(), keys)),
+    cursor.open(|cursor, shape| match shape {
+        Shape::Branch { masked: true, .. } => holes.push((cursor.id(), keys)),
         Shape::Branch { children: [left, right], .. } => {
-            let keys = place.position.split(keys);
+            let keys = cursor.position.split(keys);
             in_tree(left, keys.0, holes, partial);
             in_tree(right, keys.1, holes, partial);
         }
-        Shape::Cell(cell) => partial.extend([(cell.ticket_for_key(), keys)]),
+        Shape::Cell(cell) => partial.extend([(cell.cell_ref_for_key(), keys)]),
     });
 }
 

@@ -10,11 +10,9 @@ use kestrel_trie::{Hash, Leaf, NodeId, Position};
 
 use super::cells::Cells;
 use crate::error::Result;
+use crate::params::MAX_REGION_BYTES;
 use crate::share::Share;
-use crate::tree::{Place, Reach, Shape, Snapshot, Ticket};
-
-/// No call reads more, whatever positions it is given.
-const MOST_BYTES: usize = 1 << 20;
+use crate::tree::{CellRef, Cursor, Reach, Shape, Snapshot};
 
 /// A subtree of a stored version, with the stale state below its holes.
 ///
@@ -30,7 +28,7 @@ impl Region {
     /// The same, for a caller that will import changes to the cells that it reads. Those then stay
     /// in the cache, as the cells of a key do.
     #[must_use]
-    pub fn to_be_mended(self) -> Self {
+    pub fn for_repair(self) -> Self {
         Self { keeps_cells: true, ..self }
     }
 
@@ -38,7 +36,7 @@ impl Region {
     /// nothing is held, or checksums cannot be relied on for its leaves.
     pub fn held(&self, hash: Hash) -> Option<f64> {
         let id = NodeId { position: self.position, hash };
-        let missing = &mut |place: Place<'_>| (place.id() == id).then(|| place.missing());
+        let missing = &mut |cursor: Cursor<'_>| (cursor.id() == id).then(|| cursor.missing());
         let missing = self.snapshot.root().seek(self.position, Reach::Current, missing)??;
         let is_trusted = *self.snapshot.sequence >= self.cells.trusted_from.load(Relaxed);
         (is_trusted && missing != Share::ALL).then(|| missing.held())
@@ -47,22 +45,22 @@ impl Region {
     /// Divides it into its cells, or into subtrees where those lie more than `levels` down. Each
     /// comes with its hash if all of it is stored, whether stale or not. It reads no disk.
     pub fn parts(&self, levels: usize) -> Vec<(Position, Option<Hash>)> {
-        fn add(place: Place<'_>, bottom: usize, parts: &mut Vec<(Position, Option<Hash>)>) {
-            place.open(|place, shape| match shape {
-                Shape::Branch { children, .. } if place.position.depth() < bottom => {
+        fn add(cursor: Cursor<'_>, bottom: usize, parts: &mut Vec<(Position, Option<Hash>)>) {
+            cursor.open(|cursor, shape| match shape {
+                Shape::Branch { children, .. } if cursor.position.depth() < bottom => {
                     children.into_iter().for_each(|child| add(child, bottom, parts));
                 }
                 _ => {
-                    let hash = (place.missing() == Share::NONE).then(|| place.hash());
-                    parts.push((place.position, hash));
+                    let hash = (cursor.missing() == Share::NONE).then(|| cursor.hash());
+                    parts.push((cursor.position, hash));
                 }
             });
         }
         let (mut parts, bottom) = (Vec::new(), self.position.depth() + levels);
-        self.snapshot.root().seek(self.position, Reach::Stale, &mut |place| match place.position
+        self.snapshot.root().seek(self.position, Reach::Stale, &mut |cursor| match cursor.position
             == self.position
         {
-            true => add(place, bottom, &mut parts),
+            true => add(cursor, bottom, &mut parts),
             false => parts.push((self.position, None)),
         });
         parts
@@ -72,15 +70,15 @@ impl Region {
     /// there are too many of those, or if a hole of the cell covers it.
     pub fn hashes(&self, parts: &[Position]) -> Result<Vec<Option<Hash>>> {
         let (mut hashes, mut reads) = (vec![None; parts.len()], Reads::default());
-        locate(self.snapshot.root(), parts, 0, &mut |place, inside, first| {
-            if inside == [place.position] {
-                hashes[first] = Some(place.hash());
+        locate(self.snapshot.root(), parts, 0, &mut |cursor, inside, first| {
+            if inside == [cursor.position] {
+                hashes[first] = Some(cursor.hash());
             } else {
-                reads.add(place, inside, first);
+                reads.add(cursor, inside, first);
             }
         });
-        self.cells.verified(&reads.tickets, &mut |number, cell| {
-            let ((inside, first), top) = (reads.parts[number], reads.tickets[number].id.position);
+        self.cells.verified(&reads.cell_refs, &mut |number, cell| {
+            let ((inside, first), top) = (reads.parts[number], reads.cell_refs[number].id.position);
             for (part, hash) in inside.iter().zip(&mut hashes[first..]) {
                 let mut sides = (top.depth()..part.depth()).map(|at| part.first_key().side(at));
                 let node = cell.and_then(|cell| sides.try_fold(cell, |it, side| it.child(side)));
@@ -94,14 +92,14 @@ impl Region {
     /// `most`. A damaged cell is left out, and only checksums vouch for the others.
     pub fn leaves(&self, parts: &[Position], most: usize) -> Result<Option<Vec<Leaf>>> {
         let (mut reads, mut leaves) = (Reads::default(), Vec::new());
-        locate(self.snapshot.root(), parts, 0, &mut |place, inside, first| {
-            reads.add(place, inside, first);
+        locate(self.snapshot.root(), parts, 0, &mut |cursor, inside, first| {
+            reads.add(cursor, inside, first);
         });
-        if reads.bytes > MOST_BYTES {
+        if reads.bytes > MAX_REGION_BYTES {
             return Ok(None);
         }
-        reads.tickets.iter_mut().for_each(|ticket| ticket.is_for_key = self.keeps_cells);
-        self.cells.decoded(&reads.tickets, &mut |number, cell| {
+        reads.cell_refs.iter_mut().for_each(|cell_ref| cell_ref.is_for_key = self.keeps_cells);
+        self.cells.decoded(&reads.cell_refs, &mut |number, cell| {
             for part in reads.parts[number].0 {
                 leaves.extend_from_slice(part.select(cell.map_or(&[], |cell| &cell.leaves)));
             }
@@ -110,19 +108,19 @@ impl Region {
     }
 }
 
-/// Calls `visit` with each place that is one of `parts` or is a cell around some, with those parts,
+/// Calls `visit` with each node that is one of `parts` or is a cell around some, with those parts,
 /// and with the index of the first. That of `parts[0]` is `first`.
 fn locate<'p>(
-    place: Place<'_>,
+    cursor: Cursor<'_>,
     parts: &'p [Position],
     first: usize,
-    visit: &mut dyn FnMut(Place<'_>, &'p [Position], usize),
+    visit: &mut dyn FnMut(Cursor<'_>, &'p [Position], usize),
 ) {
     match parts {
         [] => {}
-        [part, ..] if *part == place.position => visit(place, parts, first),
-        _ => place.open(|place, shape| match shape {
-            Shape::Cell(_) => visit(place, parts, first),
+        [part, ..] if *part == cursor.position => visit(cursor, parts, first),
+        _ => cursor.open(|cursor, shape| match shape {
+            Shape::Cell(_) => visit(cursor, parts, first),
             Shape::Branch { children: [left, right], .. } => {
                 let middle = parts.partition_point(|part| *part < right.position);
                 locate(left, &parts[..middle], first, visit);
@@ -132,28 +130,28 @@ fn locate<'p>(
     }
 }
 
-/// The cells to read, until they come to over [`MOST_BYTES`].
+/// The cells to read, until they come to over [`MAX_REGION_BYTES`].
 #[derive(Default)]
 struct Reads<'p> {
-    tickets: Vec<Ticket>,
-    /// For each ticket, the parts that it is read for, and the index of the first.
+    cell_refs: Vec<CellRef>,
+    /// For each reference, the parts that it is read for, and the index of the first.
     parts: Vec<(&'p [Position], usize)>,
     bytes: usize,
 }
 
 impl<'p> Reads<'p> {
-    /// Adds every cell from `place` down.
-    fn add(&mut self, place: Place<'_>, parts: &'p [Position], first: usize) {
-        if self.bytes > MOST_BYTES {
+    /// Adds every cell from `cursor` down.
+    fn add(&mut self, cursor: Cursor<'_>, parts: &'p [Position], first: usize) {
+        if self.bytes > MAX_REGION_BYTES {
             return;
         }
-        place.open(|_, shape| match shape {
+        cursor.open(|_, shape| match shape {
             Shape::Branch { children, .. } => {
                 children.into_iter().for_each(|child| self.add(child, parts, first));
             }
             Shape::Cell(cell) => {
                 self.bytes += cell.base_bytes() + cell.edit_bytes();
-                self.tickets.push(cell.ticket());
+                self.cell_refs.push(cell.cell_ref());
                 self.parts.push((parts, first));
             }
         });

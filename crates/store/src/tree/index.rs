@@ -15,10 +15,10 @@ use super::history::{History, is_kept};
 use super::node::Trail;
 pub(crate) use super::node::{Address, Branch, Kind, Node};
 use crate::cell::without_overridden;
-use crate::config::MANY_EDIT_BYTES;
 use crate::files::CellFile;
 use crate::log::frame::Frame;
 use crate::log::record::{Change, Content, Records};
+use crate::params::MANY_EDIT_BYTES;
 use crate::share::Share;
 
 /// How frames are applied.

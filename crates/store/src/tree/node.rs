@@ -4,6 +4,7 @@ use std::num::NonZeroU16;
 
 use kestrel_trie::Hash;
 
+use crate::params::TREE_NODE_BYTES;
 use crate::share::Share;
 
 #[derive(Clone, Copy)]
@@ -52,7 +53,7 @@ pub(crate) struct Address {
 }
 
 /// The memory of a large state is mostly these.
-const _: () = assert!(size_of::<Node>() == 48);
+const _: () = assert!(size_of::<Node>() == TREE_NODE_BYTES);
 
 impl Address {
     pub(super) const NOWHERE: Self = Self { file: NonZeroU16::MIN, length: 0, offset: 0, edits: 0 };

@@ -88,12 +88,13 @@ fn run(seed: u64, rot: bool) -> [u64; 4] {
     }
     HOOK.take();
     world.pins.borrow_mut().clear();
-    // With faults over: the fill ends, upkeep ends, garbage goes, and a restart finds nothing wrong.
+    // With faults over: the fill ends, maintenance ends, garbage goes, and a restart finds nothing wrong.
     let store = world.store();
     let tip = world.chain.borrow().len() as u64;
     let truth = world.block_at(tip);
     store.jump(tip, truth.full.hash()).unwrap();
-    let calm = || assert!((0..20_000).any(|_| !store.maintain().unwrap()), "upkeep never ends");
+    let calm =
+        || assert!((0..20_000).any(|_| !store.maintain().unwrap()), "maintenance never ends");
     for round in 0.. {
         assert!(round < 6, "the fill never ends");
         store.check().unwrap();

@@ -25,7 +25,7 @@ pub struct Block {
 #[derive(Clone, Copy, PartialEq, Debug)]
 pub enum Inside {
     Nothing,
-    Upkeep,
+    Maintenance,
     Import,
 }
 
@@ -50,7 +50,7 @@ pub struct World {
     pub rot: bool,
     pub full_disk: bool,
     pub inside: Cell<Inside>,
-    /// Whether upkeep, and whether an import, is under way further up the stack.
+    /// Whether maintenance, and whether an import, is under way further up the stack.
     pub busy: Cell<[bool; 2]>,
     pub seen: RefCell<Vec<Seen>>,
     /// The first of `seen` that a power cut may go back to.
@@ -233,7 +233,7 @@ impl World {
                 self.busy.set([true, importing]);
                 for _ in 0..[1, 2, 30][self.below(3)] {
                     let upto = self.seen.borrow().len().saturating_sub(1);
-                    let more = self.within(Inside::Upkeep, || store.maintain());
+                    let more = self.within(Inside::Maintenance, || store.maintain());
                     if more.is_ok() {
                         self.durable.set(upto)
                     }
@@ -246,7 +246,7 @@ impl World {
             }
             96..98 if !upkeeping => {
                 self.within(Inside::Nothing, || {
-                    store.patrol(self.keys[self.below(self.keys.len())], 3000)
+                    store.scrub(self.keys[self.below(self.keys.len())], 3000)
                 })
                 .unwrap();
             }
@@ -272,7 +272,7 @@ impl World {
             *self.image.borrow_mut() = Some((image, self.durable.get()));
         }
         let may = match self.inside.get() {
-            Inside::Upkeep => {
+            Inside::Maintenance => {
                 matches!(op, "sync" | "dirsync" | "rename")
                     || name.ends_with("draft")
                     || (op == "remove")
@@ -420,6 +420,7 @@ impl World {
 
 /// The newest value stored of each key, if any are from before a jump.
 fn stale(store: &Store) -> Vec<Leaf> {
-    let all = store.head().filter(|_| store.has_salvage()).and_then(|it| it.region(Position::ROOT));
+    let all =
+        store.head().filter(|_| store.has_stale_state()).and_then(|it| it.region(Position::ROOT));
     all.map_or(Vec::new(), |all| all.leaves(&[Position::ROOT], usize::MAX).unwrap().unwrap())
 }

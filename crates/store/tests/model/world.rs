@@ -49,7 +49,7 @@ pub struct World {
     /// Every head since the last flush, any of which a power cut may go back to.
     history: Vec<Owed>,
     /// What was held before the last jump, and what `older` had then.
-    salvage: Rc<Known>,
+    stale: Rc<Known>,
     /// What was held before any jump, unless another node has since been held in its position.
     older: Known,
     forks: Vec<Fork>,
@@ -84,7 +84,7 @@ impl World {
             Known::new()
         };
         let history = vec![Owed { block, nodes: nodes.into() }];
-        let (salvage, older, forks, pinned) = Default::default();
+        let (stale, older, forks, pinned) = Default::default();
         Self {
             rng,
             faults,
@@ -93,7 +93,7 @@ impl World {
             disk,
             store,
             history,
-            salvage,
+            stale,
             older,
             forks,
             pinned,
@@ -158,7 +158,7 @@ impl World {
 
     /// The head is now `block`, and the store has been shown `shown` too.
     fn learn(&mut self, block: Rc<Block>, mut shown: Known) {
-        shown.extend(self.owed().nodes.iter().chain(self.salvage.iter()));
+        shown.extend(self.owed().nodes.iter().chain(self.stale.iter()));
         let nodes = Rc::new(self.chain.reference.reachable(block.root, &shown));
         self.history.push(Owed { block, nodes });
     }
@@ -232,7 +232,7 @@ impl World {
         Ok(())
     }
 
-    /// Fetches some of what the mark pass lists, and returns whether it listed anything.
+    /// Fetches some of what `Store::missing` lists, and returns whether it listed anything.
     fn fill(&mut self) -> Result<bool, Error> {
         let (depth, limit) = (self.rng.random_range(0..14), self.rng.random_range(1..30));
         let missing = self.store.missing(Position::ROOT, depth, limit)?.unwrap();
@@ -251,8 +251,8 @@ impl World {
         self.store.jump(height, block.root)?;
         self.forks.clear();
         if block.root != old.block.root {
-            self.salvage = Rc::new(self.older.union(&old.nodes).copied().collect());
-            self.older = (*self.salvage).clone();
+            self.stale = Rc::new(self.older.union(&old.nodes).copied().collect());
+            self.older = (*self.stale).clone();
         }
         self.learn(block, Known::new());
         Ok(())
@@ -270,7 +270,7 @@ impl World {
                 return Ok(());
             }
         }
-        panic!("upkeep never ends");
+        panic!("maintenance never ends");
     }
 
     fn restart(&mut self, power_loss: bool) {
@@ -303,11 +303,11 @@ impl World {
         if self.rotten {
             let block = self.chain.blocks[head.height() as usize].clone();
             self.history = vec![Owed { block, nodes: Rc::default() }];
-            (self.salvage, self.older) = Default::default();
+            (self.stale, self.older) = Default::default();
         } else if power_loss {
             let at = self.history.iter().position(|owed| owed.block.height == head.height());
             self.history.truncate(at.expect("it went back past a flush") + 1);
-            (self.salvage, self.older) = Default::default();
+            (self.stale, self.older) = Default::default();
         }
         let steps = if self.faults.restarts { self.rng.random_range(0..8u8) / 2 } else { 0 };
         for _ in 0..steps {
@@ -355,8 +355,8 @@ impl World {
         if !held.root().is_whole() {
             assert!(!self.store.is_complete());
         } else if !self.rotten && self.forks.is_empty() {
-            assert!(self.store.is_complete() && !self.store.has_salvage());
-            (self.salvage, self.older) = Default::default();
+            assert!(self.store.is_complete() && !self.store.has_stale_state());
+            (self.stale, self.older) = Default::default();
         }
         let heights = self.store.heights().unwrap();
         assert!(heights.end() - heights.start() <= self.config.retain as u64);

@@ -109,7 +109,7 @@ fn random_changes(accounts: u64, count: u64, height: u64) -> Vec<Leaf> {
     (0..count).map(|n| leaf(u64::from_le_bytes(draw(n)) % accounts, height)).collect()
 }
 
-/// Stores the same block in each, from the first one's witness, and does no upkeep.
+/// Stores the same block in each, from the first one's witness, and does no maintenance.
 fn finalize_in_all(stores: &[&Store], changes: &[Leaf]) {
     let keys = Vec::from_iter(changes.iter().map(|leaf| leaf.key));
     let update = stores[0].head().unwrap().prove(&keys).unwrap().update(changes).unwrap();

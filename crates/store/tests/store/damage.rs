@@ -101,10 +101,10 @@ fn a_patrol_finds_damage_that_nobody_reads_wherever_it_starts() {
     let store = Store::open(folder.path(), SMALL).unwrap();
     store.load(genesis(20_000)).unwrap();
     store.flush().unwrap();
-    let patrol = |from| (0..100).fold(from, |from, _| store.patrol(from, 10_000).unwrap());
-    patrol(leaf(1, 0).key);
+    let scrub = |from| (0..100).fold(from, |from, _| store.scrub(from, 10_000).unwrap());
+    scrub(leaf(1, 0).key);
     assert!(!store.is_suspect());
     spoil(folder.path(), "run", &leaf(7777, 0).key.0[4..]);
-    patrol(kestrel_trie::Key([0xff; 32]));
+    scrub(kestrel_trie::Key([0xff; 32]));
     assert!(store.is_suspect() && !store.is_complete());
 }

@@ -18,7 +18,7 @@ fn jumps_reuse_what_did_not_change() {
     assert_eq!(stale.len(), 20_000);
     assert!(stale.contains(&leaf(0, 10)), "the newest value is the guess");
     assert!(fill(&store, &source.head().unwrap()) < 200);
-    assert!(store.is_complete() && !store.has_salvage());
+    assert!(store.is_complete() && !store.has_stale_state());
 }
 
 #[test]
@@ -31,7 +31,7 @@ fn a_power_cut_keeps_all_that_was_reported_as_saved() {
     for part in 0..32 {
         let chunk = full.subtree(Position::of(&Key([part << 3; 32]), 5), ALL).unwrap().unwrap();
         joiner.import(&[chunk]).unwrap();
-        // No block comes, as on a halted chain. Upkeep alone must save the fill.
+        // No block comes, as on a halted chain. Maintenance alone must save the fill.
         if part % 3 == 1 {
             maintain(&joiner);
             assert_eq!(joiner.saved().share, joiner.progress());

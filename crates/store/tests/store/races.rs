@@ -1,4 +1,4 @@
-//! Blocks, jumps, a fill, upkeep, the patrol and readers on threads of their own, with the power
+//! Blocks, jumps, a fill, maintenance, the scrub and readers on threads of their own, with the power
 //! cut whenever it may be. `STORE_SEEDS` chooses the settings and the blocks, but not the timing.
 
 use std::sync::atomic::AtomicU64;
@@ -56,7 +56,7 @@ fn a_power_cut_during_any_race_keeps_what_was_saved() {
 
 impl Race {
     fn run(&self, rng: &mut ChaCha8Rng) {
-        let works = [Self::upkeep, Self::fill, Self::read, Self::cut_power];
+        let works = [Self::maintenance, Self::fill, Self::read, Self::cut_power];
         thread::scope(|scope| {
             for work in works {
                 let mut rng = ChaCha8Rng::seed_from_u64(rng.random());
@@ -98,12 +98,12 @@ impl Race {
         }
     }
 
-    fn upkeep(&self, rng: &mut ChaCha8Rng) {
+    fn maintenance(&self, rng: &mut ChaCha8Rng) {
         let height = self.store.head().unwrap().height();
         self.store.maintain().unwrap();
         self.flushed.store(height, Relaxed);
         if rng.random_bool(0.1) {
-            self.store.patrol(Key(rng.random()), 2000).unwrap();
+            self.store.scrub(Key(rng.random()), 2000).unwrap();
         }
     }
 

@@ -128,7 +128,7 @@ impl<T: Transport> Job<T> {
                     }
                 }
                 wanted.sort_unstable();
-                let leaves = region.to_be_mended().leaves(&wanted, MAX_LEAVES).ok().flatten()?;
+                let leaves = region.for_repair().leaves(&wanted, MAX_LEAVES).ok().flatten()?;
                 let shape = Shape::Changes(Parts(wanted), Digest::new(salt, &leaves));
                 let is_worth_it = !same.is_empty() || leaves.len() >= LEAST_FOR_A_DIGEST;
                 is_worth_it.then_some((shape, Old { same, leaves }))

@@ -132,7 +132,7 @@ pub(super) fn survey(
         target: Target::of(&head),
         missing,
         next,
-        salvage: store.has_salvage(),
+        salvage: store.has_stale_state(),
         progress: store.progress(),
     }))
 }

@@ -20,7 +20,7 @@ use crate::run::Run;
 use crate::share::Share;
 use crate::tree::index::Mode;
 use crate::tree::top::Top;
-use crate::tree::{Place, Shape, Snapshot};
+use crate::tree::{Cursor, Shape, Snapshot};
 
 /// A version as it was when it last was the head.
 #[derive(Clone)]
@@ -58,7 +58,7 @@ pub(crate) struct Writer {
     merges: Schedule,
     /// The most that any head has lacked since the last sync began. A power cut may leave any.
     pub most_missing: Share,
-    pub has_salvage: bool,
+    pub has_stale_state: bool,
     /// Recovery found a frame or a run missing, and not every cell has been hashed since.
     pub is_suspect: bool,
     pub is_poisoned: bool,
@@ -75,7 +75,7 @@ impl Writer {
             watches: Vec::new(),
             merges: Schedule::default(),
             most_missing: Share::ALL,
-            has_salvage: false,
+            has_stale_state: false,
             is_suspect: false,
             is_poisoned: false,
         }
@@ -121,7 +121,7 @@ impl Writer {
             height,
             root,
             missing,
-            salvage: self.has_salvage || (is_jump && top.hash != Hash::EMPTY),
+            has_stale_state: self.has_stale_state || (is_jump && top.hash != Hash::EMPTY),
             suspect: self.is_suspect,
         };
         let bytes =
@@ -153,7 +153,7 @@ impl Writer {
     pub fn advance(&mut self, header: &Header, top: Arc<Top>) {
         let Header { sequence, height, root, .. } = *header;
         self.restorable = self.still_restorable(height, root).cloned().collect();
-        self.has_salvage = header.salvage && top.missing != Share::NONE;
+        self.has_stale_state = header.has_stale_state && top.missing != Share::NONE;
         self.most_missing = self.most_missing.max(top.missing);
         self.restart_at(sequence, top);
         if self.stored.top.hash == root {
@@ -207,12 +207,12 @@ impl Writer {
         self.replace_top(top);
     }
 
-    /// Has everything written anew, which is what mends a rotten frame or a run's outline. It is
+    /// Has everything written anew, which is what repairs a rotten frame or a run's outline. It is
     /// done at the usual pace unless it is urgent.
-    pub fn renew(&mut self, is_urgent: bool) {
-        if is_urgent || self.stored.top.unmerged > self.merges.renew_through {
-            self.merges.renew_through = *self.stored.sequence;
-            self.replace_top(self.stored.top.all_unmerged(self.merges.renew_through));
+    pub fn rewrite_all(&mut self, is_urgent: bool) {
+        if is_urgent || self.stored.top.unmerged > self.merges.rewrite_through {
+            self.merges.rewrite_through = *self.stored.sequence;
+            self.replace_top(self.stored.top.all_unmerged(self.merges.rewrite_through));
         }
         if is_urgent {
             self.merges.hurry();
@@ -225,28 +225,28 @@ impl Writer {
     }
 }
 
-/// How much of the subtree at `depth` will be missing once `records` are applied. `place` is `None`
+/// How much of the subtree at `depth` will be missing once `records` are applied. `cursor` is `None`
 /// below a cell that they divide.
 fn missing_after(
-    place: Option<Place<'_>>,
+    cursor: Option<Cursor<'_>>,
     depth: usize,
     records: Records<'_>,
     cores: Cores,
 ) -> Share {
     if records.is_empty() {
-        return place.map_or(Share::NONE, Place::missing);
+        return cursor.map_or(Share::NONE, Cursor::missing);
     }
     let ((top, sides), cores) = (records.split(depth), cores.for_records(records.len()));
-    let below = |places: [Option<Place<'_>>; 2]| {
-        let side = |at: usize| missing_after(places[at], depth + 1, sides[at], cores);
+    let below = |cursors: [Option<Cursor<'_>>; 2]| {
+        let side = |at: usize| missing_after(cursors[at], depth + 1, sides[at], cores);
         let [left, right] = cores.both(side);
         Share::mean(left, right)
     };
-    match (top, place) {
+    match (top, cursor) {
         (Some(Change::Cell { missing, .. }), _) => missing,
         (Some(Change::Mask(Some(_))), _) => Share::ALL,
         (_, None) => below([None; 2]),
-        (_, Some(place)) => place.open(|_, shape| match shape {
+        (_, Some(cursor)) => cursor.open(|_, shape| match shape {
             Shape::Branch { masked: true, .. } if top.is_none() => Share::ALL,
             Shape::Branch { children, .. } => below(children.map(Some)),
             Shape::Cell(_) => below([None; 2]),

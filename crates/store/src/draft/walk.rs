@@ -22,18 +22,18 @@
 
 use kestrel_trie::{Hash, Node, NodeId, View};
 
-use super::sources::Sources;
+use super::revealed::Revealed;
 use crate::cell::Editor;
 use crate::config::Config;
 use crate::log::record::{Batch, Change, Content};
 use crate::share::Share;
-use crate::tree::{CellAt, Place, Shape, Ticket};
+use crate::tree::{CellAt, CellRef, Cursor, Shape};
 
 /// A stored subtree, the hash that it is to have, and what fragments know there.
 pub(super) struct Goal<'a> {
     pub old: NodeId,
     pub want: Hash,
-    pub sources: Sources<'a>,
+    pub revealed: Revealed<'a>,
 }
 
 /// How many bytes a cell has in its base, and how many in edits.
@@ -58,50 +58,50 @@ pub(super) struct Walk<'a> {
     pub records: Batch,
     /// Cells with holes in whose place a fragment has a whole subtree.
     pub replaced: Vec<Goal<'a>>,
-    /// Cells that have to be read, and a ticket for each.
+    /// Cells that have to be read, and a reference for each.
     pub changed: Vec<(Goal<'a>, CellBytes)>,
-    pub tickets: Vec<Ticket>,
+    pub cell_refs: Vec<CellRef>,
     edits: Vec<u8>,
 }
 
 impl<'a> Walk<'a> {
     pub fn until(part_depth: Option<usize>, config: Config) -> Self {
-        let (parts, records, replaced, changed, tickets, edits) = Default::default();
-        Self { config, part_depth, parts, records, replaced, changed, tickets, edits }
+        let (parts, records, replaced, changed, cell_refs, edits) = Default::default();
+        Self { config, part_depth, parts, records, replaced, changed, cell_refs, edits }
     }
 
     /// Makes the subtree at `old` the one with the hash `want`.
-    pub fn node(&mut self, old: Place<'_>, want: Hash, sources: Sources<'a>) {
+    pub fn node(&mut self, old: Cursor<'_>, want: Hash, revealed: Revealed<'a>) {
         let (id, is_complete) = (old.id(), old.missing() == Share::NONE);
-        if id.hash == want && (is_complete || sources.add_nothing_to(want)) {
+        if id.hash == want && (is_complete || revealed.add_nothing_to(want)) {
             return;
         }
         let lists_parts = self.part_depth.is_some();
         if Some(id.position.depth()) == self.part_depth {
-            return self.parts.push(Goal { old: id, want, sources });
+            return self.parts.push(Goal { old: id, want, revealed });
         }
-        if let Some(update) = sources.update(id.hash, want).filter(|_| is_complete && !lists_parts)
+        if let Some(update) = revealed.update(id.hash, want).filter(|_| is_complete && !lists_parts)
         {
             return self.update(old, update);
         }
-        if let Some(after) = sources.after() {
+        if let Some(after) = revealed.after() {
             after.look_ahead();
             old.prefetch(after.leaves());
         }
         old.open(|_, shape| match shape {
-            Shape::Cell(_) if lists_parts => self.parts.push(Goal { old: id, want, sources }),
-            Shape::Cell(cell) => self.cell(&cell, Goal { old: id, want, sources }),
+            Shape::Cell(_) if lists_parts => self.parts.push(Goal { old: id, want, revealed }),
+            Shape::Cell(cell) => self.cell(&cell, Goal { old: id, want, revealed }),
             Shape::Branch { children, masked } => {
-                self.branch(&Goal { old: id, want, sources }, children, masked);
+                self.branch(&Goal { old: id, want, revealed }, children, masked);
             }
         });
     }
 
-    fn branch(&mut self, goal: &Goal<'a>, children: [Place<'_>; 2], masked: bool) {
-        let Goal { old, want, ref sources } = *goal;
+    fn branch(&mut self, goal: &Goal<'a>, children: [Cursor<'_>; 2], masked: bool) {
+        let Goal { old, want, ref revealed } = *goal;
         // If no fragment has the wanted branch, the stored children may still make it.
-        let wanted = sources.children_of(want).or_else(|| {
-            let [left, right] = children.map(Place::hash);
+        let wanted = revealed.children_of(want).or_else(|| {
+            let [left, right] = children.map(Cursor::hash);
             let hash = if masked { Hash::of_branch(&left, &right) } else { old.hash };
             (hash == want).then_some([left, right])
         });
@@ -110,7 +110,7 @@ impl<'a> Walk<'a> {
             self.records.push(old.position, Change::Mask(mask));
         }
         if let Some(wanted) = wanted {
-            let [left, right] = sources.split(old.position);
+            let [left, right] = revealed.split(old.position);
             self.node(children[0], wanted[0], left);
             self.node(children[1], wanted[1], right);
         }
@@ -119,19 +119,19 @@ impl<'a> Walk<'a> {
     fn cell(&mut self, cell: &CellAt<'_>, goal: Goal<'a>) {
         // A complete cell from before a jump differs in a leaf or two, which take less room as edits.
         let is_mended = cell.missing == Share::NONE && cell.base_bytes() > 0;
-        if !is_mended && goal.sources.revealing(goal.want).is_some_and(|node| node.is_whole()) {
+        if !is_mended && goal.revealed.revealing(goal.want).is_some_and(|node| node.is_whole()) {
             self.replaced.push(goal);
         } else {
             // These cells were read a moment ago, to execute a block or to ask for their changes.
-            let is_for_key = is_mended || goal.sources.after().is_some();
+            let is_for_key = is_mended || goal.revealed.after().is_some();
             self.changed.push((goal, CellBytes::of(cell)));
-            self.tickets.push(Ticket { is_for_key, ..cell.ticket() });
+            self.cell_refs.push(CellRef { is_for_key, ..cell.cell_ref() });
         }
     }
 
     /// Records what a block did to a complete subtree, to which no other fragment can add. Its
     /// cells need not be read. That is nearly all that a full node ever writes.
-    fn update(&mut self, old: Place<'_>, [before, after]: [Node<'a>; 2]) {
+    fn update(&mut self, old: Cursor<'_>, [before, after]: [Node<'a>; 2]) {
         if before.hash() == after.hash() {
             return;
         }
@@ -154,8 +154,8 @@ impl<'a> Walk<'a> {
                     self.records
                         .push(position, Change::Cell { hash, missing: Share::NONE, content });
                 } else {
-                    let sources = Sources::of_update(before, after);
-                    self.cell(&cell, Goal { old: cell.id, want: hash, sources });
+                    let revealed = Revealed::of_update(before, after);
+                    self.cell(&cell, Goal { old: cell.id, want: hash, revealed });
                 }
             }
         });

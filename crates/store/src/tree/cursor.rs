@@ -1,7 +1,7 @@
 //! Walking the tree in memory as it was after some frame.
 //!
 //! A walk holds a range's lock while it is inside, and never reads the disk there. For each cell
-//! that it wants it takes a [`Ticket`], which stays good whatever is written or merged meanwhile.
+//! that it wants it takes a [`CellRef`], which stays good whatever is written or merged meanwhile.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -24,11 +24,11 @@ pub(crate) struct Snapshot {
 }
 
 impl Snapshot {
-    pub fn root(&self) -> Place<'_> {
-        Place { position: Position::ROOT, at: At::Top(&self.top, *self.sequence) }
+    pub fn root(&self) -> Cursor<'_> {
+        Cursor { position: Position::ROOT, at: At::Top(&self.top, *self.sequence) }
     }
 
-    /// [`Place::prefetch`] for sorted keys in all ranges side by side, if their paths fit the
+    /// [`Cursor::prefetch`] for sorted keys in all ranges side by side, if their paths fit the
     /// processor's cache. A batch that is read ahead has only a key or two in each range.
     pub fn prefetch(&self, keys: &[Key]) {
         const WORTHWHILE: RangeInclusive<usize> = 8..=512;
@@ -63,7 +63,7 @@ fn turns_right(key: &&Key, depth: usize) -> bool {
 
 /// A cursor at one branch or cell.
 #[derive(Clone, Copy)]
-pub(crate) struct Place<'a> {
+pub(crate) struct Cursor<'a> {
     pub position: Position,
     at: At<'a>,
 }
@@ -88,7 +88,7 @@ struct InRange<'a> {
 }
 
 pub(crate) enum Shape<'a> {
-    Branch { children: [Place<'a>; 2], masked: bool },
+    Branch { children: [Cursor<'a>; 2], masked: bool },
     Cell(CellAt<'a>),
 }
 
@@ -108,7 +108,7 @@ pub(crate) struct CellAt<'a> {
 }
 
 /// All that it takes to read one cell and check it.
-pub(crate) struct Ticket {
+pub(crate) struct CellRef {
     pub id: NodeId,
     pub missing: Share,
     pub base: Option<Base>,
@@ -133,10 +133,10 @@ impl CellAt<'_> {
         self.index.edit_bytes(self.address)
     }
 
-    pub fn ticket(&self) -> Ticket {
+    pub fn cell_ref(&self) -> CellRef {
         let (base, length) = (self.index.base(self.address), self.address.length);
         let base = base.map(|(file, offset)| Base { file: file.clone(), offset, length });
-        Ticket {
+        CellRef {
             id: self.id,
             missing: self.missing,
             base,
@@ -145,12 +145,12 @@ impl CellAt<'_> {
         }
     }
 
-    pub fn ticket_for_key(&self) -> Ticket {
-        Ticket { is_for_key: true, ..self.ticket() }
+    pub fn cell_ref_for_key(&self) -> CellRef {
+        CellRef { is_for_key: true, ..self.cell_ref() }
     }
 }
 
-impl<'a> Place<'a> {
+impl<'a> Cursor<'a> {
     #[inline]
     pub fn hash(self) -> Hash {
         match self.at {
@@ -173,21 +173,21 @@ impl<'a> Place<'a> {
         NodeId { position: self.position, hash: self.hash() }
     }
 
-    /// Calls `visit` with what is here. Only the place that it is given may be opened within it.
+    /// Calls `visit` with what is here. Only the cursor that it is given may be opened within it.
     #[inline]
-    pub fn open<T>(self, visit: impl FnOnce(Place<'_>, Shape<'_>) -> T) -> T {
+    pub fn open<T>(self, visit: impl FnOnce(Cursor<'_>, Shape<'_>) -> T) -> T {
         match self.at {
             At::Top(Top { kind: top::Kind::Branch { children, masked }, .. }, sequence) => {
                 let (left, right) = self.position.children();
-                let place = |position, top| Place { position, at: At::Top(top, sequence) };
-                let children = [place(left, &children[0]), place(right, &children[1])];
+                let cursor = |position, top| Cursor { position, at: At::Top(top, sequence) };
+                let children = [cursor(left, &children[0]), cursor(right, &children[1])];
                 visit(self, Shape::Branch { children, masked: *masked })
             }
             At::Top(Top { kind: top::Kind::Range(range), .. }, sequence) => {
                 let index = range.read();
                 let top = InRange::top(&index, sequence);
                 visit(
-                    Place { position: self.position, at: At::Range(top) },
+                    Cursor { position: self.position, at: At::Range(top) },
                     top.shape(self.position),
                 )
             }
@@ -204,22 +204,22 @@ impl<'a> Place<'a> {
         }
     }
 
-    /// Calls `visit` with the place at `target`, or else with the cell that contains it. `None` if
+    /// Calls `visit` with the cursor at `target`, or else with the cell that contains it. `None` if
     /// a hole is in the way.
     pub fn seek<T>(
         self,
         target: Position,
         reach: Reach,
-        visit: &mut dyn FnMut(Place<'_>) -> T,
+        visit: &mut dyn FnMut(Cursor<'_>) -> T,
     ) -> Option<T> {
         if self.position == target {
             return Some(visit(self));
         }
-        self.open(|place, shape| match shape {
-            Shape::Cell(_) => Some(visit(place)),
+        self.open(|cursor, shape| match shape {
+            Shape::Cell(_) => Some(visit(cursor)),
             Shape::Branch { masked: true, .. } if reach == Reach::Current => None,
             Shape::Branch { children, .. } => {
-                let side = target.first_key().side(place.position.depth());
+                let side = target.first_key().side(cursor.position.depth());
                 children[usize::from(side == Side::Right)].seek(target, reach, visit)
             }
         })
@@ -260,8 +260,8 @@ impl<'a> InRange<'a> {
         match kind {
             index::Kind::Branch(index::Branch { masked, .. }) => {
                 let ([left, right], positions) = (self.children(), position.children());
-                let place = |position, at| Place { position, at: At::Range(at) };
-                let children = [place(positions.0, left), place(positions.1, right)];
+                let cursor = |position, at| Cursor { position, at: At::Range(at) };
+                let children = [cursor(positions.0, left), cursor(positions.1, right)];
                 Shape::Branch { children, masked }
             }
             index::Kind::Cell(address) => {

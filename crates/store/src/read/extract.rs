@@ -8,11 +8,11 @@ use kestrel_trie::{
 };
 
 use super::cells::Cells;
-use crate::cell::MOST_ENTRY_BYTES;
 use crate::error::Result;
+use crate::params::MAX_ENTRY_BYTES;
+use crate::selection::{Limit, Selection};
 use crate::share::Share;
-use crate::tree::{Place, Reach, Shape, Snapshot, Ticket};
-use crate::want::{Limit, Want};
+use crate::tree::{CellRef, Cursor, Reach, Shape, Snapshot};
 
 /// About what a key adds to a large proof.
 const NODES_A_KEY: usize = 36;
@@ -23,7 +23,7 @@ pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Result<
         snapshot.prefetch(keys);
         let builder =
             HashingBuilder::with_capacity(Position::ROOT, NODES_A_KEY * keys.len(), keys.len());
-        Plan::new(snapshot.root(), Want::Keys(keys), usize::MAX).assemble(cells, builder)
+        Plan::new(snapshot.root(), Selection::Keys(keys), usize::MAX).assemble(cells, builder)
     };
     let threads = threads_for(keys.len());
     if threads == 1 {
@@ -36,12 +36,13 @@ pub(crate) fn prove(cells: &Cells, snapshot: &Snapshot, keys: &[Key]) -> Result<
 
 /// The paths of sorted `keys` down to the cells, which are stubs.
 pub(crate) fn above_cells(snapshot: &Snapshot, keys: &[Key]) -> Fragment {
-    let Plan { steps, tickets, .. } = Plan::new(snapshot.root(), Want::Keys(keys), usize::MAX);
+    let Plan { steps, cell_refs, .. } =
+        Plan::new(snapshot.root(), Selection::Keys(keys), usize::MAX);
     let builder = HashingBuilder::with_capacity(Position::ROOT, 0, 0);
     let mut assembly = Assembly { builder, steps: steps.into_iter(), open: Vec::new() };
-    for ticket in tickets {
+    for cell_ref in cell_refs {
         assembly.next_cell();
-        assembly.builder.push_hash(ticket.id.hash);
+        assembly.builder.push_hash(cell_ref.id.hash);
         assembly.close();
     }
     assembly.next_cell();
@@ -55,10 +56,10 @@ pub(crate) fn time_bare_reads(
     snapshot: &Snapshot,
     keys: &[Key],
 ) -> Result<std::time::Duration> {
-    let tickets = Plan::new(snapshot.root(), Want::Keys(keys), usize::MAX).tickets;
-    let parts = tickets.chunks(tickets.len().div_ceil(threads_for(keys.len())).max(1));
+    let cell_refs = Plan::new(snapshot.root(), Selection::Keys(keys), usize::MAX).cell_refs;
+    let parts = cell_refs.chunks(cell_refs.len().div_ceil(threads_for(keys.len())).max(1));
     let began = std::time::Instant::now();
-    let done = side_by_side(parts, |tickets| cells.read_and_discard(tickets));
+    let done = side_by_side(parts, |cell_refs| cells.read_and_discard(cell_refs));
     done.into_iter().collect::<Result<()>>().map(|()| began.elapsed())
 }
 
@@ -70,10 +71,10 @@ pub(crate) fn subtree(
     position: Position,
     limit: Limit,
 ) -> Result<Option<(Fragment, Limit)>> {
-    let plan = snapshot.root().seek(position, Reach::Current, &mut |place| {
-        let is_above = place.position != position;
+    let plan = snapshot.root().seek(position, Reach::Current, &mut |cursor| {
+        let is_above = cursor.position != position;
         let limit = if is_above { Limit::Leaves(usize::MAX) } else { limit };
-        (place.position, Plan::new(place, Want::Limit(limit), usize::MAX))
+        (cursor.position, Plan::new(cursor, Selection::Limit(limit), usize::MAX))
     });
     let Some((top, plan)) = plan else { return Ok(None) };
     let left_out = plan.left_out;
@@ -121,9 +122,9 @@ pub(crate) fn export(
     most: usize,
 ) -> Result<Option<Vec<u8>>> {
     let plan = |most_cells| {
-        snapshot.root().seek(id.position, Reach::Current, &mut |place| {
-            let is_it = place.id() == id && place.missing() == Share::NONE;
-            is_it.then(|| Plan::new(place, Want::Limit(Limit::Leaves(most)), most_cells))
+        snapshot.root().seek(id.position, Reach::Current, &mut |cursor| {
+            let is_it = cursor.id() == id && cursor.missing() == Share::NONE;
+            is_it.then(|| Plan::new(cursor, Selection::Limit(Limit::Leaves(most)), most_cells))
         })
     };
     let Some(mut whole) = plan(usize::MAX).flatten() else {
@@ -133,7 +134,7 @@ pub(crate) fn export(
         return Ok(found.map(|(found, _)| found).filter(is_it).map(|found| found.encode()));
     };
     let (mut leaves, mut ends, mut is_sound) = (Vec::<Leaf>::new(), vec![0], true);
-    cells.decoded(&whole.tickets, &mut |_, cell| {
+    cells.decoded(&whole.cell_refs, &mut |_, cell| {
         if leaves.len() < most {
             is_sound &= cell.is_some();
             leaves.extend_from_slice(cell.map_or(&[], |cell| &cell.leaves));
@@ -141,7 +142,7 @@ pub(crate) fn export(
         }
     })?;
     // The plan could only guess how many cells it would take.
-    if ends.len() - 1 < whole.tickets.len() {
+    if ends.len() - 1 < whole.cell_refs.len() {
         whole = plan(ends.len() - 1).flatten().expect("a snapshot does not change");
     }
     let (mut encoder, mut number) = (Encoder::default(), 0);
@@ -150,7 +151,7 @@ pub(crate) fn export(
             Step::Branch => encoder.push_branch(),
             Step::Hash(hash) => encoder.push_hash(hash),
             Step::Cell(_) => {
-                let depth = whole.tickets[number].id.position.depth();
+                let depth = whole.cell_refs[number].id.position.depth();
                 encoder.push_leaves(&leaves[ends[number]..ends[number + 1]], depth);
                 number += 1;
             }
@@ -162,7 +163,7 @@ pub(crate) fn export(
 /// The nodes of a fragment in pre-order, down to the cells that have yet to be read.
 struct Plan<'k> {
     steps: Vec<Step<'k>>,
-    tickets: Vec<Ticket>,
+    cell_refs: Vec<CellRef>,
     most_cells: usize,
     /// The cells and holes so far have at least so many leaves and stubs, stale ones included.
     taken: usize,
@@ -173,52 +174,53 @@ struct Plan<'k> {
 enum Step<'k> {
     Branch,
     Hash(Hash),
-    /// That of the next ticket.
-    Cell(Want<'k>),
+    /// That of the next reference.
+    Cell(Selection<'k>),
 }
 
 impl<'k> Plan<'k> {
-    fn new(place: Place<'_>, want: Want<'k>, most_cells: usize) -> Self {
+    fn new(cursor: Cursor<'_>, selection: Selection<'k>, most_cells: usize) -> Self {
         let mut plan =
-            Self { steps: Vec::new(), tickets: Vec::new(), most_cells, taken: 0, left_out: 0 };
-        plan.add(place, want);
+            Self { steps: Vec::new(), cell_refs: Vec::new(), most_cells, taken: 0, left_out: 0 };
+        plan.add(cursor, selection);
         plan
     }
 
-    fn add(&mut self, place: Place<'_>, want: Want<'k>) {
-        let (is_spent, is_last_level) = match want {
-            Want::Keys(keys) => (keys.is_empty(), false),
-            Want::Limit(Limit::Leaves(most)) => (self.taken >= most, false),
-            Want::Limit(Limit::Levels(levels)) => (false, levels == 0),
+    fn add(&mut self, cursor: Cursor<'_>, selection: Selection<'k>) {
+        let (is_spent, is_last_level) = match selection {
+            Selection::Keys(keys) => (keys.is_empty(), false),
+            Selection::Limit(Limit::Leaves(most)) => (self.taken >= most, false),
+            Selection::Limit(Limit::Levels(levels)) => (false, levels == 0),
         };
-        if is_spent || self.tickets.len() == self.most_cells {
-            let hash = place.hash();
+        if is_spent || self.cell_refs.len() == self.most_cells {
+            let hash = cursor.hash();
             self.left_out += usize::from(hash != Hash::EMPTY);
             return self.steps.push(Step::Hash(hash));
         }
-        if let Want::Keys(keys) = want {
-            place.prefetch(keys);
+        if let Selection::Keys(keys) = selection {
+            cursor.prefetch(keys);
         }
-        place.open(|place, shape| match shape {
+        cursor.open(|cursor, shape| match shape {
             Shape::Branch { children, masked: false } if !is_last_level => {
                 self.steps.push(Step::Branch);
-                for (child, want) in children.into_iter().zip(want.below(place.position)) {
-                    self.add(child, want);
+                for (child, selection) in children.into_iter().zip(selection.below(cursor.position))
+                {
+                    self.add(child, selection);
                 }
             }
             // The last level shows a lone leaf, and a longer base has more than one.
-            Shape::Cell(cell) if !is_last_level || cell.base_bytes() <= 2 * MOST_ENTRY_BYTES => {
+            Shape::Cell(cell) if !is_last_level || cell.base_bytes() <= 2 * MAX_ENTRY_BYTES => {
                 // A cell with holes may have all of its entries in its edits. Stale ones count too,
                 // since they are as much work.
                 let edits = if cell.missing == Share::NONE { 0 } else { cell.edit_bytes() };
-                self.taken += (cell.base_bytes() + edits) / MOST_ENTRY_BYTES;
-                self.steps.push(Step::Cell(want));
-                let is_for_key = matches!(want, Want::Keys(_));
-                self.tickets.push(Ticket { is_for_key, ..cell.ticket() });
+                self.taken += (cell.base_bytes() + edits) / MAX_ENTRY_BYTES;
+                self.steps.push(Step::Cell(selection));
+                let is_for_key = matches!(selection, Selection::Keys(_));
+                self.cell_refs.push(CellRef { is_for_key, ..cell.cell_ref() });
             }
             _ => {
                 self.taken += 1;
-                self.steps.push(Step::Hash(place.hash()));
+                self.steps.push(Step::Hash(cursor.hash()));
             }
         });
     }
@@ -227,16 +229,16 @@ impl<'k> Plan<'k> {
     /// verified or computed here.
     fn assemble(self, cells: &Cells, builder: HashingBuilder) -> Result<Fragment> {
         let mut assembly = Assembly { builder, steps: self.steps.into_iter(), open: Vec::new() };
-        cells.verified(&self.tickets, &mut |number, node| {
-            let (want, id) = (assembly.next_cell(), self.tickets[number].id);
-            match node.zip(want) {
-                Some((node, Want::Keys(keys))) => {
+        cells.verified(&self.cell_refs, &mut |number, node| {
+            let (selection, id) = (assembly.next_cell(), self.cell_refs[number].id);
+            match node.zip(selection) {
+                Some((node, Selection::Keys(keys))) => {
                     assembly.builder.push_paths(node, id.position.depth(), keys);
                 }
-                Some((node, Want::Limit(Limit::Levels(levels)))) => {
+                Some((node, Selection::Limit(Limit::Levels(levels)))) => {
                     assembly.builder.push_top(node, levels);
                 }
-                Some((node, Want::Limit(Limit::Leaves(_)))) => assembly.builder.push(node),
+                Some((node, Selection::Limit(Limit::Leaves(_)))) => assembly.builder.push(node),
                 None => assembly.builder.push_hash(id.hash),
             }
             assembly.close();
@@ -255,7 +257,7 @@ struct Assembly<'k> {
 
 impl<'k> Assembly<'k> {
     /// Takes the steps up to the next cell, and returns what is wanted of that.
-    fn next_cell(&mut self) -> Option<Want<'k>> {
+    fn next_cell(&mut self) -> Option<Selection<'k>> {
         loop {
             match self.steps.next()? {
                 Step::Branch => self.open.push(false),
@@ -263,7 +265,7 @@ impl<'k> Assembly<'k> {
                     self.builder.push_hash(hash);
                     self.close();
                 }
-                Step::Cell(want) => return Some(want),
+                Step::Cell(selection) => return Some(selection),
             }
         }
     }

@@ -7,8 +7,6 @@ mod folder;
 #[cfg(feature = "sim")]
 mod memory;
 pub(crate) mod parallel;
-#[cfg(target_os = "linux")]
-mod ring;
 
 use std::io;
 use std::os::fd::BorrowedFd;

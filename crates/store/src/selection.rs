@@ -14,13 +14,13 @@ pub enum Limit {
 
 /// What to reveal below a node.
 #[derive(Clone, Copy)]
-pub(crate) enum Want<'k> {
+pub(crate) enum Selection<'k> {
     /// The paths of these sorted keys, which all pass through it.
     Keys(&'k [Key]),
     Limit(Limit),
 }
 
-impl Want<'_> {
+impl Selection<'_> {
     /// What that means for the two children of the branch at `position`.
     pub fn below(self, position: Position) -> [Self; 2] {
         match self {

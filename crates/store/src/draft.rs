@@ -5,36 +5,34 @@
 //!
 //! 1. The top few levels of the tree are walked, which divides the change into *parts*, one for
 //!    each range of keys. Parts share nothing, so they are drafted on all cores.
-//! 2. For each part, [`graft`] walks on down to the cells, and [`cell`] rewrites those that need it.
+//! 2. For each part, [`walk`] walks on down to the cells, and [`rewrite`] rewrites those that need it.
 //!
 //! Other changes may be committed meanwhile. Records at different places in the tree do not affect
 //! each other, so [`Drafter::revise`] keeps each part that no such change has met. It drafts the
 //! others again, and even those keep the complete cells that they have written.
 
-mod cell;
-mod graft;
-mod sources;
+mod revealed;
+mod rewrite;
+mod walk;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kestrel_trie::{Fragment, Hash, NodeId, Position};
 
-use self::cell::{Rewriter, Written};
-use self::graft::{Goal, Walk};
-use self::sources::Sources;
+use self::revealed::Revealed;
+use self::rewrite::{Rewriter, Written};
+use self::walk::{Goal, Walk};
 use crate::config::Config;
 use crate::cores::Cores;
 use crate::error::Result;
 use crate::files::{Extent, Files};
 use crate::log::frame::Frame;
 use crate::log::record::{Batch, Change, Content};
+use crate::params::MAX_PART_LEVELS;
 use crate::read::cells::Cells;
 use crate::share::Share;
 use crate::tree::{Reach, Snapshot};
-
-/// A change has at most 2 to this power parts.
-const MOST_PART_LEVELS: usize = 6;
 
 /// All that is known of the head that a change leads to.
 #[derive(Clone, Copy)]
@@ -102,8 +100,8 @@ impl Drafter<'_> {
         let mut pieces = target.pieces.to_vec();
         pieces.sort_by_key(|piece| piece.position());
         let levels = (target.paths() / self.config.paths_a_part()).max(1).ilog2() as usize;
-        let mut walk = Walk::until(Some(levels.min(MOST_PART_LEVELS)), *self.config);
-        walk.node(old.root(), target.root, Sources::new(&pieces, target.update));
+        let mut walk = Walk::until(Some(levels.min(MAX_PART_LEVELS)), *self.config);
+        walk.node(old.root(), target.root, Revealed::new(&pieces, target.update));
 
         let (mut parts, mut goals) = (BTreeMap::new(), Vec::new());
         for goal in walk.parts {
@@ -138,13 +136,13 @@ impl Drafter<'_> {
 
     fn part(&self, old: &Snapshot, goal: &Goal<'_>, written: &Written) -> Result<Part> {
         let mut walk = Walk::until(None, *self.config);
-        old.root().seek(goal.old.position, Reach::Stale, &mut |place| {
-            walk.node(place, goal.want, goal.sources.clone());
+        old.root().seek(goal.old.position, Reach::Stale, &mut |cursor| {
+            walk.node(cursor, goal.want, goal.revealed.clone());
         });
-        let Walk { records, replaced, changed, tickets, .. } = walk;
+        let Walk { records, replaced, changed, cell_refs, .. } = walk;
         let mut rewriter = Rewriter::new(self.config, records, written);
         replaced.iter().for_each(|goal| rewriter.rewrite(goal, None));
-        self.cells.decoded(&tickets, &mut |number, cell| {
+        self.cells.decoded(&cell_refs, &mut |number, cell| {
             let (goal, bytes) = &changed[number];
             rewriter.rewrite(goal, cell.map(|cell| (cell, *bytes)));
         })?;

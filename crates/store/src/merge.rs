@@ -4,18 +4,18 @@
 //! what it replaces. It hashes nothing: it cannot make a wrong cell pass for right, since the next
 //! read compares that cell with the same hash as before.
 
-mod due;
+mod schedule;
 
 use std::sync::Arc;
 
 use kestrel_trie::{Hash, Position};
 
-pub(crate) use self::due::{Aim, Caller, Schedule};
+pub(crate) use self::schedule::{Aim, Caller, Schedule};
 use crate::error::Result;
 use crate::read::cells::Cells;
 use crate::run::RunWriter;
 use crate::tree::top::{Kind, Sizes, Top};
-use crate::tree::{Place, Reach, Shape, Snapshot, Ticket};
+use crate::tree::{CellRef, Cursor, Reach, Shape, Snapshot};
 
 /// A subtree to merge.
 pub(crate) struct Unit {
@@ -45,17 +45,17 @@ impl Unit {
         Self { position, masks, bytes: size(top.sizes) }
     }
 
-    /// The bytes of the run. `None` if a cell is damaged, which has to be mended first.
+    /// The bytes of the run. `None` if a cell is damaged, which has to be repaired first.
     pub fn run(&self, cells: &Cells, snapshot: &Snapshot) -> Result<Option<Vec<u8>>> {
         let mut outline = Outline::default();
-        snapshot.root().seek(self.position, Reach::Stale, &mut |place| outline.add(place));
+        snapshot.root().seek(self.position, Reach::Stale, &mut |cursor| outline.add(cursor));
         let mut run = RunWriter::new(self.position, &self.masks, self.bytes as usize);
         let (mut branches, mut is_sound) = (outline.branches.into_iter().peekable(), true);
-        cells.decoded(&outline.tickets, &mut |number, cell| {
+        cells.decoded(&outline.cell_refs, &mut |number, cell| {
             while let Some((_, mask)) = branches.next_if(|(before, _)| *before == number) {
                 run.push_branch(mask);
             }
-            let Ticket { id, missing, .. } = outline.tickets[number];
+            let CellRef { id, missing, .. } = outline.cell_refs[number];
             is_sound &= cell.inspect(|cell| run.push_cell(id, missing, cell.fringe())).is_some();
         })?;
         Ok(is_sound.then(|| run.finish()))
@@ -66,17 +66,17 @@ impl Unit {
 struct Outline {
     /// Each branch's mask, with the number of the first cell below it.
     branches: Vec<(usize, Option<Hash>)>,
-    tickets: Vec<Ticket>,
+    cell_refs: Vec<CellRef>,
 }
 
 impl Outline {
-    fn add(&mut self, place: Place<'_>) {
-        place.open(|place, shape| match shape {
+    fn add(&mut self, cursor: Cursor<'_>) {
+        cursor.open(|cursor, shape| match shape {
             Shape::Branch { children, masked } => {
-                self.branches.push((self.tickets.len(), masked.then(|| place.hash())));
+                self.branches.push((self.cell_refs.len(), masked.then(|| cursor.hash())));
                 children.into_iter().for_each(|child| self.add(child));
             }
-            Shape::Cell(cell) => self.tickets.push(cell.ticket()),
+            Shape::Cell(cell) => self.cell_refs.push(cell.cell_ref()),
         });
     }
 }

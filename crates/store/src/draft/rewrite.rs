@@ -25,8 +25,8 @@ use std::collections::BTreeMap;
 
 use kestrel_trie::{Fragment, Fringe, Hash, Node, NodeId, Position, View};
 
-use super::graft::{CellBytes, Goal};
-use super::sources::Sources;
+use super::revealed::Revealed;
+use super::walk::{CellBytes, Goal};
 use crate::cell::{Cell, Editor};
 use crate::config::Config;
 use crate::error::Result;
@@ -59,11 +59,11 @@ impl<'a> Rewriter<'a> {
 
     /// `old` is the stored cell, unless it is damaged or not needed.
     pub fn rewrite(&mut self, goal: &Goal<'_>, old: Option<(&Cell, CellBytes)>) {
-        let Goal { old: NodeId { position, hash: old_hash }, want, ref sources } = *goal;
+        let Goal { old: NodeId { position, hash: old_hash }, want, ref revealed } = *goal;
         let mut new = std::mem::take(&mut self.new);
         new.clear();
         let held = old.map(|(cell, _)| cell.fringe()).unwrap_or_default();
-        change(&mut new, position, want, held, old.map(|_| old_hash), sources);
+        change(&mut new, position, want, held, old.map(|_| old_hash), revealed);
 
         self.edits.clear();
         let can_edit = old.is_some_and(|(old, bytes)| {
@@ -71,7 +71,7 @@ impl<'a> Rewriter<'a> {
                 && self.config.takes_edits(bytes.base, bytes.edits + self.edits.len(), position)
         });
         if !can_edit {
-            self.divide(NodeId { position, hash: want }, new.fringe(), sources);
+            self.divide(NodeId { position, hash: want }, new.fringe(), revealed);
         } else if want != old_hash || !self.edits.is_empty() {
             let (missing, content) =
                 (Share::of_fringe(new.fringe(), position), Content::Edited(&self.edits));
@@ -100,23 +100,23 @@ impl<'a> Rewriter<'a> {
     }
 
     /// Writes the subtree `id`, which has this fringe, as one cell or several.
-    fn divide(&mut self, id: NodeId, fringe: Fringe<'_>, sources: &Sources<'_>) {
+    fn divide(&mut self, id: NodeId, fringe: Fringe<'_>, revealed: &Revealed<'_>) {
         let NodeId { position, hash } = id;
         let is_stub = fringe.uncover(position).0.is_some();
         if is_stub || self.config.fits_cell(fringe, position.depth()) {
             return self.write(id, fringe);
         }
         let (positions, fringes) = (<[_; 2]>::from(position.children()), fringe.split(position));
-        let hashes = sources.children_of(hash).or_else(|| {
+        let hashes = revealed.children_of(hash).or_else(|| {
             let (left, right) =
                 hash_of(positions[0], fringes[0]).zip(hash_of(positions[1], fringes[1]))?;
             (Hash::of_branch(&left, &right) == hash).then_some([left, right])
         });
         // The old cell was wrong although its checksum was right, as after the loss of a file.
         let Some(hashes) = hashes else { return self.hole(id) };
-        for (side, sources) in sources.split(position).iter().enumerate() {
+        for (side, revealed) in revealed.split(position).iter().enumerate() {
             let child = NodeId { position: positions[side], hash: hashes[side] };
-            self.divide(child, fringes[side], sources);
+            self.divide(child, fringes[side], revealed);
         }
     }
 
@@ -143,47 +143,49 @@ fn change(
     want: Hash,
     held: Fringe<'_>,
     held_hash: Option<Hash>,
-    sources: &Sources<'_>,
+    revealed: &Revealed<'_>,
 ) {
     // What lies below a stub is stale, and its hash is not known.
     let (stub, held) = held.uncover(position);
     let held_hash = held_hash.filter(|_| stub.is_none());
     if held_hash == Some(want) {
-        return complete(new, position, held, sources);
+        return complete(new, position, held, revealed);
     }
-    let Some(node) = sources.revealing(want) else {
+    let Some(node) = revealed.revealing(want) else {
         // Stale state was compared with its stub when the stub was made.
         let may_match = held_hash.is_none() && stub != Some(want) && !held.is_empty();
         if may_match && hash_of(position, held) == Some(want) {
-            complete(new, position, held, sources);
+            complete(new, position, held, revealed);
         } else if want != Hash::EMPTY {
             new.stubs.push(NodeId { position, hash: want });
             new.extend(held);
         }
         return;
     };
-    let has_nothing_else = held.is_empty() && sources.count() <= 1;
+    let has_nothing_else = held.is_empty() && revealed.count() <= 1;
     let (View::Branch(left, right), false) = (node.view(), node.is_whole() || has_nothing_else)
     else {
         return copy(new, position, node);
     };
-    let held_hashes = held_hash.and_then(|hash| sources.children_of(hash));
-    let (at, held, sources) = (position.children(), held.split(position), sources.split(position));
-    change(new, at.0, left.hash(), held[0], held_hashes.map(|it| it[0]), &sources[0]);
-    change(new, at.1, right.hash(), held[1], held_hashes.map(|it| it[1]), &sources[1]);
+    let held_hashes = held_hash.and_then(|hash| revealed.children_of(hash));
+    let (at, held, revealed) =
+        (position.children(), held.split(position), revealed.split(position));
+    change(new, at.0, left.hash(), held[0], held_hashes.map(|it| it[0]), &revealed[0]);
+    change(new, at.1, right.hash(), held[1], held_hashes.map(|it| it[1]), &revealed[1]);
 }
 
 /// Adds `held`, which has the right hash, with whatever the sources reveal below its stubs.
-fn complete(new: &mut Cell, position: Position, held: Fringe<'_>, sources: &Sources<'_>) {
-    if held.stubs.is_empty() || sources.count() == 0 {
+fn complete(new: &mut Cell, position: Position, held: Fringe<'_>, revealed: &Revealed<'_>) {
+    if held.stubs.is_empty() || revealed.count() == 0 {
         return new.extend(held);
     }
     if let (Some(hash), _) = held.uncover(position) {
-        return change(new, position, hash, held, None, sources);
+        return change(new, position, hash, held, None, revealed);
     }
-    let (at, held, sources) = (position.children(), held.split(position), sources.split(position));
-    complete(new, at.0, held[0], &sources[0]);
-    complete(new, at.1, held[1], &sources[1]);
+    let (at, held, revealed) =
+        (position.children(), held.split(position), revealed.split(position));
+    complete(new, at.0, held[0], &revealed[0]);
+    complete(new, at.1, held[1], &revealed[1]);
 }
 
 /// Adds the fringe of `node`.

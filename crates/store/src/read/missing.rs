@@ -1,4 +1,4 @@
-//! The *mark pass*: listing what is missing under a root. Each node says whether its subtree is
+//! Listing what is missing under a root. Each node says whether its subtree is
 //! complete, so what is held is not walked.
 
 use kestrel_trie::{Node, NodeId, Position, View};
@@ -6,56 +6,56 @@ use kestrel_trie::{Node, NodeId, Position, View};
 use super::cells::Cells;
 use crate::error::Result;
 use crate::share::Share;
-use crate::tree::{Place, Shape, Snapshot, Ticket};
+use crate::tree::{CellRef, Cursor, Shape, Snapshot};
 
 /// In order, each incomplete subtree at `depth` and each hole above that depth, with the share of
 /// it that is missing. It skips those that end before `from`, and lists at most `limit`.
-pub(crate) fn mark(
+pub(crate) fn list_missing(
     cells: &Cells,
     snapshot: &Snapshot,
     from: Position,
     depth: usize,
     limit: usize,
 ) -> Result<Vec<(NodeId, Share)>> {
-    let mut mark = Mark { from, depth, limit, found: Vec::new(), tickets: Vec::new() };
-    mark.in_tree(snapshot.root());
-    let tickets = std::mem::take(&mut mark.tickets);
-    cells.verified(&tickets, &mut |number, node| match node {
-        Some(node) => mark.in_cell(node, tickets[number].id.position),
-        None => mark.found.push((tickets[number].id, Share::ALL)),
+    let mut listing = Listing { from, depth, limit, found: Vec::new(), cell_refs: Vec::new() };
+    listing.in_tree(snapshot.root());
+    let cell_refs = std::mem::take(&mut listing.cell_refs);
+    cells.verified(&cell_refs, &mut |number, node| match node {
+        Some(node) => listing.in_cell(node, cell_refs[number].id.position),
+        None => listing.found.push((cell_refs[number].id, Share::ALL)),
     })?;
-    mark.found.sort_unstable_by_key(|(id, _)| id.position);
-    mark.found.truncate(limit);
-    Ok(mark.found)
+    listing.found.sort_unstable_by_key(|(id, _)| id.position);
+    listing.found.truncate(limit);
+    Ok(listing.found)
 }
 
-struct Mark {
+struct Listing {
     from: Position,
     depth: usize,
     limit: usize,
     found: Vec<(NodeId, Share)>,
     /// Incomplete cells above `depth`. Each adds to the list, except perhaps the one at `from`.
-    tickets: Vec<Ticket>,
+    cell_refs: Vec<CellRef>,
 }
 
-impl Mark {
+impl Listing {
     fn is_before_start(&self, position: Position) -> bool {
         let start = self.from.first_key();
         position.first_key() < start && !position.covers(&start)
     }
 
-    fn in_tree(&mut self, place: Place<'_>) {
-        let is_enough = self.found.len() + self.tickets.len() > self.limit;
-        if is_enough || self.is_before_start(place.position) || place.missing() == Share::NONE {
+    fn in_tree(&mut self, cursor: Cursor<'_>) {
+        let is_enough = self.found.len() + self.cell_refs.len() > self.limit;
+        if is_enough || self.is_before_start(cursor.position) || cursor.missing() == Share::NONE {
             return;
         }
-        if place.position.depth() >= self.depth {
-            return self.found.push((place.id(), place.missing()));
+        if cursor.position.depth() >= self.depth {
+            return self.found.push((cursor.id(), cursor.missing()));
         }
-        place.open(|place, shape| match shape {
-            Shape::Branch { masked: true, .. } => self.found.push((place.id(), Share::ALL)),
+        cursor.open(|cursor, shape| match shape {
+            Shape::Branch { masked: true, .. } => self.found.push((cursor.id(), Share::ALL)),
             Shape::Branch { children, .. } => children.into_iter().for_each(|it| self.in_tree(it)),
-            Shape::Cell(cell) => self.tickets.push(cell.ticket()),
+            Shape::Cell(cell) => self.cell_refs.push(cell.cell_ref()),
         });
     }
 

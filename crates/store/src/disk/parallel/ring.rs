@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use io_uring::{IoUring, opcode, types};
 use parking_lot::Mutex;
 
-use super::aligned::Aligned;
-use super::parallel::{Read, Visit};
+use super::{Read, Visit};
+use crate::disk::aligned::Aligned;
 
 /// Reads that are under way or waiting for their turn. Four rings must not overfill a device's
 /// queue, which often has 256 places: the kernel would spend more CPU on that than on the reads.

@@ -1,14 +1,14 @@
 //! The store, and what can be asked of it without waiting for a writer.
 //!
-//! Locks are taken in the order `upkeep`, `deferred`, `writer`, and then any other.
+//! Locks are taken in the order `maintenance`, `deferred`, `writer`, and then any other.
 //! Those others are held only to look at or change memory, never across I/O.
 
 mod change;
 mod load;
+mod maintain;
 mod open;
 mod scrub;
 mod search;
-mod upkeep;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -20,15 +20,15 @@ use parking_lot::{Mutex, RwLock};
 pub use self::open::Opening;
 pub use self::search::Search;
 use crate::catalog::Catalog;
+use crate::commit::Writer;
 use crate::config::Config;
 use crate::error::Result;
 use crate::files::Files;
 use crate::read::cells::Cells;
-use crate::read::mark::mark;
+use crate::read::missing::list_missing;
 use crate::share::Share;
 use crate::tree::Snapshot;
 use crate::version::Version;
-use crate::writer::Writer;
 
 /// Sizes now, and counts since the store was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -88,7 +88,7 @@ struct Shared {
     files: Files,
     cells: Arc<Cells>,
     /// Whoever holds this may sync, merge and delete files.
-    upkeep: Mutex<()>,
+    maintenance: Mutex<()>,
     /// Whoever holds this may make another version the head. `None` once the store has opened.
     deferred: Mutex<Option<Vec<change::Deferred>>>,
     writer: Mutex<Writer>,
@@ -101,7 +101,7 @@ struct Shared {
 #[derive(Clone, Copy, Default)]
 struct Status {
     is_opening: bool,
-    has_salvage: bool,
+    has_stale_state: bool,
     saved: Saved,
     log_bytes: u64,
     merged_bytes: u64,
@@ -164,7 +164,8 @@ impl Store {
         let depth = depth.min(16);
         let Some(head) = self.snapshot() else { return Ok(vec![0.0; 1 << depth]) };
         let mut map = vec![1.0; 1 << depth];
-        for (id, missing) in mark(&self.0.cells, &head, Position::ROOT, depth, usize::MAX)? {
+        for (id, missing) in list_missing(&self.0.cells, &head, Position::ROOT, depth, usize::MAX)?
+        {
             let [high, low, ..] = id.position.first_key().0;
             let first = usize::from(u16::from_be_bytes([high, low])) >> (16 - depth);
             map[first..][..1 << (depth - id.position.depth())].fill(missing.held());
@@ -178,16 +179,16 @@ impl Store {
     ///
     /// It waits for the writer only if damage has been found, to turn that into holes.
     pub fn missing(&self, from: Position, depth: usize, limit: usize) -> Result<Option<Missing>> {
-        self.mend()?;
+        self.damage_to_holes()?;
         let Some(head) = self.head() else { return Ok(None) };
         let Some(snapshot) = head.snapshot() else { return Ok(None) };
-        let found = mark(&self.0.cells, &snapshot, from, depth, limit)?;
+        let found = list_missing(&self.0.cells, &snapshot, from, depth, limit)?;
         Ok(Some(Missing { head, subtrees: found.into_iter().map(|(id, _)| id).collect() }))
     }
 
     /// Whether state from before a jump may be kept, for [`Version::region`] to draw on.
-    pub fn has_salvage(&self) -> bool {
-        self.0.status.lock().has_salvage
+    pub fn has_stale_state(&self) -> bool {
+        self.0.status.lock().has_stale_state
     }
 
     /// Never waits for the disk.
@@ -220,7 +221,8 @@ impl Store {
 
     fn publish(&self, writer: &Writer) {
         let mut status = self.0.status.lock();
-        (status.has_salvage, status.log_bytes) = (writer.has_salvage, writer.log.bytes_from(0));
+        (status.has_stale_state, status.log_bytes) =
+            (writer.has_stale_state, writer.log.bytes_from(0));
         let least = Saved::of(writer.most_missing);
         if least.share < status.saved.share && !status.is_opening {
             status.saved = least;

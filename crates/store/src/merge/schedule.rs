@@ -1,13 +1,11 @@
 //! When a merge is due, and who has to wait for one. The rules are the same for a complete store
 //! and a partial one.
 
-use crate::config::{Config, MERGE_PACE};
+use crate::config::Config;
 use crate::files::Files;
 use crate::log::Log;
+use crate::params::{MAX_RUNS_OWED, MERGE_PACE};
 use crate::tree::top::{CLEAN, Top};
-
-/// More than a few blocks earn, so that merging does not begin in each short pause of a fill.
-const MOST_RUNS_OWED: u64 = 8;
 
 /// Why a merge is made, which decides what it takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,7 +22,7 @@ pub(crate) struct Schedule {
     /// Bytes that merging may write. It is below zero while a fill writes faster than blocks earn.
     credit: i64,
     /// Every change up to this frame is to be merged, because a file has rotted.
-    pub renew_through: u64,
+    pub rewrite_through: u64,
 }
 
 impl Schedule {
@@ -36,7 +34,7 @@ impl Schedule {
     /// A merge or an import has written so many bytes of the state. While a fill writes all of it
     /// anew, merging would only write it twice and need room for both. So they have one pace.
     pub fn spend(&mut self, written: u64, config: &Config) {
-        let least = 0i64.saturating_sub_unsigned(MOST_RUNS_OWED * config.run_bytes());
+        let least = 0i64.saturating_sub_unsigned(MAX_RUNS_OWED * config.run_bytes());
         self.credit = self.credit.saturating_sub_unsigned(written).max(least);
     }
 
@@ -63,7 +61,7 @@ impl Schedule {
         }
         let allowed = (top.sizes.bases / MERGE_PACE / 4).max(2 * config.file_bytes);
         let logged = log.bytes_from(top.unmerged);
-        if logged <= allowed && top.unmerged > self.renew_through {
+        if logged <= allowed && top.unmerged > self.rewrite_through {
             self.credit = self.credit.min(0);
             return None;
         }
@@ -83,8 +81,8 @@ impl Caller {
     /// How many bytes of edits must be merged before it may go on. Merging is due as soon as they are
     /// over their budget. Imports wait first, which leaves the disk and the cores to the blocks.
     pub fn excess(self, top: &Top, config: &Config) -> u64 {
-        const LEAST_MARGIN_BYTES: u64 = 1 << 20;
-        let margin = (config.overlay_bytes() / 32).max(LEAST_MARGIN_BYTES);
+        const MIN_MARGIN_BYTES: u64 = 1 << 20;
+        let margin = (config.overlay_bytes() / 32).max(MIN_MARGIN_BYTES);
         let margins = match self {
             Self::Import => 1,
             Self::Block => 2,

@@ -16,11 +16,11 @@ impl Store {
         if self.is_opening() {
             return Ok(false);
         }
-        let _upkeep = self.0.upkeep.lock();
+        let _maintenance = self.0.maintenance.lock();
         self.sync()?;
         self.0.cells.failure.retry()?;
-        self.mend()?;
-        Ok(self.scrub()? | self.merge()?)
+        self.damage_to_holes()?;
+        Ok(self.search_for_damage()? | self.merge()?)
     }
 
     /// Makes everything so far survive a power cut, with the witnesses of staged versions. While
@@ -34,17 +34,17 @@ impl Store {
         if !witnesses.is_empty() && !self.is_complete() {
             self.import(&witnesses)?;
         }
-        let _upkeep = self.0.upkeep.lock();
+        let _maintenance = self.0.maintenance.lock();
         self.sync()
     }
 
-    /// Comes before a change. It mends damage, and merges for as long as the edits in memory are too
+    /// Comes before a change. It turns damage into holes, and merges for as long as the edits in memory are too
     /// far over their budget for this caller.
     pub(super) fn make_room(&self, caller: Caller) -> Result<()> {
         let excess = || self.snapshot().map_or(0, |head| caller.excess(&head.top, &self.0.config));
-        self.mend()?;
+        self.damage_to_holes()?;
         while excess() > 0 && !self.is_opening() {
-            let (_upkeep, before) = (self.0.upkeep.lock(), excess());
+            let (_maintenance, before) = (self.0.maintenance.lock(), excess());
             // A merge that meets damage frees nothing, and the change must not wait for ever.
             if before == 0 || !self.merge()? || excess() >= before {
                 break;

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 /// The nodes that fragments have at the walk's position. Fragments come from any version, so the
 /// nodes' hashes differ. Stubs tell nothing, and are left out.
 #[derive(Clone, Default)]
-pub(super) struct Sources<'a> {
+pub(super) struct Revealed<'a> {
     /// That of the block's paths before the block, and that after it.
     before: Option<Node<'a>>,
     after: Option<Node<'a>>,
@@ -16,13 +16,13 @@ pub(super) struct Sources<'a> {
     below: &'a [&'a Fragment],
 }
 
-impl<'a> Sources<'a> {
+impl<'a> Revealed<'a> {
     /// At the root. `pieces` are sorted by position.
     pub fn new(pieces: &'a [&'a Fragment], update: Option<[&'a Fragment; 2]>) -> Self {
         let [before, after] = update.map_or([None; 2], |both| both.map(|it| shown(it.root())));
-        let mut sources = Self { before, after, others: SmallVec::new(), below: pieces };
-        sources.take_pieces_at(Position::ROOT);
-        sources
+        let mut revealed = Self { before, after, others: SmallVec::new(), below: pieces };
+        revealed.take_pieces_at(Position::ROOT);
+        revealed
     }
 
     pub fn of_update(before: Node<'a>, after: Node<'a>) -> Self {

@@ -1,0 +1,80 @@
+//! The constants that tune the store. Those that depend on the owner's choices are in `config`, and
+//! those of a format are beside its encoder.
+
+use std::time::Duration;
+
+// Cells
+
+/// A subtree of so few bytes is always one cell. That is about 23 leaves.
+pub(crate) const SMALL_CELL_BYTES: usize = 900;
+/// A subtree of more never is, so that keys ground into one cell cannot make it slow to check.
+pub(crate) const LARGE_CELL_BYTES: usize = 5120;
+/// A cell whose edits come to more is written anew, so that they cannot make it slow to read.
+pub(crate) const MAX_EDIT_BYTES: usize = 1400;
+/// As a cell's edits pass this, those that later ones override are dropped from memory.
+pub(crate) const MANY_EDIT_BYTES: usize = MAX_EDIT_BYTES / 4 * 3;
+/// About what a leaf without its value, or a stub, takes in a cell.
+pub(crate) const ENTRY_BYTES: usize = 33;
+/// No leaf or stub takes more bytes in a cell.
+pub(crate) const MAX_ENTRY_BYTES: usize = 67;
+/// The memory that one branch or cell of the tree takes.
+pub(crate) const TREE_NODE_BYTES: usize = 48;
+/// About what a leaf takes in a run.
+pub(crate) const LEAF_BYTES: usize = 40;
+
+// A cell's length is stored in 15 bits. The longest is an overfull one with all the edits that it
+// may take, below one more stub, where each entry is as long as can be.
+const _: () = assert!(
+    (LARGE_CELL_BYTES / 4 * 5 / ENTRY_BYTES + 1) * MAX_ENTRY_BYTES + MAX_EDIT_BYTES < 32_000
+);
+const _: () = assert!(SMALL_CELL_BYTES < LARGE_CELL_BYTES && MANY_EDIT_BYTES < MAX_EDIT_BYTES);
+
+// Versions
+
+/// A restart brings back so many versions behind the head. Each costs a replay with hashing.
+pub(crate) const RESTORED_VERSIONS: usize = 16;
+/// Staged versions that can be found by their root. Any more live only as long as their handles.
+pub(crate) const MAX_STAGED_VERSIONS: usize = 32;
+/// How many versions behind the head still remember their child's witness.
+pub(crate) const VERSIONS_WITH_WITNESSES: usize = 3;
+/// How many children's witnesses a version remembers.
+pub(crate) const WITNESSES_A_VERSION: usize = 4;
+
+// Files and merging
+
+/// Bytes merged for each byte logged. The log then holds this fraction of the state, and a restart
+/// reads that much.
+pub(crate) const MERGE_PACE: u64 = 12;
+/// A fill can put merging off by at most so many runs. That is more than a few blocks earn, so
+/// merging does not begin in each short pause of a fill.
+pub(crate) const MAX_RUNS_OWED: u64 = 8;
+/// New cells go to heaps for at most 2 to this power ranges of keys.
+pub(crate) const MAX_STRIPE_LEVELS: u32 = 4;
+/// Recovery has so many segments of the log in memory at once.
+pub(crate) const SEGMENTS_A_WAVE: usize = 64;
+
+// Reading
+
+/// Cells that follow each other in a file are read as one, up to about so many bytes. A chunk of
+/// a fill is then several reads, and its first cells are decoded while the rest arrive.
+pub(crate) const MAX_READ_BYTES: usize = 40 << 10;
+/// So many leaves and stubs are hashed side by side, and stay in the processor's cache.
+pub(crate) const ENTRIES_A_BATCH: usize = 700;
+/// No call of a `Region` reads more, whatever positions it is given.
+pub(crate) const MAX_REGION_BYTES: usize = 1 << 20;
+/// The search for damage reads so many bytes in one call of `Store::maintain`.
+pub(crate) const SCRUB_SLICE_BYTES: usize = 1 << 20;
+/// A read error that lasts so long is reported. A shortage of memory, or a switch between paths to
+/// a disk, should be over sooner.
+pub(crate) const READ_ERROR_TIMEOUT: Duration = Duration::from_secs(10);
+
+// Threads
+
+/// No piece of work is shared between more threads.
+pub(crate) const MAX_THREADS: usize = 8;
+/// Fewer records are applied by one thread.
+pub(crate) const MIN_SHARED_RECORDS: usize = 256;
+/// A change with fewer paths is not worth another thread.
+pub(crate) const PATHS_A_THREAD: usize = 1000;
+/// A change has at most 2 to this power parts.
+pub(crate) const MAX_PART_LEVELS: usize = 6;
