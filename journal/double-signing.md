@@ -1,23 +1,33 @@
 # Never signing twice after an empty or an old disk
 
+- **Decision.** Every start of a validator assumes that an earlier process cast votes of which the disk knows nothing.
+  The validator asks a quorum what each had signed at the moment of its start, and votes freely only from two views
+  above that. We call this limit the *fence*.
+- **Main figure.** A validator with an empty disk cast its first vote after a median of 1.60 s, among 16 validators
+  150 ms apart. With 3 of 9 wiped and the chain halted, the slowest took 1.67 s at the median.
+- **Status.** Current. [A model check](model-check.md#what-it-found) later added to the rule in five places.
+
 Code: `crates/safety/src/fence.rs` is the rule. `crates/consensus/src/fence/`, `prober.rs` and `guard/` feed it.
-[The model check](model-check.md#what-it-found) later added to the rule below, in five places.
 
 ## The problem
 
-Two votes of one validator *conflict* if they are two different `notarize`s in one view, or a
-`finalize` and a `nullify` in one view. The engine's journal prevents that across a crash. It
-cannot after a wiped disk, and a restored old disk looks exactly like a good one. So **every** start
-assumes that an earlier process signed votes that it knows nothing of.
+Consensus is the Simplex protocol, run by a library that we call the *engine*. A *view* is one leader's turn. In it a
+validator can sign `notarize` (a vote for the proposal), `finalize` (a vote to make a notarized block final) or
+`nullify` (a vote to skip the view after a timeout). A quorum of equal votes is a *certificate*.
 
-That sounds like "wait a while", but three things pull the other way. The wait is most of a joiner's
-time to duty. Everyone may restart at once, and then all wait for each other. And a halted chain can
-move only with the vote of a validator that cannot know what it signed.
+Two votes of one validator *conflict* if they are two different `notarize`s in one view, or a `finalize` and a `nullify`
+in one view. The engine's journal prevents that across a crash. It cannot do so after a disk is wiped, and a disk that
+was restored from an old copy looks exactly like a good one. So **every** start must assume that an earlier process
+signed votes that it knows nothing of.
+
+Simply waiting for a while does not work, for three reasons. The wait would be most of a joiner's time to its first
+vote. All validators may restart at once, and would then wait for each other. And a halted chain may need the vote of a
+validator that cannot know what it signed.
 
 ## The rule
 
-n validators, f = floor((n - 1) / 3), quorum q = n - f. Rounds are (epoch, view), in that order.
-T is the moment when this process started.
+There are n validators, of which f = floor((n - 1) / 3) may be faulty, and a quorum is q = n - f. A *round* is a pair
+(epoch, view), and rounds are ordered by epoch first. T is the moment when this process started.
 
 Each validator, this one included, makes a *claim* of two facts:
 
@@ -25,8 +35,8 @@ Each validator, this one included, makes a *claim* of two facts:
 - `timed_out`: the latest round in which its engine timed out, unless it has signed in a later one
   since. It signs no `finalize` there, ever.
 
-The **high water** M is the q-th lowest `signed` among the epoch's validators. If M lies in an
-earlier epoch, it counts as view 0 of this one.
+The **high-water mark** M is the q-th lowest `signed` among the epoch's validators. If M lies in an earlier epoch, it
+counts as view 0 of this one.
 
 | View | May be signed |
 |---|---|
@@ -72,11 +82,11 @@ members, so by assumption 1 they share a sound one.
 the validators that claim M or less. A sound validator in both had signed above M at T, and claims
 that it had not.
 
-A sound claim is true because a signature enters the history before it is made, and is on disk
-before it is sent. After a restart the history begins with the highest view that has a journal file
-or a mark (`marks.rs`). The asker sends its age and the peer goes back that far from the moment of
-receipt, which lands at or after T. Where the history does not reach that far back, it answers
-higher.
+A sound validator's claim is true, because it records each signature in its history before making it, and has it on disk
+before sending it. After a restart, that history begins with the highest view that has a journal file or a marker file
+(`marks.rs`). The asking node sends the age of its process. The peer goes back that far from the moment when it receives
+the question, which gives a time at or after T. If its history does not reach that far back, it answers with a higher
+round. So each row of the table is safe:
 
 - **M + 2 and above.** To sign there, the earlier process needed a certificate above M. None existed.
 - **M + 1.** It may have signed `notarize` or `nullify`. A new `nullify` conflicts with neither. It
@@ -89,23 +99,25 @@ higher.
   same process, where the engine has decided for `nullify`. Nor does it after a restart: it had
   entered V, so a certificate for V - 1 existed, so by the lemma its new M is at least V - 1.
 
-The late `notarize` of [slow-votes.md](slow-votes.md) is not journaled. It is signed only for a proposal that
-already has a certificate, so by the lemma every later process is fenced out of that view.
+A [slow validator](slow-votes.md) sends a late `notarize` that is not in the engine's journal. That vote is signed only
+for a proposal that already has a certificate, so by the lemma every later process is fenced out of that view.
 
 ## Why it is live
 
 This assumes that q honest validators are up and can reach each other in good time.
 
-- Catching up needs no new block, only the word of f + 1 other validators, on their state ports.
-- Claims need only the mesh and the disk: no tip, no state, and no fence of the answerer's own.
-- Liars cannot hold M up. It is a q-th *lowest*, so it only falls as answers come in, and q honest ones
+- Catching up needs no new block. It needs only signed statements from other validators on their state ports: f + 1 when
+  this was written, and [now a quorum](quorum-polls.md).
+- To answer with a claim, a validator needs only its connections and its disk. It needs no final block and no state, and
+  its own fence need not be open.
+- Liars cannot keep M high. It is the q-th *lowest* claim, so it only falls as answers come in, and q honest answers
   bound it. That is also why claims need no proof.
 - If the chain moves without this validator, it passes M + 1 within two blocks.
-- If it does not, take the highest view V that an honest validator is in. That validator times out.
-  It then keeps sending the certificate that let it in, through the engine if it may sign and through
-  the prober if not. So the others enter V and time out too, or one of them gets a notarization of V and
-  the argument moves to V + 1. Now q claims name V, everyone may `nullify` it, and so on up to M + 2.
-- A cold network is the case M = 0. Its view 1 is always nullified, which takes a round trip.
+- If the chain does not move, take the highest view V that an honest validator is in. That validator times out. It then
+  keeps sending the certificate with which it entered V: through the engine if it may sign, and otherwise through the
+  *prober*, the task that asks for claims. So the others enter V and time out too, or one of them gets a notarization of
+  V and the argument moves to V + 1. Now q claims name V, everyone may `nullify` it, and so on up to M + 2.
+- A new network is the case M = 0. Its view 1 is always nullified, which takes a round trip.
 
 ## Options that we dropped (reasoned, not built, unless there is a number)
 
@@ -121,9 +133,9 @@ This assumes that q honest validators are up and can reach each other in good ti
 
 ## Measured
 
-`tests/cluster/figures.rs`: validators in one process with empty blocks, real sockets and disks, a
-block a second, a 150 ms round trip between all. The machine was shared and busy (load 30 to 140 on 32 cores).
-Time from start to the first `notarize` for a block that became final:
+The test is in `tests/cluster/figures.rs`. Its validators run in one process with real sockets and disks, an empty block
+each second, and a round trip of 150 ms between all. The machine was shared and busy (load average 30 to 140 on 32
+cores). The table has the time from the start to the first `notarize` for a block that became final.
 
 | Case | Runs | Least | Median | Most |
 |---|---|---|---|---|
@@ -134,50 +146,52 @@ Time from start to the first `notarize` for a block that became final:
 | the same before the fixes below and in [pacing.md](pacing.md) | 5 | 2.04 s | 4.12 s | 4.94 s |
 | all 9 restarted together, the slowest | 5 | 3.38 s | 4.07 s | 4.79 s |
 
-`a_wiped_validator_does_not_time_out_a_view_that_it_voted_to_finalize` stages the conflict. With the
-exception made unconditional it fails with "signed twice", and it was the only network test that did:
-wiping nodes at random moments does not find this.
+The test `a_wiped_validator_does_not_time_out_a_view_that_it_voted_to_finalize` stages the conflict. If the exception is
+made unconditional, it fails with "signed twice". It was the only network test that did, so wiping nodes at random
+moments does not find this bug.
 
 ## What we got wrong on the way
 
-- The engine journals only its *first* attempt at a `nullify`. If the guard refuses that one, a later
-  repeat is sent without ever reaching the disk, and a restart would make this validator forgetful
-  without any disk fault. So a repeat is signed only after a mark for its round is synced.
-- The engine sends the certificate that opened a view only together with a `nullify`. A fenced
-  validator therefore sent none, and two groups in neighbouring views could wait for each other for ever.
-  Found on paper. The prober now sends it.
-- After a halt the survivors' leader proposed in M + 1, where those returning can only nullify, and
-  the view ran to its full 3 s timeout. A leader now passes after a view that lasted over 3.5 s. Our
-  first version of that read the previous view's length a moment before it was recorded, and so passed one
-  view too late.
+- The engine journals only its *first* attempt at a `nullify`. If the signing guard refuses that attempt, a later repeat
+  is sent without ever reaching the disk. A restart would then make this validator forgetful, though its disk had no
+  fault. So a repeat is now signed only after a marker file for its round is synced.
+- The engine sends the certificate that opened a view only together with a `nullify`. A fenced validator therefore sent
+  none, and two groups in neighbouring views could wait for each other for ever. We found this by reasoning. The prober
+  now sends that certificate.
+- After a halt, a leader that had stayed up proposed in view M + 1, where the returning validators can only nullify.
+  That view ran to its full timeout of 3 s. A leader now gives up its turn after a view that lasted over 3.5 s. Our
+  first version read the previous view's length a moment before it was recorded, and so gave up one view too late.
 
 ## Attacked
 
-Someone who wrote none of this read it against the code and the engine's source, looking for schedules.
-That was on paper, before [a model was checked](model-check.md). Findings 1, 2, 3 and 5 have tests that fail without their fix:
-the first on a whole network, where it did fork the chain, and the others on the rule and the guard alone.
+A reviewer who wrote none of this read it against the code and the engine's source, looking for orders of events that
+break it. That was on paper, before [a model was checked](model-check.md). Findings 1, 2, 3 and 5 have tests that fail
+without their fix. The first runs on a whole network, where the bug did fork the chain. The others test only the rule
+and the guard.
 
 **What did not hold:**
 
-1. **Wiped founders began the chain again.** Four founders grow to eight, and three of them are wiped,
-   which assumption 1 allows. Each now knows only genesis, where those three are a quorum. If they meet
-   before a newer tip arrives, they agree on M = 0, sign in epoch 0 again, and make a second block 1 final.
-   The argument said "the epoch's validators" and never asked which epoch. The same claims, with one old
-   block, could also open *every* later epoch without a fence. Now nothing opens until the node has caught
-   up, and older sets have no say (`wiped_founders_do_not_begin_the_chain_again`). At first a block with a recent
-   timestamp counted as having caught up, which [forked the chain again](current-without-a-clock.md). Now only a poll does. The table above is from before this change.
-2. **A timeout outlived its validator's forgetfulness.** P signs `finalize(V)`, is put back to a disk from
-   just before V, times out there, catches up and votes. It is now sound, and still claimed V. After two of
-   four have done that, one after the other, the third finds V dead and nullifies a view that is final.
-   A timeout is now withdrawn by any signature in a later round.
-3. **A fence for ever.** P alone holds the nullification of V, tells the restarted A that it has timed out in
-   V + 1, and is wiped. It comes back in V. A kept P's *highest* timeout, so with no validator to spare it
-   never counted q for V, and the chain stayed halted. The newest answer now counts.
-4. **"Fewer than n - 2f at a time" was too generous.** A is wiped and cut off. Others are wiped one by one, and
-   each recovers. Asked later about A's T, they all say that they had signed nothing. Only the assumption
-   was changed: it counts over that whole span.
-5. The guard told two `notarize`s apart by their block alone, but an epoch's last block can be proposed
-   again on either of two parent views. We found no path that asks for both. It now compares the parent too.
+1. **Wiped founders began the chain again.** Four founders grow to eight validators, and three founders are wiped, which
+   assumption 1 allows. Each of the three now knows only genesis, where those three are a quorum. If they meet before a
+   newer block reaches them, they agree on M = 0, sign in epoch 0 again, and make a second block 1 final. Our argument
+   said "the epoch's validators", and never asked which epoch. The same claims, with one old block, could also open
+   *every* later epoch without a fence. Now nothing opens until the node has caught up, and older sets have no say
+   (`wiped_founders_do_not_begin_the_chain_again`). At first a block with a recent timestamp counted as having caught
+   up, which [forked the chain again](current-without-a-clock.md). Now only fresh signatures from other validators
+   count. The table above is from before this change.
+2. **A validator still claimed a timeout from when it was forgetful.** P signs `finalize(V)`, and is restored to a disk
+   from just before V. It times out in V, catches up and votes. It is now sound, but it still claimed to have timed out
+   in V. After two validators of four have done that, one after the other, a third concludes that V can never be final,
+   and nullifies a view that is. Any signature in a later round now withdraws a timeout.
+3. **A fence could stay shut for ever.** P alone holds the nullification of V. It tells the restarted validator A that
+   it has timed out in V + 1, is wiped, and comes back in V. A kept P's *highest* timeout. With no validator to spare,
+   it never counted q timeouts for V, and the chain stayed halted. The newest answer now counts.
+4. **"Fewer than n - 2f at a time" was too generous.** A is wiped and cut off. Others are wiped one by one, and each
+   recovers. When they are later asked about the moment of A's start, all say that they had signed nothing. We changed
+   only the assumption, which now counts over that whole span of time.
+5. **The guard told two `notarize`s apart by their block alone.** But an epoch's last block can be proposed again on
+   either of two parent views. We found no path on which the engine asks for both. The guard now compares the parent
+   too.
 
 **What held:**
 
@@ -189,18 +203,18 @@ the first on a whole network, where it did fork the chain, and the others on the
 - A block's first round cannot be forged to open later epochs: the commitment binds it.
 - A second block in one round is really written, not taken for a duplicate. The engine does report a
   write as done without making it for a round that it has pruned, but that round is already decided.
-- The node's `Valid`. The header and the signatures are checked on every call, outside the memo. The
-  memo's key is the digest, which covers the body and the parent, and the pool vouches only for a transfer
-  that is equal down to its signature.
-- The product's cases: 100 wiped of 300 leave room for one liar, and 3 of 9 for one.
+- The node's verdict `Valid`. The header and the signatures are checked on every call, outside the cache of results.
+  That cache is keyed by the block's digest, which covers the body and the parent. The mempool vouches only for a
+  transfer that is equal in every byte, the signature included.
+- The cases that Kestrel is designed for. With 100 of 300 wiped there is room for one liar, and so there is with 3 of 9.
 
 ## Limits
 
-- Beyond assumption 1 there is little protection. Three validators of four with old disks believe each other, also
-  if they are founders and the set has grown since. Three wiped ones [do not](blank-disks.md).
-- After a halt of under 3.5 s the leader of M + 1 does not pass, and that view runs to its timeout. In one
-  run of `scenarios/faults/founders.toml` on a busy machine, that was 3 of the 4.1 s to the first vote.
-- The exception can make an honest validator look faulty to a peer that got its forgotten `finalize`.
-  That peer disconnects it, for 10 s.
-- Losing single files, rather than the whole folder or rolling it back, counts as being forgetful. So does
-  setting damaged files aside (`damage.rs`), although `signed` stays true then.
+- Beyond assumption 1 there is little protection. Three validators of four with old disks believe each other, even if
+  they are founders and the set has grown since. Three wiped ones [do not](blank-disks.md).
+- After a halt of under 3.5 s, the leader of M + 1 does not give up its turn, and that view runs to its timeout. In one
+  run of `scenarios/faults/founders.toml` on a busy machine, that took 3 s of the 4.1 s to the first vote.
+- The exception can make an honest validator look faulty to a peer that received its forgotten `finalize`. That peer
+  disconnects it for 10 s.
+- Losing single files counts as being forgetful, just as losing or rolling back the whole folder does. So does setting
+  damaged files aside (`damage.rs`), although `signed` stays true in that case.

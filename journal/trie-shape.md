@@ -1,72 +1,89 @@
 # The trie's shape
 
-**Problem.** A joiner downloads a witness for every block, so the witness's size sets the vote's delay, and it
-downloads every account once, so the bytes an account set the time to complete. Both follow from the shape, and
-the shape cannot change once a chain runs.
+- **Decision.** The state is a binary Merkle trie with no path compression and no deletes. One type, `Fragment`,
+  represents every partial copy of it.
+- **Main figure.** The proof of a block's 6,000 keys among 20 million accounts takes 2.2 MB with binary hashing, and
+  6.5 MB with 16-way hashing (simulated). Downloading the whole state takes 36.8 bytes an account.
+- **Status.** Current. Hashing sixteen nodes at a time, which this entry rejects, [was adopted later](store-cpu.md).
+
+## The problem
+
+A joining node downloads a *witness* for every block: the part of the trie that it needs to execute that block. The
+witness's size sets how late its vote is. It also downloads every account once, so the bytes for each account set how
+long it takes to hold the whole state. Both follow from the trie's shape, which cannot change once a chain is running.
 
 ## Binary, with empty nodes
 
-Simulated before any code, in MB a block, for a receiver that holds nothing:
+We simulated three shapes before writing any code. The figures are the size of one block's witness in MB, for a receiver
+that holds nothing.
 
-| | 20 million accounts, 6,000 keys | 1.5 billion, 30,000 keys |
+| What is sent | 20 million accounts, 6,000 keys | 1.5 billion accounts, 30,000 keys |
 |---|---|---|
-| Whole 16-way pages | 7.2 | 53 |
-| Least proof, 16-way hashing | 6.5 | 45 |
-| Least proof, binary hashing | 2.2 | 15 |
+| Whole pages of a 16-way trie | 7.2 | 53 |
+| The smallest proof, with 16-way hashing | 6.5 | 45 |
+| The smallest proof, with binary hashing | 2.2 | 15 |
 
-So hashing is binary, and pages are only a way to pack nodes on disk. The real encoding gives **2.39 MB** for 6,000
-*distinct* keys among 20 million (158,000 nodes); skewed picks repeat, and give less. It is 1.87 MB for a receiver
-that holds the top 16 levels and 1.11 MB with the top 20. Nearly all of it is sibling hashes, so no encoding of the
-same trie can be much smaller.
+So hashing is binary, and pages are only a way to pack nodes on disk. The real encoding takes **2.39 MB** (158,000
+nodes) for 6,000 *distinct* keys among 20 million. Skewed traffic repeats keys, and so takes less. The same witness
+takes 1.87 MB for a receiver that holds the top 16 levels of the trie, and 1.11 MB for one that holds the top 20. Nearly
+all of those bytes are hashes of siblings, so no encoding of the same trie can be much smaller.
 
-Path compression was considered and not built. It would save a third of the branch hashes (random keys make 1.44
-branches a leaf without it), but no witness bytes, since an empty sibling costs two bits. In return a branch must
-commit to its prefix, a stub no longer sits at a depth that the asker can name, and proving absence gains a third
-case. Its other merit is against ground keys, and there the plain trie is cheap enough: two keys that differ only in
-their last bit, which nobody can find behind SHA-256, cost 129 bytes of shape and 256 hashes, and recursion is
-bounded by the key's length.
+We considered path compression, and did not build it. It would save a third of the branch hashes, since random keys make
+1.44 branches for each leaf without it. But it would save no bytes in a witness, where an empty sibling costs two bits.
+It also has three costs. A branch must commit to its prefix, a missing subtree no longer sits at a depth that a request
+can name, and a proof of absence gains a third case.
 
-There are no deletes, because the ledger has none. That removes the one case in which an update needs a node off
-its own paths, which several Ethereum clients got wrong.
+Its other merit is against *ground* keys, which an attacker has searched for so that they share a long prefix. The plain
+trie is cheap enough there. Two keys that differ only in their last bit, which nobody can find behind SHA-256, would
+cost 129 bytes of structure and 256 hashes. Recursion is bounded by the length of a key.
+
+The trie has no deletes, because the ledger never removes an account. That avoids the one case in which an update needs
+a node that is not on its own paths, which several Ethereum clients got wrong.
 
 ## Values of varying length
 
-A value is 0 to 32 bytes, not two fixed `u64`s. The trie then knows nothing of accounts, and the ledger can write
-small numbers short. A leaf also leaves out the whole bytes of its key that its position gives. A chunk of the fill
-measures **36.8 bytes an account** (20 million accounts, 6-byte values) against the 48 first planned, which is a
-quarter off a download that the link limits.
+A value is 0 to 32 bytes long, and is not two fixed `u64`s. The trie then knows nothing of accounts, and the ledger can
+write small numbers in few bytes. A leaf also leaves out those whole bytes of its key that follow from its position.
+With 20 million accounts and values of 6 bytes, downloading the state takes **36.8 bytes an account**, where we had
+planned for 48. That takes a quarter off a download whose speed is limited by the link.
 
 ## One type for all partial state
 
-A fragment is two flat arrays: nodes in post-order, each with the counts of its subtree's nodes, leaves and stubs,
-and leaves in key order. Any subtree is one slice of each. So copying one is two `memcpy`s, "is anything missing
-below here" and "which leaves are below here" take no walk, and a witness is two allocations and not 158,000. A tree
-of reference-counted nodes would share structure between versions, but versions are the store's job, and it shares
+A *fragment* is a piece of the trie in which some subtrees are *stubs*: only their hashes are known. It consists of two
+flat arrays. One has the nodes in post-order, each with the number of nodes, leaves and stubs in its subtree. The other
+has the leaves in key order.
+
+Any subtree is one slice of each array, so copying it takes two `memcpy`s. The questions "is anything missing below
+here" and "which leaves are below here" need no walk. A witness takes two allocations and not 158,000. A tree of
+reference-counted nodes would share structure between versions, but versions are the store's job, and the store shares
 whole pages.
 
-There is no separate unverified type. Unverified data stays bytes, and the one function that decodes them takes the
-trusted hash. Branch hashes are never sent or stored, so there is nothing in the bytes to believe.
+There is no separate type for unverified data. Such data stays as bytes, and the only function that decodes them takes
+the trusted hash as an argument. The hashes of branches are never sent or stored, so the bytes contain no claim that a
+node could believe by mistake.
 
-`merge` takes pieces from *any* version and keeps what matches by position and hash. That one rule is why a reply
-that arrives a few blocks late is still good, and why one witness serves a whole gap of blocks.
+`merge` takes pieces from *any* version of the state, and keeps those that match by position and hash. Because of that
+one rule, a reply that arrives a few blocks late is still useful, and one witness can serve a whole gap of blocks.
 
 ## Wrong guesses about hashing
 
-Timed on one core of a shared, busy machine with SHA extensions and AVX-512, so differences under 20% mean little.
+These were timed on one core of a shared, busy machine with SHA extensions and AVX-512, so differences under 20% mean
+little.
 
-*Sixteen hashes at a time.* Alone, a vector kernel hashes a branch in 42 ns against 107. We expected to halve the
-cost of a witness, and built it: new nodes were put off, sorted into waves of independent equal-length inputs, and
-hashed side by side (`c0fb6af`). Medians of 60, in three alternating runs each, 2 million accounts:
+*Sixteen hashes at a time.* In isolation, a vector kernel hashes a branch in 42 ns, against 107 ns one at a time. We
+expected that to halve the cost of a witness, and built it (`c0fb6af`). New nodes were sorted into *waves*, which are
+groups of independent inputs of equal length, and each wave was hashed in parallel. The table has three alternating runs
+of each design at 2 million accounts. Each figure is a median of 60 timings, in ms.
 
-| ms | One at a time | In waves |
+| Task | One at a time | In waves |
 |---|---|---|
 | Verify and update a witness of 6,000 keys | 20.7, 24.9, 28.8 | 22.2, 25.4, 28.4 |
-| Verify a chunk of 31,000 leaves | 10.0, 9.7, 9.8 | 7.8, 8.3, 8.9 |
+| Verify a downloaded subtree of 31,000 leaves | 10.0, 9.7, 9.8 | 7.8, 8.3, 8.9 |
 | Verify 6,000 pages | 31.0, 30.7, 31.4 | 33.1, 26.6, 27.1 |
 
-Pages were 5 to 40% *slower* until small fragments were exempted. The likely reason that so little is left: in
-place, the processor already overlaps one hash with the decoding around it, and sorting and gathering eat the rest.
-A gain of 15% on chunks alone does not pay for a second way to hash, so it was removed.
+Pages were 5 to 40% *slower* until we exempted small fragments. The gain is probably so small because the processor
+already overlaps each hash with the decoding around it, and sorting and gathering the inputs use up the rest. A gain of
+15% on downloaded subtrees alone did not justify a second way to hash, so we removed it.
 
-*Padding by hand* measured the same as the library's one-shot digest of a ready message (109 ns against 107). It
-stays because the message has to be assembled anyway, and assembling it and then calling the digest took 134 to 149.
+*Padding the hash's input by hand* took 109 ns, the same as the library's digest of a ready message (107 ns). We kept it
+because the message has to be assembled anyway. Assembling it and then calling the library took 134 to 149 ns.
