@@ -1,8 +1,17 @@
 # The block archive
 
-**Problem.** A year is 31 million blocks and 13 TB at 3,000 transfers a second. They must be kept for good, written
-in any order (a joiner starts at the head and fills backwards), synced before consensus goes on, and opened at once,
-because opening is on the way to duty. The engine's own archive is pruned by a jump to the head.
+- **Decision.** Final blocks are kept in one file for each 1,024 heights, with a table of positions at its start. There
+  is no recovery step. A damaged block counts as missing, and is fetched again from peers.
+- **Main figure.** Adding and syncing a block of 3,000 transfers takes 2.8 ms at the median, and opening the archive
+  takes 2 ms.
+- **Status.** Current.
+
+## The problem
+
+At 3,000 transfers a second, a year is 31 million blocks and 13 TB. Blocks must be kept for ever, and each must be
+synced before consensus goes on. They arrive in any order, since a joining node starts at the newest block and fetches
+backwards. The archive must open at once, because a node cannot vote before that. The consensus library has an archive
+of its own, but prunes it when a node skips ahead to the newest block.
 
 ## Options, all but the last only reasoned
 
@@ -14,28 +23,31 @@ because opening is on the way to duty. The engine's own archive is pruned by a j
 
 ## No recovery
 
-A slot holds the checksum of its record and height. One sync covers both, so a power cut can leave a slot without its
-record. That is not repaired at the start: it reads as damage, the slot is cleared, and the height is a gap like any
-other, to be fetched again. Torn writes, flipped bytes, jumps and a raised history bound all take this one path.
-The price is that damage is found only when a block is read. There is no scrub.
+Each slot of the table holds the checksum of its record and height. One sync covers both the slot and the record, so a
+power cut can leave a slot without its record. The node does not repair that at its start. When the block is read it
+shows as damage, the slot is cleared, and that height becomes a gap to be fetched again. Torn writes, flipped bytes,
+skipped blocks and a longer configured history all take this one path. The price is that damage is found only when a
+block is read. Nothing scans the archive in the background.
 
-A property test that cuts and flips the file found one bug: a file cut in the middle of a slot made a block absent to
-readers but present to the search for gaps, so it was never fetched. A test with several damaged neighbours found
-another: each was discovered only as the anchor for the one below, after a doubling pause, and a few took over 90 s.
+A property test that truncates the file and flips its bits found one bug. If the file ended in the middle of a slot,
+that block was absent for readers but present for the search for gaps, so it was never fetched. A test with several
+damaged blocks in a row found another. Each was discovered only when it was needed to verify the one below it, after a
+pause that doubled each time, and so a few of them took over 90 s.
 
 ## The tip is shown before it is synced
 
-A final block is already on a quorum's disks, so nothing is gained by making the executor and the followers wait for
-ours. Only the acknowledgement to consensus waits. In return a node can restart with its state a block ahead of its tip.
+The *tip* is the newest final block that a node has. A final block is already on a quorum's disks, so nothing is gained
+by making execution and followers wait for this node's disk. Only the acknowledgement to consensus waits. As a
+consequence, a node can restart with its state one block ahead of its tip.
 
 ## Measured
 
 Blocks of 3,000 transfers, one run on a busy shared machine whose virtual disk syncs quickly:
 
-| | |
+| Operation | Time |
 |---|---|
 | Adding a block: certificate checked, written, synced | p50 2.8 ms, p99 6.4 ms |
 | Reading an old block, with both checksum and hash | 1.5 ms |
 | Opening, with 300 blocks | 2 ms |
-| Listing 31,000 files, which is all that a year adds to that | 13 ms |
-| Opening with 1,000 handovers of 300 validators | 86 ms, against 1.8 s to fetch and verify them |
+| Listing 31,000 files, which is all that a year of blocks adds to opening | 13 ms |
+| Opening with 1,000 changes of a set of 300 validators | 86 ms, against 1.8 s to fetch and verify them |

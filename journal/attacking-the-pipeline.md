@@ -1,10 +1,16 @@
 # Attacking hints, the size rule and the mempool's shares
 
-**No attack gave a wrong answer or lost data, but eight took the chain's capacity or a joiner's, and each cause was removed.**
-In the worst, four addresses that paid nothing left 1,385 of 5,000 transfers a second final. Now 4,961 are.
-Most had one form: a rule learned from a measurement that the attacker could make for it.
+- **Decision.** A hostile review made eight attacks that took capacity from the chain or from a joining node, and we
+  removed the cause of each. Most had the same form: a rule adapted to a measurement that the attacker could influence.
+  No attack gave a wrong answer or lost data.
+- **Main figure.** In the worst attack, four addresses that paid nothing left only 1,385 of 5,000 transfers a second
+  final. Now 4,961 are.
+- **Status.** Current. [Some weaknesses remain](#what-remains).
 
-Runs are on one shared machine of 32 cores at a load average of 35 to 160, unpinned, one run each.
+Each run was made once, on one shared machine of 32 cores at a load average of 35 to 160, with nodes not pinned to
+cores. A leader keeps one queue, or *line*, for each peer that forwards transfers to it, and picks a list of
+*candidates* for its block from those lines in turn. *Junk* is transfers that never apply. [Hints](hints.md) are the
+keys that a leader announces before its block, and the *fill* is a joiner's background download.
 
 | Attacker | What it did | Before | Now | Kept as |
 |---|---|---|---|---|
@@ -19,8 +25,10 @@ Runs are on one shared machine of 32 cores at a load average of 35 to 160, unpin
 
 ## Junk shrank the blocks
 
-It was known that transfers which never apply get an equal share of a block for each address. But that is a share of the size limit, and [the limit](block-size-rule.md) is one and a half times a recent block.
-Junk took eight ninths of the candidates, the blocks held 1,177 transfers, and so the limit never rose. Fees do not help, since such a transfer pays none. **Honest transfers need over two thirds of a full list of candidates, or the limit falls.**
+We knew that junk gets an equal share of a block for each address that sends it. But that is a share of the size limit,
+and [the limit](block-size-rule.md) is one and a half times a recent block. Junk took eight ninths of the candidates, so
+the blocks held only 1,177 transfers, and the limit never rose. Fees do not help, since a transfer that never applies
+pays none. **Honest transfers need over two thirds of a full list of candidates, or the limit falls.**
 
 | Option | Why not |
 |---|---|
@@ -31,43 +39,60 @@ Junk took eight ninths of the candidates, the blocks held 1,177 transfers, and s
 | Credit an address for each transfer that became final | One paid transfer, sent to all 300 leaders, would earn credit at each |
 | **After junk, give each line the share of the leader's last block that it filled** | Chosen. Only a transfer in that leader's own block earns anything, and the number of addresses does not matter |
 
-All but the last were only reasoned. The usual parts, equal and by backlog, remain at an eighth of their weight. Junk then takes a fifth of the candidates, so the leader tries a quarter more than its limit. A leader that has met no junk for 3,600 blocks does not use the rule,
-since it would serve a node that is suddenly busy worse than [the backlogs](mempool-backlog.md) do.
+We only reasoned about all but the last option. The usual shares, which are equal or by backlog, remain at an eighth of
+their weight. Junk then takes a fifth of the candidates, so the leader tries a quarter more candidates than its limit. A
+leader that has met no junk for 3,600 blocks does not use the rule, because it serves a node that is suddenly busy worse
+than [sharing by backlog](mempool-backlog.md) does.
 
 ## Two ways to keep one transfer out
 
-Both need only that the list of candidates is full, which junk makes it.
+Both attacks need only that the list of candidates is full, and junk can fill it.
 
-- A line's turn went to the lowest nonce that the sender had in any line. For a sender whose nonce the pool did not know, that could be a transfer copied from an old block. Such a sender's entries now keep their own turns, and are sorted afterwards.
-- A transfer belonged to the line that brought it first. A faulty leader is sent transfers before the leaders after it are, and could put them at the end of its own line at each of those. A later line now holds a copy.
-  Moving the entry to the shorter line was our first idea, but the attacker can then take it back.
+- A line's turn went to the lowest nonce that the sender had in any line. If the mempool did not know that sender's
+  nonce, this could be a transfer that the attacker had copied from an old block. The entries of such a sender now keep
+  their own turns, and are sorted afterwards.
+- A transfer belonged to the line that brought it first. A faulty leader receives transfers before the leaders after it
+  do. It could forward them to those leaders at the end of its own long line. Now a line that brings the same transfer
+  later holds a copy. Our first idea was to move the entry to the shorter line, but the attacker can then take it back.
 
 ## A late block made its child late
 
-A block counted as late if it followed its parent's proposal by over 1.2 s. A leader can announce its block on time and send it two seconds later, so it spoiled two samples and not one.
-The rule takes the best of four. With a third of the leaders faulty at random, all four were then spoiled for 18% of the blocks, and not for one in 81 (computed). With faulty and honest leaders in turn it was always so.
-A child is now charged only from 0.75 s before its parent was notarized.
+The size rule counted a block as late if it followed its parent's proposal by over 1.2 s. A leader can announce its
+block on time and send it two seconds later, and so it spoiled two of the rule's samples and not one. The rule takes the
+best of four samples. With a third of the leaders faulty at random, all four were then spoiled for 18% of the blocks,
+where we had expected one in 81 (computed). With faulty and honest leaders alternating, they always were. A child
+block's time now counts only from 0.75 s before its parent was notarized.
 
-The same delay made every node's vote late, and each took that for a sign of its own load: joiners cut their fills and servers their budgets. A wait for the block, its parent or the quorum now counts
-up to 300 ms, and beyond that only as far as the two proposals before it waited too. A slow link therefore shows two blocks later than it did. A node's own work counts at once, as before.
+The same delay made every node's vote late, and each node took that for a sign of its own overload. Joiners slowed their
+fills, and servers cut their budgets for serving. A wait for the block, its parent or the quorum now counts as load up
+to 300 ms. Beyond that it counts only as far as the two proposals before it had to wait too. A slow link is therefore
+noticed two blocks later than it was. A node's own work counts at once, as before.
 
-**Leaders that send no block at all shrink nothing.** With two of seven doing so (`attacks/leaders-stall`), the chain made 0.70 blocks a second and carried 14,904 of 15,000 transfers a second,
-in blocks of up to 39,153. Finality was 1.6 s at the median and 3.6 s at the 99th percentile. Once blocks had to earn their growth (`b251533`), another run
-carried the same load at 2.6 and 6.7 s.
+**Leaders that send no block at all do not shrink the blocks.** With two of seven doing so (`attacks/leaders-stall`),
+the chain made 0.70 blocks a second and carried 14,904 of 15,000 transfers a second, in blocks of up to 39,153. A
+transfer was final after 1.6 s at the median and 3.6 s at the 99th percentile. After [blocks were made to grow
+gradually](slow-start.md) (`b251533`), another run carried the same load at 2.6 and 6.7 s.
 
 ## False hints silenced the honest servers
 
-A hint of four times a block's keys is within its quota, and makes a disk late that needs 300 ms for a block. Every honest node then races its peers, and the faulty one wins, since it has read those keys in advance.
-A node that had turned to its peers [read for nobody](slow-disks.md), for up to 128 s. It now reads up to 32 keys at a time for a node that lacks them. Each costs 4 ms of its budget for serving, which is shared fairly among the callers.
-To judge hints apart from blocks would not do: a large block with a wrong root has the same effect, and is as cheap.
+A leader's quota lets it hint four times a block's keys. That overloads a disk that needs 300 ms for one block. Every
+honest node then asks its peers for the paths as well, and the faulty peer answers first, since it has read those keys
+in advance. A node that had switched from its disk to its peers [read for nobody else](slow-disks.md), for up to 128 s.
+So joiners lost their honest servers.
+
+Such a node now reads up to 32 keys at a time for a node that lacks them. Each key costs 4 ms of its budget for serving,
+which is shared fairly among the callers. It would not be enough to judge the disk separately for hints and for blocks.
+A large block with a wrong root has the same effect, and is just as cheap to make.
 
 ## A forged block filled a joiner's link
 
-A joiner asked for the paths of any proposal, while it checked the signatures beside that. A block of 40,000 forged transfers between random accounts costs its leader nothing, and has 13 times the keys of a block of 3,000.
-Full nodes refused it within 0.4 s and the next leader went on, but the joiner's 200 Mbit/s were still busy, and it also stored what came: its state grew to 463 MB in a minute, against 129 MB now.
-With 50 ms between the nodes its votes were just in time (921 ms at the 99th percentile), and with 150 ms a fifth were late.
+A joiner asked for the paths of any proposal while it was still checking the signatures. A block of 40,000 forged
+transfers between random accounts costs its leader nothing, and has 13 times the keys of a block of 3,000. Full nodes
+refused it within 0.4 s, and the next leader went on. But the joiner's 200 Mbit/s link was still busy, and the joiner
+also stored what arrived. Its state grew to 463 MB in a minute, against 129 MB now. With 50 ms between the nodes its
+votes were just in time (921 ms at the 99th percentile), and with 150 ms a fifth of them were late.
 
-| Option | |
+| Option | Assessment |
 |---|---|
 | Check the signatures first, or a sample of the senders | Reasoned. One funded key can sign for 40,000 recipients, under a wrong root |
 | Cancel the fetch when the view fails | Reasoned. All requests have gone out by then |
@@ -79,8 +104,11 @@ The price is that an honest block which is over twice the recent size, and was n
 
 ## Peers could feign a queue, or hide one
 
-The fill measures its link's queue by the median of five probes, and each probe went to the peer that got the next chunk. Near peers that say they are idle get most chunks. By delaying their probes they made
-a fill 2.3 to 3.3 times slower in the simulation. By claiming the queue's time as their own they let it grow, and a query's median rose from 127 to 199 ms. With all peers probed in turn, those figures are 1.15 times and 137 ms.
+The fill measures the queue on its link by the median delay of five small probes. Each probe went to the peer that got
+the next request, and nearby peers that claim to be idle get most requests. By delaying their probes, such peers made a
+fill 2.3 to 3.3 times slower in the simulation. By reporting the time in the queue as their own processing time, they
+let the queue grow, and a query's median rose from 127 to 199 ms. With all peers probed in turn, those figures are 1.15
+times and 137 ms.
 
 ## What held
 
@@ -90,11 +118,14 @@ Three attacks were run and did no harm.
   With forged blocks as well its votes from duty on were still on time, but only just (970 ms). The chain then made 0.63 blocks a second, and 94.9% of the window's transfers became final within it, against a limit of 95%.
 - **A stranger's requests for random paths**, to disks that do 6,000 operations a second (`attacks/cold-paths`), raised the 99th percentile of finality from 1.2 to 1.5 s.
   Serving is charged CPU time and not reads, and the lab's slow disk has no deep queue, so a real one may fare worse.
-- **All at once.** Two colluders of seven sent wrong roots, twin, late and forged blocks, false hints and false state. Meanwhile nodes with unwritten states lost power or stopped cleanly, one was paused
-  beyond the window, and at last all five honest ones lost power. The checker found no wrong answer among 36,899 and no block lost. It did find one vote 20 ms past its second, which put a joiner's return to duty
-  at 34 s. That vote waited for its block's pieces while a node waited 2.5 s for cores, and we did not establish the cause.
+- **All at once.** Two colluding validators of seven sent wrong roots, two blocks in one view, late and forged blocks,
+  false hints and false state. Meanwhile, nodes whose newest state was not yet written lost power or stopped cleanly,
+  and one was paused until its peers had pruned its state. At last all five honest validators lost power. The checker
+  found no wrong answer among 36,899, and no lost block. It did find one vote that was 20 ms past its deadline, which
+  delayed a joiner's return to duty to 34 s. That vote waited for the pieces of its block, at a time when one node
+  waited 2.5 s for cores. We did not establish the cause.
 
-These were read for an attack, and none was found.
+We also read these parts for an attack, and found none:
 
 - **Paths in memory.** Entries are chosen by height and by 8 bytes of a key, and either can be made to collide. But `Fragment::gather` takes a node only by its hash, so a wrong choice costs a second load.
 - **The backlog and jumps.** Versions are equal by height and root, so a block that was executed twice, or on a parent that was later jumped to, can still be stored. A clean stop and the writer share one lock.

@@ -1,16 +1,24 @@
 # Attacking the store
 
-**Decision.** The store deletes files on the word of the log's last frame, so it now first notes that frame's number in the name of an empty file,
-and recovery uses every run that it finds. One flipped bit in the last frame cost 17,455 of 20,000 leaves before, and now costs under 200.
-A hostile review of the new store found thirteen defects. Races between real threads with power cuts found none.
+- **Decision.** The store deletes files on the evidence of the last entry in its log. It now first records that entry's
+  number in the name of an empty file, and recovery uses every data file that it finds. A hostile review of the new
+  store found this defect and twelve others.
+- **Main figure.** One flipped bit in the last log entry used to cost 17,455 of 20,000 leaves, and now costs under 200.
+  Racing real threads against power cuts found no defect in 991 runs.
+- **Status.** Current.
 
-A *run* is an immutable file of cells, a *heap* takes the cells that come between merges, and a *frame* is one atomic change in the log.
-Figures are from tests in `crates/store/tests` on a simulated disk, unless they say otherwise. Each defect's test was seen to fail before its mend,
-but for the one of `kestrel db verify`, which was found by reading.
+The store keeps the trie as small subtrees called *cells*. A *run* is an immutable file of cells, and a *merge* writes a
+run again with its changes. A *heap* is a file for the cells that arrive between merges. A *frame* is one atomic change
+in the log. A node *jumps* when it takes a newer root without executing the blocks in between, and then *fills* in what
+it lacks. [ARCHITECTURE.md](../ARCHITECTURE.md#how-the-trie-is-stored) has more.
+
+Figures are from tests in `crates/store/tests` on a simulated disk, unless they say otherwise. *The model* is a
+randomized test that compares the store with a naive trie. We saw each defect's test fail before its fix, except that of
+`kestrel db verify`, which we found by reading.
 
 ## What worked
 
-| Attack | What happened | Mend |
+| Attack | What happened | Fix |
 |---|---|---|
 | Flip a bit in the last frame | Recovery went back one frame and deleted the runs that were newer than that frame asked for. The files that those had replaced were gone already | Note the synced frame before deleting. If the log ends earlier, keep everything, open without a head, and let a jump find what is sound |
 | Lower `retain` to 0, start, merge, start again | The merge's old files were deleted, since no version held them, and the next start deleted the new run. The state was lost | Keep the files that the last frame asks for, whatever the window is now |
@@ -26,14 +34,18 @@ but for the one of `kestrel db verify`, which was found by reading.
 | Fail one `io_uring_enter` with `EAGAIN` (by `strace`, on a real disk) | The read returned an error of the kind that ends a node | Threads make the remaining reads, and no more rings are made |
 | Run `kestrel db verify` on a lost log | It called the store empty, and succeeded | It reports damage |
 
-The first, second and fourth have one cause: recovery deleted newer runs. That is safe only while the older files exist, and nothing on the disk said whether they did.
+The first, second and fourth defects have one cause: recovery deleted the newer runs. That is safe only while the older
+files exist, and nothing on the disk said whether they did.
 
 ## Why the tests missed them
 
-The model never changed its settings, and never lost a whole file. Once a bit had flipped it allowed any loss, and it took a new disk if the head
-was gone. It ran 12 seeds. It now keeps the disk in that case, and has two more tests, in which restarts draw new settings, crash during recovery,
-take steps while the store is opening, and find files deleted, cut short or with a sector of zeros. It also compares what is reported as saved
-before and after each restart. It still puts no bound on what rot may cost: only the tests in `tests/store` do.
+The model never changed the store's settings, and never lost a whole file. Once a bit had flipped it allowed any loss,
+and it took a new disk if the newest state was gone. It ran only 12 seeds.
+
+It now keeps the disk in that case, and has two more tests. In those, restarts use new random settings, crash during
+recovery, make changes while the store is opening, and find files deleted, truncated or with a sector of zeros. The
+model also compares what is reported as saved before and after each restart. It still puts no bound on what corruption
+may cost. Only the tests in `tests/store` do.
 
 ## Options that lost
 
@@ -44,14 +56,17 @@ before and after each restart. It still puts no bound on what rot may cost: only
 - **Mark a cell whose heap is gone** with an edit that never decodes. It was built, and missed the lost run. Hashing covers both.
 - **Have each merge keep the files that it replaces.** It was built, and missed seed 3141, where no merge but the division of a range let go of a file.
 
-Two failures were the new model's own. It expected stale nodes that a step during opening had rightly replaced, and it did not sync a file that it had ruined.
+Two failures were bugs in the new model itself. It expected outdated nodes that a change during opening had rightly
+replaced, and it did not sync a file that it had damaged.
 
 ## What held
 
-- **Races.** Blocks, jumps, a fill, upkeep, the patrol and readers of old versions each had a thread, and another cut the power and recovered in a loop.
-  991 runs, a third of them with flipped bits, gave no deadlock, no panic and no loss of what was saved.
-- **The model.** While the later mends were made it passed 4,380 runs of 120 steps on new seeds, over its seven mixes of faults, and failed five:
-  seeds 2021, 3141 and 7050 above, and two on its own unsynced file. The last 612 runs had every mend, and two of the mixes with rot.
+- **Races.** Blocks, jumps, a fill, merging, the background scan for damage and readers of old versions each had a
+  thread. Another thread cut the power and recovered, in a loop. 991 runs, a third of them with flipped bits, gave no
+  deadlock, no panic and no loss of what was saved.
+- **The model.** While we made the later fixes, it passed 4,380 runs of 120 steps on new seeds, over its seven mixes of
+  faults. It failed five: seeds 2021, 3141 and 7050 above, and two because of its own unsynced file. The last 612 runs
+  had every fix, and used two of the mixes with corruption.
 - **Keys that share every length of prefix**, up to 255 bits, through a load, blocks, jumps, a fill and merges.
 - **A failed sync** of a heap, a segment or the folder stops all writing, and nothing more is reported as saved.
 - **Growth.** With 20,000 leaves, the disk and the number of files were level over 500 restarts of a halted chain, over 2,000 blocks with `retain = 0`,
@@ -61,8 +76,10 @@ Two failures were the new model's own. It expected stale nodes that a step durin
 
 - A stored branch is never undone. After a jump to a state with fewer keys, the fill cannot finish until blocks have added them. Kestrel removes no account,
   so only a node that lost its log and jumps to a lagging tip meets that, and briefly. `Store::jump` says so.
-- No frame lists the files that it needs. So a deleted heap, or a deleted run that leaves the root right, is found like rot, by a read or by the patrol.
-  Until then the node says that it is complete, and in the case of seed 7050 it may export wrong bytes, which the peer rejects. Such a list would need a new format.
-- A bulk load numbers its runs in the order in which threads finish. So a model seed that loads and ruins a file may need a few replays.
-- A full disk is simulated for writes, and not for creating a file.
-- What the walk for the share adds to a joiner's commit was not timed.
+- No frame lists the files that it needs, and such a list would need a new format. So a deleted heap, or a deleted run
+  that leaves the root right, is found only as corruption is: by a read or by the background scan. Until then the node
+  says that it is complete. In the case of seed 7050 it may also send wrong bytes, which the peer rejects.
+- A bulk load numbers its runs in the order in which its threads finish. So a model seed that loads and then damages a
+  file may need a few replays to fail again.
+- A full disk is simulated for writes, but not for creating a file.
+- Working out the share of the state that is held adds a walk to each of a joiner's commits. We did not time it.

@@ -1,24 +1,36 @@
 # One rule for a block's size
 
-**A block holds what the best of the last four proposals suggests: each one's size, scaled by how soon it came, was executed and was notarized.**
-Leaders that stall no longer shrink the others' blocks, and a new or halted chain starts at its full size. Blocks hold up to 40,000 transfers.
-On 16 machines at 15,000 transfers a second, a new chain carries its load from the first block, at 1.00 blocks a second. Before, it carried 9,560 a second.
+- **Decision.** Each of the last four proposals suggests a size: its own size, scaled by how soon it arrived, was
+  executed and was notarized. The next block may hold the largest of those suggestions, up to 40,000 transfers. A leader
+  that stalls on purpose therefore cannot shrink the others' blocks.
+- **Main figure.** On 16 machines at 15,000 transfers a second, a new chain carries its whole load from the first block,
+  at 1.00 blocks a second. Before, it carried 9,560 transfers a second.
+- **Status.** Current. It replaced [the earlier rules](block-size.md). A new or halted chain started at the full size
+  until [a limit on growth](slow-start.md) was added.
 
-Code: `crates/consensus/src/block_size.rs`. This replaces [the earlier rules](block-size.md).
+Code: `crates/consensus/src/block_size.rs`.
 
 ## The problem
 
-Four mechanisms in two crates set the size: a room that halved on each stall, the size that a quorum had voted on in half a second, two budgets for the
-leader's own work, and a headroom over the recent mean that shrank with the cube of the blocks' lateness. Each had mended one failure, and together they caused three:
+Four mechanisms in two crates set the size. One limit halved whenever the chain stalled. Another was the size that a
+quorum had voted on in half a second. The leader had two budgets for its own work. And an allowance over the recent mean
+shrank with the cube of the blocks' lateness. Each had fixed one failure, and together they caused three:
 
-- **The chain ran at 0.90 to 0.93 blocks a second** at 1.5 billion accounts and 15,000 transfers a second, on mostly idle cores. 0.916 is the fixed point of the last rule: 1.3 / (1 + overrun)³ = 1.
-- **A new chain was slow to start.** Its empty first block set the mean to nothing, which then grew by under 4% a block. On 16 machines of 4 cores it carried 9,560 of 15,000 a second, and finality grew to 60 s.
-- **Leaders that stall shrank every block.** Each stall cost 3 s and halved the room. In a simulation of that code, 99 stallers of 300 left 0.46 blocks and 4,700 transfers a second. The test for this had let the stallers produce blocks.
+- **The chain made 0.90 to 0.93 blocks a second** at 1.5 billion accounts and 15,000 transfers a second, on mostly idle
+  cores. The last mechanism settles at 0.916, where 1.3 / (1 + overrun)³ = 1.
+- **A new chain was slow to start.** Its empty first block set the mean to zero, and the mean then grew by under 4% a
+  block. On 16 machines of 4 cores it carried 9,560 of 15,000 transfers a second, and the time from sending to final
+  grew to 60 s.
+- **Leaders that stalled shrank every block.** Each stall cost 3 s and halved the limit. In a simulation of that code,
+  99 stalling leaders of 300 left 0.46 blocks and 4,700 transfers a second. The test for this case had let the stalling
+  leaders produce blocks.
 
 ## What a rule must do
 
-It must shrink blocks when the *validators* are too slow, or a backlog halts the chain for good ([pacing.md](pacing.md#overload)). It must not shrink them when a *leader* is slow on purpose.
-One late block looks the same in both cases. What differs is that a faulty leader can spoil only its own turn, and slow validators spoil every turn.
+It must shrink blocks when the *validators* are too slow, or a backlog [halts the chain for ever](pacing.md#overload).
+It must not shrink them when a *leader* is slow on purpose. One late block looks the same in both cases. The difference
+is that a faulty leader can spoil only its own turn, while slow validators spoil every turn. Below, a *sample* is the
+size that one proposal suggests.
 
 | Option | Why not |
 |---|---|
@@ -26,7 +38,7 @@ One late block looks the same in both cases. What differs is that a faulty leade
 | The same, halved only for a leader whose own block stalled | Reasoned. Among 300, each leader has to fail for itself, once in five minutes |
 | The median of recent samples | Reasoned. A third of the leaders hold the median of five for one block in five |
 | The times of votes beyond the quorum | Reasoned. It would protect joiners best, but in a large set only three collectors see those votes, and f validators could be slow on purpose |
-| **The best of the last four samples** | Chosen. All four are a faulty leader's for one block in 81. BBR estimates a link's rate in the same way |
+| **The best of the last four samples** | Chosen. Faulty leaders make all four only for one block in 81. The congestion controller BBR estimates a link's rate in the same way |
 
 ## Four versions
 
@@ -46,15 +58,23 @@ rest. Each row is one run, and reading ahead and hints arrived over the same com
   [pacing.md](pacing.md#overload) had recorded the same failure after a power cut.
 - **That time is proportional to size.** With hints, the reading is done before the proposal. A block of 7,254 transfers was executed in 28 ms and so suggested over 40,000, on machines that could not read 28,000 a second.
   The best of four then preferred that guess to the plain evidence of a block of 37,442 that took 1.3 s. So a sample is now scaled up only a little, and a late block limits the others' scale.
-- **That executing and notarizing are all of a block's time.** The leader's own building was in no sample. On real disks the time between blocks was 0.74 s and 27 µs a transfer (a fit to 79 blocks), and blocks near 40,000 made votes late and views fail.
-  The interval is a deadline of 1.2 s, and not of 1 s. On those machines only about 10,000 transfers fit in a second, and to aim for that would keep the pace and fall behind the load for good, as the old rules did.
-- **That timeouts can be estimated** from the number of failed views and the time without a block. After a halt both are large, since restarted validators pass some views. The test of a halt failed on that, and timeouts are now counted one by one.
-- **That a block must only be notarized within its second.** The next leader has yet to build, and everyone has the next block to read. With 0.9 s, blocks were on time and 1.2 to 1.5 s apart.
+- **That executing and notarizing are all of a block's time.** No sample included the leader's own building. On real
+  disks, the time between blocks was 0.74 s plus 27 µs for each transfer (a fit to 79 blocks), and blocks near 40,000
+  made votes late and views fail. The rule allows 1.2 s between blocks, and not 1 s. On those machines only about 10,000
+  transfers fit in a second. Aiming for that would keep the pace but fall behind the load for ever, as the old rules
+  did.
+- **That timeouts can be estimated** from the number of failed views and the time without a block. After a halt both are
+  large, because restarted validators skip some views. The test of a halt failed for that reason, and timeouts are now
+  counted one by one.
+- **That a block need only be notarized within its second.** The next leader has yet to build, and everyone has the next
+  block to read. With 0.9 s allowed for notarizing, blocks met that limit but came 1.2 to 1.5 s apart.
 
 ## The costs
 
-- A burst is spread. On a load of 3,000 a second the next blocks hold at most 7,500, 14,250, 24,375 and 39,562. An idle chain takes a full block at once.
-- A faulty leader that sends late blocks holds growth to a tenth a block. Four in a row that do so make the next blocks small, and it takes up to ten blocks to get back to 40,000.
+- A burst is spread over several blocks. After a load of 3,000 a second, the next blocks hold at most 7,500, 14,250,
+  24,375 and 39,562 transfers. An idle chain takes a full block at once.
+- A faulty leader that sends late blocks holds growth to a tenth for each block. Four such leaders in a row make the
+  next blocks small, and it takes up to ten blocks to get back to 40,000.
 - A faulty leader could make the next block late as well as its own, until [a child was no longer charged for that](attacking-the-pipeline.md#a-late-block-made-its-child-late).
 - A faulty leader can also send blocks that are unusually cheap, and so keep the limit too high for slow validators. Four timeouts in a row then halve it. This was only reasoned.
 - If an empty block takes 1.1 s to notarize, blocks settle near 4,300 transfers, though larger ones would carry more.

@@ -1,11 +1,17 @@
 # How large a block to propose
 
-This entry is about the first rules, which [one rule](block-size-rule.md) has replaced.
+- **Decision.** A leader limits its block to what it can execute in good time, leaves out the parent block's transfers,
+  and halves the limit whenever the chain stalls.
+- **Main figure.** Taking every waiting transfer had left chains at 0.11 and 0.07 blocks a second. With these rules,
+  five of five runs made 0.985 to 1.04.
+- **Status.** Replaced by [one rule for a block's size](block-size-rule.md).
 
-**Problem.** A block may hold 20,000 transfers, and the load is 3,000 a second, so nobody planned for the size of
-blocks. Then three chains on separate one-core machines stalled, one of them for good. We fixed it four times, and two of
-the fixes made it worse. All figures are single runs of 16 validators with 20 million accounts; see
-[the earlier benchmarks](../docs/benchmarks-earlier.md) for the machines, whose speed varied by a factor of two between runs.
+## The problem
+
+A block could hold 20,000 transfers and the load was 3,000 a second, so we had not planned for the size of blocks. Then
+three chains on separate one-core machines stalled, one of them permanently. We made four fixes, and two of them made
+things worse. All figures are single runs of 16 validators with 20 million accounts. [The earlier
+benchmarks](../docs/benchmarks-earlier.md) describe the machines, whose speed varied by a factor of two between runs.
 
 | Design | What happened |
 |---|---|
@@ -17,24 +23,27 @@ the fixes made it worse. All figures are single runs of 16 validators with 20 mi
 
 ## The wrong guess
 
-We read the alternation as noise in when leaders took their snapshot, and smoothed it. The trace had the answer, in
-blocks of 22, 36 and 239 transfers *while tens of thousands waited*. A leader that is late builds while its parent is notarized
-but not final. The parent's transfers are then still in its pool, and are the oldest. The first design asked for twice
-a block and never noticed. A limit on the candidates turned that into "offer the parent's transfers again, and nothing
-else". Tightening the limit halved the chain's capacity. The mempool's own comment on `candidates` said so.
+We took the alternating sizes for noise in the moment when leaders picked their transfers, and smoothed it. The trace
+had the real answer: blocks held 22, 36 and 239 transfers *while tens of thousands waited*.
+
+A leader that is late builds while its parent is notarized but not yet final. The parent's transfers are then still in
+its mempool, and they are the oldest there. The first design asked the mempool for two blocks' worth of candidates, and
+so never noticed. With a limit on the candidates, the leader was offered the parent's transfers again and nothing else.
+Tightening the limit thus halved the chain's capacity. The mempool's own comment on `candidates` warned of this.
 
 ## What is kept
 
-Two mechanisms, because they answer to different things. A proposer's own speed keeps a healthy chain from stalling,
-and keeps blocks small enough for a joiner, which takes about twice as long. The halving covers what a proposer cannot
-measure: voters that are slower than it is. We did not run the last row without the 250 ms rule, so its share of the
-gain is not known. The same goes for the fill's longer pause after a slow vote, which came with it.
+We kept two mechanisms, because they solve different problems. Limiting by the leader's own speed keeps a healthy chain
+from stalling. It also keeps blocks small enough for a joiner, which takes about twice as long to execute them. Halving
+covers what a leader cannot measure, which is voters that are slower than itself. We did not run the last row without
+the 250 ms rule, so we do not know that rule's share of the gain. Nor do we know the share of another change that came
+with it, a longer pause in a joiner's download after a slow vote.
 
-A longer delay before the allocator gives memory back looked free, since zeroing pages was 7% of a profile. With half of
-one network's nodes changed, never giving it back saved 10% (326 against 360 ms a block), and a delay of 15 s saved nothing
-(379 against 365). That is within the spread between machines, so it was left alone.
+Delaying the allocator's return of memory to the kernel looked like a free gain, since zeroing pages took 7% of a
+profile. We changed half of one network's nodes. Never returning memory saved 10% (326 against 360 ms a block), and a
+delay of 15 s saved nothing (379 against 365 ms). That is within the spread between machines, so we left it alone.
 
 ## What came after
 
-Behind a backlog these chains still made only 0.65 blocks a second. We blamed the order of building and judging, and were
-wrong again: [backlog.md](backlog.md).
+Behind a backlog, these chains still made only 0.65 blocks a second. We blamed the order of building and voting, and
+[were wrong again](backlog.md).

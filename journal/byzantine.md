@@ -1,15 +1,18 @@
 # A Byzantine validator
 
-The `adversary` build runs the honest node behind a filter that holds its vote key and is driven by a seed. With a third of 7 and
-of 22 validators misbehaving, no run forked or halted. It found one defect, by which attackers cost honest leaders
-7 of 257 turns; with the mend they cost 0 of 250.
+- **Decision.** To test against malicious validators, the `adversary` build runs the honest node behind a filter. The
+  filter holds the node's vote key, and alters, delays or drops its messages as a seed dictates.
+- **Main figure.** With a third of 7 and of 22 validators misbehaving, no run forked or halted. The runs found one
+  defect, by which attackers cost honest leaders 7 of 257 turns. With the fix they cost 0 of 250.
+- **Status.** Current. Attackers [can now collude](faults-on-partial-state.md#colluders) too.
 
 Code: `crates/consensus/src/adversary/`, `crates/chain/src/adversary.rs` and `crates/node/src/adversary.rs`.
 
 ## The problem
 
-All 80 fault runs passed while [one validator could halt the chain](timestamps.md). Their liars served false state, false heads
-and wrong roots, but each followed the rules of consensus to the letter: one message, to everyone, on time.
+All 80 fault runs had passed while [one validator could halt the chain](timestamps.md). The liars in those runs served
+false state, false newest blocks and wrong roots. But each followed the rules of consensus to the letter: it sent one
+message, to everyone, on time.
 
 ## Options
 
@@ -20,20 +23,23 @@ and wrong roots, but each followed the rules of consensus to the letter: one mes
 3. **One key in two honest processes.** A test does this, and gets two blocks in a view. It cannot choose timestamps or timing.
 4. **A filter around the honest node.** Chosen; the others were reasoned only.
 
-The filter sits between consensus and the mesh, where it sees each message with its recipients, and between consensus and the
-application, where it sees each block as it is built. The honest code of consensus has one call for it, and one type in the
-mesh's port. `bad_root` moved into it, and left the node's `Validator`.
+The filter sits in two places. Between consensus and the network, it sees each message with its recipients. Between
+consensus and the application, it sees each block as it is built. The honest consensus code has one call for it, and one
+type in its interface to the network. The mode `bad_root` moved out of the node's `Validator` and into the filter.
 
-What it does in a view is a function of the seed and the view. A run is therefore not repeatable, since timing decides which
-views come to what, but the same seed plans the same attacks. `--misbehave byzantine` draws a new mix every three views, with
-each behaviour in one mix of five, and lies in half of its replies about the head. Each behaviour is also a mode of its own.
+What the filter does in a view is a function of the seed and the view. The same seed therefore plans the same attacks. A
+run is still not repeatable, since timing decides what happens in each view. `--misbehave byzantine` picks a new mix of
+behaviours every three views, with each behaviour in one mix of five, and lies in half of its replies about the newest
+block. Each behaviour is also a mode of its own.
 
 ## What it does
 
-The counts are lines of `misbehaved` in the logs of `cargo xtask faults --seed b2 byzantine byzantine-collectors`, before the mend
-below. A line is written once for each behaviour and view (for heads, each height), and only if something was really changed.
-The last column is `views_lost_to_each_behaviour`: 7 of 22 validators in one process keep up that one behaviour for 44 blocks,
-at two empty blocks a second. One run each, on a shared machine of 32 cores at load averages of 20 to 50.
+The two columns of counts are the `misbehaved` lines in the logs of
+`cargo xtask faults --seed b2 byzantine byzantine-collectors`, before the fix below. A line is written once for each
+behaviour and view (for false newest blocks, once for each height), and only if a message was really changed. The last
+column is from the test `views_lost_to_each_behaviour`. In it, 7 of 22 validators in one process keep up that one
+behaviour for 44 blocks, at two empty blocks a second. Each is one run, on a shared machine of 32 cores at load averages
+of 20 to 50. [Collectors and relays](collectors.md) pass on votes and pieces of blocks in a large set.
 
 | Mode | What it does | 2 of 7 | 7 of 22 | Turns lost: its own; honest |
 |---|---|--:|--:|---|
@@ -53,19 +59,22 @@ at two empty blocks a second. One run each, on a shared machine of 32 cores at l
 | `stale_head` | Offers an old head, and signs in polls that nothing is newer than the asker's | 96 | 561 | |
 | `forge_head` | Offers a head that no quorum signed, and signs for it | 88 | 597 | |
 
-The checker passed both scenarios with both seeds that were tried. The attackers do slow the chain, by wasting their own turns and
-by making votes take the long way round: it made 0.60 to 1.13 blocks a second in the runs' measured windows, and the longest gap
-was 9.3 s. With eight of the modes at every chance on 7 of 22, it made 0.50 to 0.66 blocks a second.
+The checker passed both scenarios with both seeds that we tried. The attackers do slow the chain, by wasting their own
+turns and by forcing votes onto the slower fallback routes. It made 0.60 to 1.13 blocks a second in the measured parts
+of the runs, and the longest gap between blocks was 9.3 s. When 7 of 22 validators used eight of the modes at every
+chance, it made 0.50 to 0.66 blocks a second.
 
 ## What it found
 
-**Attackers could cost the next honest leader its turn.** No promise forbids that, so the checker passed the run. It showed when
-each lost view was traced to its leader: 27 of 28 honest ones had just been restarted or cut off, and one had not.
+**Attackers could cost the next honest leader its turn.** No promise forbids that, so the checker passed the run. We saw
+it when we traced each lost view to its leader. Of 28 honest leaders that lost a view, 27 had just been restarted or cut
+off, and one had not.
 
-By the times of the recorded votes, a leader had sent an invalid block to four of the five honest validators, who voted to time out the view. The second attacker
-added the fifth vote, and kept the certificate to itself for 2 s. It then gave it to a few, who each passed it to two random peers. The fifth
-honest validator got it and moved on, and the engine does not vote in a view that is over. So the next leader, which the gossip had
-missed, had four votes of the five that it needed, and never learnt that its turn had begun.
+The times of the recorded votes showed what happened. A faulty leader sent an invalid block to four of the five honest
+validators, who voted to time the view out. The second attacker added the fifth vote, and kept the resulting certificate
+to itself for 2 s. It then gave the certificate to a few validators, who each passed it to two random peers. The fifth
+honest validator got it and moved on without voting, since the engine does not vote in a view that is over. The gossip
+missed the next leader. That leader had four of the five votes that it needed, and never learnt that its turn had begun.
 
 In `views_lost_to_hidden_timeouts`, 2 of 7 validators try for this in every turn. One run each, at load averages of 30 to 45:
 
@@ -75,19 +84,24 @@ In `views_lost_to_hidden_timeouts`, 2 of 7 validators try for this in every turn
 | Whoever learns of a timeout that it has not voted for sends the certificate to the next leader | 1 of 251 |
 | **Whoever gets a `nullify` for a view that it has left answers with the certificate that let it leave** | **0 of 250** |
 
-The second rule was added at the same time for another reason, validators that miss a certificate in a large set
-(`Outbox::help_straggler`). It helps any straggler and not only the next leader, so the first was dropped.
+We added the second rule at the same time for another reason, which was validators that miss a certificate in a large
+set (`Outbox::help_straggler`). It helps any validator that is left behind, and not only the next leader, so we dropped
+the first.
 
-**A vote for an attacker's block can be late.** With eight modes at every chance, the checker's `duty` failed 20 times. In the case
-that was traced, the leader had sent two blocks and spread its announcements over 1.4 s, and four honest validators first heard of the
-block that won from its certificate. No voter can help that, and `duty` no longer counts the blocks of Byzantine leaders.
-It still counts those of one that lies only to the fence or about its age. A record does not show when a block's pieces reached a voter, so it cannot tell which of the others were shown in time.
+**A vote for an attacker's block can be late.** With eight modes at every chance, the check `duty`, which requires 30
+on-time votes in a row, failed 20 times. In the case that we traced, the leader had sent two blocks and spread its
+announcements over 1.4 s. Four honest validators first heard of the winning block from its certificate. No voter can
+prevent that, so `duty` no longer counts the blocks of Byzantine leaders. It still counts those of a leader that lies
+only to restarting validators or about its age. A record does not show when a block's pieces reached a voter, so the
+checker cannot tell which of the other blocks were sent in time.
 
 ## What it does not do
 
-- The attackers do not plan together. Each has its own seed, and none votes for both of another's two blocks on purpose.
-- It alters only what the honest code sends, and sees nothing that comes in. It does not flood: `kestrel-lab attack` does.
-- Lies to the fence can only hurt a validator that has lost its disk. With f liars the promises allow no such loss, so these two
-  scenarios have none, and only the random ones combine the two.
-- A forged certificate or a conflicting vote can get its sender blocked for 10 s, during which it can do that peer no harm. So only
-  one view in eight of `bad_collector` has forgeries.
+- When this was written, the attackers did not plan together. Each had its own seed, and none voted for both of
+  another's two blocks on purpose.
+- The filter alters only what the honest code sends, and sees nothing that comes in. It does not flood.
+  `kestrel-lab attack` does that.
+- Lies to a restarting validator can only hurt one that has lost its disk. With f liars the promises allow no such loss,
+  so these two scenarios have none. Only the random scenarios combine the two.
+- A forged certificate or a conflicting vote can get its sender blocked for 10 s, during which it can do that peer no
+  harm. So only one view in eight of `bad_collector` has forgeries.

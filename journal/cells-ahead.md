@@ -1,12 +1,17 @@
 # Whole cells ahead of a block
 
-**Decision.** A joiner fetches only the paths of a coming block's keys. Fetching their whole cells, as part of the fill, was built (`06046d8`) and removed (`f0735aa`).
-At 1.5 billion accounts it made the median vote 950 ms against 390, and it did not fill any faster.
+- **Decision.** Ahead of a block, a joiner fetches only the paths of that block's keys. We tried fetching the whole
+  *cell* around each key, which is the store's unit of about 45 accounts, and removed it.
+- **Main figure.** At 1.5 billion accounts, whole cells made the median vote take 950 ms against 390 ms, and the joiner
+  did not get the state any faster.
+- **Status.** Current. The trial was built in `06046d8` and removed in `f0735aa`.
 
 ## Why it was tried
 
-Storing a block took a joiner 310 to 800 ms and a full node 120, because a path leaves a cell with holes, which must be read and written again with each change. A whole cell is bytes that the fill needs anyway, and after it the joiner's
-block is a full node's. On the store alone, at a sixteenth of the size and multiplied back, in ms of CPU a block:
+Storing a block took a joiner 310 to 800 ms, and a full node 120 ms. A single path leaves a partial cell, which must be
+read and written again with each change. The joiner has to download the whole cell some time anyway, and once it has, a
+block costs it no more than it costs a full node. We first measured the store alone, at a sixteenth of the size, and
+scaled the figures up. The last three columns are ms of CPU for each block.
 
 | The joiner fetches | MB a block | Verify and import | Read and hash | Store the block |
 |---|--:|--:|--:|--:|
@@ -15,9 +20,13 @@ block is a full node's. On the store alone, at a sixteenth of the size and multi
 
 ## The trial
 
-A request for paths got a flag, upon which the server sent all of each cell. The joiner set it for hinted keys and imported the replies, and its fill left out the cells that it had.
+A request for paths got a flag, which made the server send all of each cell. The joiner set it for the keys that the
+leader had [hinted](hints.md), and stored the replies. Its background download, the *fill*, left out the cells that it
+already had.
 
-Four joiners in one network of 16 machines with 4 cores, 1.5 billion computed accounts, 1 Gbit/s; two of each kind, one run. The chain was behind a backlog, and its blocks of up to 40,000 transfers made votes late for all.
+We ran four joiners, two of each kind, in one network of 16 machines with 4 cores and 1 Gbit/s, at 1.5 billion computed
+accounts. There was one run. The chain was behind a backlog, and its blocks of up to 40,000 transfers made votes late
+for all nodes.
 
 | | On time | Vote p50 | Reading a hint, p50 | Storing a block, p50 | Cold query p99 | Cores | Heap | On disk after 70 s |
 |---|---|---|---|---|---|---|---|---|
@@ -33,6 +42,10 @@ One joiner on one busy machine, 20 million accounts, 200 Mbit/s, with the fill t
 
 ## Why it lost
 
-Cells turn 50 MB a second of work that can wait into work that a vote waits for, on a machine whose cores are the limit. The imports then got no core, so cells piled up in the heap and blocks were stored as paths after all.
-The trial did not bound that queue, and its servers read each cell again where they have the paths in memory. Mending both would not have touched the five times as many bytes to verify before each vote.
-Meanwhile storing paths had become two to three times faster, which took most of what there was to gain. It was not tried with more than four joiners.
+Whole cells turn 50 MB a second of work that can wait into work that a vote waits for, on a machine whose cores are the
+limit. Storing the cells then got no CPU time, so they piled up in memory, and blocks were stored as paths after all.
+
+The trial did not bound that queue. Its servers also read each cell from disk again, whereas they have the paths in
+memory. But fixing both would still leave five times as many bytes to verify before each vote. Meanwhile storing paths
+had become two to three times faster, which took away most of the possible gain. We did not try it with more than four
+joiners.
