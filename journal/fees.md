@@ -4,7 +4,7 @@ Genesis fixes two fees: one for every transfer, and one more for a transfer that
 of the amount, and they are burned. A transfer's 144 bytes did not change, and with zero fees neither did any chain id.
 Executing 15,000 transfers took 20.6 to 23.7 ms before the change and 19.2 to 26.2 ms after it, so any cost is below the noise.
 
-Code: `crates/ledger/src/fees.rs`, and `crates/mempool/src/pool/review.rs`. Commit `56fd6ab`.
+Code: `crates/ledger/src/payments/fees.rs`, and `crates/mempool/src/pool/review.rs`. Commit `56fd6ab`.
 
 ## The problem
 

@@ -25,7 +25,7 @@ It was of `52f6a3d`. Of 74 bugs 69 were caught, and one run was spoilt because i
 
 | Bug | Why it was not caught | Now |
 |---|---|---|
-| `uncertified-parent`: others execute on a parent that only a leader stands behind | The test's cheating leader ran the honest proposer. Since [a vote needs evidence of its root](../crates/ledger/src/transition.rs) (`df32631`), that proposer refused the cheat, so nothing was ever sent | The cheat is now a mode of the adversary, and the test waits until others have seen such a block (`4ac0c95`) |
+| `uncertified-parent`: others execute on a parent that only a leader stands behind | The test's cheating leader ran the honest proposer. Since [a vote needs evidence of its root](../crates/ledger/src/block/transition.rs) (`df32631`), that proposer refused the cheat, so nothing was ever sent | The cheat is now a mode of the adversary, and the test waits until others have seen such a block (`4ac0c95`) |
 | `stream-skips-events`: a slow reader's stream drops events and goes on | The test's reader never read again, so a timeout ended its stream either way | A test lets a reader miss one event, and then read |
 | `once-overwrites`: `--once` replaces a file that holds a payment | Two commands must both find no file, a moment that the test of whole processes never hit | A test makes the file twice |
 | `serving-is-free`: a request is charged only its deposit | The test looped for ever, which counts as an error | The loop has a bound |

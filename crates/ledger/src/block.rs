@@ -1,21 +1,22 @@
 //! A header with the transfers that it names. No `Block` exists whose two parts disagree, so the
 //! header's digest stands for all of it.
 
+pub mod engine;
+mod header;
+mod transition;
+
 use std::{fmt, sync::Arc};
 
 use bytes::BufMut;
 use commonware_codec::{Buf, EncodeSize, Read, ReadExt, Write};
-use kestrel_trie::{Hash, Key};
+use kestrel_trie::Key;
 use sha2::{Digest as _, Sha256};
 
+pub use self::{header::Header, transition::Transition};
 use crate::{
-    Change, DecodeError, Digest, Genesis, Header, Transfer, ValidatorSet,
-    engine::Context,
+    DecodeError, Digest, MAX_TRANSFERS, Transfer,
     wire::{list_size, read_list, write_list},
 };
-
-/// The most transfers in a block.
-pub const MAX_TRANSFERS: usize = 40_000;
 
 /// A block. Clones share the transfers.
 #[derive(Clone)]
@@ -23,21 +24,6 @@ pub struct Block {
     header: Header,
     digest: Digest,
     transfers: Arc<[Transfer]>,
-}
-
-/// What a proposer chooses.
-#[derive(Clone, Debug)]
-pub struct Draft {
-    /// As the engine gave it.
-    pub context: Context,
-    /// The proposer's clock in milliseconds.
-    pub timestamp: u64,
-    /// The state after the transfers.
-    pub state_root: Hash,
-    /// At most [`MAX_TRANSFERS`].
-    pub transfers: Vec<Transfer>,
-    /// Changes that wait, ascending by serial number. Those that do not fit here are left out.
-    pub changes: Vec<Change>,
 }
 
 impl Block {
@@ -53,31 +39,6 @@ impl Block {
         assert!(transfers.len() <= MAX_TRANSFERS, "too many transfers for a block");
         let header = Header { body: body_digest(&transfers), ..header };
         Self { digest: header.digest(), header, transfers: transfers.into() }
-    }
-
-    /// The block after `parent`, to be signed by `set`. Panics as [`Self::seal`] does.
-    pub fn child(parent: &Header, set: &ValidatorSet, genesis: &Genesis, draft: Draft) -> Self {
-        let height = parent.height + 1;
-        let epoch = genesis.epochs().of(height);
-        let mut changes = parent.carried_changes(genesis.epochs()).to_vec();
-        if genesis.epochs().takes_changes(height) {
-            for change in draft.changes {
-                if set.check_change(&changes, &change, epoch, genesis).is_ok() {
-                    changes.push(change);
-                }
-            }
-        }
-        let header = Header {
-            height,
-            parent: parent.digest(),
-            timestamp: draft.timestamp,
-            state_root: draft.state_root,
-            body: Digest([0; 32]),
-            set: set.digest(),
-            context: draft.context,
-            changes,
-        };
-        Self::seal(header, draft.transfers)
     }
 
     /// The header.
@@ -106,7 +67,7 @@ impl Block {
     }
 }
 
-pub(crate) fn body_digest(transfers: &[Transfer]) -> Digest {
+fn body_digest(transfers: &[Transfer]) -> Digest {
     let mut hasher = Sha256::new_with_prefix("kestrel/body/v1");
     for transfer in transfers {
         hasher.update(transfer.payload());

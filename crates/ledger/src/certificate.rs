@@ -16,13 +16,11 @@ use commonware_math::algebra::Additive;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, ChainId, ChangeError, DecodeError, Digest, Header, MAX_VALIDATORS, ValidatorSet, Wire,
+    Block, ChainId, ChangeError, DecodeError, Digest, Header, MAX_PROOF_HEADERS, MAX_VALIDATORS,
+    ValidatorSet, Wire,
     engine::{self, Commitment, Proposal, Votes},
     wire::{encode_fields, list_size, read_list, serde_as_hex, write_list},
 };
-
-/// The most headers in a [`FinalProof`].
-pub const MAX_PROOF_HEADERS: usize = 1024;
 
 /// Why a proof is not accepted.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Block, Candidate, ChainId, ChangeError, Digest, Epochs, Fees, Governance, Header, Trusting,
     ValidatorSet,
-    amendments::Amendments,
     engine::{self, Context},
+    validators::Amendments,
     wire::{tagged_hash, write_list},
 };
 

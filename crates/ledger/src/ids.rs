@@ -5,8 +5,12 @@ use std::{fmt, str::FromStr};
 
 use bytes::BufMut;
 use commonware_codec::{Buf, FixedSize, Read, ReadExt, Write};
+use commonware_cryptography::{ed25519, sha256};
 
-use crate::{DecodeError, wire::serde_as_hex};
+use crate::{
+    DecodeError,
+    wire::{array, serde_as_hex},
+};
 
 /// Text that is not hex of the right length.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -83,4 +87,22 @@ byte_strings! {
     Possession[48];
     /// One validator's part of a [`Readiness`](crate::Readiness).
     ReadySignature[48];
+}
+
+impl From<Digest> for sha256::Digest {
+    fn from(digest: Digest) -> Self {
+        Self(digest.0)
+    }
+}
+
+impl From<sha256::Digest> for Digest {
+    fn from(digest: sha256::Digest) -> Self {
+        Self(digest.0)
+    }
+}
+
+impl From<&ed25519::PublicKey> for MeshKey {
+    fn from(key: &ed25519::PublicKey) -> Self {
+        Self(array(key))
+    }
 }

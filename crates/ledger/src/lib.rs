@@ -4,64 +4,43 @@
 //! `docs/protocol.md` gives every byte. Each decoder here is bounded, accepts one encoding of a
 //! value only, and never panics. Decoding proves nothing: [`Trust`] says what is final,
 //! [`Header::check_follows`], [`all_signed`] and [`Transition`] what deserves a vote.
+//!
+//! In the source each module uses only those before it: `params`, `wire`, `ids`, `payments`,
+//! `validators`, `block`, `trusting`, `genesis`, `certificate`, `rules` and `trust`.
 
-mod account;
-mod action;
-mod address;
-mod amendments;
 mod block;
 mod certificate;
-mod change;
-mod endpoint;
-pub mod engine;
-mod epochs;
-mod execute;
-mod fees;
 mod genesis;
-mod governance;
-mod header;
 mod ids;
-mod population;
-mod secrets;
-mod set;
-mod signatures;
-mod switch;
+mod params;
+mod payments;
+mod rules;
 #[cfg(feature = "testing")]
 pub mod testing;
-mod transfer;
-mod transition;
 mod trust;
 mod trusting;
-mod validator;
+mod validators;
 mod wire;
 
-pub use account::{Account, MalformedAccount, Rejection};
-pub use action::Action;
-pub use address::{Address, AddressError};
-pub use block::{Block, Draft, MAX_TRANSFERS};
-pub use certificate::{
-    Certificate, Certified, FinalProof, Handover, MAX_PROOF_HEADERS, ProofError, ProvenBlock,
-};
-pub use change::{Approval, Change, ChangeError, MAX_CHANGES};
-pub use endpoint::{Endpoint, EndpointError};
-pub use epochs::Epochs;
-pub use execute::{ExecuteError, Touched, execute, keys};
-pub use fees::Fees;
+pub use block::{Block, Header, Transition, engine};
+pub use certificate::{Certificate, Certified, FinalProof, Handover, ProofError, ProvenBlock};
 pub use genesis::{Genesis, GenesisError};
-pub use governance::{Governance, MAX_GOVERNORS};
-pub use header::{Header, HeaderError};
 pub use ids::{
     ChainId, Digest, MeshKey, ParseHexError, Possession, ReadySignature, Signature, TransferId,
     VoteKey,
 };
-pub use population::Population;
-pub use secrets::{AccountKey, NodeKey};
-pub use set::{Leaders, ValidatorSet};
-pub use signatures::{all_signed, badly_signed};
-pub use switch::{Readiness, Switch};
-pub use transfer::Transfer;
-pub use transition::Transition;
+pub use params::{
+    MAX_CHANGES, MAX_GOVERNORS, MAX_PROOF_HEADERS, MAX_TRANSFERS, MAX_VALIDATORS, MIN_VALIDATORS,
+};
+pub use payments::{
+    Account, AccountKey, Address, AddressError, ExecuteError, Fees, MalformedAccount, Population,
+    Rejection, Touched, Transfer, all_signed, badly_signed, execute, keys,
+};
+pub use rules::{Draft, HeaderError};
 pub use trust::{Checkpoint, Tip, Trust};
 pub use trusting::{Expired, Trusting, unix_ms};
-pub use validator::{Candidate, MAX_VALIDATORS, MIN_VALIDATORS, Validator};
+pub use validators::{
+    Action, Approval, Candidate, Change, ChangeError, Endpoint, EndpointError, Epochs, Governance,
+    Leaders, NodeKey, Readiness, Switch, Validator, ValidatorSet,
+};
 pub use wire::{DecodeError, Wire, decimal};

@@ -1,4 +1,4 @@
-//! A block's header, and the rules that tie it to its parent's.
+//! A block's header.
 //!
 //! A header repeats every change of the set accepted so far in its epoch. So a node that has just
 //! arrived can check the next block from one header and the current set, with no history and no
@@ -10,7 +10,7 @@ use commonware_consensus::types::View;
 use kestrel_trie::Hash;
 
 use crate::{
-    Change, ChangeError, DecodeError, Digest, Epochs, Genesis, MAX_CHANGES, ValidatorSet, Wire,
+    Change, DecodeError, Digest, Epochs, MAX_CHANGES, Wire,
     engine::{self, Commitment, Context},
     wire::{list_size, read_list, serde_as_hex, tagged_hash, write_list},
 };
@@ -34,24 +34,6 @@ pub struct Header {
     pub context: Context,
     /// Every change accepted in this epoch, up to and with this block.
     pub changes: Vec<Change>,
-}
-
-/// Why a header cannot follow a parent.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[expect(missing_docs, reason = "the messages say it")]
-pub enum HeaderError {
-    #[error("its height is not one above its parent's")]
-    Height,
-    #[error("it names another parent")]
-    Parent,
-    #[error("it was proposed in an epoch that does not hold its height")]
-    Epoch,
-    #[error("it names another validator set")]
-    Set,
-    #[error("it drops or alters a change that its epoch had accepted")]
-    LostChange,
-    #[error("it holds a bad change: {0}")]
-    Change(#[from] ChangeError),
 }
 
 impl Header {
@@ -78,36 +60,6 @@ impl Header {
     /// The changes that a child must repeat: none if this header ends its epoch.
     pub fn carried_changes(&self, epochs: Epochs) -> &[Change] {
         if epochs.is_last(self.height) { &[] } else { &self.changes }
-    }
-
-    /// Checks this header as the child of a valid `parent`. `set` signs the child: see
-    /// [`ValidatorSet::next`]. The state root, the clock and the context are the caller's to check.
-    pub fn check_follows(
-        &self,
-        parent: &Self,
-        set: &ValidatorSet,
-        genesis: &Genesis,
-    ) -> Result<(), HeaderError> {
-        let epochs = genesis.epochs();
-        let require = |holds: bool, error| if holds { Ok(()) } else { Err(error) };
-        require(parent.height.checked_add(1) == Some(self.height), HeaderError::Height)?;
-        require(self.parent == parent.digest(), HeaderError::Parent)?;
-        require(self.epoch() == epochs.of(self.height), HeaderError::Epoch)?;
-
-        let set_follows = if epochs.is_last(parent.height) && !parent.changes.is_empty() {
-            set.first_epoch() == self.epoch()
-        } else {
-            self.set == parent.set
-        };
-        require(set_follows && self.set == set.digest(), HeaderError::Set)?;
-
-        let carried = parent.carried_changes(epochs);
-        require(self.changes.starts_with(carried), HeaderError::LostChange)?;
-        for place in carried.len()..self.changes.len() {
-            require(epochs.takes_changes(self.height), ChangeError::EpochClosed.into())?;
-            set.check_change(&self.changes[..place], &self.changes[place], self.epoch(), genesis)?;
-        }
-        Ok(())
     }
 }
 

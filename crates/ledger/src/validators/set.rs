@@ -5,7 +5,7 @@
 //! A set always holds between 4 and 1,024 validators with valid and distinct keys. A key is
 //! decompressed once, when it enters, and successive sets share their members.
 
-use std::{cmp::Ordering, fmt, slice, sync::Arc};
+use std::{cmp::Ordering, fmt, sync::Arc};
 
 use bytes::BufMut;
 use commonware_codec::{Encode, EncodeSize, Write};
@@ -14,10 +14,10 @@ use commonware_utils::ordered::BiMap;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
+use super::amendments::Amendments;
 use crate::{
-    Action, Change, ChangeError, Digest, Epochs, Genesis, Governance, Header, MAX_CHANGES,
-    MAX_VALIDATORS, MIN_VALIDATORS, MeshKey, Switch, Validator, Wire,
-    amendments::Amendments,
+    Action, Change, ChangeError, Digest, Governance, MAX_VALIDATORS, MIN_VALIDATORS, MeshKey,
+    Switch, Validator, Wire,
     wire::{list_size, tagged_hash, write_list},
 };
 
@@ -92,9 +92,9 @@ impl ValidatorSet {
         membership(&self.members, &self.amendments)
     }
 
-    /// Who approves the next change.
-    pub fn governance<'a>(&'a self, genesis: &'a Genesis) -> &'a Governance {
-        self.amendments.governance.as_ref().unwrap_or(genesis.governance())
+    /// The governors, if those of genesis have been replaced.
+    pub(crate) fn later_governance(&self) -> Option<&Governance> {
+        self.amendments.governance.as_ref()
     }
 
     /// The latest switch of protocol that was accepted before this set. It may be still to come.
@@ -173,40 +173,6 @@ impl ValidatorSet {
         &self.members[self.leaders(epoch).of(view)].validator
     }
 
-    /// The set that signs the child of `header`, which this set signed.
-    pub fn next(&self, header: &Header, genesis: &Genesis) -> Result<Self, ChangeError> {
-        let epochs = genesis.epochs();
-        if epochs.is_last(header.height) {
-            self.apply(&header.changes, epochs.of(header.height) + 1)
-        } else {
-            Ok(self.clone())
-        }
-    }
-
-    /// The set that will take over from this one, as far as the changes up to `header` decide it.
-    /// This set signs the child of `header`.
-    pub fn upcoming(&self, header: &Header, epochs: Epochs) -> Result<Self, ChangeError> {
-        self.apply(header.carried_changes(epochs), epochs.of(header.height + 1) + 1)
-    }
-
-    /// Whether `change` may follow those `accepted` so far in `epoch`, which this set signs.
-    pub fn check_change(
-        &self,
-        accepted: &[Change],
-        change: &Change,
-        epoch: u64,
-        genesis: &Genesis,
-    ) -> Result<(), ChangeError> {
-        self.check_serial(accepted.len(), change)?;
-        let before = self.apply(accepted, epoch + 1)?;
-        change.authorize(&before, genesis)?;
-        before.apply(slice::from_ref(change), epoch + 1)?;
-        if accepted.len() >= MAX_CHANGES {
-            return Err(ChangeError::EpochClosed);
-        }
-        Ok(())
-    }
-
     /// The set after `changes`, which the epoch before `first_epoch` accepted. Signatures are not
     /// checked: a quorum did that before it voted.
     pub fn apply(&self, changes: &[Change], first_epoch: u64) -> Result<Self, ChangeError> {
@@ -225,7 +191,7 @@ impl ValidatorSet {
         Ok(Self::seal(first_epoch, serial, members, amendments))
     }
 
-    fn check_serial(&self, place: usize, change: &Change) -> Result<(), ChangeError> {
+    pub(crate) fn check_serial(&self, place: usize, change: &Change) -> Result<(), ChangeError> {
         let (serial, next) = (change.serial, self.serial.saturating_add(place as u64));
         match serial.cmp(&next) {
             Ordering::Less => Err(ChangeError::Replayed { serial, next }),

@@ -5,12 +5,9 @@ use commonware_codec::{Buf, EncodeSize, Read, ReadExt, Write};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Address, ChangeError, DecodeError,
+    Address, ChangeError, DecodeError, MAX_GOVERNORS,
     wire::{list_size, read_list, write_list},
 };
-
-/// The most governance keys.
-pub const MAX_GOVERNORS: usize = 16;
 
 /// Who may approve a change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

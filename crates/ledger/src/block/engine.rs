@@ -8,12 +8,11 @@ use commonware_consensus::{
     types::{Epoch, Height, Round, View, coding},
 };
 use commonware_cryptography::{
-    Digestible, Sha256,
-    bls12381::{certificate::multisig, primitives::variant::MinSig},
-    ed25519, sha256,
+    Digestible, Sha256, bls12381::primitives::variant::MinSig, ed25519, sha256,
 };
 
-use crate::{Block, ChainId, Digest, MeshKey, ValidatorSet, wire::array};
+pub use crate::validators::Votes;
+use crate::{Block, ChainId, Digest, ValidatorSet};
 
 /// How blocks are cut into shards.
 pub type Coding = ReedSolomon<Sha256>;
@@ -25,8 +24,6 @@ pub type Context = simplex::types::Context<Commitment, ed25519::PublicKey>;
 pub type Proposal = simplex::types::Proposal<Commitment>;
 /// How votes are signed.
 pub type Scheme = bls12381_multisig::Scheme<ed25519::PublicKey, MinSig>;
-/// A bitmap of signers and the sum of their signatures.
-pub type Votes = multisig::Certificate<MinSig>;
 
 /// The namespace under which the engine signs on this chain.
 pub fn namespace(chain: &ChainId) -> Vec<u8> {
@@ -43,24 +40,6 @@ pub(crate) fn bare_commitment(block: Digest, set: &ValidatorSet) -> Commitment {
 /// The engine's name for a view of an epoch.
 pub fn round(epoch: u64, view: u64) -> Round {
     Round::new(Epoch::new(epoch), View::new(view))
-}
-
-impl From<Digest> for sha256::Digest {
-    fn from(digest: Digest) -> Self {
-        Self(digest.0)
-    }
-}
-
-impl From<sha256::Digest> for Digest {
-    fn from(digest: sha256::Digest) -> Self {
-        Self(digest.0)
-    }
-}
-
-impl From<&ed25519::PublicKey> for MeshKey {
-    fn from(key: &ed25519::PublicKey) -> Self {
-        Self(array(key))
-    }
 }
 
 impl Digestible for Block {

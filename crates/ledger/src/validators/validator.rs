@@ -1,19 +1,20 @@
 //! One validator: its keys, where to reach it, and the proof with which it applies.
 
 use commonware_codec::FixedSize;
-use commonware_cryptography::bls12381::primitives::{
-    group::{G1, G2},
-    ops,
-    variant::MinSig,
+use commonware_cryptography::bls12381::{
+    certificate::multisig,
+    primitives::{
+        group::{G1, G2},
+        ops,
+        variant::MinSig,
+    },
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{Endpoint, MeshKey, Possession, VoteKey, Wire, wire::encode_fields};
 
-/// The fewest validators in a set. Fewer would tolerate no fault.
-pub const MIN_VALIDATORS: usize = 4;
-/// The most validators in a set.
-pub const MAX_VALIDATORS: usize = 1024;
+/// A bitmap of signers and the sum of their signatures.
+pub type Votes = multisig::Certificate<MinSig>;
 
 /// A member of a validator set.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

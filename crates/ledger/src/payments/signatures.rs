@@ -5,10 +5,8 @@ use commonware_cryptography::{BatchEntry, BatchVerifier};
 use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
 use commonware_parallel::Sequential;
 
-use crate::{
-    Address, ChainId, Signature, Transfer, Wire,
-    transfer::{PAYLOAD_SIZE, namespace},
-};
+use super::transfer::{PAYLOAD_SIZE, namespace};
+use crate::{Address, ChainId, Signature, Transfer, Wire};
 
 /// A failed batch is checked again in groups of this size, and a failed group one by one. A single
 /// check costs only four times a place in a batch, so deeper searches lose more than they save.

@@ -11,13 +11,11 @@ use commonware_codec::{Buf, EncodeSize, FixedSize, Read, ReadExt, Write};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountKey, Action, Address, ChainId, DecodeError, Digest, Genesis, Governance, MAX_GOVERNORS,
-    MAX_VALIDATORS, MIN_VALIDATORS, MeshKey, Readiness, Signature, ValidatorSet, Wire, signatures,
+    AccountKey, Action, ChainId, ChangeError, DecodeError, Digest, Governance, MAX_GOVERNORS,
+    Readiness, Signature, Wire,
+    payments::signatures,
     wire::{encode_fields, list_size, read_list, write_list},
 };
-
-/// The most changes in one epoch.
-pub const MAX_CHANGES: usize = 32;
 
 /// One governor's signature of a change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +35,7 @@ encode_fields!(Approval { governor, signature });
 pub struct Change {
     /// How many changes the chain accepted before this one.
     pub serial: u64,
-    /// The [`ValidatorSet::membership`] that those changes must have led to.
+    /// The [membership](crate::ValidatorSet::membership) that those changes must have led to.
     pub base: Digest,
     /// What it does.
     pub action: Action,
@@ -48,77 +46,12 @@ pub struct Change {
     pub ready: Option<Readiness>,
 }
 
-/// Why a change is refused.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[expect(missing_docs, reason = "the messages say it")]
-pub enum ChangeError {
-    #[error("change number {serial} is already used; the next is {next}")]
-    Replayed { serial: u64, next: u64 },
-    #[error("change number {serial} is not due yet; the next is {next}")]
-    Early { serial: u64, next: u64 },
-    #[error("change number {0} was approved for other validators than those that it would change")]
-    OtherBase(u64),
-    #[error("this epoch takes no more changes; the next one will")]
-    EpochClosed,
-    #[error("{have} of the {need} approvals that a change needs")]
-    TooFewApprovals { have: usize, need: usize },
-    #[error("approvals must come from distinct governors, in ascending order")]
-    RepeatedApproval,
-    #[error("the approval of governor {0} does not hold for this change on this chain")]
-    BadApproval(u8),
-    #[error("{0} is not a governance key of this chain at that change")]
-    NotGovernor(Address),
-    #[error("the keys of validator {0} are not valid curve points")]
-    BadKey(MeshKey),
-    #[error("the proof of possession of validator {0} does not hold")]
-    BadPossession(MeshKey),
-    #[error("validator {0} already has that mesh key or vote key")]
-    Duplicate(MeshKey),
-    #[error("{0} is not a validator")]
-    NotMember(MeshKey),
-    #[error("a set needs at least {MIN_VALIDATORS} validators")]
-    TooFewValidators,
-    #[error("a set holds at most {MAX_VALIDATORS} validators")]
-    TooManyValidators,
-    #[error("governance takes 1 to {MAX_GOVERNORS} distinct keys, and a threshold they can reach")]
-    BadGovernance,
-    #[error("the chain runs protocol {in_force}, and cannot switch from that to protocol {asked}")]
-    NotNextProtocol { asked: u32, in_force: u32 },
-    #[error("epoch {0} has begun already; choose a later one")]
-    SwitchTooLate(u64),
-    #[error("epoch {0} will never come; choose an earlier one")]
-    SwitchTooFar(u64),
-    #[error("only {have} validators are ready for that protocol, and {need} must be")]
-    TooFewReady { have: usize, need: usize },
-    #[error("the validators' word that they are ready does not hold for this change")]
-    BadReadiness,
-}
-
-impl ChangeError {
-    /// Whether the same change may pass in a later block.
-    pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::Early { .. } | Self::EpochClosed)
-    }
-}
-
 impl Change {
     /// A switch is far shorter than the longest action, which leaves room for its readiness.
     pub(crate) const MAX_SIZE: usize = {
         assert!(1 + u32::SIZE + u64::SIZE + 1 + Readiness::MAX_SIZE <= Action::MAX_SIZE);
         u64::SIZE + Digest::SIZE + Action::MAX_SIZE + (2 + MAX_GOVERNORS * (1 + Signature::SIZE))
     };
-
-    /// A change of `set` that nobody has approved yet. To have it follow changes that are not in
-    /// effect yet, [apply](ValidatorSet::apply) those to the set first.
-    pub fn new(set: &ValidatorSet, action: Action) -> Self {
-        Self {
-            serial: set.serial(),
-            base: set.membership(),
-            action,
-            approvals: Vec::new(),
-            ready: None,
-        }
-    }
 
     /// Adds the approval of one of the `governors`. They may sign in any order, and twice.
     pub fn approve(
@@ -136,17 +69,6 @@ impl Change {
         self.approvals.push(Approval { governor, signature });
         self.approvals.sort_by_key(|approval| approval.governor);
         Ok(())
-    }
-
-    /// Checks every signature in it. `set` is the one that the changes before it lead to.
-    pub fn authorize(&self, set: &ValidatorSet, genesis: &Genesis) -> Result<(), ChangeError> {
-        let chain = genesis.chain_id();
-        self.check_approved(chain, set.governance(genesis))?;
-        match (&self.action, &self.ready) {
-            (Action::Switch(_), ready) => Readiness::check(ready.as_ref(), chain, self, set),
-            (_, Some(_)) => Err(ChangeError::BadReadiness),
-            (_, None) => Ok(()),
-        }
     }
 
     /// Checks all that needs no validator set: the approvals, and a newcomer's proof.

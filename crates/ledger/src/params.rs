@@ -1,0 +1,19 @@
+//! The bounds of the protocol. All nodes and clients must agree on them, and `docs/protocol.md` lists them.
+
+/// The most transfers in a block.
+pub const MAX_TRANSFERS: usize = 40_000;
+/// The fewest validators in a set. Fewer would tolerate no fault.
+pub const MIN_VALIDATORS: usize = 4;
+/// The most validators in a set.
+pub const MAX_VALIDATORS: usize = 1024;
+/// The most governance keys.
+pub const MAX_GOVERNORS: usize = 16;
+/// The most changes in one epoch.
+pub const MAX_CHANGES: usize = 32;
+/// The most headers in a [`FinalProof`].
+pub const MAX_PROOF_HEADERS: usize = 1024;
+
+// A list's length is encoded in 16 bits, and a governor's index in 8.
+const _: () = assert!(MAX_TRANSFERS < 1 << 16 && MAX_VALIDATORS < 1 << 16);
+const _: () = assert!(MAX_CHANGES < 1 << 16 && MAX_PROOF_HEADERS < 1 << 16);
+const _: () = assert!(MAX_GOVERNORS <= 1 << 8);

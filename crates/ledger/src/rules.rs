@@ -1,0 +1,7 @@
+//! The rules that relate a block or a change to the chain before it, and so need its genesis.
+
+mod changes;
+mod readiness;
+mod succession;
+
+pub use succession::{Draft, HeaderError};

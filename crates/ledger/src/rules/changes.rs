@@ -1,0 +1,56 @@
+//! Whether a change may be accepted: its place in the order, its approvals, and its effect.
+
+use std::slice;
+
+use super::readiness::check_readiness;
+use crate::{Action, Change, ChangeError, Genesis, Governance, MAX_CHANGES, ValidatorSet};
+
+impl Change {
+    /// A change of `set` that nobody has approved yet. To have it follow changes that are not in
+    /// effect yet, [apply](ValidatorSet::apply) those to the set first.
+    pub fn new(set: &ValidatorSet, action: Action) -> Self {
+        Self {
+            serial: set.serial(),
+            base: set.membership(),
+            action,
+            approvals: Vec::new(),
+            ready: None,
+        }
+    }
+
+    /// Checks every signature in it. `set` is the one that the changes before it lead to.
+    pub fn authorize(&self, set: &ValidatorSet, genesis: &Genesis) -> Result<(), ChangeError> {
+        let chain = genesis.chain_id();
+        self.check_approved(chain, set.governance(genesis))?;
+        match (&self.action, &self.ready) {
+            (Action::Switch(_), ready) => check_readiness(ready.as_ref(), chain, self, set),
+            (_, Some(_)) => Err(ChangeError::BadReadiness),
+            (_, None) => Ok(()),
+        }
+    }
+}
+
+impl ValidatorSet {
+    /// Who approves the next change.
+    pub fn governance<'a>(&'a self, genesis: &'a Genesis) -> &'a Governance {
+        self.later_governance().unwrap_or(genesis.governance())
+    }
+
+    /// Whether `change` may follow those `accepted` so far in `epoch`, which this set signs.
+    pub fn check_change(
+        &self,
+        accepted: &[Change],
+        change: &Change,
+        epoch: u64,
+        genesis: &Genesis,
+    ) -> Result<(), ChangeError> {
+        self.check_serial(accepted.len(), change)?;
+        let before = self.apply(accepted, epoch + 1)?;
+        change.authorize(&before, genesis)?;
+        before.apply(slice::from_ref(change), epoch + 1)?;
+        if accepted.len() >= MAX_CHANGES {
+            return Err(ChangeError::EpochClosed);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,70 @@
+//! A node's secret keys. They come from a seed of 32 bytes, and print as their public half only.
+
+use std::fmt;
+
+use commonware_cryptography::{
+    Signer,
+    bls12381::primitives::{
+        group::{Private, Scalar},
+        ops,
+        variant::MinSig,
+    },
+    ed25519,
+};
+
+use super::validator::possession_namespace;
+use crate::{
+    Candidate, Endpoint, MeshKey, Possession, Validator, VoteKey, Wire,
+    wire::{array, tagged_hash},
+};
+
+/// A node's two keys: one for the mesh, one for votes.
+#[derive(Clone)]
+pub struct NodeKey {
+    mesh: ed25519::PrivateKey,
+    vote: Private,
+}
+
+impl NodeKey {
+    /// Derives both keys.
+    pub fn from_seed(seed: &[u8; 32]) -> Self {
+        let mesh = tagged_hash("kestrel/mesh-key/v1", seed);
+        Self {
+            mesh: Wire::from_bytes(&mesh).expect("any 32 bytes are a key"),
+            vote: Private::new(Scalar::map(b"kestrel/vote-key/v1", seed)),
+        }
+    }
+
+    /// The secret that authenticates it in the mesh.
+    pub fn mesh(&self) -> &ed25519::PrivateKey {
+        &self.mesh
+    }
+
+    /// The secret that signs its votes.
+    pub fn vote(&self) -> &Private {
+        &self.vote
+    }
+
+    /// Its name in a validator set.
+    pub fn mesh_key(&self) -> MeshKey {
+        MeshKey::from(&self.mesh.public_key())
+    }
+
+    /// What governors need in order to add this node to a set.
+    pub fn candidate(&self, mesh_address: Endpoint, state_address: Endpoint) -> Candidate {
+        let mesh_key = self.mesh_key();
+        let vote_key = VoteKey(array(&ops::compute_public::<MinSig>(&self.vote).to_bytes()));
+        let proof =
+            ops::sign_proof_of_possession::<MinSig>(&self.vote, &possession_namespace(&mesh_key));
+        Candidate {
+            validator: Validator { mesh_key, vote_key, mesh_address, state_address },
+            possession: Possession(array(&proof.to_bytes())),
+        }
+    }
+}
+
+impl fmt::Debug for NodeKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "NodeKey({})", self.mesh_key())
+    }
+}
