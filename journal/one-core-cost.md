@@ -3,7 +3,7 @@
 **Reading ahead and hints cut the time from sending to final by about 300 ms, and cost a validator on one core 7 to 19% more CPU and about 140 MB more heap. That cost was made smaller, and was not removed.**
 What mattered more on one core was a vote that waited for threads of low priority. It now reads for itself, which took the late votes of two starved nodes from 33 of 49 in one run to 4 of 109 in another.
 
-Code: `work::runtime`, `trie::HashingBuilder`, `store/tree/cursor.rs` and `sync/load/mod.rs`.
+Code: `work::runtime`, `trie::HashingBuilder`, `store/tree/cursor.rs` and `sync/load.rs`.
 
 ## The problem
 

@@ -23,7 +23,7 @@ Cells give blocks a second; seconds from sending to final, p50 / p99; and the me
 ## The design
 
 - **Paths are read under the final head, and not under the parent**, which does not exist yet. A block reveals every path that it changes, and whatever it does not
-  reveal is as it was. So one walk over the recent blocks' paths and those read ahead gives the proof under the parent (`Fragment::gather`, `sync/load/recent.rs`).
+  reveal is as it was. So one walk over the recent blocks' paths and those read ahead gives the proof under the parent (`Fragment::gather`, `sync/local/recent.rs`).
 - **The leader after next** reads whatever waits in its mempool. Most of that goes into the parent, which it must read anyway.
 - **The next leader** goes on from the arrival of the parent's body, while it executes the parent. It looks into its mempool at most 250 ms apart, and loads the new keys in batches of up to 8,192.
 - **The cut** is when it chooses the transfers. That is its mean build time before the block is due, with no margin. An early block makes every payer in it wait,

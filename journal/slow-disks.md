@@ -4,7 +4,7 @@ A load that its disk would make late asks peers for what is still unread, and th
 Two complete validators with a quarter of the reads that their blocks need cast 100% of 299 votes on time and gave 100% good answers.
 Before, they cast none on time, and 1% of their answers were good.
 
-Code: `crates/sync/src/load/source.rs` (the decisions), `reading.rs` and `mod.rs`.
+Code: `crates/sync/src/local/source.rs` (the decisions), `reading.rs` and `mod.rs`.
 
 ## The problem
 

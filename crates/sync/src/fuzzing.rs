@@ -6,7 +6,7 @@ use kestrel_store::Store;
 use kestrel_trie::{Fragment, Hole, Leaf};
 
 use crate::check;
-use crate::load::local::Local;
+use crate::local::Local;
 use crate::serve::answer::Draft;
 use crate::wire::{Body, Refusal, Request};
 

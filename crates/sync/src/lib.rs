@@ -37,11 +37,12 @@
 //!
 //! # Reading the source
 //!
-//! The decisions are made by plain structs that are told the time (`load::source`, `lookup`, `fill`, `peers` and
+//! The decisions are made by plain structs that are told the time (`local::source`, `lookup`, `fill`, `peers` and
 //! the server's `budget`). A thin `driver` runs them on tokio. Only `check` turns a reply into
 //! nodes. `docs/sync.md` has the protocol.
 
 mod check;
+mod command;
 mod config;
 mod driver;
 mod fill;
@@ -49,11 +50,14 @@ mod fill;
 pub mod fuzzing;
 mod imports;
 mod load;
+mod local;
 mod lookup;
 mod peers;
 mod queries;
 mod serve;
 mod shared;
+#[cfg(feature = "adversary")]
+mod slow_disk;
 mod stats;
 mod syncer;
 mod transport;
@@ -61,13 +65,14 @@ pub mod wire;
 mod workers;
 
 pub use config::Config;
-#[cfg(feature = "adversary")]
-pub use load::SlowDisk;
-pub use load::{Phase, Priority};
+pub use load::Phase;
+pub use local::Priority;
 pub use queries::Queries;
 #[cfg(feature = "adversary")]
 pub use serve::{Misbehave, Spoil};
 pub use serve::{Server, ServerConfig};
+#[cfg(feature = "adversary")]
+pub use slow_disk::SlowDisk;
 pub use stats::{ServerStats, Stats, Traffic};
 pub use syncer::{Syncer, Unavailable};
 pub use transport::{Contact, Lane, Transport, Unreachable};

@@ -14,8 +14,9 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
-use crate::driver::LAST_CALL;
-use crate::load::{Pieces, Read};
+use crate::command::LAST_CALL;
+use crate::load::Pieces;
+use crate::local::reading::Read;
 use crate::{Priority, Syncer, Unavailable};
 
 /// More would only be answered late.

@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 
 use crate::config::Config;
 use crate::imports::Imports;
-use crate::load::Reader;
-use crate::load::local::Local;
+use crate::local::Local;
+use crate::local::reading::Reader;
 use crate::lookup::Need;
 use crate::stats::Stats;
 use crate::wire::Purpose;

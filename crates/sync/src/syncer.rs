@@ -9,8 +9,10 @@ use kestrel_work::Pause;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
-use crate::driver::{self, Command};
-use crate::load::{Load, Phase, Priority};
+use crate::command::Command;
+use crate::driver;
+use crate::load::{Load, Phase};
+use crate::local::Priority;
 use crate::shared::Shared;
 use crate::wire::{Purpose, Target};
 use crate::{Config, Stats, Transport};

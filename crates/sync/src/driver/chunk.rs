@@ -13,7 +13,7 @@ use kestrel_work::{busy_time, cpu_time};
 use tokio::time::{Instant, timeout};
 
 use super::Event;
-use super::tasks::Line;
+use super::tasks::Remote;
 use crate::Transport;
 use crate::check::{self, Failure, Old};
 use crate::fill::{Arrival, Fetch, Stored, Want};
@@ -29,19 +29,19 @@ const LEAST_FOR_A_DIGEST: usize = 16;
 
 /// One chunk on its way.
 struct Job<T: Transport> {
-    line: Line<T>,
+    remote: Remote<T>,
     fetch: Fetch,
     salt: u64,
     /// As its latest reply said.
     peer_is_complete: bool,
 }
 
-impl<T: Transport> Line<T> {
+impl<T: Transport> Remote<T> {
     pub async fn fetch(self, fetch: Fetch, salt: u64) -> Event {
         let position = fetch.id.position;
-        let mut job = Job { line: self, fetch, salt, peer_is_complete: true };
+        let mut job = Job { remote: self, fetch, salt, peer_is_complete: true };
         let outcome = job.run().await;
-        match job.line.counted(outcome) {
+        match job.remote.counted(outcome) {
             Ok(Ok(stored)) => Event::Fetched(position, Ok(stored)),
             Ok(Err(error)) => Event::CannotStore(Some(position), error),
             Err(failure) => Event::Fetched(position, Err(failure)),
@@ -76,7 +76,7 @@ impl<T: Transport> Job<T> {
         let (bytes, latency) = (body.data().len(), sent.elapsed());
         let is_refusal = matches!(body, Body::Refused(_));
         let arrival = Arrival { bytes, latency, is_refusal, demand };
-        let _ = self.line.events.send(Event::Arrived(id.position, arrival));
+        let _ = self.remote.events.send(Event::Arrived(id.position, arrival));
 
         // The wait for the store's lock is no cost, and the disk's part is charged to whoever syncs.
         self.on_worker(cpu_time, move |store| {
@@ -106,14 +106,14 @@ impl<T: Transport> Job<T> {
         let Some(OldCopy { target, id, region, whole, mut wanted }) = found else {
             return Ok(None);
         };
-        // The old copy has any leaves that the head has gained since the survey, and no change can
+        // The old copy has any leaves that the head has gained since the scan, and no change can
         // take one away. So it is the subtree as it is now that is asked for.
         (self.fetch.target, self.fetch.id) = (target, id);
 
         let mut differences = vec![true; whole.len()];
         if whole.len() >= LEAST_TO_COMPARE {
             let reply = self.ask(Shape::Compare(Fingerprints::new(salt, &whole))).await?;
-            let _ = self.line.events.send(Event::Calling(position, None));
+            let _ = self.remote.events.send(Event::Calling(position, None));
             let Some(found) = check::differences(reply.body, whole.len())? else { return Ok(None) };
             differences = found;
         }
@@ -138,8 +138,10 @@ impl<T: Transport> Job<T> {
 
     async fn ask(&self, shape: Shape) -> Result<Reply, Failure> {
         let Fetch { target, id, timeout: patience, .. } = self.fetch;
-        let _ = self.line.events.send(Event::Calling(id.position, Some(Instant::now().into_std())));
-        let reply = timeout(patience, self.line.ask(&Request::Subtree { target, id, shape })).await;
+        let _ =
+            self.remote.events.send(Event::Calling(id.position, Some(Instant::now().into_std())));
+        let reply =
+            timeout(patience, self.remote.ask(&Request::Subtree { target, id, shape })).await;
         reply.map_err(|_| Failure::TimedOut)?
     }
 
@@ -149,7 +151,7 @@ impl<T: Transport> Job<T> {
         clock: fn() -> Duration,
         work: impl FnOnce(&Store) -> V + Send + 'static,
     ) -> V {
-        let (own, shared) = (&self.line.shared, self.line.shared.clone());
+        let (own, shared) = (&self.remote.shared, self.remote.shared.clone());
         let timed = move || {
             let began = shared.workers.time(clock);
             (work(&shared.store), shared.workers.time(clock).saturating_sub(began))

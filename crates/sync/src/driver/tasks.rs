@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout};
 
 use super::Event;
 use crate::check::{self, Failure};
-use crate::fill::{Pass, Survey};
+use crate::fill::{Pass, Scan};
 use crate::lookup::{Call, Need};
 use crate::peers::{PROBE_TIMEOUT, PeerId, Probe};
 use crate::shared::Shared;
@@ -17,10 +17,10 @@ use crate::wire::{Body, HeldMap, Purpose, Reply, Request, Target};
 use crate::{Lane, Transport};
 
 /// Peers that are filling get their blocks at different times, and may be this far behind.
-const FORAGE_LAG: u64 = 2;
+const OFFER_LAG: u64 = 2;
 
 /// All that a task needs to talk to one peer.
-pub(super) struct Line<T: Transport> {
+pub(super) struct Remote<T: Transport> {
     pub shared: Arc<Shared>,
     pub transport: Arc<T>,
     pub events: mpsc::UnboundedSender<Event>,
@@ -29,7 +29,7 @@ pub(super) struct Line<T: Transport> {
     pub peer: Option<T::Peer>,
 }
 
-impl<T: Transport> Line<T> {
+impl<T: Transport> Remote<T> {
     pub async fn probe(self) -> Option<Probe> {
         let sent = Instant::now();
         match timeout(PROBE_TIMEOUT, self.ask(&Request::Status)).await {
@@ -105,12 +105,12 @@ impl<T: Transport> Line<T> {
 }
 
 /// The mark pass: the next `limit` incomplete subtrees of the head. `None` if there is no head.
-pub(super) fn survey(
+pub(super) fn scan(
     store: &Store,
     from: Position,
     pass: Pass,
     limit: usize,
-) -> Result<Option<Survey>, Error> {
+) -> Result<Option<Scan>, Error> {
     let Some(Missing { head, subtrees: listed }) = store.missing(from, pass.depth, limit)? else {
         return Ok(None);
     };
@@ -128,24 +128,24 @@ pub(super) fn survey(
             missing.push(id);
         }
     }
-    Ok(Some(Survey {
+    Ok(Some(Scan {
         target: Target::of(&head),
         missing,
         next,
-        salvage: store.has_stale_state(),
+        has_stale: store.has_stale_state(),
         progress: store.progress(),
     }))
 }
 
 /// The next `limit` incomplete subtrees that lie in `offered` parts, as they were a few blocks ago.
 /// What has changed in them since came with the blocks. `None` if there are none from `from` on.
-pub(super) fn forage(
+pub(super) fn scan_offers(
     store: &Store,
     from: Position,
     offered: HeldMap,
     depth: usize,
     limit: usize,
-) -> Result<Option<Survey>, Error> {
+) -> Result<Option<Scan>, Error> {
     let held = store.held_map(HeldMap::DEPTH)?;
     let mut parts = (from.first_key().0[0]..=u8::MAX).filter(|&part| held[usize::from(part)] < 1.0);
     let Some(part) = parts.by_ref().map(HeldMap::position).find(|part| offered.holds(*part)) else {
@@ -153,15 +153,15 @@ pub(super) fn forage(
     };
     let from = if part.first_key() > from.first_key() { part } else { from };
     let pass = Pass { depth, down_to: None };
-    let Some(mut survey) = survey(store, from, pass, limit)? else { return Ok(None) };
-    survey.missing.retain(|id| id.position.depth() == depth && offered.holds(id.position));
-    if let Some(older) = store.version_at(survey.target.height.saturating_sub(FORAGE_LAG)) {
+    let Some(mut scan) = scan(store, from, pass, limit)? else { return Ok(None) };
+    scan.missing.retain(|id| id.position.depth() == depth && offered.holds(id.position));
+    if let Some(older) = store.version_at(scan.target.height.saturating_sub(OFFER_LAG)) {
         let then =
             |id: &NodeId| Ok(older.subtree(id.position, Limit::Levels(0))?.map(|it| it.id()));
-        let ids: Option<Vec<_>> = survey.missing.iter().map(then).collect::<Result<_, Error>>()?;
+        let ids: Option<Vec<_>> = scan.missing.iter().map(then).collect::<Result<_, Error>>()?;
         if let Some(ids) = ids {
-            (survey.target, survey.missing) = (Target::of(&older), ids);
+            (scan.target, scan.missing) = (Target::of(&older), ids);
         }
     }
-    Ok(Some(survey))
+    Ok(Some(scan))
 }

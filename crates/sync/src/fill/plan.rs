@@ -1,4 +1,4 @@
-//! The order of the fill: the top of the trie down to the chunks, and then their leaves, each as a lap round the
+//! The order of the fill: the top of the trie down to the chunks, and then their leaves, each as a sweep round the
 //! key space from this node's own starting place.
 
 use kestrel_trie::{Fragment, Key, Position, Side, View};
@@ -53,7 +53,7 @@ pub(super) struct Plan {
     top_depth: usize,
     pub pass: Pass,
     start: Key,
-    /// Where the next survey begins, or `None` once the lap is done.
+    /// Where the next scan begins, or `None` once the sweep is done.
     pub cursor: Option<Position>,
     wrapped: bool,
     /// How many leaves the whole state has in changed cells, going by the latest chunks.
@@ -95,7 +95,7 @@ impl Plan {
     }
 
     /// The store has an older state, which will count again sooner than more of the top could help.
-    pub fn on_salvage(&mut self) {
+    pub fn on_stale_state(&mut self) {
         self.top_depth = self.chunk_depth;
     }
 
@@ -106,14 +106,14 @@ impl Plan {
         let to_mend = self.to_mend.get_or_insert(sample);
         *to_mend += (sample - *to_mend) / 4.0;
         let best = to_mend.max(1.0).log2() - CHUNK_LEVELS;
-        // A margin, since each change of depth leaves a chunk for the next lap.
+        // A margin, since each change of depth leaves a chunk for the next sweep.
         if self.pass.down_to.is_none() && (best - self.pass.depth as f64).abs() > 1.0 {
             let highest = self.chunk_depth.saturating_sub(MOST_LEVELS_HIGHER);
             self.pass.depth = (best.round() as usize).clamp(highest, self.chunk_depth);
         }
     }
 
-    /// A survey has covered all before `next`, or the rest of the key space.
+    /// A scan has covered all before `next`, or the rest of the key space.
     pub fn advance(&mut self, next: Option<Position>) {
         let start = Position::of(&self.start, self.pass.depth);
         let wraps = next.is_none() && !self.wrapped;
@@ -122,7 +122,7 @@ impl Plan {
         self.cursor.take_if(|cursor| self.wrapped && cursor.first_key() >= start.first_key());
     }
 
-    /// Has the next survey begin at `position`, unless the lap has yet to get there.
+    /// Has the next scan begin at `position`, unless the sweep has yet to get there.
     pub fn go_back(&mut self, position: Position) {
         let key = position.first_key();
         let wrapped = key < Position::of(&self.start, self.pass.depth).first_key();

@@ -5,9 +5,9 @@ use super::*;
 
 const TARGET: Target = Target { height: 1, root: Hash([1; 32]) };
 
-/// Where each survey for leaves begins in two minutes in which no peer serves anything. A survey
+/// Where each scan for leaves begins in two minutes in which no peer serves anything. A scan
 /// lists one chunk, and `takes` so long.
-fn surveys(start: Key, takes: Duration) -> Vec<Position> {
+fn scans(start: Key, takes: Duration) -> Vec<Position> {
     let (mut now, mut peers, mut asked) = (Instant::now(), Peers::new(1), Vec::new());
     let (end, mut fill) = (
         now + Duration::from_secs(120),
@@ -17,27 +17,27 @@ fn surveys(start: Key, takes: Duration) -> Vec<Position> {
     fill.on_size(now, Some(24.0), 0);
     while now < end {
         now += Duration::from_millis(50);
-        let Some(Action::Survey { from, pass, .. }) = fill.poll(now, &mut peers).pop() else {
+        let Some(Action::Scan { from, pass, .. }) = fill.poll(now, &mut peers).pop() else {
             continue;
         };
-        let mut survey =
-            Survey { target: TARGET, missing: vec![], next: None, salvage: false, progress: 0.0 };
+        let mut scan =
+            Scan { target: TARGET, missing: vec![], next: None, has_stale: false, progress: 0.0 };
         if pass.down_to.is_none() {
             asked.push(from);
-            survey.missing.push(NodeId { position: from, hash: TARGET.root });
-            survey.next = from.next();
+            scan.missing.push(NodeId { position: from, hash: TARGET.root });
+            scan.next = from.next();
             now += takes;
             assert!(fill.poll(now, &mut peers).is_empty());
         }
-        fill.on_survey(now, Some(survey));
+        fill.on_scan(now, Some(scan));
     }
     asked
 }
 
 #[test]
-fn a_lap_that_nobody_serves_stays_at_the_beginning_of_its_part() {
+fn a_sweep_that_nobody_serves_stays_at_the_beginning_of_its_part() {
     for (part, millis) in [(0, 10), (77, 10), (77, 3500), (255, 3500)] {
-        let asked = surveys(Key([part; 32]), Duration::from_millis(millis));
+        let asked = scans(Key([part; 32]), Duration::from_millis(millis));
         let first = HeldMap::position(part).first_key();
         assert!(asked.iter().all(|from| from.first_key().0[0] == part));
         assert!(asked.iter().rev().take(3).any(|from| from.first_key() == first));
@@ -45,7 +45,7 @@ fn a_lap_that_nobody_serves_stays_at_the_beginning_of_its_part() {
 }
 
 #[test]
-fn a_lap_of_small_chunks_leaves_out_what_is_being_foraged() {
+fn a_sweep_of_small_chunks_leaves_out_what_is_fetched_from_offers() {
     let (now, at) = (Instant::now(), |part, depth| Position::of(&Key([part; 32]), depth));
     let mut fill = Fill::new(now, Key([0; 32]), Arc::new(Background::default().job(1)));
     fill.on_size(now, Some(19.0), 0);
@@ -53,19 +53,19 @@ fn a_lap_of_small_chunks_leaves_out_what_is_being_foraged() {
     while plan.leaves().is_none() {
         plan.next_pass();
     }
-    let survey = |positions: &[Position]| {
+    let scan = |positions: &[Position]| {
         let ids = positions.iter().map(|&position| NodeId { position, hash: TARGET.root });
         let missing = ids.collect();
-        Some(Survey { target: TARGET, missing, next: None, salvage: false, progress: 0.0 })
+        Some(Scan { target: TARGET, missing, next: None, has_stale: false, progress: 0.0 })
     };
-    fill.on_forage(now, survey(&[at(8, 7)]));
-    fill.on_survey(now, survey(&[at(7, 10), at(8, 10), at(9, 10), at(10, 10)]));
-    let queued = fill.queue.iter().chain(&fill.forage.queue).map(|chunk| chunk.id.position);
+    fill.on_offers(now, scan(&[at(8, 7)]));
+    fill.on_scan(now, scan(&[at(7, 10), at(8, 10), at(9, 10), at(10, 10)]));
+    let queued = fill.queue.iter().chain(&fill.offers.queue).map(|chunk| chunk.id.position);
     assert_eq!(queued.collect::<Vec<_>>(), [at(7, 10), at(10, 10), at(8, 7)]);
 }
 
 #[test]
-fn a_lap_goes_back_over_the_end_of_the_key_space_and_never_forward() {
+fn a_sweep_goes_back_over_the_end_of_the_key_space_and_never_forward() {
     let (start, at) = (Key([200; 32]), |part| Position::of(&Key([part; 32]), 12));
     let mut plan = Plan::new(24.0, start);
     while plan.leaves().is_none() {
@@ -96,14 +96,15 @@ fn chunks_to_mend_are_larger_the_fewer_cells_have_changed() {
 
 #[test]
 fn chunks_are_small_only_while_one_is_too_much_for_the_link() {
-    let (mut pace, now) = (Pace::new(Arc::new(Background::default().job(1))), Instant::now());
+    let (mut congestion, now) =
+        (Congestion::new(Arc::new(Background::default().job(1))), Instant::now());
     let mut levels_after = |queued_millis| {
         for _ in 0..100 {
-            pace.may_send(now, pace.window(), 0);
-            pace.probed(Duration::from_millis(queued_millis));
-            pace.arrived(now, Duration::from_millis(50), 1.0);
+            congestion.may_send(now, congestion.window(), 0);
+            congestion.probed(Duration::from_millis(queued_millis));
+            congestion.arrived(now, Duration::from_millis(50), 1.0);
         }
-        pace.levels_down()
+        congestion.levels_down()
     };
     assert_eq!([30, 200, 30, 0].map(&mut levels_after), [0, 3, 3, 0]);
 }

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use kestrel_store::{Error, Limit, Search, Store, Version};
 use kestrel_trie::{Fragment, Key, NodeId};
 
-use crate::load::Lend;
-use crate::load::local::Local;
+use crate::local::Local;
+use crate::local::source::Lend;
 use crate::wire::{
     Asked, Body, MAX_LEAVES, MAX_PADDING, MAX_REPLY_BYTES, NOT_HELD, Refusal, Request, Shape,
     encode_leaves,

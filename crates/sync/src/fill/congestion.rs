@@ -35,7 +35,7 @@ const SLACK: Duration = Duration::from_millis(5);
 /// and then stored, which together can take over half a second.
 const BACKLOG_A_THREAD: usize = 128;
 
-pub(super) struct Pace {
+pub(super) struct Congestion {
     window: f64,
     has_small_chunks: bool,
     /// From asking to having, smoothed over all peers.
@@ -52,7 +52,7 @@ pub(super) struct Pace {
     job: Arc<Job>,
 }
 
-impl Pace {
+impl Congestion {
     pub fn new(job: Arc<Job>) -> Self {
         Self {
             window: FIRST_WINDOW,

@@ -2,20 +2,11 @@
 //!
 //! Each key's path comes from the first of these that has it:
 //!
-//! 1. Memory ([`recent`]), or another load that is under way ([`local`]).
-//! 2. The store ([`reading`]), unless its disk would be late ([`source`]).
+//! 1. Memory (`local::recent`), or another load that is under way (`local`).
+//! 2. The store (`local::reading`), unless its disk would be late (`local::source`).
 //! 3. Peers, which are asked for the rest of each path in one round trip (`lookup`).
 //!
 //! One walk then gathers the proof from all those pieces.
-
-pub(crate) mod local;
-mod prefixes;
-mod priority;
-mod reading;
-mod recent;
-#[cfg(feature = "adversary")]
-mod slow_disk;
-mod source;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -27,16 +18,11 @@ use kestrel_trie::{Fragment, Hole, Key, NodeId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use self::local::Needs;
-use self::prefixes::Prefixes;
-pub use self::priority::Priority;
-pub(crate) use self::reading::{Read, Reader};
-use self::reading::{Reading, Run};
-#[cfg(feature = "adversary")]
-pub use self::slow_disk::SlowDisk;
-pub(crate) use self::source::Lend;
-use self::source::{Outcome, PEERS_PATIENCE, Plan, WATCH};
-use crate::driver::{Command, Delivery, LAST_CALL};
+use crate::command::{Command, Delivery, LAST_CALL};
+use crate::local::prefixes::Prefixes;
+use crate::local::reading::{Read, Reading, Run};
+use crate::local::source::{Outcome, PEERS_PATIENCE, Plan, WATCH};
+use crate::local::{Needs, Priority};
 use crate::lookup;
 use crate::shared::Shared;
 use crate::wire::Target;

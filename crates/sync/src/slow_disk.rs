@@ -31,7 +31,7 @@ impl SlowDisk {
 
     /// Does `work` after reading as many keys as `unread` counts when its turn comes. As on a thread,
     /// work that has begun is finished even if nobody waits for it any more.
-    pub(super) async fn run<T: Send + 'static>(
+    pub(crate) async fn run<T: Send + 'static>(
         &self,
         unread: impl FnOnce() -> usize + Send + 'static,
         work: impl FnOnce() -> T + Send + 'static,

@@ -1,6 +1,6 @@
 //! What a node fetches while the peers that hold everything have no room for it.
 //!
-//! Each member of a herd begins its lap in a different place, so its neighbours soon hold parts that
+//! Each member of a herd begins its sweep in a different place, so its neighbours soon hold parts that
 //! it lacks. This is a second cursor, which visits only those. What one node got from a full peer
 //! so spreads from neighbour to neighbour, and a herd needs few copies from outside.
 
@@ -12,34 +12,34 @@ use kestrel_trie::{Key, Position};
 use super::{Action, Chunk, PAUSE};
 use crate::wire::HeldMap;
 
-/// It looks for more so long after the lap last had to wait for a peer.
-const HUNGER: Duration = Duration::from_secs(1);
+/// It looks for more so long after the sweep last had to wait for a peer.
+const LOOK_FOR: Duration = Duration::from_secs(1);
 
-pub(super) struct Forage {
+pub(super) struct Offers {
     pub queue: VecDeque<Chunk>,
     cursor: Position,
     asking: bool,
     ask_after: Option<Instant>,
-    hungry_until: Option<Instant>,
+    looks_until: Option<Instant>,
 }
 
-impl Forage {
+impl Offers {
     pub fn new(start: &Key) -> Self {
         Self {
             queue: VecDeque::new(),
             cursor: HeldMap::position(start.0[0]),
             asking: false,
             ask_after: None,
-            hungry_until: None,
+            looks_until: None,
         }
     }
 
-    /// The lap's next chunk has found no peer with room.
+    /// The sweep's next chunk has found no peer with room.
     pub fn on_wait(&mut self, now: Instant) {
-        self.hungry_until = Some(now + HUNGER);
+        self.looks_until = Some(now + LOOK_FOR);
     }
 
-    /// A survey for chunks at `depth`, if fewer than `wanted` are queued.
+    /// A scan for chunks at `depth`, if fewer than `wanted` are queued.
     pub fn question(
         &mut self,
         now: Instant,
@@ -47,16 +47,16 @@ impl Forage {
         wanted: usize,
         offered: impl FnOnce() -> HeldMap,
     ) -> Option<Action> {
-        let is_due = !self.asking && self.ask_after <= Some(now) && self.hungry_until > Some(now);
+        let is_due = !self.asking && self.ask_after <= Some(now) && self.looks_until > Some(now);
         if !is_due || self.queue.len() >= wanted {
             return None;
         }
         let offered = Some(offered()).filter(|offered| *offered != HeldMap::default())?;
         self.asking = true;
-        Some(Action::Forage { from: self.cursor, offered, depth, limit: 4 + wanted / 2 })
+        Some(Action::ScanOffers { from: self.cursor, offered, depth, limit: 4 + wanted / 2 })
     }
 
-    /// A survey has covered all before `next`, or the rest of the key space.
+    /// A scan has covered all before `next`, or the rest of the key space.
     pub fn advance(&mut self, now: Instant, next: Option<Position>) {
         self.asking = false;
         self.cursor = next.unwrap_or(Position::ROOT);

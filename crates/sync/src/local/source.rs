@@ -10,8 +10,9 @@
 use std::time::{Duration, Instant};
 
 use super::priority::Priority;
-use super::reading::KEYS_A_SHORT_RUN;
 
+/// For a disk that has lately been too slow, and may do only a hundred reads a second.
+pub(super) const KEYS_A_SHORT_RUN: usize = 32;
 /// How long a disk is watched before it is judged, and how often after that.
 pub(crate) const WATCH: Duration = Duration::from_millis(200);
 /// What a vote's second, or an answer's, leaves for reading.

@@ -30,7 +30,7 @@ use self::budget::{Budget, Class, Cost, Payer, Ticket};
 use self::cache::{Cache, Question};
 use self::meter::Meter;
 use crate::Syncer;
-use crate::load::local::Local;
+use crate::local::Local;
 use crate::stats::ServerStats;
 use crate::wire::{Body, HeldMap, Purpose, Refusal, Reply, Request, Target};
 use crate::workers::{Threads, Workers};

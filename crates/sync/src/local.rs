@@ -1,5 +1,11 @@
 //! What a node can prove without asking anyone. Its syncer and its server share this.
 
+pub(crate) mod prefixes;
+mod priority;
+pub(crate) mod reading;
+mod recent;
+pub(crate) mod source;
+
 use std::sync::Arc;
 
 use kestrel_store::{Error, Store, Version};
@@ -7,11 +13,11 @@ use kestrel_trie::{Fragment, Key, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::prefixes::Prefixes;
-use super::priority::Priority;
-use super::reading::Run;
-use super::recent::Recent;
-use super::source::Sources;
+use self::prefixes::Prefixes;
+pub use self::priority::Priority;
+use self::reading::Run;
+use self::recent::Recent;
+use self::source::Sources;
 use crate::wire::Target;
 
 pub(crate) struct Local {

@@ -14,9 +14,10 @@ use rand_chacha::ChaCha8Rng;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
-use self::tasks::Line;
+use self::tasks::Remote;
 use crate::check::{Failure, Found};
-use crate::fill::{self, Arrival, Fill, Stored, Survey};
+use crate::command::{Command, Delivery, Waiter};
+use crate::fill::{self, Arrival, Fill, Scan, Stored};
 use crate::lookup::{self, CallId, Load, Lookups, Need};
 use crate::peers::{PeerId, Peers, Probe};
 use crate::shared::Shared;
@@ -26,27 +27,12 @@ use crate::{Config, Contact, Transport};
 /// The longest sleeps. Whatever must happen sooner has a time of its own, or follows an event.
 const INCOMPLETE_TICK: Duration = Duration::from_millis(50);
 const COMPLETE_TICK: Duration = Duration::from_millis(500);
-/// How long after its deadline a waiter is still listening for what has come by then.
-pub(crate) const LAST_CALL: Duration = Duration::from_millis(20);
-/// A survey is short, and behind the chunks that wait to be stored it would leave the link idle.
-const SURVEYS: Purpose = Purpose::Query;
+/// A scan is short, and behind the chunks that wait to be stored it would leave the link idle.
+const SCANS: Purpose = Purpose::Query;
 const REFRESH_PEERS: Duration = Duration::from_millis(100);
 /// The paths of so many random keys give the size of the state to within about 15%.
 const SIZE_SAMPLE: usize = 64;
 const SIZE_DEADLINE: Duration = Duration::from_secs(1);
-
-pub(crate) enum Command {
-    Load(Load<Waiter>),
-    Release,
-}
-
-pub(crate) type Waiter = oneshot::Sender<Delivery>;
-
-pub(crate) struct Delivery {
-    pub pieces: Arc<Vec<Fragment>>,
-    /// Whether they fill every hole.
-    pub whole: bool,
-}
 
 enum Event {
     Probed(PeerId, Option<Probe>),
@@ -58,8 +44,8 @@ enum Event {
     /// Random keys, and what the store has of their paths.
     Sampled(Target, Vec<Key>, Fragment),
     Sized(Option<f64>),
-    Surveyed(Option<Survey>),
-    Foraged(Option<Survey>),
+    Scanned(Option<Scan>),
+    ScannedOffers(Option<Scan>),
     Calling(Position, Option<Instant>),
     Arrived(Position, Arrival),
     Fetched(Position, Result<Stored, Failure>),
@@ -171,7 +157,7 @@ impl<T: Transport> Driver<T> {
             (Event::Probed(peer, answer), _) => {
                 peers.probed(now, peer, answer);
                 if !self.shared.store.is_complete() && peers.take_cold(now, peer) {
-                    self.tasks.spawn(self.line(peer).warm());
+                    self.tasks.spawn(self.remote(peer).warm());
                 }
             }
             (Event::Replied(call, peer, complete), _) => {
@@ -190,8 +176,8 @@ impl<T: Transport> Driver<T> {
             (Event::Sized(size), Some(fill)) => {
                 fill.on_size(now, size, self.shared.store.stats().head_bytes)
             }
-            (Event::Surveyed(survey), Some(fill)) => fill.on_survey(now, survey),
-            (Event::Foraged(survey), Some(fill)) => fill.on_forage(now, survey),
+            (Event::Scanned(scan), Some(fill)) => fill.on_scan(now, scan),
+            (Event::ScannedOffers(scan), Some(fill)) => fill.on_offers(now, scan),
             (Event::Calling(at, sent), Some(fill)) => fill.on_call(at, sent),
             (Event::Arrived(at, arrival), Some(fill)) => fill.on_arrival(now, at, &arrival, peers),
             (Event::Fetched(at, outcome), Some(fill)) => fill.on_done(now, at, outcome, peers),
@@ -257,7 +243,7 @@ impl<T: Transport> Driver<T> {
             Contact { peer: id, round_trip, spared }
         }));
         for peer in self.peers.probes(now) {
-            let probe = self.line(peer).probe();
+            let probe = self.remote(peer).probe();
             self.spawn(async move { Event::Probed(peer, probe.await) });
         }
         self.fill.iter_mut().for_each(|fill| fill.tidy(now, &mut self.peers));
@@ -270,7 +256,7 @@ impl<T: Transport> Driver<T> {
         match action {
             lookup::Action::Call(call) => {
                 self.shared.stats.lock().hedges += u64::from(call.hedge);
-                let (id, task) = (call.id, self.line(call.peer).look_up(call));
+                let (id, task) = (call.id, self.remote(call.peer).look_up(call));
                 let task = self.spawn(task);
                 self.calls.insert(id, task);
             }
@@ -293,26 +279,25 @@ impl<T: Transport> Driver<T> {
     fn do_fill(&mut self, action: fill::Action) {
         match action {
             fill::Action::Size => self.read_sample(),
-            fill::Action::Survey { from, pass, limit } => self.on_worker(SURVEYS, move |store| {
-                let survey = tasks::survey(store, from, pass, limit);
-                let survey =
-                    survey.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
-                Event::Surveyed(survey.ok().flatten())
+            fill::Action::Scan { from, pass, limit } => self.on_worker(SCANS, move |store| {
+                let scan = tasks::scan(store, from, pass, limit);
+                let scan = scan.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
+                Event::Scanned(scan.ok().flatten())
             }),
-            fill::Action::Forage { from, offered, depth, limit } => {
-                self.on_worker(SURVEYS, move |store| {
-                    let survey = tasks::forage(store, from, offered, depth, limit);
-                    let survey =
-                        survey.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
-                    Event::Foraged(survey.ok().flatten())
+            fill::Action::ScanOffers { from, offered, depth, limit } => {
+                self.on_worker(SCANS, move |store| {
+                    let scan = tasks::scan_offers(store, from, offered, depth, limit);
+                    let scan =
+                        scan.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
+                    Event::ScannedOffers(scan.ok().flatten())
                 })
             }
             fill::Action::Probe(peer, queue) => {
-                let probe = self.line(peer).probe();
+                let probe = self.remote(peer).probe();
                 self.spawn(async move { Event::Timed(peer, queue, probe.await) });
             }
             fill::Action::Fetch(fetch) => {
-                let task = self.line(fetch.peer).fetch(fetch, self.rng.random());
+                let task = self.remote(fetch.peer).fetch(fetch, self.rng.random());
                 self.spawn(task);
             }
         }
@@ -321,7 +306,7 @@ impl<T: Transport> Driver<T> {
     /// Looks up random keys like any query: first in the store, and then at peers.
     fn read_sample(&mut self) {
         let keys: Vec<_> = (0..SIZE_SAMPLE).map(|_| Key(self.rng.random())).collect();
-        self.on_worker(SURVEYS, move |store| {
+        self.on_worker(SCANS, move |store| {
             let held = store.head().and_then(|it| Some((Target::of(&it), it.prove(&keys).ok()?)));
             held.map_or(Event::Sized(None), |(target, held)| Event::Sampled(target, keys, held))
         });
@@ -341,8 +326,8 @@ impl<T: Transport> Driver<T> {
         });
     }
 
-    fn line(&self, id: PeerId) -> Line<T> {
-        Line {
+    fn remote(&self, id: PeerId) -> Remote<T> {
+        Remote {
             shared: self.shared.clone(),
             transport: self.transport.clone(),
             events: self.events.clone(),

@@ -18,14 +18,12 @@ use tokio::time::{Instant, timeout};
 
 use super::prefixes::Prefixes;
 use super::priority::Priority;
-use super::source::{Progress, Spent};
+use super::source::{KEYS_A_SHORT_RUN, Progress, Spent};
 use crate::Config;
 use crate::workers::Pool;
 
 /// Enough to keep a disk's queue full, and read in about 4 ms.
 const KEYS_A_RUN: usize = 256;
-/// For a disk that has lately been too slow, and may do only a hundred reads a second.
-pub(super) const KEYS_A_SHORT_RUN: usize = 32;
 /// The load in front may be waiting for a disk that hangs.
 const LONGEST_IN_LINE: Duration = Duration::from_millis(600);
 
@@ -81,7 +79,7 @@ pub(crate) struct Reader {
     /// By all steps since the start.
     spent: Mutex<Spent>,
     #[cfg(feature = "adversary")]
-    slow_disk: Option<super::slow_disk::SlowDisk>,
+    slow_disk: Option<crate::SlowDisk>,
 }
 
 impl Reader {

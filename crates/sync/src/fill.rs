@@ -2,10 +2,10 @@
 //!
 //! The store is the only record of progress. The fill asks it what is missing under its newest
 //! root, a few chunks at a time, and fetches those. Whatever goes wrong with a chunk, it is still
-//! missing on the next lap. So a restart, a jump and a cell found corrupt need no handling here.
+//! missing on the next sweep. So a restart, a jump and a cell found corrupt need no handling here.
 
-mod forage;
-mod pace;
+mod congestion;
+mod offers;
 mod plan;
 mod sources;
 #[cfg(test)]
@@ -18,8 +18,8 @@ use std::time::{Duration, Instant};
 use kestrel_trie::{Key, NodeId, Position};
 use kestrel_work::Job;
 
-use self::forage::Forage;
-use self::pace::Pace;
+use self::congestion::Congestion;
+use self::offers::Offers;
 pub(crate) use self::plan::{Pass, estimate_size};
 use self::plan::{Plan, guess_size};
 use self::sources::Sources;
@@ -37,7 +37,7 @@ const USUAL_CHUNK: f64 = 150_000.0;
 const LEAST_SHARE: f64 = 0.125;
 /// No chunk of random keys is longer.
 const LARGEST_CHUNK: u64 = 512 << 10;
-/// A chunk surveyed longer ago is surveyed again, now or on the next lap, before peers prune its root.
+/// A chunk scanned longer ago is scanned again, now or on the next sweep, before peers prune its root.
 const STALE: Duration = Duration::from_secs(3);
 /// The pause after the store or the network has nothing to offer.
 const PAUSE: Duration = Duration::from_millis(250);
@@ -55,10 +55,10 @@ const LONGEST_REST_AFTER_CHEATING: Duration = Duration::from_secs(30);
 pub(crate) enum Action {
     /// Estimate the size of the state, for [`Fill::on_size`], which must be told within a second.
     Size,
-    /// List the next incomplete subtrees, for [`Fill::on_survey`].
-    Survey { from: Position, pass: Pass, limit: usize },
-    /// The same within the parts that are `offered`, for [`Fill::on_forage`].
-    Forage { from: Position, offered: HeldMap, depth: usize, limit: usize },
+    /// List the next incomplete subtrees, for [`Fill::on_scan`].
+    Scan { from: Position, pass: Pass, limit: usize },
+    /// The same within the parts that are `offered`, for [`Fill::on_offers`].
+    ScanOffers { from: Position, offered: HeldMap, depth: usize, limit: usize },
     /// Fetch, check and store a chunk. Tell [`Fill::on_call`] of each request, [`Fill::on_arrival`] of
     /// each reply with state, and then in any case [`Fill::on_done`].
     Fetch(Fetch),
@@ -89,13 +89,13 @@ pub(crate) enum Want {
     Changes,
 }
 
-pub(crate) struct Survey {
+pub(crate) struct Scan {
     pub target: Target,
     pub missing: Vec<NodeId>,
     /// Where to go on, unless it reached the end of the key space.
     pub next: Option<Position>,
     /// Whether the store has leaves from before a jump.
-    pub salvage: bool,
+    pub has_stale: bool,
     /// The part of the state that is held.
     pub progress: f64,
 }
@@ -118,7 +118,7 @@ struct Chunk {
     target: Target,
     id: NodeId,
     want: Want,
-    surveyed: Instant,
+    scanned: Instant,
     /// Other chunks or the end of the fill wait for it, so it is not risked on a trial.
     is_awaited: bool,
     mismatches: u32,
@@ -126,21 +126,21 @@ struct Chunk {
 }
 
 impl Chunk {
-    /// Whether asking for `position` as well would fetch something twice. A larger chunk of the lap
-    /// does not count: perhaps no peer can serve it, and its parts must still be foraged.
+    /// Whether asking for `position` as well would fetch something twice. A larger chunk of the sweep
+    /// does not count: perhaps no peer can serve it, and its parts must still be taken from offers.
     fn precludes(&self, position: Position) -> bool {
         position.contains(&self.id.position)
-            || (self.origin == Origin::Forage && self.id.position.contains(&position))
+            || (self.origin == Origin::Offer && self.id.position.contains(&position))
     }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Origin {
-    /// The lap waits for it, so that what is held is of one piece and can be offered.
-    Lap,
-    /// It was of the lap, but a peer has failed at it. Perhaps nobody in reach has it.
+    /// The sweep waits for it, so that what is held is of one piece and can be offered.
+    Sweep,
+    /// It was of the sweep, but a peer has failed at it. Perhaps nobody in reach has it.
     Retry,
-    Forage,
+    Offer,
 }
 
 struct Flight {
@@ -167,7 +167,7 @@ enum Size {
         ask_after: Option<Instant>,
     },
     Asked,
-    /// The plan takes it over once no survey is under way.
+    /// The plan takes it over once no scan is under way.
     Arrived(f64),
     Planned,
 }
@@ -177,14 +177,14 @@ pub(crate) struct Fill {
     /// `None` until the first attempt at the size has ended, with or without an estimate.
     plan: Option<Plan>,
     size: Size,
-    /// A survey is awaited.
+    /// A scan is awaited.
     asking: bool,
     ask_after: Option<Instant>,
     queue: VecDeque<Chunk>,
-    forage: Forage,
+    offers: Offers,
     flights: BTreeMap<Position, Flight>,
     sources: Sources,
-    pace: Pace,
+    congestion: Congestion,
     next_log: Instant,
     last_arrival: Option<Instant>,
     /// The bytes left until it must be released.
@@ -204,10 +204,10 @@ impl Fill {
             asking: false,
             ask_after: Some(now + FIRST_VOTE),
             queue: VecDeque::new(),
-            forage: Forage::new(&start),
+            offers: Offers::new(&start),
             flights: BTreeMap::new(),
             sources: Sources::default(),
-            pace: Pace::new(job),
+            congestion: Congestion::new(job),
             next_log: now,
             last_arrival: None,
             allowance: Some(ALLOWANCE),
@@ -220,7 +220,7 @@ impl Fill {
     }
 
     pub fn window(&self) -> usize {
-        self.pace.window()
+        self.congestion.window()
     }
 
     /// The store is complete. If that ends, the fill begins again from the top.
@@ -229,14 +229,14 @@ impl Fill {
             self.size = Size::Unknown { ask_after: None };
         }
         self.queue.clear();
-        self.forage.queue.clear();
+        self.offers.queue.clear();
     }
 
     /// A chunk that had arrived could not be stored. While the disk is full, fetching is waste.
     pub fn on_store_error(&mut self, now: Instant, position: Position) {
         self.flights.remove(&position);
         self.queue.clear();
-        self.forage.queue.clear();
+        self.offers.queue.clear();
         self.ask_after = Some(now + PAUSE_FOR_DISK);
     }
 
@@ -246,42 +246,42 @@ impl Fill {
         self.size = log_size.map_or(Size::Unknown { ask_after: Some(now + PAUSE) }, Size::Arrived);
     }
 
-    pub fn on_survey(&mut self, now: Instant, survey: Option<Survey>) {
+    pub fn on_scan(&mut self, now: Instant, scan: Option<Scan>) {
         self.asking = false;
-        self.ask_after = self.ask_after.max(survey.is_none().then_some(now + PAUSE));
-        let (Some(plan), Some(survey)) = (&mut self.plan, survey) else { return };
-        plan.advance(survey.next);
-        if survey.salvage {
-            plan.on_salvage();
+        self.ask_after = self.ask_after.max(scan.is_none().then_some(now + PAUSE));
+        let (Some(plan), Some(scan)) = (&mut self.plan, scan) else { return };
+        plan.advance(scan.next);
+        if scan.has_stale {
+            plan.on_stale_state();
         }
-        self.take_in(now, &survey, Origin::Lap);
+        self.take_in(now, &scan, Origin::Sweep);
     }
 
-    pub fn on_forage(&mut self, now: Instant, survey: Option<Survey>) {
-        self.forage.advance(now, survey.as_ref().and_then(|survey| survey.next));
-        survey.iter().for_each(|survey| self.take_in(now, survey, Origin::Forage));
+    pub fn on_offers(&mut self, now: Instant, scan: Option<Scan>) {
+        self.offers.advance(now, scan.as_ref().and_then(|scan| scan.next));
+        scan.iter().for_each(|scan| self.take_in(now, scan, Origin::Offer));
     }
 
-    fn take_in(&mut self, surveyed: Instant, survey: &Survey, origin: Origin) {
-        let leaves = if survey.salvage { Want::Changes } else { Want::Leaves };
-        for &id in &survey.missing {
+    fn take_in(&mut self, scanned: Instant, scan: &Scan, origin: Origin) {
+        let leaves = if scan.has_stale { Want::Changes } else { Want::Leaves };
+        for &id in &scan.missing {
             let Some(plan) = &self.plan else { return };
             let want = plan.levels(id.position).map_or(leaves, Want::Levels);
-            let queued = self.queue.iter().chain(&self.forage.queue);
+            let queued = self.queue.iter().chain(&self.offers.queue);
             let mut known = self.flights.values().map(|flight| &flight.chunk).chain(queued);
             if !known.any(|chunk| chunk.precludes(id.position)) {
                 let few_chunks = NEARLY_DONE.1 / (id.position.depth() as f64).exp2();
                 let is_awaited =
-                    want != leaves || 1.0 - survey.progress < NEARLY_DONE.0.max(few_chunks);
-                let target = survey.target;
-                let chunk = Chunk { target, id, want, surveyed, is_awaited, mismatches: 0, origin };
+                    want != leaves || 1.0 - scan.progress < NEARLY_DONE.0.max(few_chunks);
+                let target = scan.target;
+                let chunk = Chunk { target, id, want, scanned, is_awaited, mismatches: 0, origin };
                 self.queue_of(origin).push_back(chunk);
             }
         }
     }
 
     fn queue_of(&mut self, origin: Origin) -> &mut VecDeque<Chunk> {
-        if origin == Origin::Forage { &mut self.forage.queue } else { &mut self.queue }
+        if origin == Origin::Offer { &mut self.offers.queue } else { &mut self.queue }
     }
 
     /// A request for this chunk has gone out, or with `None` has been answered.
@@ -307,14 +307,14 @@ impl Fill {
             self.sources.delivered(now, flight.peer, arrival);
             let is_mended = flight.chunk.want == Want::Changes;
             let share = if is_mended { arrival.bytes as f64 / USUAL_CHUNK } else { 1.0 };
-            self.pace.arrived(now, arrival.latency, share.clamp(LEAST_SHARE, 1.0));
+            self.congestion.arrived(now, arrival.latency, share.clamp(LEAST_SHARE, 1.0));
         }
     }
 
     pub fn on_probe(&mut self, now: Instant, peer: PeerId, queue: Queue, probe: &Probe) {
-        let queued = self.sources.probed(now, peer, probe, self.pace.is_idle());
+        let queued = self.sources.probed(now, peer, probe, self.congestion.is_idle());
         if queue == Queue::Own {
-            self.pace.probed(queued);
+            self.congestion.probed(queued);
         }
     }
 
@@ -334,7 +334,7 @@ impl Fill {
         }
         chunk.is_awaited = true;
         let was_busy = matches!(outcome, Err(Failure::Refused(Refusal::Busy { .. })));
-        if chunk.origin == Origin::Lap && !was_busy {
+        if chunk.origin == Origin::Sweep && !was_busy {
             chunk.origin = Origin::Retry;
         }
         match outcome {
@@ -345,7 +345,7 @@ impl Fill {
                 let is_cut_off = leaves >= MAX_LEAVES / 2;
                 if rest.is_empty() || is_cut_off {
                     self.sources.succeeded(peer, is_late);
-                    chunk.surveyed = now;
+                    chunk.scanned = now;
                 } else {
                     self.sources.failed(now, peer, LONGEST_REST_AFTER_REFUSING);
                 }
@@ -385,9 +385,9 @@ impl Fill {
             Failure::TimedOut => {
                 peers.doubt(now, peer);
                 self.sources.failed(now, peer, LONGEST_REST_AFTER_CHEATING);
-                if self.last_arrival.is_none_or(|at| now > at + self.pace.timeout()) {
+                if self.last_arrival.is_none_or(|at| now > at + self.congestion.timeout()) {
                     self.last_arrival = Some(now);
-                    self.pace.starved();
+                    self.congestion.starved();
                 }
             }
         }
@@ -398,7 +398,7 @@ impl Fill {
         if now >= self.next_log {
             self.next_log = now + LOG_EVERY;
             let backlog = self.flights.values().filter(|flight| flight.arrived).count();
-            self.pace.log(now, self.flights.len() - backlog, backlog, self.queue.len());
+            self.congestion.log(now, self.flights.len() - backlog, backlog, self.queue.len());
         }
         self.find_late(now);
         self.sources.tidy(&peers.for_fill(now, Position::ROOT));
@@ -411,7 +411,7 @@ impl Fill {
         let mut known: BTreeSet<_> = late.iter().map(|flight| flight.peer).collect();
         for flight in others
             .into_iter()
-            .filter(|it| it.sent.is_some_and(|at| now > at + self.pace.patience()))
+            .filter(|it| it.sent.is_some_and(|at| now > at + self.congestion.patience()))
         {
             flight.is_late = true;
             if known.insert(flight.peer) {
@@ -425,7 +425,7 @@ impl Fill {
         self.drop_stale(now);
         let mut actions = Vec::new();
         while let Some(fetch) = self.next_fetch(now, peers) {
-            let own = self.pace.sent(now).then(|| self.sources.next_in_turn()).flatten();
+            let own = self.congestion.sent(now).then(|| self.sources.next_in_turn()).flatten();
             actions.extend(own.map(|peer| Action::Probe(peer, Queue::Own)));
             if self.sources.take_probe(now, fetch.peer) && own != Some(fetch.peer) {
                 actions.push(Action::Probe(fetch.peer, Queue::Peers));
@@ -436,30 +436,30 @@ impl Fill {
         actions.extend(self.size_question(now));
         if let Some(depth) = self.plan.as_ref().and_then(Plan::leaves) {
             let wanted = self.wanted(now);
-            actions.extend(self.forage.question(now, depth, wanted, || peers.offered()));
+            actions.extend(self.offers.question(now, depth, wanted, || peers.offered()));
         }
         actions
     }
 
-    /// If the lap's chunks have waited too long, it goes back to the first of them. Were it to move
+    /// If the sweep's chunks have waited too long, it goes back to the first of them. Were it to move
     /// on, the little that a crowd gets would be spread over all parts, and none could be offered.
     fn drop_stale(&mut self, now: Instant) {
-        let is_fresh = |chunk: &Chunk| now < chunk.surveyed + STALE;
-        self.forage.queue.retain(is_fresh);
-        // A survey under way would move the cursor on again.
+        let is_fresh = |chunk: &Chunk| now < chunk.scanned + STALE;
+        self.offers.queue.retain(is_fresh);
+        // A scan under way would move the cursor on again.
         let (Some(plan), false) = (&mut self.plan, self.asking) else { return };
-        let is_of_lap = |chunk: &&Chunk| chunk.origin == Origin::Lap;
-        if !self.queue.iter().filter(is_of_lap).all(is_fresh) {
-            self.queue.iter().filter(is_of_lap).for_each(|chunk| plan.go_back(chunk.id.position));
-            self.queue.retain(|chunk| !is_of_lap(&chunk));
+        let is_of_sweep = |chunk: &&Chunk| chunk.origin == Origin::Sweep;
+        if !self.queue.iter().filter(is_of_sweep).all(is_fresh) {
+            self.queue.iter().filter(is_of_sweep).for_each(|chunk| plan.go_back(chunk.id.position));
+            self.queue.retain(|chunk| !is_of_sweep(&chunk));
         }
         self.queue.retain(is_fresh);
     }
 
     /// When time alone may let the next chunk go.
     pub fn due(&self, now: Instant) -> Option<Instant> {
-        let has_work = !self.queue.is_empty() || !self.forage.queue.is_empty();
-        self.pace.paced_until(now).filter(|_| has_work)
+        let has_work = !self.queue.is_empty() || !self.offers.queue.is_empty();
+        self.congestion.paced_until(now).filter(|_| has_work)
     }
 
     fn next_fetch(&mut self, now: Instant, peers: &mut Peers) -> Option<Fetch> {
@@ -467,22 +467,22 @@ impl Fill {
         let in_window =
             self.flights.values().filter(|flight| !flight.arrived && flight.is_expected());
         let promised = (self.flights.len() - backlog + 1) as u64 * LARGEST_CHUNK;
-        if (self.queue.is_empty() && self.forage.queue.is_empty())
+        if (self.queue.is_empty() && self.offers.queue.is_empty())
             || self.allowance.is_some_and(|left| left < promised)
-            || !self.pace.may_send(now, in_window.count(), backlog)
+            || !self.congestion.may_send(now, in_window.count(), backlog)
         {
             return None;
         }
-        let (chunk, peer, is_trial) = self.assign(now, Origin::Lap, peers).or_else(|| {
+        let (chunk, peer, is_trial) = self.assign(now, Origin::Sweep, peers).or_else(|| {
             if !self.queue.is_empty() {
-                self.forage.on_wait(now);
+                self.offers.on_wait(now);
             }
-            self.assign(now, Origin::Forage, peers)
+            self.assign(now, Origin::Offer, peers)
         })?;
         let Chunk { target, id, want, .. } = chunk;
         let flight = Flight { chunk, peer, sent: None, is_trial, is_late: false, arrived: false };
         self.flights.insert(id.position, flight);
-        Some(Fetch { peer, target, id, want, timeout: self.pace.timeout() })
+        Some(Fetch { peer, target, id, want, timeout: self.congestion.timeout() })
     }
 
     /// The first chunk of a queue, the peer to ask for it, and whether that is a trial.
@@ -492,26 +492,26 @@ impl Fill {
         origin: Origin,
         peers: &mut Peers,
     ) -> Option<(Chunk, PeerId, bool)> {
-        let queue = if origin == Origin::Forage { &mut self.forage.queue } else { &mut self.queue };
+        let queue = if origin == Origin::Offer { &mut self.offers.queue } else { &mut self.queue };
         // Flights are named by their position.
         while queue.pop_front_if(|chunk| self.flights.contains_key(&chunk.id.position)).is_some() {}
         let front = queue.front()?;
         // Trials are outside the window, so that peers that stall cannot fill it.
         let trials = self.flights.values().filter(|flight| !flight.arrived && flight.is_trial);
-        let may_try = (!front.is_awaited || origin == Origin::Forage)
-            && trials.count() <= self.pace.window() / 4;
+        let may_try = (!front.is_awaited || origin == Origin::Offer)
+            && trials.count() <= self.congestion.window() / 4;
         let choices = match (origin, front.want) {
-            (Origin::Forage, _) => peers.offering(now, front.id.position),
-            (Origin::Lap, Want::Levels(_)) => peers.for_top(now),
-            (Origin::Lap | Origin::Retry, _) => peers.for_fill(now, front.id.position),
+            (Origin::Offer, _) => peers.offering(now, front.id.position),
+            (Origin::Sweep, Want::Levels(_)) => peers.for_top(now),
+            (Origin::Sweep | Origin::Retry, _) => peers.for_fill(now, front.id.position),
         };
         let (peer, is_trial) = self.sources.choose(now, &choices, may_try)?;
         Some((queue.pop_front()?, peer, is_trial))
     }
 
-    /// How many chunks to have ready, so that the link never waits for a survey.
+    /// How many chunks to have ready, so that the link never waits for a scan.
     fn wanted(&mut self, now: Instant) -> usize {
-        self.pace.window() + self.pace.lately(now)
+        self.congestion.window() + self.congestion.lately(now)
     }
 
     fn size_question(&mut self, now: Instant) -> Option<Action> {
@@ -541,8 +541,8 @@ impl Fill {
             return None;
         };
         self.asking = true;
-        let down = if plan.leaves().is_some() { self.pace.levels_down() } else { 0 };
+        let down = if plan.leaves().is_some() { self.congestion.levels_down() } else { 0 };
         let pass = Pass { depth: plan.pass.depth + down, ..plan.pass };
-        Some(Action::Survey { from, pass, limit: 4 + wanted / 2 })
+        Some(Action::Scan { from, pass, limit: 4 + wanted / 2 })
     }
 }
