@@ -24,6 +24,8 @@ class Verdict:
         self.broken: dict[str, list[str]] = defaultdict(list)
         #: One for each node and each time that the faults ended.
         self.recoveries: list[dict] = []
+        #: The worst case of each measure, for the reader: its size, and the words for it.
+        self.worst: dict[str, tuple[float, str]] = {}
 
     def count(self, what: str, more: int = 1) -> None:
         self.counts[what] += more
@@ -31,20 +33,27 @@ class Verdict:
     def breaks(self, promise: str, how: str) -> None:
         self.broken[promise].append(how)
 
+    def measure(self, what: str, size: float, words: str) -> None:
+        self.worst[what] = max(self.worst.get(what, (size, words)), (size, words))
+
     def add(self, other: "Verdict") -> None:
         self.counts.update(other.counts)
         self.recoveries += other.recoveries
+        for what, case in other.worst.items():
+            self.measure(what, *case)
         for promise, hows in other.broken.items():
             self.broken[promise] += hows
 
     def to_json(self) -> dict:
         broken = {name: hows[:100] for name, hows in self.broken.items()}
-        return {"checked": self.counts, "broken": broken, "recoveries": self.recoveries}
+        found = {"broken": broken, "worst": self.worst, "recoveries": self.recoveries}
+        return {"checked": self.counts, **found}
 
     def __str__(self) -> str:
         lines = describe(self.counts)
         if times := [each["duty_s"] for each in self.recoveries if each["duty_s"] is not None]:
             lines.append(f"slowest return to duty: {max(times):.1f} s")
+        lines += [f"{what}: {words}" for what, (_, words) in self.worst.items()]
         for promise, hows in self.broken.items():
             lines.append(f"BROKEN `{promise}`, {len(hows)} times:")
             lines += [f"  {how}" for how in hows[:EXAMPLES]]

@@ -138,6 +138,43 @@ def test_only_a_huge_fill_that_still_moves_need_not_end(story, filler, fetched, 
     assert story.broken() == broken
 
 
+def test_a_huge_fill_that_only_creeps(story):
+    story.lines[0]["scenario"]["network"]["testnet_args"] = ["--filler=1"]
+    story.now += 10
+    restart(story, JOINER, "wipe")
+    story.status(JOINER, fill=0.1)
+    story.now += 5
+    story.status(JOINER, fill=0.1001, fetched=9)
+    for node in range(JOINER):
+        story.status(node)
+    assert story.broken() == {"completes"}
+
+
+@pytest.mark.parametrize(("fetched", "broken"), [(8e9, set()), (9e9, {"keeps-state"})])
+def test_an_unfinished_fill_fetches_only_what_it_holds(story, fetched, broken):
+    story.lines[0]["scenario"]["network"]["testnet_args"] = ["--filler=1000000000"]
+    story.now += 10
+    restart(story, JOINER, "wipe")
+    story.now += 3
+    story.status(JOINER, fill=0.1)
+    story.status(JOINER, fill=0.2, fetched=fetched)
+    for node in range(JOINER):
+        story.status(node)
+    assert story.broken() == broken
+
+
+def test_a_return_is_timed_also_while_another_node_is_paused(story):
+    story.kill(JOINER)
+    story.blocks(2)
+    story.step("pause", [0])
+    story.start([JOINER])
+    story.now += 20
+    story.blocks(8)
+    verdict = story.verdict()
+    assert "duty" not in verdict.broken
+    assert verdict.worst["slowest node from its own return"][0] == pytest.approx(21, abs=0.1)
+
+
 def test_a_copied_root_that_becomes_final(story):
     story.block(root=WRONG_ROOT)
     assert story.broken() == {"own-root"}

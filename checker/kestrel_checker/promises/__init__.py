@@ -21,12 +21,14 @@ JUDGES = [
     payments.streams_miss_nothing,
     state.verified_state_is_kept,
     state.nothing_is_fetched_twice,
+    state.unfinished_fills_are_lean,
     state.complete_is_true,
     state.partial_state_is_met,
     recovery.nothing_stops,
 ]
 TIMED_JUDGES = [
     recovery.nodes_return_to_duty,
+    recovery.returns_are_timed,
     recovery.newcomers_do_not_lead,
     reports.margin_is_true,
 ]

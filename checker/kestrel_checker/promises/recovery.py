@@ -1,8 +1,10 @@
 """Faults may cost time, but only so much. The definitions are in docs/lab.md."""
 
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from itertools import accumulate
+from math import inf
 
 from ..evidence import SLACK_S, Evidence, who
 from ..timeline import Period
@@ -21,6 +23,8 @@ MAX_LAG = 3
 GOOD_SHARE = 0.99
 #: In a larger set a validator does not lead for this long after its start (docs/consensus.md).
 SMALL_SET, NEWCOMER_S = 20, 60.0
+#: The fill of a huge state may outlast a run, if its pace in the last seconds would end it in time.
+PACE_S, LONGEST_FILL_S = 180.0, 2 * 3600.0
 #: How a node ends when its disk is full (docs/runbook.md).
 FULL_DISK_EXIT = "exit status: 1"
 
@@ -48,8 +52,11 @@ def nothing_stops(evidence: Evidence, verdict: Verdict) -> None:
             since = [line["status"] for line in statuses if line["t"] >= last.start]
             # Whoever has said so must still say so in the closing audit.
             audits = [line for line in record.by_node("audit")[node] if line["t"] > record.finish]
-            if evidence.replay.is_huge and _is_still_filling(statuses, record.finish):
+            needs = _projected_fill_s(statuses, record.finish) if evidence.replay.is_huge else inf
+            if needs < LONGEST_FILL_S:
                 verdict.count("fills excused since the run is too short for such a state")
+                words = f"node {node} would need {needs / 60:.1f} minutes for the whole state"
+                verdict.measure("slowest unfinished fill", needs, words)
             elif not any(status["complete"] for status in since):
                 verdict.breaks("completes", f"node {node} was not complete in the end")
             elif not all(audit["claimed_complete"] for audit in audits):
@@ -84,6 +91,18 @@ def nodes_return_to_duty(evidence: Evidence, verdict: Verdict) -> None:
             verdict.recoveries.append({**facts, "duty_s": duty_s})
 
 
+def returns_are_timed(evidence: Evidence, verdict: Verdict) -> None:
+    """Breaks no promise. It times each node from its own return, also while others are away."""
+    votes, queries = evidence.record.by_node("vote"), evidence.record.by_node("query")
+    for node, start, end in _spans_fit_for_duty(evidence):
+        if end - start < DUTY_S or evidence.head_at(start) == 0:
+            continue
+        voting = _voting_from(evidence, node, votes[node], start, end)
+        since, why = max(voting[:2], _answering_from(evidence, queries[node], start, end)[:2])
+        words = f"node {node} took {since - start:.1f} s from {start:.1f} s on: {why}"
+        verdict.measure("slowest node from its own return", since - start, words)
+
+
 def newcomers_do_not_lead(evidence: Evidence, verdict: Verdict) -> None:
     """Judged only while no fault keeps a newcomer from learning how old the others are."""
     for header in evidence.chain.headers[1:]:
@@ -108,10 +127,47 @@ def newcomers_do_not_lead(evidence: Evidence, verdict: Verdict) -> None:
             verdict.breaks("settles", how)
 
 
-def _is_still_filling(statuses: list[dict], end: float) -> bool:
+def _projected_fill_s(statuses: list[dict], end: float) -> float:
+    """How long a whole fill takes at its recent pace. Infinite unless it still moves at the end."""
     last = [line["status"] for line in statuses if end - DUTY_S <= line["t"] <= end]
     rose = last and all(last[0][field] < last[-1][field] for field in ("fill", "fill_bytes"))
-    return bool(rose) and not last[-1]["complete"]
+    if not rose or last[-1]["complete"]:
+        return inf
+    recent = [line for line in statuses if end - PACE_S <= line["t"] <= end]
+    # A jump sets `fill` back, so the pace is taken from its lowest point on.
+    low = min(recent, key=lambda line: line["status"]["fill"])
+    return (recent[-1]["t"] - low["t"]) / (last[-1]["fill"] - low["status"]["fill"])
+
+
+def _spans_fit_for_duty(evidence: Evidence) -> Iterator[tuple[int, float, float]]:
+    """Each node's longest spans in which it runs in touch with a quorum, whoever else is away."""
+    since: dict[int, float] = {}
+    for period in evidence.timeline.between(-inf, evidence.record.finish):
+        fit = _in_touch_with_a_quorum(evidence, period)
+        yield from ((node, since.pop(node), period.start) for node in sorted(since.keys() - fit))
+        since |= dict.fromkeys(fit - since.keys(), period.start)
+    yield from ((node, start, evidence.record.finish) for node, start in since.items())
+
+
+def _in_touch_with_a_quorum(evidence: Evidence, period: Period) -> set[int]:
+    """The honest ones among the most nodes that hear the same others, if those have a quorum."""
+    if any(it.lossy or it.skew or it.disk for it in period.nodes):
+        return set()
+    sides = defaultdict(set)
+    for node, condition in enumerate(period.nodes):
+        if condition.active:
+            sides[condition.unheard_by].add(node)
+    side = max(sides.values(), key=len, default=set())
+    honest = {node for node in side if period.nodes[node].honest}
+    return honest if _has_quorum(evidence, period, side) else set()
+
+
+def _has_quorum(evidence: Evidence, period: Period, nodes: Iterable[int]) -> bool:
+    head = evidence.head_at(period.start)
+    signers = evidence.chain.set_of((head + 1) // evidence.chain.genesis.epoch_blocks)
+    keys = {evidence.vote_key(node, period.start) for node in nodes}
+    keys -= evidence.byzantine_keys(period.start, period.start)
+    return len(signers.vote_keys & keys) >= signers.quorum
 
 
 def _can_get_state(evidence: Evidence, period: Period, node: int) -> bool:
@@ -140,12 +196,8 @@ def _calm_periods(evidence: Evidence) -> Iterator[tuple[Period, float, float]]:
         if period.cause not in ("start", "resume", "heal") or end - period.start < DUTY_S:
             continue
         head = evidence.head_at(period.start)
-        signers = evidence.chain.set_of((head + 1) // evidence.chain.genesis.epoch_blocks)
         running = [node for node, condition in enumerate(period.nodes) if condition.running]
-        keys = {evidence.vote_key(node, period.start) for node in running}
-        keys -= evidence.byzantine_keys(period.start, period.start)
-        present = sum(member.vote_key in keys for member in signers.members)
-        if present >= signers.quorum and not period.troubled:
+        if _has_quorum(evidence, period, running) and not period.troubled:
             halted = head == evidence.head_at(period.start - HALT_S)
             liars = not all(period.nodes[node].honest for node in running)
             yield period, end, HARD_DUTY_S if halted or liars else DUTY_S

@@ -15,6 +15,8 @@ ACCOUNT_BYTES = 40
 CHANGED_ACCOUNT_BYTES = ACCOUNT_BYTES * 4 / 3
 #: The share of the state that each jump may cost, for the top of the trie and for false matches.
 JUMP_SHARE = 0.005
+#: The share of a huge state that a fill may have received, and not yet stored.
+UNSTORED_SHARE = 0.01
 #: What a whole fill may cost beyond that, for requests that were sent twice.
 SPARE_BYTES = 1_000_000
 
@@ -65,10 +67,32 @@ def nothing_is_fetched_twice(evidence: Evidence, verdict: Verdict) -> None:
         if not now["complete"]:
             continue
         verdict.count("fills weighed", received[node] > 0)
-        if received[node] > (most := allowed[node] + SPARE_BYTES):
-            how = f"had fetched {received[node] / 1e6:.1f} MB, where {most / 1e6:.1f} were enough"
-            verdict.breaks("keeps-state", f"{who(change.line)} {how}")
+        what = "fill" if allowed[node] >= whole else "mending"
+        _weigh(verdict, change.line, what, received[node], allowed[node] + SPARE_BYTES)
         received[node] = allowed[node] = 0
+
+
+def unfinished_fills_are_lean(evidence: Evidence, verdict: Verdict) -> None:
+    """A huge fill may outlast the run. Unless it has jumped, it has fetched only what it holds."""
+    if not evidence.replay.is_huge:
+        return
+    received, last, jumped = defaultdict(float), {}, set()
+    for change in _changes(evidence):
+        node, before, now = change.line["node"], change.earlier["status"], change.line["status"]
+        last[node] = change.line
+        if change.harmed:
+            received[node] = 0
+            jumped.discard(node)
+        elif change.skipped and before["fill"] > 0:
+            jumped.add(node)
+        elif not change.restarted and _is_undisturbed(evidence, change):
+            received[node] += now["fill_bytes"] - before["fill_bytes"]
+    whole = ACCOUNT_BYTES * evidence.replay.accounts
+    for node, line in last.items():
+        if node not in jumped and received[node] and not line["status"]["complete"]:
+            verdict.count("unfinished fills weighed")
+            most = (line["status"]["fill"] + UNSTORED_SHARE) * whole + SPARE_BYTES
+            _weigh(verdict, line, "fill", received[node], most)
 
 
 def complete_is_true(evidence: Evidence, verdict: Verdict) -> None:
@@ -98,6 +122,14 @@ def partial_state_is_met(evidence: Evidence, verdict: Verdict) -> None:
     answers = (query for query in evidence.honest("query") if "ok" in query["reply"])
     for what, lines in {"votes": evidence.honest("vote"), "answers": answers}.items():
         verdict.count(f"{what} of incomplete nodes", sum(map(evidence.is_incomplete, lines)))
+
+
+def _weigh(verdict: Verdict, line: dict, what: str, received: float, most: float) -> None:
+    how = f"{who(line)} had fetched {received / 1e6:.1f} MB, where {most / 1e6:.1f} were enough"
+    if received > most:
+        verdict.breaks("keeps-state", how)
+    if received:
+        verdict.measure(f"{what} nearest to its bound", received / most, how)
 
 
 def _changes(evidence: Evidence) -> Iterator[Change]:
