@@ -8,7 +8,7 @@
 - **Status.** Current. It replaced [the earlier rules](block-size.md). A new or halted chain started at the full size
   until [a limit on growth](slow-start.md) was added.
 
-Code: `crates/consensus/src/block_size.rs`.
+Code: `crates/consensus/src/pacing/block_size.rs`.
 
 ## The problem
 

@@ -7,7 +7,7 @@
   attack that we tried, all votes are now on time.
 - **Status.** Current. [A later entry](dearest-requests.md) extends the same limit to blocks and the API.
 
-Code: `crates/net/src/{ration,inbound,admission,pass,origin}.rs`, `crates/consensus/src/mesh/{gate,lobby,backlog}.rs`,
+Code: `crates/net/src/{ration,inbound,admission,pass,origin}.rs`, `crates/consensus/src/transport/{gate,lobby,backlog}.rs`,
 and the
 attacker in `crates/lab/src/attack/`.
 

@@ -6,7 +6,7 @@
   CPU where it used about 50.
 - **Status.** Current. A large block [now goes through more relays](three-hundred-at-full-load.md).
 
-Code: `crates/consensus/src/outbox.rs`, `routes.rs`, `presence.rs`, and `blocks/{pieces,relay,assembly}.rs`.
+Code: `crates/consensus/src/voting/outbox.rs`, `transport/routes.rs`, `voting/liveness.rs`, and `blocks/{pieces,relay,assembly}.rs`.
 
 ## The problem
 

@@ -4,7 +4,7 @@
 when both dial all the time. A validator that cannot be dialed gets all its links without a restart: in a median of 3.5 s if its port
 refuses connections, and of 21 s if a firewall drops them.
 
-Code: `crates/consensus/src/mesh/dialing.rs`, `members.rs`, `links.rs`, `pulse.rs`.
+Code: `crates/consensus/src/transport/dialing.rs`, `members.rs`, `links.rs`, `keepalive.rs`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Epochs, and following the tip
 
-Code: `crates/consensus/src/engines.rs`, `mesh/sorter.rs`, `blocks/`.
+Code: `crates/consensus/src/engine/epochs.rs`, `transport/demux.rs`, `blocks/`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # One block a second
 
-Code: `crates/consensus/src/pace.rs`, `proposer.rs`, and the timeouts in `config.rs`.
+Code: `crates/consensus/src/pacing/schedule.rs`, `proposing/proposer.rs`, and the timeouts in `params.rs`.
 
 ## The problem
 

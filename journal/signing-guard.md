@@ -1,6 +1,6 @@
 # One guard for every signature
 
-Code: `crates/consensus/src/guard/`, `review.rs`, `proposer.rs`.
+Code: `crates/consensus/src/signing/`, `voting/review.rs`, `proposing/proposer.rs`.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **Decision.** A block may hold three times the mean of the recent ones, and more only while every vote comes early. A leader is sent its share of a backlog once, and not while a block is on its way to it.
 After a halt, a validator on a link of 50 Mbit/s was off duty for 35 s. It is now on duty within 5 s in most runs ([one still failed](#what-still-fails)), and the backlog takes about 20 s longer to drain.
 
-Code: `crates/consensus/src/slow_start.rs`, and `Demand` in `crates/mempool/src/route/mod.rs`. [The size rule](block-size-rule.md) still caps every block.
+Code: `crates/consensus/src/pacing/slow_start.rs`, and `Demand` in `crates/mempool/src/route/mod.rs`. [The size rule](block-size-rule.md) still caps every block.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A slower validator still votes
 
-Code: `crates/consensus/src/review.rs`.
+Code: `crates/consensus/src/voting/review.rs`.
 
 ## The problem
 

@@ -4,7 +4,7 @@ A validator's clock may hold back its part in notarizing a block, and nothing af
 parent's, so a false one stays in its own block. A leader that used to halt the chain with one timestamp now costs it nothing:
 attacking in every turn, it lost the chain 0 of 143 views with 4 validators, and 0 of 143 with 22.
 
-Code: `crates/consensus/src/review.rs`, `certified.rs` and `blocks/mod.rs`.
+Code: `crates/consensus/src/voting/review.rs`, `certified.rs` and `blocks/store.rs`.
 
 ## The halt
 

@@ -46,7 +46,7 @@ pub struct Config {
     pub checkpoint: Option<Checkpoint>,
     /// Whether to start although the trusting period has run out.
     pub accepts_expired: bool,
-    /// Signs this node's word on its head, which counts while it is a validator.
+    /// Signs this node's attestation on its head, which counts while it is a validator.
     pub key: NodeKey,
     /// How many of the newest blocks to keep. `None` keeps them all.
     pub keep_blocks: Option<u64>,
@@ -58,7 +58,7 @@ pub struct Config {
 #[derive(Clone)]
 pub struct Chain {
     pub(crate) shared: Arc<Shared>,
-    /// The honest services, for an adversary to wrap.
+    /// The services that it offers, for `adversary` to wrap.
     #[cfg_attr(not(feature = "adversary"), expect(dead_code))]
     pub(crate) services: (Arc<serve::Server>, Arc<poll::Callers>),
     runtime: Handle,
@@ -151,7 +151,7 @@ impl Chain {
                 let _ = this
                     .shared
                     .expired
-                    .set(trusting::keep(this.clone(), dir, period, time_left).await);
+                    .set(trusting::keep(&this.shared, dir, period, time_left).await);
                 this.close();
             });
         }
@@ -164,7 +164,7 @@ impl Chain {
     }
 
     /// Says that this node holds the state of genesis. So if it has no blocks, that is not because
-    /// its disk was wiped, and its word that the chain has not begun counts.
+    /// its disk was wiped, and its attestation that the chain has not begun counts.
     pub async fn holds_genesis(&self) {
         self.shared.blocking(|shared| shared.blank.clear()).await;
     }
@@ -257,7 +257,7 @@ impl Chain {
         self.shared.is_current()
     }
 
-    /// Whether this validator now asks the others for their word directly, on behalf of other nodes.
+    /// Whether this validator now asks the others for their attestation directly, on behalf of other nodes.
     pub fn is_aggregator(&self) -> bool {
         self.shared.aggregates.load(Relaxed)
     }
@@ -275,10 +275,7 @@ impl Chain {
 
     /// Waits until [`Self::is_current`].
     pub async fn caught_up(&self) {
-        let mut freshness = self.shared.freshness.subscribe();
-        while !self.is_current() {
-            let _ = freshness.changed().await;
-        }
+        self.shared.caught_up().await;
     }
 
     /// While it is allowed, whatever the archive lacks is fetched, newest first and at a low rate.

@@ -1,4 +1,6 @@
-//! Finds the head and follows it, whenever consensus brings nothing: the driver of [`Round`].
+//! Finds the head and follows it, whenever consensus brings nothing: the driver of [`Selection`].
+
+mod selection;
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -6,21 +8,24 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use kestrel_ledger::unix_ms;
 use kestrel_net::Peer;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::selection::{Offer, Selection};
 use crate::{
-    clock::looks_recent,
     head::{ask, take},
     intake::News,
-    round::{Offer, Round},
     shared::Shared,
     wire::{Slot, Want},
 };
 
 /// How long consensus may be silent before peers are asked.
 const CONSENSUS_PATIENCE: Duration = Duration::from_secs(2);
+/// A block with a timestamp this close to now is probably the newest: three blocks, and the time that
+/// one takes to become final. That only decides which peer is asked first, and proves nothing.
+const RECENT_MS: u64 = 3500;
 const FAST_TICK: Duration = Duration::from_millis(25);
 const SLOW_TICK: Duration = Duration::from_millis(250);
 /// A node that is not current replaces all its peers when none has helped for this long. It does so
@@ -43,10 +48,10 @@ pub(crate) async fn run(shared: Arc<Shared>) {
     }
 }
 
-/// Runs one round, and returns the feed for the next.
+/// Gets one block, and returns the feed for the next.
 async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
     let after = shared.height();
-    let mut round = Round::new(feed, Instant::now());
+    let mut selection = Selection::new(feed, Instant::now());
     let mut calls = FuturesUnordered::new();
     let mut peer_changes = shared.network.peer_changes();
     let (started, mut rotate_at) = (Instant::now(), Instant::now() + FIRST_ROTATION);
@@ -56,11 +61,11 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
         let mut peers = shared.network.peers();
         peers.retain(|info| !shared.avoided.lock().contains(&info.peer, now));
         peers.shuffle(&mut rand::rng());
-        if now >= rotate_at && !current && !round.has_offers() {
+        if now >= rotate_at && !current && !selection.has_offers() {
             rotate_at = now + ((now - started) / 3).clamp(FIRST_ROTATION, LAST_ROTATION);
             peers.iter().filter(|info| info.connected).for_each(|i| shared.network.shun(&i.peer));
         }
-        for (peer, want) in round.plan(&peers, current, now) {
+        for (peer, want) in selection.plan(&peers, current, now) {
             calls.push(async move {
                 let reply = ask(shared, &peer, after, want).await;
                 (peer, want, reply)
@@ -70,7 +75,7 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
             Some(finished) = calls.next() => finished,
             _ = tip.changed() => continue,
             _ = peer_changes.changed() => continue,
-            () = sleep(if round.has_offers() { FAST_TICK } else { SLOW_TICK }) => continue,
+            () = sleep(if selection.has_offers() { FAST_TICK } else { SLOW_TICK }) => continue,
         };
         // Noted before the tip can move, since the node reads it when the tip does.
         if want != Want::Announcement {
@@ -88,22 +93,22 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
             }
             Some((reply, News::Header { .. })) if withheld(want, reply.slot) => {
                 shared.distrust(&peer, &"a header without its block");
-                round.brought_nothing(peer, Slot::Full, now);
+                selection.brought_nothing(peer, Slot::Full, now);
             }
             Some((reply, News::Header { timestamp })) => {
-                let recent = looks_recent(timestamp);
-                round.offered(
+                let recent = timestamp.abs_diff(unix_ms()) < RECENT_MS;
+                selection.offered(
                     peer,
                     Offer { height: reply.height(), slot: reply.slot, recent },
                     now,
                 );
             }
-            Some((_, News::Sets)) => round.has_more(&peer),
-            Some((reply, News::Nothing)) => round.brought_nothing(peer, reply.slot, now),
-            None => round.brought_nothing(peer, Slot::Full, now),
+            Some((_, News::Sets)) => selection.has_more(&peer),
+            Some((reply, News::Nothing)) => selection.brought_nothing(peer, reply.slot, now),
+            None => selection.brought_nothing(peer, Slot::Full, now),
         }
     }
-    round.feed().cloned()
+    selection.feed().cloned()
 }
 
 /// Whether a reply with a newer header should have had the block too.

@@ -5,7 +5,7 @@
 //! or if it is the ancestor by hash of one that was. So a lying peer can cost time and nothing
 //! else. `docs/network.md` describes the protocol.
 //!
-//! The decisions are plain structs that are told the time: `round` (whom to ask for the next
+//! The decisions are plain structs that are told the time: `follow/selection` (whom to ask for the next
 //! block), `lineage` (who signs), `limits` (whom to serve) and, in `kestrel-safety`, whether the
 //! tip is current. `follow`, `poll`, `history` and `serve` drive them, and `archive` is the disk.
 //! Whatever they bring is checked in `intake`.
@@ -15,7 +15,6 @@ mod adversary;
 mod archive;
 mod blank;
 mod chain;
-mod clock;
 mod error;
 mod follow;
 mod framing;
@@ -29,7 +28,6 @@ mod limits;
 mod lineage;
 mod poll;
 mod record;
-mod round;
 mod serve;
 mod shared;
 mod trusting;

@@ -37,7 +37,10 @@ impl Record {
         match protocol {
             _ if protocol == self.protocol() => self,
             #[cfg(feature = "next-protocol")]
-            2 => next_protocol::encode(self),
+            2 => Self {
+                bytes: next_protocol::encode(&self.block, self.certificate.as_ref()),
+                ..self
+            },
             _ => Self::new(self.block, self.certificate),
         }
     }
@@ -51,7 +54,8 @@ impl Record {
     pub(crate) fn decode(bytes: Bytes) -> Result<Self, Malformed> {
         #[cfg(feature = "next-protocol")]
         if bytes.first() == Some(&next_protocol::TAG) && kestrel_net::Build::this().speaks(2) {
-            return next_protocol::decode(bytes);
+            let (block, certificate) = next_protocol::decode(&bytes)?;
+            return Ok(Self { block: block.into(), certificate, bytes });
         }
         let mut reader = Reader::new(bytes.clone());
         let certificate = reader.optional()?;

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use kestrel_ledger::{Handover, MeshKey, Tip, Wire};
 use kestrel_net::{Caller, Lane, Origin, Rations};
-use kestrel_safety::Word;
+use kestrel_safety::Attestation;
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
@@ -15,7 +15,7 @@ use tokio::{
 use crate::{
     framing::encode_list,
     limits::{LONG_POLL, Relay, slots_for_a_crowd},
-    poll::word_signature,
+    poll::attestation_signature,
     shared::Shared,
     wire::{
         BLOCK_BYTES, BLOCKS, BlocksRequest, HANDOVER_BYTES, HEAD, HeadReply, HeadRequest,
@@ -106,7 +106,7 @@ impl Server {
 
     fn head_now(&self, request: HeadRequest, slot: Slot, with_blocks: bool) -> HeadReply {
         let (shared, HeadRequest { epoch, after, want }) = (&self.shared, request);
-        let blank = shared.word().blank;
+        let blank = shared.attestation().blank;
         let tip = shared.tip.borrow().clone();
         let mut reply = HeadReply {
             slot,
@@ -175,8 +175,9 @@ pub(crate) fn attest(
     nonce: &Nonce,
 ) {
     reply.head.take_if(|head| head.header.height <= after);
-    let word = Word { height: reply.height().max(after), blank };
-    reply.signature = Some(word_signature(word, &shared.key, shared.genesis.chain_id(), nonce));
+    let attestation = Attestation { height: reply.height().max(after), blank };
+    reply.signature =
+        Some(attestation_signature(attestation, &shared.key, shared.genesis.chain_id(), nonce));
 }
 
 fn kibibytes(bytes: usize) -> u32 {

@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use kestrel_ledger::{Certified, Genesis, MeshKey, NodeKey, Tip};
 use kestrel_net::{Network, Peer};
-use kestrel_safety::{Freshness, Word};
+use kestrel_safety::{Attestation, Freshness};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, Semaphore, SetOnce, oneshot, watch},
@@ -66,7 +66,7 @@ pub(crate) struct Shared {
     /// Whether the peer that last answered a request for a block is a follower.
     pub(crate) relayed: AtomicBool,
     pub(crate) avoided: Mutex<Avoided>,
-    /// The validators that have lately asked for this node's word, and when each last did.
+    /// The validators that have lately asked for this node's attestation, and when each last did.
     pub(crate) aggregators: Mutex<HashMap<MeshKey, Instant>>,
     /// Whether this node is an aggregator itself.
     pub(crate) aggregates: AtomicBool,
@@ -123,6 +123,13 @@ impl Shared {
         self.freshness.borrow().is_current(Instant::now().into()) && !self.conflict.initialized()
     }
 
+    pub(crate) async fn caught_up(&self) {
+        let mut freshness = self.freshness.subscribe();
+        while !self.is_current() {
+            let _ = freshness.changed().await;
+        }
+    }
+
     /// Whether to go on following and relaying as if current.
     pub(crate) fn is_in_touch(&self) -> bool {
         let is_large = self.lineage().latest().len() > SMALL_SET;
@@ -132,10 +139,10 @@ impl Shared {
     }
 
     /// Where this node believes the chain to end.
-    pub(crate) fn word(&self) -> Word {
+    pub(crate) fn attestation(&self) -> Attestation {
         // Read before the tip, so that it never vouches for an earlier one.
         let blank = self.blank.is_set();
-        Word { height: self.height(), blank }
+        Attestation { height: self.height(), blank }
     }
 
     pub(crate) fn distrust(&self, peer: &Peer, why: &dyn std::fmt::Display) {

@@ -15,7 +15,7 @@ use std::{
 use kestrel_ledger::{Checkpoint, Expired, Genesis, Trusting, ValidatorSet, unix_ms};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::Chain;
+use crate::shared::Shared;
 
 const FILE: &str = "checkpoint.json";
 /// The checkpoint is renewed ten times a period, and at least this often.
@@ -58,16 +58,15 @@ impl Start {
 
 /// Renews the node's own checkpoint, and returns once the node has not been current for too long.
 pub(crate) async fn keep(
-    chain: Chain,
+    shared: &Shared,
     dir: PathBuf,
     period: Duration,
     time_left: Duration,
 ) -> Expired {
     let mut deadline = Instant::now() + time_left;
-    while timeout_at(deadline, chain.caught_up()).await.is_ok() {
+    while timeout_at(deadline, shared.caught_up()).await.is_ok() {
         deadline = Instant::now() + period;
-        let own =
-            Checkpoint { in_office_ms: unix_ms(), ..chain.shared.lineage().trust().checkpoint() };
+        let own = Checkpoint { in_office_ms: unix_ms(), ..shared.lineage().trust().checkpoint() };
         let dir = dir.clone();
         if let Err(error) = kestrel_work::blocking(move || save(&dir, &own)).await {
             tracing::warn!(%error, "cannot renew this node's own checkpoint");

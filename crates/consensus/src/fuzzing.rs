@@ -5,13 +5,13 @@ use commonware_consensus::marshal::coding::types::coding_config_for_participants
 use commonware_cryptography::{Signer, ed25519::PrivateKey};
 use commonware_parallel::Sequential;
 use kestrel_ledger::engine::{Coding, round};
+use kestrel_safety::Claim;
 use kestrel_trie::Key;
 
 use crate::{
     blocks::pieces::{self, Audience, Piece},
-    fence::Claim,
     hints::wire::Hint,
-    prober::Message,
+    signing::prober::Message,
 };
 
 /// A message of the fence. Gives the encoding of what it took.

@@ -10,7 +10,12 @@ use kestrel_ledger::{Block, Certificate, ValidatorSet};
 use kestrel_trie::Key;
 use tokio::{runtime, task::JoinSet};
 
-use crate::{Ancestors, Application, Built, ComingTurn, Event, Slot, Turn, Verdict};
+use crate::{
+    application::{Application, Built, ComingTurn, Slot},
+    blocks::store::Ancestors,
+    event::{Event, Turn},
+    verdict::Verdict,
+};
 
 type Call<T> = BoxFuture<'static, T>;
 

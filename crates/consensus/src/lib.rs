@@ -16,64 +16,53 @@
 //!
 //! # Map
 //!
-//! | Module | Job |
+//! Each part imports only those below it in this table.
+//!
+//! | Part | Job |
 //! |---|---|
-//! | `handle`, `wiring` | start everything |
-//! | `application`, `host`, `status`, `verdict` | what passes between consensus and the node |
-//! | `engines` | runs one engine for each epoch, as the tip dictates |
-//! | `roster`, `progress` | who votes in this epoch, and which view it is |
-//! | `automaton`, `proposer`, `drafter` | answer the engine: is this block valid, what do we propose |
-//! | `review`, `certified` | take a proposal from first sight to a vote or an abstention |
-//! | `guard`, `fence`, `prober` | decide what may be signed, and ask the others what that takes |
-//! | `blocks` | spreads, stores and fetches blocks, and hands over the final ones |
+//! | `adversary` | wraps a validator from outside to make it Byzantine, only in builds with that feature |
+//! | `engine` | puts the parts together, and runs one `simplex` engine for each epoch |
+//! | `proposing` | builds this node's block, and sends it when it is due |
+//! | `voting` | takes a proposal from first sight to a vote or an abstention, and sends the votes |
+//! | `pacing` | when a block is due, and how large it may be |
 //! | `hints` | passes on the keys that the coming leader will touch, to be read before its block exists |
-//! | `mesh`, `outbox` | connections between validators, and what goes out on them |
-//! | `routes`, `newcomers`, `presence` | in a large set: who works for all, who is spared, who is alive though unheard |
-//! | `pace`, `block_size`, `slow_start`, `clock` | when a block is due; how large it may be, and how fast blocks may grow; noticing that the wall clock was set back |
-//! | `damage` | starting afresh when files are corrupt |
-//! | `adversary` | a Byzantine validator, only in builds with that feature |
+//! | `application`, `host` | what consensus asks of the node |
+//! | `blocks` | spreads, stores and fetches blocks, and hands over the final ones |
+//! | `signing` | decides whether a vote is signed. **Read this one first.** |
+//! | `transport` | connections between validators, and whom to send to |
+//! | `roster`, `progress` | who votes in this epoch, and which view it is |
+//! | `params`, `config`, `coding`, `event`, `verdict`, `status`, `error` | constants and plain types |
 
 #[cfg(feature = "adversary")]
 pub mod adversary;
 mod application;
-mod automaton;
-mod block_size;
 mod blocks;
-mod certified;
-mod clock;
+mod coding;
 mod config;
-mod damage;
-mod drafter;
-mod engines;
+mod engine;
 mod error;
-mod fence;
+mod event;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
-mod guard;
-mod handle;
 mod hints;
 mod host;
-mod mesh;
-mod newcomers;
-mod outbox;
-mod pace;
-mod presence;
-mod prober;
+mod pacing;
+mod params;
 mod progress;
-mod proposer;
-mod review;
+mod proposing;
 mod roster;
-mod routes;
-mod slow_start;
+mod signing;
 mod status;
+mod transport;
 mod verdict;
-mod wiring;
+mod voting;
 
-pub use application::{Application, Built, ComingTurn, Event, Slot, Step, Turn, Voted, Wait};
-pub use blocks::Ancestors;
+pub use application::{Application, Built, ComingTurn, Slot};
+pub use blocks::store::Ancestors;
 pub use config::Config;
-pub use damage::{is_damage, report_damage};
+pub use engine::handle::{Handle, spawn};
 pub use error::Error;
-pub use handle::{Handle, spawn};
+pub use event::{Event, Step, Turn, Voted, Wait};
 pub use hints::wire::MAX_HINT_KEYS;
+pub use signing::damage::{is_damage, report_damage};
 pub use verdict::{Abstention, Invalid, Missing, Verdict};

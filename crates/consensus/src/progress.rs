@@ -5,18 +5,15 @@ use std::{
     time::{Duration, Instant},
 };
 
+use commonware_codec::Encode;
 use commonware_consensus::{
     Roundable,
-    simplex::types::Certificate,
     types::{Round, View},
 };
-use kestrel_ledger::engine::Commitment;
+use commonware_runtime::IoBuf;
 use tokio::sync::watch;
 
-use crate::{guard::Guarded, roster::Roster, status::Status};
-
-/// A certificate of any kind. Each is a way to enter the view after its own.
-pub(crate) type Entry = Certificate<Guarded, Commitment>;
+use crate::{roster::Roster, status::Status};
 
 pub(crate) struct Progress {
     state: watch::Sender<State>,
@@ -27,8 +24,8 @@ pub(crate) struct State {
     pub round: Round,
     pub finalized: Round,
     roster: Option<Roster>,
-    /// The certificate that ended the view before.
-    entry: Option<Entry>,
+    /// The encoding of the certificate that ended the view before.
+    entry: Option<IoBuf>,
     entered: Instant,
     previous_view_took: Duration,
 }
@@ -51,13 +48,13 @@ impl Progress {
         Some((state.roster.clone()?, state.round))
     }
 
-    pub fn entry(&self) -> Option<Entry> {
+    pub fn entry(&self) -> Option<IoBuf> {
         self.state.borrow().entry.clone()
     }
 
     /// The certificate for a validator that is still in `round`, if this node has been in a later
     /// view of that epoch for over `delay`. Until then the two may just have crossed on the way.
-    pub fn way_out_of(&self, round: Round, delay: Duration) -> Option<Entry> {
+    pub fn way_out_of(&self, round: Round, delay: Duration) -> Option<IoBuf> {
         let state = self.state.borrow();
         let is_past = round.epoch() == state.round.epoch() && round < state.round;
         state.entry.as_ref().filter(|_| is_past && state.entered.elapsed() > delay).cloned()
@@ -92,14 +89,18 @@ impl Progress {
 
     /// Moves past the view that `certificate` ends, unless this node is past it already. Returns
     /// how long it was in the view that it leaves.
-    pub fn pass(&self, roster: &Roster, certificate: Entry) -> Option<Duration> {
+    pub fn pass(
+        &self,
+        roster: &Roster,
+        certificate: &(impl Roundable + Encode),
+    ) -> Option<Duration> {
         let next = Round::new(roster.epoch, certificate.round().view().next());
         let moved = self.state.send_if_modified(|state| {
             if next <= state.round {
                 return false;
             }
             state.round = next;
-            state.entry = Some(certificate);
+            state.entry = Some(certificate.encode().into());
             state.previous_view_took = state.entered.elapsed();
             state.entered = Instant::now();
             true
@@ -132,19 +133,21 @@ mod tests {
     use kestrel_trie::Hash;
 
     use super::*;
+    use crate::signing::scheme::AnyCertificate;
 
     #[test]
     fn only_a_view_that_ended_a_while_ago_has_a_way_out() {
         let mut committee = Committee::new(4, 100, Hash([0; 32]));
         let (roster, progress) = (Roster::first_of(&committee), Progress::new(Arc::default()));
-        let certificate = committee.step().certificate.to_finalization();
+        let certificate =
+            AnyCertificate::Finalization(committee.step().certificate.to_finalization());
         let ended = certificate.round();
         progress.begin(&roster);
-        progress.pass(&roster, Entry::Finalization(certificate));
+        progress.pass(&roster, &certificate);
         std::thread::sleep(Duration::from_millis(2));
 
         let way_out = |round, ms| progress.way_out_of(round, Duration::from_millis(ms));
-        assert_eq!(way_out(ended, 1).map(|entry| entry.round()), Some(ended));
+        assert_eq!(way_out(ended, 1), Some(certificate.encode().into()));
         assert!(way_out(ended, 3_600_000).is_none());
         assert!(way_out(Round::new(roster.epoch, ended.view().next()), 1).is_none());
     }

@@ -6,7 +6,7 @@ use kestrel_ledger::MeshKey;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::Turn;
+use crate::event::Turn;
 
 /// Each field is described at the method of the handle that has its name.
 #[derive(Debug, Default)]

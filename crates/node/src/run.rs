@@ -209,11 +209,14 @@ impl Node {
         let mut config =
             kestrel_consensus::Config::new(home.consensus_dir(), home.config.listen.mesh);
         config.started = self.started;
-        #[cfg(feature = "adversary")]
-        let config =
-            kestrel_consensus::Config { adversary: self.options.adversary.plan(), ..config };
         let (key, genesis, tip) = (home.key.clone(), home.genesis.clone(), state.chain.tip());
+        #[cfg(not(feature = "adversary"))]
         let consensus = kestrel_consensus::spawn(config, key, genesis, tip, validator)?;
+        #[cfg(feature = "adversary")]
+        let consensus = {
+            let plan = self.options.adversary.plan();
+            kestrel_consensus::adversary::spawn(plan, config, key, genesis, tip, validator)?
+        };
         let consensus = self.backend.consensus.get_or_init(|| consensus);
         Err(consensus.failed().await.into())
     }

@@ -41,7 +41,7 @@ pub struct Claim {
 
 /// What may be signed in a round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Allowance {
+pub enum Permission {
     /// Nothing yet: the node has not caught up, or too few have answered.
     Unknown,
     /// Nothing, unless more answers lower the high water or show that the view is dead.
@@ -52,7 +52,7 @@ pub enum Allowance {
     Everything,
 }
 
-impl Allowance {
+impl Permission {
     /// Whether a `nullify` may be signed.
     pub fn admits_nullify(self) -> bool {
         matches!(self, Self::Nullify | Self::Everything)
@@ -141,7 +141,7 @@ impl<K: Ord + Clone> Fence<K> {
         );
     }
 
-    /// Records a signature that the [allowance](Self::allowance) admitted.
+    /// Records a signature that the [permission](Self::permission) admitted.
     pub fn record_vote(&mut self, round: Round, voters: &[K]) {
         if round > self.timed_out {
             self.timed_out = Round::zero();
@@ -177,29 +177,29 @@ impl<K: Ord + Clone> Fence<K> {
     }
 
     /// What may be signed in `round`, whose epoch has these `voters`.
-    pub fn allowance(&self, round: Round, voters: &[K]) -> Allowance {
+    pub fn permission(&self, round: Round, voters: &[K]) -> Permission {
         if !self.believes(round.epoch()) {
-            return Allowance::Unknown;
+            return Permission::Unknown;
         }
         if self.is_clear(round.epoch()) {
-            return Allowance::Everything;
+            return Permission::Everything;
         }
         let Some(high_water) = self.high_water(voters) else {
-            return Allowance::Unknown;
+            return Permission::Unknown;
         };
         // An epoch's first view is entered without a certificate of that epoch.
         let high_water = high_water.max(Round::new(round.epoch(), View::zero()));
         if round <= high_water {
             return if self.is_dead(round, voters) {
-                Allowance::Nullify
+                Permission::Nullify
             } else {
-                Allowance::Nothing
+                Permission::Nothing
             };
         }
         if round.view().previous() == Some(high_water.view()) {
-            Allowance::Nullify
+            Permission::Nullify
         } else {
-            Allowance::Everything
+            Permission::Everything
         }
     }
 

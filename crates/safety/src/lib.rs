@@ -22,10 +22,10 @@
 //! | Input | Supplied by | Trusted to be |
 //! |---|---|---|
 //! | Sets and heights | `chain/intake.rs` | proved by certificates, from genesis or a checkpoint |
-//! | A [`Word`] | `chain/poll/` | signed by a member, on a nonce that this node drew at the time given |
-//! | A [`Claim`] | `consensus/prober.rs` | sent by that validator over the mesh, to this process |
-//! | This disk's highest round | `consensus/fence/marks.rs` | above every vote that was sent from this disk |
-//! | The two blank marks | `chain/blank.rs`, `consensus/fence/marks.rs` | set from a start with an empty disk until the node has been current, and until it has voted again |
+//! | An [`Attestation`] | `chain/poll/` | signed by a member, on a nonce that this node drew at the time given |
+//! | A [`Claim`] | `consensus/signing/prober.rs` | sent by that validator over the mesh, to this process |
+//! | This disk's highest round | `consensus/signing/watermarks.rs` | above every vote that was sent from this disk |
+//! | The two blank marks | `chain/blank.rs`, `consensus/signing/watermarks.rs` | set from a start with an empty disk until the node has been current, and until it has voted again |
 //! | Spans of time | the monotonic clock | within 5% of other nodes' |
 //! | The engine | commonware's `simplex` | entering a view only on a certificate for the one before, and never contradicting its own journal |
 //!
@@ -37,9 +37,9 @@ mod fence;
 mod freshness;
 mod tally;
 
-pub use fence::{Allowance, Claim, Fence};
+pub use fence::{Claim, Fence, Permission};
 pub use freshness::{Freshness, LEASE};
-pub use tally::{Tally, Word};
+pub use tally::{Attestation, Tally};
 
 /// How many of so many members may lie.
 fn faults(members: usize) -> usize {

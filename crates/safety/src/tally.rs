@@ -1,6 +1,6 @@
-//! When the validators' word is enough to believe that the chain ends at a height.
+//! When the validators' attestation is enough to believe that the chain ends at a height.
 //!
-//! Among the words for that height or a lower one, this node's own included, two counts must hold:
+//! Among the attestations for that height or a lower one, this node's own included, two counts must hold:
 //!
 //! - A quorum has answered. It shares n - 2f members with those that know of a final block, more
 //!   than may lie or have lost their disks. Fewer will not do, even to renew a lease: f liars and
@@ -15,7 +15,7 @@ use crate::faults;
 
 /// One validator's statement that it knows of nothing final above `height`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Word {
+pub struct Attestation {
     /// At least that of its tip.
     pub height: u64,
     /// Whether it started with an empty disk and has not been current since, so that it may have
@@ -23,36 +23,36 @@ pub struct Word {
     pub blank: bool,
 }
 
-/// The words of one set's members on one nonce.
+/// The attestations of one set's members on one nonce.
 pub struct Tally {
     members: usize,
     /// f + 1.
     needed: usize,
     /// Of the first block that this set signs.
     first_height: u64,
-    words: Vec<Word>,
+    attestations: Vec<Attestation>,
 }
 
 impl Tally {
     /// For a set of so many `members`, whose first epoch begins at `first_height`.
     pub fn new(members: usize, first_height: u64) -> Self {
         let (needed, first_height) = (faults(members) + 1, first_height.max(1));
-        Self { members, needed, first_height, words: Vec::new() }
+        Self { members, needed, first_height, attestations: Vec::new() }
     }
 
     /// At most once for each member, which may be this node.
-    pub fn hear(&mut self, word: Word) {
-        self.words.push(word);
+    pub fn hear(&mut self, attestation: Attestation) {
+        self.attestations.push(attestation);
     }
 
-    /// How many more words, none of them blank, would show that the chain ends at `height`.
+    /// How many more attestations, none of them blank, would show that the chain ends at `height`.
     pub fn lacking(&self, height: u64) -> usize {
         // The handover to this set is a final block, whatever its members know.
         if height < self.first_height - 1 {
             return self.needed;
         }
         let answered = self.up_to(height).count();
-        let not_blank = self.up_to(height).filter(|word| !word.blank).count();
+        let not_blank = self.up_to(height).filter(|attestation| !attestation.blank).count();
         if height < self.first_height && answered == self.members && not_blank > 0 {
             return 0;
         }
@@ -64,7 +64,7 @@ impl Tally {
         self.up_to(height).count() >= self.quorum()
     }
 
-    /// Whether the words suffice for `known`, or would for a higher header, should one be verified.
+    /// Whether the attestations suffice for `known`, or would for a higher header, should one be verified.
     pub fn may_suffice(&self, known: u64) -> bool {
         [known.max(self.first_height - 1), u64::MAX].iter().any(|height| self.lacking(*height) == 0)
     }
@@ -74,8 +74,8 @@ impl Tally {
         !self.may_suffice(known) && self.has_quorum(u64::MAX)
     }
 
-    fn up_to(&self, height: u64) -> impl Iterator<Item = &Word> {
-        self.words.iter().filter(move |word| word.height <= height)
+    fn up_to(&self, height: u64) -> impl Iterator<Item = &Attestation> {
+        self.attestations.iter().filter(move |attestation| attestation.height <= height)
     }
 
     fn quorum(&self) -> usize {
@@ -87,11 +87,12 @@ impl Tally {
 mod tests {
     use super::*;
 
-    /// What a blank member makes of so many others' words, which are all for `height`.
+    /// What a blank member makes of so many others' attestations, which are all for `height`.
     fn believes(members: usize, height: u64, blank: usize, not_blank: usize) -> bool {
         let mut tally = Tally::new(members, 0);
-        tally.hear(Word { height: 0, blank: true });
-        (0..blank + not_blank).for_each(|index| tally.hear(Word { height, blank: index < blank }));
+        tally.hear(Attestation { height: 0, blank: true });
+        (0..blank + not_blank)
+            .for_each(|index| tally.hear(Attestation { height, blank: index < blank }));
         tally.lacking(height) == 0
     }
 
@@ -99,31 +100,33 @@ mod tests {
     fn liars_and_as_many_that_are_cut_off_are_no_evidence() {
         for (members, faults) in [(4, 1), (7, 2), (300, 99)] {
             let mut tally = Tally::new(members, 0);
-            (0..2 * faults).for_each(|_| tally.hear(Word { height: 7, blank: false }));
+            (0..2 * faults).for_each(|_| tally.hear(Attestation { height: 7, blank: false }));
             assert_eq!(tally.lacking(7), members - 3 * faults);
         }
     }
 
     #[test]
-    fn no_words_put_the_end_of_the_chain_before_the_handover_to_their_set() {
+    fn no_attestations_put_the_end_of_the_chain_before_the_handover_to_their_set() {
         let mut tally = Tally::new(4, 20);
-        (0..4).for_each(|_| tally.hear(Word { height: 7, blank: false }));
+        (0..4).for_each(|_| tally.hear(Attestation { height: 7, blank: false }));
         assert!(tally.lacking(18) > 0);
         assert_eq!(tally.lacking(19), 0);
     }
 
     #[test]
-    fn a_word_counts_only_from_its_own_height_on() {
+    fn an_attestation_counts_only_from_its_own_height_on() {
         let mut tally = Tally::new(4, 0);
-        [7, 7, 9].into_iter().for_each(|height| tally.hear(Word { height, blank: false }));
+        [7, 7, 9].into_iter().for_each(|height| tally.hear(Attestation { height, blank: false }));
         assert_eq!([6, 7, 9].map(|height| tally.lacking(height)), [3, 1, 0]);
     }
 
     #[test]
-    fn a_poll_that_fails_tells_too_few_words_from_too_many_blank_ones() {
-        let outlook = |words: &[(u64, bool)]| {
+    fn a_poll_that_fails_tells_too_few_attestations_from_too_many_blank_ones() {
+        let outlook = |attestations: &[(u64, bool)]| {
             let mut tally = Tally::new(4, 0);
-            words.iter().for_each(|&(height, blank)| tally.hear(Word { height, blank }));
+            attestations
+                .iter()
+                .for_each(|&(height, blank)| tally.hear(Attestation { height, blank }));
             (tally.may_suffice(7), tally.is_too_blank(7))
         };
         assert_eq!(outlook(&[(7, false); 2]), (false, false));
@@ -134,7 +137,7 @@ mod tests {
     #[test]
     fn a_new_set_may_be_mostly_blank_for_a_node_that_is_behind_its_handover() {
         let mut tally = Tally::new(4, 20);
-        (0..4).for_each(|index| tally.hear(Word { height: 19, blank: index > 0 }));
+        (0..4).for_each(|index| tally.hear(Attestation { height: 19, blank: index > 0 }));
         assert!(tally.may_suffice(0) && !tally.may_suffice(20));
     }
 

@@ -7,9 +7,9 @@
 use bytes::{Buf, BufMut, Bytes};
 use commonware_cryptography::{Hasher, Sha256};
 use kestrel_ledger::MAX_VALIDATORS;
-use kestrel_safety::Word;
+use kestrel_safety::Attestation;
 
-use super::{queue::MAX_STRANGERS, word::SignedWord};
+use super::{attestation::SignedAttestation, queue::MAX_STRANGERS};
 use crate::{
     framing::{Malformed, Reader, Writer, parse},
     wire::Nonce,
@@ -18,15 +18,15 @@ use crate::{
 /// The most relays between a node and the validators.
 pub(super) const MAX_LEVELS: usize = 5;
 const MAX_LEVEL_BYTES: usize = size_of::<Nonce>() * (1 + MAX_STRANGERS + MAX_VALIDATORS);
-pub(super) const WORD_BYTES: usize = 2 + 8 + 1 + 64;
+pub(super) const ATTESTATION_BYTES: usize = 2 + 8 + 1 + 64;
 pub(super) const MAX_BYTES: usize =
-    8 + MAX_LEVELS * (4 + MAX_LEVEL_BYTES) + MAX_VALIDATORS * (4 + WORD_BYTES);
+    8 + MAX_LEVELS * (4 + MAX_LEVEL_BYTES) + MAX_VALIDATORS * (4 + ATTESTATION_BYTES);
 
-/// Validators' words, and the levels that lead from a nonce to the hash that they signed.
+/// Validators' attestations, and the levels that lead from a nonce to the hash that they signed.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Answers {
     pub(super) levels: Vec<Bytes>,
-    pub(super) words: Vec<SignedWord>,
+    pub(super) attestations: Vec<SignedAttestation>,
 }
 
 impl Answers {
@@ -46,22 +46,28 @@ impl Answers {
     pub(crate) fn encode(&self) -> Bytes {
         let mut out = Writer::default();
         out.list(self.levels.iter());
-        out.list(self.words.iter().map(|SignedWord { signer, word, signature }| {
-            let mut bytes = Vec::with_capacity(WORD_BYTES);
-            bytes.put_u16(*signer as u16);
-            bytes.put_u64(word.height);
-            bytes.put_u8(word.blank.into());
-            bytes.put_slice(signature);
-            bytes
-        }));
+        out.list(self.attestations.iter().map(
+            |SignedAttestation { signer, attestation, signature }| {
+                let mut bytes = Vec::with_capacity(ATTESTATION_BYTES);
+                bytes.put_u16(*signer as u16);
+                bytes.put_u64(attestation.height);
+                bytes.put_u8(attestation.blank.into());
+                bytes.put_slice(signature);
+                bytes
+            },
+        ));
         out.finish()
     }
 
     pub(crate) fn decode(bytes: Bytes) -> Result<Self, Malformed> {
-        let word = |mut bytes: Bytes| {
+        let attestation = |mut bytes: Bytes| {
             let (signer, height) = (bytes.try_get_u16()?.into(), bytes.try_get_u64()?);
             let blank = *[false, true].get(usize::from(bytes.try_get_u8()?)).ok_or(Malformed)?;
-            Ok(SignedWord { signer, word: Word { height, blank }, signature: parse(&bytes)? })
+            Ok(SignedAttestation {
+                signer,
+                attestation: Attestation { height, blank },
+                signature: parse(&bytes)?,
+            })
         };
         let mut reader = Reader::new(bytes);
         let levels = reader.list(MAX_LEVELS)?;
@@ -69,9 +75,9 @@ impl Answers {
         if levels.iter().any(|level| level.len() > MAX_LEVEL_BYTES) {
             return Err(Malformed);
         }
-        let words = reader.list(MAX_VALIDATORS)?.into_iter().map(word);
-        let words = words.collect::<Result<_, Malformed>>()?;
-        reader.end().map(|()| Self { levels, words })
+        let attestations = reader.list(MAX_VALIDATORS)?.into_iter().map(attestation);
+        let attestations = attestations.collect::<Result<_, Malformed>>()?;
+        reader.end().map(|()| Self { levels, attestations })
     }
 }
 
@@ -106,7 +112,8 @@ mod tests {
     fn whatever_a_relay_takes_still_fits_a_reply_when_it_is_passed_on() {
         let level = |bytes| Bytes::from(vec![0; bytes]);
         for (levels, bytes) in [(1, MAX_BYTES - 12), (MAX_LEVELS - 1, MAX_LEVEL_BYTES)] {
-            let padded = Answers { levels: vec![level(bytes); levels], words: Vec::new() }.encode();
+            let padded =
+                Answers { levels: vec![level(bytes); levels], attestations: Vec::new() }.encode();
             assert!(padded.len() <= MAX_BYTES && may_pass_on(levels, false));
             let passed = Answers::decode(padded).map(|it| it.passed_on(level(MAX_LEVEL_BYTES)));
             assert_eq!(passed.is_ok(), bytes <= MAX_LEVEL_BYTES);

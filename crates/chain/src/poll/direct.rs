@@ -1,4 +1,4 @@
-//! Asks the members of a set for their word, one call each.
+//! Asks the members of a set for their attestation, one call each.
 
 use std::sync::Arc;
 
@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::{
     answers::Answers,
-    word::{SignedWord, word_signature},
+    attestation::{SignedAttestation, attestation_signature},
 };
 use crate::{
     head::{ask, check},
@@ -24,10 +24,11 @@ pub(super) async fn ask_members(
     nonce: Nonce,
     tally: &mut Tally,
 ) -> Option<Answers> {
-    let (me, own) = (set.index_of(&shared.key.mesh_key()), shared.word());
-    let signature = word_signature(own, &shared.key, shared.genesis.chain_id(), &nonce);
-    let mut words = Vec::from_iter(me.map(|signer| SignedWord { signer, word: own, signature }));
-    words.iter().for_each(|own| tally.hear(own.word));
+    let (me, own) = (set.index_of(&shared.key.mesh_key()), shared.attestation());
+    let signature = attestation_signature(own, &shared.key, shared.genesis.chain_id(), &nonce);
+    let mut attestations =
+        Vec::from_iter(me.map(|signer| SignedAttestation { signer, attestation: own, signature }));
+    attestations.iter().for_each(|own| tally.hear(own.attestation));
 
     // A third may be down, and to ask for more later takes round trips.
     let others = (0..set.len()).filter(|index| Some(*index) != me);
@@ -38,23 +39,23 @@ pub(super) async fn ask_members(
         tokio::select! {
             answer = calls.next() => {
                 let Some(signed) = answer else { break };
-                signed.iter().for_each(|signed| tally.hear(signed.word));
-                words.extend(signed);
+                signed.iter().for_each(|signed| tally.hear(signed.attestation));
+                attestations.extend(signed);
             }
             _ = freshness.changed() => {}
         }
     }
     let known = shared.freshness.borrow().known();
-    tally.may_suffice(known).then_some(Answers { levels: Vec::new(), words })
+    tally.may_suffice(known).then_some(Answers { levels: Vec::new(), attestations })
 }
 
-/// One validator's word. The head and the handovers that come with it are taken if they hold.
+/// One validator's attestation. The head and the handovers that come with it are taken if they hold.
 async fn ask_member(
     shared: &Arc<Shared>,
     set: &ValidatorSet,
     index: usize,
     nonce: Nonce,
-) -> Option<SignedWord> {
+) -> Option<SignedAttestation> {
     let peer = set.get(index)?.state_address.to_string().parse().ok()?;
     let after = shared.height();
     let reply =
@@ -65,5 +66,5 @@ async fn ask_member(
         let reply = HeadReply { records: Vec::new(), ..reply };
         check(shared, &peer, move |shared| shared.take_head(&reply)).await;
     }
-    SignedWord::recover(index, height, signature, set, shared.genesis.chain_id(), &nonce)
+    SignedAttestation::recover(index, height, signature, set, shared.genesis.chain_id(), &nonce)
 }

@@ -44,7 +44,7 @@ const FIRST_PEERS: usize = 16;
 /// How long a relay's record is kept.
 const MEMORY: Duration = Duration::from_secs(300);
 
-/// A way to get the validators' word.
+/// A way to get the validators' attestation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Source<P> {
     /// From the validators themselves.
@@ -56,7 +56,7 @@ pub(super) enum Source<P> {
 /// What is known of a possible relay, the most promising first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Kind {
-    /// A validator that has lately asked for this node's word. Any liar can do that.
+    /// A validator that has lately asked for this node's attestation. Any liar can do that.
     Aggregator,
     Validator,
     Follower,

@@ -4,13 +4,10 @@
 //! `blocks` and the files of the archive. Amounts and nonces become varints, which makes a block
 //! about 9% smaller. A build without this module can read none of it.
 
-use std::sync::Arc;
-
 use bytes::{Buf, BufMut, Bytes};
 use commonware_codec::{ReadExt, Write, varint::UInt};
-use kestrel_ledger::{Block, Header, MAX_TRANSFERS, Transfer, Wire};
+use kestrel_ledger::{Block, Certificate, Header, MAX_TRANSFERS, Transfer, Wire};
 
-use super::Record;
 use crate::framing::{Malformed, Reader, Writer};
 
 /// A record of protocol 1 begins with a zero.
@@ -18,18 +15,18 @@ pub(super) const TAG: u8 = 2;
 /// A varint can be two bytes longer than the number was.
 pub(super) const MOST_GROWTH: usize = 4 * MAX_TRANSFERS;
 
-pub(super) fn encode(Record { block, certificate, .. }: Record) -> Record {
+pub(super) fn encode(block: &Block, certificate: Option<&Certificate>) -> Bytes {
     let mut out = Writer::default();
     out.0.put_u8(TAG);
-    out.optional(certificate.as_ref());
+    out.optional(certificate);
     out.field(&block.header().to_bytes());
     for Transfer { from, to, amount, nonce, signature } in block.transfers() {
         (*from, *to, UInt(*amount), UInt(*nonce), *signature).write(&mut out.0);
     }
-    Record { block, certificate, bytes: out.finish() }
+    out.finish()
 }
 
-pub(super) fn decode(bytes: Bytes) -> Result<Record, Malformed> {
+pub(super) fn decode(bytes: &Bytes) -> Result<(Block, Option<Certificate>), Malformed> {
     let mut reader = Reader::new(bytes.slice(1..));
     let (certificate, header): (_, Header) = (reader.optional()?, reader.value()?);
     let mut transfers = Vec::new();
@@ -37,8 +34,8 @@ pub(super) fn decode(bytes: Bytes) -> Result<Record, Malformed> {
         transfers.push(transfer(&mut reader.0).map_err(|_| Malformed)?);
     }
     reader.end()?;
-    let block = Arc::new(Block::seal(header.clone(), transfers));
-    (*block.header() == header).then_some(Record { block, certificate, bytes }).ok_or(Malformed)
+    let block = Block::seal(header.clone(), transfers);
+    (*block.header() == header).then_some((block, certificate)).ok_or(Malformed)
 }
 
 fn transfer(bytes: &mut Bytes) -> Result<Transfer, kestrel_ledger::DecodeError> {

@@ -14,13 +14,11 @@ use kestrel_ledger::{
 };
 
 use super::{
-    Adversary, Behaviour,
     leader::{WRONG_ROOT_MARK, encode, stamped},
     messages::Unguarded,
+    plan::Behaviour,
+    scene::Adversary,
 };
-
-/// The two blocks that a colluding leader makes in one view. Their timestamps are even and odd.
-pub(super) type Twins = (Round, [Commitment; 2]);
 
 impl Adversary {
     /// Votes for an accomplice's wrong root, and prepares to vote for both of its twin blocks.

@@ -9,8 +9,8 @@ use rand::{RngExt, rngs::StdRng};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use super::{
-    Adversary,
-    Behaviour::{FalseHints, HintFlood, NoHints},
+    plan::Behaviour::{FalseHints, HintFlood, NoHints},
+    scene::Adversary,
 };
 use crate::hints::{
     namespace,

@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use commonware_consensus::{marshal::coding::types::CodedBlock, types::Round};
-use commonware_cryptography::{Committable, Digested};
+use commonware_consensus::types::Round;
+use commonware_cryptography::Committable;
 use commonware_parallel::Sequential;
 use futures::{FutureExt, future::BoxFuture};
 use kestrel_ledger::{
@@ -13,12 +13,18 @@ use kestrel_ledger::{
 use kestrel_trie::{Hash, Key};
 use rand::RngExt;
 
-use super::{Adversary, Behaviour};
+use super::{
+    plan::Behaviour,
+    scene::{Adversary, Turn},
+};
 use crate::{
-    Ancestors, Built, Event, Missing, Slot, Verdict,
-    blocks::{Coded, shard_counts},
+    application::{Built, Slot},
+    blocks::store::Ancestors,
+    coding::{self, Coded},
+    event::Event,
     host::Host,
-    mesh::MAX_CLOCK_SKEW,
+    params::MAX_CLOCK_SKEW,
+    verdict::{Missing, Verdict},
 };
 
 /// Those who see an edge stamp last see it so much later than the first.
@@ -30,18 +36,6 @@ pub(super) const WRONG_ROOT_MARK: [u8; 8] = [0xbd; 8];
 pub(super) struct Leader {
     pub adversary: Arc<Adversary>,
     pub host: Arc<dyn Host>,
-}
-
-/// How the adversary departed from the protocol in building a block.
-#[derive(Clone)]
-pub(super) struct Turn {
-    round: Round,
-    /// The behaviour that chose the timestamp.
-    pub stamp: Option<Behaviour>,
-    /// A block that some or all validators get in place of the first, and the behaviour that made it.
-    pub second: Option<(Behaviour, Coded)>,
-    /// The first block, if all got that.
-    only: Option<Arc<Block>>,
 }
 
 impl Adversary {
@@ -101,9 +95,7 @@ fn forged_transfers() -> Vec<Transfer> {
 }
 
 pub(super) async fn encode(block: Block, set: &ValidatorSet) -> Coded {
-    let digest = Block::digest(&block).into();
-    let block = Digested::precomputed(Arc::new(block), digest);
-    Arc::new(CodedBlock::encode(block, shard_counts(set), &Sequential).await)
+    coding::encode(Arc::new(block), set, &Sequential).await
 }
 
 impl Host for Leader {

@@ -11,21 +11,20 @@ use commonware_p2p::{Recipients, Sender};
 use commonware_parallel::Sequential;
 use commonware_runtime::IoBuf;
 use kestrel_ledger::engine::{Commitment, Proposal, Scheme};
+use kestrel_safety::Claim;
 use rand::RngExt;
 
 use super::{
-    Behaviour::{
+    leader::EDGE_DELAY,
+    plan::Behaviour::{
         BadCollector, BadRelay, ConflictingVotes, EdgeStamp, FalseAge, FalseClaims, LateBlock,
         TwoBlocks, WithholdPieces, WithholdVotes,
     },
-    Letter, Scene,
-    leader::EDGE_DELAY,
+    scene::{Letter, Scene},
 };
 use crate::{
     blocks::pieces::{self, Piece},
-    fence::Claim,
-    prober,
-    progress::Entry,
+    signing::{prober, scheme::AnyCertificate},
 };
 
 /// A vote that did not pass the guard.
@@ -84,7 +83,7 @@ pub(super) fn certificate(
 ) -> Option<()> {
     let mut rest = bytes.clone();
     Epoch::read(&mut rest).ok()?;
-    let round = Entry::decode_cfg(rest, &scene.roster.set.len()).ok()?.round();
+    let round = AnyCertificate::decode_cfg(rest, &scene.roster.set.len()).ok()?.round();
     scene.rank(round, letters);
     if scene.adversary.keeps_silent(round) {
         letters.clear();
@@ -204,7 +203,7 @@ impl Scene<'_> {
     /// A vote that no honest validator signs along with `vote`.
     fn contradict(&self, vote: &Unguarded) -> Option<Unguarded> {
         let (round, junk) = (vote.round(), sha256::Digest([0xbd; 32]));
-        let counts = crate::blocks::shard_counts(&self.roster.set);
+        let counts = crate::coding::shard_counts(&self.roster.set);
         match vote {
             Vote::Notarize(it) => {
                 let real = it.proposal.payload;

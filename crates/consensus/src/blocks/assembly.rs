@@ -15,10 +15,8 @@ use kestrel_ledger::{
     engine::{Coding, Commitment},
 };
 
-use super::{
-    Coded, digested,
-    pieces::{Cut, Piece},
-};
+use super::pieces::{Cut, Piece};
+use crate::coding::{Coded, digested};
 
 pub(super) struct Assembly {
     commitment: Commitment,
@@ -85,7 +83,7 @@ mod tests {
     use kestrel_trie::Hash;
 
     use super::*;
-    use crate::blocks::shard_counts;
+    use crate::coding::shard_counts;
 
     fn coded() -> CodedBlock<Block, Coding, Sha256> {
         let committee = Committee::new(7, 10, Hash([0; 32]));

@@ -14,8 +14,8 @@ use commonware_utils::{Acknowledgement, acknowledgement::Exact};
 use kestrel_ledger::{Block, Certificate};
 use tokio::sync::mpsc;
 
-use super::Marshal;
-use crate::Error;
+use super::store::Marshal;
+use crate::error::Error;
 
 /// Final blocks kept for validators that missed them.
 const KEPT: u64 = 8;

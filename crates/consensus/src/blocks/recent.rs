@@ -15,7 +15,7 @@ use kestrel_ledger::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot::Receiver;
 
-use super::Coded;
+use crate::coding::Coded;
 
 const KEPT: usize = 8;
 

@@ -27,18 +27,18 @@ use rand::seq::SliceRandom;
 use tokio::{sync::watch, time::sleep};
 
 use super::{
-    Coded,
     assembly::Assembly,
-    digested,
     pieces::{Audience, Cut, Message, Piece},
-    shard_counts,
 };
 use crate::{
-    Error,
-    mesh::{Inlet, Outlet},
+    coding::{Coded, digested, shard_counts},
+    error::Error,
     progress::Progress,
     roster::Roster,
-    routes::{Job, Routes},
+    transport::{
+        channel::{Inlet, Outlet},
+        routes::{Job, Routes},
+    },
 };
 
 /// Pieces kept from each peer.

@@ -14,12 +14,18 @@ use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
 use futures::{FutureExt, future::BoxFuture};
 use kestrel_ledger::Genesis;
 
-use super::{Blocks, Delivery, Relay, encode, finals::Finals, recent::Recent};
+use super::{
+    delivery::Delivery, finalized::Finalized, recent::Recent, relay::Relay, store::Blocks,
+};
 use crate::{
-    Error,
-    config::BUFFER,
-    mesh::{Inlet, Members, Outlet},
-    roster::Schemes,
+    coding::encode,
+    error::Error,
+    params::BUFFER,
+    signing::scheme::Schemes,
+    transport::{
+        channel::{Inlet, Outlet},
+        members::Members,
+    },
 };
 
 const PREFIX: &str = "recent";
@@ -73,7 +79,7 @@ pub(crate) async fn start(context: Context, parts: Parts) -> Result<Started, Err
         strategy: strategy.clone(),
     };
     let (actor, marshal, _) =
-        Actor::init(context.child("marshal"), Finals::new(), Finals::new(), config).await;
+        Actor::init(context.child("marshal"), Finalized::new(), Finalized::new(), config).await;
 
     let fetching = resolver::p2p::Config {
         public_key: parts.me,

@@ -14,7 +14,7 @@ use kestrel_trie::Hash;
 use tokio::sync::watch;
 
 use super::*;
-use crate::{config::Timing, mesh::Tap};
+use crate::{params::Timing, transport::channel::Tap};
 
 #[test]
 fn only_the_leaders_hints_are_taken_and_only_those_that_it_sent_itself_are_passed_on() {

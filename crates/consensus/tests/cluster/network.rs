@@ -105,7 +105,7 @@ impl Network {
             let config = Config::new(self.directory(index), self.nodes[index].address);
             let (block_time, direct_up_to) = (self.block_time, self.direct_up_to);
             let adversary = self.nodes[index].adversary.clone();
-            let config = Config { block_time, direct_up_to, adversary, ..config };
+            let config = Config { block_time, direct_up_to, ..config };
             let (node, genesis) = (&mut self.nodes[index], self.committee.genesis().clone());
             let application = TestNode {
                 index,
@@ -114,7 +114,8 @@ impl Network {
                 behaviour: node.behaviour.clone(),
                 tip: node.tip.clone(),
             };
-            let handle = kestrel_consensus::spawn(
+            let handle = kestrel_consensus::adversary::spawn(
+                adversary,
                 config,
                 node_key(node.twin_of.unwrap_or(index)),
                 genesis,

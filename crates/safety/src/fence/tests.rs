@@ -1,6 +1,6 @@
 use proptest::prelude::*;
 
-use super::{Allowance::*, *};
+use super::{Permission::*, *};
 
 fn round(epoch: u64, view: u64) -> Round {
     Round::new(Epoch::new(epoch), View::new(view))
@@ -40,14 +40,14 @@ fn heard(voters: &[usize], views: &[u64]) -> Fence<usize> {
 #[test]
 fn nothing_is_signed_before_a_quorum_has_answered() {
     let voters = voters(4);
-    assert_eq!(heard(&voters, &[7, 7]).allowance(round(3, 50), &voters), Unknown);
+    assert_eq!(heard(&voters, &[7, 7]).permission(round(3, 50), &voters), Unknown);
 }
 
 #[test]
 fn answers_from_outside_the_set_do_not_count() {
     let everyone = voters(7);
     let set = everyone[3..].to_vec();
-    assert_eq!(heard(&everyone, &[7; 5]).allowance(round(3, 50), &set), Unknown);
+    assert_eq!(heard(&everyone, &[7; 5]).permission(round(3, 50), &set), Unknown);
 }
 
 #[test]
@@ -55,15 +55,15 @@ fn nullify_opens_one_view_before_the_other_votes() {
     let voters = voters(4);
     let fence = heard(&voters, &[0, 7, 6]);
     let allowances = [(2, 99), (3, 7), (3, 8), (3, 9)]
-        .map(|(epoch, view)| fence.allowance(round(epoch, view), &voters));
+        .map(|(epoch, view)| fence.permission(round(epoch, view), &voters));
     assert_eq!(allowances, [Nothing, Nothing, Nullify, Everything]);
 }
 
 #[test]
 fn a_liar_holds_the_fence_up_only_until_the_honest_have_answered() {
     let voters = voters(4);
-    assert_eq!(heard(&voters, &[0, u64::MAX, 7]).allowance(round(3, 9), &voters), Nothing);
-    assert_eq!(heard(&voters, &[0, u64::MAX, 7, 7]).allowance(round(3, 9), &voters), Everything);
+    assert_eq!(heard(&voters, &[0, u64::MAX, 7]).permission(round(3, 9), &voters), Nothing);
+    assert_eq!(heard(&voters, &[0, u64::MAX, 7, 7]).permission(round(3, 9), &voters), Everything);
 }
 
 #[test]
@@ -72,8 +72,8 @@ fn a_view_is_dead_only_once_a_quorum_has_timed_out_in_it() {
     let mut fence = heard(&voters, &[7; 9]);
     for (index, voter) in voters.iter().enumerate() {
         let expected = if index < 7 { Nothing } else { Nullify };
-        assert_eq!(fence.allowance(round(3, 7), &voters), expected);
-        assert_eq!(fence.allowance(round(3, 6), &voters), Nothing);
+        assert_eq!(fence.permission(round(3, 7), &voters), expected);
+        assert_eq!(fence.permission(round(3, 6), &voters), Nothing);
         fence.hear(*voter, claim(round(3, 7), round(3, 7)));
     }
 }
@@ -94,9 +94,9 @@ fn a_validators_own_timeout_counts_towards_a_dead_view() {
     let (voters, mut fence) = (voters(4), Fence::new(0, round(3, 7), false));
     fence.catch_up(Epoch::new(3), Some(voters.clone()));
     (1..3).for_each(|voter| fence.hear(voter, claim(round(3, 7), round(3, 7))));
-    assert_eq!(fence.allowance(round(3, 7), &voters), Nothing);
+    assert_eq!(fence.permission(round(3, 7), &voters), Nothing);
     fence.time_out(round(3, 7));
-    assert_eq!(fence.allowance(round(3, 7), &voters), Nullify);
+    assert_eq!(fence.permission(round(3, 7), &voters), Nullify);
 }
 
 #[test]
@@ -106,7 +106,7 @@ fn its_own_timeout_counts_also_after_the_engine_has_gone_back_to_an_earlier_view
     (1..3).for_each(|voter| fence.hear(voter, claim(round(3, 7), round(3, 7))));
     fence.time_out(round(3, 8));
     fence.time_out(round(3, 7));
-    assert_eq!(fence.allowance(round(3, 7), &voters), Nullify);
+    assert_eq!(fence.permission(round(3, 7), &voters), Nullify);
 }
 
 #[test]
@@ -124,10 +124,10 @@ fn the_next_epoch_opens_only_if_this_one_outlived_our_start() {
     let voters = voters(4);
     let mut fence = heard(&voters, &[0, 7, 7]);
     fence.observe_final(round(3, 7), voters.clone());
-    assert_eq!(fence.allowance(round(4, 1), &voters), Nullify);
+    assert_eq!(fence.permission(round(4, 1), &voters), Nullify);
     fence.observe_final(round(3, 8), voters.clone());
-    assert_eq!(fence.allowance(round(4, 1), &voters), Everything);
-    assert_eq!(fence.allowance(round(3, 8), &voters), Nullify);
+    assert_eq!(fence.permission(round(4, 1), &voters), Everything);
+    assert_eq!(fence.permission(round(3, 8), &voters), Nullify);
 }
 
 #[test]
@@ -137,10 +137,10 @@ fn a_set_that_has_been_replaced_opens_neither_its_own_epoch_nor_later_ones() {
         fence.hear(*founder, claim(Round::zero(), Round::zero()));
     }
     fence.observe_final(round(0, 5), founders.clone());
-    assert_eq!(fence.allowance(round(0, 6), &founders), Unknown);
+    assert_eq!(fence.permission(round(0, 6), &founders), Unknown);
     fence.catch_up(Epoch::new(3), None);
-    assert_eq!(fence.allowance(round(0, 6), &founders), Unknown);
-    assert_eq!(fence.allowance(round(3, 6), &voters(10)), Unknown);
+    assert_eq!(fence.permission(round(0, 6), &founders), Unknown);
+    assert_eq!(fence.permission(round(3, 6), &voters(10)), Unknown);
 }
 
 #[test]
@@ -151,7 +151,7 @@ fn a_timeout_counts_from_a_validator_that_had_been_further_before_it_lost_its_di
     for voter in voters.iter().take(3) {
         fence.hear(*voter, claim(round(3, 7), round(3, 7)));
     }
-    assert_eq!(fence.allowance(round(3, 7), &voters), Nullify);
+    assert_eq!(fence.permission(round(3, 7), &voters), Nullify);
 }
 
 #[test]
@@ -160,10 +160,10 @@ fn wiped_validators_do_not_outvote_the_one_that_signed_the_last_block() {
     fence.catch_up(Epoch::new(3), Some(voters.clone()));
     let sleeper = claim(round(3, 2), Round::zero());
     [BLANK, BLANK, sleeper].into_iter().enumerate().for_each(|(voter, it)| fence.hear(voter, it));
-    assert_eq!(fence.allowance(round(3, 7), &voters), Unknown);
+    assert_eq!(fence.permission(round(3, 7), &voters), Unknown);
     assert!(fence.lacks_answer(&0), "it may have voted by now");
     fence.hear(3, claim(round(3, 7), Round::zero()));
-    assert_eq!([7, 9].map(|view| fence.allowance(round(3, view), &voters)), [Nothing, Everything]);
+    assert_eq!([7, 9].map(|view| fence.permission(round(3, view), &voters)), [Nothing, Everything]);
 }
 
 #[test]
@@ -173,9 +173,9 @@ fn wiped_validators_and_one_that_missed_a_view_do_not_make_it_dead() {
     (0..2).for_each(|voter| fence.hear(voter, Claim { timed_out: last, ..BLANK }));
     fence.hear(2, claim(last, last));
     fence.hear(3, claim(last, Round::zero()));
-    assert_eq!(fence.allowance(last, &voters), Nothing);
+    assert_eq!(fence.permission(last, &voters), Nothing);
     fence.hear(3, claim(last, last));
-    assert_eq!(fence.allowance(last, &voters), Nullify);
+    assert_eq!(fence.permission(last, &voters), Nullify);
 }
 
 #[test]
@@ -186,7 +186,7 @@ fn the_set_before_the_current_one_does_not_open_its_epoch() {
     }
     fence.observe_final(round(0, 9), founders);
     fence.catch_up(Epoch::new(1), None);
-    assert_eq!(fence.allowance(round(1, 2), &grown), Nothing);
+    assert_eq!(fence.permission(round(1, 2), &grown), Nothing);
 }
 
 #[test]
@@ -196,7 +196,7 @@ fn answers_that_come_after_a_vote_open_no_earlier_view() {
         let mut fence = heard(&voters, &[0, 2, 7]);
         fence.record_vote(round(3, view), &voters);
         fence.hear(3, BLANK);
-        assert_eq!(fence.allowance(round(3, 7), &voters), Nothing);
+        assert_eq!(fence.permission(round(3, 7), &voters), Nothing);
     }
 }
 
@@ -233,8 +233,8 @@ proptest! {
                 false => claim(Round::zero(), round(3, 20)),
             };
             fence.hear(voters[index], claim);
-            prop_assert!(matches!(fence.allowance(round(3, 20), &voters), Unknown | Nothing));
-            prop_assert_ne!(fence.allowance(round(3, 21), &voters), Everything);
+            prop_assert!(matches!(fence.permission(round(3, 20), &voters), Unknown | Nothing));
+            prop_assert_ne!(fence.permission(round(3, 21), &voters), Everything);
         }
     }
 }

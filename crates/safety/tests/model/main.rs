@@ -17,7 +17,7 @@ use std::{
     time::Instant,
 };
 
-use kestrel_safety::Allowance;
+use kestrel_safety::Permission;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use self::{
@@ -53,7 +53,7 @@ struct Setup {
     trusts_stamps: bool,
     /// Another: the fence counts a blank validator's claim like any other.
     counts_blank_claims: bool,
-    /// A rule that gave old answers: f + 1 words, the node's own among them, renew a lease.
+    /// A rule that gave old answers: f + 1 attestations, the node's own among them, renew a lease.
     renews_with_few: bool,
 }
 
@@ -151,8 +151,8 @@ impl Model for Setup {
             Property::always(NO_SECOND_VOTE, |setup: &Self, world: &World| {
                 world.nodes.iter().all(|node| {
                     let (epoch, fence) = (epoch_after(node.tip), &node.fence);
-                    let allowance = |round| fence.allowance(round, &setup.voters(epoch));
-                    node.forgotten[epoch].map(allowance) != Some(Allowance::Everything)
+                    let permission = |round| fence.permission(round, &setup.voters(epoch));
+                    node.forgotten[epoch].map(permission) != Some(Permission::Everything)
                 })
             }),
             Property::always(NO_FINAL_TIMEOUT, |_, world: &World| {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use commonware_consensus::types::{Epoch, Round};
-use kestrel_safety::{Fence, Freshness, Word};
+use kestrel_safety::{Attestation, Fence, Freshness};
 
 use crate::world::{Vote, epoch_after, epoch_of, round};
 
@@ -124,8 +124,8 @@ impl Node {
         Some(next)
     }
 
-    pub fn word(&self) -> Word {
-        Word { height: self.tip, blank: self.is_chain_blank }
+    pub fn attestation(&self) -> Attestation {
+        Attestation { height: self.tip, blank: self.is_chain_blank }
     }
 
     pub fn has_caught_up(&self) -> bool {

@@ -11,7 +11,7 @@
 use std::sync::Arc;
 
 use commonware_consensus::types::{Epoch, Round, View};
-use kestrel_safety::{Allowance, Claim, Tally, Word};
+use kestrel_safety::{Attestation, Claim, Permission, Tally};
 
 use crate::{
     Setup, assumptions,
@@ -293,13 +293,15 @@ impl World {
         let (this, epoch) = (&self.nodes[node], epoch_after(self.nodes[node].tip));
         let first_height = [0, HANDOVER + 1][epoch];
         let mut tally = Tally::new(setup.voters(epoch).len(), first_height);
-        let word = |member: usize| match setup.liar {
-            Some(liar) if liar == member => Word { height: 0, blank: false },
-            _ => self.nodes[member].word(),
+        let attestation = |member: usize| match setup.liar {
+            Some(liar) if liar == member => Attestation { height: 0, blank: false },
+            _ => self.nodes[member].attestation(),
         };
-        let words = members(setup.sets[epoch]).map(word);
-        words.clone().for_each(|word| tally.hear(word));
-        let agreeing = words.filter(|word| word.height <= this.tip && !word.blank).count();
+        let attestations = members(setup.sets[epoch]).map(attestation);
+        attestations.clone().for_each(|attestation| tally.hear(attestation));
+        let agreeing = attestations
+            .filter(|attestation| attestation.height <= this.tip && !attestation.blank)
+            .count();
         let is_renewed = setup.renews_with_few && this.has_caught_up() && agreeing > FAULTS;
         if is_renewed || tally.lacking(this.freshness.known()) == 0 {
             self.become_current(setup, node);
@@ -310,7 +312,7 @@ impl World {
         let tip = self.nodes[node].tip;
         let (set, voters) = (setup.sets[epoch_after(tip)], setup.voters(epoch_after(tip)));
         let is_excuse = |other: &usize| {
-            let Word { height, blank } = self.nodes[*other].word();
+            let Attestation { height, blank } = self.nodes[*other].attestation();
             Some(*other) == setup.liar || (height <= tip && (!blank || tip == 0 || tip == HANDOVER))
         };
         let knowing = members(set & setup.honest()).filter(|other| self.nodes[*other].tip > tip);
@@ -331,8 +333,8 @@ impl World {
     fn vote(&mut self, setup: &Setup, node: usize, round: Round, vote: Vote) -> Option<()> {
         self.enter(setup, node, round)?;
         let this = &self.nodes[node];
-        let is_open = this.fence.allowance(round, &setup.voters(epoch_of(round)));
-        (is_open == Allowance::Everything && this.timed_out < round).then_some(())?;
+        let is_open = this.fence.permission(round, &setup.voters(epoch_of(round)));
+        (is_open == Permission::Everything && this.timed_out < round).then_some(())?;
         self.sign(setup, node, round, vote);
         Some(())
     }
@@ -355,7 +357,7 @@ impl World {
 
     fn nullify(&mut self, setup: &Setup, node: usize, round: Round) -> Option<()> {
         let voters = setup.voters(epoch_of(round));
-        if self.nodes[node].fence.allowance(round, &voters) == Allowance::Nothing {
+        if self.nodes[node].fence.permission(round, &voters) == Permission::Nothing {
             for other in voters.iter().filter(|other| **other != node) {
                 let claim = self.claim(setup, *other, round);
                 if claim.timed_out == round {
@@ -363,7 +365,7 @@ impl World {
                 }
             }
         }
-        self.nodes[node].fence.allowance(round, &voters).admits_nullify().then_some(())?;
+        self.nodes[node].fence.permission(round, &voters).admits_nullify().then_some(())?;
         if self.nodes[node].forgotten_finalize == Some(round) {
             self.epochs[epoch_of(round)].contradicted |= 1 << round.view().get();
         }

@@ -2,7 +2,7 @@
 //!
 //! A message takes half a round trip and some jitter. A call on a cold connection takes a round trip
 //! more, and replies queue on their sender's uplink. A direct poll is one event, at the time when
-//! the last word of a quorum is back. There are no signatures and no blocks.
+//! the last attestation of a quorum is back. There are no signatures and no blocks.
 
 use std::{
     cmp::Reverse,
@@ -16,7 +16,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::index::sample};
 use tokio::time::Instant;
 
 use crate::poll::{
-    answers::{MAX_LEVELS, WORD_BYTES, may_pass_on},
+    answers::{ATTESTATION_BYTES, MAX_LEVELS, may_pass_on},
     queue::{Queue, Ticket},
     schedule::{AGGREGATOR_SILENCE, Kind, Schedule, Source},
 };
@@ -43,15 +43,15 @@ pub enum Conduct {
     Honest,
     /// Answers nothing, while its connections look alive.
     Hung,
-    /// Claims to aggregate, gives no word, and answers one poll in three after 3.3 s.
+    /// Claims to aggregate, gives no attestation, and answers one poll in three after 3.3 s.
     Late,
-    /// Claims to aggregate, and gives no word. It answers at once if the caller has asked others
+    /// Claims to aggregate, and gives no attestation. It answers at once if the caller has asked others
     /// too, so as to be asked again, and never if the caller relies on it alone.
     Luring,
-    /// Claims to aggregate, and gives no word. All such answer every poll at once for 4 s,
+    /// Claims to aggregate, and gives no attestation. All such answer every poll at once for 4 s,
     /// and then none for as long.
     Flapping,
-    /// Claims to aggregate, and gives no word. It answers at once, with levels added to the limit.
+    /// Claims to aggregate, and gives no attestation. It answers at once, with levels added to the limit.
     Padding,
 }
 
@@ -239,13 +239,16 @@ impl World {
         let (id, now) = (call.from, self.now);
         let earlier = self.nodes[id].aggregating.filter(|it| now < it.1 + AGGREGATOR_SILENCE);
         self.nodes[id].aggregating = Some((earlier.map_or(now, |it| it.0), now));
-        let mut words = vec![Duration::ZERO];
+        let mut attestations = vec![Duration::ZERO];
         for member in (0..VALIDATORS).filter(|member| *member != id) {
             let back = self.dial(id, member) + self.one_way(id, member) + self.one_way(member, id);
-            words.extend((self.nodes[member].conduct == Conduct::Honest).then_some(back));
+            attestations.extend((self.nodes[member].conduct == Conduct::Honest).then_some(back));
         }
-        if words.len() >= QUORUM {
-            self.at(now + *words.select_nth_unstable(QUORUM - 1).1, Event::Answer(call, 0, 0));
+        if attestations.len() >= QUORUM {
+            self.at(
+                now + *attestations.select_nth_unstable(QUORUM - 1).1,
+                Event::Answer(call, 0, 0),
+            );
         }
     }
 
@@ -303,7 +306,7 @@ impl World {
         self.free_places(id);
         let bytes = bytes + 32 * call.nonces;
         for caller in self.nodes[id].queue.finish(call.ticket).into_iter().flatten() {
-            let (size, node) = (bytes + QUORUM * (4 + WORD_BYTES), &mut self.nodes[id]);
+            let (size, node) = (bytes + QUORUM * (4 + ATTESTATION_BYTES), &mut self.nodes[id]);
             node.uplink_free = node.uplink_free.max(now) + TIME_A_BYTE * size as u32;
             node.sent_bytes += size as u64;
             let arrives = node.uplink_free + self.one_way(id, caller.from);

@@ -9,7 +9,7 @@ use kestrel_ledger::{Header, engine::round, testing::Committee};
 use kestrel_trie::Hash;
 
 use super::*;
-use crate::{blocks::digested, config::Timing, mesh::Tap};
+use crate::{coding::digested, params::Timing, transport::channel::Tap};
 
 const SIZE: u64 = 7;
 

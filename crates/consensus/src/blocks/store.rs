@@ -1,0 +1,160 @@
+//! The store of recent blocks, over the engine's `marshal`. What it lacks is fetched from peers.
+
+use std::{sync::Arc, time::Duration};
+
+use commonware_consensus::{
+    Reporter,
+    marshal::{
+        coding::{Coding, types::CodedBlock},
+        core::{CommitmentFallback, Mailbox},
+    },
+    simplex::types::Activity,
+    types::{Epoch, Height, Round, View},
+};
+use commonware_cryptography::{Committable, Sha256, ed25519::PublicKey};
+use commonware_parallel::Rayon;
+use kestrel_ledger::{
+    Block, Header, Tip, ValidatorSet,
+    engine::{self, Commitment},
+};
+use tokio::time::{sleep, timeout};
+
+use super::{recent::Recent, relay::Relay};
+use crate::{
+    coding::{Coded, digested, encode},
+    roster::Roster,
+    signing::{evidence::Synced, scheme::Guarded},
+};
+
+/// How long [`Ancestors::next`] waits for peers.
+const ANCESTOR_TIMEOUT: Duration = Duration::from_secs(1);
+/// When a block that is still wanted is asked for anew. Each further wait is longer by as much, so
+/// that a slow disk gets to answer.
+const ASK_AGAIN: Duration = Duration::from_secs(2);
+
+pub(super) type Marshal = Mailbox<Guarded, Coding<Block, engine::Coding, Sha256, PublicKey>>;
+
+#[derive(Clone)]
+pub(crate) struct Blocks {
+    pub(super) marshal: Marshal,
+    pub(super) relay: Arc<Relay>,
+    pub(super) recent: Recent,
+    pub(super) strategy: Rayon,
+    pub(super) origin: Coded,
+}
+
+impl Blocks {
+    /// The commitment by which the first block names genesis.
+    pub fn origin(&self) -> Commitment {
+        self.origin.commitment()
+    }
+
+    /// Has the files of an epoch made now, by storing any block in it. That takes some fifty
+    /// syncs, which would otherwise come between the epoch's first proposal and our vote.
+    pub fn prepare(&self, epoch: Epoch) {
+        self.store_unwatched(Round::new(epoch, View::zero()), self.origin.clone());
+    }
+
+    fn store_unwatched(&self, round: Round, block: Coded) {
+        self.marshal.verified_deferred(round, block, tokio::sync::oneshot::channel().0);
+    }
+
+    /// Cuts a block into one shard for each validator.
+    pub async fn encode(&self, block: Block, set: &ValidatorSet) -> Coded {
+        encode(Arc::new(block), set, &self.strategy).await
+    }
+
+    /// Sends our own block on its way to every validator.
+    pub fn spread(&self, round: Round, block: &Coded) {
+        self.relay.spread(round, block, &self.strategy);
+        self.recent.keep(block.clone());
+    }
+
+    /// Waits for a proposal's block. If its shards are not one, it may still come whole.
+    pub async fn gather(&self, roster: &Roster, round: Round, commitment: Commitment) -> Coded {
+        tokio::select! {
+            block = self.wait_for(commitment, CommitmentFallback::Wait) => block,
+            Some(block) = self.relay.gather(roster, round, commitment, &self.strategy) => {
+                self.recent.keep(block.clone());
+                block
+            }
+        }
+    }
+
+    /// The block that was notarized in `round`, from peers if need be.
+    pub async fn notarized(&self, round: Round, commitment: Commitment) -> Coded {
+        self.wait_for(commitment, CommitmentFallback::FetchByRound { round }).await
+    }
+
+    /// The parent that `child` names, from peers if need be. For genesis this never returns.
+    pub async fn parent(&self, child: &Header) -> Arc<Block> {
+        let height = Height::new(child.height.saturating_sub(1));
+        let fallback = CommitmentFallback::FetchByCommitment { height };
+        self.wait_for(child.context.parent.1, fallback).await.inner_shared()
+    }
+
+    /// Marshal may close a subscription or drop a fetch without a word, so both are renewed.
+    async fn wait_for(&self, commitment: Commitment, fallback: CommitmentFallback) -> Coded {
+        // Marshal is one task, which also makes and deletes files. A vote need not wait for that.
+        if let Some(block) = self.recent.find(|known| known == commitment) {
+            return block;
+        }
+        let mut patience = ASK_AGAIN;
+        loop {
+            tokio::select! {
+                biased;
+                Ok(block) = self.marshal.subscribe_by_commitment(commitment, fallback) => {
+                    return block;
+                }
+                () = sleep(patience) => patience += ASK_AGAIN,
+            }
+        }
+    }
+
+    /// Writes and syncs a block.
+    pub async fn store(&self, round: Round, block: Coded) -> Synced {
+        Synced::store(&self.marshal, round, block).await
+    }
+
+    /// Goes on from `tip`, leaving out any blocks between. Its epoch's scheme must be known.
+    pub fn leap_to(&self, tip: &Tip) {
+        let proposal = &tip.certificate.proposal;
+        let block = CodedBlock::precomputed(digested(tip.block.clone()), proposal.payload);
+        // Handing over the block first spares fetching it again.
+        self.store_unwatched(proposal.round, Arc::new(block));
+        self.marshal.set_floor(tip.certificate.to_finalization());
+    }
+
+    pub fn report(&mut self, activity: Activity<Guarded, Commitment>) {
+        self.marshal.report(activity);
+    }
+
+    /// `first`, and then its ancestors.
+    pub fn starting_with(&self, first: Arc<Block>) -> Ancestors {
+        Ancestors { blocks: self.clone(), last: first, unread: true }
+    }
+
+    pub fn ancestors_of(&self, block: Arc<Block>) -> Ancestors {
+        Ancestors { blocks: self.clone(), last: block, unread: false }
+    }
+}
+
+/// Walks from a block towards genesis, through the blocks that consensus holds or can fetch.
+#[derive(Clone)]
+pub struct Ancestors {
+    blocks: Blocks,
+    last: Arc<Block>,
+    unread: bool,
+}
+
+impl Ancestors {
+    /// The next older block, or `None` if it cannot be had within a second. Blocks below the tip
+    /// may be gone, so look for those in the node's own history first.
+    pub async fn next(&mut self) -> Option<Arc<Block>> {
+        if !std::mem::take(&mut self.unread) {
+            self.last =
+                timeout(ANCESTOR_TIMEOUT, self.blocks.parent(self.last.header())).await.ok()?;
+        }
+        Some(self.last.clone())
+    }
+}

@@ -1,0 +1,11 @@
+//! Runs commonware's `simplex` engine on the other parts.
+//!
+//! The `handle` starts a thread, on which `wiring` puts the parts together. `epochs` runs one engine
+//! for each epoch, which asks its questions through the `adapter`. All of it starts again if the
+//! `clock` is set back.
+
+mod adapter;
+mod clock;
+mod epochs;
+pub(crate) mod handle;
+mod wiring;

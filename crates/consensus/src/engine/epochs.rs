@@ -1,0 +1,225 @@
+//! Runs one engine for each epoch.
+//!
+//! The node's tip alone drives this. An epoch's last block, once final, stops that epoch's engine
+//! and starts the next. A tip that consensus did not bring itself, at the start or after an
+//! absence, becomes the point from which it goes on.
+
+use std::{
+    convert::Infallible,
+    future::pending,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Instant,
+};
+
+use commonware_codec::Encode;
+use commonware_consensus::{
+    simplex::{self, Engine, Floor, ForwardPolicy, SkipBudget, SkipPolicy},
+    types::{Epoch, Round, View, ViewDelta},
+};
+use commonware_cryptography::{certificate::Scheme, ed25519::PublicKey};
+use commonware_p2p::authenticated::lookup::Oracle;
+use commonware_parallel::Rayon;
+use commonware_runtime::{Handle, Supervisor, buffer::paged::CacheRef, tokio::Context};
+use commonware_utils::{NZUsize, NonZeroDuration};
+use kestrel_ledger::{Genesis, NodeKey, Tip, ValidatorSet, engine::Commitment};
+use tokio::sync::watch;
+
+use super::adapter::Adapter;
+use crate::{
+    error::Error,
+    params::BUFFER,
+    roster::Roster,
+    signing::{
+        scheme::{AnyCertificate, Guarded},
+        watermarks::{Watermarks, journal_partition},
+    },
+    transport::{
+        channel::{Outlet, Tap},
+        demux::Demux,
+        members::Members,
+    },
+    voting::{
+        liveness::{self, Heartbeat},
+        review::Reviews,
+    },
+};
+
+/// The engine's three channels.
+#[derive(Default)]
+pub(crate) struct Demuxes {
+    pub votes: Demux,
+    pub certificates: Demux,
+    pub requests: Demux,
+}
+
+impl Demuxes {
+    /// Puts signs of life before the engine, as if they had come from the mesh.
+    fn show(&self, epoch: Epoch, signs: Vec<Heartbeat>) {
+        signs.into_iter().for_each(|(validator, sign)| self.votes.deliver(validator, epoch, sign));
+    }
+}
+
+pub(crate) struct Engines {
+    pub context: Context,
+    pub key: NodeKey,
+    pub genesis: Genesis,
+    /// The highest block that consensus has brought itself.
+    pub reached: Arc<AtomicU64>,
+    pub reviews: Arc<Reviews>,
+    pub me: PublicKey,
+    pub members: Members,
+    pub marks: Arc<Watermarks>,
+    pub demuxes: Arc<Demuxes>,
+    pub requests: Outlet,
+    pub blocker: Oracle<PublicKey>,
+    pub cache: CacheRef,
+    pub strategy: Rayon,
+}
+
+impl Engines {
+    pub async fn run(self, mut tips: watch::Receiver<Option<Tip>>) -> Result<Infallible, Error> {
+        let mut current: Option<Epoch> = None;
+        let mut engine: Option<Handle<()>> = None;
+        loop {
+            let tip = tips.borrow_and_update().clone();
+            let height = tip.as_ref().map_or(0, |tip| tip.block.height());
+            let epoch = Epoch::new(self.genesis.epochs().of(height + 1));
+            self.members.follow(&self.me, &self.genesis, tip.as_ref());
+            let leapt = tip.as_ref().is_some_and(|tip| self.take_in(tip));
+
+            if current < Some(epoch) {
+                current = Some(epoch);
+                if let Some(engine) = engine.take() {
+                    engine.abort();
+                    let _ = engine.await;
+                }
+                engine = self.begin(epoch, tip.as_ref()).await?;
+            } else if let Some(tip) = tip.filter(|_| leapt) {
+                // The running engine learns of the leap as it would from a peer.
+                let certificate = AnyCertificate::Finalization(tip.certificate.to_finalization());
+                self.demuxes.certificates.deliver(
+                    self.me.clone(),
+                    epoch,
+                    certificate.encode().into(),
+                );
+            }
+
+            let stopped = async {
+                match &mut engine {
+                    Some(engine) => drop(engine.await),
+                    None => pending().await,
+                }
+            };
+            tokio::select! {
+                () = stopped => return Err(Error::Stopped("the engine")),
+                changed = tips.changed() => changed.map_err(|_| Error::Stopped("the node's chain"))?,
+            }
+        }
+    }
+
+    /// Tells every part of a new tip. Returns whether consensus had to leap to get there.
+    fn take_in(&self, tip: &Tip) -> bool {
+        let Reviews { guard, progress, blocks, slow_start, .. } = &*self.reviews;
+        let round = tip.certificate.proposal.round;
+        let scheme = self.scheme(round.epoch(), &tip.set);
+        guard.observe_final(tip.block.header().context.round, scheme.participants());
+        progress.finalize(round);
+        self.reviews.certified(round, tip.certificate.proposal.payload);
+        let is_member = tip.next_set.index_of(&self.key.mesh_key()).is_some();
+        let leaps = is_member && tip.block.height() > self.reached.load(SeqCst);
+        if leaps {
+            blocks.leap_to(tip);
+            slow_start.lock().proposed(round, &tip.block, Instant::now());
+        }
+        leaps
+    }
+
+    fn scheme(&self, epoch: Epoch, set: &ValidatorSet) -> Guarded {
+        let Reviews { guard, schemes, .. } = &*self.reviews;
+        schemes.ensure(epoch, || Guarded::new(&self.genesis, set, &self.key, guard.clone()))
+    }
+
+    /// Starts the engine of `epoch`, if this node is one of its validators.
+    async fn begin(&self, epoch: Epoch, tip: Option<&Tip>) -> Result<Option<Handle<()>>, Error> {
+        let set = tip.map_or(self.genesis.validators(), |tip| &tip.next_set);
+        let roster = Roster::new(epoch, set.clone(), &self.key.mesh_key());
+        let scheme = self.scheme(epoch, set);
+        self.reviews.guard.begin_epoch(epoch);
+        self.reviews.progress.begin(&roster);
+        if roster.me().is_none() {
+            return Ok(None);
+        }
+        let floor = match tip.map(|tip| &tip.certificate) {
+            None => Floor::Genesis(self.reviews.blocks.origin()),
+            Some(last) if last.epoch() < epoch.get() => Floor::Genesis(last.proposal.payload),
+            Some(certificate) => Floor::Finalized(certificate.to_finalization()),
+        };
+        self.marks.mark(Round::new(epoch, View::zero())).await?;
+        let engine = self.start_engine(roster, scheme, floor);
+        if tip.is_some() {
+            self.reviews.blocks.prepare(epoch);
+        }
+        // The tip may not be on disk yet, so a crash can still take us back one epoch.
+        self.marks.forget_before(epoch.previous().unwrap_or(epoch)).await?;
+        Ok(Some(engine))
+    }
+
+    fn start_engine(
+        &self,
+        roster: Roster,
+        scheme: Guarded,
+        floor: Floor<Guarded, Commitment>,
+    ) -> Handle<()> {
+        let (epoch, timing) = (roster.epoch, self.reviews.timing);
+        let adapter = Adapter::new(roster.clone(), self.reviews.clone());
+        let proposer = adapter.proposer.clone();
+        let config = simplex::Config {
+            scheme,
+            elector: roster.clone(),
+            blocker: self.demuxes.certificates.purging(self.blocker.clone()),
+            automaton: adapter.clone(),
+            relay: adapter.clone(),
+            reporter: adapter,
+            track_historical_votes: false,
+            strategy: self.strategy.clone(),
+            partition: journal_partition(epoch),
+            mailbox_size: NZUsize!(256),
+            epoch,
+            floor,
+            replay_buffer: BUFFER,
+            write_buffer: BUFFER,
+            page_cache: self.cache.clone(),
+            leader_timeout: timing.leader(),
+            certification_timeout: timing.certification(),
+            timeout_retry: timing.retry(),
+            view_retention: ViewDelta::new(4),
+            skip: SkipPolicy::Enabled {
+                timeout: timing.silence(),
+                budget: SkipBudget::Participants,
+            },
+            fetch_timeout: NonZeroDuration::new_panic(timing.retry()),
+            fetch_retry_delay: timing.block / 20,
+            forward: ForwardPolicy::Disabled,
+        };
+
+        let (outbox, of) = (self.reviews.outbox.clone(), roster.clone());
+        let votes = Tap::new(move |vote| {
+            outbox.encoded_vote(&of, vote);
+            proposer.after_vote();
+        });
+        let (outbox, of, demuxes) =
+            (self.reviews.outbox.clone(), roster.clone(), self.demuxes.clone());
+        let certificates = Tap::new(move |certificate| {
+            demuxes.show(epoch, outbox.encoded_certificate(&of, certificate));
+        });
+        self.demuxes.show(epoch, liveness::inherited(&roster, &self.reviews.outbox.routes));
+        Engine::new(self.context.child("engine").with_attribute("epoch", epoch), config).start(
+            (votes, self.demuxes.votes.open(epoch)),
+            (certificates, self.demuxes.certificates.open(epoch)),
+            (self.requests.in_epoch(epoch), self.demuxes.requests.open(epoch)),
+        )
+    }
+}

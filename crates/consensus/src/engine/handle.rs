@@ -1,0 +1,169 @@
+//! Starts consensus on its own threads, and lets the node watch and stop it.
+
+use std::{
+    net::TcpListener,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    thread,
+    time::{Duration, Instant, SystemTime},
+};
+
+use commonware_runtime::{Runner as _, tokio as runtime};
+use kestrel_ledger::{Genesis, MeshKey, NodeKey, Tip};
+use tokio::sync::watch;
+use tracing::warn;
+
+use super::{clock, wiring};
+use crate::{
+    application::Application, config::Config, error::Error, event::Turn, host, status::Status,
+    transport::mesh,
+};
+
+/// Running consensus. It stops when the last clone is dropped.
+#[derive(Clone, Debug)]
+pub struct Handle {
+    status: Arc<Status>,
+    stop: watch::Sender<bool>,
+    failure: watch::Receiver<Option<Arc<Error>>>,
+}
+
+/// Starts consensus and returns at once. `tip` is `None` while the node knows only genesis: do not
+/// wait for a better one, since connecting to the validators takes time too.
+///
+/// # Panics
+///
+/// Outside a tokio runtime.
+pub fn spawn(
+    config: Config,
+    key: NodeKey,
+    genesis: Genesis,
+    tip: watch::Receiver<Option<Tip>>,
+    application: impl Application,
+) -> Result<Handle, Error> {
+    spawn_with(config, key, genesis, tip, application, Arc::new(|mesh, host, _| (mesh, host)))
+}
+
+pub(crate) fn spawn_with(
+    config: Config,
+    key: NodeKey,
+    genesis: Genesis,
+    tip: watch::Receiver<Option<Tip>>,
+    application: impl Application,
+    intercept: wiring::Intercept,
+) -> Result<Handle, Error> {
+    // The engine would panic on either of these, on another thread.
+    TcpListener::bind(config.listen).map_err(|error| Error::Listen(config.listen, error))?;
+    std::fs::create_dir_all(&config.directory).map_err(Error::Start)?;
+
+    let status = Arc::new(Status::default());
+    let (stop, stopping) = watch::channel(false);
+    let (report, failure) = watch::channel(None);
+    let host = host::on_current_runtime(application);
+    let mut setup =
+        wiring::Setup { config, key, genesis, tip, host, status: status.clone(), intercept };
+    let run = move || {
+        let error = loop {
+            let end = run_engine(setup.clone(), stopping.clone());
+            setup.status.voting.store(false, Relaxed);
+            match end {
+                End::Asked => break None,
+                End::Failed(error) => break Some(Arc::new(error)),
+                End::ClockSetBack(by) => warn!(?by, "the clock was set back; restarting consensus"),
+            }
+            // To the fence, the engine that just ended is an earlier process like any other.
+            setup.config.started = Instant::now();
+        };
+        report.send_replace(error);
+    };
+    thread::Builder::new().name("consensus".into()).spawn(run).map_err(Error::Start)?;
+    Ok(Handle { status, stop, failure })
+}
+
+/// Why one run of the engine ended.
+enum End {
+    Asked,
+    Failed(Error),
+    ClockSetBack(Duration),
+}
+
+/// Returns once every task of the engine has ended.
+fn run_engine(setup: wiring::Setup, mut stopping: watch::Receiver<bool>) -> End {
+    let settings = runtime::Config::new()
+        .with_storage_directory(&setup.config.directory)
+        .with_connect_timeout(mesh::CONNECT_TIMEOUT)
+        .with_read_write_timeout(mesh::SILENCE_TIMEOUT);
+    runtime::Runner::new(settings).start(|context| async move {
+        tokio::select! {
+            Err(error) = wiring::run(context, setup) => End::Failed(error),
+            by = clock::set_back(SystemTime::now) => End::ClockSetBack(by),
+            _ = stopping.wait_for(|stop| *stop) => End::Asked,
+        }
+    })
+}
+
+impl Handle {
+    /// Whether this node is a validator, reaches a quorum, and may sign any vote in this view.
+    pub fn voting(&self) -> bool {
+        self.status.voting.load(Relaxed)
+    }
+
+    /// Whether this node has only just started, and lets its turns to lead go by.
+    pub fn settling(&self) -> bool {
+        self.status.settling.load(Relaxed)
+    }
+
+    /// How many other validators, present or about to join, this node has a connection to.
+    pub fn connected(&self) -> usize {
+        self.status.connected.load(Relaxed)
+    }
+
+    /// Sets what this node tells the other validators: whether it has lately voted for a block.
+    pub fn set_signing(&self, is_signing: bool) {
+        self.status.signing.store(is_signing, Relaxed);
+    }
+
+    /// The validators that this node has a connection to, and whether each says that it is signing.
+    /// `None` in the first seconds, when some may not have connected or spoken yet.
+    pub fn peers_signing(&self) -> Option<Vec<(MeshKey, bool)>> {
+        self.status.peers_signing.lock().clone()
+    }
+
+    /// The most transfers that this node would now put in a block.
+    pub fn block_limit(&self) -> usize {
+        self.status.block_limit.load(Relaxed)
+    }
+
+    /// The view that this node is in, or `None` while it is not a validator.
+    pub fn turn(&self) -> watch::Receiver<Option<Turn>> {
+        self.status.turn.subscribe()
+    }
+
+    /// Whether the leader of a recent `turn` has proposed, and so has no more use for transfers.
+    pub fn proposed(&self, turn: Turn) -> bool {
+        self.status.proposed.lock().contains(&(turn.epoch, turn.view))
+    }
+
+    /// Bytes of messages sent to validators, without the transport's framing.
+    pub fn bytes_sent(&self) -> u64 {
+        self.status.bytes_sent.load(Relaxed)
+    }
+
+    /// Bytes of messages received from validators, without the transport's framing.
+    pub fn bytes_received(&self) -> u64 {
+        self.status.bytes_received.load(Relaxed)
+    }
+
+    /// Returns only if consensus has ended. A validator should then exit.
+    pub async fn failed(&self) -> Arc<Error> {
+        let mut failure = self.failure.clone();
+        while failure.changed().await.is_ok() {}
+        let error = failure.borrow().clone();
+        error.unwrap_or_else(|| Arc::new(Error::Stopped("its thread")))
+    }
+
+    /// Stops consensus, and waits until it has let go of its port and its files. Nothing is
+    /// flushed: all that matters is already on disk.
+    pub async fn stop(&self) {
+        self.stop.send_replace(true);
+        self.failed().await;
+    }
+}

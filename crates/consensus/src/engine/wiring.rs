@@ -1,0 +1,201 @@
+//! Puts the parts of consensus together, and runs them until one fails.
+
+use std::{convert::Infallible, num::NonZeroUsize, sync::Arc, time::Instant};
+
+use commonware_codec::Read;
+use commonware_consensus::types::{Epoch, Round};
+use commonware_cryptography::Signer;
+use commonware_runtime::{
+    IoBuf, Strategizer, Supervisor,
+    buffer::paged::{CacheRef, page_size},
+    tokio::Context,
+};
+use commonware_utils::NZUsize;
+use kestrel_ledger::{Block, Genesis, NodeKey, Tip};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::epochs::{Demuxes, Engines};
+use crate::{
+    blocks::{
+        relay::Relay,
+        start::{Parts, start},
+    },
+    config::Config,
+    error::Error,
+    hints::Hints,
+    host::Host,
+    pacing::{block_size::BlockSize, schedule::Schedule, slow_start::SlowStart},
+    params::Timing,
+    progress::Progress,
+    signing::{damage, guard::Guard, prober::Prober, scheme::Schemes, watermarks::Watermarks},
+    status::Status,
+    transport::{
+        members::Members,
+        mesh::{self, Mesh},
+        routes::Routes,
+    },
+    voting::{
+        certified::Certified,
+        liveness::{NOTARIZE, NULLIFY},
+        outbox::Outbox,
+        review::Reviews,
+    },
+};
+
+#[derive(Clone)]
+pub(crate) struct Setup {
+    pub config: Config,
+    pub key: NodeKey,
+    pub genesis: Genesis,
+    pub tip: watch::Receiver<Option<Tip>>,
+    pub host: Arc<dyn Host>,
+    pub status: Arc<Status>,
+    pub intercept: Intercept,
+}
+
+/// Wraps both sides of a validator at each start: its connections and its application. An honest
+/// validator leaves them as they are.
+pub(crate) type Intercept =
+    Arc<dyn Fn(Mesh, Arc<dyn Host>, &Arc<Progress>) -> (Mesh, Arc<dyn Host>) + Send + Sync>;
+
+pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Error> {
+    let Setup { config, key, genesis, tip, host, status, intercept } = setup;
+    let me = key.mesh().public_key();
+    let marks = Arc::new(Watermarks::new(context.child("marks")));
+    let is_blank = marks.is_blank().await?;
+    damage::set_aside(&config.directory, &marks).await?;
+    let guard = Arc::new(Guard::new(me.clone(), marks.highest().await?, is_blank));
+    let progress = Arc::new(Progress::new(status.clone()));
+    let (members, schemes) = (Members::default(), Schemes::default());
+    let cache = CacheRef::new(page_size(4096), NZUsize!(256));
+    let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    let strategy = context.strategy(cores.min(NZUsize!(2)));
+
+    let mesh =
+        mesh::start(context.child("mesh"), &config, &key, &genesis, members.clone(), &status);
+    let (mesh, host) = intercept(mesh, host, &progress);
+    let timing = Timing { block: config.block_time };
+    let routes = Arc::new(Routes::new(mesh.connected.clone(), config.direct_up_to, timing));
+    routes.started(me.clone(), config.started);
+    let relay =
+        Arc::new(Relay::new(mesh.pieces.0, routes.clone(), progress.clone(), timing.pieces()));
+    let hints =
+        Arc::new(Hints::new(mesh.hints.0, routes.clone(), progress.clone(), key.clone(), &genesis));
+    let hinted = hints.clone().listen(mesh.hints.1, host.clone(), mesh.blocker.clone());
+    let outbox = Arc::new(Outbox {
+        votes: mesh.votes.0,
+        certificates: mesh.certificates.0.clone(),
+        connected: mesh.connected.clone(),
+        guard: guard.clone(),
+        host: host.clone(),
+        timing,
+        routes: routes.clone(),
+        sent: Mutex::default(),
+    });
+    let prober = Prober {
+        started: config.started,
+        is_blank,
+        guard: guard.clone(),
+        marks: marks.clone(),
+        progress: progress.clone(),
+        routes,
+        certificates: mesh.certificates.0,
+        connected: mesh.connected,
+        status: status.clone(),
+    };
+    let demuxes = Arc::new(Demuxes::default());
+    let slow_start = Arc::new(Mutex::new(SlowStart::new(timing, config.started)));
+    members.follow(&me, &genesis, tip.borrow().as_ref());
+
+    let catch_up = {
+        let (host, guard, tip) = (host.clone(), guard.clone(), tip.clone());
+        let epochs = genesis.epochs();
+        async move {
+            host.caught_up().await;
+            let tip = tip.borrow().clone();
+            let epoch = Epoch::new(epochs.of(tip.as_ref().map_or(0, Tip::height) + 1));
+            let established = tip.filter(|tip| tip.set == tip.next_set);
+            guard.catch_up(
+                epoch,
+                established.map(|tip| tip.set.participants().into_keys()).as_ref(),
+            );
+            std::future::pending().await
+        }
+    };
+
+    // The mesh is connecting while this opens the disk.
+    let chain = async {
+        let parts = Parts {
+            me: me.clone(),
+            genesis: genesis.clone(),
+            schemes: schemes.clone(),
+            members: members.clone(),
+            blocker: mesh.blocker.clone(),
+            relay: relay.clone(),
+            requests: mesh.block_requests,
+            cache: cache.clone(),
+            strategy: strategy.clone(),
+        };
+        let started = start(context.child("blocks"), parts).await?;
+        let reviews = Arc::new(Reviews {
+            host: host.clone(),
+            blocks: started.blocks,
+            guard,
+            schemes,
+            outbox: outbox.clone(),
+            hints,
+            progress: progress.clone(),
+            schedule: Mutex::new(Schedule::new(config.block_time)),
+            block_size: Mutex::new(BlockSize::new(timing)),
+            slow_start: slow_start.clone(),
+            status: status.clone(),
+            epochs: genesis.epochs(),
+            timing,
+            open: Mutex::default(),
+            certified: Certified::default(),
+        });
+        let engines = Engines {
+            context: context.child("epochs"),
+            key,
+            genesis,
+            reached: started.delivery.reached.clone(),
+            reviews: reviews.clone(),
+            me,
+            members,
+            marks,
+            demuxes: demuxes.clone(),
+            requests: mesh.certificate_requests.0,
+            blocker: mesh.blocker,
+            cache,
+            strategy,
+        };
+        let hand_over = async |block: Arc<Block>, certificate| {
+            reviews.let_finish(block.digest()).await;
+            host.finalized(block, certificate).await;
+        };
+        tokio::select! {
+            failed = started.task => failed,
+            failed = started.delivery.run(hand_over) => failed,
+            failed = engines.run(tip) => failed,
+        }
+    };
+    // The engine drops the votes that come after a certificate, and these two want just those.
+    let notice =
+        |peer: &_, vote: &IoBuf| match <(u8, Round)>::read_cfg(&mut vote.clone(), &((), ())) {
+            Ok((NOTARIZE, round)) => slow_start.lock().voted(round, Instant::now()),
+            Ok((NULLIFY, round)) => outbox.help_straggler(&progress, peer, round),
+            _ => {}
+        };
+    tokio::select! {
+        failed = mesh.task => failed,
+        failed = demuxes.votes.run(mesh.votes.1, notice) => failed,
+        failed = demuxes.certificates.run(mesh.certificates.1, |_, _| {}) => failed,
+        failed = demuxes.requests.run(mesh.certificate_requests.1, |_, _| {}) => failed,
+        failed = relay.listen(mesh.pieces.1) => failed,
+        failed = hinted => failed,
+        failed = prober.run(mesh.probes) => failed,
+        failed = chain => failed,
+        never = catch_up => never,
+    }
+}

@@ -1,0 +1,139 @@
+//! When the next block is due. No I/O.
+//!
+//! Each validator keeps its own schedule, one block time a height, from when it first saw each
+//! block. No clock is compared with another's. A late block leaves the schedule where it was, so
+//! the leaders after it propose early until the time is made up.
+
+use std::time::{Duration, Instant};
+
+/// At most this many block times are made up. Anything longer was an outage.
+const MAX_DEBT: u32 = 8;
+/// While time is made up, blocks are still this share of a block time apart, which leaves a
+/// validator that fetches its state enough time to keep step.
+const MIN_GAP: f64 = 0.7;
+/// The share of a block time set aside for coding and syncing a block, until this validator has led.
+const FIRST_SEALING: f64 = 0.05;
+/// The share of a block time after which a block is due whose parent's time is not known.
+const AFTER_UNSEEN: f64 = 0.45;
+
+#[derive(Debug)]
+pub(crate) struct Schedule {
+    block_time: Duration,
+    newest: Option<Sighting>,
+    /// How long this validator took to execute the last three blocks.
+    executions: [Duration; 3],
+    /// The mean time to code and sync a block of its own, in which the last counts for half.
+    sealing: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Sighting {
+    height: u64,
+    at: Instant,
+    /// How far behind the schedule this block was.
+    late: Duration,
+}
+
+impl Schedule {
+    pub fn new(block_time: Duration) -> Self {
+        let sealing = block_time.mul_f64(FIRST_SEALING);
+        Self { block_time, newest: None, executions: Default::default(), sealing }
+    }
+
+    /// Records when a proposal at `height` was first seen.
+    pub fn saw(&mut self, height: u64, at: Instant) {
+        let late = match self.newest {
+            Some(last) if height < last.height => return,
+            Some(last) => {
+                let heights = u32::try_from(height - last.height).unwrap_or(u32::MAX);
+                let taken = last.late + at.saturating_duration_since(last.at);
+                taken.saturating_sub(self.block_time.saturating_mul(heights))
+            }
+            None => Duration::ZERO,
+        };
+        self.newest = Some(Sighting { height, at, late: late.min(self.block_time * MAX_DEBT) });
+    }
+
+    /// When the child of the block at `parent` should be proposed.
+    pub fn due(&self, parent: u64, now: Instant) -> Instant {
+        match self.newest {
+            Some(last) if last.height == parent => {
+                let gap = self.block_time.saturating_sub(last.late);
+                now.max(last.at + gap.max(self.block_time.mul_f64(MIN_GAP)))
+            }
+            // A proposal at this height has failed, so its time has passed.
+            Some(last) if last.height > parent => now,
+            // The parent became final before it could be executed here, so it is a little old.
+            _ => now + self.block_time.mul_f64(AFTER_UNSEEN),
+        }
+    }
+
+    /// How long before its time a block's transfers should be chosen.
+    ///
+    /// To build a block is to execute it. A validator leads seldom, so it goes by the others' blocks.
+    ///
+    /// There is no margin. An early block makes its payers wait and leaves less time for reading, and
+    /// a late one is made up for by the next.
+    pub fn head_start(&self) -> Duration {
+        let mut executions = self.executions;
+        executions.sort_unstable();
+        (executions[1] + self.sealing).min(self.block_time / 2)
+    }
+
+    /// Records how long another leader's block took to execute.
+    pub fn executed_in(&mut self, took: Duration) {
+        self.executions = [took, self.executions[0], self.executions[1]];
+    }
+
+    /// Records how long this validator's own block took to code and sync.
+    pub fn sealed_in(&mut self, took: Duration) {
+        self.sealing = (self.sealing + took.min(self.block_time / 2)) / 2;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// The time of each block, when the leader of `height` is `delay(height)` late.
+    fn run(blocks: u64, delay: impl Fn(u64) -> Duration) -> Vec<Duration> {
+        let (start, mut pace) = (Instant::now(), Schedule::new(SECOND));
+        let mut now = start;
+        pace.saw(0, now);
+        let propose = |height| {
+            now = pace.due(height - 1, now) + delay(height);
+            pace.saw(height, now);
+            now - start
+        };
+        (1..=blocks).map(propose).collect()
+    }
+
+    #[test]
+    fn a_delay_on_every_block_does_not_add_up() {
+        let times = run(100, |_| SECOND / 10);
+        assert_eq!(times[99], 100 * SECOND + SECOND / 10);
+    }
+
+    #[test]
+    fn lost_time_is_made_up_without_a_burst() {
+        let times = run(30, |height| if height == 5 { 3 * SECOND } else { Duration::ZERO });
+        assert_eq!(times[29], 30 * SECOND);
+        assert!(times.windows(2).all(|pair| pair[1] - pair[0] >= SECOND.mul_f64(MIN_GAP)));
+    }
+
+    #[test]
+    fn neither_an_empty_block_nor_a_slow_one_says_how_long_building_takes() {
+        let mut pace = Schedule::new(SECOND);
+        [1, 50, 900].into_iter().for_each(|ms| pace.executed_in(Duration::from_millis(ms)));
+        pace.sealed_in(Duration::from_millis(10));
+        assert_eq!(pace.head_start(), Duration::from_millis(80));
+    }
+
+    #[test]
+    fn an_outage_is_not_made_up() {
+        let times = run(100, |height| if height == 5 { 600 * SECOND } else { Duration::ZERO });
+        assert_eq!(times[99], (700 - MAX_DEBT) * SECOND);
+    }
+}

@@ -1,0 +1,74 @@
+//! The evidence that a vote for a block needs. Each type has one constructor, which does the checking.
+
+use std::future::pending;
+
+use commonware_consensus::{
+    marshal::{coding::Coding, core::Mailbox},
+    types::Round,
+};
+use commonware_cryptography::{Committable, Sha256, certificate::Scheme, ed25519::PublicKey};
+use kestrel_ledger::{
+    Block, Header, Transition,
+    engine::{self, Commitment},
+};
+
+use crate::{coding::Coded, event::Voted};
+
+/// A block that was proposed in a round and has reached this node's disk.
+pub(crate) struct Synced {
+    round: Round,
+    block: Coded,
+}
+
+impl Synced {
+    /// Has the engine's block store write and sync `block`.
+    pub async fn store<S: Scheme>(
+        marshal: &Mailbox<S, Coding<Block, engine::Coding, Sha256, PublicKey>>,
+        round: Round,
+        block: Coded,
+    ) -> Self {
+        if !marshal.verified(round, block.clone()).await {
+            // Marshal has stopped, and all of consensus ends with it.
+            return pending().await;
+        }
+        Self { round, block }
+    }
+}
+
+/// A proposed block that is on this node's disk, and whose state root this node has computed.
+#[derive(Debug)]
+pub(crate) struct Executed {
+    round: Round,
+    commitment: Commitment,
+    voted: Voted,
+}
+
+impl Executed {
+    /// Fails unless `computed` leads from the block's `parent` to the block.
+    pub fn new(synced: &Synced, parent: &Header, computed: Transition) -> Option<Self> {
+        let (block, state_root) = (synced.block.inner(), computed.root());
+        let is_child = block.header().parent == parent.digest();
+        (is_child && computed.confirms(parent, block.header())).then(|| Self {
+            round: synced.round,
+            commitment: synced.block.commitment(),
+            voted: Voted { height: block.height(), block: block.digest(), state_root },
+        })
+    }
+
+    #[cfg(test)]
+    pub fn assumed(round: Round, commitment: Commitment, voted: Voted) -> Self {
+        Self { round, commitment, voted }
+    }
+
+    pub fn round(&self) -> Round {
+        self.round
+    }
+
+    pub fn commitment(&self) -> Commitment {
+        self.commitment
+    }
+
+    pub fn voted(&self) -> Voted {
+        self.voted
+    }
+}

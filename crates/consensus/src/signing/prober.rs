@@ -1,0 +1,191 @@
+//! Asks the other validators what they had signed when this process started, and answers them.
+//!
+//! Each validator is asked as soon as it is connected, and again until it answers. While this node
+//! is stuck in a view where it may not sign, it keeps asking who else has timed out there. It also
+//! spreads the certificate that let it into that view, since the engine does so only along with a
+//! vote, and validators that lack it would never join the timeout.
+//!
+//! The same tick tells the node whether it is voting, since that follows from the answers.
+
+use std::{
+    collections::HashMap,
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use commonware_codec::{DecodeExt, Encode};
+use commonware_consensus::types::Round;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{Receiver, Recipients, Sender};
+use commonware_runtime::IoBuf;
+use kestrel_safety::{Claim, Permission};
+use tokio::time::{MissedTickBehavior, interval};
+
+use super::{guard::Guard, watermarks::Watermarks};
+use crate::{
+    error::Error,
+    progress::Progress,
+    roster::Roster,
+    status::Status,
+    transport::{
+        Connected,
+        channel::{Inlet, Outlet},
+        routes::Routes,
+    },
+};
+
+const TICK: Duration = Duration::from_millis(50);
+const ASK_AGAIN: Duration = Duration::from_millis(400);
+/// Our age is understated by this share, in case the other's clock runs slower than ours.
+const CLOCK_RATE_MARGIN: f64 = 0.05;
+
+/// The nonce names the asking process, so that no answer to an earlier one is taken for fresh. Both
+/// messages carry the sender's age, so that of two validators each knows whether the other is new.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Message {
+    Ask { nonce: u128, age_ms: u64 },
+    Answer { nonce: u128, age_ms: u64, claim: Claim },
+}
+
+impl Message {
+    pub fn encode(self) -> IoBuf {
+        match self {
+            Self::Ask { nonce, age_ms } => (0u8, nonce, age_ms).encode(),
+            Self::Answer { nonce, age_ms, claim } => {
+                (1u8, nonce, age_ms, claim.signed, claim.ever_signed, claim.timed_out).encode()
+            }
+        }
+        .into()
+    }
+
+    pub fn decode(bytes: IoBuf) -> Option<Self> {
+        match bytes.as_ref().first()? {
+            0 => {
+                let (_, nonce, age_ms) = <(u8, u128, u64)>::decode(bytes).ok()?;
+                Some(Self::Ask { nonce, age_ms })
+            }
+            1 => {
+                let (_, nonce, age_ms, signed, ever_signed, timed_out) =
+                    <(u8, u128, u64, Round, Option<Round>, Round)>::decode(bytes).ok()?;
+                Some(Self::Answer {
+                    nonce,
+                    age_ms,
+                    claim: Claim { signed, ever_signed, timed_out },
+                })
+            }
+            _ => None,
+        }
+    }
+}
+
+pub(crate) struct Prober {
+    pub started: Instant,
+    /// Whether the disk was blank at the start.
+    pub is_blank: bool,
+    pub guard: Arc<Guard>,
+    pub marks: Arc<Watermarks>,
+    pub progress: Arc<Progress>,
+    pub routes: Arc<Routes>,
+    pub certificates: Outlet,
+    pub connected: Connected,
+    pub status: Arc<Status>,
+}
+
+impl Prober {
+    pub async fn run(self, (outlet, inlet): (Outlet, Inlet)) -> Result<Infallible, Error> {
+        let nonce = rand::random();
+        tokio::select! {
+            failed = self.listen(nonce, outlet.clone(), inlet) => failed,
+            failed = self.ask(nonce, outlet) => failed,
+        }
+    }
+
+    async fn listen(
+        &self,
+        ours: u128,
+        mut outlet: Outlet,
+        mut inlet: Inlet,
+    ) -> Result<Infallible, Error> {
+        while let Ok((peer, bytes)) = inlet.recv().await {
+            match Message::decode(bytes) {
+                Some(Message::Ask { nonce, age_ms }) => {
+                    let claim = self.guard.claim(Duration::from_millis(age_ms));
+                    self.record_age(&peer, age_ms);
+                    let age_ms = self.started.elapsed().as_millis() as u64;
+                    outlet.send(
+                        Recipients::One(peer),
+                        Message::Answer { nonce, age_ms, claim }.encode(),
+                        true,
+                    );
+                }
+                Some(Message::Answer { nonce, age_ms, claim }) if nonce == ours => {
+                    self.record_age(&peer, age_ms);
+                    self.guard.hear(peer, claim);
+                }
+                _ => {}
+            }
+        }
+        Err(Error::Stopped("the mesh"))
+    }
+
+    fn record_age(&self, peer: &PublicKey, age_ms: u64) {
+        if let Some(started) = Instant::now().checked_sub(Duration::from_millis(age_ms)) {
+            self.routes.started(peer.clone(), started);
+        }
+    }
+
+    async fn ask(&self, nonce: u128, mut outlet: Outlet) -> Result<Infallible, Error> {
+        let mut asked: HashMap<PublicKey, Instant> = HashMap::new();
+        let (mut next_spread, mut is_marked_blank) = (Instant::now(), self.is_blank);
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            ticks.tick().await;
+            if is_marked_blank && !self.guard.is_blank() {
+                self.marks.clear_blank().await?;
+                is_marked_blank = false;
+            }
+            let connected = self.connected.borrow().clone();
+            self.status.connected.store(connected.len(), Relaxed);
+            let Some((roster, round)) = self.progress.current() else {
+                self.status.voting.store(false, Relaxed);
+                continue;
+            };
+            let now = Instant::now();
+            let permission = self.guard.permission(round, roster.voters());
+            self.publish_status(&roster, permission, connected.len());
+
+            asked.retain(|_, at| now - *at < ASK_AGAIN);
+            let peers: Vec<_> = (connected.iter())
+                .filter(|peer| self.guard.wants_answer(peer, round) && !asked.contains_key(peer))
+                .cloned()
+                .collect();
+            if !peers.is_empty() {
+                asked.extend(peers.iter().map(|peer| (peer.clone(), now)));
+                let age = (now - self.started).mul_f64(1.0 - CLOCK_RATE_MARGIN);
+                let ask = Message::Ask { nonce, age_ms: age.as_millis() as u64 };
+                outlet.send(Recipients::Some(peers), ask.encode(), true);
+            }
+
+            if !self.guard.is_stuck(round) {
+                continue;
+            }
+            if permission.admits_nullify() {
+                self.marks.mark(round).await?;
+                self.guard.marked(round);
+            } else if let Some(entry) = self.progress.entry().filter(|_| now >= next_spread) {
+                next_spread = now + ASK_AGAIN;
+                self.certificates.in_epoch(round.epoch()).send(self.routes.gossip(), entry, true);
+            }
+        }
+    }
+
+    fn publish_status(&self, roster: &Roster, permission: Permission, peers: usize) {
+        let is_member = roster.me().is_some();
+        let reaches_quorum = peers + 1 >= roster.set.quorum();
+        let voting = is_member && reaches_quorum && permission == Permission::Everything;
+        self.status.voting.store(voting, Relaxed);
+        self.status.settling.store(self.routes.is_settling(roster), Relaxed);
+    }
+}

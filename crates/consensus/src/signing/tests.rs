@@ -1,0 +1,205 @@
+use std::{sync::Arc, time::Duration};
+
+use commonware_codec::{Decode, Encode};
+use commonware_consensus::{
+    simplex::types::{Finalize, Notarize, Nullify},
+    types::{Epoch, Round, View},
+};
+use commonware_cryptography::{
+    Signer,
+    certificate::{Scheme, Verifier},
+};
+use commonware_parallel::Sequential;
+use kestrel_ledger::{
+    engine::{Commitment, Proposal},
+    testing::{Committee, node_key},
+};
+use kestrel_safety::Claim;
+use kestrel_trie::Hash;
+
+use super::{
+    evidence::Executed,
+    guard::{Guard, ROUNDS_KEPT},
+    scheme::Guarded,
+};
+use crate::event::Voted;
+
+fn round(view: u64) -> Round {
+    Round::new(Epoch::zero(), View::new(view))
+}
+
+struct Bench {
+    guard: Arc<Guard>,
+    scheme: Guarded,
+    /// Two different blocks.
+    blocks: [Commitment; 2],
+}
+
+impl Bench {
+    fn new() -> Self {
+        let mut committee = Committee::new(4, 100, Hash([0; 32]));
+        let guard = Arc::new(Guard::new(node_key(0).mesh().public_key(), Round::zero(), false));
+        guard.catch_up(Epoch::zero(), None);
+        let scheme =
+            Guarded::new(committee.genesis(), committee.set(), &node_key(0), guard.clone());
+        let blocks = [(); 2].map(|()| committee.step().certificate.proposal.payload);
+        Self { guard, scheme, blocks }
+    }
+
+    /// The other three have signed up to this view.
+    fn fenced_at(self, view: u64) -> Self {
+        let (me, signed) = (node_key(0).mesh().public_key(), round(view));
+        let claim = Claim { signed, ever_signed: Some(signed), timed_out: Round::zero() };
+        for peer in self.scheme.participants().iter().filter(|peer| **peer != me) {
+            self.guard.hear(peer.clone(), claim);
+        }
+        self
+    }
+
+    fn execute(&self, view: u64, block: usize) {
+        let commitment = self.blocks[block];
+        let voted =
+            Voted { height: 1, block: commitment.block().into(), state_root: Hash([0; 32]) };
+        self.guard.admit(Executed::assumed(round(view), commitment, voted));
+    }
+
+    /// Whether a `notarize` and a `finalize` are signed.
+    fn signs(&self, view: u64, block: usize) -> [bool; 2] {
+        let proposal = Proposal::new(round(view), View::zero(), self.blocks[block]);
+        let notarize = Notarize::sign(&self.scheme, proposal.clone());
+        [notarize.is_some(), Finalize::sign(&self.scheme, proposal).is_some()]
+    }
+
+    fn nullifies(&self, view: u64) -> bool {
+        Nullify::sign::<Commitment>(&self.scheme, round(view)).is_some()
+    }
+}
+
+#[test]
+fn only_the_executed_block_is_signed_and_only_in_its_round() {
+    let bench = Bench::new().fenced_at(0);
+    assert_eq!(bench.signs(5, 0), [false; 2]);
+    bench.execute(5, 0);
+    assert_eq!([bench.signs(5, 1), bench.signs(6, 0)], [[false; 2]; 2]);
+    assert_eq!(bench.signs(5, 0), [true; 2]);
+}
+
+#[test]
+fn a_second_block_in_a_round_gets_no_notarize_even_once_the_round_is_forgotten() {
+    let bench = Bench::new().fenced_at(0);
+    (0..2).for_each(|block| bench.execute(5, block));
+    assert!(bench.signs(5, 0)[0] && !bench.signs(5, 1)[0]);
+    (6..200).for_each(|view| bench.execute(view, 0));
+    bench.execute(5, 1);
+    assert_eq!(bench.signs(5, 1), [false; 2]);
+}
+
+#[test]
+fn executing_a_block_does_not_lift_the_fence() {
+    let bench = Bench::new().fenced_at(7);
+    (7..=9).for_each(|view| bench.execute(view, 0));
+    assert_eq!([7, 8, 9].map(|view| bench.signs(view, 0)), [[false; 2], [false; 2], [true; 2]]);
+    assert_eq!([7, 8].map(|view| bench.nullifies(view)), [false, true]);
+}
+
+#[test]
+fn a_nullify_that_the_engine_would_not_journal_waits_for_a_mark() {
+    let bench = Bench::new();
+    assert!(!bench.nullifies(8));
+    let bench = bench.fenced_at(7);
+    assert!(!bench.nullifies(8) && bench.guard.is_stuck(round(8)));
+    bench.guard.marked(round(8));
+    assert!(bench.nullifies(8));
+    let Claim { signed, timed_out, .. } = bench.guard.claim(Duration::ZERO);
+    assert_eq!([signed, timed_out], [round(8); 2]);
+}
+
+#[test]
+fn a_validator_that_missed_an_epochs_last_views_does_not_vouch_for_that_epoch() {
+    let bench = Bench::new();
+    bench.guard.begin_epoch(Epoch::new(1));
+    assert!(bench.guard.claim(Duration::ZERO).signed > round(u64::MAX));
+}
+
+#[test]
+fn one_block_is_not_notarized_on_two_parents() {
+    let bench = Bench::new().fenced_at(0);
+    bench.execute(5, 0);
+    let signed = [3, 4].map(|parent| {
+        let proposal = Proposal::new(round(5), View::new(parent), bench.blocks[0]);
+        Notarize::sign(&bench.scheme, proposal).is_some()
+    });
+    assert_eq!(signed, [true, false]);
+}
+
+#[test]
+fn a_timeout_behind_the_fence_is_not_vouched_for_after_recovering() {
+    let bench = Bench::new().fenced_at(7);
+    assert!(!bench.nullifies(5));
+    assert_eq!(bench.guard.claim(Duration::ZERO).timed_out, round(5));
+    bench.execute(9, 0);
+    assert_eq!(bench.signs(9, 0), [true; 2]);
+    assert_eq!(bench.guard.claim(Duration::ZERO).timed_out, Round::zero());
+}
+
+#[test]
+fn it_remembers_what_it_voted_for_in_the_newest_rounds() {
+    let (bench, last) = (Bench::new().fenced_at(0), 5 + ROUNDS_KEPT as u64);
+    (5..last).for_each(|view| bench.execute(view, 0));
+    assert!(!bench.guard.has_notarized(round(5)));
+    assert_eq!(bench.signs(5, 0), [true; 2]);
+    assert!(bench.guard.has_notarized(round(5)));
+    let voted = |block: usize| bench.guard.voted(round(5), &bench.blocks[block]).is_some();
+    assert!(voted(0) && !voted(1));
+
+    bench.execute(last, 0);
+    assert!(!voted(0));
+}
+
+#[test]
+fn it_asks_again_whoever_has_not_answered_and_everyone_while_it_is_stuck() {
+    let (bench, peer) = (Bench::new(), node_key(1).mesh().public_key());
+    assert!(bench.guard.wants_answer(&peer, round(7)));
+    let bench = bench.fenced_at(7);
+    assert!(!bench.guard.wants_answer(&peer, round(7)) && !bench.guard.is_stuck(round(7)));
+    assert!(!bench.nullifies(7));
+    bench.guard.marked(round(6));
+    assert!(bench.guard.wants_answer(&peer, round(7)));
+
+    // A block above the high water clears the next epoch, in which nobody need be asked.
+    let (next, stranger) =
+        (Round::new(Epoch::new(1), View::new(1)), node_key(9).mesh().public_key());
+    assert!(bench.guard.wants_answer(&stranger, next));
+    bench.guard.observe_final(round(9), bench.scheme.participants());
+    assert!(!bench.guard.wants_answer(&stranger, next));
+}
+
+#[test]
+fn it_is_blank_only_on_an_empty_disk() {
+    let is_blank = |blank| Guard::new(node_key(0).mesh().public_key(), round(0), blank).is_blank();
+    assert_eq!([true, false].map(is_blank), [true, false]);
+}
+
+#[test]
+fn a_vote_or_a_certificate_holds_only_for_what_was_signed() {
+    let (bench, rng) = (Bench::new().fenced_at(0), &mut rand::rng());
+    let mut vote = Nullify::sign::<Commitment>(&bench.scheme, round(5)).unwrap();
+    assert_eq!(bench.scheme.me().map(|me| me.index()), Some(vote.attestation.signer));
+    assert!(vote.verify::<_, Commitment>(rng, &bench.scheme, &Sequential));
+    vote.round = round(6);
+    assert!(!vote.verify::<_, Commitment>(rng, &bench.scheme, &Sequential));
+
+    let certificate = Committee::new(4, 100, Hash([0; 32])).step().certificate;
+    let mut finalization = certificate.to_finalization::<Guarded>();
+    assert!(finalization.verify(rng, &bench.scheme, &Sequential));
+    let encoded = finalization.certificate.encode();
+    assert!(encoded.len() <= Guarded::max_certificate_size(4));
+    for most in
+        [bench.scheme.certificate_codec_config(), Guarded::certificate_codec_config_unbounded()]
+    {
+        let decoded = Decode::decode_cfg(encoded.clone(), &most);
+        assert_eq!(decoded.ok().as_ref(), Some(&finalization.certificate));
+    }
+    finalization.proposal.payload = bench.blocks[1];
+    assert!(!finalization.verify(rng, &bench.scheme, &Sequential));
+}

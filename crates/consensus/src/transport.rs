@@ -1,0 +1,29 @@
+//! The connections between validators, and whom to send to.
+//!
+//! `mesh` starts one authenticated connection to each of the `members`, which carries several
+//! `channel`s. `dialing` makes those connections, `links` and `keepalive` watch them, and `gate`
+//! bounds what a peer may cost. `demux` sorts a channel's messages by epoch. In a large set `routes`
+//! draws the few validators that do a job for all, and passes over the `newcomers`.
+
+mod backlog;
+pub(crate) mod channel;
+pub(crate) mod demux;
+mod dialing;
+#[cfg(feature = "adversary")]
+pub(crate) mod divert;
+mod gate;
+mod keepalive;
+mod links;
+mod lobby;
+pub(crate) mod members;
+pub(crate) mod mesh;
+mod newcomers;
+pub(crate) mod routes;
+
+use std::sync::Arc;
+
+use commonware_cryptography::ed25519::PublicKey;
+use tokio::sync::watch;
+
+/// The peers that are connected now, in order.
+pub(crate) type Connected = watch::Receiver<Arc<[PublicKey]>>;

@@ -1,0 +1,139 @@
+//! When to ask whether a peer is still there, and when to hang up on it. No I/O.
+//!
+//! Any message is a sign of life, so only a quiet connection is ever asked. The more connections a
+//! node has, the longer each may be quiet, which keeps down the cost of asking. Peers need not agree
+//! on that time.
+//!
+//! Questions and answers also say whether their sender is signing, so that costs no message of its own
+//! unless it changes or the connection is never quiet.
+
+use std::time::{Duration, Instant};
+
+const QUIET_PER_PEER: Duration = Duration::from_millis(25);
+const LEAST_QUIET: Duration = Duration::from_secs(2);
+pub(super) const MOST_QUIET: Duration = Duration::from_secs(8);
+/// The side with the higher key waits this much longer, so that one question serves both.
+const DEFERENCE: Duration = Duration::from_millis(750);
+/// Anyone can cast doubt on a connection, so that counts only after it has been quiet for this long.
+const QUIET_IN_DOUBT: Duration = Duration::from_millis(250);
+pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A connection that is never quiet repeats this node's standing so often, in case it was dropped.
+const REPEAT: Duration = MOST_QUIET.saturating_mul(2);
+
+/// What is known of one connection.
+#[derive(Debug)]
+pub(super) struct Keepalive {
+    defers: bool,
+    opened: Instant,
+    heard: Instant,
+    in_doubt: bool,
+    asked: Option<Instant>,
+    /// Whether this node last said that it is signing, and when.
+    told: Option<(bool, Instant)>,
+    /// Whether the peer last said that it is signing.
+    pub peer_signs: bool,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Action {
+    Ask,
+    /// Send an answer that nobody asked for.
+    Tell,
+    HangUp,
+}
+
+/// How long each of so many connections may be quiet.
+fn usual_quiet(connections: usize) -> Duration {
+    (QUIET_PER_PEER * connections as u32).clamp(LEAST_QUIET, MOST_QUIET)
+}
+
+/// How long after its start a node has connected to those who are there, and heard from each.
+pub(super) fn settling_time(connections: usize) -> Duration {
+    2 * usual_quiet(connections) + DEFERENCE
+}
+
+impl Keepalive {
+    pub fn new(defers: bool, now: Instant) -> Self {
+        Self {
+            defers,
+            opened: now,
+            heard: now,
+            in_doubt: false,
+            asked: None,
+            told: None,
+            peer_signs: false,
+        }
+    }
+
+    pub fn heard(&mut self, now: Instant) {
+        (self.heard, self.in_doubt, self.asked) = (now, false, None);
+    }
+
+    pub fn told(&mut self, signing: bool, now: Instant) {
+        self.told = Some((signing, now));
+    }
+
+    /// Someone is connecting in this peer's name, so it may have restarted without a goodbye.
+    pub fn doubt(&mut self) {
+        self.in_doubt = true;
+    }
+
+    pub fn poll(&mut self, connections: usize, signing: bool, now: Instant) -> Option<Action> {
+        if let Some(asked) = self.asked {
+            return (now - asked >= ANSWER_TIMEOUT).then_some(Action::HangUp);
+        }
+        let usual = usual_quiet(connections) + DEFERENCE * u32::from(self.defers);
+        let allowed = if self.in_doubt { QUIET_IN_DOUBT } else { usual };
+        self.asked = (now - self.heard >= allowed).then_some(now);
+        // A new connection is left alone, as one of its ends may be hurrying to its first vote.
+        let has_news = self
+            .told
+            .map_or(now - self.opened >= usual, |(told, at)| told != signing || now - at >= REPEAT);
+        let action = self.asked.map(|_| Action::Ask).or(has_news.then_some(Action::Tell));
+        action.inspect(|_| self.told(signing, now))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_quiet_peer_is_asked_and_only_a_silent_one_is_dropped() {
+        let start = Instant::now();
+        let at = |seconds| start + Duration::from_secs(seconds);
+        let mut keepalive = Keepalive::new(false, start);
+        keepalive.heard(at(1));
+        keepalive.told(true, at(1));
+        assert_eq!(keepalive.poll(6, true, at(2)), None);
+        assert_eq!(keepalive.poll(6, true, at(3)), Some(Action::Ask));
+        keepalive.heard(at(4));
+        // However long this node itself has been held up, the peer gets its time to answer.
+        assert_eq!(keepalive.poll(6, true, at(60)), Some(Action::Ask));
+        assert_eq!(keepalive.poll(6, true, at(62)), None);
+        assert_eq!(keepalive.poll(6, true, at(63)), Some(Action::HangUp));
+    }
+
+    #[test]
+    fn a_busy_peer_is_told_late_at_first_and_then_of_every_change() {
+        let start = Instant::now();
+        let mut keepalive = Keepalive::new(false, start);
+        let mut poll = |seconds, signing| {
+            let now = start + Duration::from_secs(seconds);
+            keepalive.heard(now);
+            keepalive.poll(299, signing, now) == Some(Action::Tell)
+        };
+        let told: Vec<_> =
+            (0..40).filter(|&second| poll(second, (2..12).contains(&second))).collect();
+        assert_eq!(told, [8, 12, 28]);
+    }
+
+    #[test]
+    fn in_a_large_set_a_peer_is_asked_early_only_if_it_seems_to_have_restarted() {
+        let start = Instant::now();
+        let (mut keepalive, later) = (Keepalive::new(true, start), start + Duration::from_secs(4));
+        assert_eq!(keepalive.poll(299, true, later), None);
+        keepalive.doubt();
+        assert_eq!(keepalive.poll(299, true, later), Some(Action::Ask));
+    }
+}

@@ -1,0 +1,280 @@
+//! The open connections: who is on them, and whether they are still there.
+//!
+//! The transport tells neither, and its own pings cost every validator the same whether a link is
+//! busy or not. So [`Linked`] wraps its handshake, to see each connection open, speak and close.
+
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    convert::Infallible,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{Receiver as _, Recipients, Sender as _};
+use commonware_runtime::{Clock, IoBufs, Sink, Stream};
+use commonware_stream::{Receiver, Upgrader};
+use parking_lot::Mutex;
+use rand::CryptoRng;
+use tokio::{
+    sync::{Notify, watch},
+    time::{sleep, timeout},
+};
+
+use super::{
+    channel::{Inlet, Outlet},
+    keepalive::{Action, Keepalive, settling_time},
+};
+use crate::{error::Error, status::Status};
+
+const TICK: Duration = Duration::from_millis(250);
+/// How long a handshake waits for the same peer's old connection, or our call to it, to end.
+const MAKE_WAY: Duration = Duration::from_secs(1);
+/// For the transport to let go of a connection that has closed.
+const RELEASE: Duration = Duration::from_millis(20);
+/// A message is one of these, and then 1 if its sender is signing and else 0.
+const QUESTION: u8 = 0;
+const ANSWER: u8 = 1;
+
+pub(super) struct Links {
+    me: PublicKey,
+    open: watch::Sender<BTreeMap<PublicKey, Arc<Link>>>,
+    doubts: Notify,
+    /// When each peer last began a handshake while it seemed connected.
+    returned: Mutex<HashMap<PublicKey, Instant>>,
+    /// The peers with which this node has begun a handshake.
+    calling: watch::Sender<HashSet<PublicKey>>,
+}
+
+pub(super) struct Link {
+    keepalive: Mutex<Keepalive>,
+    hang_up: Notify,
+}
+
+impl Links {
+    pub fn new(me: PublicKey) -> Arc<Self> {
+        let (open, doubts, returned, calling) = Default::default();
+        Arc::new(Self { me, open, doubts, returned, calling })
+    }
+
+    pub fn watch(&self) -> watch::Receiver<BTreeMap<PublicKey, Arc<Link>>> {
+        self.open.subscribe()
+    }
+
+    /// Whether our handshake with `peer` is under way, or it is about to replace its old connection.
+    /// Dialing it would spoil that.
+    pub fn is_connecting(&self, peer: &PublicKey) -> bool {
+        let mut returned = self.returned.lock();
+        if returned.get(peer).is_some_and(|at| at.elapsed() > MAKE_WAY) {
+            returned.remove(peer);
+        }
+        returned.contains_key(peer) || self.calling.borrow().contains(peer)
+    }
+
+    /// Asks after quiet peers, answers theirs, and hangs up on the silent.
+    pub async fn run(
+        &self,
+        (outlet, inlet): (Outlet, Inlet),
+        status: &Status,
+    ) -> Result<Infallible, Error> {
+        tokio::select! {
+            failed = self.answer(outlet.clone(), inlet, status) => failed,
+            never = self.ask(outlet, status) => match never {},
+        }
+    }
+
+    async fn ask(&self, mut outlet: Outlet, status: &Status) -> Infallible {
+        let started = Instant::now();
+        loop {
+            let _ = timeout(TICK, self.doubts.notified()).await;
+            let (now, open, signing) =
+                (Instant::now(), self.open.borrow(), status.signing.load(Relaxed));
+            let (mut to_ask, mut to_tell, mut peers) = (Vec::new(), Vec::new(), Vec::new());
+            for (peer, link) in open.iter() {
+                let mut keepalive = link.keepalive.lock();
+                match keepalive.poll(open.len(), signing, now) {
+                    Some(Action::Ask) => to_ask.push(peer.clone()),
+                    Some(Action::Tell) => to_tell.push(peer.clone()),
+                    Some(Action::HangUp) => link.hang_up.notify_one(),
+                    None => {}
+                }
+                peers.push((peer.into(), keepalive.peer_signs));
+            }
+            let mut published = status.peers_signing.lock();
+            if published.is_some() || now - started >= settling_time(open.len()) {
+                *published = Some(peers);
+            }
+            for (kind, peers) in [(QUESTION, to_ask), (ANSWER, to_tell)] {
+                if !peers.is_empty() {
+                    outlet.send(Recipients::Some(peers), vec![kind, signing.into()], true);
+                }
+            }
+        }
+    }
+
+    async fn answer(
+        &self,
+        mut outlet: Outlet,
+        mut inlet: Inlet,
+        status: &Status,
+    ) -> Result<Infallible, Error> {
+        while let Ok((peer, message)) = inlet.recv().await {
+            let link = self.open.borrow().get(&peer).cloned();
+            let (Some(link), &[kind, peer_signs, ..]) = (link, message.as_ref()) else { continue };
+            let (mut keepalive, signing) = (link.keepalive.lock(), status.signing.load(Relaxed));
+            keepalive.peer_signs = peer_signs == 1;
+            if kind == QUESTION {
+                keepalive.told(signing, Instant::now());
+                outlet.send(Recipients::One(peer), vec![ANSWER, signing.into()], true);
+            }
+        }
+        Err(Error::Stopped("the mesh"))
+    }
+
+    /// When two call each other, each transport would refuse the other. So the higher key holds the
+    /// incoming call until its own has been refused.
+    async fn give_way(&self, peer: &PublicKey) {
+        let mut calling = self.calling.subscribe();
+        if self.me > *peer && calling.borrow().contains(peer) {
+            let _ = timeout(MAKE_WAY, calling.wait_for(|calling| !calling.contains(peer))).await;
+            sleep(RELEASE).await;
+        }
+    }
+
+    /// The transport refuses a peer that it takes to be connected. If that peer has restarted, a
+    /// question on the old connection has its machine reset it.
+    async fn make_way(&self, peer: &PublicKey) {
+        let Some(old) = self.open.borrow().get(peer).cloned() else { return };
+        old.keepalive.lock().doubt();
+        self.returned.lock().insert(peer.clone(), Instant::now());
+        self.doubts.notify_one();
+        let _ = timeout(MAKE_WAY, self.watch().wait_for(|open| !open.contains_key(peer))).await;
+        sleep(RELEASE).await;
+    }
+}
+
+/// Shows one of our own handshakes in [`Links`] until it ends or is dropped.
+struct Call(Arc<Links>, PublicKey);
+
+impl Call {
+    fn begin(links: Arc<Links>, peer: PublicKey) -> Self {
+        links.calling.send_if_modified(|calling| calling.insert(peer.clone()));
+        Self(links, peer)
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        self.0.calling.send_if_modified(|calling| calling.remove(&self.1));
+    }
+}
+
+/// A handshake whose connections show in [`Links`].
+#[derive(Clone)]
+pub(super) struct Linked<U> {
+    pub inner: U,
+    pub links: Arc<Links>,
+}
+
+/// The receiving half of a connection. It counts as open from its first read, since the transport
+/// may yet refuse it after the handshake, and can send on it only by then.
+pub(super) struct Line<R> {
+    receiver: R,
+    peer: PublicKey,
+    links: Arc<Links>,
+    link: Option<Arc<Link>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum LineError<E> {
+    #[error("the peer has fallen silent")]
+    Silent,
+    #[error(transparent)]
+    Failed(E),
+}
+
+impl<R: Receiver> Receiver for Line<R> {
+    type Error = LineError<R::Error>;
+
+    async fn recv(&mut self) -> Result<IoBufs, Self::Error> {
+        let link = self.link.get_or_insert_with(|| {
+            let keepalive = Mutex::new(Keepalive::new(self.links.me > self.peer, Instant::now()));
+            let link = Arc::new(Link { keepalive, hang_up: Notify::new() });
+            self.links.open.send_modify(|open| drop(open.insert(self.peer.clone(), link.clone())));
+            link
+        });
+        let message = tokio::select! {
+            biased;
+            message = self.receiver.recv() => message.map_err(LineError::Failed)?,
+            () = link.hang_up.notified() => return Err(LineError::Silent),
+        };
+        link.keepalive.lock().heard(Instant::now());
+        Ok(message)
+    }
+}
+
+impl<R> Drop for Line<R> {
+    fn drop(&mut self) {
+        self.links.open.send_if_modified(|open| {
+            let both = open.get(&self.peer).zip(self.link.as_ref());
+            let is_ours = both.is_some_and(|(listed, ours)| Arc::ptr_eq(listed, ours));
+            is_ours && open.remove(&self.peer).is_some()
+        });
+    }
+}
+
+impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Linked<U> {
+    const MAX_SIZE: u32 = U::MAX_SIZE;
+
+    type PublicKey = PublicKey;
+    type Error = U::Error;
+    type Sender<I: Stream, O: Sink> = U::Sender<I, O>;
+    type Receiver<I: Stream, O: Sink> = Line<U::Receiver<I, O>>;
+
+    fn public_key(&self) -> PublicKey {
+        self.inner.public_key()
+    }
+
+    async fn dial<C: Clock + CryptoRng, I: Stream, O: Sink>(
+        self,
+        context: C,
+        namespace: &[u8],
+        max_size: u32,
+        peer: PublicKey,
+        stream: I,
+        sink: O,
+    ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), U::Error> {
+        let Self { inner, links } = self;
+        let _call = Call::begin(links.clone(), peer.clone());
+        let (sender, receiver) =
+            inner.dial(context, namespace, max_size, peer.clone(), stream, sink).await?;
+        Ok((sender, Line { receiver, peer, links, link: None }))
+    }
+
+    async fn listen<C, I, O, B, F>(
+        self,
+        context: C,
+        namespace: &[u8],
+        max_size: u32,
+        admits: B,
+        stream: I,
+        sink: O,
+    ) -> Result<(PublicKey, Self::Sender<I, O>, Self::Receiver<I, O>), U::Error>
+    where
+        C: Clock + CryptoRng,
+        I: Stream,
+        O: Sink,
+        B: FnOnce(PublicKey) -> F + Send,
+        F: Future<Output = bool> + Send,
+    {
+        let Self { inner, links } = self;
+        let admits = |peer| async {
+            links.give_way(&peer).await;
+            links.make_way(&peer).await;
+            admits(peer).await
+        };
+        let (peer, sender, receiver) =
+            inner.listen(context, namespace, max_size, admits, stream, sink).await?;
+        Ok((peer.clone(), sender, Line { receiver, peer, links, link: None }))
+    }
+}

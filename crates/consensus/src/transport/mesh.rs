@@ -1,0 +1,154 @@
+//! The authenticated, encrypted connections between validators, one to each.
+//!
+//! Only the current set, and validators about to enter it, are let in. A message to a peer that is
+//! not connected is lost. A peer that exceeds its rate, in messages or in bytes, is paused.
+
+use std::{convert::Infallible, num::NonZeroU32, sync::Arc, time::Duration};
+
+use commonware_cryptography::{ChaCha20Poly1305, Signer, ed25519::PublicKey};
+use commonware_p2p::authenticated::lookup::{self, Network, Oracle};
+use commonware_runtime::{Quota, tokio::Context};
+use commonware_stream::{
+    cups::{self, Cups},
+    sake::{self, Sake},
+};
+use commonware_utils::{NZU32, NZUsize};
+use futures::{FutureExt, future::BoxFuture};
+use kestrel_ledger::{Genesis, MAX_CHANGES, MAX_VALIDATORS, NodeKey, engine};
+use tokio::sync::watch;
+
+use super::{
+    Connected,
+    backlog::Backlogs,
+    channel::{self, Inlet, Outlet},
+    gate::Gate,
+    keepalive,
+    links::{Linked, Links},
+    members::Members,
+};
+use crate::{
+    config::Config,
+    error::Error,
+    params::{BLOCKED_FOR, MAX_CLOCK_SKEW, MAX_MESSAGE},
+    status::Status,
+};
+
+/// Shorter than the kernel's first retransmission would make it, so a healed link is found soon.
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The sockets' own limit, which `keepalive` comes before.
+pub(crate) const SILENCE_TIMEOUT: Duration =
+    keepalive::MOST_QUIET.saturating_add(keepalive::ANSWER_TIMEOUT).saturating_mul(2);
+/// The transport's pings cannot be turned off.
+const PING: Duration = Duration::from_hours(1);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Handshakes at once: every validator may start at the same moment.
+const LOBBY: usize = MAX_VALIDATORS;
+/// What one peer may send in a block's time, on all channels together. An honest one sends at most
+/// three votes and three certificates a view, a piece or two, four hints, and a few repeats while a view fails.
+const MESSAGES_A_BLOCK: u32 = 32;
+
+pub(crate) struct Mesh {
+    pub votes: (Outlet, Inlet),
+    pub certificates: (Outlet, Inlet),
+    pub certificate_requests: (Outlet, Inlet),
+    pub pieces: (Outlet, Inlet),
+    pub block_requests: (Outlet, Inlet),
+    pub probes: (Outlet, Inlet),
+    pub hints: (Outlet, Inlet),
+    pub blocker: Oracle<PublicKey>,
+    pub connected: Connected,
+    /// Must be polled for peers to be dialed.
+    pub task: BoxFuture<'static, Result<Infallible, Error>>,
+}
+
+pub(crate) fn start(
+    context: Context,
+    config: &Config,
+    key: &NodeKey,
+    genesis: &Genesis,
+    members: Members,
+    status: &Arc<Status>,
+) -> Mesh {
+    let handshake = Sake {
+        signer: key.mesh().clone(),
+        synchrony_bound: MAX_CLOCK_SKEW,
+        max_handshake_age: MAX_CLOCK_SKEW,
+        version: sake::Version::V1,
+    };
+    let handshake = Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1);
+    let me = key.mesh().public_key();
+    let links = Links::new(me.clone());
+    // Probes are repeated by the second, however long a block takes.
+    let message_cost = config.block_time.min(Duration::from_secs(1)) / MESSAGES_A_BLOCK;
+    let backlogs = Arc::<Backlogs>::default();
+    let gate = Gate::new(handshake, LOBBY, backlogs.clone(), message_cost);
+    // Every validator may be behind one address.
+    let handshakes = Quota::per_second(NZU32!(2048));
+    let config = lookup::Config {
+        handshake: Linked { inner: gate, links: links.clone() },
+        namespace: [engine::namespace(genesis.chain_id()).as_slice(), b"_MESH"].concat(),
+        listen: config.listen,
+        allow_private_ips: true,
+        allow_dns: true,
+        bypass_ip_check: true,
+        max_message_size: MAX_MESSAGE as u32,
+        max_peers_per_set: NZUsize!(MAX_VALIDATORS + MAX_CHANGES),
+        tracked_peer_sets: NZUsize!(1),
+        mailbox_size: NZUsize!(128),
+        send_batch_size: NZUsize!(8),
+        handshake_timeout: HANDSHAKE_TIMEOUT,
+        dial_timeout: HANDSHAKE_TIMEOUT,
+        // `dialing` sets the real pace. These only say how soon the transport follows it.
+        peer_connection_cooldown: Duration::from_millis(40),
+        dial_frequency: Duration::from_micros(100),
+        // Never reached, since the gate makes room.
+        max_concurrent_handshakes: NZU32!(4 * LOBBY as u32),
+        allowed_handshake_rate_per_ip: handshakes,
+        allowed_handshake_rate_per_subnet: handshakes,
+        ping_frequency: PING,
+        block_duration: BLOCKED_FOR,
+    };
+    let (mut network, oracle) = Network::new(context, config);
+
+    // A burst costs memory for every possible peer, so bursts are small. These rates only
+    // smooth a burst: a sender drops what exceeds them, so the real limit is the gate's.
+    let mut register = |id, per_second: NonZeroU32, burst| {
+        channel::ends(
+            network.register(id, Quota::per_second(per_second).allow_burst(burst)),
+            status,
+        )
+    };
+    let votes = register(0, NZU32!(1000), NZU32!(16));
+    let certificates = register(1, NZU32!(1000), NZU32!(8));
+    let certificate_requests = register(2, NZU32!(100), NZU32!(4));
+    let pieces = register(3, NZU32!(100), NZU32!(8));
+    let (block_replies, block_requests) = register(4, NZU32!(50), NZU32!(4));
+    let block_requests = (block_replies.bounded(backlogs), block_requests);
+    let probes = register(5, NZU32!(200), NZU32!(4));
+    let keepalives = register(6, NZU32!(20), NZU32!(2));
+    let hints = register(7, NZU32!(100), NZU32!(16));
+
+    let running = network.start();
+    let (publish, connected) = watch::channel(Arc::from([]));
+    let dialing = members.keep_connected(me, oracle.clone(), links.clone(), publish);
+    let status = status.clone();
+    let task = async move {
+        tokio::select! {
+            _ = running => Err(Error::Stopped("the mesh")),
+            never = dialing => match never {},
+            failed = links.run(keepalives, &status) => failed,
+        }
+    };
+    Mesh {
+        votes,
+        certificates,
+        certificate_requests,
+        pieces,
+        block_requests,
+        probes,
+        hints,
+        blocker: oracle,
+        connected,
+        task: task.boxed(),
+    }
+}

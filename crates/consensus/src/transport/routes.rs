@@ -1,0 +1,195 @@
+//! Which few validators do a job for all the others in one view. No I/O.
+//!
+//! Each validator draws them by itself, walking the epoch's shuffled order from a place that the
+//! view and the job fix. It passes over those that it is not connected to, and puts last those that
+//! are new, or signed none of the latest certificates and so are slow. So draws agree
+//! nearly always. Where they do not, time is lost and nothing else.
+
+use std::{
+    collections::HashMap,
+    time::{Duration, Instant},
+};
+
+use commonware_consensus::types::Round;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::Recipients;
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+
+use super::{Connected, newcomers::Newcomers};
+use crate::{
+    event::{Step, Turn},
+    params::Timing,
+    roster::Roster,
+};
+
+/// A validator counts as prompt while it has signed one of so many latest certificates.
+const CERTIFICATES_REMEMBERED: u64 = 8;
+/// With a third of the leaders absent, a longer run of them comes once in 6,000 blocks.
+const VIEWS_AHEAD: u64 = 8;
+/// The peers that each validator passes a certificate to.
+const GOSSIP_PEERS: usize = 2;
+/// Places between the starts of two jobs. A prime, so that small sets take turns too.
+const STRIDE: u64 = 37;
+/// For a set whose size is a multiple of that, where the same few would get every job.
+const OTHER_STRIDE: u64 = 41;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Job {
+    /// Turning one kind of vote into a certificate.
+    Collect(Step),
+    /// Passing on a piece of the block.
+    Relay,
+}
+
+pub(crate) struct Routes {
+    connected: Connected,
+    direct_up_to: usize,
+    timing: Timing,
+    prompt: Mutex<Prompt>,
+    newcomers: Mutex<Newcomers>,
+}
+
+/// Who has signed the latest certificates.
+#[derive(Default)]
+struct Prompt {
+    certificates: u64,
+    last_signed: HashMap<PublicKey, u64>,
+}
+
+impl Routes {
+    pub fn new(connected: Connected, direct_up_to: usize, timing: Timing) -> Self {
+        let newcomers = Mutex::new(Newcomers::new(timing.filling()));
+        Self { connected, direct_up_to, timing, prompt: Mutex::default(), newcomers }
+    }
+
+    /// Records when a validator, which may be this one, started.
+    pub fn started(&self, validator: PublicKey, at: Instant) {
+        self.newcomers.lock().record(validator, at, Instant::now());
+    }
+
+    /// The indices, in order, of those who are spared for being younger than `age`.
+    pub fn newcomers(&self, roster: &Roster, age: Duration) -> Vec<usize> {
+        if self.is_direct(roster) || !self.newcomers.lock().has_any(age, Instant::now()) {
+            return Vec::new();
+        }
+        let (voters, me) = (roster.voters().iter().enumerate(), roster.me());
+        // A newcomer's last connections take seconds, so signatures count as well.
+        let is_live = |voter| self.is_connected(voter) || self.is_prompt(voter);
+        let live = voters.filter(|&(index, voter)| Some(index) == me || is_live(voter));
+        let elders = (roster.set.faults(), self.timing.settling());
+        self.newcomers.lock().among(live, age, elders, Instant::now())
+    }
+
+    /// Whether this node is a newcomer that lets its turns to lead go by.
+    pub fn is_settling(&self, roster: &Roster) -> bool {
+        self.is_younger(roster, self.timing.settling())
+    }
+
+    /// Whether this node is spared for being younger than `age`.
+    pub fn is_younger(&self, roster: &Roster, age: Duration) -> bool {
+        roster.me().is_some_and(|me| self.newcomers(roster, age).contains(&me))
+    }
+
+    /// A few random peers to pass a certificate to.
+    pub fn gossip(&self) -> Recipients<PublicKey> {
+        let connected = self.connected.borrow();
+        Recipients::Some(connected.sample(&mut rand::rng(), GOSSIP_PEERS).cloned().collect())
+    }
+
+    /// Whether everyone sends to everyone in this epoch.
+    pub fn is_direct(&self, roster: &Roster) -> bool {
+        roster.set.len() <= self.direct_up_to
+    }
+
+    /// Records the signers of a new certificate.
+    pub fn record<'a>(&self, signers: impl Iterator<Item = &'a PublicKey>) {
+        let Prompt { certificates, last_signed } = &mut *self.prompt.lock();
+        *certificates += 1;
+        last_signed.extend(signers.map(|signer| (signer.clone(), *certificates)));
+        last_signed.retain(|_, last| *certificates - *last < CERTIFICATES_REMEMBERED);
+    }
+
+    pub fn is_prompt(&self, validator: &PublicKey) -> bool {
+        self.prompt.lock().last_signed.contains_key(validator)
+    }
+
+    pub fn is_connected(&self, validator: &PublicKey) -> bool {
+        self.connected.borrow().binary_search(validator).is_ok()
+    }
+
+    /// The next few turns after `round`, but for those of leaders that are absent or new.
+    pub fn turns_after(&self, roster: &Roster, round: Round) -> impl Iterator<Item = Turn> {
+        let newcomers = self.newcomers(roster, self.timing.settling());
+        let turns = (1..=VIEWS_AHEAD).map(move |ahead| roster.turn(round.view().get() + ahead));
+        turns.filter(move |it| self.is_there(roster, it.leader) && !newcomers.contains(&it.leader))
+    }
+
+    /// The indices of this node and its peers, in the order in which they take on `job`.
+    pub fn draw(&self, roster: &Roster, round: Round, job: Job) -> Vec<usize> {
+        let (mut drawn, mut newcomers) = self.candidates(roster, round, job);
+        let voters = roster.voters();
+        // A third of the relays must be sound, and every faulty validator may be among the old.
+        if matches!(job, Job::Relay) && drawn.len() < newcomers.len() + 2 * roster.set.faults() {
+            newcomers.clear();
+        }
+        drawn.sort_by_cached_key(|index| {
+            (newcomers.binary_search(index).is_ok(), !self.is_prompt(&voters[*index]))
+        });
+        drawn
+    }
+
+    /// The earliest place that this node can have in another's [`Self::draw`], if the two disagree
+    /// only on whether to put the new and the slow last.
+    pub fn earliest_place(&self, roster: &Roster, round: Round, job: Job) -> usize {
+        let (candidates, newcomers) = self.candidates(roster, round, job);
+        let before = candidates.into_iter().take_while(|&index| Some(index) != roster.me());
+        let is_preferred = |index: &usize| {
+            newcomers.binary_search(index).is_err() && self.is_prompt(&roster.voters()[*index])
+        };
+        before.filter(is_preferred).count()
+    }
+
+    /// This node and its peers in the order that the view and the job fix, and the newcomers.
+    fn candidates(&self, roster: &Roster, round: Round, job: Job) -> (Vec<usize>, Vec<usize>) {
+        let (place, spared_until) = match job {
+            Job::Collect(step) => (step as u64, self.timing.probation()),
+            Job::Relay => (3, self.timing.filling()),
+        };
+        let size = roster.voters().len() as u64;
+        let stride = if size.is_multiple_of(STRIDE) { OTHER_STRIDE } else { STRIDE };
+        let start = (round.view().get() % size * 4 + place) * stride;
+        let order = (start..start + size).map(|place| roster.turn(place).leader);
+        let present = order.filter(|&index| self.is_there(roster, index));
+        (present.collect(), self.newcomers(roster, spared_until))
+    }
+
+    fn is_there(&self, roster: &Roster, index: usize) -> bool {
+        Some(index) == roster.me() || self.is_connected(&roster.voters()[index])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_cryptography::Signer;
+    use kestrel_ledger::testing::{Committee, node_key};
+    use kestrel_trie::Hash;
+    use tokio::sync::watch;
+
+    use super::*;
+
+    #[test]
+    fn an_older_validator_counts_from_its_signature_though_it_is_not_yet_connected() {
+        let roster = Roster::first_of(&Committee::new(7, 100, Hash([0; 32])));
+        let [young @ .., _, _, unmet] =
+            [0, 1, 2, 3, 4, 5, 6].map(|n| node_key(n).mesh().public_key());
+        let connected = roster.voters().iter().filter(|&voter| *voter != unmet).cloned().collect();
+        let timing = Timing { block: Duration::from_secs(1) };
+        let routes = Routes::new(watch::channel(connected).1, 0, timing);
+        young.into_iter().for_each(|validator| routes.started(validator, Instant::now()));
+
+        assert_eq!(routes.newcomers(&roster, timing.settling()).len(), 0);
+        routes.record([&unmet].into_iter());
+        assert_eq!(routes.newcomers(&roster, timing.settling()).len(), 4);
+    }
+}

@@ -1,0 +1,10 @@
+//! From another validator's proposal to this node's vote on the wire.
+//!
+//! A `review` gathers, executes and syncs a block whose parent is `certified`. The `outbox` sends
+//! the votes to collectors, and `liveness` tells the engine who has voted although it did not hear them.
+
+pub(crate) mod certified;
+pub(crate) mod liveness;
+pub(crate) mod outbox;
+pub(crate) mod review;
+mod sent;

@@ -1,0 +1,251 @@
+//! Sends this node's votes and certificates, and reports each vote to the application as it leaves.
+//!
+//! In a small set a vote goes to every validator, and each assembles the certificate itself. In a
+//! large one it goes to a few [collectors](crate::transport::routes), who send the certificate to all. While
+//! none comes, the vote goes to more collectors and at last to everyone, so that bad collectors
+//! cost only time. Each validator also passes certificates to a few peers, for whoever was missed,
+//! and sends its newest to anyone who goes on repeating a `nullify` in a view that has ended.
+//!
+//! Two kinds of vote always go to everyone. One is the leader's own, which announces its proposal
+//! or passes its turn. The other is that of a validator who is about to lead, which would otherwise
+//! be [taken for absent](super::liveness).
+
+use std::{
+    collections::BTreeSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use commonware_codec::{Decode, DecodeExt, Encode};
+use commonware_consensus::{
+    Roundable,
+    simplex::types::{Certificate, Vote},
+    types::Round,
+};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{Recipients, Sender};
+use commonware_runtime::IoBuf;
+use kestrel_ledger::engine::Commitment;
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::{
+    liveness::{self, NOTICE},
+    sent::Sent,
+};
+use crate::{
+    event::{Event, Step},
+    host::Host,
+    params::Timing,
+    progress::Progress,
+    roster::Roster,
+    signing::{
+        guard::Guard,
+        scheme::{AnyCertificate, Guarded},
+    },
+    transport::{
+        Connected,
+        channel::Outlet,
+        routes::{Job, Routes},
+    },
+};
+
+/// The validators that a vote goes to first.
+const COLLECTORS: usize = 3;
+/// The collectors and those who stand in for them.
+const MORE_COLLECTORS: usize = 10;
+/// While the chain is halted, one in so many repeats of a `nullify` goes to everyone, beginning
+/// with the second.
+const REPEATS_TO_ALL: u32 = 4;
+
+pub(crate) struct Outbox {
+    pub votes: Outlet,
+    pub certificates: Outlet,
+    pub connected: Connected,
+    pub guard: Arc<Guard>,
+    pub host: Arc<dyn Host>,
+    pub timing: Timing,
+    pub routes: Arc<Routes>,
+    pub sent: Mutex<Sent>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reach {
+    Collectors,
+    MoreCollectors,
+    Everyone,
+}
+
+impl Outbox {
+    /// Takes a vote that the engine has encoded.
+    pub fn encoded_vote(self: &Arc<Self>, roster: &Roster, bytes: IoBuf) {
+        self.vote(roster, &Vote::decode(bytes).expect("the engine encodes its own votes"));
+    }
+
+    pub fn vote(self: &Arc<Self>, roster: &Roster, vote: &Vote<Guarded, Commitment>) {
+        let round = vote.round();
+        let (step, proposal, attestation) = match vote {
+            Vote::Notarize(v) => (Step::Notarize, Some(&v.proposal), &v.attestation),
+            Vote::Finalize(v) => (Step::Finalize, Some(&v.proposal), &v.attestation),
+            Vote::Nullify(v) => (Step::Nullify, None, &v.attestation),
+        };
+        let repeats = self.sent.lock().vote(round, step, Instant::now());
+        // Only a `nullify` is repeated on purpose. A `notarize` may be signed both by the engine
+        // and as a late vote.
+        if repeats > 0 && step != Step::Nullify {
+            return;
+        }
+        let parcel = Parcel { roster: roster.clone(), round, step, bytes: vote.encode().into() };
+        let reach = self.reach(&parcel, repeats);
+        self.send(&parcel, reach);
+        if reach == Reach::Collectors && step != Step::Nullify {
+            tokio::spawn(self.clone().insist(parcel));
+        }
+        if repeats == 0 {
+            self.host.observe(Event::Vote {
+                step,
+                epoch: round.epoch().get(),
+                view: round.view().get(),
+                proposal: proposal.map(|proposal| proposal.encode().to_vec()).unwrap_or_default(),
+                signature: attestation.signature.encode().to_vec(),
+                voted: proposal.and_then(|proposal| self.guard.voted(round, &proposal.payload)),
+            });
+        }
+    }
+
+    /// Takes a certificate that the engine has assembled, received or is repeating. If it is new
+    /// here, returns the signs of life in it, which the engine has not seen.
+    pub fn encoded_certificate(&self, roster: &Roster, bytes: IoBuf) -> Vec<liveness::Heartbeat> {
+        let certificate = AnyCertificate::decode_cfg(bytes.clone(), &roster.set.len())
+            .expect("the engine encodes its own certificates");
+        let (step, votes) = match &certificate {
+            Certificate::Notarization(it) => (Step::Notarize, &it.certificate),
+            Certificate::Finalization(it) => (Step::Finalize, &it.certificate),
+            Certificate::Nullification(it) => (Step::Nullify, &it.certificate),
+        };
+        let round = certificate.round();
+        let is_new = self.sent.lock().certificate(round, step);
+
+        // A certificate is a sign of life. If it were our only one, the few who got it would wait
+        // for our turn while the rest skipped it.
+        if is_new
+            && self.collects(roster, round, step)
+            && self.has_voted_within(self.timing.silence())
+        {
+            self.certificates.in_epoch(roster.epoch).send(Recipients::All, bytes, true);
+        } else if self.has_voted_within(self.timing.grace()) && !(is_new && self.is_skipped(roster))
+        {
+            self.certificates.in_epoch(roster.epoch).send(self.routes.gossip(), bytes, true);
+        }
+
+        if !is_new {
+            return Vec::new();
+        }
+        let signers: Vec<_> = votes.signers.iter().map(usize::from).collect();
+        self.routes.record(signers.iter().map(|&index| &roster.voters()[index]));
+        if self.routes.is_direct(roster) {
+            return Vec::new();
+        }
+        let newcomers = self.routes.newcomers(roster, self.timing.probation());
+        liveness::certified(roster, round.view(), &signers, &newcomers)
+    }
+
+    /// Whether this node is a newcomer that rests, or has not said that it will lead. A notice from
+    /// its first moments, before it had met enough older validators, does not end the rest.
+    pub fn is_skipped(&self, roster: &Roster) -> bool {
+        let has_given_notice = self.sent.lock().has_given_notice();
+        let until = if has_given_notice { self.timing.settling() } else { self.timing.probation() };
+        self.routes.is_younger(roster, until)
+    }
+
+    /// Takes `peer`'s `nullify` of `round`. Those that missed a certificate may be too few to make it again, and
+    /// too many for the others to go on without them.
+    pub fn help_straggler(&self, progress: &Progress, peer: &PublicKey, round: Round) {
+        if let Some(entry) = progress.way_out_of(round, self.timing.retry() / 2)
+            && self.has_voted_within(self.timing.grace())
+        {
+            let to = Recipients::One(peer.clone());
+            self.certificates.in_epoch(round.epoch()).send(to, entry, true);
+        }
+    }
+
+    fn has_voted_within(&self, time: Duration) -> bool {
+        self.sent.lock().has_voted_within(time, Instant::now())
+    }
+
+    fn collects(&self, roster: &Roster, round: Round, step: Step) -> bool {
+        let is_overdue = self.sent.lock().is_overdue(round, step);
+        let count = if is_overdue { MORE_COLLECTORS } else { COLLECTORS };
+        let is_me = |index| Some(index) == roster.me();
+        !self.routes.is_direct(roster)
+            && self
+                .routes
+                .draw(roster, round, Job::Collect(step))
+                .into_iter()
+                .take(count)
+                .any(is_me)
+    }
+
+    fn reach(&self, Parcel { roster, round, step, .. }: &Parcel, repeats: u32) -> Reach {
+        let leads = |ahead| roster.me() == Some(roster.turn(round.view().get() + ahead).leader);
+        let gives_notice = (1..=NOTICE).any(leads)
+            && !self.routes.is_settling(roster)
+            && self.sent.lock().give_notice(self.timing.leader(), Instant::now());
+        if self.routes.is_direct(roster)
+            || (leads(0) && *step != Step::Finalize)
+            || gives_notice
+            || repeats % REPEATS_TO_ALL == 2
+        {
+            Reach::Everyone
+        } else if repeats > 0 {
+            Reach::MoreCollectors
+        } else {
+            Reach::Collectors
+        }
+    }
+
+    /// Sends a vote further until a certificate has made it needless. The engine repeats only a
+    /// `nullify`.
+    async fn insist(self: Arc<Self>, parcel: Parcel) {
+        let wait = self.timing.retry();
+        for (wait, reach) in [(wait, Reach::MoreCollectors), (wait * 3 / 2, Reach::Everyone)] {
+            sleep(wait).await;
+            if self.sent.lock().is_settled(parcel.round, parcel.step) {
+                return;
+            }
+            self.send(&parcel, reach);
+        }
+    }
+
+    fn send(&self, parcel: &Parcel, reach: Reach) {
+        let recipients = match reach {
+            Reach::Collectors => self.collectors(parcel, COLLECTORS),
+            Reach::MoreCollectors => {
+                self.sent.lock().mark_overdue(parcel.round, parcel.step);
+                self.collectors(parcel, MORE_COLLECTORS)
+            }
+            Reach::Everyone => Recipients::All,
+        };
+        self.votes.in_epoch(parcel.round.epoch()).send(recipients, parcel.bytes.clone(), true);
+    }
+
+    fn collectors(&self, parcel: &Parcel, count: usize) -> Recipients<PublicKey> {
+        let Parcel { roster, round, step, .. } = parcel;
+        let mut chosen: BTreeSet<_> =
+            self.routes.draw(roster, *round, Job::Collect(*step)).into_iter().take(count).collect();
+        if *step == Step::Nullify {
+            // The leader passes if it has lost its quorum, and the next one need not wait a hop.
+            chosen.extend([0, 1].map(|ahead| roster.turn(round.view().get() + ahead).leader));
+        }
+        let others = chosen.into_iter().filter(|&index| Some(index) != roster.me());
+        Recipients::Some(others.map(|index| roster.voters()[index].clone()).collect())
+    }
+}
+
+/// A signed vote on its way.
+struct Parcel {
+    roster: Roster,
+    round: Round,
+    step: Step,
+    bytes: IoBuf,
+}

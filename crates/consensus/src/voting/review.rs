@@ -1,0 +1,431 @@
+//! Takes each proposal from first sight to a vote or an abstention.
+//!
+//! A review gathers the block, executes it and syncs it, in a task that outlives the engine's
+//! interest. The engine drops its question when a quorum has moved on, which a validator that has
+//! to fetch state would meet in every view. So once the proposal has a certificate, the review
+//! sends the `notarize` itself. Nothing is held back for that, and the node never falls behind.
+//!
+//! The engine leaves a notarized view only on a verdict. So a review has no way to end as
+//! "unknown": each of its waits is for something that a notarization guarantees, such as a block
+//! that f + 1 honest validators have stored, and it keeps asking until that comes.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
+    time::{Duration, Instant, SystemTime},
+};
+
+use commonware_consensus::{
+    simplex::types::{Notarize, Vote},
+    types::Round,
+};
+use commonware_utils::SystemTimeExt;
+use kestrel_ledger::{
+    Block, Digest, Epochs,
+    engine::{Commitment, Proposal},
+};
+use kestrel_safety::Permission;
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{sleep, sleep_until},
+};
+
+use super::{certified::Certified, outbox::Outbox};
+use crate::{
+    blocks::store::Blocks,
+    coding::Coded,
+    event::{Event, Wait},
+    hints::Hints,
+    host::Host,
+    pacing::{
+        block_size::{AfterParent, BlockSize, Sample},
+        schedule::Schedule,
+        slow_start::SlowStart,
+    },
+    params::{MAX_CLOCK_SKEW, Timing},
+    progress::Progress,
+    roster::Roster,
+    signing::{evidence::Executed, guard::Guard, scheme::Schemes},
+    status::Status,
+    verdict::{Abstention, Invalid, Verdict},
+};
+
+/// Shards travel ahead of votes, so a notarized block is most likely being decoded right now.
+const WAIT_FOR_SHARDS: Duration = Duration::from_millis(150);
+/// The pause before a block whose state was missing is executed again.
+const EXECUTE_AGAIN: Duration = Duration::from_millis(50);
+
+/// The open reviews, with the parts of consensus that outlast an epoch. Whatever is made for one
+/// epoch reaches those through here.
+pub(crate) struct Reviews {
+    pub host: Arc<dyn Host>,
+    pub blocks: Blocks,
+    pub guard: Arc<Guard>,
+    pub schemes: Schemes,
+    pub outbox: Arc<Outbox>,
+    pub hints: Arc<Hints>,
+    pub progress: Arc<Progress>,
+    pub schedule: Mutex<Schedule>,
+    pub block_size: Mutex<BlockSize>,
+    pub slow_start: Arc<Mutex<SlowStart>>,
+    pub status: Arc<Status>,
+    pub epochs: Epochs,
+    pub timing: Timing,
+    pub open: Mutex<BTreeMap<(Round, Commitment), Arc<Review>>>,
+    pub certified: Certified,
+}
+
+/// The work on one proposal.
+pub(crate) struct Review {
+    pub round: Round,
+    pub commitment: Commitment,
+    seen: Instant,
+    stage: watch::Sender<Stage>,
+    /// The proposal as a quorum signed it.
+    notarized: watch::Sender<Option<Proposal>>,
+    /// Set once its shards have made one.
+    block: OnceLock<Coded>,
+    /// Whether the block is known to follow a parent that a quorum stands behind.
+    is_placed: watch::Sender<bool>,
+    /// Set if its parent was reviewed or proposed here in the view before.
+    after_parent: OnceLock<AfterParent>,
+    /// When this node began to execute the block, when it had a verdict, and when a quorum had voted.
+    execution_began: OnceLock<Instant>,
+    executed_at: OnceLock<Instant>,
+    notarized_at: OnceLock<Instant>,
+    /// Why there is no vote yet.
+    obstacle: Mutex<Abstention>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Working,
+    Valid,
+    Invalid,
+    GivenUp,
+}
+
+impl Review {
+    fn new(round: Round, commitment: Commitment, stage: Stage) -> Arc<Self> {
+        Arc::new(Self {
+            round,
+            commitment,
+            seen: Instant::now(),
+            stage: watch::Sender::new(stage),
+            notarized: watch::Sender::new(None),
+            block: OnceLock::new(),
+            is_placed: watch::Sender::new(false),
+            after_parent: OnceLock::new(),
+            execution_began: OnceLock::new(),
+            executed_at: OnceLock::new(),
+            notarized_at: OnceLock::new(),
+            obstacle: Mutex::new(Abstention::NoBlock),
+        })
+    }
+
+    /// Whether the block is valid, or `None` if the review was given up.
+    pub async fn verdict(&self) -> Option<bool> {
+        let stage =
+            *self.stage.subscribe().wait_for(|stage| *stage != Stage::Working).await.ok()?;
+        (stage != Stage::GivenUp).then_some(stage == Stage::Valid)
+    }
+
+    /// The block, as soon as it may be executed. `None` if the review ends without that.
+    pub async fn placed_block(&self) -> Option<Coded> {
+        let mut is_placed = self.is_placed.subscribe();
+        tokio::select! {
+            biased;
+            Ok(_) = is_placed.wait_for(|is_placed| *is_placed) => self.block.get().cloned(),
+            _ = self.verdict() => None,
+        }
+    }
+
+    /// Waits until a quorum has signed the proposal.
+    async fn certificate(&self) -> Option<Proposal> {
+        self.notarized.subscribe().wait_for(Option::is_some).await.ok()?.clone()
+    }
+
+    /// How the block has fared until now, if it was executed here and not found invalid.
+    fn sample(&self, absent: f64) -> Option<Sample> {
+        let (block, began) = (self.block.get()?, self.execution_began.get()?);
+        let or_now = |at: &OnceLock<Instant>| at.get().copied().unwrap_or_else(Instant::now);
+        (*self.stage.borrow() != Stage::Invalid).then(|| Sample {
+            transfers: block.inner().transfers().len(),
+            after_parent: self.after_parent.get().copied(),
+            execution: or_now(&self.executed_at) - *began,
+            notarization: or_now(&self.notarized_at) - self.seen,
+            absent,
+        })
+    }
+
+    /// Notes the reason to give, should the review end here.
+    fn waits_for(&self, obstacle: impl Into<Abstention>) {
+        *self.obstacle.lock() = obstacle.into();
+    }
+}
+
+impl Reviews {
+    /// The review of a proposal, which begins now unless it has. The commitment must come from the
+    /// round's leader or a quorum. `None` if the round is long decided.
+    pub fn of(
+        self: &Arc<Self>,
+        roster: &Roster,
+        round: Round,
+        commitment: Commitment,
+    ) -> Option<Arc<Review>> {
+        let finalized = self.progress.finalized();
+        let mut open = self.open.lock();
+        open.retain(|_, review| match *review.stage.borrow() {
+            Stage::Working => true,
+            Stage::Valid | Stage::Invalid => review.round >= finalized,
+            Stage::GivenUp => false,
+        });
+        if let Some(review) = open.get(&(round, commitment)) {
+            return Some(review.clone());
+        }
+        if round <= finalized {
+            return None;
+        }
+        let review = Review::new(round, commitment, Stage::Working);
+        open.insert((round, commitment), review.clone());
+        self.announce(round, commitment, None);
+        tokio::spawn(self.clone().run(roster.clone(), review.clone()));
+        Some(review)
+    }
+
+    /// Records that a quorum has voted for a block, so that it and its children may be executed.
+    pub fn certified(&self, round: Round, block: Commitment) {
+        self.certified.insert(round, block, self.progress.finalized());
+    }
+
+    /// Records that a quorum has voted for `proposal`.
+    pub fn notarized(self: &Arc<Self>, roster: &Roster, proposal: &Proposal) {
+        self.certified(proposal.round, proposal.payload);
+        if let Some(review) = self.of(roster, proposal.round, proposal.payload) {
+            if review.notarized_at.set(Instant::now()).is_ok() {
+                self.slow_start.lock().voted(proposal.round, Instant::now());
+            }
+            review.notarized.send_replace(Some(proposal.clone()));
+        }
+    }
+
+    /// Records this node's own proposal as it is sent.
+    pub fn proposed(&self, round: Round, commitment: Commitment, block: &Block) {
+        let (review, height) = (Review::new(round, commitment, Stage::Valid), block.height());
+        self.slow_start.lock().proposed(round, block, review.seen);
+        self.schedule.lock().saw(height, review.seen);
+        self.open.lock().insert((round, commitment), review);
+        self.announce(round, commitment, Some(height));
+    }
+
+    /// The most transfers for a block that is begun now.
+    pub fn block_limit(&self) -> usize {
+        self.block_size.lock().limit().min(self.slow_start.lock().limit(Instant::now()))
+    }
+
+    /// Waits a little for a running execution of `block`, so that the node need not begin another.
+    pub async fn let_finish(&self, block: Digest) {
+        let is_of_block = |review: &&Arc<Review>| Digest::from(review.commitment.block()) == block;
+        let Some(review) = self.open.lock().values().find(is_of_block).cloned() else { return };
+        tokio::select! {
+            _ = review.verdict() => {}
+            () = sleep_until((review.seen + self.timing.block).into()) => {}
+        }
+    }
+
+    fn announce(&self, round: Round, commitment: Commitment, height: Option<u64>) {
+        self.progress.saw_proposal(round);
+        let (epoch, view) = (round.epoch().get(), round.view().get());
+        self.host.observe(Event::Proposal {
+            epoch,
+            view,
+            block: commitment.block().into(),
+            height,
+        });
+    }
+
+    fn enter(&self, round: Round, wait: Wait) {
+        let (epoch, view) = (round.epoch().get(), round.view().get());
+        self.host.observe(Event::Waiting { epoch, view, wait });
+    }
+
+    async fn run(self: Arc<Self>, roster: Roster, review: Arc<Review>) {
+        tokio::select! {
+            () = self.examine_and_vote(&roster, &review) => {}
+            () = self.becomes_pointless(&review) => {}
+        }
+        review.stage.send_if_modified(|stage| {
+            let unfinished = *stage == Stage::Working;
+            if unfinished {
+                *stage = Stage::GivenUp;
+            }
+            unfinished
+        });
+        if let Some(sample) = review.sample(self.absent(&roster)) {
+            review.notarized_at.get().inspect(|_| self.hints.executed(sample.transfers));
+            self.block_size.lock().record(review.round, sample);
+            self.status.block_limit.store(self.block_limit(), Relaxed);
+        }
+        if !self.guard.has_notarized(review.round) {
+            let (epoch, view) = (review.round.epoch().get(), review.round.view().get());
+            let reason = review.obstacle.lock().clone();
+            tracing::debug!(epoch, view, %reason, "abstained");
+            self.host.observe(Event::Abstain { epoch, view, reason });
+        }
+    }
+
+    /// [`Sample::absent`]. In a small set a certificate follows the last vote at once, so there is no
+    /// time to give.
+    fn absent(&self, roster: &Roster) -> f64 {
+        if self.outbox.routes.is_direct(roster) {
+            return 0.0;
+        }
+        let absent = roster.set.len().saturating_sub(self.outbox.connected.borrow().len() + 1);
+        (absent as f64 / roster.set.faults().max(1) as f64).min(1.0)
+    }
+
+    /// A notarized block may yet be built on, so its review goes on until something is final.
+    async fn becomes_pointless(&self, review: &Review) {
+        sleep_until((review.seen + self.timing.grace()).into()).await;
+        let round = review.round;
+        let has_quorum = || self.certified.contains(round, review.commitment);
+        self.progress
+            .wait_for(|now| now.finalized >= round || (now.round > round && !has_quorum()))
+            .await;
+    }
+
+    async fn examine_and_vote(&self, roster: &Roster, review: &Review) {
+        match self.examine(roster, review).await {
+            Ok(executed) => self.guard.admit(executed),
+            Err(why) => {
+                tracing::warn!(round = %review.round, %why, "refused an invalid proposal");
+                review.waits_for(why);
+                review.stage.send_replace(Stage::Invalid);
+                return;
+            }
+        }
+        self.enter(review.round, Wait::Signing);
+        review.stage.send_replace(Stage::Valid);
+
+        review.waits_for(Abstention::Fenced);
+        self.guard.wait_for(review.round, roster.voters(), |it| it == Permission::Everything).await;
+        review.waits_for(Abstention::TimedOut);
+        // Until there is a certificate, only the engine may vote, for it alone keeps a journal.
+        if let Some(proposal) = review.certificate().await
+            && !self.guard.has_notarized(review.round)
+            && let Some(scheme) = self.schemes.get(roster.epoch)
+            && let Some(vote) = Notarize::sign(&*scheme, proposal)
+        {
+            self.outbox.vote(roster, &Vote::Notarize(vote));
+        }
+    }
+
+    /// Gathers the block, and then executes and syncs it side by side.
+    async fn examine(&self, roster: &Roster, review: &Review) -> Result<Executed, Invalid> {
+        let (round, commitment) = (review.round, review.commitment);
+        let fetch = async {
+            self.certified.in_round(round, commitment).await;
+            sleep(WAIT_FOR_SHARDS).await;
+            self.blocks.notarized(round, commitment).await
+        };
+        let coded = tokio::select! {
+            coded = self.blocks.gather(roster, round, commitment) => coded,
+            coded = fetch => coded,
+        };
+        let block = review.block.get_or_init(|| coded.clone()).inner_shared();
+        self.check_round(&block, round)?;
+        self.enter(round, Wait::Parent);
+
+        let execute = async {
+            // A leader's word opens a review, but must not make us execute a chain of its invention.
+            review.waits_for(Abstention::UncertifiedParent);
+            self.certified.any_of(&[commitment, block.header().context.parent.1]).await;
+            review.waits_for(Abstention::NoParent);
+            let parent = self.blocks.parent(block.header()).await;
+            check_parent(&block, &parent)?;
+            if block.header().context.round == round {
+                self.time_after_parent(review, block.header().context.parent.1);
+                self.schedule.lock().saw(block.height(), review.seen);
+            }
+            self.block_size.lock().saw_block();
+            review.waits_for(Abstention::Oversized);
+            tokio::select! {
+                biased;
+                () = self.becomes_affordable(&block) => {}
+                () = self.certified.any_of(std::slice::from_ref(&commitment)) => {}
+            }
+            review.is_placed.send_replace(true);
+            self.hints.proposed(round);
+            review.waits_for(Abstention::Executing);
+            let began = review.execution_began.get_or_init(Instant::now);
+            loop {
+                let ancestors = self.blocks.starting_with(parent.clone());
+                match self.host.execute(block.clone(), roster.set.clone(), ancestors).await {
+                    Verdict::Valid(transition) => {
+                        review.executed_at.get_or_init(Instant::now);
+                        self.schedule.lock().executed_in(began.elapsed());
+                        self.enter(round, Wait::Disk);
+                        break Ok((parent, transition));
+                    }
+                    Verdict::Invalid(why) => break Err(why),
+                    Verdict::Missing(why) => review.waits_for(why),
+                }
+                sleep(EXECUTE_AGAIN).await;
+            }
+        };
+        let store = async { Ok(self.blocks.store(round, coded.clone()).await) };
+        let ((parent, transition), synced) = futures::try_join!(execute, store)?;
+        let executed = Executed::new(&synced, parent.header(), transition).ok_or(Invalid::Root)?;
+
+        self.slow_start.lock().proposed(round, &block, review.seen);
+        self.slow_start.lock().voted(round, Instant::now());
+
+        // Clocks differ, so ours may hold back our part in a notarization and nothing after it.
+        if block.header().timestamp > (SystemTime::now() + MAX_CLOCK_SKEW).epoch_millis() {
+            review.waits_for(Abstention::Timestamp);
+            self.certified.any_of(&[commitment]).await;
+        }
+        Ok(executed)
+    }
+
+    /// Waits until hints have left no more of the block's paths to fetch than a block is expected to
+    /// have. A leader's word must not fill a joiner's link, or the next blocks' paths come late.
+    async fn becomes_affordable(&self, block: &Arc<Block>) {
+        let expected = self.hints.expected_keys();
+        while 2 * block.transfers().len() > expected
+            && self.host.keys_to_fetch(block.clone()).await > expected
+        {
+            sleep(self.timing.reading()).await;
+        }
+    }
+
+    fn time_after_parent(&self, review: &Review, parent: Commitment) {
+        let before = review.round.view().previous().map(|it| Round::new(review.round.epoch(), it));
+        let Some(parent) = before.and_then(|it| self.open.lock().get(&(it, parent)).cloned())
+        else {
+            return;
+        };
+        let notarized = parent.notarized_at.get().copied().unwrap_or(review.seen);
+        let (proposal, notarization) = (review.seen - parent.seen, review.seen - notarized);
+        review.after_parent.get_or_init(|| AfterParent { proposal, notarization });
+    }
+
+    /// Only an epoch's last block may appear in another round than the one it was made for.
+    fn check_round(&self, block: &Block, round: Round) -> Result<(), Invalid> {
+        if self.epochs.of(block.height()) != round.epoch().get() || block.height() == 0 {
+            return Err(Invalid::Epoch);
+        }
+        if block.header().context.round != round && !self.epochs.is_last(block.height()) {
+            return Err(Invalid::View);
+        }
+        Ok(())
+    }
+}
+
+fn check_parent(block: &Block, parent: &Block) -> Result<(), Invalid> {
+    if block.header().parent != parent.digest() || block.height() != parent.height() + 1 {
+        return Err(Invalid::Parent);
+    }
+    Ok(())
+}
