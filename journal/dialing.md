@@ -1,50 +1,57 @@
 # Connecting the validators' mesh
 
-**Two validators take turns to dial each other, and neither ever stops.** A blank validator's first vote came in 1.6 s, against 6.3 s
-when both dial all the time. A validator that cannot be dialed gets all its links without a restart: in a median of 3.5 s if its port
-refuses connections, and of 21 s if a firewall drops them.
+- **Decision.** In the *mesh*, which connects every pair of validators, the two sides of a pair take turns to dial.
+  Neither ever stops trying.
+- **Main figure.** A validator with an empty disk cast its first vote after 1.6 s, against 6.3 s when both sides dial
+  all the time. One that cannot be dialed gets all its links in a median of 3.5 s if its port refuses connections, and
+  21 s if a firewall drops them.
+- **Status.** Current.
 
 Code: `crates/consensus/src/transport/dialing.rs`, `members.rs`, `links.rs`, `keepalive.rs`.
 
 ## The problem
 
-The transport's recommended settings take minutes to connect a newcomer. The obvious cure is to dial
-fast and cut the cooldown between attempts to 250 ms, and on loopback that is enough.
+With the recommended settings of the transport library, a new validator takes minutes to connect. The obvious cure is to
+dial often, with only 250 ms between attempts, and on loopback that is enough.
 
-Reading the transport showed why it would not be at a distance. It refuses a peer's connection while it
-is itself dialing that peer, or cooling down from it. The others have been dialing the absent validator
-all along. An attempt takes two round trips, so at 150 ms both sides are nearly always dialing, and
-refuse each other.
+The library's source showed why it would not be enough at a distance. The library refuses a peer's connection while it
+is itself dialing that peer, or pausing after an attempt. The other validators have been dialing the absent one all
+along. An attempt takes two round trips, so at 150 ms both sides are nearly always dialing, and they refuse each other.
 
 ## What we do
 
-The transport dials its *primary* peers and only accepts *secondary* ones. We keep everyone secondary,
-and make an absent peer primary for a moment when its turn comes. Both sides make three quick attempts at a
-peer that is new or was just lost. After that the side with the lower key goes on about once a
-second, and the other a third as often ([at first it stopped](#a-validator-that-cannot-be-dialed)). So a starting validator dials everyone at once and finds them idle.
+The library dials its *primary* peers, and only accepts calls from *secondary* ones. We keep every peer secondary, and
+make an absent peer primary for a moment when its turn comes. Both sides make three quick attempts at a peer that is new
+or was just lost. After that, the side with the lower key tries about once a second, and the other side a third as often
+([at first it stopped](#a-validator-that-cannot-be-dialed)). So a starting validator dials everyone at once, and finds
+them idle.
 
-`first_vote_of_a_blank_validator` in `tests/cluster/figures.rs`: 1 blank of 16, empty blocks, 150 ms round
-trip, a busy shared machine, 20 joins each. Time from start to first vote:
+The test is `first_vote_of_a_blank_validator` in `tests/cluster/figures.rs`. One validator of 16 starts with an empty
+disk, with empty blocks and a round trip of 150 ms, on a busy shared machine. The table has the time from its start to
+its first vote, over 20 joins for each design.
 
 | | Least | Median | Most |
 |---|---|---|---|
 | Everyone dials, 250 ms cooldown | 3.11 s | 6.26 s | 9.16 s |
 | Taking turns | 1.41 s | **1.60 s** | 2.08 s |
 
-Letting only the lower key dial, ever, also avoids collisions (reasoned). But then a joiner waits for
-half of its peers to try again, and making that quick means hammering every absent validator.
+Letting only the lower key ever dial would also avoid collisions (reasoned). But a joiner would then wait for half of
+its peers to try again. To make that quick, they would have to dial every absent validator constantly.
 
 ## When both sides start together
 
-**How we knew.** A fault run found a newcomer that led at 4.2 s of age. Its record showed why: it and one older validator each saw
-the other's proposal only with the certificate, so four seconds after a restart they still had no connection. We had measured
-only the first vote, which needs two thirds of the links, and never the last link. So we did.
+**How we knew.** A fault run found a validator that led only 4.2 s after its start, when it should still have been
+resting. Its record showed why. It and one older validator each saw the other's proposal only with the certificate, so
+four seconds after a restart they still had no connection. We had measured only the time to the first vote, which needs
+two thirds of the links, and never the time to the last link.
 
-**The cause** was in the transport's debug log. A dials B, which admits it, and within that round trip dials A. A finishes the handshake, and
-B cannot take the connection. To A that was a peer just lost, to be dialed at once, which spoiled B's call in the same way. Pairs did
-this to each other for up to 22 s. And within one turn the transport dialed again after each refusal, so collisions repeated.
+**The cause** was in the library's debug log. A dials B. B admits the call, and within that round trip also dials A. A
+finishes the handshake, but B can no longer accept the connection. To A that looks like a peer just lost, so A dials
+again at once, and spoils B's call in the same way. Pairs did this to each other for up to 22 s. The library also dialed
+again after each refusal within one turn, so collisions repeated.
 
-`time_to_a_full_mesh` in `tests/cluster/figures.rs`: 14 of 22 validators restarted together, on a busy shared machine. Median and most, until the last link:
+The test is `time_to_a_full_mesh` in `tests/cluster/figures.rs`. It restarts 14 of 22 validators together, on a busy
+shared machine. Each cell has the median and the longest time until the last link.
 
 | | 100 ms round trip | 150 ms |
 |---|---|---|
@@ -52,36 +59,46 @@ this to each other for up to 22 s. And within one turn the transport dialed agai
 | A turn ends with its handshake, and attempts are forgotten only after 5 s of connection. 12 restarts | 3.6, 3.9 s | 4.3, 4.3 s |
 | **And in a collision the higher key holds the incoming call until its own is refused** | **0.70, 1.56 s** | **1.12, 1.31 s** |
 
-With 40 validators at 100 ms it went from 6.1 to 1.25 s (4 restarts). A lone joiner's first vote did not suffer (median 1.56 s before, 1.45 s after),
-nor did one after a short halt (2.95, 2.94 s). To cancel our own call when the other's arrives would save half a round trip. But that call is not yet
-authenticated, so a stranger could then cancel any call. Holding it costs only a place in the lobby.
+With 40 validators at 100 ms, the time went from 6.1 to 1.25 s (4 restarts). A lone joiner's first vote did not suffer:
+its median was 1.56 s before and 1.45 s after. Nor did the first vote after a short halt (2.95 and 2.94 s). Cancelling
+our own call when the other side's arrives would save half a round trip. But that call is not yet authenticated, so a
+stranger could then cancel any call. Holding it costs only a place in the table of pending handshakes.
 
-Among 300 on separate machines, the slowest of 99 joiners was then on duty in 4.8, 4.4 and 4.0 s, and of 100 wiped in 8 s. Before, it was 4.3, 17, 28 and 4.5 s, and 23 s.
-The machines were others, and the newcomers' longer rest came between, so this is not the dialing's gain alone. Three seconds after the start, more than a dozen joiners still
-saw a proposal only with its certificate; a second later, two did. So 99 together take some 4 s to connect to all, and not the second or two that we wanted.
+Among 300 validators on separate machines, the slowest of 99 joiners was then on duty in 4.8, 4.4 and 4.0 s in three
+runs. The slowest of 100 wiped validators took 8 s. Before, those figures were 4.3, 17, 28 and 4.5 s, and 23 s. The
+machines were different, and [newcomers' rest](collectors.md#newcomers) had been lengthened in between, so not all of
+that gain is from dialing. Three seconds after the start, more than a dozen joiners still saw a proposal only with its
+certificate. A second later, two did. So 99 validators that start together take some 4 s to connect to all, and not the
+second or two that we wanted.
 
-**Read as an attacker**, by someone else. A caller's name is not yet proven when its call is held. But holding changes nothing for the real peer,
-a false name keeps us from dialing for at most a second after a connection ends, and attempts are counted for each peer alone.
-The weak spot is the lobby, which has no limit for one key. A faulty validator can fill it by replaying its own signed greeting, and
-a held call, which is not yet vouched for, is then the first to be pushed out. That should cost attempts and no more, since
-the lower key's later calls are not held (reasoned). We tried it on four validators over loopback, where calls hardly ever collide: with 2,000 such
-connections at each of two, one of them restarted and had its links within 0.3 s, six times of six. It was not tried at a distance.
+**A hostile review.** Someone else read this as an attacker would. A caller's identity is not yet proven when its call
+is held. But holding it changes nothing for the real peer. A false identity keeps us from dialing for at most a second
+after a connection ends, and attempts are counted for each peer separately.
+
+The weak spot is the table of pending handshakes, which has no limit for one key. A faulty validator can fill it by
+replaying its own signed greeting. A held call is not yet authenticated, and so is the first to be evicted. That should
+cost only further attempts, since the lower key's later calls are not held (reasoned). We tried it with four validators
+on loopback, where calls hardly ever collide. Two of them each had 2,000 such connections. One of the two restarted, and
+had its links within 0.3 s, six times of six. We did not try it at a distance.
 
 ## A validator that cannot be dialed
 
-At first the side with the higher key stopped after its three quick attempts. So a validator behind a firewall, or at a wrong
-address, lacked its link to any peer of a lower key that started later, until one of them restarted.
+At first, the side with the higher key stopped after its three quick attempts. A validator behind a firewall, or listed
+at a wrong address, then had no link to any peer with a lower key that started later, until one of them restarted.
 
-**Why the tests missed it.** They did not. One test has such a node, and it hung in 3 of 260 runs. We told ourselves that validators must be
-reachable, and had the test restart the node until it was connected. That was the wrong side to mend, and the loop is gone.
-`a_validator_that_cannot_be_dialed_connects_to_all_who_start_later` waited 90 s in vain on the old rule.
+**Why the tests missed it.** They did not. One test has such a node, and it hung in 3 of 260 runs. We told ourselves
+that validators must be reachable, and made the test restart the node until it was connected. We should have fixed the
+node and not the test, and that loop is now gone. With the old rule,
+`a_validator_that_cannot_be_dialed_connects_to_all_who_start_later` waited 90 s in vain.
 
-Now the higher key goes on too, with three times the pause. An equal pause would connect such a node sooner. But a dial to a machine that is
-off lasts a second, during which the transport refuses that peer, so a joiner would find all of its peers busy and not half (reasoned).
-To stop dialing a peer whose call has just been refused would also be quicker, but that call's name is not proven, so a stranger could keep any two apart.
+Now the higher key goes on dialing too, with three times the pause. An equal pause would connect such a node sooner. But
+dialing a machine that is off takes a second, during which the library refuses that peer. So a joiner would find all of
+its peers busy, and not just half (reasoned). It would also be quicker to stop dialing a peer whose call has just been
+refused. But that call's identity is not proven, so a stranger could then keep any two validators apart.
 
-`all_links_of_a_validator_that_cannot_be_dialed` in `tests/cluster/figures.rs`: the highest key of four, on loopback, 8 runs each at a load average
-of 12 to 20. From the start of the other three to its last link:
+The test is `all_links_of_a_validator_that_cannot_be_dialed` in `tests/cluster/figures.rs`. The unreachable validator
+has the highest key of four, on loopback. Each row has 8 runs at a load average of 12 to 20, timed from the start of the
+other three to its last link.
 
 | Its port | Least | Median | Most |
 |---|--:|--:|--:|
@@ -92,20 +109,22 @@ The second is slow because the peers spend most of their time in dials that hang
 
 ## Noticing a dead connection
 
-A peer cannot reconnect until its dead connection is noticed, by default after 60 s. We first had the transport ping
-every 2 s and give up after 5 s. Among 300 that is 600 packets a second with the acknowledgements, several times all
-that [collectors](collectors.md) leave. And the transport pings a busy link as often as an idle one.
+A peer cannot reconnect until its dead connection is noticed, which by default takes 60 s. We first had the library ping
+every 2 s and give up after 5 s. Among 300 validators that is 600 packets a second with the acknowledgements, several
+times all the traffic that [collectors](collectors.md) leave. The library also pings a busy link as often as an idle
+one.
 
-So we wrap its handshake, and see each connection open, speak and close. Only a link that has been quiet is asked:
-for 2 s in a set of up to 80, rising to 7.5 s at 300. It is dropped 3 s later. A peer that comes back from a power cut
-need not wait for that: its handshake has us ask on the old connection at once, which its machine resets. We have not
-staged that case. The price is that among 300 a silent peer counts as connected for up to 11 s. Leaders are skipped,
-and collectors drawn, by their signatures and not by that.
+So we wrap its handshake, and see each connection open, carry data and close. We ping only a link that has been quiet:
+for 2 s in a set of up to 80, rising to 7.5 s at 300. Without an answer it is dropped 3 s later. A peer that comes back
+from a power cut need not wait for that. Its new handshake makes us ping the old connection at once, and its machine
+resets that connection. We have not staged that case. The price is that, among 300, a silent peer counts as connected
+for up to 11 s. That does not affect the skipping of leaders or the choice of collectors, which go by signatures.
 
-The same wrapper ended our polling for who is connected, 20 times a second. With many absent each is dialed less often,
-up to every 4 s, and a starting node's first turn is longer, so that a busy core gets through its queue (both reasoned).
+The same wrapper ended our polling of who is connected, which had run 20 times a second. When many validators are
+absent, each is dialed less often, down to once in 4 s. A starting node's first turn is longer, so that a busy core can
+get through its queue. Both settings are reasoned.
 
 ## Other settings that matter (reasoned)
 
-- Blocks are fetched only from connected validators. The library picks among all, so with a third
-  absent every third fetch would wait out a timeout, and a joiner's first fetch is on its path to duty.
+Blocks are fetched only from connected validators. The library would pick among all of them. With a third absent, every
+third fetch would then wait for a timeout, and a joiner's first vote waits for its first fetch.

@@ -1,36 +1,46 @@
 # Runs drawn from a seed
 
-**The lab draws traffic and outages from the run's seed, and spells the outages out as ordinary steps before the run begins.**
-The same plan can then be printed for whoever runs 60 separate machines, while an attached lab follows it from one start time.
-The first such run of [`rough.toml`](../scenarios/rough.toml) missed its limit of 10 s to duty by 52 s, and showed two causes that no written scenario had.
+- **Decision.** The lab, our tool for running test networks, draws random traffic and outages from the run's seed. It
+  turns the outages into ordinary steps before the run begins, so the same plan can be printed and carried out on 60
+  separate machines.
+- **Main figure.** The first such run of [`rough.toml`](../scenarios/rough.toml) missed its limit of 10 s to duty by
+  52 s. It showed two causes that no hand-written scenario had shown.
+- **Status.** Current. [The benchmarks](../docs/benchmarks.md) have the latest runs.
 
 Code: `crates/lab/src/run/{plan,outages}.rs` and `load/traffic.rs`. [docs/lab.md](../docs/lab.md#drawn-outages) is the manual.
 
 ## The problem
 
-Every scenario had one mix of traffic, with nine picks in ten on hot accounts, and faults that came one at a time at times chosen by their author. Workloads written apart from the project
-found slow votes and returns of a minute on large networks, which none of ours had shown. The checker does draw faults, but for at most 22 nodes on one machine, and its steps wait for the nodes' progress.
-Nobody can carry out such a timeline on other machines without talking to the lab.
+Every scenario had the same traffic, in which nine picks in ten fell on a few busy accounts. Its faults came one at a
+time, at moments that its author chose. Workloads that others wrote found slow votes on large networks, and nodes that
+took a minute to return to duty. None of our scenarios had shown that. The independent checker does draw random faults,
+but for at most 22 nodes on one machine. Its steps also wait for the nodes' progress, so nobody can carry them out on
+other machines without talking to the lab.
 
 ## The options
 
 These were reasoned, and only the last was built.
 
-| Option | |
+| Option | Assessment |
 |---|---|
 | The lab commands the machines | It would need a remote shell and credentials, and a partition would cut off its own commands |
 | Each machine draws its own faults | Nothing keeps the absent within a third, and the judge does not know who should be on duty |
 | A script writes a scenario file for each seed, as the checker's does | Two tools must agree on a format, and the limits would live in generated files |
 | **A step, `outages`, that stands for drawn steps** | The record holds only ordinary steps, so the judge and the checker needed no change to read it |
 
-A plan is lines of text with four fields, because a shell loop on each machine must be able to follow it. Traffic needs no plan: the lab sends it itself, and its eight lanes draw the same phases from the same seed.
+A plan consists of lines of text with four fields, because a shell loop on each machine must be able to follow it.
+Traffic needs no plan. The lab sends it itself, and its eight senders draw the same phases from the same seed.
 
 ## What the draws respect
 
-- At most f validators have lately lost their disks, as the promises assume. Peers that lie only about state vote as usual, and do not count among the absent.
-- Over f may be away for a while, so the chain halts in some runs. No node can be on duty then, so `duty_with_quorum_s` counts from the end of the halt.
-  A halt excuses a node only if it came in the 45 s and 45 blocks that the node needs to show duty. Otherwise one halt late in a run would hide every earlier miss.
-- Times away are drawn by their order of magnitude. Drawn evenly from 10 s to 10 minutes, only one outage in twelve would be under a minute, where replaying and jumping meet.
+- At most f validators, just under a third, have recently lost their disks, as the promises assume. Peers that lie only
+  about state vote as usual, and do not count as absent.
+- More than f may be away for a while, so the chain halts in some runs. No node can be on duty then, so the figure
+  `duty_with_quorum_s` counts from the end of the halt. A halt excuses a node only if it came within the 45 s and 45
+  blocks that the node needs to show that it is on duty. Otherwise one halt late in a run would hide every earlier miss.
+- The length of an outage is drawn on a logarithmic scale. Drawn evenly from 10 s to 10 minutes, only one outage in
+  twelve would be under a minute. That is the range in which a node must choose between replaying the missed blocks and
+  jumping over them.
 
 ## What the first runs showed
 
@@ -47,4 +57,5 @@ Sixty separate machines of one core, 20 million accounts, 50 to 150 ms between s
 | `one-core/power-cut`, at `132559b`, with 10 of 40 machines | Passed. The largest gap was 2.0 s, and the slowest transfer took 3.2 s | |
 | `one-core/queries`, at `132559b`, with 16 machines | **[Failed](one-core-cost.md#2000-cold-queries-a-second)** | Not found |
 
-A plan cannot allow for a machine that vanishes. One run with exactly f away was void because four more were lost, and the chain halted.
+A plan cannot allow for a machine that vanishes. One run with exactly f validators away was void, because four more
+machines were lost and the chain halted.

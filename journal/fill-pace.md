@@ -1,26 +1,40 @@
 # The fill's pace
 
-**Decision.** The fill has no fixed rate. It takes what the link's queue, the slack of votes and blocks, and the writer's backlog leave, and it stands aside while a block is executed.
-At 1.5 billion accounts and 15,000 transfers a second it runs at 61 to 78 MB a second on a gigabit link, where the earlier rules gave 8 to 20.
-This replaces the pauses of [the fill](fill.md) and the fixed rate of [a herd](herds.md). The ceiling and the followers' fixed rate have since given way to [probes](fill-probes.md), and the throttle now serves [all background work](background-work.md).
+- **Decision.** The *fill*, a joiner's background download of the state, has no fixed rate. It slows down when the link
+  has a queue, when votes or blocks come near their deadlines, or when the store's writer falls behind. It pauses while
+  a block is executed.
+- **Main figure.** At 1.5 billion accounts and 15,000 transfers a second, it runs at 61 to 78 MB a second on a gigabit
+  link. The earlier rules gave 8 to 20.
+- **Status.** Partly replaced. The ceiling on the rate and the followers' fixed rate gave way to
+  [probes](fill-probes.md), and the throttle now serves [all background work](background-work.md). This entry replaced
+  the pauses of [the first fill](fill.md) and the fixed rate for [many joiners at once](herds.md).
 
-*Machines* means 16 validators on separate machines of 4 cores, of which 4 are joiners on 1 Gbit/s, 50 to 150 ms from the others. The servers compute their 1.5 billion accounts. Each row is one
-run of 60 to 100 blocks. The store and the block's path changed between the runs too, so only rows that say so isolate one change. *Lab* is one machine whose load average was 40 to 140 on 32 cores.
+*The machines* are 16 validators on separate machines of 4 cores. Four are joiners on 1 Gbit/s, 50 to 150 ms from the
+others. The full nodes compute their 1.5 billion accounts on demand. Each row is one run of 60 to 100 blocks. The store
+and the handling of blocks also changed between the runs, so a row isolates one change only where it says so. *The lab*
+is one machine, whose load average was 40 to 140 on 32 cores. A *chunk* is one subtree that the fill fetches.
 
 ## The problem
 
-The link carries 125 MB a second, and the state is 55 GB. The fill took 8 to 13 MB a second in two runs and 20 in a third, which is 45 to 110 minutes, with more than half of the joiner's cores idle. That was mostly its own doing:
+The link carries 125 MB a second, and the state is 55 GB. The fill reached 8 to 13 MB a second in two runs and 20 in a
+third. That would take 45 to 110 minutes, and more than half of the joiner's cores were idle. Its own rules were the
+main cause:
 
-- It stopped for 2.5 s after any vote of over 600 ms, and then kept off the link for 60% of each second. At this size the median vote took 510 to 610 ms.
-- In a herd, which two joiners already were, it kept to 6 MB a second for each core.
-- Only votes held it back. A follower casts none, so a filling follower fell 15 blocks behind and refused 82% of its queries.
+- It stopped for 2.5 s after any vote that took over 600 ms, and then kept off the link for 60% of each second. At this
+  size the median vote took 510 to 610 ms.
+- When several nodes joined together, even just two, it kept to 6 MB a second for each core.
+- Only votes held it back. A follower casts none, so a filling follower fell 15 blocks behind, and refused 82% of its
+  queries.
 
-The rules had been made for one core and 20 million accounts, where a usual vote takes 300 ms.
+Those rules had been made for one core and 20 million accounts, where a usual vote takes 300 ms.
 
 ## One throttle
 
-Whatever has a deadline or a bound reports *pressure*, the part of it that was used: a vote, of its second; a final block, of the 2 s after which queries are refused; paths that are read ahead, of 750 ms;
-the writer, of a backlog of 4 blocks. Above 0.7 the fill's share of the cores is cut, and below it grows with the slack (`sync/throttle.rs`). A server's budget follows the same law, where it had a halving rule of its own.
+Everything that has a deadline or a limit reports *pressure*, which is the fraction of it that was used. A vote has 1 s.
+A final block has the 2 s after which queries are refused. Reading paths ahead has 750 ms, and the writer may be 4
+blocks behind. Above a pressure of 0.7, the fill's share of the cores is cut. Below that it grows, the faster the lower
+the pressure is (`sync/throttle.rs`). A server's budget for serving follows the same rule, in place of a halving rule of
+its own.
 
 In the lab, with 150 million accounts, 15,000 transfers a second and nothing else changed (`c304117`), one run each:
 
@@ -31,18 +45,28 @@ In the lab, with 150 million accounts, 15,000 transfers a second and nothing els
 
 What went wrong on the way:
 
-- **Charging a chunk its wall time.** That seemed to cover the disk as well as the cores. But a slow fill's few chunks each waited for the block that held the store's lock, looked 100 times as costly
-  as they were, and so stayed few. On the machines that was 3 MB a second for a whole run. A chunk is now charged its CPU time, and the disk speaks through the writer's backlog.
-- **Blaming the fill for every late vote.** With the fill off, 13 to 20% of a joiner's votes were late in one run, all on blocks of 28,000 transfers or more. Each such vote cut the share to a sixteenth, and it took 4 s to come back:
-  18 to 27 MB a second. One missed vote now cuts it to about a third of what it used, and only several in a row reach the floor.
-- **Trusting priorities.** The machines' four cores are two with hyperthreads. Beside the fill, at a low priority, a block was hashed two to three times more slowly. So no chunk is taken up while a block is executed
-  or built (`sync/pause.rs`), and the link goes on into a queue in memory.
-- **Starting at full speed.** Reading ahead went from 200 to 620 ms just as the fill reached the link's rate, and the next vote was late. It now starts with an eighth of the cores, and those reads report pressure.
+- **Charging a chunk its wall time.** That seemed to cover the disk as well as the cores. But a slow fill has few
+  chunks, and each waited for a block that held the store's lock. They looked 100 times as costly as they were, and so
+  the fill stayed slow. On the machines it ran at 3 MB a second for a whole run. A chunk is now charged its CPU time,
+  and a slow disk shows through the writer's backlog.
+- **Blaming the fill for every late vote.** In one run with the fill off, 13 to 20% of a joiner's votes were late, all
+  on blocks of 28,000 transfers or more. Each such vote cut the fill's share to a sixteenth, and it took 4 s to recover,
+  which gave 18 to 27 MB a second. One missed vote now cuts the share to about a third of what was in use, and only
+  several in a row reach the minimum.
+- **Trusting thread priorities.** The machines' four cores are really two cores with hyperthreads. Even with the fill at
+  a low priority, a block was hashed two to three times more slowly beside it. So no chunk is begun while a block is
+  executed or built (`sync/pause.rs`). Meanwhile, chunks that arrive wait in memory.
+- **Starting at full speed.** Reading ahead went from 200 to 620 ms just as the fill reached the link's rate, and the
+  next vote was late. The fill now starts with an eighth of the cores, and those reads report pressure.
 
 ## A full link has no room for bursts
 
-The window that follows delay keeps the median queue at 20 ms, and we expected that to protect queries. It does not protect their p99. In seconds in which the fill ran at over 100 MB a second, two in three had a spike of over
-150 ms, against one in six at 20 to 40. The spikes are longer than the whole window takes on the link, so we take them for lost packets, though we did not see the losses. Each spike of over 60 ms now lowers a ceiling on the rate by 12% (`sync/fill/headroom.rs`).
+The fill limits its requests in flight so that the link's median queue stays at 20 ms, and we expected that to protect
+queries. It does not protect their p99. Of the seconds in which the fill ran at over 100 MB a second, two in three had a
+delay spike of over 150 ms. At 20 to 40 MB a second, one in six did. The spikes were longer than all requests in flight
+take on the link, so we took them for lost packets, though we saw no losses. We made each spike of over 60 ms lower a
+ceiling on the rate by 12% (`sync/fill/headroom.rs`). [That explanation was wrong](fill-probes.md), and the ceiling is
+gone.
 
 | On the machines | Fill, MB a second | Cold query p50, p99 (the round trip is 50 ms) | Votes on time |
 |---|---|---|---|
@@ -51,23 +75,32 @@ The window that follows delay keeps the median queue at 20 ms, and we expected t
 | **With the ceiling and the pause** | 61 to 66 | **64 to 65, 131 to 150 ms** | all |
 | The same, two later runs | 64 to 78 | 70 to 72, 165 to 195 ms | all |
 
-The first ceiling grew by 3% a second from wherever a spike left it. One spike while connections were still cold held a joiner at 28 to 50 MB a second for most of a minute. Now none is set in the first 4 s, it doubles in 8 s without a spike,
-and it is lifted if spikes go on at 60% of the best rate.
+The first ceiling grew by 3% a second from wherever a spike had left it. One spike on connections that were still new
+held a joiner at 28 to 50 MB a second for most of a minute. So we set no ceiling in the first 4 s, doubled it after 8 s
+without a spike, and lifted it if spikes continued at 60% of the best rate.
 
-What limits the fill now is the joiner's CPU. A chunk of 210 KB costs 2 to 3 ms, blocks and reading ahead take over two cores, and the machine is 75 to 85% busy. Once the load stopped, the same joiners filled at the link's rate.
+The fill was then limited by the joiner's CPU. A chunk of 210 KB costs 2 to 3 ms, blocks and reading ahead take over two
+cores, and the machine is 75 to 85% busy. Once the load stopped, the same joiners filled at the link's rate.
 
 ## A link too slow for one chunk
 
-`just-complete` has a link of 10 Mbit/s with a queue of 100 ms. In one batch a vote there took 1.01 s. The window was at its least, but one chunk is 120 to 240 ms of that link and overflows the queue by itself.
-Probes showed delays of 400 to 660 ms, which is TCP waiting to send a lost packet again, and votes waited as long.
+The scenario `just-complete` has a link of 10 Mbit/s with a queue of 100 ms. In one batch of runs, a vote there took
+1.01 s. The fill had the fewest chunks in flight that it allows. But one chunk takes 120 to 240 ms on that link, and
+overflows the queue by itself. Probes showed delays of 400 to 660 ms, which is TCP waiting to resend a lost packet, and
+votes waited as long.
 
-A pause between chunks would not shorten the burst. So a window that is under two while the delay is four times its target now counts chunks of an eighth the size, until it has grown to 16.
-In two runs each on a busy machine, the joiner's slowest vote went from 535 and 436 ms to 279 and 405, and it was complete as soon, after 47 to 49 s. Four runs prove little about a fault that showed once in five.
+A pause between chunks would not shorten the burst. So when fewer than two chunks are in flight and the delay is still
+four times its target, the fill now changes to chunks of an eighth the size, until it has 16 of those in flight. We made
+two runs of each version on a busy machine. The joiner's slowest vote went from 535 and 436 ms to 279 and 405 ms, and it
+was complete just as soon, after 47 to 49 s. Four runs prove little about a fault that showed once in five.
 
 ## The top first
 
-Witnesses are asked for from the point where the joiner's knowledge ends, so each level of the top that it holds takes a hash off every path. Simulated with a 75th of the state, the blocks and the link, and multiplied back
-(`cargo test --release -p kestrel-sync --test sim witnesses_as -- --ignored --nocapture`, with `TOP_BELOW_CHUNKS` and its bound changed), one run each:
+A joiner asks for a block's paths, its *witness*, from the point where its own knowledge ends. So each level at the top
+of the trie that it holds removes one hash from every path. We simulated this with a 75th of the state, the blocks and
+the link, and scaled the figures up. Each row is one run of
+`cargo test --release -p kestrel-sync --test sim witnesses_as -- --ignored --nocapture`, with `TOP_BELOW_CHUNKS` and its
+bound changed.
 
 | Levels of the top, and their size | A witness at block 5, 10, 30, 100 | All witnesses of 300 blocks | Held by then |
 |---|---|---|---|
@@ -76,8 +109,10 @@ Witnesses are asked for from the point where the joiner's knowledge ends, so eac
 | 24: 540 MB | 10.0, 7.5, 7.0, 6.2 MB | 1,638 MB | 52.1% |
 | 26: 2,150 MB | 11.9, 9.9, 5.5, 4.8 MB | 1,388 MB | 48.4% |
 
-Blocks reveal the top by themselves, so the gain is in the first minute. 22 levels pay for themselves. 24 would cost about 20 s of CPU (reasoned from 4 to 5 ms a page) just when the joiner has least to spare. At 20 million accounts
-the further levels would need a pass of their own, which [cost more than it saved](fill.md#the-order-how-much-of-the-top-and-hot-chunks), so they are left out there.
+Blocks reveal the top by themselves, so the gain is all in the first minute. 22 levels pay for themselves. 24 levels
+would cost about 20 s of CPU (reasoned from 4 to 5 ms a page), just when the joiner has least to spare. At 20 million
+accounts the further levels would need a pass of their own, which [cost more than it
+saved](fill.md#the-order-how-much-of-the-top-and-hot-chunks), so they are not fetched at that size.
 
 ## One core
 
@@ -93,13 +128,19 @@ In the lab, with cores to spare, it took 37.1 s against 43.2.
 
 ## A crowd of followers
 
-What all validators give a crowd was 75 MB a second. At 15,000 transfers a second the blocks and witnesses of the 24 followers that they feed may take 290 (reasoned). The rate is now 170 times the size of a block, which is the
-same at 3,000 transfers and keeps a validator's upload under twice what consensus takes. No crowd has been run at the larger size.
+All validators together used to give joining followers at most 75 MB a second. At 15,000 transfers a second, the blocks
+and witnesses of the 24 followers that they feed directly may alone take 290 MB a second (reasoned). The limit for each
+second is now 170 times the size of a block. That is the same as before at 3,000 transfers a second, and keeps a
+validator's upload under twice what consensus takes. We have not run many followers at the larger size.
 
-**Not done:** a follower still gives a crowd a fixed 12 MB a second for each core. In simulation, eight joiners that had other servers to turn to kept the queue of a server on 200 Mbit/s under 60 ms for 90% of the time, with no limit
-at all. But each asker always has one chunk in flight, so thirty askers of the only holder of a part would queue 200 ms there, and the server does not know its link.
+**Not done here:** a follower still served other followers at a fixed 12 MB a second for each core. In simulation, eight
+joiners that also had other servers needed no limit at all: they kept the queue of a server on 200 Mbit/s under 60 ms
+for 90% of the time. But each joiner always has one chunk in flight. So thirty joiners that ask the only holder of some
+part would queue 200 ms there, and the server does not know the speed of its link.
 
 ## The time left
 
-It was judged by the last 5 s, and is now judged by the latest half of what has been fetched. Computed from the records of two lab runs, between a tenth and nine tenths done, it was within a fifth for 81% of the time (80% before)
-in a fill of 41 s, and for 56% (27% before) in one of 240 s on an overloaded machine. The aim was always.
+The estimate of the time left was based on the last 5 s. We changed it to use the latest half of what has been fetched,
+and [changed it again later](background-work.md#the-time-left). We computed both from the records of two lab runs,
+between a tenth and nine tenths done. In a fill of 41 s, the error was under a fifth for 81% of the time (80% before).
+In a fill of 240 s on an overloaded machine, that held for 56% of the time (27% before). The target was all of the time.

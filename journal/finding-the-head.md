@@ -1,24 +1,34 @@
 # Finding the head, and knowing that it is current
 
-**Problem.** A certificate proves that a block is final, not that it is the newest. A node with an empty or an old
-disk must not answer from the past, must start within a second on a live chain, and must still serve on a halted one.
+- **Decision.** A starting node asks about 16 peers at once for the *head*, their newest certified block header, and for
+  the changes of the validator set that lead to it from genesis.
+- **Main figure.** The head is verified two round trips after the start. With 1,000 changes of a set of 300 validators
+  to check, a new node reached it in 1.8 s.
+- **Status.** Finding the head is current. The second half, on knowing that the head is the newest, could fork the chain
+  and [was replaced](current-without-a-clock.md).
+
+## The problem
+
+A certificate proves that a block is final, but not that it is the newest. A node with an empty or an old disk must not
+answer from the past. It must start within a second on a live chain, and must still serve on a halted one.
 
 ## Finding it
 
-One request to each of about 16 peers leaves with the handshake. Its reply holds the handovers that the asker lacks
-and the newest certified header, so the head is verified two round trips after the start. A header that many peers
-send is checked once. A blank node verified 1,000 changes of a 300-validator set and reached the head in 1.8 s and
-767 KB (loopback, busy shared machine, one run).
+The request to each peer leaves together with the handshake. Its reply holds the newest certified header, and the
+*handovers* that the node lacks: the certified headers that change the validator set. A header that many peers send is
+checked once. A node with an empty disk verified 1,000 changes of a 300-validator set and reached the head in 1.8 s and
+767 KB (one run on loopback, on a busy shared machine).
 
-The block takes one more round trip, to the first peer that answered. Asking everyone for it would be 7 MB. Asking one
-random peer in the first request would save that round trip, but a cold 430 KB takes several more in slow start
-([state-sockets.md](state-sockets.md)), so it is better to spend one on learning who is nearest. This was reasoned, not raced.
+The block itself takes one more round trip, to the first peer that answered. Asking every peer for it would take 7 MB.
+Asking one random peer in the first request would save that round trip. But 430 KB on a new connection take [several
+more round trips](state-sockets.md) in TCP slow start, so it is better to spend one on learning which peer is nearest.
+We reasoned this, and did not compare the two.
 
-A forged head costs one pairing and gets its sender dropped. An old head is valid, and cannot be told from a halted
-chain's, so it waits 300 ms for a better offer, and is never evidence of being current.
+A forged head costs one pairing check, and its sender is dropped. An old head is valid, and looks the same as a halted
+chain's. So the node waits 300 ms for a better offer, and never takes an old head as evidence that it is up to date.
 
-On real processes, with three stale validators, two forging ones and one honest one, on emulated links, three
-blank nodes gave their first answers after 0.55 s, and no answer was stale (one run, 50,000 accounts).
+We ran real processes on emulated links, with three out-of-date validators, two that forged heads, and one honest one.
+Three new nodes gave their first answers after 0.55 s, and no answer was stale (one run, 50,000 accounts).
 
 ## Knowing that it is current
 
@@ -32,24 +42,28 @@ This is the first design. Its use of timestamps could fork the chain, and [polls
 | Most of 16 sampled validators sign | a cut-off third passes about one poll in twenty |
 | f + 1 validators sign | it is needed every second by 1,000 nodes: 100 calls each |
 
-None is enough, so we use the second while it holds, which costs nothing, and the last when a block is overdue. f + 1
-is the smallest group that holds an honest validator, and the smallest without which the others cannot go on. So no
-honest minority can assure itself while the chain moves without it.
+No one of these is enough. So we used the second while it held, which costs nothing, and the last when a block was
+overdue. f + 1, just over a third, is the smallest group that includes an honest validator, and the smallest without
+which the others cannot go on. So no honest minority can convince itself that it is up to date while the chain moves
+without it.
 
-Three details came from thinking through a wiped disk:
+Thinking through the case of a wiped disk added three details:
 
-- A node does not count itself until it has been current. Otherwise f liars and its own ignorance make f + 1.
-- Evidence names a height and counts only once the tip is there, so an old disk one block short of a halted head waits
-  for that block. The height must be proved by a certificate, so a liar cannot hold a node back with a large one.
-- A node that is not current waits up to 800 ms for everybody that it asked. Liars and other wiped nodes answer at
+- A node did not count itself until it had once been up to date. Otherwise f liars and its own ignorance would make
+  f + 1.
+- Evidence names a height, and counts only once the node has that block. So an old disk that is one block short of a
+  halted chain's head waits for that block. A certificate must prove the height, so a liar cannot stall a node by naming
+  a large one.
+- A node that is not up to date waits up to 800 ms for everyone that it asked. Liars and other wiped nodes answer at
   once, and the one honest reply may be the last.
 
-What remains is in `docs/network.md`: with no up-to-date honest peer in reach, a node can be wrong about *freshness*,
-never about a balance at a height. And each poll of a halted 300-validator chain costs a node about 110 calls,
-which is why large sets hesitate ([herds.md](herds.md)).
+`docs/network.md` describes what remains. With no up-to-date honest peer in reach, a node can be wrong about which block
+is the *newest*, but never about a balance at a given height. And on a halted chain of 300 validators, each poll cost a
+node about 110 calls, which is why large sets [delayed their polls](herds.md).
 
 ## Retired keys
 
-Old blocks are accepted only by hash, from the head down, although each has a certificate that would allow fetching them
-in any order. Keys that left the set long ago could sign anything for their own epochs. For the same reason a
-contradiction is fatal only next to blocks that we hold: otherwise leaked keys could stop every node from afar.
+Old blocks are accepted only by their hash, from the head downwards. Each has a certificate, which would allow fetching
+them in any order. But keys that left the set long ago could sign anything for their own epochs. For the same reason, a
+conflicting certificate stops the node only if it is next to blocks that the node holds. Otherwise leaked keys could
+stop every node remotely.

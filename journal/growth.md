@@ -1,21 +1,32 @@
 # Replacing every first validator
 
-**Problem.** Genesis names validators and their addresses. After a while none of them exists, and a blank node must
-still find the chain, trust it, and get all of its history, from nodes that were not there when it was made.
+- **Decision.** A chain can outlive every validator of its genesis. Every node keeps the proofs of all changes of the
+  set, always dials its configured seed addresses, and fetches the whole history once its state is complete.
+- **Main figure.** Four validators grew to ten and were then removed one by one. The chain made at least 0.999 blocks a
+  second, and the longest gap between blocks was 1.34 s.
+- **Status.** Current.
 
-Three things make that work. Handovers travel with the head, and every node keeps all of them whatever its bound on
-history. Seeds are dialled whatever the set says, since the validators that a blank node knows of may all be dead. And
-every node fetches the whole history once its state is complete, so the founders' disks can go.
+## The problem
 
-`validator remove` checks that enough of the others hold the *state*. It does not check the history, which a newcomer
-fetches at up to 4 MB a second: ask it for block 1 before deleting the last old disk.
+Genesis names validators and their addresses. After a while none of them exists. A new node must still find the chain,
+trust it, and get all of its history, from nodes that were not there at the beginning.
+
+Three things make that work:
+
+- The *handovers*, which are the certified headers that change the set, are sent together with the newest block. Every
+  node keeps all of them, however little history it keeps.
+- Seed addresses are dialed whatever the set says, since all the validators that a new node knows of may be dead.
+- Every node fetches the whole history once its state is complete, so the founders' disks can be discarded.
+
+`validator remove` checks that enough of the others hold the *state*. It does not check the history, which a new
+validator fetches at up to 4 MB a second. So ask that validator for block 1 before you delete the last old disk.
 
 ## Measured
 
 `scenarios/growth.toml`, one run on one busy shared machine, not pinned: 1 million accounts, 1,000 transfers a second,
 epochs of 60 blocks, three sites 50 to 150 ms apart. Four validators grew to ten and were then removed an epoch apart.
 
-| | |
+| Measure | Result |
 |---|---|
 | Blocks a second, worst of three windows | 0.999 |
 | Largest gap between blocks, over six boundaries that changed the set | 1.34 s |

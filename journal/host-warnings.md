@@ -1,29 +1,40 @@
 # Warnings about the host
 
-A node names seven faults of its machine in its status, and logs each once. It tries the kernel's settings at its start, and judges its disk and its clock by
-the last 24 blocks, with no trial of its own. The container image and the compose file were written but never run under an engine.
+- **Decision.** A node reports seven kinds of problem with its machine in its status, and logs each once. It tests the
+  kernel's settings at its start. It judges its disk and its clock by the last 24 blocks, and runs no benchmark of its
+  own.
+- **Main figure.** The clock warning needs 16 of 24 blocks to be over 5 s off. A third of 300 leaders that lie can
+  trigger it in about one window of 2,200.
+- **Status.** Current. The container image and the compose file have been written, but never run in a container engine.
 
 Code: `crates/node/src/host.rs`. Commit `ca65d3a`.
 
 ## The problem
 
-A refused BBR was one line in the log, and small socket buffers were silent. An operator saw late votes, and had to guess the cause.
+If the kernel refused the congestion controller BBR, the node logged one line. Socket buffers that were too small gave
+no message at all. An operator saw late votes, and had to guess the cause.
 
 ## The disk
 
-A benchmark at the start would warn before the chain has any load. But a joiner's first seconds are the ones that count, and a capped cloud disk
-allows a burst that makes a short trial look good ([slow-disks.md](slow-disks.md)). A trial that repeats takes reads from the very disk that has too few.
-So the node reports what it already sees: how long a block's sync took, how many blocks' state waits to be written, and whether peers have beaten its disk.
-The price is that a slow disk under an idle chain shows only by its syncs. The trials were not built.
+A benchmark at the start would warn before the chain has any load. But it would slow a joiner's first seconds, which
+matter most. A rate-limited cloud disk also [allows a burst](slow-disks.md) that makes a short benchmark look good. A
+benchmark that repeats would take reads from the very disk that has too few. We built neither.
+
+So the node reports what it already sees: how long a block's sync took, how many blocks' state is waiting to be written,
+and whether peers have delivered state faster than its own disk. The price is that, on an idle chain, a slow disk shows
+only by its syncs.
 
 ## The clock
 
-Asking an NTP server needs a setting and a way out of the network. Asking the kernel whether it is synchronized is forbidden by the unit's sandbox. What matters is the
-difference from the other validators, and each block carries one of their clocks.
+Asking an NTP server needs a setting, and a route out of the network. The sandbox of the systemd unit forbids asking the
+kernel whether the clock is synchronized. What matters is the difference from the other validators, and each block's
+timestamp comes from one of their clocks.
 
-A third of the leaders may lie, and with four validators a quarter of the blocks carry the node's own clock. So the node warns if two thirds of the last 24 blocks are
-over 5 s off in one direction. A bare majority would let two wrong clocks of seven, or an unlucky run of leaders among 300, set off warnings on healthy nodes.
-With a third of 300 lying, 16 of 24 are theirs in about one window of 2,200. A node whose blocks all arrive 5 s late gets the same warning, and is late too.
+A third of the leaders may lie, and with four validators a quarter of the blocks carry the node's own clock. So the node
+warns if two thirds of the last 24 blocks are over 5 s off in the same direction. A bare majority would let two wrong
+clocks of seven, or an unlucky sequence of leaders among 300, trigger warnings on healthy nodes. With a third of 300
+lying, 16 of 24 blocks are theirs in about one window of 2,200. A node whose blocks all arrive 5 s late gets the same
+warning, and it does have a problem.
 
 ## Containers
 

@@ -1,19 +1,28 @@
 # The HTTP server
 
-**Problem.** The API shares one core with voting, faces anyone, and must answer before the store is open.
+- **Decision.** The API runs its own accept loop around the `hyper` library, and limits clients by the bytes that they
+  hold, and not by their number of requests.
+- **Main figure.** Encoding a block of 20,000 transfers as JSON takes 8 ms, so no cache is needed.
+- **Status.** Current. CPU time is [now shared by address](dearest-requests.md) too.
 
-- **Our own accept loop around hyper**, not `axum::serve`, which bounds neither connections nor a client that stops
-  reading. At the bound the address with most connections loses one. The first draft left newcomers in the kernel's
-  queue, where one address with idle sockets could have locked everyone out (reasoned).
-- **Budgets in bytes, not in requests.** A slot for each request lets a few slow senders hold all the slots. A body is
-  charged as it arrives, and a block until the socket has taken it.
-- **A lagging reader of events is cut off, not skipped over.** Outside checkers count votes, and a silent gap would
-  read as a miss.
-- **An answer is read from the fragment whose hash it names**, in the handler, so no backend can pair a balance with
-  the wrong root or report a stub as an absence.
+## The problem
 
-**A block's JSON.** 20,000 transfers took 18 ms with the `hex` crate and 8 ms with `const-hex`, though the shared
-machine was busier for the second (medians of 25, release build). That was cheap enough not to cache blocks' JSON.
+The API may share one core with voting. Anyone can call it, and it must answer before the store is open.
 
-**What the fuzzer found.** In a few thousand requests, no crash and no undocumented reply, but a wrong description:
-heights were declared as signed 64-bit numbers, and after the first fix had no upper bound.
+## The decisions
+
+- **Our own accept loop.** `axum::serve` limits neither the number of connections nor a client that stops reading. When
+  our limit is reached, the address with the most connections loses one. The first draft left new connections in the
+  kernel's queue, where one address with idle sockets could have locked everyone out (reasoned).
+- **Budgets in bytes.** With one slot for each request, a few slow senders can hold all the slots. So a request's body
+  is charged as it arrives, and a block is charged until the socket has taken it.
+- **A slow reader of events is disconnected, and no event is skipped.** Outside checkers count votes from these events,
+  and would take a silent gap for a missed vote.
+- **The handler reads an answer from the very proof whose root it names.** So no other code can pair a balance with the
+  wrong root, or report an account as absent because the node lacks it.
+
+**A block's JSON.** Encoding 20,000 transfers took 18 ms with the `hex` crate, and 8 ms with `const-hex`, although the
+shared machine was busier for the second (medians of 25, release build). That is cheap enough that we do not cache it.
+
+**What the fuzzer found.** A few thousand requests gave no crash and no undocumented reply. They did show a mistake in
+the API's description: heights were declared as signed 64-bit numbers, and after the first fix they had no upper bound.

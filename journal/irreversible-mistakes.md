@@ -1,8 +1,10 @@
 # Refusing mistakes that cannot be undone
 
-**Decision.** Input that a person types is refused unless it is plainly what was meant. Addresses carry a Bech32m checksum, and
-`send --to` takes no other form. Before, an address with one wrong digit was paid; now all of the roughly 2,200 ways to replace or
-drop one character of a test address are refused.
+- **Decision.** Input that a person types is refused unless it is clearly what was meant. Addresses carry a Bech32m
+  checksum, and `send --to` accepts no other form.
+- **Main figure.** An address with one wrong digit used to be paid. Now all of the roughly 2,200 ways to replace or drop
+  one character of a test address are refused.
+- **Status.** Current.
 
 ## How the defects came about
 
@@ -21,24 +23,25 @@ tried input that is well formed and wrong. Six tests in `crates/cli/tests/cli/mi
 
 The options were only reasoned.
 
-| Form | Length | Catches |
+| Form of an address | Characters | Mistakes that it catches |
 |---|---|---|
 | Hex with a checksum in its case, as in EIP-55 | 64 | Most mistakes, but lower case passes as "no checksum" |
 | Base58Check | about 50 | All but one mistake in 2^32, with no guarantee. It mixes cases |
 | **Bech32m** | 62 | Any four wrong characters, and all but about one in 2^30 of the rest. Its prefix tells it from an id or a key |
 
-The libraries are `bech32` (rust-bitcoin) and `@scure/base`, from the author of the client's other two dependencies. The vectors
-hold them to each other.
+The libraries are `bech32` (from rust-bitcoin) and `@scure/base` (from the author of the TypeScript client's other two
+dependencies). Shared test vectors check that they agree.
 
-A checksum protects nobody while the bare form is accepted in the same place, since people paste whatever they have. So `--to` and
-`--governor`, where a mistake is permanent, refuse hex, and programs say `--to-hex`. `balance`, the API, CSV files and the client
-libraries take both forms, because programs feed them.
+A checksum protects nobody if the same option also accepts the bare form, since people paste whatever they have. So
+`--to` and `--governor`, where a mistake is permanent, refuse hex, and programs use `--to-hex`. `balance`, the API, CSV
+files and the client libraries accept both forms, because their input comes from programs.
 
 ## Two details
 
-The parameters that a route takes are read from the OpenAPI description, so a new route is strict with no code of its own. The fast
-path for account queries bypasses the router, and would have kept the very defect that was reported. It now hands any query that it
-does not fully understand to the router.
+The parameters that a route accepts are read from the OpenAPI description, so a new route is strict with no code of its
+own. The fast path for account queries bypasses the router, and would have kept the very defect that was reported. It
+now hands any query that it does not fully understand to the router.
 
-Text is recognised by its first 4,000 bytes: no zero byte, and over four fifths printable ASCII, in UTF-8 or in UTF-16 with a byte
-order mark. A real record has a zero byte unless its balance is at least 2^56, and even then its address would have to be printable.
+A file counts as text if its first 4,000 bytes have no zero byte and are over four fifths printable ASCII, either in
+UTF-8 or in UTF-16 with a byte order mark. A real binary record has a zero byte unless its balance is at least 2^56, and
+even then its address would have to be printable.

@@ -1,14 +1,18 @@
 # Keeping all that was verified
 
-**Decision.** Nothing that a node has verified is dropped to save disk or CPU, and a node reports as held only what it has synced.
-Before, three clean restarts that each skipped 17 blocks lost a quarter of the state, and a power cut could undo 1% of a fill that had been reported.
-
-The mend was made in the first store. [The store that replaced it](store-cells.md) needs no list of earlier heads, and passes the same tests.
+- **Decision.** A node never drops verified state to save disk space or CPU time. It reports as held only what it has
+  synced to disk.
+- **Main figure.** Three clean restarts that each skipped 17 blocks used to lose a quarter of the state, and a power cut
+  could undo 1% of a download that had been reported as done. Now neither loses anything.
+- **Status.** Current. We made the fix in the first store. [The store that replaced it](store-cells.md) needs no list of
+  earlier versions, and passes the same tests.
 
 ## How the defects came about
 
-The brief promises that a restarted joiner keeps every node that it verified. Four places traded that away, each for a local gain,
-and none of them was weighed against the promise.
+Kestrel promises that a restarted joiner keeps every trie node that it has verified. Four places in the code gave that
+up, each for a local gain, and we had weighed none of them against the promise. Below, a node *jumps* when it takes a
+newer root without executing the blocks in between, and its *head* is its newest version of the state. The *fill* is its
+background download, and `fill` in its status is the share of the state that it holds.
 
 | Place | What it dropped | Why it was written so |
 |---|---|---|
@@ -19,18 +23,19 @@ and none of them was weighed against the promise.
 
 ## Why the tests missed them
 
-The store's model owed only what was held before the *last* jump, so it described the code and not the promise. The independent checker
-excused any fall of `fill` after skipped blocks, because right after a jump `fill` is 0 by design. The power cut's test allowed a loss of 15%.
+The store's model test required only what was held before the *last* jump to survive, so it described the code and not
+the promise. The independent checker excused any fall of `fill` after skipped blocks, because `fill` is 0 by design
+right after a jump. The test of a power cut allowed a loss of 15%.
 
 ## The options
 
-| For the queue | |
+| For the queue of verified paths | Assessment |
 |---|---|
 | Drop pieces when it is full, as before | Breaks the promise |
 | Store each path before its query is answered | A query would wait for a block's write |
 | **Keep everything, and refuse cold queries while over 64 MB wait** | The refusal is retryable, which the second promise allows |
 
-| For the status | |
+| For the status | Assessment |
 |---|---|
 | Sync before each import returns | One sync for each chunk of 150 KB, on the path of the fill |
 | **Report the share at the last sync, and let upkeep sync whenever the fill is ahead of it** | `fill` lags by one round of upkeep, which is 100 ms and a sync |
@@ -39,10 +44,11 @@ A store that was opened after `kill -9` syncs once before it reports anything, s
 
 ## Tests
 
-Each fails on `487d791`, where `progress` stands in for `saved`, and a wait of 5 s for `Syncer::flush`.
+Each test fails on `487d791`. To run there, it uses `progress` in place of `saved`, and a wait of 5 s in place of
+`Syncer::flush`.
 
 - `any_number_of_restarts_and_jumps_keep_all_that_was_verified`: eight restarts and jumps, and then only the changed leaves may be fetched.
 - `a_power_cut_keeps_all_that_was_reported_as_saved`, `a_flush_keeps_the_witness_of_a_block_that_is_not_final` and
   `every_path_that_a_flood_of_queries_fetched_survives_a_clean_stop`.
-- The store's model now owes all that was held before any jump. Its seed 3 failed on the old code. With the new store it excuses a node
-  whose position a later verified node has taken.
+- The store's model test now requires all that was held before any jump to survive. Its seed 3 failed on the old code.
+  With the new store, it excuses a trie node whose position has been taken by a later verified one.
