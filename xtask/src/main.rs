@@ -3,10 +3,12 @@
 mod api;
 mod checker;
 mod fuzz;
+mod lines;
 mod mutants;
 mod peers;
 mod pins;
 mod python;
+mod scenarios;
 mod tools;
 mod typescript;
 
@@ -27,6 +29,10 @@ const USAGE: &str = "usage: cargo xtask COMMAND
   faults [--help]   run fault scenarios, and judge them with the checker
   check DIR         judge one run's record with the checker
   mutants [--help]  plant bugs one at a time, and see that a test catches each
+  scenarios [--help]
+                    run every scenario that fits this machine. --build-only makes the programs
+                    for that in target/scenarios
+  lines [COMMIT...] count each crate's lines without tests
   demo              a small network under load, and a blank validator that joins it";
 
 fn main() -> Result<()> {
@@ -43,6 +49,8 @@ fn main() -> Result<()> {
         ["faults", rest @ ..] => checker::faults(rest),
         ["check", rest @ ..] => checker::check(rest),
         ["mutants", rest @ ..] => mutants::command(rest),
+        ["scenarios", rest @ ..] => scenarios::run_all(rest),
+        ["lines", rest @ ..] => lines::print(rest),
         ["demo"] => demo(),
         _ => bail!(USAGE),
     }

@@ -33,6 +33,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Run a scenario on a network of real nodes. Exits with 0 only if its limits hold.
     Run(Box<run::Args>),
+    /// Run every scenario that fits this machine. Exits with 0 only if all of those pass.
+    Suite(run::suite::Args),
     /// Print what a run with this seed does to its nodes, for whoever runs them on other machines.
     ///
     /// Each line has four fields between tabs: the seconds from the start, the action, the nodes'
@@ -55,6 +57,7 @@ enum Command {
 fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Run(args) => args.run(),
+        Command::Suite(args) => args.run(),
         Command::Plan(args) => args.print().map(|()| true),
         Command::Judge { folder } => run::judge_again(&folder),
         Command::Bench(bench) => bench.run().map(|()| true),

@@ -6,6 +6,7 @@ mod outages;
 mod plan;
 mod results;
 mod roster;
+pub mod suite;
 mod timeline;
 mod wait;
 
