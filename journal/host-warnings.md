@@ -7,7 +7,7 @@
   trigger it in about one window of 2,200.
 - **Status.** Current. The container image and the compose file have been written, but never run in a container engine.
 
-Code: `crates/node/src/host.rs`. Commit `ca65d3a`.
+Code: `crates/node/src/monitor/host.rs`. Commit `ca65d3a`.
 
 ## The problem
 

@@ -9,9 +9,6 @@ mod memory;
 mod qmdb;
 
 // The lab's own files, so that both measure alike. As a dependency it would bring the whole node.
-#[allow(dead_code)]
-#[path = "../../../crates/lab/src/attack/kind.rs"]
-mod attack;
 #[path = "../../../crates/lab/src/local/child.rs"]
 mod child;
 #[allow(dead_code, unused_imports)]

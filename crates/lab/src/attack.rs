@@ -5,7 +5,6 @@
 mod api;
 mod harm;
 mod junk;
-mod kind;
 mod mesh;
 mod node;
 mod requests;
@@ -31,9 +30,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+pub use self::junk::Flood;
 use self::{harm::Harm, node::Node};
-pub use self::{junk::Flood, kind::Kind};
 use crate::open_files;
+use crate::scenario::AttackKind;
 
 /// How many addresses an attack usually comes from. Off loopback it has only one.
 pub const ADDRESSES: u32 = 16;
@@ -45,7 +45,7 @@ const BYSTANDER_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
-    kind: Kind,
+    kind: AttackKind,
     /// The home of a running validator
     #[arg(long)]
     home: PathBuf,
@@ -102,7 +102,7 @@ impl Args {
 
 /// How one node is attacked.
 pub struct Attack {
-    pub kind: Kind,
+    pub kind: AttackKind,
     pub connections: Option<u32>,
     pub addresses: u32,
     /// The home of a validator whose key the attacker has.
@@ -126,9 +126,10 @@ impl Attack {
         traitor.iter().try_for_each(|traitor| victim.call_as(traitor))?;
         thread::spawn(move || {
             let outcome = match kind {
-                Kind::Traitor | Kind::Votes | Kind::Forgeries | Kind::Fetches => {
-                    mesh::betray(kind, &victim, traitor.as_deref(), stopped)
-                }
+                AttackKind::Traitor
+                | AttackKind::Votes
+                | AttackKind::Forgeries
+                | AttackKind::Fetches => mesh::betray(kind, &victim, traitor.as_deref(), stopped),
                 _ => {
                     let swarm = Box::pin(swarm(kind, &victim, connections, addresses));
                     runtime().map(|it| drop(it.block_on(select(swarm, stopped))))
@@ -145,21 +146,21 @@ pub fn runtime() -> Result<Runtime> {
 }
 
 /// Keeps so many connections attacking, each starting again when it ends.
-async fn swarm(kind: Kind, victim: &Node, connections: Option<u32>, addresses: u32) {
+async fn swarm(kind: AttackKind, victim: &Node, connections: Option<u32>, addresses: u32) {
     let (usual, to) = match kind {
-        Kind::None => (0, victim.state),
-        Kind::Door => (2000, victim.mesh),
-        Kind::Frames | Kind::Hoard => (4000, victim.state),
-        Kind::Get => (1000, victim.api_port),
-        Kind::Polls => (6, victim.state),
+        AttackKind::None => (0, victim.state),
+        AttackKind::Door => (2000, victim.mesh),
+        AttackKind::Frames | AttackKind::Hoard => (4000, victim.state),
+        AttackKind::Get => (1000, victim.api_port),
+        AttackKind::Polls => (6, victim.state),
         _ => (64, victim.state),
     };
     let attacker = async |index: u32| {
         let from = own_address(index % addresses.max(1));
         loop {
             let outcome = match (connect(from, to).await, kind) {
-                (Ok(stream), Kind::Door) => mesh::loiter(stream).await,
-                (Ok(stream), Kind::Get) => api::flood(victim, stream).await,
+                (Ok(stream), AttackKind::Door) => mesh::loiter(stream).await,
+                (Ok(stream), AttackKind::Get) => api::flood(victim, stream).await,
                 (Ok(stream), _) => state_port::attack(kind, victim, stream).await,
                 (Err(error), _) => Err(error),
             };
@@ -183,9 +184,12 @@ fn own_address(index: u32) -> Ipv4Addr {
 
 /// A stranger at another address, who uses the service under attack once a second. Returns how long
 /// each call took, if it was served.
-async fn stand_by(kind: Kind, victim: &Node, span: Duration) -> Vec<Option<Duration>> {
-    let kind =
-        if matches!(kind, Kind::Get | Kind::Heads | Kind::History) { kind } else { Kind::None };
+async fn stand_by(kind: AttackKind, victim: &Node, span: Duration) -> Vec<Option<Duration>> {
+    let kind = if matches!(kind, AttackKind::Get | AttackKind::Heads | AttackKind::History) {
+        kind
+    } else {
+        AttackKind::None
+    };
     let timed = async |second| {
         sleep(Duration::from_secs(second)).await;
         let began = Instant::now();
@@ -196,9 +200,9 @@ async fn stand_by(kind: Kind, victim: &Node, span: Duration) -> Vec<Option<Durat
 }
 
 /// Whether one call, on a connection of its own, was served.
-async fn call_once(kind: Kind, victim: &Node, from: Ipv4Addr) -> bool {
+async fn call_once(kind: AttackKind, victim: &Node, from: Ipv4Addr) -> bool {
     let call = async || match kind {
-        Kind::Get => api::get(victim, &mut connect(from, victim.api_port).await?).await,
+        AttackKind::Get => api::get(victim, &mut connect(from, victim.api_port).await?).await,
         _ => state_port::call_once(kind, victim, connect(from, victim.state).await?).await,
     };
     call().await.unwrap_or(false)

@@ -12,10 +12,10 @@ mod replay;
 mod report;
 mod series;
 mod stats;
-mod stint;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod uptime;
 mod votes;
 mod window;
 
@@ -23,5 +23,5 @@ pub use self::{
     duty::{MAX_BLOCKS_BEHIND, Progress},
     facts::Facts,
     report::Report,
-    stint::{Stint, stints},
+    uptime::{Uptime, uptimes},
 };

@@ -63,7 +63,7 @@ pub struct Watched {
     pub last_down: Mutex<Time>,
     /// The highest height that it has called final.
     pub height: AtomicU64,
-    /// Whether it is in a stint.
+    /// Whether it is in an uptime period.
     pub measured: watch::Sender<bool>,
 }
 

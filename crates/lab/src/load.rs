@@ -3,8 +3,8 @@
 //! Each of a few lanes has a thread that signs ahead of time and a task that delivers. A node that
 //! is slow, full or dead makes transfers late, and their finality counts from when they were due.
 
-mod courier;
 mod mix;
+mod submitter;
 mod traffic;
 
 use std::{
@@ -20,7 +20,7 @@ use anyhow::{Result, anyhow};
 use kestrel_ledger::Transfer;
 use tokio::sync::mpsc;
 
-use self::{courier::Courier, mix::Mix, traffic::Traffic};
+use self::{mix::Mix, submitter::Submitter, traffic::Traffic};
 use crate::{
     accounts::LANES,
     lab::{Lab, Pending},
@@ -53,7 +53,7 @@ impl Generator {
             let (parcels, inbox) = mpsc::unbounded_channel();
             let first = lane as usize * entries.len().div_ceil(LANES as usize);
             let rng = lab.rng("resend", lane as usize);
-            tokio::spawn(Courier::new(lab.clone(), entries.to_vec(), first, rng).run(inbox));
+            tokio::spawn(Submitter::new(lab.clone(), entries.to_vec(), first, rng).run(inbox));
             let (lab, shared) = (lab.clone(), shared.clone());
             thread::spawn(move || run_lane(&lab, &shared, lane, &parcels))
         };
@@ -69,7 +69,7 @@ impl Generator {
     }
 }
 
-/// Draws and signs one lane's transfers, and hands them to its courier as they fall due.
+/// Draws and signs one lane's transfers, and hands them to its submitter as they fall due.
 fn run_lane(
     lab: &Lab,
     shared: &Shared,

@@ -27,10 +27,10 @@ use rand::Rng;
 pub use self::child::Confine;
 use self::{child::Scratch, claim::Claims, power::Synced, processes::Processes, shim::Shim};
 use crate::{
-    attack::{self, Attack, Kind},
+    attack::{self, Attack},
     lab::Lab,
     links::{self, Switch},
-    scenario::{Action, Ending, Launch, Node, Port, Scenario},
+    scenario::{Action, AttackKind, Ending, Launch, Node, Port, Scenario},
 };
 
 /// Where a local network's things are.
@@ -303,7 +303,7 @@ impl Local {
         self.processes.spawn(node, command.stdout(log.try_clone()?).stderr(log))
     }
 
-    fn attack(&self, node: Node, kind: Kind, traitor: Option<Node>) -> Result<()> {
+    fn attack(&self, node: Node, kind: AttackKind, traitor: Option<Node>) -> Result<()> {
         let traitor = traitor.map(|traitor| self.home(traitor));
         let (addresses, path) = (attack::ADDRESSES, attack::PATH.into());
         let attack = Attack { kind, connections: None, addresses, traitor, path };

@@ -3,6 +3,7 @@
 //! A scenario is plain data. Unknown keys are errors, so that a misspelt limit cannot pass
 //! silently. `docs/lab.md` describes every key.
 
+mod attack;
 mod file;
 mod span;
 mod step;
@@ -14,6 +15,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
+    attack::AttackKind,
     file::{Override, read},
     span::Span,
     step::{

@@ -12,9 +12,9 @@ use kestrel_net::Network;
 use kestrel_sync::Server;
 use kestrel_trie::Fragment;
 
-use crate::attendance::Attendance;
-use crate::host::HostWarnings;
-use crate::stall::Lag;
+use crate::monitor::host::HostWarnings;
+use crate::monitor::participation::Participation;
+use crate::monitor::stall::Lag;
 use crate::state::{State, is_whole};
 use crate::{Disk, http};
 
@@ -31,7 +31,7 @@ pub struct Backend {
     pub disk: Disk,
     pub host: HostWarnings,
     pub lag: Lag,
-    pub attendance: Attendance,
+    pub participation: Participation,
     /// Whether the node has started to answer queries.
     pub answers: Arc<AtomicBool>,
     /// Empty on a node that has never been a validator.
@@ -97,7 +97,7 @@ impl http::Backend for Backend {
         let member = self.consensus.get().filter(|_| is_member);
         let behind = self.lag.lasted();
         let by_purpose = self.traffic_by_purpose().into_iter();
-        let (quorum_margin, missing_validators) = self.attendance.margin();
+        let (quorum_margin, missing_validators) = self.participation.margin();
         Status {
             quorum_margin,
             missing_validators,
@@ -132,7 +132,7 @@ impl http::Backend for Backend {
     }
 
     fn missing(&self) -> Vec<MissingValidator> {
-        self.attendance.missing()
+        self.participation.missing()
     }
 
     fn held(&self) -> Vec<f32> {

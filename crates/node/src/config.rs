@@ -117,7 +117,7 @@ impl State {
     /// What this means for the store.
     pub fn store(&self) -> kestrel_store::Config {
         let usual = kestrel_store::Config::default();
-        let machine = crate::host::memory().unwrap_or(usual.memory_bytes + usual.page_cache_bytes);
+        let machine = crate::memory::limit().unwrap_or(usual.memory_bytes + usual.page_cache_bytes);
         let by_machine = usual.memory_bytes.min(machine / 20 * 9);
         let memory_bytes = self.memory_mb.map_or(by_machine, |mb| u64::from(mb.get()) << 20);
         kestrel_store::Config {

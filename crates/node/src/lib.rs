@@ -10,28 +10,26 @@
 //! | `duty` | holds background work back until the node votes and answers |
 //! | `state`, `http` | execute blocks and read accounts; serve the API, the page and the metrics |
 //! | `state_link`, `upstream`, [`census`] | what the node asks and answers on its state port |
-//! | `disk`, `stall` | tell the operator of a disk that fills, and of blocks that stop |
-//! | [`home`], [`config`], `options`, `pools`, `error` | its files, settings, threads and failures |
+//! | `monitor`, `governance` | tell the operator of the machine, the chain and the other validators; follow changes of the protocol |
+//! | [`home`], [`config`], `options`, `memory`, `pools`, `error` | its files, settings, memory, threads and failures |
 
 #[cfg(feature = "adversary")]
 mod adversary;
-mod attendance;
 mod backend;
 pub mod census;
-mod changes;
 pub mod config;
-mod disk;
 mod duty;
 mod error;
+mod governance;
 pub mod home;
-mod host;
 mod http;
+mod memory;
+mod monitor;
 mod options;
 mod pools;
 mod read_ahead;
 mod run;
 mod stages;
-mod stall;
 mod state;
 mod state_link;
 mod upstream;
@@ -39,8 +37,8 @@ mod validator;
 
 #[cfg(feature = "adversary")]
 pub use adversary::Adversary;
-pub use disk::Disk;
 pub use error::Error;
+pub use monitor::disk::Disk;
 #[cfg(feature = "baselines")]
 pub use options::Baseline;
 pub use options::Options;

@@ -18,18 +18,18 @@ use kestrel_sync::{Server, Syncer};
 use kestrel_work::blocking;
 use tracing::info;
 
-use crate::attendance::Attendance;
 use crate::backend::Backend;
 use crate::census::Health;
 use crate::duty::Duty;
 use crate::home::{self, Home};
 use crate::http::{self, Api};
+use crate::monitor::participation::Participation;
 use crate::pools::Pools;
 use crate::state::{Opening, State, is_whole};
 use crate::state_link::{self, StateLink};
 use crate::upstream::Upstream;
 use crate::validator::Validator;
-use crate::{Disk, Error, Options, census, changes, stall};
+use crate::{Disk, Error, Options, census, governance, monitor::stall};
 
 /// Runs a node, a validator or a follower as the chain says, until `shutdown` or a fatal error.
 ///
@@ -62,7 +62,7 @@ async fn run_on(
         never = lag.watch(|| state.is_behind()) => never,
         never = host.watch(state) => match never {},
         full = disk.watch() => Err(Some(full)),
-        outdated = changes::watch(&state.chain, node.backend.own, node.home.genesis.epochs()) => Err(Some(outdated)),
+        outdated = governance::watch(&state.chain, node.backend.own, node.home.genesis.epochs()) => Err(Some(outdated)),
         expired = state.chain.expired() => Err(Some(kestrel_chain::OpenError::from(expired).into())),
         conflict = state.chain.halted() => Err(Some(conflict.into())),
     };
@@ -123,8 +123,8 @@ impl Node {
             chain.holds_genesis().await;
         }
 
-        let (own, attendance) = (home.key.mesh_key(), Attendance::default());
-        let (counted, followed, votes) = (store.clone(), chain.clone(), attendance.clone());
+        let (own, participation) = (home.key.mesh_key(), Participation::default());
+        let (counted, followed, votes) = (store.clone(), chain.clone(), participation.clone());
         census::serve(&network, *home.genesis.chain_id(), home.key.clone(), move || Health {
             complete: is_whole(&counted),
             following: followed.is_current(),
@@ -152,12 +152,12 @@ impl Node {
             disk,
             host,
             lag,
-            attendance,
+            participation,
             answers,
             consensus,
         };
-        let Backend { network, consensus, attendance, .. } = backend.clone();
-        tokio::spawn(attendance.run(own, chain.clone(), network, consensus));
+        let Backend { network, consensus, participation, .. } = backend.clone();
+        tokio::spawn(participation.run(own, chain.clone(), network, consensus));
         let entered = pools.forwarding.handle().enter();
         backend.mempool.start(backend.network.clone(), own, chain.tip(), backend.clone());
         drop(entered);
@@ -204,7 +204,7 @@ impl Node {
             mempool: mempool.clone(),
             api: self.api.clone(),
             duty: duty.clone(),
-            attendance: self.backend.attendance.clone(),
+            participation: self.backend.participation.clone(),
         };
         let mut config =
             kestrel_consensus::Config::new(home.consensus_dir(), home.config.listen.mesh);

@@ -18,9 +18,9 @@ use kestrel_trie::{Fragment, Key};
 use kestrel_work::blocking;
 use tracing::{debug, warn};
 
-use crate::attendance::Attendance;
 use crate::duty::Duty;
 use crate::http::Api;
+use crate::monitor::participation::Participation;
 use crate::read_ahead::{self, Waiting};
 use crate::stages::{Stopwatches, round_of};
 use crate::state::{Failure, Staged, State};
@@ -34,7 +34,7 @@ pub struct Validator {
     pub mempool: Mempool,
     pub api: Api,
     pub duty: Arc<Duty>,
-    pub attendance: Attendance,
+    pub participation: Participation,
 }
 
 impl Validator {
@@ -218,7 +218,7 @@ impl Application for Validator {
     }
 
     fn observe(&self, event: Event) {
-        self.attendance.observe(&event);
+        self.participation.observe(&event);
         if let Some(event) = for_clients(event, &self.state.stopwatches) {
             self.duty.observe(&event);
             self.api.publish(event);

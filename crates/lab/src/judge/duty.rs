@@ -1,6 +1,6 @@
 //! On-time votes, good answers, and from them the time to duty.
 
-use super::{Facts, Stint, facts::Said, stats::between};
+use super::{Facts, Uptime, facts::Said, stats::between};
 use crate::{
     record::{Purpose, Query, Reply, Time},
     scenario::Node,
@@ -44,9 +44,9 @@ pub struct Asked {
     pub good: bool,
 }
 
-/// How far a node has come in one stint.
+/// How far a node has come in one uptime period.
 pub struct Progress<'a> {
-    pub stint: &'a Stint,
+    pub uptime: &'a Uptime,
     pub end: Time,
     /// One for every height that became final, or none for a follower.
     pub ballots: Vec<Ballot>,
@@ -57,23 +57,23 @@ pub struct Progress<'a> {
 }
 
 impl<'a> Progress<'a> {
-    pub fn of(facts: &'a Facts, stint: &'a Stint) -> Self {
-        let end = stint.until.unwrap_or(facts.horizon());
+    pub fn of(facts: &'a Facts, uptime: &'a Uptime) -> Self {
+        let end = uptime.until.unwrap_or(facts.horizon());
         // What began in the last moments may have been cut off by the end, not by the node.
-        let (from, last) = (stint.from, end - DEADLINE_S);
-        let node = &facts.nodes[stint.node];
+        let (from, last) = (uptime.from, end - DEADLINE_S);
+        let node = &facts.nodes[uptime.node];
         let mut queries: Vec<_> = (node.queries.iter())
             .filter(|(_, query)| (from..=last).contains(&query.asked))
             .map(|(back, query)| judge_query(facts, *back, query))
             .collect();
         queries.sort_by(|a, b| a.at.total_cmp(&b.at));
         let heights = facts.head_at(from) + 1..=facts.head_at(last);
-        let ballots = heights.filter(|_| stint.validator).map(|height| {
-            let ballot = ballot(facts, stint.node, height);
+        let ballots = heights.filter(|_| uptime.validator).map(|height| {
+            let ballot = ballot(facts, uptime.node, height);
             Ballot { voted: ballot.voted.filter(|voted| *voted >= from), ..ballot }
         });
         let statuses = between(&node.statuses, from, end);
-        Self { stint, end, ballots: ballots.collect(), queries, statuses, facts }
+        Self { uptime, end, ballots: ballots.collect(), queries, statuses, facts }
     }
 
     pub fn first_vote(&self) -> Option<Time> {
@@ -86,7 +86,7 @@ impl<'a> Progress<'a> {
 
     /// Whether it has voted and answered at all, however late.
     pub fn is_working(&self) -> bool {
-        self.first_answer().is_some() && (!self.stint.validator || self.first_vote().is_some())
+        self.first_answer().is_some() && (!self.uptime.validator || self.first_vote().is_some())
     }
 
     /// Where the first streak of on-time votes begins among the ballots.
@@ -122,13 +122,13 @@ impl<'a> Progress<'a> {
     /// When it came on duty: answering and, if it is a validator, voting.
     pub fn duty(&self) -> Option<Time> {
         let answering = self.answering()?;
-        if self.stint.validator { Some(answering.max(self.voting()?)) } else { Some(answering) }
+        if self.uptime.validator { Some(answering.max(self.voting()?)) } else { Some(answering) }
     }
 
     /// Since when it has said without a break that it is complete. A node that comes back may be
     /// complete for a height long past, which does not count.
     pub fn complete(&self) -> Option<Time> {
-        let head = self.facts.head_at(self.stint.from);
+        let head = self.facts.head_at(self.uptime.from);
         let current = |said: &Said| said.complete && said.height.is_some_and(|at| at >= head);
         Some(self.statuses.iter().rev().take_while(|(_, said)| current(said)).last()?.0)
     }
@@ -139,7 +139,7 @@ impl<'a> Progress<'a> {
     }
 
     pub fn fill_at(&self, time: Time) -> f64 {
-        between(self.statuses, self.stint.from, time).last().map_or(0.0, |(_, said)| said.fill)
+        between(self.statuses, self.uptime.from, time).last().map_or(0.0, |(_, said)| said.fill)
     }
 }
 

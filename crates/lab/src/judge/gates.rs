@@ -16,12 +16,12 @@ const MIN_BLOCKS_PER_S: f64 = 0.98;
 pub fn failed_gates(facts: &Facts, joins: &[Join], broken: &[String]) -> Vec<String> {
     let mut failed = Vec::from_iter((!broken.is_empty()).then(|| "a promise is broken".to_owned()));
     for join in joins.iter().filter(|join| !join.cut_short) {
-        let stint = &join.stint;
-        let together = joins.iter().filter(|other| other.stint.step == stint.step);
+        let uptime = &join.uptime;
+        let together = joins.iter().filter(|other| other.uptime.step == uptime.step);
         let rate = max(together.filter_map(Join::on_duty_at))
-            .and_then(|from| block_rate(facts, from, stint.until.unwrap_or(facts.horizon())));
-        // A stint that a fault ended leaves it to a later one to finish the fill.
-        let must_complete = stint.fill && stint.until.is_none();
+            .and_then(|from| block_rate(facts, from, uptime.until.unwrap_or(facts.horizon())));
+        // An uptime period that a fault ended leaves it to a later one to finish the fill.
+        let must_complete = uptime.fill && uptime.until.is_none();
         let gates = [
             (join.duty_s.is_none(), "never came on duty"),
             (
@@ -43,7 +43,7 @@ pub fn failed_gates(facts: &Facts, joins: &[Join], broken: &[String]) -> Vec<Str
         ];
         let unmet = gates.into_iter().filter(|(fails, _)| *fails);
         failed.extend(
-            unmet.map(|(_, why)| format!("node {} (step {}) {why}", stint.node, stint.step)),
+            unmet.map(|(_, why)| format!("node {} (step {}) {why}", uptime.node, uptime.step)),
         );
     }
     failed

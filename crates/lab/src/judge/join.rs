@@ -1,4 +1,4 @@
-//! The figures of each stint.
+//! The figures of each uptime period.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -8,25 +8,25 @@ use std::{
 use serde::Serialize;
 
 use super::{
-    Facts, Progress, Stint,
+    Facts, Progress, Uptime,
     duty::{Ballot, ballot},
     facts::Said,
     stats::{NEVER_MS, Spread, between, growth, mean, ratio},
-    stint::{Cause, halts},
+    uptime::{Cause, halts},
 };
 use crate::{
     record::{Purpose, Time},
     scenario::Action,
 };
 
-/// A stint that a fault ends before a streak and this much more is not expected to reach duty.
+/// An uptime period that a fault ends before a streak and this much more is not expected to reach duty.
 const GRACE_S: Time = 15.0;
 
-/// Times are in seconds from the stint's beginning.
+/// Times are in seconds from the uptime period's beginning.
 #[derive(Debug, Serialize)]
 pub struct Join {
     #[serde(flatten)]
-    pub stint: Stint,
+    pub uptime: Uptime,
     /// Whether the next fault came too soon to tell if it was on duty.
     pub cut_short: bool,
     pub next_block_s: Option<f64>,
@@ -39,7 +39,7 @@ pub struct Join {
     /// The later of the two, whether or not the gates hold.
     pub duty_s: Option<f64>,
     /// The same from the end of any halt that came before duty could be shown. Without duty it is
-    /// the rest of the stint, or nothing if the next fault came too soon to tell.
+    /// the rest of the uptime period, or nothing if the next fault came too soon to tell.
     pub duty_with_quorum_s: Option<f64>,
     pub mb_before_duty: Option<f64>,
     /// Final heights from its streak on, or all if it had none.
@@ -86,18 +86,18 @@ pub enum Audited {
     Failed,
 }
 
-pub fn joins(facts: &Facts, stints: &[Stint]) -> Vec<Join> {
+pub fn joins(facts: &Facts, uptimes: &[Uptime]) -> Vec<Join> {
     let halts = halts(facts);
-    let mut joins: Vec<_> = stints.iter().map(|stint| Join::of(facts, stint, &halts)).collect();
+    let mut joins: Vec<_> = uptimes.iter().map(|uptime| Join::of(facts, uptime, &halts)).collect();
     compare_fills(&mut joins);
     compare_with_blank(&mut joins);
     joins
 }
 
 impl Join {
-    fn of(facts: &Facts, stint: &Stint, halts: &[Range<Time>]) -> Self {
-        let progress = Progress::of(facts, stint);
-        let since = |time: Option<Time>| time.map(|time| time - stint.from);
+    fn of(facts: &Facts, uptime: &Uptime, halts: &[Range<Time>]) -> Self {
+        let progress = Progress::of(facts, uptime);
+        let since = |time: Option<Time>| time.map(|time| time - uptime.from);
         let (duty, answering, complete) =
             (progress.duty(), progress.answering(), progress.complete());
         let incomplete = |time: Time| complete.is_none_or(|complete| time < complete);
@@ -107,10 +107,10 @@ impl Join {
         let while_incomplete =
             ballots.iter().filter(|ballot| ballot.proposed.is_none_or(incomplete));
         let full_nodes = (0..facts.run.scenario.network.joiners().start)
-            .filter(|node| *node != stint.node)
+            .filter(|node| *node != uptime.node)
             .flat_map(|node| ballots.iter().map(move |own| ballot(facts, node, own.height)));
 
-        let began = answering.or(progress.first_answer()).unwrap_or(stint.from);
+        let began = answering.or(progress.first_answer()).unwrap_or(uptime.from);
         let queries = || progress.queries.iter().filter(move |query| query.at >= began);
         let probes = queries().filter(|query| query.purpose.is_probe());
         let flood = queries().filter(|query| query.purpose == Purpose::Flood);
@@ -119,17 +119,19 @@ impl Join {
             .map(|query| if query.good { 1000.0 * (query.back - query.at) } else { NEVER_MS });
 
         let mut abstentions = BTreeMap::new();
-        for (_, reason) in between(&facts.nodes[stint.node].abstentions, stint.from, progress.end) {
+        for (_, reason) in between(&facts.nodes[uptime.node].abstentions, uptime.from, progress.end)
+        {
             *abstentions.entry(reason.clone()).or_default() += 1;
         }
-        let finals = between(&facts.nodes[stint.node].finals, duty.unwrap_or(began), progress.end);
+        let finals = between(&facts.nodes[uptime.node].finals, duty.unwrap_or(began), progress.end);
         let filled_until = complete.unwrap_or(progress.end);
         let fill_mb = megabytes(&progress, filled_until, |said| said.filled);
         let needed_s = facts.run.scenario.watch.streak as Time + GRACE_S;
         Self {
-            stint: stint.clone(),
-            cut_short: duty.is_none() && since(stint.until).is_some_and(|lasted| lasted < needed_s),
-            next_block_s: since(facts.final_at(facts.head_at(stint.from) + 1)),
+            uptime: uptime.clone(),
+            cut_short: duty.is_none()
+                && since(uptime.until).is_some_and(|lasted| lasted < needed_s),
+            next_block_s: since(facts.final_at(facts.head_at(uptime.from) + 1)),
             first_vote_s: since(progress.first_vote()),
             first_answer_s: since(progress.first_answer()),
             voting_s: since(progress.voting()),
@@ -150,9 +152,9 @@ impl Join {
             jumps: finals.windows(2).filter(|pair| pair[1].1 > pair[0].1 + 1).count(),
             complete_s: since(complete),
             complete_over_blank: None,
-            audit: complete.and_then(|complete| audit(facts, stint, complete)),
+            audit: complete.and_then(|complete| audit(facts, uptime, complete)),
             fill_mb,
-            fill_mb_per_s: ratio(fill_mb, filled_until - stint.from),
+            fill_mb_per_s: ratio(fill_mb, filled_until - uptime.from),
             fill_pause_s: fill_pause(facts, &progress),
             time_left_error: time_left_error(&progress),
             fetched_twice: None,
@@ -166,7 +168,7 @@ impl Join {
     }
 
     pub fn on_duty_at(&self) -> Option<Time> {
-        Some(self.stint.from + self.duty_s?)
+        Some(self.uptime.from + self.duty_s?)
     }
 }
 
@@ -177,13 +179,13 @@ fn duty_with_quorum(facts: &Facts, progress: &Progress, halts: &[Range<Time>]) -
         until - from >= needed && (facts.head_at(until) - facts.head_at(from)) as Time >= needed
     };
     let duty = progress.duty();
-    let (mut from, until) = (progress.stint.from, duty.unwrap_or(progress.end));
+    let (mut from, until) = (progress.uptime.from, duty.unwrap_or(progress.end));
     for halt in halts.iter().filter(|halt| halt.start < until) {
         if halt.end > from && !could_show(from, halt.start) {
             from = halt.end.min(until);
         }
     }
-    let told = duty.is_some() || progress.stint.until.is_none() || could_show(from, until);
+    let told = duty.is_some() || progress.uptime.until.is_none() || could_show(from, until);
     told.then_some(until - from)
 }
 
@@ -191,11 +193,11 @@ fn delays(ballots: impl Iterator<Item = Ballot>) -> Option<Spread> {
     Spread::of(ballots.filter_map(|ballot| Some(1000.0 * ballot.delay_s()?)))
 }
 
-/// A counter's growth in the stint up to the first status at or after `time`: never too little.
+/// A counter's growth in the uptime period up to the first status at or after `time`: never too little.
 fn megabytes(progress: &Progress, time: Time, counter: impl Fn(&Said) -> u64) -> f64 {
     let before = progress.statuses.partition_point(|(at, _)| *at < time);
     let statuses = progress.statuses.get(..=before).unwrap_or(progress.statuses);
-    let first = statuses.first().filter(|_| progress.stint.cause == Cause::Start);
+    let first = statuses.first().filter(|_| progress.uptime.cause == Cause::Start);
     (first.map_or(0, |(_, said)| counter(said)) as f64 + growth(statuses, counter)) / 1e6
 }
 
@@ -210,14 +212,14 @@ fn fill_pause(facts: &Facts, progress: &Progress) -> Option<f64> {
     });
     let mut times = vec![*from];
     times.extend(moves.map(|pair| pair[1].0).chain([statuses.last()?.0]));
-    times.windows(2).map(|pair| pair[1] - pair[0]).reduce(f64::max).filter(|_| progress.stint.fill)
+    times.windows(2).map(|pair| pair[1] - pair[0]).reduce(f64::max).filter(|_| progress.uptime.fill)
 }
 
 /// From a tenth done on. In the last tenth of the time a second's pause would be all of what is
 /// left, so an error there is measured against that tenth. No estimate counts as all wrong.
 fn time_left_error(progress: &Progress) -> Option<f64> {
-    let complete = progress.complete().filter(|_| progress.stint.blank)?;
-    let least = (complete - progress.stint.from) / 10.0;
+    let complete = progress.complete().filter(|_| progress.uptime.blank)?;
+    let least = (complete - progress.uptime.from) / 10.0;
     let judged = progress.statuses.iter().filter(|(_, said)| (0.1..1.0).contains(&said.fill));
     let error = |(at, said): &(Time, Said)| {
         let truth = complete - at;
@@ -227,11 +229,11 @@ fn time_left_error(progress: &Progress) -> Option<f64> {
 }
 
 /// The first audit after the claim, unless the node was restarted in between.
-fn audit(facts: &Facts, stint: &Stint, complete: Time) -> Option<Audited> {
-    let audit = facts.nodes[stint.node].audits.iter().find(|audit| audit.began >= complete)?;
+fn audit(facts: &Facts, uptime: &Uptime, complete: Time) -> Option<Audited> {
+    let audit = facts.nodes[uptime.node].audits.iter().find(|audit| audit.began >= complete)?;
     let restarted = facts.steps.iter().any(|(t, done)| {
         matches!(done.step.action, Action::Start(_))
-            && done.nodes.contains(&stint.node)
+            && done.nodes.contains(&uptime.node)
             && (complete..audit.began).contains(t)
     });
     (!restarted).then_some(match (audit.answered_all, audit.cut_off) {
@@ -242,26 +244,26 @@ fn audit(facts: &Facts, stint: &Stint, complete: Time) -> Option<Audited> {
 }
 
 fn compare_with_blank(joins: &mut [Join]) {
-    let blank = joins.iter().filter(|join| join.stint.blank);
-    let blank: HashMap<_, _> = blank.map(|join| (join.stint.node, join.complete_s)).collect();
-    for join in joins.iter_mut().filter(|join| !join.stint.blank) {
-        let times = join.complete_s.zip(blank.get(&join.stint.node).copied().flatten());
+    let blank = joins.iter().filter(|join| join.uptime.blank);
+    let blank: HashMap<_, _> = blank.map(|join| (join.uptime.node, join.complete_s)).collect();
+    for join in joins.iter_mut().filter(|join| !join.uptime.blank) {
+        let times = join.complete_s.zip(blank.get(&join.uptime.node).copied().flatten());
         join.complete_over_blank = times.and_then(|(returning, blank)| ratio(returning, blank));
     }
 }
 
 /// Sets later fills against the first that ran undisturbed from blank to complete.
 fn compare_fills(joins: &mut [Join]) {
-    let undisturbed = joins.iter().find(|join| join.stint.blank && join.complete_s.is_some());
+    let undisturbed = joins.iter().find(|join| join.uptime.blank && join.complete_s.is_some());
     let Some(reference) = undisturbed.map(|join| join.fill_mb) else { return };
     // For each node with a fill under way: whether it began blank, and what it has taken so far.
     let mut under_way = HashMap::new();
-    for join in joins.iter_mut().filter(|join| join.stint.cause != Cause::Probe) {
-        let earlier = under_way.remove(&join.stint.node).filter(|_| !join.stint.blank);
-        let (blank, taken) = earlier.unwrap_or((join.stint.blank, 0.0));
+    for join in joins.iter_mut().filter(|join| join.uptime.cause != Cause::Probe) {
+        let earlier = under_way.remove(&join.uptime.node).filter(|_| !join.uptime.blank);
+        let (blank, taken) = earlier.unwrap_or((join.uptime.blank, 0.0));
         let taken = taken + join.fill_mb;
         if join.complete_s.is_none() {
-            under_way.insert(join.stint.node, (blank, taken));
+            under_way.insert(join.uptime.node, (blank, taken));
         } else if !blank {
             join.refill = ratio(taken, reference);
         } else if earlier.is_some() {

@@ -54,13 +54,15 @@ pub fn check(limits: &Limits, measured: &Measured) -> Vec<Check> {
     let windows =
         |figure: fn(&Window) -> Option<f64>| measured.windows.iter().map(figure).collect();
     let voters = |figure: fn(&Join) -> Option<f64>| {
-        joins().filter(|join| join.stint.validator).map(figure).collect()
+        joins().filter(|join| join.uptime.validator).map(figure).collect()
     };
-    let fill_rates = joins().filter(|join| join.stint.fill).map(|join| join.fill_mb_per_s);
+    let fill_rates = joins().filter(|join| join.uptime.fill).map(|join| join.fill_mb_per_s);
     let fillers = joins()
-        .filter(|join| join.stint.fill && (join.stint.until.is_none() || join.complete_s.is_some()))
+        .filter(|join| {
+            join.uptime.fill && (join.uptime.until.is_none() || join.complete_s.is_some())
+        })
         .map(|join| join.complete_s);
-    let returns = measured.joins.iter().filter(|join| !join.stint.blank);
+    let returns = measured.joins.iter().filter(|join| !join.uptime.blank);
     let slowdown = measured.slowdown.map(|by| by.block_rate.max(by.finality_p99));
     let busiest = measured.during_join.and_then(|window| window.busiest_server);
     let added =

@@ -11,7 +11,7 @@ use super::{
     promises::broken_promises,
     series::{Row, series},
     stats::max,
-    stint::{Cause, stints},
+    uptime::{Cause, uptimes},
     window::{Slowdown, Upload, Window},
 };
 use crate::{
@@ -81,7 +81,7 @@ pub struct Checked {
 
 impl Report {
     pub fn of(facts: &Facts) -> Self {
-        let joins = joins(facts, &stints(facts));
+        let joins = joins(facts, &uptimes(facts));
         let broken = broken_promises(facts);
         let failed_gates = failed_gates(facts, &joins, &broken);
         let around = around_first_join(facts, &joins);
@@ -130,7 +130,7 @@ impl Report {
 impl Conditions {
     fn of(facts: &Facts, joins: &[Join]) -> Self {
         let (run, scenario) = (&facts.run, &facts.run.scenario);
-        let any = |timing| joins.iter().any(|join| join.stint.timing == timing);
+        let any = |timing| joins.iter().any(|join| join.uptime.timing == timing);
         Self {
             validators: scenario.network.validators,
             followers: scenario.network.followers,
@@ -184,9 +184,9 @@ fn windows(facts: &Facts, joins: &[Join]) -> Vec<Window> {
 /// The first join lasts until all of its nodes are complete, and at least a streak beyond duty.
 /// If the load is younger than that, both windows are cut to its age.
 fn around_first_join(facts: &Facts, joins: &[Join]) -> Option<(Window, Window)> {
-    let first = &joins.iter().find(|join| join.stint.cause == Cause::Start)?.stint;
+    let first = &joins.iter().find(|join| join.uptime.cause == Cause::Start)?.uptime;
     let streak_s = facts.run.scenario.watch.streak as Time;
-    let lengths = joins.iter().filter(|join| join.stint.step == first.step).map(|join| {
+    let lengths = joins.iter().filter(|join| join.uptime.step == first.step).map(|join| {
         let done = join.complete_s.zip(join.duty_s).map(|(full, duty)| full.max(duty + streak_s));
         done.unwrap_or(Time::INFINITY)
     });

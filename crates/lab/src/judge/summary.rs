@@ -103,21 +103,21 @@ fn herd(f: &mut Formatter<'_>, joins: &[&Join]) -> fmt::Result {
 
 impl Display for Join {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let stint = &self.stint;
-        let cause = if stint.blank { "Blank".to_owned() } else { format!("{:?}", stint.cause) };
+        let uptime = &self.uptime;
+        let cause = if uptime.blank { "Blank".to_owned() } else { format!("{:?}", uptime.cause) };
         writeln!(
             f,
             "node {}, {} at {:.1} s: first vote {} s, first answer {} s, duty {} s after {} MB{}",
-            stint.node,
+            uptime.node,
             cause.to_lowercase(),
-            stint.from,
+            uptime.from,
             show(self.first_vote_s, 2),
             show(self.first_answer_s, 2),
             show(self.duty_s, 2),
             show(self.mb_before_duty, 1),
             if self.cut_short { " (cut short)" } else { "" },
         )?;
-        if stint.validator {
+        if uptime.validator {
             writeln!(
                 f,
                 "    votes: {} of {} on time; {} (full nodes: {})",

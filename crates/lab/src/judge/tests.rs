@@ -4,7 +4,7 @@ use kestrel_client::{AccountAnswer, ApiError, Event, Stage, Stages, Status, Step
 use kestrel_ledger::{Account, Digest, Population};
 use kestrel_trie::Hash;
 
-use super::{Facts, Report, join::Join, stint::Cause};
+use super::{Facts, Report, join::Join, uptime::Cause};
 use crate::{record::*, scenario::*};
 
 const JOINER: Node = 3;
@@ -398,7 +398,7 @@ fn a_halt_excuses_a_node_only_if_it_came_before_duty_could_be_shown() {
 }
 
 #[test]
-fn each_fault_ends_a_stint_and_each_return_opens_one() {
+fn each_fault_ends_a_uptime_and_each_return_opens_one() {
     let mut story = Story::flawless();
     story.step(60.0, Action::Partition { from: None, one_way: false }, &[JOINER]);
     story.step(61.0, KILL, &[JOINER]);
@@ -410,9 +410,9 @@ fn each_fault_ends_a_stint_and_each_return_opens_one() {
         &[1],
     );
     let joins = story.judge().joins;
-    let stints: Vec<_> =
-        joins.iter().map(|j| (j.stint.cause, j.stint.until, j.cut_short)).collect();
-    assert_eq!(stints, [(Cause::Start, Some(60.0), true), (Cause::Heal, None, false)]);
+    let uptimes: Vec<_> =
+        joins.iter().map(|j| (j.uptime.cause, j.uptime.until, j.cut_short)).collect();
+    assert_eq!(uptimes, [(Cause::Start, Some(60.0), true), (Cause::Heal, None, false)]);
     assert_near(joins[1].duty_s, 0.3);
     assert_near(joins[1].mb_before_duty, 3.0);
 }

@@ -19,7 +19,7 @@ use tokio::{
 use super::{attach::Outside, narrate, roster::Roster, wait};
 use crate::{
     attack::{self, Flood},
-    judge::{Progress, stints},
+    judge::{Progress, uptimes},
     lab::{Lab, eventually},
     load::Generator,
     local::Local,
@@ -136,7 +136,7 @@ impl<'a> Director<'a> {
             _ => return self.act(step, nodes).await,
         }
         self.record(began, Timing::Own, step, nodes, Vec::new());
-        self.follow_stints().await
+        self.follow_uptimes().await
     }
 
     /// The record shows the steps that this one is made of.
@@ -195,7 +195,7 @@ impl<'a> Director<'a> {
                 let began = lab.now();
                 local.perform(&lab, &step.action, &nodes, &others, &mut self.rng)?;
                 self.record(began, Timing::Own, step, nodes, others);
-                self.follow_stints().await
+                self.follow_uptimes().await
             }
             Stage::Outside(outside) => {
                 let mut happenings =
@@ -205,7 +205,7 @@ impl<'a> Director<'a> {
                         let (time, timing, nodes) = happened?;
                         self.record(time, timing, step, nodes, others.clone());
                     }
-                    self.follow_stints().await?;
+                    self.follow_uptimes().await?;
                 }
                 Ok(())
             }
@@ -227,14 +227,14 @@ impl<'a> Director<'a> {
         self.steps_recorded += 1;
     }
 
-    /// From now on, watches closely just the nodes that the steps so far have left in a stint.
-    async fn follow_stints(&self) -> Result<()> {
+    /// From now on, watches closely just the nodes that the steps so far have left in an uptime period.
+    async fn follow_uptimes(&self) -> Result<()> {
         let lab = &self.lab;
         let written = || lab.facts.read().steps.len() == self.steps_recorded;
         ensure!(eventually(CLOSING_PATIENCE, written).await, "the record is not being written");
 
-        let open = stints(&lab.facts.read()).into_iter().filter(|stint| stint.until.is_none());
-        let open: BTreeSet<Node> = open.map(|stint| stint.node).collect();
+        let open = uptimes(&lab.facts.read()).into_iter().filter(|uptime| uptime.until.is_none());
+        let open: BTreeSet<Node> = open.map(|uptime| uptime.node).collect();
         for (node, watched) in lab.nodes.iter().enumerate() {
             let now = open.contains(&node);
             watched.measured.send_if_modified(|measured| std::mem::replace(measured, now) != now);
@@ -325,9 +325,9 @@ impl<'a> Director<'a> {
 
         let complete: Vec<Node> = {
             let facts = lab.facts.read();
-            let open = stints(&facts).into_iter().filter(|stint| stint.until.is_none());
-            open.filter(|stint| Progress::of(&facts, stint).complete().is_some())
-                .map(|stint| stint.node)
+            let open = uptimes(&facts).into_iter().filter(|uptime| uptime.until.is_none());
+            open.filter(|uptime| Progress::of(&facts, uptime).complete().is_some())
+                .map(|uptime| uptime.node)
                 .collect()
         };
         if !complete.is_empty() {

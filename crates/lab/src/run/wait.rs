@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::narrate;
 use crate::{
-    judge::{Facts, Progress, Stint, stints},
+    judge::{Facts, Progress, Uptime, uptimes},
     lab::Lab,
     record::Time,
     scenario::{Milestone, Node, Scenario, Wait},
@@ -46,8 +46,8 @@ pub async fn wait(lab: &Lab, wait: &Wait, nodes: &[Node], planned: Option<Time>)
         {
             let facts = lab.facts.read();
             ensure!(facts.failures.is_empty(), "given up");
-            let stints = stints(&facts);
-            while behind.pop_if(|node| has_reached(&facts, &stints, *node, wait)).is_some() {}
+            let uptimes = uptimes(&facts);
+            while behind.pop_if(|node| has_reached(&facts, &uptimes, *node, wait)).is_some() {}
         }
         let now = lab.now();
         if behind.is_empty() && head() >= height && now >= began + seconds {
@@ -100,9 +100,9 @@ async fn history(lab: &Lab, node: Node, deadline: Time) -> Result<()> {
     Ok(())
 }
 
-fn has_reached(facts: &Facts, stints: &[Stint], node: Node, wait: &Wait) -> bool {
-    let open = stints.iter().rfind(|stint| stint.node == node && stint.until.is_none());
-    let Some(progress) = open.map(|stint| Progress::of(facts, stint)) else { return false };
+fn has_reached(facts: &Facts, uptimes: &[Uptime], node: Node, wait: &Wait) -> bool {
+    let open = uptimes.iter().rfind(|uptime| uptime.node == node && uptime.until.is_none());
+    let Some(progress) = open.map(|uptime| Progress::of(facts, uptime)) else { return false };
     wait.fill.is_none_or(|share| progress.fill() >= share)
         && wait.until.is_none_or(|milestone| match milestone {
             Milestone::Working => progress.is_working(),

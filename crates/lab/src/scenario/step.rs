@@ -1,12 +1,12 @@
 //! The steps of a timeline, which run one after another.
 //!
 //! To add a fault: add a variant to [`Action`], carry it out in `Local::perform`, and, if it takes a
-//! node off duty or gives it back, say so in `judge::stint`.
+//! node off duty or gives it back, say so in `judge::uptime`.
 
 use serde::{Deserialize, Serialize};
 
+use super::AttackKind;
 use super::{Group, Node, Span, Target};
-use crate::attack::Kind;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Step {
@@ -88,7 +88,7 @@ pub enum Action {
     Junk(Junk),
     /// Attacks each of the nodes as `kestrel-lab attack` does, with the key of `traitor` if given.
     Attack {
-        kind: Kind,
+        kind: AttackKind,
         traitor: Option<Node>,
     },
     /// Ends all partitions, loss and attacks, and all faults of disks and clocks.

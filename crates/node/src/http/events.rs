@@ -31,10 +31,9 @@ use tokio::{sync::broadcast, time::timeout};
 
 use super::{
     Api,
-    reply::{Refusal, Reply},
+    reply::{Prompt, Refusal, Reply},
     seats::{Seat, Seats},
     sender::Sender,
-    server::Prompt,
 };
 
 /// Some minutes of a validator's events.

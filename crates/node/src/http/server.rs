@@ -39,6 +39,7 @@ use tokio::{
 use super::{
     Api, accounts,
     impatient::Impatient,
+    reply::Prompt,
     routes,
     seats::Seats,
     sender::{self, Sender},
@@ -47,11 +48,6 @@ use super::{
 /// The longest head of a request, and the most of a reply that is gathered for one write.
 const BUFFER_BYTES: usize = 64 << 10;
 const BACKLOG: u32 = 2048;
-
-/// Marks a response that must not wait behind others. It must also close its connection, or the
-/// client could go on to send any request past the queue.
-#[derive(Clone)]
-pub(super) struct Prompt;
 
 pub(super) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;

@@ -12,7 +12,7 @@ use super::{
     reply::{Refusal, Reply},
     sender::Sender,
 };
-use crate::changes;
+use crate::governance;
 
 impl Api {
     /// How long this node has been without a new final block.
@@ -29,7 +29,7 @@ impl Api {
             status = node.backend.status();
             status.peers = node.network.peers().iter().filter(|peer| peer.connected).count() as u64;
             status.protocol = node.chain.protocol();
-            status.next_switch = changes::coming_switch(&node.chain, self.0.genesis.epochs());
+            status.next_switch = governance::coming_switch(&node.chain, self.0.genesis.epochs());
             status.block_age_ms = self.block_age().map(|age| age.as_millis() as u64);
             (status.history_blocks_left, status.history_bytes_left) = node.chain.missing_history();
             let estimate = self.0.fill_rate.lock().observe(Instant::now(), status.fill);

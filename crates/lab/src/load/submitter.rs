@@ -30,7 +30,7 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// An impatient client sends its copy within this time, which may be after the block is final.
 const MOST_BEFORE_A_COPY: Duration = Duration::from_secs(3);
 
-pub struct Courier {
+pub struct Submitter {
     lab: Arc<Lab>,
     /// The nodes that may take transfers.
     entries: Vec<Node>,
@@ -44,7 +44,7 @@ pub struct Courier {
     rng: ChaCha8Rng,
 }
 
-impl Courier {
+impl Submitter {
     pub fn new(lab: Arc<Lab>, entries: Vec<Node>, turn: usize, rng: ChaCha8Rng) -> Self {
         Self {
             lab,

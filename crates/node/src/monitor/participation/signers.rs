@@ -61,22 +61,22 @@ impl Certified {
 
 /// The standing of each validator of a set.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Roll {
+pub struct Signers {
     pub set: ValidatorSet,
     pub standings: Vec<Standing>,
 }
 
-impl Roll {
-    /// Goes by the certificates, and otherwise by the middle one of `accounts`, so that one liar
-    /// among three changes nothing. Each account has a standing for each member.
+impl Signers {
+    /// Goes by the certificates, and otherwise by the middle one of `reports`, so that one liar
+    /// among three changes nothing. Each report has a standing for each member.
     pub fn new(
         set: &ValidatorSet,
-        accounts: &[&[Standing]],
+        reports: &[&[Standing]],
         certified: &Certified,
         now: Instant,
     ) -> Self {
         let standings = set.iter().enumerate().map(|(index, member)| {
-            let mut said: Vec<_> = accounts.iter().map(|account| account[index]).collect();
+            let mut said: Vec<_> = reports.iter().map(|report| report[index]).collect();
             said.sort();
             let middle = said.get(said.len().saturating_sub(1) / 2).copied();
             match certified.has(&member.mesh_key, now) {
@@ -120,12 +120,12 @@ mod tests {
         let (mut chain, now) = (Committee::new(4, 100, Hash([0; 32])), Instant::now());
         let mut certified = Certified::default();
         certified.record(&chain.step(), now);
-        let margin = |accounts: &[&[Standing]], at| {
-            Roll::new(chain.set(), accounts, &certified, at).margin()
+        let margin = |reports: &[&[Standing]], at| {
+            Signers::new(chain.set(), reports, &certified, at).margin()
         };
         let (all, none) = (&[Signing; 4][..], &[Unreachable; 4][..]);
         assert_eq!(margin(&[all], now), 1);
-        assert_eq!(margin(&[none], now), 0, "a certificate outweighs hearsay");
+        assert_eq!(margin(&[none], now), 0, "a certificate outweighs reports");
         let later = now + PROOF_LASTS;
         assert_eq!(margin(&[&[Signing, Signing, Connected, Unreachable]], later), -1);
         assert_eq!([margin(&[all, none, all], later), margin(&[none, all, none], later)], [1, -3]);

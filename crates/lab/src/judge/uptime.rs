@@ -1,4 +1,4 @@
-//! Which nodes are measured when. A stint runs from the moment that a node could come on duty to
+//! Which nodes are measured when. An uptime period runs from the moment that a node could come on duty to
 //! the next thing done to it.
 
 use std::{collections::BTreeSet, ops::Range};
@@ -12,7 +12,7 @@ use crate::{
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
-pub struct Stint {
+pub struct Uptime {
     pub node: Node,
     pub cause: Cause,
     /// The step that opened it, and how its time is known.
@@ -28,7 +28,7 @@ pub struct Stint {
     pub validator: bool,
 }
 
-/// What opened a stint.
+/// What opened an uptime period.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
@@ -48,11 +48,11 @@ struct State {
     blank: bool,
     fill: bool,
     validator: bool,
-    stint: Option<usize>,
+    uptime: Option<usize>,
 }
 
-/// Every stint so far, in the order of the steps that opened them.
-pub fn stints(facts: &Facts) -> Vec<Stint> {
+/// Every uptime period so far, in the order of the steps that opened them.
+pub fn uptimes(facts: &Facts) -> Vec<Uptime> {
     let network = &facts.run.scenario.network;
     let state = |node| State {
         blank: network.starts_blank(node),
@@ -60,7 +60,7 @@ pub fn stints(facts: &Facts) -> Vec<Stint> {
         ..State::default()
     };
     let mut states: Vec<State> = (0..facts.nodes.len()).map(state).collect();
-    let mut stints: Vec<Stint> = Vec::new();
+    let mut uptimes: Vec<Uptime> = Vec::new();
     let mut cut_off = BTreeSet::new();
     let mut first_start = None;
 
@@ -114,13 +114,13 @@ pub fn stints(facts: &Facts) -> Vec<Stint> {
                 }
                 _ => continue,
             };
-            if let Some(open) = state.stint.take() {
-                stints[open].until = Some(*t);
+            if let Some(open) = state.uptime.take() {
+                uptimes[open].until = Some(*t);
             }
             let able = state.running && state.honest && !state.paused && !cut_off.contains(&node);
             if let Some(cause) = cause.filter(|_| able) {
-                state.stint = Some(stints.len());
-                stints.push(Stint {
+                state.uptime = Some(uptimes.len());
+                uptimes.push(Uptime {
                     node,
                     cause,
                     step: done.index,
@@ -134,7 +134,7 @@ pub fn stints(facts: &Facts) -> Vec<Stint> {
             }
         }
     }
-    stints
+    uptimes
 }
 
 /// The times in which the steps left the first validator set without a quorum, in order.
