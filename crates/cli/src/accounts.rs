@@ -6,20 +6,15 @@
 mod file;
 
 use std::{
-    convert::Infallible,
     fs::File,
     io::{BufWriter, Read, Seek, Write},
-    num::NonZeroUsize,
     path::Path,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_ledger::{Account, Population};
 use kestrel_store::Store;
-use kestrel_trie::{
-    Hash, Key, Leaf,
-    stream::{self, Packing},
-};
+use kestrel_trie::{Hash, Key, Leaf, stream};
 use rayon::prelude::*;
 
 /// An address or a key, then a big-endian balance.
@@ -84,13 +79,7 @@ impl Accounts {
 
     /// The state root. Nothing is stored.
     pub fn root(self) -> Result<Hash> {
-        let packing = const {
-            Packing {
-                levels: NonZeroUsize::new(8).unwrap(),
-                bucket: NonZeroUsize::new(512).unwrap(),
-            }
-        };
-        self.feed(|leaves| Ok(stream::build(leaves, packing, |_| Ok::<_, Infallible>(()))?))
+        self.feed(|leaves| Ok(stream::root(leaves)?))
     }
 
     /// Writes a new store whose height 0 is these accounts, and returns its root.

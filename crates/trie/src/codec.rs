@@ -11,9 +11,6 @@ use std::hint::select_unpredictable;
 
 use crate::{Fragment, Leaf, Node, Position, Value};
 
-/// The most nodes that [`Fragment::verify`] takes: twice the witness of 40,000 keys among billions.
-pub const MAX_NODES: usize = 1 << 22;
-
 pub(crate) const EMPTY: u8 = 0;
 pub(crate) const LEAF: u8 = 1;
 pub(crate) const STUB: u8 = 2;
@@ -33,10 +30,28 @@ pub enum VerifyError {
     TooLarge,
     /// No trie encodes to them.
     #[error("the fragment is malformed: {0}")]
-    Malformed(&'static str),
+    Malformed(Malformed),
     /// They are a fragment of something else.
     #[error("the fragment does not hash to the trusted hash")]
     WrongHash,
+}
+
+/// Why no trie encodes to some bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum Malformed {
+    #[error("the shape's padding is not zero")]
+    Padding,
+    #[error("a stub stands for an empty subtree")]
+    EmptyStub,
+    #[error("a leaf is off its key's path")]
+    MisplacedLeaf,
+    #[error("a value is too long")]
+    LongValue,
+    #[error("a branch is deeper than keys are long")]
+    DeepBranch,
+    #[error("a branch has fewer than two leaves")]
+    NeedlessBranch,
 }
 
 impl Fragment {
@@ -121,7 +136,7 @@ pub(crate) fn measure(bytes: &[u8], max_nodes: usize) -> Result<(usize, usize), 
     }
     for padding in nodes..nodes.next_multiple_of(4) {
         if tag(bytes, padding)? != 0 {
-            return Err(VerifyError::Malformed("the shape's padding is not zero"));
+            return Err(VerifyError::Malformed(Malformed::Padding));
         }
     }
     Ok((nodes, leaves))

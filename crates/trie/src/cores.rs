@@ -2,8 +2,7 @@
 
 use std::thread;
 
-/// Fewer keys are not worth a thread, whose result must be copied once more.
-const KEYS_A_THREAD: usize = 2500;
+use crate::params::KEYS_A_THREAD;
 
 /// How many threads should share the work on so many keys.
 pub fn threads_for(keys: usize) -> usize {

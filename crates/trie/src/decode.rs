@@ -2,7 +2,7 @@
 
 use crate::codec::{EMPTY, LEAF, STUB, measure, tag};
 use crate::waves::{Wave, Waves};
-use crate::{Hash, Key, Leaf, MAX_NODES, Position, Value, VerifyError};
+use crate::{Hash, Key, Leaf, MAX_NODES, Malformed, Position, Value, VerifyError};
 
 /// Pushes the fragment at the front of `bytes`, and returns the bytes after it.
 pub(crate) fn decode<'a>(
@@ -52,7 +52,7 @@ impl Decoder<'_, '_> {
     fn stub(&mut self) -> Option<Wave> {
         let (hash, rest) = self.body.split_first_chunk()?;
         if Hash(*hash) == Hash::EMPTY {
-            return self.malformed("a stub stands for an empty subtree");
+            return self.malformed(Malformed::EmptyStub);
         }
         self.body = rest;
         Some(self.waves.push_hash(Hash(*hash)))
@@ -62,11 +62,11 @@ impl Decoder<'_, '_> {
         let (known, mut key) = (depth / 8, self.path);
         key.0[known..].copy_from_slice(self.body.split_off(..32 - known)?);
         if key.0.get(known).is_some_and(|byte| u32::from(*byte) >> (8 - depth % 8) != partial) {
-            return self.malformed("a leaf is off its key's path");
+            return self.malformed(Malformed::MisplacedLeaf);
         }
         let length = usize::from(*self.body.split_off_first()?);
         let Some(value) = Value::new(self.body.split_off(..length)?) else {
-            return self.malformed("a value is too long");
+            return self.malformed(Malformed::LongValue);
         };
         Some(self.waves.push_leaf(Leaf { key, value }))
     }
@@ -74,13 +74,13 @@ impl Decoder<'_, '_> {
     /// Recurses at most [`Position::MAX_DEPTH`] deep.
     fn branch(&mut self, depth: usize, partial: u32) -> Option<Wave> {
         if depth == Position::MAX_DEPTH {
-            return self.malformed("a branch is deeper than keys are long");
+            return self.malformed(Malformed::DeepBranch);
         }
         let (left, right) =
             (self.child(depth, partial << 1)?, self.child(depth, partial << 1 | 1)?);
         let wave = self.waves.join(left, right);
         if self.waves.top().is_some_and(|(leaves, stubs)| stubs == 0 && leaves < 2) {
-            return self.malformed("a branch has fewer than two leaves");
+            return self.malformed(Malformed::NeedlessBranch);
         }
         Some(wave)
     }
@@ -94,7 +94,7 @@ impl Decoder<'_, '_> {
     }
 
     #[cold]
-    fn malformed(&mut self, why: &'static str) -> Option<Wave> {
+    fn malformed(&mut self, why: Malformed) -> Option<Wave> {
         self.error = VerifyError::Malformed(why);
         None
     }

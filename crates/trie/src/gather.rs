@@ -9,10 +9,8 @@ use std::borrow::Borrow;
 use crate::builder::Start;
 use crate::cores::{both, threads_for};
 use crate::leaf::{in_key_order, split};
+use crate::params::NODES_A_KEY;
 use crate::{Builder, Fragment, Hash, Key, Node, NodeId, Position, View};
-
-/// About what a key adds to a large proof. Room that is never written costs nothing.
-const NODES_A_KEY: usize = 42;
 
 impl Fragment {
     /// The least proof of `keys` under `id`, as far as `pieces` reveal their paths.

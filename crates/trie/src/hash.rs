@@ -1,15 +1,23 @@
 //! How nodes are hashed. `docs/protocol.md` gives the same rules with test vectors.
 
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+
 use std::fmt;
 
-use commonware_cryptography::{Hasher, Sha256};
-use commonware_parallel::Sequential;
 use sha2::block_api::compress256;
 
 use crate::Leaf;
 
 const LEAF_DOMAIN: u8 = 0;
 const BRANCH_DOMAIN: u8 = 1;
+
+const INITIAL_STATE: [u32; 8] = [
+    0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
+];
+/// SHA-256 ends a message with this byte, and then needs 8 more for its length.
+const END_MARK: u8 = 0x80;
+const MAX_BYTES_IN_ONE_BLOCK: usize = 64 - 9;
 
 /// The hash of a subtree.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -40,7 +48,8 @@ impl Hash {
 /// What a node's hash is taken of.
 #[derive(Clone, Copy)]
 pub(crate) struct Preimage {
-    bytes: [u8; 65],
+    /// The message, then [`END_MARK`], then zeros.
+    bytes: [u8; 66],
     length: u8,
 }
 
@@ -57,18 +66,29 @@ impl Preimage {
 
     #[inline]
     fn new(domain: u8, first: &[u8; 32], second: &[u8; 32], used: usize) -> Self {
-        let mut bytes = [domain; 65];
+        let mut bytes = [0; 66];
+        bytes[0] = domain;
         bytes[1..33].copy_from_slice(first);
-        bytes[33..].copy_from_slice(second);
+        bytes[33..65].copy_from_slice(second);
+        bytes[33 + used] = END_MARK;
         Self { bytes, length: 33 + used as u8 }
     }
 
-    /// Neighbours of one length are hashed sixteen at a time, where the processor can.
+    /// Sixteen at a time, where the processor can.
     pub fn hash_all(preimages: &[Self]) -> Vec<Hash> {
-        if !has_wide_vectors() {
-            return Self::hash_in_turn(preimages);
+        #[cfg(target_arch = "x86_64")]
+        if let Some(kernel) = avx512::Avx512::detect() {
+            let mut hashes = Vec::with_capacity(preimages.len());
+            for group in preimages.chunks(avx512::LANES) {
+                if group.len() >= crate::params::MIN_HASHES_AT_ONCE {
+                    hashes.extend_from_slice(&kernel.hash(group)[..group.len()]);
+                } else {
+                    hashes.extend(Self::hash_in_turn(group));
+                }
+            }
+            return hashes;
         }
-        Sha256::hash_many(preimages, &Sequential).into_iter().map(|digest| Hash(digest.0)).collect()
+        Self::hash_in_turn(preimages)
     }
 
     /// Pads all before hashing any. Reading a block right after writing it stalls the processor,
@@ -80,20 +100,6 @@ impl Preimage {
             *used = pad(blocks, usize::from(*length));
         }
         padded.iter().map(|(blocks, used)| compress(&blocks[..*used])).collect()
-    }
-}
-
-fn has_wide_vectors() -> bool {
-    #[cfg(target_arch = "x86_64")]
-    return is_x86_feature_detected!("avx512bw");
-    #[cfg(not(target_arch = "x86_64"))]
-    false
-}
-
-impl AsRef<[u8]> for Preimage {
-    #[inline]
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes[..usize::from(self.length)]
     }
 }
 
@@ -113,19 +119,16 @@ fn sha256(domain: u8, first: &[u8; 32], second: &[u8]) -> Hash {
 /// Returns how many of the blocks, which are zero after so many bytes, are used.
 #[inline(always)]
 fn pad(blocks: &mut [[u8; 64]; 2], length: usize) -> usize {
-    let (bytes, used) = (blocks.as_flattened_mut(), (length + 9).div_ceil(64));
-    bytes[length] = 0x80;
+    let used = if length <= MAX_BYTES_IN_ONE_BLOCK { 1 } else { 2 };
+    let bytes = blocks.as_flattened_mut();
+    bytes[length] = END_MARK;
     bytes[used * 64 - 8..used * 64].copy_from_slice(&(length as u64 * 8).to_be_bytes());
     used
 }
 
 #[inline(always)]
 fn compress(blocks: &[[u8; 64]]) -> Hash {
-    const INITIAL: [u32; 8] = [
-        0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,
-        0x5be0cd19,
-    ];
-    let mut state = INITIAL;
+    let mut state = INITIAL_STATE;
     compress256(&mut state, blocks);
     let mut hash = [0; 32];
     hash.copy_from_slice(state.map(u32::to_be_bytes).as_flattened());
@@ -146,16 +149,27 @@ impl fmt::Debug for Hash {
 
 #[cfg(test)]
 mod tests {
+    use proptest::{collection::vec, prelude::*};
+    use sha2::{Digest, Sha256};
+
     use super::*;
     use crate::{Key, Value};
 
-    #[test]
-    fn every_processor_gets_the_same_hashes() {
-        let leaf = |n| Leaf { key: Key([n; 32]), value: Value::new(&vec![9; n.into()]).unwrap() };
-        let leaves: Vec<_> = (0..=32).flat_map(|length| [leaf(length); 9]).collect();
-        let preimages: Vec<_> = leaves.iter().map(Preimage::of_leaf).collect();
-        let expected: Vec<_> = leaves.iter().map(Hash::of_leaf).collect();
-        assert_eq!(Preimage::hash_all(&preimages), expected);
-        assert_eq!(Preimage::hash_in_turn(&preimages), expected);
+    proptest! {
+        #[test]
+        fn every_way_gives_sha_256_for_any_number_and_mix_of_lengths(
+            leaves in vec((any::<[u8; 32]>(), vec(any::<u8>(), 0..=32)), 0..50),
+        ) {
+            let library = |(key, value): &([u8; 32], Vec<u8>)| {
+                Hash(Sha256::digest([&[LEAF_DOMAIN], &key[..], value].concat()).into())
+            };
+            let expected: Vec<_> = leaves.iter().map(library).collect();
+            let leaf = |(key, value): &(_, Vec<u8>)| Leaf { key: Key(*key), value: Value::new(value).unwrap() };
+            let leaves: Vec<_> = leaves.iter().map(leaf).collect();
+            let preimages: Vec<_> = leaves.iter().map(Preimage::of_leaf).collect();
+            prop_assert_eq!(&Vec::from_iter(leaves.iter().map(Hash::of_leaf)), &expected);
+            prop_assert_eq!(&Preimage::hash_in_turn(&preimages), &expected);
+            prop_assert_eq!(&Preimage::hash_all(&preimages), &expected);
+        }
     }
 }

@@ -30,7 +30,7 @@
 //!
 //! Most callers need no more than that. The rest is for a store: [`Node`] walks a fragment,
 //! [`Builder`] and [`HashingBuilder`] assemble one, [`Verifier`] checks many at once by their [`Fringe`]s, [`Encoder`]
-//! encodes without hashing, and [`stream::build`] hashes a trie too large for memory.
+//! encodes without hashing, and [`stream::root`] hashes a trie too large for memory.
 //! `kestrel-store` keeps versions of this trie on disk, and `kestrel-sync` fetches it from peers.
 
 mod builder;
@@ -45,6 +45,7 @@ mod hash;
 mod leaf;
 mod merge;
 mod node;
+mod params;
 mod position;
 mod read;
 mod reserve;
@@ -54,7 +55,7 @@ mod verify;
 mod waves;
 
 pub use builder::Builder;
-pub use codec::{MAX_NODES, VerifyError};
+pub use codec::{Malformed, VerifyError};
 pub use cores::{side_by_side, threads_for};
 pub use encoder::Encoder;
 pub use fragment::Fragment;
@@ -62,6 +63,7 @@ pub use fringe::Fringe;
 pub use hash::Hash;
 pub use leaf::{Key, Leaf, Side, Value};
 pub use node::{Node, View};
+pub use params::MAX_NODES;
 pub use position::{NodeId, Position};
 pub use read::{Hole, Holes, Lookup};
 pub use reserve::reserve_after_update;

@@ -13,7 +13,7 @@ use crate::node::Slot;
 /// One for the proof, and one for its update.
 const ARRAYS: usize = 2;
 /// The allocator has smaller arrays at hand.
-const LEAST_NODES: usize = 1 << 16;
+const MIN_NODES: usize = 1 << 16;
 /// The mean follows about so many updates, which is as long as their arrays are kept.
 const MEAN_OF: usize = 8;
 const NODES_A_PAGE: usize = 4096 / size_of::<Slot>();
@@ -34,7 +34,7 @@ pub fn reserve_after_update(keys: usize, nodes: usize) {
     reserve.mean_keys = (reserve.mean_keys * (MEAN_OF - 1) + keys) / MEAN_OF;
     reserve.ready.retain(|(room, _)| *room >= keys * 3 / 2);
     drop(reserve);
-    while 2 * nodes >= LEAST_NODES && lock().ready.len() < ARRAYS {
+    while 2 * nodes >= MIN_NODES && lock().ready.len() < ARRAYS {
         let mut slots = Vec::with_capacity(2 * nodes);
         for slot in slots.spare_capacity_mut().iter_mut().step_by(NODES_A_PAGE) {
             black_box(slot.write(Slot { hash: Hash::EMPTY, nodes: 0, leaves: 0, stubs: 0 }));

@@ -1,106 +1,63 @@
-//! Building a whole trie from sorted leaves, in memory that does not grow with their number.
+//! Going through a whole trie from its sorted leaves, in memory that does not grow with their number.
 
-use std::num::NonZeroUsize;
+use crate::{Fragment, Hash, Key, Leaf, Position};
 
-use crate::waves::{Wave, Waves};
-use crate::{Fragment, Hash, Key, Leaf, Position, Side};
-
-/// How the trie is cut into the pieces that [`build`] hands out. The root does not depend on it.
-#[derive(Clone, Copy, Debug)]
-pub struct Packing {
-    /// Pieces hang at multiples of this depth, and span this many levels.
-    pub levels: NonZeroUsize,
-    /// But a subtree there with at most this many leaves is one whole piece, however deep.
-    pub bucket: NonZeroUsize,
-}
-
-/// Why a build stopped.
+/// This key is not greater than the one before it.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum BuildError<E> {
-    /// This key is not greater than the one before it.
-    #[error("leaf {0:?} is repeated or out of order")]
-    Unsorted(Key),
-    /// The receiver of the pieces failed.
-    #[error(transparent)]
-    Emit(E),
+#[error("leaf {0:?} is repeated or out of order")]
+pub struct Unsorted(pub Key);
+
+/// The root of the trie that holds `leaves`.
+pub fn root(leaves: impl IntoIterator<Item = Leaf>) -> Result<Hash, Unsorted> {
+    let subtree = |position, leaves: Vec<Leaf>| {
+        Fragment::from_leaves(position, &leaves).expect("they were cut there").hash()
+    };
+    fold(leaves, 1024, subtree, |left, right| Hash::of_branch(&left, &right))
 }
 
-/// Returns the root of the trie that holds `leaves`, and gives `emit` all of it in pieces.
-///
-/// A piece comes after the pieces that its stubs name, so the root's comes last. A lone leaf is
-/// part of its parent's piece.
-pub fn build<E>(
+/// Cuts the trie that holds `leaves` into the largest subtrees of at most `max_leaves` leaves, and
+/// gives each to `subtree`, from left to right. `branch` joins the results up to the root.
+pub fn fold<T>(
     leaves: impl IntoIterator<Item = Leaf>,
-    packing: Packing,
-    emit: impl FnMut(Fragment) -> Result<(), E>,
-) -> Result<Hash, BuildError<E>> {
-    let leaves = leaves.into_iter().fuse();
-    Stream { leaves, ahead: Vec::new(), taken: 0, packing, emit }.piece(Position::ROOT)
+    max_leaves: usize,
+    mut subtree: impl FnMut(Position, Vec<Leaf>) -> T,
+    branch: impl Fn(T, T) -> T,
+) -> Result<T, Unsorted> {
+    assert!(max_leaves > 0, "a lone leaf has no branch");
+    let mut stream = Stream { leaves: leaves.into_iter().fuse(), ahead: Vec::new(), max_leaves };
+    stream.fold(Position::ROOT, &mut subtree, &branch)
 }
 
-struct Stream<I, F> {
+struct Stream<I> {
     leaves: I,
-    /// From `taken` on: leaves that were read and are in no piece yet.
+    /// Those that were read and are in no subtree yet.
     ahead: Vec<Leaf>,
-    taken: usize,
-    packing: Packing,
-    emit: F,
+    max_leaves: usize,
 }
 
-impl<I: Iterator<Item = Leaf>, E, F: FnMut(Fragment) -> Result<(), E>> Stream<I, F> {
-    fn piece(&mut self, position: Position) -> Result<Hash, BuildError<E>> {
-        let mut waves = Waves::new(position, 0, 0);
-        if self.take_whole(&mut waves, position, self.packing.bucket.get())?.is_none() {
-            self.branch(&mut waves, position)?;
-        }
-        let piece = waves.finish().finish();
-        let hash = piece.hash();
-        (self.emit)(piece).map_err(BuildError::Emit)?;
-        Ok(hash)
-    }
-
-    fn branch(&mut self, waves: &mut Waves, position: Position) -> Result<Wave, BuildError<E>> {
-        let mut push = |child: Position| match self.take_whole(waves, child, 1)? {
-            Some(wave) => Ok(wave),
-            None if child.depth() % self.packing.levels == 0 => {
-                Ok(waves.push_hash(self.piece(child)?))
-            }
-            None => self.branch(waves, child),
-        };
-        let (left, right) = (push(position.child(Side::Left))?, push(position.child(Side::Right))?);
-        Ok(waves.join(left, right))
-    }
-
-    /// Pushes the subtree at `position`, unless it has more than `most` leaves.
-    fn take_whole(
+impl<I: Iterator<Item = Leaf>> Stream<I> {
+    fn fold<T>(
         &mut self,
-        waves: &mut Waves,
         position: Position,
-        most: usize,
-    ) -> Result<Option<Wave>, BuildError<E>> {
-        self.read_ahead(most + 1)?;
-        let ahead = &self.ahead[self.taken..];
-        if ahead.get(most).is_some_and(|leaf| position.covers(&leaf.key)) {
-            return Ok(None);
-        }
-        let count = ahead.iter().take_while(|leaf| position.covers(&leaf.key)).count();
-        let wave = waves.push_leaves(&ahead[..count], position.depth());
-        self.taken += count;
-        Ok(Some(wave))
-    }
-
-    fn read_ahead(&mut self, wanted: usize) -> Result<(), BuildError<E>> {
-        if self.ahead.len() - self.taken >= wanted {
-            return Ok(());
-        }
-        let mut previous = self.ahead.last().map(|leaf| leaf.key);
-        self.ahead.drain(..std::mem::take(&mut self.taken));
-        for leaf in self.leaves.by_ref().take(16 * wanted) {
-            if previous.replace(leaf.key) >= Some(leaf.key) {
-                return Err(BuildError::Unsorted(leaf.key));
+        subtree: &mut impl FnMut(Position, Vec<Leaf>) -> T,
+        branch: &impl Fn(T, T) -> T,
+    ) -> Result<T, Unsorted> {
+        // One leaf more than fits is read, so one is always left to compare the next with.
+        while self.ahead.len() <= self.max_leaves
+            && let Some(leaf) = self.leaves.next()
+        {
+            if self.ahead.last().is_some_and(|last| last.key >= leaf.key) {
+                return Err(Unsorted(leaf.key));
             }
             self.ahead.push(leaf);
         }
-        Ok(())
+        let count = self.ahead.partition_point(|leaf| position.covers(&leaf.key));
+        if count > self.max_leaves {
+            let (left, right) = position.children();
+            let left = self.fold(left, subtree, branch)?;
+            return Ok(branch(left, self.fold(right, subtree, branch)?));
+        }
+        let rest = self.ahead.split_off(count);
+        Ok(subtree(position, std::mem::replace(&mut self.ahead, rest)))
     }
 }

@@ -7,14 +7,8 @@
 use crate::hash::Preimage;
 use crate::leaf::split;
 use crate::node::Slot;
+use crate::params::{HASHES_A_CALL, MAX_WAITING_BRANCHES, MIN_HASHES_AT_ONCE};
 use crate::{Builder, Fragment, Hash, Key, Leaf, Node, Position};
-
-/// Branches that may wait, which keeps them in the processor's cache until they are hashed.
-const MOST_WAITING: usize = 2048;
-/// Nodes hashed by one call.
-const STRIDE: usize = 64;
-/// A smaller wave is hashed one by one.
-const LEAST_WAVE: usize = 7;
 
 /// A subtree's hash is known once so many waves are done.
 #[derive(Clone, Copy)]
@@ -85,7 +79,7 @@ impl Waves {
         let wave = left.0.max(right.0);
         self.branches.push((wave, self.builder.slots.len() as u32));
         self.builder.push_branch(Hash::EMPTY);
-        if self.branches.len() < MOST_WAITING {
+        if self.branches.len() < MAX_WAITING_BRANCHES {
             return Wave(wave + 1);
         }
         self.hash();
@@ -108,14 +102,13 @@ impl Waves {
         self.builder
     }
 
-    /// Hashes all that waits: the leaves, grouped by length, and then the branches wave by wave.
+    /// Hashes all that waits: the leaves, and then the branches wave by wave.
     fn hash(&mut self) {
         let Builder { slots, leaves, .. } = &mut self.builder;
-        let mut preimages = Vec::with_capacity(STRIDE);
+        let mut preimages = Vec::with_capacity(HASHES_A_CALL);
 
         let leaf = |(_, leaf): &(u32, u32)| &leaves[*leaf as usize];
-        let (waiting, _) = grouped(&self.leaves, |at| leaf(at).value.as_bytes().len());
-        for stride in waiting.chunks(STRIDE) {
+        for stride in self.leaves.chunks(HASHES_A_CALL) {
             preimages.clear();
             preimages.extend(stride.iter().map(|at| Preimage::of_leaf(leaf(at))));
             for ((slot, _), hash) in stride.iter().zip(Preimage::hash_all(&preimages)) {
@@ -126,8 +119,8 @@ impl Waves {
         let (waiting, ends) = grouped(&self.branches, |(wave, _)| *wave as usize);
         let mut start = 0;
         for end in ends {
-            for stride in waiting[std::mem::replace(&mut start, end)..end].chunks(STRIDE) {
-                if stride.len() < LEAST_WAVE {
+            for stride in waiting[std::mem::replace(&mut start, end)..end].chunks(HASHES_A_CALL) {
+                if stride.len() < MIN_HASHES_AT_ONCE {
                     for (_, slot) in stride {
                         slots[*slot as usize].hash = of_children(slots, *slot, Hash::of_branch);
                     }

@@ -4,10 +4,8 @@
 mod reference;
 
 use std::collections::BTreeSet;
-use std::convert::Infallible;
-use std::num::NonZeroUsize;
 
-use kestrel_trie::stream::{self, BuildError, Packing};
+use kestrel_trie::stream::{self, Unsorted};
 use kestrel_trie::{
     Encoder, Fragment, Fringe, Hash, Key, Leaf, Lookup, NodeId, Position, Value, Verifier, View,
 };
@@ -213,18 +211,16 @@ proptest! {
     }
 
     #[test]
-    fn a_streamed_build_gives_the_same_trie(all in leaves(300), levels in 1..9usize, bucket in 1..20usize) {
+    fn a_streamed_build_gives_the_same_trie(all in leaves(300), most in 1..20usize) {
         let (full, map) = both(&all);
-        let packing = Packing { levels: levels.try_into().unwrap(), bucket: bucket.try_into().unwrap() };
-        let mut pieces: Vec<Fragment> = Vec::new();
-        let root = stream::build(full.leaves().iter().copied(), packing, |piece| {
-            assert!(piece.stubs().iter().all(|stub| pieces.iter().any(|p| p.id() == *stub)));
-            assert_eq!(piece.position().depth() % levels, 0);
-            pieces.push(piece);
-            Ok::<(), Infallible>(())
-        }).unwrap();
+        let subtree = |position, leaves: Vec<Leaf>| {
+            assert!(leaves.len() <= most);
+            Fragment::from_leaves(position, &leaves).unwrap().hash()
+        };
+        let branch = |left, right| Hash::of_branch(&left, &right);
+        let root = stream::fold(full.leaves().to_vec(), most, subtree, branch).unwrap();
         prop_assert_eq!(root.0, reference::root(&map));
-        prop_assert_eq!(Fragment::stub(NodeId::root(root)).merge(&pieces), full);
+        prop_assert_eq!(stream::root(full.leaves().to_vec()), Ok(root));
     }
 
     #[test]
@@ -258,12 +254,11 @@ fn a_streamed_build_refuses_disorder_wherever_it_is() {
     let all: Vec<_> =
         (0..100).map(|n| Leaf { key: Key::of(&[n]), value: Value::new(&[]).unwrap() }).collect();
     let sorted = both(&all).0.leaves().to_vec();
-    let packing = Packing { levels: NonZeroUsize::MIN, bucket: NonZeroUsize::MIN };
     for at in 1..sorted.len() {
         let mut leaves = sorted.clone();
         leaves[at] = leaves[at - 1];
-        let result = stream::build(leaves, packing, |_| Ok::<(), Infallible>(()));
-        assert_eq!(result, Err(BuildError::Unsorted(sorted[at - 1].key)));
+        let result = stream::fold(leaves, 1, |_, _| (), |(), ()| ());
+        assert_eq!(result, Err(Unsorted(sorted[at - 1].key)));
     }
 }
 

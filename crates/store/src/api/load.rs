@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::{Arc, mpsc};
 
-use kestrel_trie::{Fragment, Fringe, Leaf, Node, NodeId, Position, View};
+use kestrel_trie::{Fragment, Fringe, Leaf, Node, NodeId, Position, View, stream};
 use rayon::prelude::*;
 
 use super::Store;
@@ -50,8 +50,9 @@ impl Store {
         let most = (config.run_bytes() as usize / LEAF_BYTES).max(4);
         pool.in_place_scope(|scope| {
             scope.spawn(|_| runs = parts.into_iter().par_bridge().map(make).collect());
-            Cutter { leaves: leaves.into_iter().fuse(), ahead: Vec::new(), most, sender }
-                .cut(Position::ROOT)
+            // If nobody takes a subtree, a run has failed, and that error is the one to give.
+            let send = move |position, leaves| drop(sender.send((position, leaves)));
+            stream::fold(leaves, most, send, |(), ()| ()).map_err(|it| Error::Unsorted(it.0))
         })?;
 
         let place =
@@ -79,37 +80,5 @@ fn push(run: &mut RunWriter, config: &Config, node: Node<'_>, position: Position
             push(run, config, right, at.1);
         }
         _ => run.push_cell(NodeId { position, hash: node.hash() }, Share::NONE, fringe),
-    }
-}
-
-/// Cuts a stream of leaves into subtrees of at most so many.
-struct Cutter<I> {
-    leaves: I,
-    /// Those that were read and are in no subtree yet.
-    ahead: Vec<Leaf>,
-    most: usize,
-    sender: mpsc::SyncSender<(Position, Vec<Leaf>)>,
-}
-
-impl<I: Iterator<Item = Leaf>> Cutter<I> {
-    fn cut(&mut self, position: Position) -> Result<()> {
-        let most = self.most;
-        while self.ahead.len() <= most
-            && let Some(leaf) = self.leaves.next()
-        {
-            if self.ahead.last().is_some_and(|last| last.key >= leaf.key) {
-                return Err(Error::Unsorted(leaf.key));
-            }
-            self.ahead.push(leaf);
-        }
-        let count = self.ahead.partition_point(|leaf| position.covers(&leaf.key));
-        if count > most {
-            let (left, right) = position.children();
-            return self.cut(left).and_then(|()| self.cut(right));
-        }
-        let rest = self.ahead.split_off(count);
-        // If nobody takes it, a run has failed, and that error is the one to give.
-        let _ = self.sender.send((position, std::mem::replace(&mut self.ahead, rest)));
-        Ok(())
     }
 }

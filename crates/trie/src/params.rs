@@ -1,0 +1,19 @@
+//! The constants that bound and tune the trie. None changes a hash or an encoding.
+
+/// The most nodes that [`Fragment::verify`](crate::Fragment::verify) takes: twice the witness of
+/// 40,000 keys among billions.
+pub const MAX_NODES: usize = 1 << 22;
+/// About how many nodes a key adds to a large proof. Room that is never written costs nothing.
+pub(crate) const NODES_A_KEY: usize = 42;
+const _: () = assert!(MAX_NODES >= 2 * 40_000 * NODES_A_KEY);
+
+/// Fewer keys are not worth a thread, whose result must be copied once more.
+pub(crate) const KEYS_A_THREAD: usize = 2500;
+
+/// Branches that may wait to be hashed. So many stay in the processor's cache.
+pub(crate) const MAX_WAITING_BRANCHES: usize = 2048;
+/// Nodes that are hashed by one call, which takes sixteen at a time.
+pub(crate) const HASHES_A_CALL: usize = 64;
+/// Fewer nodes are hashed faster one by one.
+pub(crate) const MIN_HASHES_AT_ONCE: usize = 7;
+const _: () = assert!(HASHES_A_CALL.is_multiple_of(16) && MIN_HASHES_AT_ONCE <= 16);
