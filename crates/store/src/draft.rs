@@ -7,6 +7,11 @@
 //!    each range of keys. Parts share nothing, so they are drafted on all cores.
 //! 2. For each part, [`walk`] walks on down to the cells, and [`rewrite`] rewrites those that need it.
 //!
+//! ```text
+//!   snapshot + fragments --walk--> parts --walk--> masks, edits -----------------+--> records
+//!                                           `----> cells --read, rewrite--> heap +
+//! ```
+//!
 //! Other changes may be committed meanwhile. Records at different places in the tree do not affect
 //! each other, so [`Drafter::revise`] keeps each part that no such change has met. It drafts the
 //! others again, and even those keep the complete cells that they have written.
@@ -21,8 +26,8 @@ use std::sync::Arc;
 use kestrel_trie::{Fragment, Hash, NodeId, Position};
 
 use self::revealed::Revealed;
-use self::rewrite::{Rewriter, Written};
-use self::walk::{Goal, Walk};
+use self::rewrite::{Rewriter, WrittenCells};
+use self::walk::{Found, Goal, Walk};
 use crate::config::Config;
 use crate::cores::Cores;
 use crate::error::Result;
@@ -69,8 +74,9 @@ pub(crate) struct Draft {
 
 /// The records for one subtree.
 struct Part {
-    /// The subtree's hash before them and after them.
-    hashes: [Hash; 2],
+    /// The subtree's hash before the records, and after them.
+    stored: Hash,
+    wanted: Hash,
     records: Batch,
     extent: Option<Extent>,
 }
@@ -100,26 +106,30 @@ impl Drafter<'_> {
         let mut pieces = target.pieces.to_vec();
         pieces.sort_by_key(|piece| piece.position());
         let levels = (target.paths() / self.config.paths_a_part()).max(1).ilog2() as usize;
-        let mut walk = Walk::until(Some(levels.min(MAX_PART_LEVELS)), *self.config);
-        walk.node(old.root(), target.root, Revealed::new(&pieces, target.update));
+        let mut walk = Walk::new(*self.config, Some(levels.min(MAX_PART_LEVELS)));
+        walk.visit(old.root(), target.root, Revealed::new(&pieces, target.update));
+        let Found { mut records, parts: goals, .. } = walk.found;
 
-        let (mut parts, mut goals) = (BTreeMap::new(), Vec::new());
-        for goal in walk.parts {
-            let position = goal.old.position;
-            match earlier.parts.get(&position).filter(|part| part.still_meets(&goal, frames)) {
-                Some(part) => drop(parts.insert(position, part.clone())),
-                None => goals.push(goal),
+        // Keep the earlier parts that are still right. Of the others, keep the complete cells.
+        let (mut parts, mut to_draft) = (BTreeMap::new(), Vec::new());
+        for goal in goals {
+            match earlier.parts.get(&goal.position) {
+                Some(part) if part.is_still_right(&goal, frames) => {
+                    parts.insert(goal.position, part.clone());
+                }
+                _ => to_draft.push(goal),
             }
         }
         let dropped = earlier.parts.iter().filter(|(position, _)| !parts.contains_key(*position));
-        let written: Written = dropped.flat_map(|(_, part)| part.complete_cells()).collect();
-        let part = |goal: &Goal<'_>| Ok((goal.old.position, self.part(old, goal, &written)?));
-        let new = self.cores.map(&goals, part).into_iter().collect::<Result<Vec<_>>>()?;
+        let written: WrittenCells = dropped.flat_map(|(_, part)| part.complete_cells()).collect();
 
         let mut extents = earlier.extents.clone();
-        extents.extend(new.iter().filter_map(|(_, part)| part.extent.clone()));
-        parts.extend(new.into_iter().map(|(position, part)| (position, Arc::new(part))));
-        let mut records = walk.records;
+        let drafted = self.cores.map(&to_draft, |goal| self.draft_part(old, goal, &written));
+        for (goal, part) in to_draft.iter().zip(drafted) {
+            let part = part?;
+            extents.extend(part.extent.clone());
+            parts.insert(goal.position, Arc::new(part));
+        }
         records.extend(parts.values().map(|part| &part.records));
         records.sort();
         Ok(Draft { records, extents, is_block: target.update.is_some(), parts })
@@ -127,34 +137,36 @@ impl Drafter<'_> {
 
     /// Makes each of these cells, which are damaged, a hole.
     pub fn holes(&self, ids: &[NodeId]) -> Result<Draft> {
-        let written = Written::new();
+        let written = WrittenCells::new();
         let mut rewriter = Rewriter::new(self.config, Batch::default(), &written);
         ids.iter().for_each(|id| rewriter.hole(*id));
         let (records, extent) = rewriter.finish(self.files)?;
         Ok(Draft { records, extents: Vec::from_iter(extent), ..Draft::default() })
     }
 
-    fn part(&self, old: &Snapshot, goal: &Goal<'_>, written: &Written) -> Result<Part> {
-        let mut walk = Walk::until(None, *self.config);
-        old.root().seek(goal.old.position, Reach::Stale, &mut |cursor| {
-            walk.node(cursor, goal.want, goal.revealed.clone());
+    fn draft_part(&self, old: &Snapshot, goal: &Goal<'_>, written: &WrittenCells) -> Result<Part> {
+        let mut walk = Walk::new(*self.config, None);
+        old.root().seek(goal.position, Reach::Stale, &mut |cursor| {
+            assert_eq!(cursor.position, goal.position, "a part begins at a node of the tree");
+            walk.visit(cursor, goal.wanted, goal.revealed.clone());
         });
-        let Walk { records, replaced, changed, cell_refs, .. } = walk;
+        let Found { records, cells_to_replace, cells_to_read, cell_refs, .. } = walk.found;
+
         let mut rewriter = Rewriter::new(self.config, records, written);
-        replaced.iter().for_each(|goal| rewriter.rewrite(goal, None));
+        cells_to_replace.iter().for_each(|goal| rewriter.rewrite(goal, None));
         self.cells.decoded(&cell_refs, &mut |number, cell| {
-            let (goal, bytes) = &changed[number];
+            let (goal, bytes) = &cells_to_read[number];
             rewriter.rewrite(goal, cell.map(|cell| (cell, *bytes)));
         })?;
         let (records, extent) = rewriter.finish(self.files)?;
-        Ok(Part { hashes: [goal.old.hash, goal.want], records, extent })
+        Ok(Part { stored: goal.stored, wanted: goal.wanted, records, extent })
     }
 }
 
 impl Part {
     /// Whether its records are still right, now that `frames` have been committed.
-    fn still_meets(&self, goal: &Goal<'_>, frames: &[Arc<Frame>]) -> bool {
-        self.hashes == [goal.old.hash, goal.want] && !collides(&self.records, frames)
+    fn is_still_right(&self, goal: &Goal<'_>, frames: &[Arc<Frame>]) -> bool {
+        (self.stored, self.wanted) == (goal.stored, goal.wanted) && !collides(&self.records, frames)
     }
 
     fn complete_cells(&self) -> impl Iterator<Item = (NodeId, Content<'static>)> {

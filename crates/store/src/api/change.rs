@@ -188,17 +188,66 @@ impl Store {
     ) -> Result<()> {
         let target = move |head: &Version| Target { root: head.root(), pieces, update };
         let (drafter, mut writer) = (self.drafter(cores), self.0.writer.lock());
-        let (watch, then) = (writer.watch(), head());
-        let unlocked = || drafter.draft(&watch.snapshot, target(&then));
+        let (watch, head_at_first) = (writer.watch(), head());
+        let unlocked = || drafter.draft(&watch.snapshot, target(&head_at_first));
         let mut draft = MutexGuard::unlocked(&mut writer, unlocked)?;
 
-        let (frames, now) = (watch.frames(), head());
-        if !frames.is_empty() {
-            draft = drafter.revise(&draft, &frames, &writer.stored, target(&now))?;
+        // The lock is held again. Others may have committed frames meanwhile.
+        let (missed, now) = (watch.frames(), head());
+        if !missed.is_empty() {
+            draft = drafter.revise(&draft, &missed, &writer.stored, target(&now))?;
         }
         writer.commit(&self.0.files, now.height(), now.root(), draft, cores)?;
         publish(&writer);
         drop(writer);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_trie::{Key, Leaf, Position, Value};
+
+    use super::*;
+    use crate::log::record::{self, Content};
+    use crate::{Config, MemoryDisk};
+
+    #[test]
+    fn the_example_of_the_walk_is_true() {
+        // Twenty leaves in each quarter of the keys make the cells c, d, e and f.
+        let leaf = |cell: u8, number: u8, value: u8| Leaf {
+            key: Key([cell << 6 | number; 32]),
+            value: Value::new(&[value]).unwrap(),
+        };
+        let old: Vec<_> = (0..4).flat_map(|cell| (0..20).map(move |n| leaf(cell, n, 0))).collect();
+        let new = [&old[..], &[leaf(1, 5, 1), leaf(3, 5, 1)]].concat();
+        let new = Fragment::from_leaves(Position::ROOT, &new).unwrap();
+        let all_of = |cell| Vec::from_iter((0..20).map(|number| leaf(cell, number, 0).key));
+        let store = Store::open_on(MemoryDisk::new(), Config::default()).unwrap();
+        store.load(old).unwrap();
+
+        let records = |fragment: &Fragment| {
+            let target = Target { root: new.hash(), pieces: &[fragment], update: None };
+            let draft =
+                store.drafter(Cores::ONE).draft(&store.snapshot().unwrap(), target).unwrap();
+            let records = draft.records.all().iter().map(|(path, change)| match change {
+                record::Change::Mask(Some(_)) => format!("mask {}", path.position()),
+                record::Change::Mask(None) => format!("unmask {}", path.position()),
+                record::Change::Cell { content: Content::Edited(_), .. } => {
+                    format!("edit {}", path.position())
+                }
+                record::Change::Cell { .. } => format!("write {}", path.position()),
+            });
+            records.collect::<Vec<_>>()
+        };
+        let first = new.prove(Position::ROOT, &all_of(3)).unwrap();
+        assert_eq!(records(&first), ["mask 00/1", "edit c0/2"]);
+
+        store.jump(1, new.hash()).unwrap();
+        store.import(&[first]).unwrap();
+        let second = new.prove(Position::ROOT, &all_of(1)).unwrap();
+        assert_eq!(records(&second), ["unmask 00/1", "edit 40/2"]);
+        store.import(&[second]).unwrap();
+        assert!(store.is_complete());
     }
 }

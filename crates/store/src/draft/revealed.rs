@@ -3,6 +3,13 @@
 use kestrel_trie::{Fragment, Hash, Node, Position, Side, View};
 use smallvec::SmallVec;
 
+/// A node of the paths that a block touched, as it was before the block and as it is after it.
+#[derive(Clone, Copy)]
+pub(super) struct BeforeAndAfter<'a> {
+    pub before: Node<'a>,
+    pub after: Node<'a>,
+}
+
 /// The nodes that fragments have at the walk's position. Fragments come from any version, so the
 /// nodes' hashes differ. Stubs tell nothing, and are left out.
 #[derive(Clone, Default)]
@@ -19,14 +26,16 @@ pub(super) struct Revealed<'a> {
 impl<'a> Revealed<'a> {
     /// At the root. `pieces` are sorted by position.
     pub fn new(pieces: &'a [&'a Fragment], update: Option<[&'a Fragment; 2]>) -> Self {
-        let [before, after] = update.map_or([None; 2], |both| both.map(|it| shown(it.root())));
+        debug_assert!(pieces.is_sorted_by_key(|piece| piece.position()));
+        let [before, after] =
+            update.map_or([None; 2], |both| both.map(|it| unless_stub(it.root())));
         let mut revealed = Self { before, after, others: SmallVec::new(), below: pieces };
         revealed.take_pieces_at(Position::ROOT);
         revealed
     }
 
-    pub fn of_update(before: Node<'a>, after: Node<'a>) -> Self {
-        Self { before: shown(before), after: shown(after), ..Self::default() }
+    pub fn of_block(BeforeAndAfter { before, after }: BeforeAndAfter<'a>) -> Self {
+        Self { before: unless_stub(before), after: unless_stub(after), ..Self::default() }
     }
 
     /// Those at the two children of `position`.
@@ -42,6 +51,8 @@ impl<'a> Revealed<'a> {
         }
         if !self.below.is_empty() {
             let right = position.child(Side::Right);
+            // `take_pieces_at` has taken those that hang here, so each belongs to one side.
+            debug_assert!(self.below[0].position().depth() > position.depth());
             let middle = self.below.partition_point(|piece| piece.position() < right);
             (sides[0].below, sides[1].below) = self.below.split_at(middle);
             sides[0].take_pieces_at(position.child(Side::Left));
@@ -52,7 +63,7 @@ impl<'a> Revealed<'a> {
 
     /// A node that has this hash, and that reveals all of its subtree if any does.
     #[inline]
-    pub fn revealing(&self, hash: Hash) -> Option<Node<'a>> {
+    pub fn node(&self, hash: Hash) -> Option<Node<'a>> {
         let whole = self.others.iter().find(|node| node.is_whole() && node.hash() == hash);
         let mut any = [&self.after, &self.before].into_iter().flatten().chain(&self.others);
         whole.or_else(|| any.find(|node| node.hash() == hash)).copied()
@@ -61,27 +72,27 @@ impl<'a> Revealed<'a> {
     /// The hashes of the children of the branch that has this hash.
     #[inline]
     pub fn children_of(&self, hash: Hash) -> Option<[Hash; 2]> {
-        match self.revealing(hash)?.view() {
+        match self.node(hash)?.view() {
             View::Branch(left, right) => Some([left.hash(), right.hash()]),
             _ => None,
         }
     }
 
-    /// The block's nodes before it and after it, if it turned the one hash into the other.
+    /// The block's node here, if the block turned the one hash into the other.
     #[inline]
-    pub fn update(&self, from: Hash, to: Hash) -> Option<[Node<'a>; 2]> {
+    pub fn block_between(&self, from: Hash, to: Hash) -> Option<BeforeAndAfter<'a>> {
         let (before, after) = self.before.zip(self.after)?;
-        (before.hash() == from && after.hash() == to).then_some([before, after])
+        (before.hash() == from && after.hash() == to).then_some(BeforeAndAfter { before, after })
     }
 
-    /// The block's node after it.
-    pub fn after(&self) -> Option<Node<'a>> {
+    /// The node here of the block's paths after the block.
+    pub fn after_block(&self) -> Option<Node<'a>> {
         self.after
     }
 
-    /// Whether they know nothing that could add to a subtree with this hash.
+    /// Whether it has nothing that could add to a subtree with this hash.
     #[inline]
-    pub fn add_nothing_to(&self, hash: Hash) -> bool {
+    pub fn adds_nothing_to(&self, hash: Hash) -> bool {
         let mut nodes = [&self.after, &self.before].into_iter().flatten().chain(&self.others);
         self.below.is_empty() && nodes.all(|node| node.node_count() == 1 && node.hash() != hash)
     }
@@ -89,7 +100,7 @@ impl<'a> Revealed<'a> {
     /// How many fragments have anything here or below. A block's paths count as one, since those
     /// after it reveal all that those before it did.
     #[inline]
-    pub fn count(&self) -> usize {
+    pub fn fragment_count(&self) -> usize {
         usize::from(self.after.is_some()) + self.others.len() + self.below.len()
     }
 
@@ -97,21 +108,21 @@ impl<'a> Revealed<'a> {
         while let [piece, rest @ ..] = self.below
             && piece.position() == position
         {
-            self.others.extend(shown(piece.root()));
+            self.others.extend(unless_stub(piece.root()));
             self.below = rest;
         }
     }
 }
 
 #[inline]
-fn shown(node: Node<'_>) -> Option<Node<'_>> {
+fn unless_stub(node: Node<'_>) -> Option<Node<'_>> {
     (!node.is_stub()).then_some(node)
 }
 
 #[inline]
 fn children(node: Option<Node<'_>>) -> [Option<Node<'_>>; 2] {
     match node.map(|node| node.view()) {
-        Some(View::Branch(left, right)) => [shown(left), shown(right)],
+        Some(View::Branch(left, right)) => [unless_stub(left), unless_stub(right)],
         _ => [None; 2],
     }
 }

@@ -34,12 +34,12 @@ use crate::files::{Extent, Files, Lifetime};
 use crate::log::record::{Address, Batch, Change, Content};
 use crate::share::Share;
 
-/// Complete cells that are in a heap already.
-pub(super) type Written = BTreeMap<NodeId, Content<'static>>;
+/// Complete cells that an earlier draft of the same change has put in a heap already.
+pub(super) type WrittenCells = BTreeMap<NodeId, Content<'static>>;
 
 pub(super) struct Rewriter<'a> {
     config: &'a Config,
-    written: &'a Written,
+    written: &'a WrittenCells,
     records: Batch,
     /// The new cells, back to back.
     bytes: Vec<u8>,
@@ -52,18 +52,19 @@ pub(super) struct Rewriter<'a> {
 
 impl<'a> Rewriter<'a> {
     /// It adds to `records`.
-    pub fn new(config: &'a Config, records: Batch, written: &'a Written) -> Self {
+    pub fn new(config: &'a Config, records: Batch, written: &'a WrittenCells) -> Self {
         let (bytes, complete_bytes, new, edits) = Default::default();
         Self { config, written, records, bytes, complete_bytes, new, edits }
     }
 
     /// `old` is the stored cell, unless it is damaged or not needed.
     pub fn rewrite(&mut self, goal: &Goal<'_>, old: Option<(&Cell, CellBytes)>) {
-        let Goal { old: NodeId { position, hash: old_hash }, want, ref revealed } = *goal;
+        let Goal { position, stored, wanted, ref revealed } = *goal;
         let mut new = std::mem::take(&mut self.new);
         new.clear();
-        let held = old.map(|(cell, _)| cell.fringe()).unwrap_or_default();
-        change(&mut new, position, want, held, old.map(|_| old_hash), revealed);
+        let held = old.map(|(cell, _)| Held { fringe: cell.fringe(), hash: Some(stored) });
+        add_wanted(&mut new, position, wanted, held.unwrap_or_default(), revealed);
+        debug_assert!(new.fringe().is_valid_at(position), "entries are added from left to right");
 
         self.edits.clear();
         let can_edit = old.is_some_and(|(old, bytes)| {
@@ -71,11 +72,11 @@ impl<'a> Rewriter<'a> {
                 && self.config.takes_edits(bytes.base, bytes.edits + self.edits.len(), position)
         });
         if !can_edit {
-            self.divide(NodeId { position, hash: want }, new.fringe(), revealed);
-        } else if want != old_hash || !self.edits.is_empty() {
+            self.divide(NodeId { position, hash: wanted }, new.fringe(), revealed);
+        } else if wanted != stored || !self.edits.is_empty() {
             let (missing, content) =
                 (Share::of_fringe(new.fringe(), position), Content::Edited(&self.edits));
-            self.records.push(position, Change::Cell { hash: want, missing, content });
+            self.records.push(position, Change::Cell { hash: wanted, missing, content });
         }
         self.new = new;
     }
@@ -100,6 +101,8 @@ impl<'a> Rewriter<'a> {
     }
 
     /// Writes the subtree `id`, which has this fringe, as one cell or several.
+    ///
+    /// Its children's hashes come from the fragments, or else are computed and checked against `id`.
     fn divide(&mut self, id: NodeId, fringe: Fringe<'_>, revealed: &Revealed<'_>) {
         let NodeId { position, hash } = id;
         let is_stub = fringe.uncover(position).0.is_some();
@@ -134,68 +137,83 @@ impl<'a> Rewriter<'a> {
     }
 }
 
-/// Adds to `new` the subtree at `position` that has the hash `want`, as far as anything reveals it.
-///
-/// `held` is what the old cell has there, and `held_hash` is its hash if that is known.
-fn change(
+/// What the old cell has at some position inside it.
+#[derive(Clone, Copy, Default)]
+struct Held<'a> {
+    fringe: Fringe<'a>,
+    /// Known at the top of the cell, and below it for as long as a fragment reveals the old nodes.
+    hash: Option<Hash>,
+}
+
+/// Adds to `new` the subtree at `position` that has the hash `wanted`, as far as the old cell or a
+/// fragment has it. The rest becomes stubs.
+fn add_wanted(
     new: &mut Cell,
     position: Position,
-    want: Hash,
-    held: Fringe<'_>,
-    held_hash: Option<Hash>,
+    wanted: Hash,
+    held: Held<'_>,
     revealed: &Revealed<'_>,
 ) {
     // What lies below a stub is stale, and its hash is not known.
-    let (stub, held) = held.uncover(position);
-    let held_hash = held_hash.filter(|_| stub.is_none());
-    if held_hash == Some(want) {
-        return complete(new, position, held, revealed);
+    let (old_stub, fringe) = held.fringe.uncover(position);
+    let held_hash = held.hash.filter(|_| old_stub.is_none());
+
+    // 1. The old cell has the wanted subtree.
+    if held_hash == Some(wanted) {
+        return add_held(new, position, fringe, revealed);
     }
-    let Some(node) = revealed.revealing(want) else {
+
+    // 2. No fragment has it. Unless what is held turns out to be it, that stays below a stub.
+    let Some(node) = revealed.node(wanted) else {
         // Stale state was compared with its stub when the stub was made.
-        let may_match = held_hash.is_none() && stub != Some(want) && !held.is_empty();
-        if may_match && hash_of(position, held) == Some(want) {
-            complete(new, position, held, revealed);
-        } else if want != Hash::EMPTY {
-            new.stubs.push(NodeId { position, hash: want });
-            new.extend(held);
+        let may_match = held_hash.is_none() && old_stub != Some(wanted) && !fringe.is_empty();
+        if may_match && hash_of(position, fringe) == Some(wanted) {
+            add_held(new, position, fringe, revealed);
+        } else if wanted != Hash::EMPTY {
+            new.stubs.push(NodeId { position, hash: wanted });
+            new.extend(fringe);
         }
         return;
     };
-    let has_nothing_else = held.is_empty() && revealed.count() <= 1;
-    let (View::Branch(left, right), false) = (node.view(), node.is_whole() || has_nothing_else)
-    else {
-        return copy(new, position, node);
+
+    // 3. A fragment has it, and nothing else could add to that.
+    let is_only_source = fringe.is_empty() && revealed.fragment_count() <= 1;
+    let (left, right) = match node.view() {
+        View::Branch(left, right) if !node.is_whole() && !is_only_source => (left, right),
+        _ => return add_node(new, position, node),
     };
+
+    // 4. A fragment has the branch, and each side may come from elsewhere.
     let held_hashes = held_hash.and_then(|hash| revealed.children_of(hash));
-    let (at, held, revealed) =
-        (position.children(), held.split(position), revealed.split(position));
-    change(new, at.0, left.hash(), held[0], held_hashes.map(|it| it[0]), &revealed[0]);
-    change(new, at.1, right.hash(), held[1], held_hashes.map(|it| it[1]), &revealed[1]);
+    let (fringes, revealed) = (fringe.split(position), revealed.split(position));
+    let held = |side: usize| Held { fringe: fringes[side], hash: held_hashes.map(|it| it[side]) };
+    let (left_at, right_at) = position.children();
+    add_wanted(new, left_at, left.hash(), held(0), &revealed[0]);
+    add_wanted(new, right_at, right.hash(), held(1), &revealed[1]);
 }
 
-/// Adds `held`, which has the right hash, with whatever the sources reveal below its stubs.
-fn complete(new: &mut Cell, position: Position, held: Fringe<'_>, revealed: &Revealed<'_>) {
-    if held.stubs.is_empty() || revealed.count() == 0 {
-        return new.extend(held);
+/// Adds `fringe`, which has the wanted hash, with whatever the fragments reveal below its stubs.
+fn add_held(new: &mut Cell, position: Position, fringe: Fringe<'_>, revealed: &Revealed<'_>) {
+    if fringe.stubs.is_empty() || revealed.fragment_count() == 0 {
+        return new.extend(fringe);
     }
-    if let (Some(hash), _) = held.uncover(position) {
-        return change(new, position, hash, held, None, revealed);
+    if let (Some(stub), _) = fringe.uncover(position) {
+        return add_wanted(new, position, stub, Held { fringe, hash: None }, revealed);
     }
-    let (at, held, revealed) =
-        (position.children(), held.split(position), revealed.split(position));
-    complete(new, at.0, held[0], &revealed[0]);
-    complete(new, at.1, held[1], &revealed[1]);
+    let (fringes, revealed) = (fringe.split(position), revealed.split(position));
+    let (left_at, right_at) = position.children();
+    add_held(new, left_at, fringes[0], &revealed[0]);
+    add_held(new, right_at, fringes[1], &revealed[1]);
 }
 
 /// Adds the fringe of `node`.
-fn copy(new: &mut Cell, position: Position, node: Node<'_>) {
+fn add_node(new: &mut Cell, position: Position, node: Node<'_>) {
     match node.view() {
         _ if node.is_whole() => new.leaves.extend_from_slice(node.leaves()),
         View::Branch(left, right) => {
-            let at = position.children();
-            copy(new, at.0, left);
-            copy(new, at.1, right);
+            let (left_at, right_at) = position.children();
+            add_node(new, left_at, left);
+            add_node(new, right_at, right);
         }
         _ => new.stubs.push(NodeId { position, hash: node.hash() }),
     }

@@ -1,38 +1,60 @@
 //! The walk through the tree in memory that finds what a change does to each branch and cell.
 //!
 //! It starts with the hash that the root is to have, and goes down for as long as some fragment
-//! gives the hashes of the children. Where the stored subtree has the wanted hash, it stays. Where it
-//! has another and no fragment reveals the new one, it is masked, and stays as well. So nothing that
-//! was verified is dropped until a later verified node takes its place, and nothing counts but by
-//! its hash.
+//! gives the hashes of the children. At each node it compares the *stored* hash with the *wanted* one:
 //!
-//! Here a store jumps from the root `R` to `R'`, and is given a fragment that reveals `R'` and `B'`:
+//! | The stored node | What the fragments reveal | The walk |
+//! |---|---|---|
+//! | has the wanted hash, and is complete | anything | stops: the subtree stays |
+//! | is complete, and a block changed it | the block's paths | follows those, and records edits without reading a cell |
+//! | is any other branch | the wanted children, or the stored ones give the wanted hash | unmasks it if need be, and goes on with both sides |
+//! | is any other branch | nothing | masks it with the wanted hash. What is below stays, as stale state |
+//! | is any other cell | anything | lists it for [`super::rewrite`] |
+//!
+//! So nothing that was verified is dropped until a later verified node takes its place, and nothing
+//! counts but by its hash.
+//!
+//! # An example
+//!
+//! A complete store has the four cells `c`, `d`, `e` and `f`. It jumps from the root `R` to `R'`, in
+//! which `d` and `f` have changed, and is given a fragment that reveals `R'`, `B'` and `f'`:
 //!
 //! ```text
-//!        stored                  fragment              what the walk does
-//!          R                        R'            R   nothing: its hash follows from its children
-//!       /     \                  /     \          A   masks it with A', so c and d become stale
-//!      A       B               A'       B'        B   nothing, like R
-//!     / \     / \             (stub)   /  \       e   nothing: it has the wanted hash
-//!    c   d   e   f                    e    f'     f   lists it for `cell`, to become f'
+//!        stored               fragment             afterwards
+//!          R                     R'                    R'
+//!       /     \               /     \               /     \
+//!      A       B             A'      B'           [A']     B'        [ ] is a mask
+//!     / \     / \          (stub)   /  \          /  \    /  \
+//!    c   d   e   f                 e    f'       c    d  e    f'     c and d are stale
+//!                                (stub)
 //! ```
 //!
-//! When a later fragment reveals that `A'` has the children `c` and `d'`, the walk unmasks `A`, and
-//! `c` counts again without being read or written.
+//! | At | Wanted | Record | Why |
+//! |---|---|---|---|
+//! | `R` | `R'` | none | The fragment gives its children, and a branch's hash follows from theirs |
+//! | `A` | `A'` | mask with `A'` | Nothing reveals `A'`, and `c` and `d` do not hash to it |
+//! | `B` | `B'` | none | As for `R` |
+//! | `e` | `e` | none | It has the wanted hash |
+//! | `f` | `f'` | edits that make `f'` | The cell is read, and compared with the fragment's |
+//!
+//! A later fragment reveals that `A'` has the children `c` and `d'`, and all of `d'`. That walk
+//! unmasks `A` and edits `d`. The cell `c` counts again without being read or written, and the store
+//! is complete. A test in `api::change` holds the code to this example.
 
-use kestrel_trie::{Hash, Node, NodeId, View};
+use kestrel_trie::{Hash, NodeId, Position, View};
 
-use super::revealed::Revealed;
+use super::revealed::{BeforeAndAfter, Revealed};
 use crate::cell::Editor;
 use crate::config::Config;
 use crate::log::record::{Batch, Change, Content};
 use crate::share::Share;
 use crate::tree::{CellAt, CellRef, Cursor, Shape};
 
-/// A stored subtree, the hash that it is to have, and what fragments know there.
+/// A stored subtree, and what it is to become.
 pub(super) struct Goal<'a> {
-    pub old: NodeId,
-    pub want: Hash,
+    pub position: Position,
+    pub stored: Hash,
+    pub wanted: Hash,
     pub revealed: Revealed<'a>,
 }
 
@@ -49,115 +71,146 @@ impl CellBytes {
     }
 }
 
-pub(super) struct Walk<'a> {
-    config: Config,
-    /// If given, it stops at this depth or at a cell above it, and lists what is there in `parts`.
-    part_depth: Option<usize>,
-    pub parts: Vec<Goal<'a>>,
+/// What a walk has found so far.
+#[derive(Default)]
+pub(super) struct Found<'a> {
     /// The masks, and the edits of cells that need not be read.
     pub records: Batch,
-    /// Cells with holes in whose place a fragment has a whole subtree.
-    pub replaced: Vec<Goal<'a>>,
-    /// Cells that have to be read, and a reference for each.
-    pub changed: Vec<(Goal<'a>, CellBytes)>,
+    /// Where a walk with a `part_depth` stopped: the subtrees at that depth, and the cells above it.
+    pub parts: Vec<Goal<'a>>,
+    /// Cells with holes, or empty ones, in whose place a fragment has a whole subtree.
+    pub cells_to_replace: Vec<Goal<'a>>,
+    /// Cells that must be read to be rewritten. `cell_refs` says where each is, in the same order.
+    pub cells_to_read: Vec<(Goal<'a>, CellBytes)>,
     pub cell_refs: Vec<CellRef>,
+}
+
+pub(super) struct Walk<'a> {
+    config: Config,
+    /// If given, the walk only divides the change into parts, and goes no deeper than this.
+    part_depth: Option<usize>,
+    pub found: Found<'a>,
+    /// Kept from cell to cell, to spare allocations.
     edits: Vec<u8>,
 }
 
 impl<'a> Walk<'a> {
-    pub fn until(part_depth: Option<usize>, config: Config) -> Self {
-        let (parts, records, replaced, changed, cell_refs, edits) = Default::default();
-        Self { config, part_depth, parts, records, replaced, changed, cell_refs, edits }
+    pub fn new(config: Config, part_depth: Option<usize>) -> Self {
+        Self { config, part_depth, found: Found::default(), edits: Vec::new() }
     }
 
-    /// Makes the subtree at `old` the one with the hash `want`.
-    pub fn node(&mut self, old: Cursor<'_>, want: Hash, revealed: Revealed<'a>) {
-        let (id, is_complete) = (old.id(), old.missing() == Share::NONE);
-        if id.hash == want && (is_complete || revealed.add_nothing_to(want)) {
+    /// Finds what gives the subtree at `cursor` the hash `wanted`, and fills what holes it can.
+    pub fn visit(&mut self, cursor: Cursor<'_>, wanted: Hash, revealed: Revealed<'a>) {
+        let NodeId { position, hash: stored } = cursor.id();
+        let is_complete = cursor.missing() == Share::NONE;
+        if stored == wanted && (is_complete || revealed.adds_nothing_to(wanted)) {
             return;
         }
-        let lists_parts = self.part_depth.is_some();
-        if Some(id.position.depth()) == self.part_depth {
-            return self.parts.push(Goal { old: id, want, revealed });
+        let goal = Goal { position, stored, wanted, revealed };
+        if self.part_depth == Some(position.depth()) {
+            return self.found.parts.push(goal);
         }
-        if let Some(update) = revealed.update(id.hash, want).filter(|_| is_complete && !lists_parts)
+        let only_divides = self.part_depth.is_some();
+        if is_complete
+            && !only_divides
+            && let Some(block) = goal.revealed.block_between(stored, wanted)
         {
-            return self.update(old, update);
+            return self.follow_block(cursor, block);
         }
-        if let Some(after) = revealed.after() {
+        if let Some(after) = goal.revealed.after_block() {
             after.look_ahead();
-            old.prefetch(after.leaves());
+            cursor.prefetch(after.leaves());
         }
-        old.open(|_, shape| match shape {
-            Shape::Cell(_) if lists_parts => self.parts.push(Goal { old: id, want, revealed }),
-            Shape::Cell(cell) => self.cell(&cell, Goal { old: id, want, revealed }),
-            Shape::Branch { children, masked } => {
-                self.branch(&Goal { old: id, want, revealed }, children, masked);
-            }
+        cursor.open(|_, shape| match shape {
+            Shape::Cell(_) if only_divides => self.found.parts.push(goal),
+            Shape::Cell(cell) => self.list_cell(&cell, goal),
+            Shape::Branch { children, masked } => self.visit_branch(&goal, children, masked),
         });
     }
 
-    fn branch(&mut self, goal: &Goal<'a>, children: [Cursor<'_>; 2], masked: bool) {
-        let Goal { old, want, ref revealed } = *goal;
-        // If no fragment has the wanted branch, the stored children may still make it.
-        let wanted = revealed.children_of(want).or_else(|| {
+    fn visit_branch(&mut self, goal: &Goal<'a>, children: [Cursor<'_>; 2], is_masked: bool) {
+        let wanted_children = goal.revealed.children_of(goal.wanted).or_else(|| {
+            // No fragment has the wanted branch, but the stored children may make it.
             let [left, right] = children.map(Cursor::hash);
-            let hash = if masked { Hash::of_branch(&left, &right) } else { old.hash };
-            (hash == want).then_some([left, right])
+            let theirs = if is_masked { Hash::of_branch(&left, &right) } else { goal.stored };
+            (theirs == goal.wanted).then_some([left, right])
         });
-        let mask = wanted.is_none().then_some(want);
-        if mask != masked.then_some(old.hash) {
-            self.records.push(old.position, Change::Mask(mask));
+
+        // A branch is masked exactly when its children are not known to be the wanted ones.
+        let old_mask = is_masked.then_some(goal.stored);
+        let new_mask = wanted_children.is_none().then_some(goal.wanted);
+        if new_mask != old_mask {
+            self.found.records.push(goal.position, Change::Mask(new_mask));
         }
-        if let Some(wanted) = wanted {
-            let [left, right] = revealed.split(old.position);
-            self.node(children[0], wanted[0], left);
-            self.node(children[1], wanted[1], right);
+        if let Some([wanted_left, wanted_right]) = wanted_children {
+            let [revealed_left, revealed_right] = goal.revealed.split(goal.position);
+            self.visit(children[0], wanted_left, revealed_left);
+            self.visit(children[1], wanted_right, revealed_right);
         }
     }
 
-    fn cell(&mut self, cell: &CellAt<'_>, goal: Goal<'a>) {
+    fn list_cell(&mut self, cell: &CellAt<'_>, goal: Goal<'a>) {
+        debug_assert_eq!(cell.id, NodeId { position: goal.position, hash: goal.stored });
         // A complete cell from before a jump differs in a leaf or two, which take less room as edits.
-        let is_mended = cell.missing == Share::NONE && cell.base_bytes() > 0;
-        if !is_mended && goal.revealed.revealing(goal.want).is_some_and(|node| node.is_whole()) {
-            self.replaced.push(goal);
-        } else {
-            // These cells were read a moment ago, to execute a block or to ask for their changes.
-            let is_for_key = is_mended || goal.revealed.after().is_some();
-            self.changed.push((goal, CellBytes::of(cell)));
-            self.cell_refs.push(CellRef { is_for_key, ..cell.cell_ref() });
+        let is_worth_editing = cell.missing == Share::NONE && cell.base_bytes() > 0;
+        if !is_worth_editing && goal.revealed.node(goal.wanted).is_some_and(|it| it.is_whole()) {
+            return self.found.cells_to_replace.push(goal);
         }
+        // Such a cell was read a moment ago, to execute a block or to ask a peer for its changes.
+        let is_for_key = is_worth_editing || goal.revealed.after_block().is_some();
+        self.found.cells_to_read.push((goal, CellBytes::of(cell)));
+        self.found.cell_refs.push(CellRef { is_for_key, ..cell.cell_ref() });
     }
 
-    /// Records what a block did to a complete subtree, to which no other fragment can add. Its
-    /// cells need not be read. That is nearly all that a full node ever writes.
-    fn update(&mut self, old: Cursor<'_>, [before, after]: [Node<'a>; 2]) {
+    /// Records what a block did to a complete subtree, to which no other fragment can add. That is
+    /// nearly all that a full node ever writes.
+    ///
+    /// The subtree at `cursor` has the hash of `before`, and so the same nodes all the way down. Its
+    /// cells therefore need not be read: their edits follow from the block's paths alone.
+    fn follow_block(&mut self, cursor: Cursor<'_>, block: BeforeAndAfter<'a>) {
+        let BeforeAndAfter { before, after } = block;
         if before.hash() == after.hash() {
             return;
         }
         before.look_ahead();
         after.look_ahead();
-        old.prefetch(after.leaves());
-        old.open(|_, shape| match (shape, before.view(), after.view()) {
-            (Shape::Branch { children, .. }, View::Branch(a, b), View::Branch(c, d)) => {
-                self.update(children[0], [a, c]);
-                self.update(children[1], [b, d]);
+        cursor.prefetch(after.leaves());
+        cursor.open(|_, shape| match (shape, before.view(), after.view()) {
+            (Shape::Cell(cell), ..) => self.edit_cell(&cell, block),
+            (
+                Shape::Branch { children, masked: false },
+                View::Branch(left_before, right_before),
+                View::Branch(left_after, right_after),
+            ) => {
+                let left = BeforeAndAfter { before: left_before, after: left_after };
+                let right = BeforeAndAfter { before: right_before, after: right_after };
+                self.follow_block(children[0], left);
+                self.follow_block(children[1], right);
             }
-            (Shape::Branch { .. }, ..) => unreachable!("a node with a branch's hash is a branch"),
-            (Shape::Cell(cell), ..) => {
-                let (position, hash, bytes) =
-                    (cell.id.position, after.hash(), CellBytes::of(&cell));
-                self.edits.clear();
-                Editor::new(position, &mut self.edits).update(before, after, position.depth());
-                if self.config.takes_edits(bytes.base, bytes.edits + self.edits.len(), position) {
-                    let content = Content::Edited(&self.edits);
-                    self.records
-                        .push(position, Change::Cell { hash, missing: Share::NONE, content });
-                } else {
-                    let revealed = Revealed::of_update(before, after);
-                    self.cell(&cell, Goal { old: cell.id, want: hash, revealed });
-                }
+            _ => {
+                unreachable!("a complete subtree has no mask, and a block reveals what it changes")
             }
         });
+    }
+
+    fn edit_cell(&mut self, cell: &CellAt<'_>, block: BeforeAndAfter<'a>) {
+        let (NodeId { position, hash: stored }, wanted) = (cell.id, block.after.hash());
+        assert!(
+            stored == block.before.hash() && cell.missing == Share::NONE,
+            "edits that are made without a read fit only the complete cell that the block saw"
+        );
+        self.edits.clear();
+        Editor::new(position, &mut self.edits).update(block.before, block.after, position.depth());
+
+        let bytes = CellBytes::of(cell);
+        if self.config.takes_edits(bytes.base, bytes.edits + self.edits.len(), position) {
+            let content = Content::Edited(&self.edits);
+            let change = Change::Cell { hash: wanted, missing: Share::NONE, content };
+            self.found.records.push(position, change);
+        } else {
+            // The cell has grown too large, or has too many edits, and must be written anew.
+            let revealed = Revealed::of_block(block);
+            self.list_cell(cell, Goal { position, stored, wanted, revealed });
+        }
     }
 }

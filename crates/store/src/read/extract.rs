@@ -1,6 +1,16 @@
 //! Cutting a fragment out of a stored trie: a proof of some keys, or a subtree up to a limit.
 //!
-//! What is not held, or is damaged, comes out as a stub.
+//! What is not held, or is damaged, comes out as a stub. It takes two passes, so that no lock is held
+//! while the disk is read. A [`Plan`] lists the nodes in memory in pre-order. Then all of its cells
+//! are read at once, and an [`Assembly`] joins the nodes as each cell arrives. For a key in `d`:
+//!
+//! ```text
+//!        R          plan:   Branch  Branch  Hash(c)  Cell(d)                  Hash(B)
+//!      /   \
+//!     A     B       built:                  c        the key's path in d,     B,
+//!    / \                                             and A from c and d       and R from A and B
+//!   c   d
+//! ```
 
 use kestrel_trie::{
     Builder, Encoder, Fragment, Hash, HashingBuilder, Key, Leaf, Node, NodeId, Position, View,
@@ -272,8 +282,12 @@ impl<'k> Assembly<'k> {
 
     /// A subtree has been pushed. Joins each branch that it completes.
     fn close(&mut self) {
-        while self.open.pop_if(|has_left| std::mem::replace(has_left, true)).is_some() {
+        while self.open.pop_if(|has_left| *has_left).is_some() {
             self.builder.join();
+        }
+        // The subtree, or the last branch joined, is the left side of the next branch up.
+        if let Some(has_left) = self.open.last_mut() {
+            *has_left = true;
         }
     }
 }

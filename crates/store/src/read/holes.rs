@@ -10,6 +10,13 @@ use crate::tree::{CellRef, Cursor, Shape, Snapshot};
 /// A hole, and the keys that pass through it.
 type Found<'k> = (NodeId, &'k [Key]);
 
+/// The cells with holes that some keys end in, and the keys of each. Only these must be read.
+#[derive(Default)]
+struct PartialCells<'k> {
+    cell_refs: Vec<CellRef>,
+    keys: Vec<&'k [Key]>,
+}
+
 /// The holes on the paths of sorted `keys`, in order, in the version that is `newer` over `stored`.
 pub(crate) fn find(
     cells: &Cells,
@@ -17,9 +24,9 @@ pub(crate) fn find(
     newer: &Fragment,
     keys: &[Key],
 ) -> Result<Vec<Hole>> {
-    let (mut old, mut partial) = (Vec::new(), (Vec::new(), Vec::new()));
+    let (mut old, mut partial) = (Vec::new(), PartialCells::default());
     in_tree(stored.root(), keys, &mut old, &mut partial);
-    let (cell_refs, their_keys) = partial;
+    let PartialCells { cell_refs, keys: their_keys } = partial;
     cells.decoded(&cell_refs, &mut |number, cell| {
         let (id, keys) = (cell_refs[number].id, their_keys[number]);
         match cell {
@@ -49,7 +56,7 @@ fn in_tree<'k>(
     cursor: Cursor<'_>,
     keys: &'k [Key],
     holes: &mut Vec<Found<'k>>,
-    partial: &mut (Vec<CellRef>, Vec<&'k [Key]>),
+    partial: &mut PartialCells<'k>,
 ) {
     if keys.is_empty() || cursor.missing() == Share::NONE {
         return;
@@ -61,7 +68,10 @@ fn in_tree<'k>(
             in_tree(left, keys.0, holes, partial);
             in_tree(right, keys.1, holes, partial);
         }
-        Shape::Cell(cell) => partial.extend([(cell.cell_ref_for_key(), keys)]),
+        Shape::Cell(cell) => {
+            partial.cell_refs.push(CellRef { is_for_key: true, ..cell.cell_ref() });
+            partial.keys.push(keys);
+        }
     });
 }
 

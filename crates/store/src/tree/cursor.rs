@@ -144,10 +144,6 @@ impl CellAt<'_> {
             is_for_key: false,
         }
     }
-
-    pub fn cell_ref_for_key(&self) -> CellRef {
-        CellRef { is_for_key: true, ..self.cell_ref() }
-    }
 }
 
 impl<'a> Cursor<'a> {

@@ -33,8 +33,10 @@ pub(crate) enum Mode {
 /// A node on the way from the top of a range to a change.
 #[derive(Clone, Copy)]
 struct Step {
+    /// Its index in `nodes`, and its parent's.
     at: u32,
     parent: u32,
+    /// How far it is below the top of the range.
     level: u16,
 }
 
@@ -164,15 +166,18 @@ impl Index {
     }
 
     /// Applies one frame's records for this range, whose top is at `depth`.
+    ///
+    /// A record that does not fit the tree can come only after a gap in the log, and is passed over.
     pub fn apply(&mut self, depth: usize, frame: &Frame, records: Records<'_>, mode: Mode) {
-        let (is_live, mut above) = (matches!(mode, Mode::Live { .. }), Vec::new());
+        let is_live = matches!(mode, Mode::Live { .. });
         // Only nodes that are older than this frame have a value to remember.
         let old_nodes = if is_live { self.nodes.len() as u32 } else { 0 };
         if is_live {
             self.history.begin(frame.header.sequence, self.nodes[0]);
         }
-        // A record that does not fit the tree can come only after a gap in the log.
+        let mut to_rehash = Vec::new();
         'records: for (path, change) in records.iter().filter(|(path, _)| path.depth() >= depth) {
+            // Go down to the record's node. A cell on the way is being divided.
             let mut step = Step { at: 0, parent: 0, level: 0 };
             for depth in depth..path.depth() {
                 let children = match (self.nodes[step.at as usize].kind, change) {
@@ -184,16 +189,16 @@ impl Index {
                     }
                 };
                 if is_live {
-                    above.push(step);
+                    to_rehash.push(step);
                 }
                 let at = children + u32::from(path.turns_right(depth));
                 step = Step { at, parent: step.at, level: step.level + 1 };
             }
             self.remember(step, old_nodes);
             match (change, self.nodes[step.at as usize].kind) {
-                (Change::Mask(mask), Kind::Branch(Branch { .. })) => {
+                (Change::Mask(mask), Kind::Branch(_)) => {
                     self.set_mask(step.at, mask);
-                    above.push(step);
+                    to_rehash.push(step);
                 }
                 (Change::Cell { hash, missing, content }, Kind::Cell(_)) => {
                     self.set_content(step.at, path.depth(), content, frame);
@@ -204,21 +209,26 @@ impl Index {
             }
         }
         if let Mode::Live { floor } = mode {
-            above.sort_unstable_by_key(|step| (step.level, step.at));
-            above.dedup_by_key(|step| step.at);
-            for level in above.chunk_by(|a, b| a.level == b.level).rev() {
-                for &step in level {
-                    if is_kept(step.level.into()) {
-                        self.remember(step, old_nodes);
-                    }
-                    if let Kind::Branch(branch) = &mut self.nodes[step.at as usize].kind {
-                        self.history.stamp(&mut branch.trail);
-                    }
-                }
-                self.rehash_level(&Vec::from_iter(level.iter().map(|step| step.at)));
-            }
+            self.rehash_branches(to_rehash, old_nodes);
             self.history.forget_before(floor);
             self.bases.release(frame.header.sequence, floor);
+        }
+    }
+
+    /// Computes the hashes of the branches above a frame's changes, each once, from the deepest up.
+    fn rehash_branches(&mut self, mut branches: Vec<Step>, old_nodes: u32) {
+        branches.sort_unstable_by_key(|step| (step.level, step.at));
+        branches.dedup_by_key(|step| step.at);
+        for level in branches.chunk_by(|a, b| a.level == b.level).rev() {
+            for &step in level {
+                if is_kept(step.level.into()) {
+                    self.remember(step, old_nodes);
+                }
+                if let Kind::Branch(branch) = &mut self.nodes[step.at as usize].kind {
+                    self.history.stamp(&mut branch.trail);
+                }
+            }
+            self.rehash_level(&Vec::from_iter(level.iter().map(|step| step.at)));
         }
     }
 
