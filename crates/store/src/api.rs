@@ -107,6 +107,16 @@ struct Status {
     merged_bytes: u64,
 }
 
+impl Status {
+    /// A power cut may now leave a head that lacks so much. Only a sync raises what is saved again.
+    fn lower_saved(&mut self, missing: Share) {
+        let least = Saved::of(missing);
+        if least.share < self.saved.share && !self.is_opening {
+            self.saved = least;
+        }
+    }
+}
+
 impl Store {
     /// The newest final version. `None` until a load or a jump.
     pub fn head(&self) -> Option<Version> {
@@ -223,9 +233,6 @@ impl Store {
         let mut status = self.0.status.lock();
         (status.has_stale_state, status.log_bytes) =
             (writer.has_stale_state, writer.log.bytes_from(0));
-        let least = Saved::of(writer.most_missing);
-        if least.share < status.saved.share && !status.is_opening {
-            status.saved = least;
-        }
+        status.lower_saved(writer.most_missing);
     }
 }

@@ -89,6 +89,8 @@ impl Writer {
     }
 
     /// Writes the frame that makes the head this height and root. If that fails nothing has changed.
+    ///
+    /// `announce` is told how much that head will lack, before a power cut could leave it.
     pub fn commit(
         &mut self,
         files: &Files,
@@ -96,6 +98,7 @@ impl Writer {
         root: Hash,
         draft: Draft,
         cores: Cores,
+        announce: impl FnOnce(Share),
     ) -> Result<()> {
         if self.is_poisoned {
             return Err(Error::Poisoned);
@@ -124,6 +127,7 @@ impl Writer {
             has_stale_state: self.has_stale_state || (is_jump && top.hash != Hash::EMPTY),
             suspect: self.is_suspect,
         };
+        announce(missing);
         let bytes =
             self.log.append(files, header, records.all(), &extents, self.config.file_bytes)?;
 

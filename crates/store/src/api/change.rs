@@ -13,7 +13,7 @@ use parking_lot::MutexGuard;
 use super::{Saved, Shared, Store};
 use crate::commit::Writer;
 use crate::cores::Cores;
-use crate::draft::{Drafter, Target};
+use crate::draft::{Draft, Drafter, Target};
 use crate::error::{Error, Result};
 use crate::merge::Caller;
 use crate::params::PATHS_A_THREAD;
@@ -197,10 +197,23 @@ impl Store {
         if !missed.is_empty() {
             draft = drafter.revise(&draft, &missed, &writer.stored, target(&now))?;
         }
-        writer.commit(&self.0.files, now.height(), now.root(), draft, cores)?;
+        self.write_frame(&mut writer, &now, draft, cores)?;
         publish(&writer);
         drop(writer);
         Ok(())
+    }
+
+    /// A frame may reach the disk as soon as it is written. So if it leaves less of the head held,
+    /// as a jump does, less is reported as saved first.
+    pub(super) fn write_frame(
+        &self,
+        writer: &mut Writer,
+        head: &Version,
+        draft: Draft,
+        cores: Cores,
+    ) -> Result<()> {
+        let announce = |missing| self.0.status.lock().lower_saved(missing);
+        writer.commit(&self.0.files, head.height(), head.root(), draft, cores, announce)
     }
 }
 

@@ -152,7 +152,7 @@ impl Store {
             let mut writer = self.0.writer.lock();
             let Some(head) = self.head() else { break };
             if !collides(&draft.records, &watch.frames()) {
-                writer.commit(&self.0.files, head.height(), head.root(), draft, Cores::ONE)?;
+                self.write_frame(&mut writer, &head, draft, Cores::ONE)?;
                 self.publish_head(&writer);
                 cells.damaged.lock().retain(|position| !damaged.contains(position));
                 break;

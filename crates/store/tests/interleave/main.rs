@@ -8,6 +8,7 @@
 mod bad_sector;
 mod collisions;
 mod disk;
+mod saved;
 mod world;
 
 use std::cell::Cell;
