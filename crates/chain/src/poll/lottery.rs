@@ -16,8 +16,8 @@ use tokio::time::Instant;
 pub(super) const AGGREGATORS: usize = 12;
 /// Long, because a new aggregator dials the whole set.
 const TERM: Range<Duration> = Duration::from_secs(30)..Duration::from_secs(90);
-/// How soon a loser draws again when aggregators are lacking. That takes longer as its lease gets
-/// older, in case the trouble is overload, which each new aggregator's dialling makes worse.
+/// How soon a loser draws again when aggregators are lacking. That takes longer as the stall goes
+/// on, in case the trouble is overload, which each new aggregator's dialling makes worse.
 const RETRY: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(8);
 /// With too many aggregators, terms are this many times shorter.
 const CROWDED: u32 = 10;
@@ -37,20 +37,20 @@ impl Draw {
     }
 
     /// Whether it is time to draw again, given how many `others` claim to aggregate, and for how
-    /// long this node's lease has been lapsing.
+    /// long this node's polls have been `stalled`.
     ///
-    /// Liars can make that count as high as they like, so only the lease shows that there are too
+    /// Liars can make that count as high as they like, so only stalled polls show that there are too
     /// few of any use. For the same reason a crowd shortens the terms of losers as well as winners,
     /// or liars could leave no honest aggregator by crowding them out.
     pub(super) fn has_expired(
         &self,
         others: usize,
-        lapsing: Option<Duration>,
+        stalled: Option<Duration>,
         now: Instant,
     ) -> bool {
         let mut term = if others > 2 * AGGREGATORS { self.term / CROWDED } else { self.term };
-        if !self.has_won && (lapsing.is_some() || others < AGGREGATORS / 2) {
-            term = term.min((lapsing.unwrap_or_default() / 2).clamp(RETRY.start, RETRY.end));
+        if !self.has_won && (stalled.is_some() || others < AGGREGATORS / 2) {
+            term = term.min((stalled.unwrap_or_default() / 2).clamp(RETRY.start, RETRY.end));
         }
         now >= self.drawn + term
     }

@@ -5,10 +5,10 @@
 //! - At [`RENEW_AT`] it asks a relay that was on time before. An aggregator asks the members.
 //! - At [`HEDGE_AT`], or if it has no such relay, it *hedges*: it asks a third of the aggregators and
 //!   a few other peers, and as many more at each step.
-//! - At [`REDRAW_AT`] it also draws again in the [`lottery`](super::lottery) for aggregators.
+//! - One step later it also draws again in the [`lottery`](super::lottery) for aggregators.
 //!
 //! An answer that comes late leaves little lease, so it calls off none of this. Callers make a node
-//! poll sooner, and it hedges for them too if they are kept waiting.
+//! poll sooner, and if they are kept waiting it hedges and draws again for them, whatever its own lease.
 //!
 //! Three rules bound the load, however late the network is. A node takes one step in each [`STEP`],
 //! but for a few quick retries. It never has two calls open to one relay. And only aggregators ask a
@@ -32,7 +32,6 @@ const FIRST_RETRY: Duration = Duration::from_millis(100);
 
 const RENEW_AT: Duration = HEDGE_AT.saturating_add(PATIENCE);
 const HEDGE_AT: Duration = Duration::from_millis(1250);
-const REDRAW_AT: Duration = HEDGE_AT.saturating_sub(STEP);
 
 /// An aggregator asks the members at least once in this time, and is forgotten if it does not.
 pub(super) const AGGREGATOR_SILENCE: Duration =
@@ -84,7 +83,7 @@ pub(super) struct Schedule<P, R> {
     last_step: Option<Instant>,
     /// Whether a call of that step has failed.
     has_failed: bool,
-    /// The first step since the newest that succeeded.
+    /// Since when calls have been open or failing with no success.
     trying_since: Option<Instant>,
     /// The calls that are open, oldest first, each with the time of its step.
     calls: Vec<(Source<P>, Instant)>,
@@ -120,7 +119,7 @@ impl<P: Clone + Ord, R: Rng> Schedule<P, R> {
                 return last + ((last - since) / 2).clamp(FIRST_RETRY, STEP);
             }
             _ if has_new_callers => last,
-            Some(since) => self.when_left(HEDGE_AT).min(since + PATIENCE),
+            Some(since) => self.late_from(since),
             None => self.when_left(RENEW_AT),
         };
         wanted.max(last + STEP)
@@ -129,12 +128,13 @@ impl<P: Clone + Ord, R: Rng> Schedule<P, R> {
     /// Returns the sources to ask now, on one new nonce. `relays` names each peer once.
     pub(super) fn step(&mut self, mut relays: Vec<(P, Kind)>, now: Instant) -> Vec<Source<P>> {
         let aggregators = relays.iter().filter(|(_, kind)| *kind == Kind::Aggregator).count();
-        let lapsing = now.checked_duration_since(self.when_left(REDRAW_AT));
-        if self.draw.is_some_and(|draw| draw.has_expired(aggregators, lapsing, now)) {
+        let trying_since = *self.trying_since.get_or_insert(now);
+        let late_from = self.late_from(trying_since);
+        let stalled = now.checked_duration_since(late_from + STEP);
+        if self.draw.is_some_and(|draw| draw.has_expired(aggregators, stalled, now)) {
             self.draw = Some(Draw::new(self.members, now, &mut self.rng));
         }
-        let trying_since = *self.trying_since.get_or_insert(now);
-        let is_late = now >= self.when_left(HEDGE_AT).min(trying_since + PATIENCE);
+        let is_late = now >= late_from;
 
         self.rank(&mut relays, now);
         let is_first = self.last_step.is_none();
@@ -178,7 +178,7 @@ impl<P: Clone + Ord, R: Rng> Schedule<P, R> {
                 self.records.insert(peer, (record, now));
             }
         }
-        self.trying_since = self.calls.first().map(|(_, asked)| *asked);
+        self.trying_since = (!self.calls.is_empty()).then_some(now);
     }
 
     /// A call of the step at `asked` has ended without evidence.
@@ -204,6 +204,12 @@ impl<P: Clone + Ord, R: Rng> Schedule<P, R> {
             let setback = record.filter(|it| it.0 != Record::OnTime).copied();
             (*kind == Kind::Unconnected, setback, *kind, record.is_none())
         });
+    }
+
+    /// When polls that have had no success `since` then count as late, whatever the lease, or the
+    /// moment before that at which the lease runs short.
+    fn late_from(&self, since: Instant) -> Instant {
+        self.when_left(HEDGE_AT).min(since + PATIENCE)
     }
 
     fn when_left(&self, left: Duration) -> Instant {
@@ -249,6 +255,21 @@ mod tests {
         assert!(schedule.due(false) <= now);
         let hedge = schedule.step(relays(), now);
         assert!(hedge.len() > 1 && !hedge.contains(&late));
+    }
+
+    #[test]
+    fn a_validator_whose_polls_stall_draws_again_long_before_its_lease_ends() {
+        let becomes_aggregator = |seed| {
+            let start = Instant::now();
+            let mut schedule = Schedule::new(48, true, start, StdRng::seed_from_u64(seed));
+            let renewed = start + LEASE;
+            let sources = schedule.step(relays(), start);
+            schedule.succeeded(&sources[0], renewed, renewed);
+            let has_lost = !schedule.is_aggregator();
+            (1..=4).for_each(|step| drop(schedule.step(relays(), renewed + STEP * step)));
+            has_lost && schedule.is_aggregator()
+        };
+        assert!(4 * STEP < LEASE - HEDGE_AT && (0..40).any(becomes_aggregator));
     }
 
     #[test]
