@@ -4,7 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kestrel_ledger::{Handover, MeshKey, Tip, Wire};
-use kestrel_net::{Caller, Lane, Origin, Rations};
+use kestrel_limit::RateLimiter;
+use kestrel_net::{Caller, Lane, Origin, PerClass};
 use kestrel_safety::Attestation;
 use parking_lot::Mutex;
 use tokio::{
@@ -41,20 +42,20 @@ const QUEUE_TIME: Duration = Duration::from_secs(1);
 pub(crate) struct Server {
     shared: Arc<Shared>,
     relay: Mutex<Relay>,
-    urgent: Rations,
-    bulk: Rations,
-    strangers_reading: Arc<Semaphore>,
-    validators_reading: Arc<Semaphore>,
+    urgent: PerClass<RateLimiter<Origin>>,
+    bulk: PerClass<RateLimiter<Origin>>,
+    readers: PerClass<Arc<Semaphore>>,
 }
 
 pub(crate) fn register(shared: &Arc<Shared>) -> Arc<Server> {
     let server = Arc::new(Server {
         shared: shared.clone(),
         relay: Mutex::default(),
-        urgent: Rations::new("the service of new blocks", URGENT_RATE, URGENT_RATE),
-        bulk: Rations::for_bulk(BULK_RATE, BULK_RATE),
-        strangers_reading: Arc::new(Semaphore::new(READERS)),
-        validators_reading: Arc::new(Semaphore::new(READERS)),
+        urgent: PerClass::new(|| {
+            RateLimiter::per_second(URGENT_RATE).warn_as("the service of new blocks")
+        }),
+        bulk: PerClass::new(|| RateLimiter::per_second(BULK_RATE)),
+        readers: PerClass::new(|| Arc::new(Semaphore::new(READERS))),
     });
     let heads = server.clone();
     shared.network.register(HEAD, move |caller, _, request| {
@@ -97,10 +98,10 @@ impl Server {
             return self.head_now(request, slot, with_blocks).encode();
         }
         // Handovers, and blocks that no slot pays for, wait their turn.
-        let (origin, ration) = (caller.origin(), self.urgent.of(caller.origin()));
-        let _turn = ration.begin(origin, 1.0).await;
+        let (origin, rate) = (caller.origin(), self.urgent.of(caller.origin()));
+        let _turn = rate.acquire(origin, 1.0).await;
         let reply = self.head_now(request, slot, with_blocks).encode();
-        ration.spend(origin, kibibytes(reply.len()));
+        rate.charge(origin, kibibytes(reply.len()));
         reply
     }
 
@@ -146,19 +147,15 @@ impl Server {
             return Vec::new();
         }
         let origin = caller.origin();
-        let ration =
-            if lane == Lane::Urgent { &self.urgent } else { &self.bulk }.of(origin).clone();
-        let readers = match origin {
-            Origin::Stranger(_) => self.strangers_reading.clone(),
-            Origin::Validator(_) => self.validators_reading.clone(),
-        };
-        let turn = async { (ration.begin(origin, 1.0).await, readers.acquire_owned().await) };
+        let rate = if lane == Lane::Urgent { &self.urgent } else { &self.bulk }.of(origin).clone();
+        let readers = self.readers.of(origin).clone();
+        let turn = async { (rate.acquire(origin, 1.0).await, readers.acquire_owned().await) };
         let Ok(turn) = timeout(QUEUE_TIME, turn).await else { return Vec::new() };
         // The reader keeps the turn and pays, or a caller could have the disk read for nothing by
         // hanging up.
         let read = move |shared: &Shared| {
             let records = collect_records(request, |height| shared.read(height).ok());
-            ration.spend(origin, A_READ + kibibytes(records.iter().map(Bytes::len).sum()));
+            rate.charge(origin, A_READ + kibibytes(records.iter().map(Bytes::len).sum()));
             drop(turn);
             records
         };

@@ -14,7 +14,6 @@ pub(crate) mod divert;
 mod gate;
 mod keepalive;
 mod links;
-mod lobby;
 pub(crate) mod members;
 pub(crate) mod mesh;
 mod newcomers;

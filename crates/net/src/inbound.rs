@@ -1,8 +1,12 @@
-//! An accepted connection: whose it is, and a stream that is read only as its ration allows.
+//! Accepted connections, and the limits on what they take.
+//!
+//! When the connections or the bytes buffered for them run out, the origin that holds most loses a
+//! connection. So a hostile address can only crowd itself out, and hundreds of honest nodes behind
+//! one address need no setting.
 //!
 //! To refuse a call costs nearly as much as to answer it, and HTTP/2 has frames that are no calls
-//! at all. So reads, bytes, calls and connections are all counted, in units of about 50 µs, and a
-//! flood is left unread.
+//! at all. So reads, bytes, calls and connections all count against a rate, in units of about
+//! 50 µs, and a flood is left unread.
 
 use std::{
     io::{self, IoSlice},
@@ -14,70 +18,143 @@ use std::{
 };
 
 use futures::{FutureExt, future::BoxFuture};
+use kestrel_limit::{ConcurrencyLimiter, Permit, RateLimiter, Ties};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     time::{error::Elapsed, timeout},
 };
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
-    origin::Origin,
-    ration::Rations,
+    CallError, ServiceId,
+    origin::{Origin, PerClass},
     socket::{self, Metered, ReceiveBuffer},
 };
 
-/// Units a second for each core, up to eight. Validators have a ration of their own.
-const STRANGERS: u32 = 3000;
-const VALIDATORS: u32 = 8000;
+const MAX_CONNECTIONS: usize = 4096;
+/// Bytes of requests and of unsent replies, for all connections and for one.
+const MAX_BUFFERED: usize = 256 << 20;
+const MAX_BUFFERED_A_CONNECTION: usize = ServiceId::MAX_REPLY + 4 * ServiceId::MAX_REQUEST;
+/// A validator may hold this many times what a stranger does before it is the one to be evicted.
+const STRANGER_WEIGHT: usize = 16;
+/// Units a second for each core, up to eight.
+const STRANGERS_RATE: u32 = 3000;
+const VALIDATORS_RATE: u32 = 8000;
 const BYTES_A_UNIT: usize = 2048;
-/// A connection's first bytes need no turn. A validator's pass is among them.
-const INTRODUCTION: usize = 512;
+const CONNECTION_COST: u32 = 2;
+/// So many of a connection's first bytes are read without waiting. A validator's pass is among them.
+const FIRST_BYTES: usize = 512;
 /// By then the caller has given the connection up, and the kernel should have its buffer back.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
-pub(crate) fn rations() -> Rations {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from).min(8) as u32;
-    Rations::new("the state port", STRANGERS * cores, VALIDATORS * cores)
+/// What all inbound connections share.
+pub(crate) struct Limits {
+    rates: Arc<PerClass<RateLimiter<Origin>>>,
+    connections: ConcurrencyLimiter<Origin, DropGuard>,
+    buffers: ConcurrencyLimiter<Origin, DropGuard>,
 }
 
-/// Who is at the other end.
-pub(crate) struct Visitor {
+/// An accepted connection. Its task and its calls hold it.
+pub(crate) struct Connection {
     pub(crate) ip: IpAddr,
     /// The signer of the first pass that it showed. No other is checked.
     pub(crate) key: OnceLock<Option<[u8; 32]>>,
-    pub(crate) origin: Mutex<Origin>,
-    rations: Arc<Rations>,
+    origin: Mutex<Origin>,
+    rates: Arc<PerClass<RateLimiter<Origin>>>,
+    slot: Permit<Origin, DropGuard>,
+    buffered: Permit<Origin, DropGuard>,
 }
 
-impl Visitor {
-    pub(crate) fn new(ip: IpAddr, rations: Arc<Rations>) -> Self {
-        let origin = Mutex::new(Origin::stranger(ip));
-        Self { ip: ip.to_canonical(), key: OnceLock::new(), origin, rations }
+/// The bytes that one call holds, given back on drop.
+pub(crate) struct Reservation {
+    connection: Arc<Connection>,
+    bytes: usize,
+}
+
+impl Limits {
+    pub(crate) fn new() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from).min(8) as u32;
+        let rate = |units| RateLimiter::per_second(units * cores).warn_as("the state port");
+        let rates = PerClass { strangers: rate(STRANGERS_RATE), validators: rate(VALIDATORS_RATE) };
+        let weight = |origin: &Origin| match origin {
+            Origin::Stranger(_) => STRANGER_WEIGHT,
+            Origin::Validator(_) => 1,
+        };
+        // The oldest of equals goes, so that a newcomer has the time to show its pass.
+        let [connections, buffers] = [MAX_CONNECTIONS, MAX_BUFFERED]
+            .map(|capacity| ConcurrencyLimiter::weighted(capacity, Ties::EvictOldest, weight));
+        Self { rates: Arc::new(rates), connections, buffers }
     }
 
+    /// Takes a connection in, unless its address has too many already or opens them too fast.
+    /// `evicted` is cancelled when the connection has to make way.
+    pub(crate) fn admit(&self, ip: IpAddr, evicted: &CancellationToken) -> Option<Arc<Connection>> {
+        let (origin, rates) = (Origin::stranger(ip), self.rates.clone());
+        if rates.strangers.is_overdrawn(origin) {
+            return None;
+        }
+        rates.strangers.charge(origin, CONNECTION_COST);
+        let slot = self.connections.acquire(origin, 1, evicted.clone().drop_guard())?;
+        let buffered = self.buffers.acquire(origin, 0, evicted.clone().drop_guard())?;
+        let (ip, key, origin) = (ip.to_canonical(), OnceLock::new(), Mutex::new(origin));
+        Some(Arc::new(Connection { ip, key, origin, rates, slot, buffered }))
+    }
+}
+
+impl Connection {
     pub(crate) fn origin(&self) -> Origin {
         *self.origin.lock()
     }
 
-    pub(crate) fn spend(&self, units: u32) {
+    /// Counts the connection against this origin from now on.
+    pub(crate) fn set_origin(&self, origin: Origin) {
+        if std::mem::replace(&mut *self.origin.lock(), origin) != origin {
+            self.slot.reassign(origin);
+            self.buffered.reassign(origin);
+        }
+    }
+
+    /// Counts work against its origin's part of the rate.
+    pub(crate) fn charge(&self, units: u32) {
         let origin = self.origin();
-        self.rations.of(origin).spend(origin, units);
+        self.rates.of(origin).charge(origin, units);
     }
 }
 
-/// A stream whose reads wait for their turn, and are paid for. Writes pass straight through.
-pub(crate) struct Rationed {
+impl Reservation {
+    pub(crate) fn new(connection: Arc<Connection>) -> Self {
+        Self { connection, bytes: 0 }
+    }
+
+    pub(crate) fn add(&mut self, bytes: usize) -> Result<(), CallError> {
+        if !self.connection.buffered.grow(bytes, MAX_BUFFERED_A_CONNECTION) {
+            return Err(CallError::Busy);
+        }
+        self.bytes += bytes;
+        Ok(())
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.connection.buffered.shrink(self.bytes);
+    }
+}
+
+/// A stream whose reads wait for the rate limit, and count against it. Writes pass straight through.
+pub(crate) struct Throttled {
     stream: Metered,
-    visitor: Arc<Visitor>,
-    turn: Option<BoxFuture<'static, Result<(), Elapsed>>>,
+    connection: Arc<Connection>,
+    delay: Option<BoxFuture<'static, Result<(), Elapsed>>>,
     /// Bytes so far.
     read: usize,
     buffer: ReceiveBuffer,
 }
 
-impl Rationed {
-    pub(crate) fn new(stream: Metered, visitor: Arc<Visitor>) -> Self {
-        Self { stream, visitor, turn: None, read: 0, buffer: ReceiveBuffer::Full }
+impl Throttled {
+    pub(crate) fn new(stream: Metered, connection: Arc<Connection>) -> Self {
+        Self { stream, connection, delay: None, read: 0, buffer: ReceiveBuffer::Full }
     }
 
     fn set_receive_buffer(&mut self, buffer: ReceiveBuffer) {
@@ -86,7 +163,7 @@ impl Rationed {
         }
     }
 
-    fn read_and_pay(
+    fn read_and_charge(
         &mut self,
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
@@ -95,53 +172,53 @@ impl Rationed {
         ready!(Pin::new(&mut self.stream).poll_read(cx, buf))?;
         let length = buf.filled().len() - before;
         self.read = self.read.saturating_add(length);
-        self.visitor.spend(1 + (length / BYTES_A_UNIT) as u32);
+        self.connection.charge(1 + (length / BYTES_A_UNIT) as u32);
         Poll::Ready(Ok(length))
     }
 }
 
-impl AsyncRead for Rationed {
+impl AsyncRead for Throttled {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let origin = self.visitor.origin();
+        let origin = self.connection.origin();
         let is_validator = matches!(origin, Origin::Validator(_));
         if is_validator && self.buffer != ReceiveBuffer::Full {
             self.set_receive_buffer(ReceiveBuffer::Full);
-            self.turn = None;
+            self.delay = None;
         }
-        if self.turn.is_none() {
+        if self.delay.is_none() {
             // Only a connection with something to read joins the queue.
             ready!(self.stream.socket().poll_read_ready(cx))?;
-            let turn = self.visitor.rations.of(origin).turn(origin);
+            let delay = self.connection.rates.of(origin).delay(origin);
             if !is_validator {
-                self.set_receive_buffer(if turn.is_some() {
+                self.set_receive_buffer(if delay.is_some() {
                     ReceiveBuffer::Waiting
                 } else {
                     ReceiveBuffer::Stranger
                 });
             }
-            if turn.is_some() && self.read < INTRODUCTION {
-                let most = buf.remaining().min(INTRODUCTION - self.read);
+            if delay.is_some() && self.read < FIRST_BYTES {
+                let most = buf.remaining().min(FIRST_BYTES - self.read);
                 let mut first = ReadBuf::new(buf.initialize_unfilled_to(most));
-                let length = ready!(self.read_and_pay(cx, &mut first))?;
+                let length = ready!(self.read_and_charge(cx, &mut first))?;
                 buf.advance(length);
                 return Poll::Ready(Ok(()));
             }
-            self.turn = turn.map(|turn| timeout(LONGEST_WAIT, turn).boxed());
+            self.delay = delay.map(|delay| timeout(LONGEST_WAIT, delay).boxed());
         }
-        if let Some(turn) = &mut self.turn {
-            let waited = ready!(turn.poll_unpin(cx));
-            self.turn = None;
+        if let Some(delay) = &mut self.delay {
+            let waited = ready!(delay.poll_unpin(cx));
+            self.delay = None;
             waited?;
         }
-        self.read_and_pay(cx, buf).map_ok(drop)
+        self.read_and_charge(cx, buf).map_ok(drop)
     }
 }
 
-impl AsyncWrite for Rationed {
+impl AsyncWrite for Throttled {
     fn poll_write(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,

@@ -15,21 +15,19 @@
 //! # Reading the source
 //!
 //! `client` calls and `server` answers, over `wire` and `socket`. `discovery` keeps the working set
-//! that `book` chooses. Four modules bound what callers can take:
+//! that `book` chooses. Three modules bound what callers can take:
 //!
 //! | Module | Bounds |
 //! |---|---|
-//! | `admission` | Connections, and the memory that their calls hold |
-//! | `ration`, applied by `inbound` | CPU time, by leaving a flood unread. Services can have a [`Ration`] of their own |
-//! | `allowance` | The bytes that a node sends to a crowd of followers |
+//! | `inbound` | Connections, the memory that their calls hold, and CPU time, by leaving a flood unread |
+//! | `follower_limit` | The bytes that a validator sends to a crowd of followers |
 //! | `resolver` | The threads that wait for strangers' host names |
 
-mod admission;
-mod allowance;
 mod book;
 mod client;
 mod directory;
 mod discovery;
+mod follower_limit;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod handshake;
@@ -38,7 +36,6 @@ mod network;
 mod origin;
 mod pass;
 mod peer;
-mod ration;
 mod resolver;
 mod server;
 mod service;
@@ -47,8 +44,7 @@ mod wire;
 
 pub use handshake::Build;
 pub use network::{Config, Network};
-pub use origin::{Origin, address_block};
+pub use origin::{Origin, PerClass, address_block};
 pub use peer::{InvalidPeer, Peer, PeerInfo};
-pub use ration::{Ration, Rations, UnderWay};
 pub use service::{CallError, Caller, Lane, Service, ServiceId};
 pub use socket::{Traffic, is_bbr_refused, large_buffers_allowed};

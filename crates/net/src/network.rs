@@ -135,7 +135,7 @@ impl Network {
     pub fn set_keys(&self, own: &PrivateKey, validators: Vec<([u8; 32], Peer)>) {
         let count = validators.len();
         self.identity.passes.write().set_keys(own, validators);
-        self.server.allowance.lock().share_with(self.is_validator().then_some(count));
+        self.server.followers.lock().share_with(self.is_validator().then_some(count));
     }
 
     /// Says which protocol is known to be in force. Peers that do not speak it are refused from now on.
@@ -145,7 +145,7 @@ impl Network {
 
     /// Says how large the newest block is. What a validator gives a crowd grows with that.
     pub fn on_block(&self, bytes: usize) {
-        self.server.allowance.lock().on_block(bytes);
+        self.server.followers.lock().on_block(bytes);
     }
 
     /// Whether this node's own key is among those of [`Self::set_keys`].
@@ -160,13 +160,13 @@ impl Network {
 
     /// Whether many followers are calling this node.
     pub fn is_crowded(&self) -> bool {
-        self.server.allowance.lock().is_crowded(Instant::now())
+        self.server.followers.lock().is_crowded(Instant::now())
     }
 
     /// For how long a service should turn down this caller's bulk requests, because a crowd of
     /// followers has had all that this node gives.
     pub fn bulk_wait(&self, caller: Caller) -> Option<Duration> {
-        self.server.allowance.lock().wait(caller, Instant::now())
+        self.server.followers.lock().wait(caller, Instant::now())
     }
 
     /// Asks for a peer that lied, stalled or is of no use to be replaced in the working set. It

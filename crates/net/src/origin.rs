@@ -14,7 +14,7 @@ pub fn address_block(ip: IpAddr) -> IpAddr {
 }
 
 /// Whom a connection's costs are counted against.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Origin {
     /// An [`address_block`].
     Stranger(IpAddr),
@@ -34,6 +34,29 @@ impl fmt::Display for Origin {
         match self {
             Self::Stranger(block) => block.fmt(f),
             Self::Validator(key) => write!(f, "validator {}", hex::encode(key)),
+        }
+    }
+}
+
+/// One limit for strangers and one for validators, so that neither can use up the other's.
+pub struct PerClass<T> {
+    /// For all strangers together.
+    pub strangers: T,
+    /// For all validators together.
+    pub validators: T,
+}
+
+impl<T> PerClass<T> {
+    /// Two that are alike.
+    pub fn new(make: impl Fn() -> T) -> Self {
+        Self { strangers: make(), validators: make() }
+    }
+
+    /// The one that applies to this origin.
+    pub fn of(&self, origin: Origin) -> &T {
+        match origin {
+            Origin::Stranger(_) => &self.strangers,
+            Origin::Validator(_) => &self.validators,
         }
     }
 }

@@ -10,15 +10,13 @@ use tokio::{
     net::TcpListener,
     time::{Instant, sleep, sleep_until},
 };
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::sync::CancellationToken;
 
 use crate::{
     CallError, Caller, Service, ServiceId,
-    admission::{Admission, ConnectionId, Limits},
-    allowance::Allowance,
-    inbound::{self, Rationed, Visitor},
+    follower_limit::FollowerLimit,
+    inbound::{Connection, Limits, Reservation, Throttled},
     origin::Origin,
-    ration::Rations,
     socket::{Activity, Counters, Metered},
     wire::{self, Identity},
 };
@@ -27,8 +25,7 @@ use crate::{
 const SILENCE: Duration = Duration::from_secs(20);
 /// What a call costs beside its messages, so that idle calls count against the limits too.
 const CALL_OVERHEAD: usize = 4 << 10;
-/// In the units of a ration.
-const CONNECTION_COST: u32 = 2;
+/// In the units of the rate limit.
 const PASS_COST: u32 = 2;
 
 type Services = HashMap<&'static str, (ServiceId, Arc<dyn Service>)>;
@@ -37,17 +34,14 @@ pub(crate) struct Server {
     identity: Arc<Identity>,
     counters: Arc<Counters>,
     services: RwLock<Services>,
-    admission: Mutex<Admission<DropGuard>>,
-    rations: Arc<Rations>,
-    pub(crate) allowance: Mutex<Allowance>,
+    limits: Limits,
+    pub(crate) followers: Mutex<FollowerLimit>,
 }
 
 impl Server {
     pub(crate) fn new(identity: Arc<Identity>, counters: Arc<Counters>) -> Self {
-        let admission = Mutex::new(Admission::new(Limits::default()));
-        let rations = Arc::new(inbound::rations());
-        let allowance = Mutex::new(Allowance::new());
-        Self { identity, counters, services: RwLock::default(), admission, rations, allowance }
+        let (limits, followers) = (Limits::new(), Mutex::new(FollowerLimit::new()));
+        Self { identity, counters, services: RwLock::default(), limits, followers }
     }
 
     pub(crate) fn register(&self, id: ServiceId, service: Arc<dyn Service>) {
@@ -62,23 +56,16 @@ impl Server {
                 sleep(Duration::from_millis(50)).await;
                 continue;
             };
-            let visitor = Arc::new(Visitor::new(from.ip(), self.rations.clone()));
-            let origin = visitor.origin();
-            if self.rations.of(origin).is_shut_out(origin) {
-                continue;
-            }
-            visitor.spend(CONNECTION_COST);
             let evicted = closed.child_token();
-            let id = self.admission.lock().open(origin, evicted.clone().drop_guard());
+            let Some(connection) = self.limits.admit(from.ip(), &evicted) else { continue };
             let (stream, activity) = Metered::new(stream, self.counters.clone());
-            let (server, stream) = (self.clone(), Rationed::new(stream, visitor.clone()));
+            let (server, stream) = (self.clone(), Throttled::new(stream, connection.clone()));
             tokio::spawn(async move {
                 tokio::select! {
-                    _ = server.serve(stream, id, visitor) => {}
+                    _ = server.serve(stream, connection) => {}
                     () = silence(&activity) => {}
                     () = evicted.cancelled() => {}
                 }
-                server.admission.lock().close(id);
             });
         }
         self.services.write().clear();
@@ -86,11 +73,10 @@ impl Server {
 
     async fn serve(
         self: &Arc<Self>,
-        stream: Rationed,
-        id: ConnectionId,
-        visitor: Arc<Visitor>,
+        stream: Throttled,
+        connection: Arc<Connection>,
     ) -> Result<(), h2::Error> {
-        let mut connection = h2::server::Builder::new()
+        let mut calls = h2::server::Builder::new()
             .initial_window_size(ServiceId::MAX_REQUEST as u32)
             .initial_connection_window_size(2 * ServiceId::MAX_REQUEST as u32)
             .max_frame_size(wire::REQUEST_FRAME_SIZE)
@@ -100,44 +86,39 @@ impl Server {
             .max_pending_accept_reset_streams(wire::MAX_RESETS)
             .handshake(stream)
             .await?;
-        while let Some(call) = connection.accept().await {
+        while let Some(call) = calls.accept().await {
             let (request, respond) = call?;
-            self.recognize(id, &visitor, request.headers());
-            visitor.spend(1);
-            let charge = Charge { server: self.clone(), id, bytes: 0 };
-            tokio::spawn(self.clone().answer(visitor.clone(), request, respond, charge));
+            self.recognize(&connection, request.headers());
+            connection.charge(1);
+            tokio::spawn(self.clone().answer(connection.clone(), request, respond));
         }
         Ok(())
     }
 
     /// Settles anew for each call whether it is a validator's, since the set changes.
-    fn recognize(&self, id: ConnectionId, visitor: &Visitor, headers: &HeaderMap) {
+    fn recognize(&self, connection: &Connection, headers: &HeaderMap) {
         let passes = self.identity.passes.read();
         if let Some(pass) = headers.get(wire::PASS_HEADER) {
-            visitor.key.get_or_init(|| {
-                visitor.spend(PASS_COST);
+            connection.key.get_or_init(|| {
+                connection.charge(PASS_COST);
                 passes.signer_of(pass)
             });
         }
-        let Some(key) = visitor.key.get() else { return };
-        let stranger = Origin::stranger(visitor.ip);
-        let origin = key.filter(|key| passes.is_validator(key)).map_or(stranger, Origin::Validator);
-        if std::mem::replace(&mut *visitor.origin.lock(), origin) != origin {
-            self.admission.lock().assign(id, origin);
-        }
+        let Some(key) = connection.key.get() else { return };
+        let key = key.filter(|key| passes.is_validator(key));
+        connection.set_origin(key.map_or(Origin::stranger(connection.ip), Origin::Validator));
     }
 
     async fn answer(
         self: Arc<Self>,
-        visitor: Arc<Visitor>,
+        connection: Arc<Connection>,
         request: Request<RecvStream>,
         mut respond: SendResponse<Bytes>,
-        charge: Charge,
     ) {
         let outcome = tokio::select! {
             biased;
             _ = poll_fn(|cx| respond.poll_reset(cx)) => return,
-            outcome = self.dispatch(&visitor, request, charge) => outcome,
+            outcome = self.dispatch(&connection, request) => outcome,
         };
         let mut head = Response::new(());
         if outcome == Err(CallError::WrongVersion) {
@@ -154,29 +135,29 @@ impl Server {
 
     async fn dispatch(
         &self,
-        visitor: &Visitor,
+        connection: &Arc<Connection>,
         request: Request<RecvStream>,
-        mut charge: Charge,
     ) -> Result<Bytes, CallError> {
         let (instance, lane) = self.identity.admit(request.headers()).inspect_err(|error| {
             if *error == CallError::WrongVersion {
-                self.identity.report_mismatch(&visitor.ip, request.headers());
+                self.identity.report_mismatch(&connection.ip, request.headers());
             }
         })?;
         let name = request.uri().path().trim_start_matches('/');
         let (id, service) = self.services.read().get(name).cloned().ok_or(CallError::NoService)?;
-        visitor.spend(id.cost);
-        charge.add(CALL_OVERHEAD)?;
-        let body = wire::read_body(request.into_body(), id.max_request, |n| charge.add(n)).await?;
-        let validator = match visitor.origin() {
+        connection.charge(id.cost);
+        let mut held = Reservation::new(connection.clone());
+        held.add(CALL_OVERHEAD)?;
+        let body = wire::read_body(request.into_body(), id.max_request, |n| held.add(n)).await?;
+        let validator = match connection.origin() {
             Origin::Validator(key) => Some(key),
             Origin::Stranger(_) => None,
         };
-        let caller = Caller { ip: visitor.ip, instance, validator };
+        let caller = Caller { ip: connection.ip, instance, validator };
         let reply = service.handle(caller, lane, body).await;
-        self.allowance.lock().sent(caller, lane, reply.len(), Instant::now());
-        charge.add(reply.len())?;
-        Ok(Bytes::from_owner(Unsent { reply, _charge: charge }))
+        self.followers.lock().sent(caller, lane, reply.len(), Instant::now());
+        held.add(reply.len())?;
+        Ok(Bytes::from_owner(Unsent { reply, _held: held }))
     }
 }
 
@@ -186,33 +167,10 @@ async fn silence(activity: &Activity) {
     }
 }
 
-/// The bytes that one call holds, given back on drop.
-struct Charge {
-    server: Arc<Server>,
-    id: ConnectionId,
-    bytes: usize,
-}
-
-impl Charge {
-    fn add(&mut self, bytes: usize) -> Result<(), CallError> {
-        if !self.server.admission.lock().charge(self.id, bytes) {
-            return Err(CallError::Busy);
-        }
-        self.bytes += bytes;
-        Ok(())
-    }
-}
-
-impl Drop for Charge {
-    fn drop(&mut self) {
-        self.server.admission.lock().release(self.id, self.bytes);
-    }
-}
-
-/// A reply that stays charged until its last byte is written, however slowly the caller reads.
+/// A reply that stays reserved until its last byte is written, however slowly the caller reads.
 struct Unsent {
     reply: Bytes,
-    _charge: Charge,
+    _held: Reservation,
 }
 
 impl AsRef<[u8]> for Unsent {

@@ -23,7 +23,7 @@ pub struct ServiceId {
     pub(crate) name: &'static str,
     pub(crate) max_request: usize,
     pub(crate) max_reply: usize,
-    /// In the units of a [ration](crate::ration).
+    /// In the units of the state port's rate limit.
     pub(crate) cost: u32,
 }
 
@@ -39,7 +39,7 @@ impl ServiceId {
     }
 
     /// Says that a call takes about so many microseconds beyond a trivial one, and that the service
-    /// has no budget of its own for them. They are counted against the caller's ration.
+    /// has no budget of its own for them. They are counted against the state port's rate limit.
     pub const fn cost_us(self, microseconds: u32) -> Self {
         Self { cost: microseconds.div_ceil(50), ..self }
     }

@@ -73,7 +73,7 @@ async fn a_long_frame_is_not_waited_for() {
 #[tokio::test]
 async fn a_flood_of_frames_that_are_no_calls_is_left_unread() {
     /// On eight cores, in bytes a second, and twice that for what a read's count rounds off.
-    const RATION: f64 = 2.0 * 8.0 * 3000.0 * 2048.0;
+    const RATE: f64 = 2.0 * 8.0 * 3000.0 * 2048.0;
     let (server, started) = (start(), Instant::now());
     let unknown_frame = [&[0, 0x40, 0, 0xee, 0, 0, 0, 0, 0][..], &[0; 0x4000]].concat();
     let mut stream = connect(&server).await;
@@ -81,6 +81,6 @@ async fn a_flood_of_frames_that_are_no_calls_is_left_unread() {
         stream.write_all(&unknown_frame).await.unwrap();
     }
     let read = server.traffic().received as f64;
-    assert!(read < RATION * (started.elapsed().as_secs_f64() + 1.2), "{read}");
+    assert!(read < RATE * (started.elapsed().as_secs_f64() + 1.2), "{read}");
     assert!(!is_known(&start(), server.address()).await, "and calls are still answered");
 }

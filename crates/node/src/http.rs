@@ -21,7 +21,6 @@ mod payments;
 mod query;
 mod reply;
 mod routes;
-mod seats;
 mod sender;
 mod server;
 mod status;

@@ -115,9 +115,8 @@ impl Batches {
         let held = Arc::new(Fragment::gather(root, &keys, &begun.pieces().all()));
         let mut cold = settle(batch, &held);
         let wanted = cold.len();
-        let (now, place) = (Instant::now().into_std(), self.fetches.clone().try_acquire_owned());
-        let has_room = place.is_ok() && !self.syncer.shared.imports.is_full();
-        let admit = || has_room && self.syncer.shared.cold_queries.lock().take(now, 1);
+        let (shared, place) = (&self.syncer.shared, self.fetches.clone().try_acquire_owned());
+        let admit = || place.is_ok() && shared.admit_cold(&shared.cold_queries, 1);
         let refused = cold.extract_if(.., |_| !admit());
         refused.for_each(|query| query.refuse(self.syncer.overloaded()));
 

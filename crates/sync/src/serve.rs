@@ -326,9 +326,3 @@ impl Bill {
         self.server.budget.lock().refund(now(), &mut self.ticket.lock());
     }
 }
-
-impl Drop for Bill {
-    fn drop(&mut self) {
-        self.server.budget.lock().close(self.ticket.get_mut());
-    }
-}

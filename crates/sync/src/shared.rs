@@ -2,10 +2,13 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
+use kestrel_limit::LeakyBucket;
 use kestrel_store::Store;
-use kestrel_work::{Background, Job, RateLimit, Urgency};
+use kestrel_work::{Background, Job, Urgency};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::config::Config;
 use crate::imports::Imports;
@@ -15,6 +18,9 @@ use crate::lookup::Need;
 use crate::stats::Stats;
 use crate::wire::Purpose;
 use crate::workers::{Pool, Workers};
+
+/// So much of the rate of cold queries may come at once.
+const COLD_BURST: Duration = Duration::from_millis(500);
 
 pub(crate) struct Shared {
     pub store: Store,
@@ -28,10 +34,12 @@ pub(crate) struct Shared {
     pub imports: Imports,
     pub stats: Mutex<Stats>,
     /// For keys that [`Queries`](crate::Queries) must ask of peers.
-    pub cold_queries: Mutex<RateLimit>,
+    pub cold_queries: Mutex<LeakyBucket>,
     /// For keys that are loaded as [`Priority::Query`](crate::Priority::Query). A limit of its own,
     /// so that neither kind of query can use up the other's.
-    pub cold_loads: Mutex<RateLimit>,
+    pub cold_loads: Mutex<LeakyBucket>,
+    /// What one key adds to either.
+    cold_key: Duration,
 }
 
 impl Shared {
@@ -49,9 +57,17 @@ impl Shared {
             workers,
             imports: Imports::default(),
             stats: Mutex::default(),
-            cold_queries: Mutex::new(RateLimit::new(config.cold_queries_a_second)),
-            cold_loads: Mutex::new(RateLimit::new(config.cold_queries_a_second)),
+            cold_queries: Mutex::default(),
+            cold_loads: Mutex::default(),
+            cold_key: Duration::from_secs(1) / config.cold_queries_a_second.max(1),
         })
+    }
+
+    /// Counts so many keys against one of the two limits on queries, unless that is used up or
+    /// there is no room to store what they would fetch.
+    pub fn admit_cold(&self, limit: &Mutex<LeakyBucket>, keys: usize) -> bool {
+        let (now, cost) = (Instant::now().into_std(), self.cold_key * keys as u32);
+        !self.imports.is_full() && limit.lock().try_add(now, cost, COLD_BURST)
     }
 
     /// The threads that verify and join paths for this need.

@@ -89,8 +89,7 @@ impl Syncer {
     ) -> Result<Arc<Fragment>, Unavailable> {
         if priority == Priority::Query
             && !self.shared.store.is_complete()
-            && (self.shared.imports.is_full()
-                || !self.shared.cold_loads.lock().take(Instant::now().into_std(), keys.len()))
+            && !self.shared.admit_cold(&self.shared.cold_loads, keys.len())
         {
             return Err(self.overloaded());
         }

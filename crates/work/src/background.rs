@@ -14,11 +14,12 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kestrel_limit::LeakyBucket;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Debt, Throttle, blocking, busy_time};
+use crate::{Throttle, blocking, busy_time};
 
 /// A job waits for blocks for at most so long on end, and for at most half of the time. It also
 /// rests for no longer, so that it goes on even where one piece takes seconds.
@@ -126,9 +127,9 @@ pub struct Job {
     /// Work waits here and not in the threads' queue, where a pause could not reach it.
     places: Semaphore,
     /// The time in which the share pays for the work done.
-    busy: Mutex<Debt>,
+    busy: Mutex<LeakyBucket>,
     /// Twice the time that has been spent in pauses.
-    paused: Mutex<Debt>,
+    paused: Mutex<LeakyBucket>,
     times: Mutex<JobTimes>,
 }
 
@@ -156,12 +157,12 @@ impl Job {
     /// Waits until a piece of work may begin. Keep the result until it is done.
     pub async fn turn(&self) -> Turn<'_> {
         let place = self.places.acquire().await.expect("it is never closed");
-        let (began, rest) = (Instant::now(), self.busy.lock().owed(now()));
+        let (began, rest) = (Instant::now(), self.busy.lock().level(now()));
         if rest > SHORTEST_REST {
             sleep(rest).await;
         }
         let (rested, mut blocks) = (Instant::now(), self.background.blocks.subscribe());
-        let patience = LONGEST.saturating_sub(self.paused.lock().owed(now()) / 2);
+        let patience = LONGEST.saturating_sub(self.paused.lock().level(now()) / 2);
         let _ = timeout(patience, blocks.wait_for(|blocks| blocks.paused_for == 0)).await;
         self.paused.lock().add(now(), rested.elapsed() / self.threads);
         let mut times = self.times.lock();
@@ -209,7 +210,7 @@ impl Turn<'_> {
         background.throttle.lock().spend(now, cost);
         let mut busy = busy.lock();
         busy.add(self.began.into_std(), cost.div_f64(background.share()));
-        let excess = busy.owed(now).saturating_sub(LONGEST);
+        let excess = busy.level(now).saturating_sub(LONGEST);
         busy.refund(now, excess);
     }
 

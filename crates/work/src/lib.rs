@@ -11,7 +11,6 @@
 //! also takes turns from the [`Background`].
 
 mod background;
-mod debt;
 mod meter;
 mod throttle;
 
@@ -21,7 +20,6 @@ use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::{runtime, task::JoinHandle};
 
 pub use self::background::{Background, Job, JobTimes, Pause, Turn, Waiting};
-pub use self::debt::{Debt, RateLimit};
 use self::meter::on_this_meter;
 pub use self::meter::{awake_time, busy_time, cpu_time, metered};
 pub use self::throttle::Throttle;

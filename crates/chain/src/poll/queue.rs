@@ -4,8 +4,7 @@
 //! succeeds answers it. Each validator has a place of its own. Strangers share theirs by origin:
 //! when all are taken, the origin that holds most gives one up.
 
-use std::{collections::HashMap, net::IpAddr};
-
+use kestrel_limit::{ConcurrencyLimiter, Permit, Ties};
 use kestrel_net::Origin;
 
 /// The most callers that are not validators.
@@ -18,62 +17,65 @@ pub(super) struct Ticket(u64);
 /// `T` is what it takes to answer a caller. One that loses its place is dropped.
 pub(super) struct Queue<T> {
     /// In the order of arrival.
-    waiting: Vec<(Ticket, Origin, T)>,
+    waiting: Vec<Waiting<T>>,
+    strangers: ConcurrencyLimiter<Origin>,
     newest: Ticket,
     /// The newest caller that is part of a poll.
     included: Ticket,
 }
 
+struct Waiting<T> {
+    ticket: Ticket,
+    origin: Origin,
+    /// A validator needs none.
+    permit: Option<Permit<Origin>>,
+    caller: T,
+}
+
 impl<T> Default for Queue<T> {
     fn default() -> Self {
-        Self { waiting: Vec::new(), newest: Ticket(0), included: Ticket(0) }
+        let strangers = ConcurrencyLimiter::new(MAX_STRANGERS, Ties::RefuseNewcomer);
+        Self { waiting: Vec::new(), strangers, newest: Ticket(0), included: Ticket(0) }
     }
 }
 
 impl<T> Queue<T> {
     /// Adds a caller, and returns the one that has to make way, which may be the same.
     pub(super) fn join(&mut self, origin: Origin, caller: T) -> Option<T> {
-        let displaced = match origin {
-            Origin::Validator(_) => self.waiting.iter().position(|it| it.1 == origin),
-            Origin::Stranger(_) => None,
+        let (permit, displaced) = match origin {
+            Origin::Validator(_) => (None, self.waiting.iter().position(|it| it.origin == origin)),
+            Origin::Stranger(_) => {
+                let Some(permit) = self.strangers.acquire(origin, 1, ()) else {
+                    return Some(caller);
+                };
+                let is_evicted =
+                    |it: &Waiting<T>| it.permit.as_ref().is_some_and(Permit::is_evicted);
+                (Some(permit), self.waiting.iter().position(is_evicted))
+            }
         };
         self.newest.0 += 1;
-        self.waiting.push((self.newest, origin, caller));
-        Some(self.waiting.remove(displaced.or_else(|| self.surplus())?).2)
-    }
-
-    /// If there are too many strangers, the newest caller of an origin that holds most places.
-    fn surplus(&self) -> Option<usize> {
-        let strangers = self.waiting.iter().enumerate().filter_map(|(at, it)| match it.1 {
-            Origin::Stranger(block) => Some((at, block)),
-            Origin::Validator(_) => None,
-        });
-        strangers.clone().nth(MAX_STRANGERS)?;
-        let mut held = HashMap::<IpAddr, usize>::new();
-        let counted = strangers.map(|(at, block)| {
-            (*held.entry(block).and_modify(|count| *count += 1).or_insert(1), at)
-        });
-        counted.max().map(|(_, at)| at)
+        self.waiting.push(Waiting { ticket: self.newest, origin, permit, caller });
+        Some(self.waiting.remove(displaced?).caller)
     }
 
     /// Frees the places of those that have hung up.
     pub(super) fn retain(&mut self, is_waiting: impl Fn(&T) -> bool) {
-        self.waiting.retain(|it| is_waiting(&it.2));
+        self.waiting.retain(|it| is_waiting(&it.caller));
     }
 
     pub(super) fn has_new_callers(&self) -> bool {
-        self.waiting.last().is_some_and(|it| it.0 > self.included)
+        self.waiting.last().is_some_and(|it| it.ticket > self.included)
     }
 
     /// Begins a poll for all who wait.
     pub(super) fn begin(&mut self) -> (Ticket, impl Iterator<Item = &T>) {
         self.included = self.newest;
-        (self.newest, self.waiting.iter().map(|it| &it.2))
+        (self.newest, self.waiting.iter().map(|it| &it.caller))
     }
 
     /// Removes the callers that are part of the poll with this ticket.
     pub(super) fn finish(&mut self, ticket: Ticket) -> Vec<T> {
-        self.waiting.extract_if(.., |it| it.0 <= ticket).map(|it| it.2).collect()
+        self.waiting.extract_if(.., |it| it.ticket <= ticket).map(|it| it.caller).collect()
     }
 }
 

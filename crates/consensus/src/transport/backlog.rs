@@ -4,8 +4,8 @@
 //! one carries its own charge, which is given back when its last byte is dropped, in whatever queue
 //! or cache that is. One that would take a peer past its share is lost, as from a full queue.
 //!
-//! The rate is one token bucket for each peer, which pays for its messages on every channel, for
-//! their bytes, and for the blocks that it asks for. A peer in debt is not read, so nothing is lost.
+//! The rate is one leaky bucket for each peer, which pays for its messages on every channel, for
+//! their bytes, and for the blocks that it asks for. A peer over its rate is not read, so nothing is lost.
 
 use std::{
     collections::HashMap,
@@ -19,6 +19,7 @@ use std::{
 use bytes::Bytes;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_runtime::{IoBuf, IoBufs};
+use kestrel_limit::LeakyBucket;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -39,15 +40,14 @@ const MOST_AT_ONCE: usize = 32 << 20;
 #[derive(Default)]
 pub(super) struct Backlogs(Mutex<HashMap<PublicKey, Backlog>>);
 
-/// A peer's bytes and its debt. It outlives the peer's connection for as long as there are any.
+/// A peer's bytes and its bucket. It outlives the peer's connection until both are empty.
 #[derive(Clone, Default)]
-pub(super) struct Backlog(Arc<Owed>);
+pub(super) struct Backlog(Arc<Usage>);
 
 #[derive(Default)]
-struct Owed {
+struct Usage {
     bytes: AtomicUsize,
-    /// When all that the peer has cost will have been paid for.
-    paid_at: Mutex<Option<Instant>>,
+    rate: Mutex<LeakyBucket>,
 }
 
 struct Charged {
@@ -59,8 +59,10 @@ impl Backlogs {
     pub fn of(&self, peer: &PublicKey) -> Backlog {
         let mut backlogs = self.0.lock();
         if !backlogs.contains_key(peer) {
-            let now = Some(Instant::now());
-            backlogs.retain(|_, Backlog(it)| Arc::strong_count(it) > 1 || *it.paid_at.lock() > now);
+            let now = Instant::now().into_std();
+            backlogs.retain(|_, Backlog(it)| {
+                Arc::strong_count(it) > 1 || !it.rate.lock().level(now).is_zero()
+            });
         }
         backlogs.entry(peer.clone()).or_default().clone()
     }
@@ -80,12 +82,11 @@ impl Backlogs {
 }
 
 impl Backlog {
-    /// Adds to the peer's debt. Returns when it may be read again, unless that is now.
-    pub fn spend(&self, cost: Duration) -> Option<Instant> {
-        let (mut paid_at, now) = (self.0.paid_at.lock(), Instant::now());
-        let later = paid_at.unwrap_or(now).max(now) + cost;
-        *paid_at = Some(later);
-        (later > now + BURST).then(|| later - BURST)
+    /// Counts against the peer's rate. Returns for how long it must not be read, if at all.
+    pub fn spend(&self, cost: Duration) -> Option<Duration> {
+        let (mut rate, now) = (self.0.rate.lock(), Instant::now().into_std());
+        rate.add(now, cost);
+        rate.level(now).checked_sub(BURST)
     }
 
     /// The same message, charged until it is dropped, unless that would be more than `share`.

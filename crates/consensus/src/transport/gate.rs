@@ -1,24 +1,42 @@
-//! Stands between the transport and its encrypted streams, to add the bounds that it lacks: a
-//! [`Lobby`] for handshakes, and for each peer a [`Backlog`].
+//! Stands between the transport and its encrypted streams, to add the bounds that it lacks: one on
+//! unfinished handshakes, and for each peer a [`Backlog`].
+//!
+//! The transport turns newcomers away when it has too many handshakes, so idle strangers could keep
+//! every validator out. Here a newcomer always gets in, and the oldest handshake makes room. One whose
+//! first message bore a validator's signature goes only if all are such.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_runtime::{Clock, IoBufs, Sink, Stream};
 use commonware_stream::{Receiver, Upgrader};
-use parking_lot::Mutex;
+use kestrel_limit::{ConcurrencyLimiter, Permit, Ties};
 use rand::CryptoRng;
-use tokio::{sync::oneshot, time::sleep_until};
+use tokio::{sync::oneshot, time::sleep};
 
-use super::{
-    backlog::{Backlog, Backlogs},
-    lobby::{Lobby, Ticket},
-};
+use super::backlog::{Backlog, Backlogs};
+
+/// The transport does not say where a handshake comes from, so each counts as a caller of its own.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Handshake {
+    number: u64,
+    is_signed: bool,
+}
+
+/// Dropping it ends a handshake.
+type Guard = oneshot::Sender<()>;
 
 #[derive(Clone)]
 pub(super) struct Gate<U> {
     inner: U,
-    lobby: Arc<Mutex<Lobby<oneshot::Sender<()>>>>,
+    handshakes: ConcurrencyLimiter<Handshake, Guard>,
+    begun: Arc<AtomicU64>,
     backlogs: Arc<Backlogs>,
     message_cost: Duration,
 }
@@ -34,7 +52,9 @@ pub(super) enum Refusal<E> {
 impl<U> Gate<U> {
     /// `room` is for so many handshakes at once. A peer may send one message each `message_cost`.
     pub fn new(inner: U, room: usize, backlogs: Arc<Backlogs>, message_cost: Duration) -> Self {
-        Self { inner, lobby: Arc::new(Mutex::new(Lobby::new(room))), backlogs, message_cost }
+        let weight = |handshake: &Handshake| if handshake.is_signed { 1 } else { 2 };
+        let handshakes = ConcurrencyLimiter::weighted(room, Ties::EvictOldest, weight);
+        Self { inner, handshakes, begun: Arc::default(), backlogs, message_cost }
     }
 }
 
@@ -59,7 +79,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
         stream: I,
         sink: O,
     ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), Self::Error> {
-        let sink = Watched { sink, place: None };
+        let sink = Watched { sink, handshake: None };
         let dialing = self.inner.dial(context, namespace, max_size, peer.clone(), stream, sink);
         let (sender, receiver) = dialing.await.map_err(Refusal::Handshake)?;
         Ok((sender, Bounded::new(receiver, &peer, self.backlogs, self.message_cost)))
@@ -79,10 +99,10 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
         F: Future<Output = bool> + Send,
     {
         let (guard, pushed_out) = oneshot::channel();
-        let ticket = self.lobby.lock().enter(guard);
-        let place = Place { lobby: self.lobby, ticket };
-        let sink = Watched { sink, place: Some(place.clone()) };
-        let _leaving = Leaving(place);
+        let handshake = Handshake { number: self.begun.fetch_add(1, Relaxed), is_signed: false };
+        let permit =
+            Arc::new(self.handshakes.acquire(handshake, 1, guard).ok_or(Refusal::Crowded)?);
+        let sink = Watched { sink, handshake: Some((handshake, Arc::downgrade(&permit))) };
         let listening = self.inner.listen(context, namespace, max_size, bouncer, stream, sink);
         let (peer, sender, receiver) = tokio::select! {
             biased;
@@ -94,27 +114,11 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
     }
 }
 
-/// One handshake's place in the lobby.
-#[derive(Clone)]
-struct Place {
-    lobby: Arc<Mutex<Lobby<oneshot::Sender<()>>>>,
-    ticket: Ticket,
-}
-
-/// Gives up a place in the lobby, however the handshake ends.
-struct Leaving(Place);
-
-impl Drop for Leaving {
-    fn drop(&mut self) {
-        self.0.lobby.lock().leave(self.0.ticket);
-    }
-}
-
 /// A handshake writes nothing until it has checked the other's signature, so its first write
-/// vouches for it.
+/// shows that the signature holds.
 pub(super) struct Watched<O> {
     sink: O,
-    place: Option<Place>,
+    handshake: Option<(Handshake, Weak<Permit<Handshake, Guard>>)>,
 }
 
 impl<O: Sink> Sink for Watched<O> {
@@ -122,8 +126,10 @@ impl<O: Sink> Sink for Watched<O> {
         &mut self,
         bytes: impl Into<IoBufs> + Send,
     ) -> impl Future<Output = Result<(), commonware_runtime::Error>> + Send {
-        if let Some(Place { lobby, ticket }) = self.place.take() {
-            lobby.lock().vouch(ticket);
+        if let Some((handshake, permit)) = self.handshake.take()
+            && let Some(permit) = permit.upgrade()
+        {
+            permit.reassign(Handshake { is_signed: true, ..handshake });
         }
         self.sink.send(bytes)
     }
@@ -150,9 +156,9 @@ impl<R: Receiver> Receiver for Bounded<R> {
         loop {
             let message = self.receiver.recv().await?;
             let cost = self.message_cost + self.backlogs.cost_of(message.len());
-            if let Some(turn) = self.backlog.spend(cost) {
+            if let Some(pause) = self.backlog.spend(cost) {
                 tracing::debug!("a validator is over its rate, and is not read for a while");
-                sleep_until(turn).await;
+                sleep(pause).await;
             }
             if let Some(message) = self.backlog.charge(message, self.backlogs.share()) {
                 return Ok(message);

@@ -42,7 +42,7 @@ pub(crate) const SILENCE_TIMEOUT: Duration =
 const PING: Duration = Duration::from_hours(1);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Handshakes at once: every validator may start at the same moment.
-const LOBBY: usize = MAX_VALIDATORS;
+const MAX_HANDSHAKES: usize = MAX_VALIDATORS;
 /// What one peer may send in a block's time, on all channels together. An honest one sends at most
 /// three votes and three certificates a view, a piece or two, four hints, and a few repeats while a view fails.
 const MESSAGES_A_BLOCK: u32 = 32;
@@ -81,7 +81,7 @@ pub(crate) fn start(
     // Probes are repeated by the second, however long a block takes.
     let message_cost = config.block_time.min(Duration::from_secs(1)) / MESSAGES_A_BLOCK;
     let backlogs = Arc::<Backlogs>::default();
-    let gate = Gate::new(handshake, LOBBY, backlogs.clone(), message_cost);
+    let gate = Gate::new(handshake, MAX_HANDSHAKES, backlogs.clone(), message_cost);
     // Every validator may be behind one address.
     let handshakes = Quota::per_second(NZU32!(2048));
     let config = lookup::Config {
@@ -102,7 +102,7 @@ pub(crate) fn start(
         peer_connection_cooldown: Duration::from_millis(40),
         dial_frequency: Duration::from_micros(100),
         // Never reached, since the gate makes room.
-        max_concurrent_handshakes: NZU32!(4 * LOBBY as u32),
+        max_concurrent_handshakes: NZU32!(4 * MAX_HANDSHAKES as u32),
         allowed_handshake_rate_per_ip: handshakes,
         allowed_handshake_rate_per_subnet: handshakes,
         ping_frequency: PING,

@@ -67,7 +67,7 @@ pub(super) async fn account(
     Query(query): Query<AccountQuery>,
 ) -> Reply<Json<AccountAnswer>> {
     let node = api.node()?;
-    sender.pay(A_QUERY);
+    sender.charge(A_QUERY);
     let not_held = || Refusal::not_yet("the account has not arrived yet");
     let found = timeout(PATIENCE, node.backend.account(address, query)).await;
     let (height, state) = found.map_err(|_| not_held())??;

@@ -109,7 +109,7 @@ async fn write(
         return Err(Refusal::new(ErrorCode::NotFound, "height 0 is the genesis file"));
     }
     let (chain, budget) = (&api.node()?.chain, &api.0.blocks);
-    let _turn = sender.begin(1.0 / WRITERS as f64).await;
+    let _turn = sender.acquire(1.0 / WRITERS as f64).await;
     let writer = budget.writers.clone().acquire_owned().await;
     let (block, proof) = (chain.block(height).await?, chain.proof(height).await?);
     let size = HEADER_BYTES + block.transfers().len() * transfer_bytes;

@@ -4,15 +4,7 @@
 //! [`BACKLOG`] events behind has its stream ended, so that a stream never has a silent gap. When
 //! no more streams may be open, the address with most of them gives way.
 
-use std::{
-    io,
-    net::IpAddr,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{io, net::IpAddr, time::Duration};
 
 use axum::{
     Extension,
@@ -21,18 +13,17 @@ use axum::{
     http::header,
     response::{IntoResponse, Response},
 };
-use futures::{
-    Stream, StreamExt,
-    stream::{self, AbortHandle, Abortable},
-};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use kestrel_client::{ApiError, ErrorCode, Event};
-use parking_lot::Mutex;
-use tokio::{sync::broadcast, time::timeout};
+use kestrel_limit::{ConcurrencyLimiter, Ties};
+use tokio::{
+    sync::{broadcast, oneshot},
+    time::timeout,
+};
 
 use super::{
     Api,
     reply::{Prompt, Refusal, Reply},
-    seats::{Seat, Seats},
     sender::Sender,
 };
 
@@ -44,26 +35,14 @@ pub(super) const COMMENT: Bytes = Bytes::from_static(b":\n\n");
 
 pub(super) struct Hub {
     events: broadcast::Sender<Bytes>,
-    seats: Arc<Mutex<Seats<AbortHandle>>>,
-    opened: AtomicU64,
-}
-
-/// Gives its seat back when it is dropped.
-struct Occupant {
-    seats: Arc<Mutex<Seats<AbortHandle>>>,
-    seat: Seat,
-}
-
-impl Drop for Occupant {
-    fn drop(&mut self) {
-        self.seats.lock().leave(self.seat);
-    }
+    /// A stream ends when its guard is dropped.
+    streams: ConcurrencyLimiter<IpAddr, oneshot::Sender<()>>,
 }
 
 impl Hub {
     pub fn new(streams: usize) -> Self {
-        let seats = Arc::new(Mutex::new(Seats::new(streams)));
-        Self { events: broadcast::Sender::new(BACKLOG), seats, opened: AtomicU64::new(0) }
+        let streams = ConcurrencyLimiter::new(streams, Ties::RefuseNewcomer);
+        Self { events: broadcast::Sender::new(BACKLOG), streams }
     }
 
     /// The events from now on.
@@ -80,18 +59,10 @@ impl Hub {
         address: IpAddr,
         events: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
     ) -> Reply<Response> {
-        let mut seats = self.seats.lock();
-        if seats.is_full() {
-            let busy = || Refusal::new(ErrorCode::Busy, "too many event streams are open");
-            seats.displace_for(address).ok_or_else(busy)?.abort();
-        }
-        let (seat, (end, ended)) =
-            ((address, self.opened.fetch_add(1, Relaxed)), AbortHandle::new_pair());
-        seats.take(seat, end);
-        let occupant = Occupant { seats: self.seats.clone(), seat };
-        let events = Abortable::new(events, ended).inspect(move |_| {
-            let _held_until_the_stream_is_dropped = &occupant;
-        });
+        let (guard, evicted) = oneshot::channel();
+        let busy = || Refusal::new(ErrorCode::Busy, "too many event streams are open");
+        let permit = self.streams.acquire(address, 1, guard).ok_or_else(busy)?;
+        let events = events.take_until(evicted.map(move |_| drop(permit)));
         // The opening comment makes proxies pass the headers on at once.
         let body = Body::from_stream(stream::iter([Ok(COMMENT)]).chain(events));
         let headers = [

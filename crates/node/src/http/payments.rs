@@ -8,14 +8,14 @@
 //! that gives way to votes, their time counts against their addresses' parts of the API, and old
 //! blocks are read at a bounded rate.
 
-use std::{collections::HashSet, io, sync::Arc, time::Duration};
+use std::{collections::HashSet, io, net::IpAddr, sync::Arc, time::Duration};
 
 use axum::{body::Body, extract::State, http::HeaderMap, response::Response};
 use futures::{StreamExt, future::OptionFuture, stream};
 use kestrel_chain::{Absent, Chain};
 use kestrel_client::{ApiError, BlockPayments, ErrorCode, MAX_WATCHED, schema::Number};
 use kestrel_ledger::{Address, Block};
-use kestrel_net::Rations;
+use kestrel_limit::RateLimiter;
 use kestrel_work::{finished, metered};
 use serde::Deserialize;
 use tokio::{runtime::Handle, sync::Semaphore, time::timeout};
@@ -41,13 +41,13 @@ pub(super) struct Searcher {
     runtime: Handle,
     /// One block at a time. Each address has at most two in the queue.
     turn: Arc<Semaphore>,
-    old_blocks: Rations,
+    old_blocks: RateLimiter<IpAddr>,
 }
 
 impl Searcher {
     /// Searches on `runtime`, whose threads should give way to all others.
     pub fn new(runtime: Handle) -> Self {
-        let old_blocks = Rations::for_bulk(OLD_TRANSFERS_A_SECOND, OLD_TRANSFERS_A_SECOND);
+        let old_blocks = RateLimiter::per_second(OLD_TRANSFERS_A_SECOND);
         Self { runtime, turn: Arc::new(Semaphore::new(1)), old_blocks }
     }
 }
@@ -156,24 +156,24 @@ impl Reader {
     }
 
     async fn search(&self) -> Result<Vec<u8>, Absent> {
-        let (searcher, origin) = (&self.api.0.searcher, self.sender.origin());
+        let (searcher, address) = (&self.api.0.searcher, self.sender.address);
         let tip = self.chain.tip().borrow().as_ref().map_or(0, |tip| tip.height());
         let is_old = self.height + NEW_BLOCKS < tip;
-        let ration = is_old.then(|| searcher.old_blocks.of(origin).clone());
-        let _old = OptionFuture::from(ration.as_ref().map(|it| it.begin(origin, 1.0))).await;
-        let _own = self.sender.begin(0.5).await;
+        let rate = is_old.then(|| searcher.old_blocks.clone());
+        let _old = OptionFuture::from(rate.as_ref().map(|it| it.acquire(address, 1.0))).await;
+        let _own = self.sender.acquire(0.5).await;
         let turn = searcher.turn.clone().acquire_owned().await;
 
         let (chain, addresses, height) = (self.chain.clone(), self.addresses.clone(), self.height);
         let search = async move {
             let _turn = turn;
             let block: Arc<Block> = chain.block(height).await?;
-            if let Some(ration) = ration {
-                ration.spend(origin, block.transfers().len().max(LEAST_TRANSFERS) as u32);
+            if let Some(rate) = rate {
+                rate.charge(address, block.transfers().len().max(LEAST_TRANSFERS) as u32);
             }
             Ok(event(&format!("id: {height}"), &BlockPayments::pick(&block, &addresses)))
         };
         let sender = self.sender.clone();
-        finished(searcher.runtime.spawn(metered(search, move |time| sender.pay(time)))).await
+        finished(searcher.runtime.spawn(metered(search, move |time| sender.charge(time)))).await
     }
 }

@@ -10,7 +10,7 @@ use axum::{
 use http_body_util::BodyExt;
 use kestrel_client::{ApiError, ErrorCode, MAX_BATCH};
 use kestrel_ledger::Transfer;
-use kestrel_net::UnderWay;
+use kestrel_limit::InFlight;
 use serde::de::DeserializeOwned;
 use tokio::{sync::OwnedSemaphorePermit, time::timeout};
 
@@ -98,7 +98,7 @@ pub(super) fn has_type(headers: &HeaderMap, media_type: &str) -> bool {
 }
 
 /// A body's place in the budget for all bodies, and in what its sender may have under way.
-pub(super) type Charge = (OwnedSemaphorePermit, UnderWay);
+pub(super) type Charge = (OwnedSemaphorePermit, InFlight);
 
 /// Reads a whole body of at most `limit` bytes, which count against the budget for bodies until
 /// the charge is dropped. Only bytes that have arrived count, so a slow client holds little. One
@@ -110,7 +110,7 @@ pub(super) async fn read_body(
     limit: usize,
 ) -> Reply<(Vec<u8>, Charge)> {
     let length = body.size_hint().upper().unwrap_or(u64::MAX).min(limit as u64);
-    let turn = sender.begin(length as f64 / MAX_BATCH_BYTES as f64).await;
+    let turn = sender.acquire(length as f64 / MAX_BATCH_BYTES as f64).await;
     let charge_for = |bytes: usize| {
         let charge = api.0.body_bytes.clone().try_acquire_many_owned(bytes as u32);
         charge.map_err(|_| Refusal::new(ErrorCode::Busy, "too many requests are being read"))

@@ -18,7 +18,6 @@ use std::{
     time::Duration,
 };
 
-use futures::FutureExt;
 use hyper::{
     server::conn::http1,
     service::{Service, service_fn},
@@ -27,12 +26,13 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
-use kestrel_net::address_block;
+use kestrel_limit::{ConcurrencyLimiter, Ties};
 use kestrel_work::metered;
 use tokio::{
     net::{TcpListener, TcpSocket},
     runtime::Handle,
-    task::{AbortHandle, JoinSet},
+    sync::oneshot,
+    task::JoinSet,
     time::sleep,
 };
 
@@ -41,7 +41,6 @@ use super::{
     impatient::Impatient,
     reply::Prompt,
     routes,
-    seats::Seats,
     sender::{self, Sender},
 };
 
@@ -60,9 +59,9 @@ pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
     let (router, limits) = (TowerToHyperService::new(routes::router(api.clone())), api.0.limits);
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(limits.idle).max_buf_size(BUFFER_BYTES);
-    let (mut open, mut seats) = (JoinSet::new(), Seats::<AbortHandle>::new(limits.connections));
-    let ration = sender::ration(limits.cores);
-    for number in 0.. {
+    let connections = ConcurrencyLimiter::new(limits.connections, Ties::RefuseNewcomer);
+    let cpu = sender::cpu_limit(limits.cores);
+    loop {
         let (stream, client) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -74,23 +73,17 @@ pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
         if stream.set_nodelay(true).is_err() {
             continue;
         }
-        while let Some(ended) = open.try_join_next() {
-            ended.into_iter().for_each(|seat| drop(seats.leave(seat)));
-        }
-        let seat = (address_block(client.ip()), number);
-        if seats.is_full() {
-            let Some(displaced) = seats.displace_for(seat.0) else { continue };
-            displaced.abort();
-        }
+        let (sender, (guard, evicted)) =
+            (Sender::new(client.ip(), cpu.clone()), oneshot::channel::<()>());
+        let Some(permit) = connections.acquire(sender.address, 1, guard) else { continue };
         let stream = Impatient::new(stream, limits.stall);
         let is_prompt = Arc::<AtomicBool>::default();
-        let sender = Sender::new(client.ip(), ration.clone());
         let shared = Arc::new((api.clone(), router.clone(), is_prompt.clone(), sender.clone()));
         let service = service_fn(move |mut request: hyper::Request<_>| {
             let shared = shared.clone();
             async move {
                 let (api, router, is_prompt, sender) = &*shared;
-                sender.turn().await;
+                sender.ready().await;
                 if let Some((address, options)) = accounts::plain_query(&request) {
                     return Ok(accounts::answer_plain(api.clone(), sender, address, options).await);
                 }
@@ -101,9 +94,15 @@ pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
             }
         });
         let connection = http.serve_connection(TokioIo::new(stream), service);
-        let connection = Box::pin(metered(connection, move |time| sender.pay(time)));
+        let connection = Box::pin(metered(connection, move |time| sender.charge(time)));
         let served = drive(connection, is_prompt, prompt.clone());
-        seats.take(seat, open.spawn(served.map(move |()| seat)));
+        tokio::spawn(async move {
+            let _permit = permit;
+            tokio::select! {
+                () = served => {}
+                _ = evicted => {}
+            }
+        });
     }
 }
 

@@ -65,7 +65,7 @@ pub(super) async fn status(State(api): State<Api>) -> Json<Status> {
     (status = 200, description = "All that the status page draws", body = Overview),
 ))]
 pub(super) async fn overview(State(api): State<Api>, sender: Sender) -> Json<Overview> {
-    let _turn = sender.begin(0.25).await;
+    let _turn = sender.acquire(0.25).await;
     blocking(move || {
         let node = api.0.node.get();
         let peers = node.iter().flat_map(|node| node.network.peers()).map(|info| Peer {

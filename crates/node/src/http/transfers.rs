@@ -58,7 +58,7 @@ pub(super) async fn submit(
     };
     let sent = transfers.len();
     let Admission { new, rejected } = api.0.mempool.submit(transfers).await?;
-    sender.brought(new);
+    sender.on_accepted(new);
     if !is_batch && matches!(rejected[..], [(_, Rejection::BadSignature)]) {
         return Err(Refusal::new(ErrorCode::BadSignature, "the signature does not hold"));
     }
@@ -95,7 +95,7 @@ pub(super) async fn fate(
             if waiting.is_none() {
                 node.index.catch_up(INDEX_PATIENCE).await;
             }
-            let _turn = sender.begin(0.25).await;
+            let _turn = sender.acquire(0.25).await;
             // Read first: a node that catches up during the search has searched an old window.
             let is_current = node.chain.is_current();
             (node.index.find(id).await, is_current)

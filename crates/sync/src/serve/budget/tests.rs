@@ -20,7 +20,6 @@ fn serve(budget: &mut Budget, cost: Cost, askers: &[(Purpose, u64)]) -> Vec<u64>
             {
                 budget.charge(now, &mut ticket, cost);
                 budget.refund(now, &mut ticket);
-                budget.close(&ticket);
                 got[caller] += cost.bytes as u64;
             }
         }
@@ -96,20 +95,27 @@ fn late_votes_shrink_the_budget_for_a_while() {
     assert!((60_000_000..80_000_000).contains(&got[0]), "{got:?}");
 }
 
-#[test]
-fn a_third_of_300_validators_cannot_hold_every_place() {
-    let (mut budget, now) = (Budget::new(RATE, 1.0), Instant::now());
-    let mut admit =
-        |caller| budget.admit(now, member(caller, Purpose::Witness), Cost::default()).is_ok();
-    (0..99).for_each(|caller| while admit(caller) {});
-    assert!(admit(99));
+/// Opens requests for each of these callers until it is refused.
+fn hold(budget: &mut Budget, callers: std::ops::Range<u64>) -> Vec<Ticket> {
+    let (now, mut tickets) = (Instant::now(), Vec::new());
+    for payer in callers.map(|caller| member(caller, Purpose::Witness)) {
+        tickets.extend(std::iter::from_fn(|| budget.admit(now, payer, Cost::default()).ok()));
+    }
+    tickets
 }
 
 #[test]
-fn open_requests_and_made_up_callers_are_bounded() {
+fn a_third_of_300_validators_cannot_hold_every_place() {
+    let mut budget = Budget::new(RATE, 1.0);
+    let _held = hold(&mut budget, 0..99);
+    assert!(hold(&mut budget, 99..100).len() >= MAX_OPEN / 100 - 1);
+}
+
+#[test]
+fn no_more_than_so_many_requests_are_worked_on_for_one_caller_and_for_all() {
     let (mut budget, now) = (Budget::new(RATE, 1.0), Instant::now());
-    let mut admit =
-        |caller| budget.admit(now, member(caller, Purpose::Query), Cost::default()).is_ok();
-    assert_eq!((0..1000).filter(|_| admit(0)).count(), MAX_OPEN_A_CALLER);
-    assert_eq!((1..9999).filter(|&caller| admit(caller)).count(), MAX_OPEN - MAX_OPEN_A_CALLER);
+    let mut tickets = hold(&mut budget, 0..1);
+    assert_eq!(tickets.len(), MAX_OPEN_A_CALLER);
+    tickets.extend(hold(&mut budget, 1..9999));
+    assert_eq!(tickets.iter().filter(|it| budget.may_go_on(now, it).is_ok()).count(), MAX_OPEN);
 }

@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use kestrel_limit::LeakyBucket;
 use tokio::time::Instant;
 
 use crate::{Caller, Lane};
@@ -28,28 +29,28 @@ const PRESENT: Duration = Duration::from_secs(6);
 const BINS: usize = 64;
 const BURST: Duration = Duration::from_secs(2);
 /// A crowd's first blocks and witnesses all come from validators, and must not stop its fill for long.
-const MOST_OWED: Duration = Duration::from_secs(6);
+const MAX_BACKLOG: Duration = Duration::from_secs(6);
 /// Chunks are admitted before any of them is counted, and a dozen are ten seconds of a small share.
-const MOST_OWED_FOR_BULK: Duration = Duration::from_secs(60);
+const MAX_BACKLOG_OF_BULK: Duration = Duration::from_secs(60);
 /// A refused caller stays away so long for each that is present, so refusals have a fixed rate too.
 const A_CALLER: Duration = Duration::from_millis(100);
 
-pub(crate) struct Allowance {
+pub(crate) struct FollowerLimit {
     /// The size of the validator set, if this node is in it.
     validators: Option<usize>,
     /// Smoothed over about ten blocks.
     block_bytes: f64,
-    paid_at: Option<Instant>,
+    sent: LeakyBucket,
     seen: [Option<Instant>; BINS],
     hasher: RandomState,
 }
 
-impl Allowance {
+impl FollowerLimit {
     pub(crate) fn new() -> Self {
         Self {
             validators: None,
             block_bytes: 0.0,
-            paid_at: None,
+            sent: LeakyBucket::default(),
             seen: [None; BINS],
             hasher: RandomState::new(),
         }
@@ -71,9 +72,8 @@ impl Allowance {
         self.seen[self.hasher.hash_one(caller) as usize % BINS] = Some(now);
         if let Some(validators) = self.validators.filter(|_| self.is_crowded(now)) {
             let rate = in_all / validators as f64;
-            let most = if lane == Lane::Bulk { MOST_OWED_FOR_BULK } else { MOST_OWED };
-            let owed = self.owed(now) + Duration::from_secs_f64(bytes as f64 / rate);
-            self.paid_at = self.paid_at.max(Some(now + owed.min(most)));
+            let most = if lane == Lane::Bulk { MAX_BACKLOG_OF_BULK } else { MAX_BACKLOG };
+            self.sent.add_up_to(now.into_std(), Duration::from_secs_f64(bytes as f64 / rate), most);
         }
     }
 
@@ -83,16 +83,13 @@ impl Allowance {
 
     /// How long the caller should stay away with its bulk requests, if at all.
     pub(crate) fn wait(&self, caller: Caller, now: Instant) -> Option<Duration> {
-        let over = self.owed(now).checked_sub(BURST).filter(|_| caller.validator.is_none())?;
+        let backlog = self.sent.level(now.into_std());
+        let over = backlog.checked_sub(BURST).filter(|_| caller.validator.is_none())?;
         Some(over.max(A_CALLER * self.present(now) as u32))
     }
 
     fn present(&self, now: Instant) -> usize {
         self.seen.iter().flatten().filter(|seen| now < **seen + PRESENT).count()
-    }
-
-    fn owed(&self, now: Instant) -> Duration {
-        self.paid_at.map_or(Duration::ZERO, |at| at.saturating_duration_since(now))
     }
 }
 
@@ -111,14 +108,14 @@ mod tests {
         callers: u64,
         validator: Option<[u8; 32]>,
     ) -> usize {
-        let (mut allowance, start, mut bytes) = (Allowance::new(), Instant::now(), 0);
-        allowance.share_with(validators);
-        (0..100).for_each(|_| allowance.on_block(block_bytes));
+        let (mut limit, start, mut bytes) = (FollowerLimit::new(), Instant::now(), 0);
+        limit.share_with(validators);
+        (0..100).for_each(|_| limit.on_block(block_bytes));
         for tick in 0..10_000 {
             let caller = Caller { ip: [10, 0, 0, 1].into(), instance: tick % callers, validator };
             let now = start + Duration::from_millis(10 * tick);
-            let reply = if allowance.wait(caller, now).is_none() { 200_000 } else { 0 };
-            allowance.sent(caller, Lane::Bulk, reply, now);
+            let reply = if limit.wait(caller, now).is_none() { 200_000 } else { 0 };
+            limit.sent(caller, Lane::Bulk, reply, now);
             bytes += reply;
         }
         bytes / 1_000_000
@@ -140,12 +137,12 @@ mod tests {
     fn a_burst_of_chunks_is_paid_for_in_full_and_one_of_witnesses_is_not() {
         let caller = |instance| Caller { ip: [10, 0, 0, 1].into(), instance, validator: None };
         for (lane, waits) in [(Lane::Bulk, true), (Lane::Urgent, false)] {
-            let (mut allowance, now) = (Allowance::new(), Instant::now());
-            allowance.share_with(Some(300));
-            (0..100).for_each(|instance| allowance.sent(caller(instance), Lane::Urgent, 0, now));
-            (0..16).for_each(|_| allowance.sent(caller(0), lane, 180_000, now));
-            allowance.sent(caller(1), Lane::Urgent, 100, now);
-            assert_eq!(allowance.wait(caller(0), now + Duration::from_secs(9)).is_some(), waits);
+            let (mut limit, now) = (FollowerLimit::new(), Instant::now());
+            limit.share_with(Some(300));
+            (0..100).for_each(|instance| limit.sent(caller(instance), Lane::Urgent, 0, now));
+            (0..16).for_each(|_| limit.sent(caller(0), lane, 180_000, now));
+            limit.sent(caller(1), Lane::Urgent, 100, now);
+            assert_eq!(limit.wait(caller(0), now + Duration::from_secs(9)).is_some(), waits);
         }
     }
 

@@ -1,0 +1,201 @@
+//! One rate, divided between the callers that want it. Told the time; does no I/O.
+//!
+//! Work is charged to its caller's *backlog*, in seconds of the whole rate. The backlogs drain
+//! together at one second a second, in equal parts or by weight. (This is generalized processor
+//! sharing, kept by a virtual clock as in fair queueing.) So a caller that asks for less than an
+//! equal part has almost no backlog, and one that asks for more builds one up.
+//!
+//! One rule decides who may go on. It weighs the total backlog against the caller's own, which is
+//! measured by the time that it will take to drain:
+//!
+//! ```text
+//!   total
+//!   ceiling |*.         refused
+//!           |   '*.
+//!   burst   |       '*.
+//!           | admitted  '*.
+//!           +--------+-------  the caller's own
+//!           0      burst
+//! ```
+//!
+//! Greedy callers therefore stop when the total reaches `burst`, however many they are, and leave
+//! the room up to `ceiling` to modest ones. Nobody is admitted above the ceiling, so the rate also
+//! holds against an attacker that is a new caller each time.
+
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, Instant},
+};
+
+use crate::LeakyBucket;
+
+/// Further callers are charged to the total alone, until some of these have drained.
+const MAX_CALLERS: usize = 16_384;
+
+/// How far callers may run ahead of a rate, in seconds of that rate.
+#[derive(Clone, Copy, Debug)]
+pub struct Quota {
+    /// Anyone is admitted while the total backlog is at most this.
+    pub burst: Duration,
+    /// Nobody is admitted while it is above this.
+    pub ceiling: Duration,
+}
+
+/// The backlogs of the callers of one rate. An operation takes logarithmic time in their number.
+pub struct FairShare<K> {
+    quota: Quota,
+    /// The sum of the backlogs.
+    exact_total: LeakyBucket,
+    /// The same, but capped a little above the ceiling. Work that overruns, or that cannot be held
+    /// back, then shuts its own caller out for long and the others only briefly.
+    total: LeakyBucket,
+    /// How much has drained for each unit of weight since the start.
+    virtual_time: Duration,
+    /// The moment of `virtual_time`. It is in the future while the rate is preempted.
+    drained_until: Option<Instant>,
+    /// Those that have a backlog.
+    callers: BTreeMap<K, Caller>,
+    by_finish: BTreeSet<(Duration, K)>,
+    total_weight: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Caller {
+    /// The virtual time at which its backlog will have drained.
+    finish: Duration,
+    weight: u32,
+}
+
+impl<K: Ord + Copy> FairShare<K> {
+    /// # Panics
+    ///
+    /// Unless the burst is above zero and the ceiling above the burst.
+    pub fn new(quota: Quota) -> Self {
+        assert!(Duration::ZERO < quota.burst && quota.burst < quota.ceiling);
+        Self {
+            quota,
+            exact_total: LeakyBucket::default(),
+            total: LeakyBucket::default(),
+            virtual_time: Duration::ZERO,
+            drained_until: None,
+            callers: BTreeMap::new(),
+            by_finish: BTreeSet::new(),
+            total_weight: 0,
+        }
+    }
+
+    /// The backlog of all callers together.
+    pub fn total(&self, now: Instant) -> Duration {
+        self.total.level(now)
+    }
+
+    /// How long the caller's backlog will take to drain, at its present part of the rate.
+    pub fn drain_time(&mut self, now: Instant, key: K) -> Duration {
+        self.drain(now);
+        let Some(caller) = self.callers.get(&key) else { return Duration::ZERO };
+        let at_present_part = (caller.finish - self.virtual_time) * self.total_weight;
+        at_present_part.min(self.exact_total.level(now))
+    }
+
+    /// Whether the caller may begin work that is expected to cost `estimate`.
+    ///
+    /// The larger that is beside one caller's part, the sooner it is refused. So small requests
+    /// still get in after many callers have each had a large one.
+    pub fn admits(&mut self, now: Instant, key: K, estimate: Duration) -> bool {
+        let Quota { burst, ceiling } = self.quota;
+        let demand = self.demand(now, key);
+        let size = (estimate * (self.total_weight + 1)).min(ceiling - burst);
+        self.exact_total.level(now) <= burst || demand + size <= ceiling
+    }
+
+    /// When a refused caller should come back, if the others ask for nothing meanwhile.
+    pub fn retry_after(&mut self, now: Instant, key: K) -> Duration {
+        self.total(now).max(self.drain_time(now, key)).saturating_sub(self.quota.burst)
+    }
+
+    /// How long the caller must pause until its own backlog no longer stands in its way, if the
+    /// others keep theirs. The total may then still be above the ceiling.
+    pub fn pause(&mut self, now: Instant, key: K) -> Duration {
+        let excess = self.demand(now, key).saturating_sub(self.quota.ceiling);
+        let Some(caller) = self.callers.get(&key) else { return Duration::ZERO };
+        // While it pauses, its drain time falls at a second a second, and the total at its part.
+        let part = f64::from(caller.weight) / f64::from(self.total_weight);
+        excess.div_f64(self.slope() + part).min(self.drain_time(now, key))
+    }
+
+    /// Adds to the caller's backlog, which from now on drains with this `weight`, usually 1.
+    pub fn charge(&mut self, now: Instant, key: K, cost: Duration, weight: u32) {
+        self.drain(now);
+        self.total.add_up_to(now, cost, self.quota.ceiling + self.quota.burst);
+        let backlog = self.remove(key);
+        if self.callers.len() < MAX_CALLERS {
+            self.exact_total.add(now, cost);
+            self.insert(key, backlog + cost, weight);
+        }
+    }
+
+    /// Takes back a charge, as far as it has not drained yet.
+    pub fn refund(&mut self, now: Instant, key: K, cost: Duration) {
+        self.drain(now);
+        let Some(&Caller { weight, .. }) = self.callers.get(&key) else { return };
+        let backlog = self.remove(key);
+        self.total.refund(now, cost.min(backlog));
+        self.exact_total.refund(now, cost.min(backlog));
+        self.insert(key, backlog.saturating_sub(cost), weight);
+    }
+
+    /// More urgent work has taken the whole rate for this `time`, during which no backlog drains.
+    pub fn preempt(&mut self, now: Instant, time: Duration) {
+        self.drain(now);
+        self.total.add(now, time);
+        self.exact_total.add(now, time);
+        self.drained_until = self.drained_until.map(|until| until + time);
+    }
+
+    /// What the rule compares with the ceiling.
+    fn demand(&mut self, now: Instant, key: K) -> Duration {
+        self.total(now) + self.drain_time(now, key).mul_f64(self.slope())
+    }
+
+    /// Of the line in the module's picture.
+    fn slope(&self) -> f64 {
+        (self.quota.ceiling - self.quota.burst).div_duration_f64(self.quota.burst)
+    }
+
+    /// Advances the virtual time to `now`. It runs faster with each caller that finishes.
+    fn drain(&mut self, now: Instant) {
+        let until = self.drained_until.unwrap_or(now);
+        self.drained_until = Some(until.max(now));
+        let mut elapsed = now.saturating_duration_since(until);
+        while let Some(&(finish, key)) = self.by_finish.first() {
+            let needed = (finish - self.virtual_time) * self.total_weight;
+            if needed > elapsed {
+                self.virtual_time += elapsed / self.total_weight;
+                return;
+            }
+            elapsed -= needed;
+            self.virtual_time = finish;
+            self.remove(key);
+        }
+    }
+
+    /// Forgets a caller, and returns its backlog.
+    fn remove(&mut self, key: K) -> Duration {
+        let Some(Caller { finish, weight }) = self.callers.remove(&key) else {
+            return Duration::ZERO;
+        };
+        self.by_finish.remove(&(finish, key));
+        self.total_weight -= weight;
+        (finish - self.virtual_time) * weight
+    }
+
+    fn insert(&mut self, key: K, backlog: Duration, weight: u32) {
+        let finish = self.virtual_time + backlog / weight;
+        self.callers.insert(key, Caller { finish, weight });
+        self.by_finish.insert((finish, key));
+        self.total_weight += weight;
+    }
+}

@@ -1,0 +1,25 @@
+//! Limits on what callers can take from a server, shared fairly between them.
+//!
+//! No caller has a quota of its own. One alone may use the whole of a limit, so a thousand honest
+//! nodes can sit behind one address. When the limit is reached, whoever uses most gives way.
+//!
+//! | To bound | Use | Beyond the limit, the heaviest caller |
+//! |---|---|---|
+//! | Work a second: CPU time, bytes, reads | [`RateLimiter`] | waits |
+//! | The same, where the caller can go elsewhere | [`FairShare`], the logic inside that | is refused |
+//! | What is held at once: connections, buffers, open requests | [`ConcurrencyLimiter`] | loses one |
+//!
+//! A rate that has only one user needs no sharing, and is a plain [`LeakyBucket`].
+//!
+//! Only [`RateLimiter`] reads a clock, which is tokio's. The others are told the time or need none,
+//! so they run in simulations as they are.
+
+mod bucket;
+mod concurrency;
+mod fair_share;
+mod rate;
+
+pub use bucket::LeakyBucket;
+pub use concurrency::{ConcurrencyLimiter, Permit, Ties};
+pub use fair_share::{FairShare, Quota};
+pub use rate::{InFlight, RateLimiter};

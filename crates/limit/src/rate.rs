@@ -1,0 +1,172 @@
+//! A [`FairShare`] for async callers, who wait and are never refused.
+//!
+//! A task waits first behind the other tasks of its own caller, then for that caller's backlog, and
+//! last, while the total is above the ceiling, in one queue with everybody. So a caller gains
+//! nothing by having many connections.
+//!
+//! Work is charged when it is done. A caller could therefore begin much long work before the first
+//! charge, and [`RateLimiter::acquire`] also bounds what it has in flight.
+
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, fmt::Display, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, sleep},
+};
+
+use crate::{FairShare, Quota};
+
+const QUOTA: Quota = Quota { burst: Duration::from_secs(1), ceiling: Duration::from_millis(1500) };
+/// A caller that waits whenever it is told to stays near the burst, and so below this.
+const OVERDRAWN: Duration = Duration::from_millis(1250);
+/// The weight of a boosted caller, and how far ahead it can earn that.
+const BOOST: u32 = 16;
+const LONGEST_BOOST: Duration = Duration::from_secs(2);
+/// The finest division of what one caller may have in flight.
+const PARTS: u32 = 1024;
+const WARN_EVERY: Duration = Duration::from_secs(60);
+
+/// A rate that any number of callers share. Clones share it too.
+#[derive(Clone)]
+pub struct RateLimiter<K>(Arc<Mutex<State<K>>>);
+
+/// Work that is in flight, until this is dropped.
+pub struct InFlight {
+    _parts: OwnedSemaphorePermit,
+}
+
+type Queue = Arc<tokio::sync::Mutex<()>>;
+
+struct State<K> {
+    /// The time that one unit of work takes at the rate.
+    unit: Duration,
+    share: FairShare<K>,
+    /// Those that wait, have work in flight or are boosted, and some that no longer do.
+    callers: BTreeMap<K, Caller>,
+    /// How many there may be before the idle ones are swept out.
+    sweep_at: usize,
+    queue: Queue,
+    /// What the log calls this rate, and when it may next say that callers wait for it.
+    warning: Option<(&'static str, Instant)>,
+}
+
+struct Caller {
+    queue: Queue,
+    in_flight: Arc<Semaphore>,
+    boosted_until: Instant,
+}
+
+impl<K: Ord + Copy + Display + Send + 'static> RateLimiter<K> {
+    /// So many units of work a second, of which one second's may be done at once.
+    pub fn per_second(units: u32) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            unit: Duration::from_secs(1) / units,
+            share: FairShare::new(QUOTA),
+            callers: BTreeMap::new(),
+            sweep_at: 0,
+            queue: Queue::default(),
+            warning: None,
+        })))
+    }
+
+    /// Has the log say, once a minute at most, that `name` is flooded when callers must wait.
+    pub fn warn_as(self, name: &'static str) -> Self {
+        self.0.lock().warning = Some((name, Instant::now()));
+        self
+    }
+
+    /// Counts work that has been done.
+    pub fn charge(&self, key: K, units: u32) {
+        let (state, now) = (&mut *self.0.lock(), Instant::now());
+        let is_boosted = state.callers.get(&key).is_some_and(|it| it.boosted_until > now);
+        let weight = if is_boosted { BOOST } else { 1 };
+        state.share.charge(now.into_std(), key, state.unit * units, weight);
+    }
+
+    /// Gives the caller sixteen parts of the rate in place of one, for so much longer.
+    pub fn boost(&self, key: K, time: Duration) {
+        let (state, now) = (&mut *self.0.lock(), Instant::now());
+        let until = &mut state.caller(key, now).boosted_until;
+        *until = ((*until).max(now) + time).min(now + LONGEST_BOOST);
+    }
+
+    /// Whether the caller is far over its share, by work that could not be made to wait.
+    pub fn is_overdrawn(&self, key: K) -> bool {
+        self.0.lock().share.drain_time(Instant::now().into_std(), key) > OVERDRAWN
+    }
+
+    /// What to wait for before the caller's next short piece of work, if anything.
+    pub fn delay(&self, key: K) -> Option<impl Future<Output = ()> + Send + use<K>> {
+        let (state, now) = (&mut *self.0.lock(), Instant::now());
+        let is_behind_others = is_shared(&state.queue)
+            || state.callers.get(&key).is_some_and(|caller| is_shared(&caller.queue));
+        if !is_behind_others && state.share.admits(now.into_std(), key, Duration::ZERO) {
+            return None;
+        }
+        if let Some((name, next)) = state.warning.as_mut().filter(|(_, next)| now >= *next) {
+            *next = now + WARN_EVERY;
+            tracing::warn!(origin = %key, "{name} is flooded; heavy callers must wait");
+        }
+        Some(self.clone().wait(key, state.caller(key, now).queue.clone()))
+    }
+
+    /// Waits until the caller may do a short piece of work.
+    pub async fn ready(&self, key: K) {
+        if let Some(delay) = self.delay(key) {
+            delay.await;
+        }
+    }
+
+    /// Waits until the caller may begin long work. `share`, from 0 to 1, is how much that is of all
+    /// that one caller may have in flight.
+    pub async fn acquire(&self, key: K, share: f64) -> InFlight {
+        let in_flight = self.0.lock().caller(key, Instant::now()).in_flight.clone();
+        let parts = ((share * f64::from(PARTS)).ceil() as u32).clamp(1, PARTS);
+        let _parts = in_flight.acquire_many_owned(parts).await.expect("it is never closed");
+        self.ready(key).await;
+        InFlight { _parts }
+    }
+
+    async fn wait(self, key: K, own_queue: Queue) {
+        let _first_of_its_caller = own_queue.lock().await;
+        let pause = self.0.lock().share.pause(Instant::now().into_std(), key);
+        sleep_unless_zero(pause).await;
+
+        let queue = self.0.lock().queue.clone();
+        let _first_of_all = queue.lock().await;
+        let total = self.0.lock().share.total(Instant::now().into_std());
+        sleep_unless_zero(total.saturating_sub(QUOTA.ceiling)).await;
+    }
+}
+
+impl<K: Ord> State<K> {
+    fn caller(&mut self, key: K, now: Instant) -> &mut Caller {
+        if self.callers.len() >= self.sweep_at {
+            self.callers.retain(|_, it| {
+                is_shared(&it.queue) || is_shared(&it.in_flight) || it.boosted_until > now
+            });
+            self.sweep_at = 2 * self.callers.len() + 64;
+        }
+        self.callers.entry(key).or_insert_with(|| Caller {
+            queue: Queue::default(),
+            in_flight: Arc::new(Semaphore::new(PARTS as usize)),
+            boosted_until: now,
+        })
+    }
+}
+
+/// Whether any task holds it, beside the limiter.
+fn is_shared<T>(it: &Arc<T>) -> bool {
+    Arc::strong_count(it) > 1
+}
+
+/// Tokio rounds every sleep up to its next millisecond.
+async fn sleep_unless_zero(time: Duration) {
+    if !time.is_zero() {
+        sleep(time).await;
+    }
+}
