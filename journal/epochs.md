@@ -6,7 +6,7 @@
   absent. Keeping the engine's final blocks in memory cut its disk syncs from 19 to 14 a block.
 - **Status.** Current. An absent first leader [is now skipped](collectors.md#votes).
 
-Code: `crates/consensus/src/engines.rs`, `mesh/sorter.rs`, `blocks/`.
+Code: `crates/consensus/src/engine/epochs.rs`, `transport/demux.rs`, `blocks/`.
 
 ## The problem
 
