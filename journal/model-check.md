@@ -1,37 +1,55 @@
 # A model check of the signing rule
 
-**Decision.** The fence, the tally and freshness are one crate without I/O, `crates/safety`, and `stateright` drives that real code in every test run.
-**Figure.** It finds the fork by timestamps in the old rule, and found five more ways to sign twice. All are mended. The rule now holds in searches of 52 million states in all, 1.9 million of them in every test run.
+- **Decision.** The rules for when a restarted node may sign and answer are one crate without I/O, `crates/safety`. In
+  every test run, the model checker `stateright` drives that real code through all orders of events within set bounds.
+- **Main figure.** The check finds the known fork in the old rule, and found five more ways to sign twice. All are
+  fixed. The rules now hold in 52 million states, of which every test run visits 1.9 million.
+- **Status.** Current. [One case is reasoned to remain](#what-it-does-not-show).
+
 Code: `crates/safety/tests/model/`.
 
 ## Why
 
-The fence had a proof on paper, and two readers had attacked it. It still [forked the chain](current-without-a-clock.md), because the proof assumed
-that "caught up" was true, and that was decided in another crate. Tests that wipe nodes at random do not find such schedules. So the three rules had to be checked
-together, and as code: a second copy in a modelling language would have had the proof's assumptions and not the program's mistakes.
+The crate has three rules:
+
+- [The *fence*](double-signing.md). A restarted validator asks a quorum for *claims* of what each had signed, takes the
+  *high-water mark* from them, and votes only above it.
+- [The *tally*](blank-disks.md). It counts the answers to a *poll* about the newest block, and discounts validators that
+  are *blank*, meaning that they have lost their disks.
+- [*Freshness*](current-without-a-clock.md). A node is *current*, and may answer, for a short time after a poll.
+
+The fence had a proof on paper, and two readers had attacked it. It still [forked the
+chain](current-without-a-clock.md), because the proof assumed that "this node has caught up" was true, and another crate
+decided that. Tests that wipe nodes at random do not find such orders of events. So the three rules had to be checked
+together, and as code. A second copy in a modelling language would have had the proof's assumptions, and not the
+program's mistakes.
 
 ## The model
 
-Four founders make blocks 1 and 2. Block 2 hands over to a set of five, or to a set of four with one member replaced, which makes block 3.
-Each node has a real `Fence` and `Freshness`, and polls with a real `Tally`. An adversary chooses every quorum, and who learns that a block is final. It restarts nodes on
-their own disk, an empty one or an old one, perhaps just after a vote. Any block may look recent to any node, which stands for wrong clocks and chosen stamps. One validator may lie.
+Four founders make blocks 1 and 2. Block 2 is a *handover* to a new set, which makes block 3. That set has either five
+members, or four of which one is new. Each node has a real `Fence` and `Freshness`, and polls with a real `Tally`. An
+adversary chooses every quorum, and who learns that a block is final. It restarts nodes on their own disk, an empty one
+or an old one, perhaps just after a vote. Any block may look recent to any node, which represents wrong clocks and false
+timestamps. One validator may lie.
 
-| Promise | |
+| Property | What must hold |
 |---|---|
 | No second vote | No fence admits every vote in a round where its validator has forgotten one |
 | No timeout of a final view | The one exception, a `nullify` against a forgotten `finalize`, never meets a view that is final |
 | No false freshness | No node becomes or stays current behind a block that over f honest members hold, nor behind any final block unless f + 1 members lie or are as far behind |
 | Not vacuous | In some state a validator that forgot a vote has voted again |
 
-Three choices keep it small. Votes are cast a certificate at a time. Blocks have no contents, because without a second vote the engine's own argument gives one chain.
-And answers are not messages: every node hears each answer that could mislead it, which is the worst order.
+Three choices keep the model small. Votes are cast a whole certificate at a time. Blocks have no contents, because if
+nobody votes twice, the consensus protocol's own proof gives one chain. And answers are not messages: every node hears
+each answer that could mislead it, which is the worst order.
 
-The old rule lives only in the test, as one line that treats a new block that looks recent as evidence. With that line the search meets a second vote after about 11,000 states.
-The same set-up without it has none, so the stamp is the cause.
+The old rule exists only in the test, as one line that accepts a new block with a recent timestamp as evidence. With
+that line, the search finds a second vote after about 11,000 states. The same setup without it has none, so the
+timestamp is the cause.
 
 ## What it found
 
-| | The schedule | The mend |
+| Number | The order of events | The fix |
 |---|---|---|
 | 1 | Two founders of four are wiped after they and a third have signed the handover. The third never saw it final, and the fourth slept. The wiped outvote the third's claim | Once a set has made a block, the high water also needs f + 1 claims that are not blank |
 | 2 | The same two and the sleeper time out in the handover's view. That is a quorum, so the view looks dead though it is final | Of that quorum too, f + 1 must not be blank |
@@ -39,23 +57,36 @@ The same set-up without it has none, so the stamp is the cause.
 | 4 | Three validators get old disks one after another, each after the last has voted again. Their low answers reach the first, whose high water falls below a vote that it forgot | After a vote the high water no longer falls below that round, or below where it stood |
 | 5 | A founder knows of the handover but did not vote in its view, so its claim is low. With a liar it opens a wiped founder's fence in the old epoch | A validator whose tip enters an epoch claims that epoch |
 
-Numbers 3 and 4 broke the promises as they were written. The others lie where the documents had excused a set that is cut off from all who know better.
-We suspected 3, and half of 4, while writing the model, and saw the search find each with its mend taken out. It found 2, 5 and the rest of 4 unprompted. Each has a unit test. None has been staged on real processes.
+Numbers 3 and 4 broke the promises as they were written. The others fall in a case that the documents had excused, which
+is a set that is cut off from all who know better. We suspected number 3, and half of number 4, while writing the model,
+and saw the search find each when its fix was taken out. It found 2, 5 and the rest of 4 by itself. Each has a unit
+test. None has been staged on real processes.
 
-It also refused three of our wordings of the assumption about a retired set. Having *voted* in the last view is not enough for a member to count as remembering it: it must have signed the `finalize`.
-The allowance for any number of wipes does not cover a disk that was lost while the set was in office. And the count of members that are behind must cover the whole time until the wiped
-have voted again, since one that is behind early and another that is behind late can both be asked. `assumptions.rs` is the wording that held.
+The search also refuted three of our wordings of the assumption about a former set:
+
+- A member remembers the last view only if it signed the `finalize`. Having cast some other vote there is not enough.
+- The allowance for any number of wiped disks does not cover a disk that was lost while the set was still in office.
+- Members that are behind must be counted over the whole time until the wiped ones have voted again. One that is behind
+  early and another that is behind late can both be asked.
+
+`assumptions.rs` has the wording that held.
 
 ## The case that was left open
 
-That is number 1, from [blank-disks.md](blank-disks.md#what-is-still-open-and-could-be-closed). The cure was known, and was not built because new members look like wiped ones: four founders
-that admit 32 would have waited for all 36. The way out is to ask for f + 1 claims that are not blank only from a set that has made a block. A quorum of such a set has voted, and so is not blank.
+That is number 1, from [the entry on wiped disks](blank-disks.md#what-is-still-open-and-could-be-closed). We knew the
+cure, and had not built it because new members look like wiped ones. Four founders that admit 32 would have had to wait
+for all 36. The solution is to require f + 1 claims that are not blank only from a set that has made a block. A quorum
+of such a set has voted, and so is not blank.
 
-A validator is blank for the fence from a start with an empty disk until its first vote above the high water, and a file keeps that across restarts. It then claims
-that vote's round for its lost disks too. We first thought of taking a claim of round zero for blank, which needs no new field. But claims speak of the moment when the asker started, so a founder that
-started before block 1 and caught up after it would have heard only zeros, for ever.
+For the fence, a validator is blank from a start with an empty disk until its first vote above the high-water mark. A
+file keeps that state across restarts. From then on, it claims the round of that vote for its lost disks too.
 
-The price: a member that has never voted now counts as having lost its disk, once its set has made a block. Within the assumptions the high water is no higher than before, so a join takes no longer.
+We first thought of treating a claim of round zero as blank, which needs no new field. But claims refer to the moment
+when the asking node started. A founder that started before block 1, and caught up after it, would have heard only zeros
+for ever.
+
+The price is that a member that has never voted now counts as having lost its disk, once its set has made a block.
+Within the assumptions, the high-water mark is no higher than before, so a join takes no longer.
 
 ## Figures
 
@@ -83,12 +114,21 @@ With the five mends, these fault scenarios kept every promise, in one run each w
 
 ## What it does not show
 
-- **Liveness.** It shows only that a validator can come back. That the chain always goes on rests on the argument in [double-signing.md](double-signing.md#why-it-is-live) and on the fault scenarios.
-- **The code around the rules.** The model's few lines stand in for the engine, the prober, the history of signatures and the two marks on disk. The mend of number 5 is such code, and is in the model by imitation.
-- **Time.** No lease ends, a poll is one step, and a claim is exact for the moment of the asker's start.
-- **Larger sets.** With f = 1 only, a mistake that needs two liars cannot show.
-- **A second retired set.** A node that catches up in a retired set, and then learns of its successor, asks that one for no claims that are not blank. If the successor is retired and mostly wiped too, number 1 is
-  possible there. It needs both sets cut off from all who know better. This is reasoned, and is not mended. The model has always assumed that the successor is within the usual bound on lost disks (`assumptions.rs`).
-  The [written assumptions](../docs/promises.md#what-all-promises-assume) could be read as allowing any number of wipes in every retired set, and now say that they allow it in one.
-  Asking for claims that are not blank as soon as a block of the successor is seen would not close the case, since the node need not be shown one. Asking for them
-  in every later set would stop a set whose members are mostly new, such as 4 founders with 32 newcomers.
+- **Liveness.** It shows only that a validator can come back. That the chain always goes on rests on [the argument on
+  paper](double-signing.md#why-it-is-live), and on the fault scenarios.
+- **The code around the rules.** A few lines of the model stand in for the consensus engine, the task that asks for
+  claims, the history of signatures and the two marker files. The fix of number 5 is in such code, so the model only
+  imitates it.
+- **Time.** No node stops being current, a poll is one step, and a claim is exact for the moment when the asking node
+  started.
+- **Larger sets.** The model has only f = 1, so it cannot show a mistake that needs two liars.
+- **A second former set.** A node may catch up in a former set, and then learn of its successor. It does not require
+  claims that are not blank from that successor. If the successor has also been replaced and is mostly wiped too, number
+  1 is possible there. Both sets must then be cut off from all who know better. We found this by reasoning, and have not
+  fixed it.
+
+The model has always assumed that the successor is within the usual bound on lost disks (`assumptions.rs`). The [written
+assumptions](../docs/promises.md#what-all-promises-assume) could be read as allowing any number of wiped disks in every
+former set, and now say that they allow it in only one. Requiring claims that are not blank as soon as a block of the
+successor is seen would not close the case, since the node need not be shown such a block. Requiring them in every later
+set would stop a set whose members are mostly new, such as 4 founders with 32 newcomers.

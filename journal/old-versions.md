@@ -1,19 +1,27 @@
 # Old versions at a bounded cost
 
-**Decision.** Each branch in memory leads straight to the old values of its two children, and every seventh level of a range keeps its old hashes.
-Any node of any kept version then takes at most 127 hashes, whatever payments came before. A lookup by hash that an attacker had driven to 15.5 s
-of CPU takes 3.3 ms, and a block costs about as much to store as before.
+- **Decision.** The store keeps 120 old versions of the state. Each branch in memory now points straight to the old
+  values of its two children, and every seventh level keeps its old hashes. Any trie node of any kept version then takes
+  at most 127 hashes to compute, whatever payments came before.
+- **Main figure.** An attacker had driven one lookup by hash to 15.5 s of CPU. It now takes 3.3 ms, and storing a block
+  costs about as much as before.
+- **Status.** Current.
 
-A *range* is a subtree of some thousands of cells, which is changed in place. [ARCHITECTURE.md](../ARCHITECTURE.md#how-the-trie-is-stored) defines the other parts.
+A *cell* is a small subtree that is stored as one unit. A *range* is a subtree of some thousands of cells, which is
+changed in place. The *head* is the newest version. [ARCHITECTURE.md](../ARCHITECTURE.md#how-the-trie-is-stored) defines
+the other parts.
 
 ## The problem
 
-A range kept one list of the cells that recent blocks had replaced. To read an old version, the store collected all later entries, sorted them, and hashed
-every branch above them again. A request by hash did that for each of 121 versions, under the range's lock and with no pause.
+A range kept one list of the cells that recent blocks had replaced. To read an old version, the store collected all
+later entries of that list, sorted them, and hashed every branch above them again. A request by hash did that for each
+of 121 versions, under the range's lock and with no pause.
 
-We had measured this only with random payments, which put about seven changes a block into each range of the real state, and `SECURITY.md` promised 23 ms.
-An audit aimed all payments at addresses that share 7 bits, which takes 128 tries an address. One lookup then took 1.8 to 2.6 s, and one validator that kept
-asking left a joiner with 71% of its votes on time, and never on duty. A small state needs no aiming, since all of it is one range. Two other requests were also over their bounds.
+We had measured this only with random payments, which put about seven changes a block into each range of the real state,
+and `SECURITY.md` promised 23 ms. An audit aimed all payments at addresses whose keys share their first 7 bits, which
+takes 128 tries for each address. One lookup then took 1.8 to 2.6 s. A single validator that kept asking left a joiner
+with 71% of its votes on time, and never on duty. A small state needs no such aiming, since all of it is one range. Two
+other kinds of request also exceeded their stated bounds.
 
 ## The options
 
@@ -28,21 +36,26 @@ Only the last was built. The figures of the others are arithmetic, for 1.5 billi
 | Find entries in a hash map or a B-tree | | | Each change would cost the writer further cache misses, for the sake of rare readers |
 | **Keep every seventh level, in entries of 56 bytes, linked from the parent** | about 430 MB | 127 hashes | |
 
-A node in memory has 48 bytes, of which a branch used five fewer than a cell. Those five now hold the number of the newest entry for either child, and a one-byte
-stamp of the last frame that changed anything below. Entries link to the one before, so they need neither a position nor a height. The writer only touches nodes
-that it has just walked through. The stamp lets a read one or two blocks back, which is the usual kind, skip whatever did not change. When it wraps, a subtree
-is computed in vain and the result is the same.
+A node in memory has 48 bytes, of which a branch used five fewer than a cell. Those five now hold the number of the
+newest entry for either child, and a one-byte stamp of the last write that changed anything below. Each entry links to
+the one before, so it needs neither a position nor a height. The writer touches only nodes that it has just walked
+through. The stamp lets a read one or two blocks back, which is the usual kind, skip whatever did not change. When the
+stamp wraps around, a subtree is computed needlessly, and the result is the same.
 
-A search by hash is now an iterator over versions, so the server charges for it and pauses between them. A partial node counted each incomplete cell as one entry towards a subtree's limit,
-and so read up to 16,000 cells. It now counts their bytes. That broke a rule which the model test holds, that a limited subtree has a prefix of the leaves: a staged block could
-add leaves beyond the point where reading had stopped. The read therefore reports how far it got.
+A search by hash is now an iterator over versions, so the server can charge for it and pause between versions.
+
+An incomplete node counted each partial cell as one entry towards the limit on a requested subtree, and so read up to
+16,000 cells. It now counts their bytes. That broke a rule that the model test checks, which is that a truncated subtree
+holds a prefix of the leaves. A block that is not yet final could add leaves beyond the point where reading had stopped.
+So the read now reports how far it got.
 
 ## Measured
 
     cargo test --release -p kestrel-store --all-features dearest -- --ignored --nocapture
 
-CPU time in ms after 120 blocks, on a disk in memory, before and after `2480d06`. One run each, on a shared machine with a load of 20 to 100. The old
-build was stopped during its fourth row, after 16 minutes.
+Each cell has the CPU time in ms before and after `2480d06`, or only after it. We measured after 120 blocks, on a disk
+in memory. Each is one run, on a shared machine with a load average of 20 to 100. We stopped the old build during its
+fourth row, after 16 minutes.
 
 | Accounts | Shared bits | Changes a block | Storing a block | One unknown node | 4,096 paths at the head | At the oldest version | A partial node's subtree |
 |--:|--:|--:|--:|--:|--:|--:|--:|
@@ -52,9 +65,10 @@ build was stopped during its fourth row, after 16 minutes.
 | 20 million | 7 | 30,000 | 19.4 | **4.0** | 27 | **87** | **26** |
 | 20 million | 14 | 6,000 | 0.2 | **1.6** | 0.6 | **0.5** | **0.6** |
 
-We expected crowded payments to be the worst case for paths too. They are not: paths in one range share their old hashes, while scattered paths each compute their own.
-That 143 ms is seven times the cost at the head, and will be more at the real size, where each path has a range to itself. So the server cuts paths that are over
-four blocks old 256 keys at a time (`c36f650`), and other requests get their turn in between.
+We expected crowded payments to be the worst case for paths too. They are not, because paths in one range share their
+old hashes, while scattered paths each compute their own. The 143 ms are seven times the cost at the head. It will be
+more at the real size, where each path has a range to itself. So for a version that is over four blocks old, the server
+now reads 256 keys at a time (`c36f650`), and other requests get their turn in between.
 
 `attacks/by-hash-crowded.toml` ran once on each build, with four validators, 20 million accounts and 3,000 transfers a second. The nodes were not pinned to cores.
 

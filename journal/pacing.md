@@ -1,11 +1,19 @@
 # One block a second
 
-Code: `crates/consensus/src/pacing/schedule.rs`, `proposing/proposer.rs`, and the timeouts in `params.rs`.
+- **Decision.** Each validator keeps its own schedule of one block a second, from when it first saw each height. After a
+  late block, the next leaders propose early to make up the time. No clock is compared with another.
+- **Main figure.** With a third of the validators absent, 100 blocks took 100.2 s. Simply waiting one second after each
+  block took 111.1 s.
+- **Status.** The schedule is current. The rule for shrinking blocks was replaced by [one rule for a block's
+  size](block-size-rule.md).
+
+Code: `crates/consensus/src/pace.rs`, `proposer.rs`, and the timeouts in `config.rs`.
 
 ## The problem
 
-The engine has no block timer. The leader has to wait, and every delay that is not made up (the
-proposal's flight, a skipped leader, an epoch boundary) lowers the rate for good.
+The consensus engine has no block timer, so the leader has to wait before it proposes. Every delay that is not made up
+lowers the block rate permanently. Such delays are the proposal's travel time, a skipped leader, and the end of an
+epoch.
 
 ## Options
 
@@ -15,11 +23,11 @@ proposal's flight, a skipped leader, an epoch boundary) lowers the rate for good
 3. **A schedule of each validator's own**, from when it first saw each height. A late block leaves the
    schedule in place, and the next leaders propose early. No clock is compared with another.
 
-We use 3. Blocks stay at least 0.7 s apart while time is made up, so a joiner keeps step. At most 8 s
-are made up; more is an outage.
+We use option 3. While time is being made up, blocks stay at least 0.7 s apart, so that a joiner can keep up. At most
+8 s are made up, and a longer delay counts as an outage.
 
-`pace_with_a_third_absent` in `tests/cluster/figures.rs`: 11 of 16 validators up, so no slack, epochs of
-10 blocks, empty blocks, 150 ms round trip, a busy shared machine, one run each:
+The test is `pace_with_a_third_absent` in `tests/cluster/figures.rs`. It has 11 of 16 validators up, so every vote is
+needed. Epochs have 10 empty blocks, and the round trip is 150 ms. Each row is one run on a busy shared machine.
 
 | | 100 blocks took | Gap at a boundary, median and most | Other gaps, most |
 |---|---|---|---|
@@ -28,9 +36,9 @@ are made up; more is an outage.
 
 ## Building ahead
 
-A view begins about 0.3 s after the proposal before it, so the leader has idle time. It builds, encodes
-and syncs its block in that time, starting twice its last build time before the block is due (0.45 s
-the first time). Starting any earlier would only make the block's transfers older. [A later entry](early-hints.md#the-cut) has the present rule.
+A view begins about 0.3 s after the previous proposal, so the leader has idle time in which it builds, encodes and syncs
+its block. It started twice its last build time before the block was due, or 0.45 s before on its first turn. Starting
+any earlier would only make the block's transfers older. [A later entry](early-hints.md#the-cut) has the present rule.
 
 ## Timeouts
 
@@ -42,24 +50,25 @@ the first time). Starting any earlier would only make the block's transfers olde
 
 ## Overload
 
-The *room* of this section has been replaced by [one rule for a block's size](block-size-rule.md).
+The size limit of this section, which we called the *room*, has been replaced by [one rule for a block's
+size](block-size-rule.md).
 
-The engine's timeouts are fixed, and we first took that for a minor limit. On a starved machine it halted
-the chain: one slow view leaves a backlog, every later leader fills its block from that, no full block
-fits in a view, and the backlog grows. One run made fewer than 26 blocks in two minutes.
+The engine's timeouts are fixed, and we first took that for a minor limitation. On a starved machine it halted the
+chain. One slow view leaves a backlog, and every later leader fills its block from that. No full block fits in a view,
+so the backlog grows. One run made fewer than 26 blocks in two minutes.
 
-So blocks shrink. The first fix (commit `feb77df`) halved a block for each view that had failed since
-its parent. That restored liveness. But skipped absent leaders count as failures too, and after each
-success the next leader tries a full block again. Now each validator keeps a *room*, from time alone. It is halved
-when no new height comes for 2.5 s, and again for each further 2.5 s while that lasts. It grows by half with
-each timely block, and once a stall is over it is at least 5,000.
+So blocks have to shrink. The first fix (commit `feb77df`) halved a block for each view that had failed since its
+parent, and that restored liveness. But skipping an absent leader counts as a failed view too, and after each success
+the next leader tried a full block again. In the second fix, each validator kept a room that depended on time alone. It
+was halved when no new height came for 2.5 s, and again for each further 2.5 s. It grew by half with each timely block,
+and was at least 5,000 transfers once a stall was over.
 
-Our first room grew by only a quarter and could stay as low as 250. At a load of 390, where views failed
-whatever their size, it sank to that floor, and three runs finalized only 270 to 440 transfers a second. Leaders
-that stall on purpose could have done the same. The table below is of that first version.
+The first version of the room grew by only a quarter, and could stay as low as 250. At a load average of 390, views
+failed whatever their size. The room sank to that minimum, and three runs finalized only 270 to 440 transfers a second.
+Leaders that stall on purpose could have caused the same. The table below is of that first version.
 
-We tried to compare them, with 7 real nodes on one core and 6,000 transfers a second offered. The core was shared
-with other work, at a load between 90 and 220, and there was one run each, so **these do not rank them**:
+We tried to compare the designs with 7 real nodes on one core, and 6,000 transfers a second offered. The core was shared
+with other work, at a load average between 90 and 220, and each design ran once. So **these figures do not rank them**:
 
 | | Blocks a second | Transfers a second |
 |---|---|---|
@@ -67,31 +76,32 @@ with other work, at a load between 90 and 220, and there was one run each, so **
 | By failed views | 0.28 | 3,190 |
 | By room | 0.55 | 2,560 |
 
-What is shown is liveness: in `a_chain_too_slow_for_full_blocks_goes_on_with_smaller_ones` a full block
-takes twice the timeout. The room aims at views that succeed, not at a block a second.
+What we did show is liveness. In `a_chain_too_slow_for_full_blocks_goes_on_with_smaller_ones`, a full block takes twice
+the timeout. The room aimed at views that succeed, and not at a block a second.
 
-The room was not enough after a power cut of everyone, with cold disks and a backlog: it shrank only once a proposal had
-been seen, and no leader ever finished one. Now it shrinks from the start. A proposer also keeps to what it has lately
-been able to execute, and starts low ([block-size.md](block-size.md)).
+The room was not enough after all validators lost power, with cold disks and a backlog. It shrank only once a proposal
+had been seen, and no leader ever finished one. So we made it shrink from the start. A leader also [kept to what it had
+lately been able to execute](block-size.md), and started low.
 
 ## A clock that is set back
 
-Our schedule compares no clocks, so we thought that skew was dealt with. But the engine's timeouts run on
-the wall clock. In `scenarios/faults/skew.toml` two of seven nodes had theirs corrected by two hours, never
-timed out again, and the chain halted. A monotonic clock under the engine would leave the mesh, whose rate
-limits and dialing have the same flaw and whose handshake needs the real time. So consensus watches for a step
-back and starts over, through the fence like any restart (`clock.rs`).
+Our schedule compares no clocks, so we thought that wrong clocks were dealt with. But the engine's timeouts run on the
+wall clock. In `scenarios/faults/skew.toml`, two of seven nodes had their clocks set back by two hours. They never timed
+out again, and the chain halted. Giving the engine a monotonic clock would not fix the validators' network, whose rate
+limits and dialing have the same flaw, and whose handshake needs the real time. So consensus watches for a step
+backwards and then restarts, with [the same precautions](double-signing.md) as at any start (`clock.rs`).
 
 ## Skipping must be unanimous
 
-Validators skip a leader that they have not heard from. We assumed that they would agree on who that
-is. A trace of a restart showed a view where four of nine skipped the leader and five voted for it, so that
-neither side had a quorum until the 3 s timeout. Three changes followed:
+Validators skip a leader that they have not heard from lately. We assumed that they would agree on who that is. But a
+trace of a restart showed a view in which four of nine skipped the leader and five voted for it. Neither side had a
+quorum until the timeout of 3 s. We made three changes:
 
-- The silence limit was 3.1 s, and a view that times out silences everyone for 3 s. It is now 4.5 s.
-- Certificates go to a few random peers, and count as a sign of life with those only. A validator
-  now relays them only while it is also voting, which everyone hears or, in a [large set](collectors.md), is told.
-- A leader that is still waiting to propose, and sees that too few are left for a quorum, passes its
-  turn. Everyone follows a leader's `nullify` at once.
+- A leader was skipped after 3.1 s of silence, but a view that times out silences everyone for 3 s. The limit is now
+  4.5 s.
+- Certificates go to a few random peers, and so count as a sign of life only with those. A validator now passes them on
+  only while it is also voting, which everyone hears or, in a [large set](collectors.md), is told.
+- A leader that is still waiting to propose gives up its turn if it sees that too few validators are left for a quorum.
+  Everyone follows a leader's own timeout vote (`nullify`) at once.
 
-A split remains possible when the leader proposes at once, before the others' `nullify`s reach it.
+A split is still possible if the leader proposes at once, before the others' `nullify`s reach it.

@@ -1,18 +1,21 @@
 # A payment that reports success is paid, once
 
-**Decision.** Each prepared payment gets a randomized signature, and a client gives a receipt only if a final block holds those
-very bytes. `kestrel send` also locks the key file, and records its payment before sending it. Before, five equal `send`s with one
-key file all exited with 0 and two were paid; now five are. Four at once with copies of a key gave four successes for one payment.
+- **Decision.** Each payment gets a randomized signature, and a client gives a receipt only if a final block holds those
+  very bytes. `kestrel send` also locks the key file, and records its payment before sending it.
+- **Main figure.** Five equal `send`s with one key file used to exit with 0, and only two were paid. Now all five are
+  paid. Four at once, with copies of one key, had given four successes for one payment.
+- **Status.** Current. A command that is run again [must now name its payment](attacking-the-mends.md).
 
 ## How the defect came about
 
-A client took the sender's nonce from the last final block. Two payments made before the next block got the same nonce. If they
-differed, one lost and was told so. If they had the same receiver and amount they were the same 144 bytes, because Ed25519 is
-deterministic. The node rightly took the second for a harmless repeat, both clients saw "their" id become final, and both reported
-success. So the property that makes a retry safe also made a second payment look like a retry.
+A client took the sender's nonce from the last final block. So two payments that were made before the next block got the
+same nonce. If they differed, one lost, and its client was told so. If they had the same receiver and amount, they were
+the same 144 bytes, because Ed25519 is deterministic. The node rightly took the second for a harmless repeat. Both
+clients saw "their" id become final, and both reported success. So the property that makes a retry safe also made a
+second payment look like a retry.
 
-The tests missed it because the one test of rival transfers gave them different amounts, precisely so as to tell them apart. The load
-generator numbers its own transfers, and no test counted successes against a balance.
+The tests missed it because the only test of rival transfers gave them different amounts, in order to tell them apart.
+The load generator numbers its own transfers, and no test compared the count of successes with a balance.
 
 ## Options
 
@@ -33,16 +36,19 @@ module. `@noble/curves` has no such option, so the TypeScript client assembles i
 lines, which the tests check against real nodes. Nobody without the key can make a second valid signature from a first, so a
 relay cannot turn a paid payment into a reported conflict.
 
-A prepared payment carries a height at which its nonce was proven unused. A client that loads it later reads the blocks from
-there, and so needs no node to remember the id.
+A prepared payment carries a height at which its nonce was proven unused. A client that loads it later reads the blocks
+from that height on, and so does not need any node to remember the id.
 
 ## What `send` does with its record
 
-The record is synced before the first request. The next command settles it first, and then goes on only if the outcome is the one
-that was reported. If the earlier command died and its payment turns out paid, the new one fails and says so, since whoever runs a
-command again after a crash usually means the same payment. The record also keeps the height of the last settlement. The first
-plan was to delete the file instead, but then a node one block behind would name a used nonce, and `--no-wait` would report a transfer
-that could never apply. The record cannot tell whose payment it holds, so [a later change](attacking-the-mends.md) has the caller name it.
+The record is synced before the first request. The next `send` first finds out what became of the recorded payment, and
+goes on only if that outcome is the one that was reported. If the earlier command died and its payment turns out to be
+paid, the new command fails and says so. Whoever runs a command again after a crash usually means the same payment.
+
+The record also keeps the height at which the last payment was settled. Our first plan was to delete the file instead.
+But a node that is one block behind would then name a used nonce, and `--no-wait` would report a transfer that could
+never apply. The record cannot tell which command's payment it holds, so [a later change](attacking-the-mends.md) has
+the caller name it.
 
 ## The price, and what remains
 

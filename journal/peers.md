@@ -1,11 +1,15 @@
 # Beside QMDB and nomt
 
-**We keep our own store for what a joiner needs, and not because it commits fastest: QMDB does.** At 160 million accounts in 6 GiB of memory, a block
-takes 71 to 112 ms from its keys to its root with Kestrel, 98 to 120 ms with nomt, and **20 to 22 ms with QMDB**. QMDB makes no witness and needed nearly
-six minutes to reopen, against our 2 s. We take the least memory and disk, and copy 20 million moving accounts in 34 s against its 50 to 56.
+- **Decision.** We keep our own store, because it can serve and hold a partial state. It is not the fastest at
+  committing blocks. QMDB is, but it makes no *witness*, the proof from which a node without the state executes a block.
+- **Main figure.** At 160 million accounts in 6 GiB of memory, a block takes 71 to 112 ms from its keys to its root with
+  Kestrel, 98 to 120 ms with nomt, and **20 to 22 ms with QMDB**. We use the least memory and disk, and reopen in 2 s
+  against QMDB's nearly six minutes. We copy 20 million changing accounts in 34 s, against its 50 to 56 s.
+- **Status.** Current, as measured at `143ea53`. The last section is an older comparison with our earlier store.
 
-All is from [`benches/peers`](../benches/peers) at `143ea53`, with nomt 1.0.5 and commonware's QMDB 2026.10.0. Values have 6 bytes. A block picks 6,000 keys,
-90% of them among 5% of the accounts. The hash is SHA-256, the window is 60 versions, and every store syncs after every block.
+QMDB and nomt are two other Merkle stores for blockchains. All figures are from [`benches/peers`](../benches/peers),
+with nomt 1.0.5 and commonware's QMDB 2026.10.0. Values have 6 bytes. A block changes 6,000 keys, 90% of them among 5%
+of the accounts. The hash is SHA-256, 60 versions are kept, and every store syncs after every block.
 
 The machines were virtual, each with 4 cores of an AMD EPYC, 16 GB of memory and 25.7 GB of free disk, and nothing else of ours on it. **They differ**: one core
 hashed between 1,030 and 1,590 MiB a second, and the same run of Kestrel took 1.6 times as long on one as on another. A range is the lowest and the highest of
@@ -40,9 +44,12 @@ of the memory, from before the load until after the reopening.
 | Verifying it and computing the root, ms of CPU | **15 to 25** | 29 to 36 | | |
 | Bulk load, million keys a second | **4.9 to 7.6** | 0.54 to 0.58 | 1.5 to 1.6 | 1.6 to 2.1 |
 
-Kestrel was merging throughout: it was aged until merges had rewritten as many bytes as the state has, and had reached 1.19 times that at the end.
-QMDB sets the size. It takes 105 bytes of disk a key when new, and its reopening took 5.7 of the cap's 6.4 GB. We chose 160 million for a disk of 22 GB; with the 25.7 GB
-that the machines turned out to have, and a smaller cache, it might have fitted about 200 million. That was not tried.
+Kestrel was merging its files throughout. Before measuring, we ran blocks until its merges had rewritten as many bytes
+as the state has, and by the end they had rewritten 1.19 times that.
+
+QMDB decided the size of the test. It takes 105 bytes of disk for each key when new, and its reopening took 5.7 GB of
+the 6.4 GB allowed. We chose 160 million accounts for a disk of 22 GB. The machines turned out to have 25.7 GB, so with
+a smaller cache about 200 million might have fitted. We did not try that.
 
 The same at 100 million accounts, on three machines each. QMDB's cache was 2,304 MiB, since its index is smaller.
 
@@ -56,11 +63,13 @@ The same at 100 million accounts, on three machines each. QMDB's cache was 2,304
 | Reopening, s | **1.5 to 1.8** | 2.2 to 2.7 | 113 to 166 |
 | Witness, MB | 2.842 | 3.187, or **2.832** packed | none |
 
-Kestrel was slower here than on three of its four machines at 160 million, though it read less. We put that down to the machines, so trust no difference of under 1.6 times between columns.
+Kestrel was slower here than on three of its four machines at 160 million accounts, although it read less. We blame the
+differences between the machines, so trust no difference of under 1.6 times between columns.
 
 ## 20 million accounts, on one core
 
-The three took turns on each of three machines, with no cap, so here the columns do share their machines.
+The three stores took turns on each of three machines, with no limit on memory. So here the columns do come from the
+same machines.
 
     kestrel-peers --parts commit --retain 60 --seed 11 --aging 100 --blocks 100 --turns 1 --cores 3
 
@@ -119,9 +128,12 @@ The new store did not make the copy faster. It was 8.6 to 8.9 s and 33.7 to 34.6
 
 ## How the rivals were tuned
 
-**nomt** has a commit worker for each core and up to three for I/O. Its three upper levels of pages are pinned and read at the start, and its cache of values has most of the remaining memory. Its hash table
-is two thirds full. It reads one value at a time, so we read on 32 threads, and let it fetch pages meanwhile. The first run gave it none of this, which is probably
-why its CPU a block on one core fell from 576 ms to about 300. We chose the settings beforehand, and checked them at 20 million accounts on three machines, with four cores, 256 MiB of cache and 20 blocks:
+**nomt** has a commit worker for each core, and up to three workers for I/O. Its three upper levels of pages are read at
+the start and stay in memory, and its cache of values has most of the remaining memory. Its hash table is two thirds
+full. It reads one value at a time, so we read on 32 threads, and let it fetch pages meanwhile. Our first comparison
+gave it none of this, which is probably why its CPU time for a block on one core fell from 576 ms to about 300 ms. We
+chose the settings beforehand. We then checked them at 20 million accounts on three machines, with four cores, 256 MiB
+of cache and 20 blocks:
 
 | | Keys to root, p50, ms | CPU a block, ms |
 |---|---|---|
@@ -131,18 +143,23 @@ why its CPU a block on one core fell from 576 ms to about 300. We chose the sett
 | 128 reading threads | 101 to 114 | 586 to 706 |
 | BLAKE3, its default hash, on the machine that gave 97 and 526 | 78 | 479 |
 
-**QMDB** commits through staged batches, which read each key once, and syncs only its log. Above 30 million keys it has the index that its documents give for large states, with 16.8 million
-partitions, and we keep only 40 bits of each key in it to save memory. It prunes every 100 blocks. It runs on its own runtime for io_uring. In two trials each, at 2 million keys with 4 MiB of cache on a machine
-whose load was 26 or more, that took 17 to 24 ms of CPU a block against 21 to 27 on tokio, and reopened in 11 to 12 s against 19, while the times to the root overlapped.
+**QMDB** commits through staged batches, which read each key once, and syncs only its log. Above 30 million keys it has
+the index that its documents recommend for large states, with 16.8 million partitions. To save memory, we keep only 40
+bits of each key in that index. It prunes every 100 blocks.
 
-We first meant to leave most of the cap to the page cache for QMDB. That would have been unfair: it asks the kernel not to cache what it reads, so only its own cache helps it.
-Its reopening is slow because it rebuilds its index from the log, and reads the log again for each key that has changed: 36 GB in all. Its optional cache for that was off, since the cap had no room for it.
-In the small trial, a cache of 200,000 entries brought 11 s down to 9.
+It runs on its own runtime for io_uring. We compared that with tokio in two trials each, at 2 million keys with 4 MiB of
+cache, on a machine whose load average was 26 or more. It took 17 to 24 ms of CPU a block against 21 to 27 ms on tokio,
+and reopened in 11 to 12 s against 19 s. The times to the root overlapped.
+
+We first meant to leave most of the memory to the page cache for QMDB. That would have been unfair, because it asks the
+kernel not to cache what it reads, so only its own cache helps it. Its reopening is slow because it rebuilds its index
+from the log, and reads the log again for each key that has changed, which is 36 GB in all. Its optional cache for that
+was off, since there was no memory left for it. In the small trial, a cache of 200,000 entries brought 11 s down to 9 s.
 
 ## The first run, with the earlier store
 
-**Question.** Being usable early costs something: a trie that moves is harder to copy than a log that only grows. Is a full copy
-therefore slower than with commonware's QMDB, whose sync was made for this job? We expected to be behind on an open link. We are
+A trie that changes is harder to copy than a log that only grows. So we asked whether a full copy is slower with Kestrel
+than with commonware's QMDB, whose sync was made for this job. We expected to be slower on an unlimited link. We are
 not, but we are behind on [several other counts](#where-we-are-not-ahead).
 
 All is from one run of [`benches/peers`](../benches/peers) at `e712067`:
@@ -173,18 +190,22 @@ round. The servers' files were newly written, so these are not cold disks. Our s
 Our first root includes the wait for the next block, and our joiner executes every block while it copies. QMDB's follows the moving
 target, and replays the blocks that it missed afterwards, which is not in its time to be whole.
 
-**Checked.** Each copy computed the server's root for every block that it applied, and gave the right value for about 675,000 keys: one in a
-hundred, and all that the last 100 blocks changed. Those values come from the workload and not from a store. Ours then hashed every page again from
-disk; QMDB builds its root from its stored log as the last step of its sync.
+**How the copies were checked.** Each copy computed the server's root for every block that it applied. It also gave the
+right value for about 675,000 keys: one key in a hundred, and all that the last 100 blocks had changed. The expected
+values come from the workload, and not from a store. Our copy then hashed every page again from disk. QMDB builds its
+root from its stored log as the last step of its sync.
 
-**Why.** The link alone needs 31 s for our bytes and 33 s for QMDB's. Our joiner verifies and stores each subtree once, as it arrives. QMDB's
-verifies each batch, and after the last builds its tree and its index from the log, with the link idle. That is about 17 s, and by its source it holds the whole tree in memory.
+**Why we are faster.** The link alone needs 31 s for our bytes, and 33 s for QMDB's. Our joiner verifies and stores each
+subtree once, as it arrives. QMDB's joiner verifies each batch, and after the last one it builds its tree and its index
+from the log, while the link is idle. That takes about 17 s. According to its source, it holds the whole tree in memory.
 
 #### Giving QMDB its best
 
-It is `any`, unordered, with fixed values: the least to copy and rebuild, though this variant cannot prove that a value is current or that a key is absent.
-Its log is young, and its first keys were written in order, which should suit a sorted index. Blobs, buffers and the cache of 1 GiB are those of its own benchmark
-of large databases. For the rest we tried these, at 8 million keys after 70 blocks, two copies each on a very busy machine:
+We used its variant `any`, unordered, with values of fixed size, which has the least to copy and rebuild. That variant
+cannot prove that a value is current, or that a key is absent. Its log is young, and its first keys were written in
+order, which should suit a sorted index. Its files, buffers and cache of 1 GiB have the sizes of its own benchmark of
+large databases. For the other settings we tried the following, at 8 million keys after 70 blocks, with two copies each
+on a very busy machine:
 
 | Index; page cache; cache for rebuilding | The joiner's CPU, s |
 |---|---|
@@ -217,14 +238,17 @@ An earlier trial, on older code, gave 109 and 511 ms of CPU, so trust the ratio 
 
 ### Where we are not ahead
 
-- **Serving a slow joiner costs us nearly half as much CPU again**, though it is over sooner: 11.5 s against 7.8 at the median. That is 330 ms against 160 for each second of
-  the copy, and on loopback 560 against 220. We cut a witness for every block and rewrite pages, while QMDB appends.
-- **On a capped link the lead is only QMDB's rebuild.** We fetch just 7% fewer bytes. A sync that rebuilt while it fetched should be nearly level.
+- **Serving a slow joiner costs us nearly half again as much CPU time**, though it is over sooner: 11.5 s against 7.8 s
+  at the median. For each second of the copy that is 330 ms against 160 ms, and on loopback 560 ms against 220 ms. We
+  build a witness for every block and rewrite pages, while QMDB only appends.
+- **On a limited link, our lead comes only from QMDB's rebuild.** We fetch just 7% fewer bytes. A sync that rebuilt
+  while it fetched should be nearly level with ours.
 - **Our witness is no smaller than nomt's** would be with a good encoding. It is 0.3% larger.
-- Our joiner sends up to five times as much, which is still under 2 MB.
-- Both rivals are made for many cores, and had one. nomt was not tried on more. With four for joiner and server, in two trials on a busy machine, QMDB took 25 and 39 s on
-  loopback and 51 s on the link, and ours 4.4 to 4.9 s and 34 to 35 s. We did not tune it for that, so do not lean on it.
-- We did not compare commits with QMDB. The servers' CPU suggests that it would win.
+- Our joiner sends up to five times as many bytes, which is still under 2 MB.
+- Both rivals are made for many cores, and had one. We did not try nomt on more. With four cores for the joiner and the
+  server, in two trials on a busy machine, QMDB took 25 and 39 s on loopback and 51 s on the link. Ours took 4.4 to
+  4.9 s, and 34 to 35 s. We did not tune QMDB for that, so do not rely on those figures.
+- We did not compare commits with QMDB in this run. The servers' CPU time suggested that it would win.
 
-One thing here flatters QMDB. It copies its log from the oldest live entry, and that grows with age: at 2 million keys, after 1,200 blocks, it fetched 76 bytes a key
-and not 41. We fetch only the leaves.
+One thing here favours QMDB. It copies its log from the oldest live entry, and that grows with age. At 2 million keys,
+after 1,200 blocks, it fetched 76 bytes a key and not 41. We fetch only the leaves.

@@ -1,27 +1,34 @@
 # Planted bugs
 
-**Decision.** Every promise has at least one planted bug, and `cargo xtask mutants` fails unless the one check that the bug names catches it.
-**Figure.** In the first full run of 74 bugs, four were not caught, although each named a test that passes and looks right. One of those tests had stopped testing anything.
-The bugs are in [`mutants/`](../mutants), and the latest results in [promises.md](../docs/promises.md#does-the-checker-catch-anything).
+- **Decision.** For every promise we keep at least one *planted bug*, a small edit that breaks it. Each bug names one
+  check, and `cargo xtask mutants` fails unless that check catches it.
+- **Main figure.** In the first full run of 74 bugs, four were not caught, although each named a test that passes and
+  looks right. One of those tests had stopped testing anything.
+- **Status.** Current. The bugs are in [`mutants/`](../mutants), and the latest results are in
+  [promises.md](../docs/promises.md#does-the-checker-catch-anything).
 
 ## The problem
 
-An audit of `db2b322` planted nine bugs by hand, and four passed every test. One of them made a joiner sign roots that it had never computed. A test that cannot fail looks the same as one that holds,
-and patches that are applied by hand go out of date within days.
+An audit of `db2b322` planted nine bugs by hand, and four of them passed every test. One made a joiner sign roots that
+it had never computed. A test that cannot fail looks the same as one that works. And patches that are applied by hand go
+out of date within days.
 
 ## Options
 
-| Option | |
+| Option | Assessment |
 |---|---|
 | Run the whole suite for each bug | About 20 minutes for each. Any flaky test would also count as a catch. Not tried |
 | Mechanical mutants alone | They change one operator, and cannot write "vote before the sync" or "answer without a poll". Kept for the code that safety rests on |
 | **A text edit, and the one check that must fail** | Chosen. A scenario counts only if the checker finds that very promise broken. The 74 took an hour on a busy machine, mostly to compile |
 
-`cargo xtask test` plants nothing, but sees that each edit still applies and that each named test still exists. The second was added after a renamed test had left a bug with no check. Within the next hour it found another such rename.
+`cargo xtask test` plants no bugs. It only checks that each edit still applies, and that each named test still exists.
+We added the second check after a renamed test had left a bug with no test. Within the next hour it found another such
+rename.
 
 ## What the first full run found
 
-It was of `52f6a3d`. Of 74 bugs 69 were caught, and one run was spoilt because its scenario was replaced under it.
+That run was at `52f6a3d`. Of 74 bugs, 69 were caught. The run of one more was spoilt, because its scenario was replaced
+while it ran. These are the other four:
 
 | Bug | Why it was not caught | Now |
 |---|---|---|
@@ -30,11 +37,13 @@ It was of `52f6a3d`. Of 74 bugs 69 were caught, and one run was spoilt because i
 | `once-overwrites`: `--once` replaces a file that holds a payment | Two commands must both find no file, a moment that the test of whole processes never hit | A test makes the file twice |
 | `serving-is-free`: a request is charged only its deposit | The test looped for ever, which counts as an error | The loop has a bound |
 
-Of the bugs that were added next, `mended-without-hash` survived the simulation, because the store compares the hash a second time. The first comparison now has a test of its own.
-`swallowed-transfer` survived its first test too, and is now caught by one that offers a payment to nodes of every rank.
-All 110 bugs were then caught at `54b5459`, in a run that was shared among 17 machines with `--share`.
+Of the bugs that we added next, `mended-without-hash` survived the simulation, because the store compares the hash a
+second time. The first comparison now has a test of its own. `swallowed-transfer` survived its first test too, and is
+now caught by one that offers a payment to nodes of every rank. All 110 bugs were then caught at `54b5459`, in a run
+that was shared among 17 machines with `--share`.
 
-The first row is the lesson. A change that made the product safer silently disarmed an attacker in a test, and the test stayed green. Only running the planted bugs shows that, so they must be run again after each large change.
+The first row has the main lesson. A change that made the product safer also disabled the attacker in a test, and the
+test went on passing. Only running the planted bugs shows that, so they must be run again after each large change.
 
 ## Mechanical mutants
 
