@@ -1,40 +1,56 @@
 # A quorum in every poll
 
-**Decision.** A node is current only on the signed word of a quorum of validators, also when it merely renews its lease. Before, f + 1 renewed it.
-**Figure.** One liar of four kept a validator answering from an old chain 934 times in a minute. Now it never does, nor do two liars of seven.
-**Price.** While the chain is halted for lack of a quorum, nodes answer only with `?stale=true`. Code: `crates/safety/src/tally.rs`.
+- **Decision.** A node may answer queries only after a quorum of validators has confirmed that no newer block is final.
+  That now also holds when it merely renews this confirmation, for which f + 1 validators (just over a third) used to be
+  enough. The price is that a chain without a quorum answers only queries with `?stale=true`.
+- **Main figure.** One liar among four validators made another answer from an old chain 934 times in a minute. Now that
+  never happens, even with two liars of seven.
+- **Status.** Current.
+
+Code: `crates/safety/src/tally.rs`.
 
 ## The defect
 
-A *poll* asks validators to sign, on a fresh nonce, that they know of nothing final above some height. It gives a *lease* of 3.5 s, during which the node answers queries.
-The argument for f + 1 signatures was that one of them is honest. But a node counted its own, so the honest one could be the victim itself. An audit of `db2b322` cut one validator of four
-off with a liar, which went on voting with the other two. The victim answered as current from up to 60 blocks ago.
+A *poll* asks validators to sign a fresh nonce, with a statement that they know of nothing final above some height. We
+call that statement a validator's *word*. A poll gives a *lease* of 3.5 s, during which the node is *current* and
+answers queries.
 
-The checker and the model both counted the victim among those who may excuse an old answer, so both passed it. The model also never renewed a lease unless a node had just fetched a block.
+Our argument for f + 1 signatures was that one of them is honest. But a node counted its own, so the honest one could be
+the victim itself. An audit of `db2b322` cut off one validator of four together with a liar, which went on voting with
+the other two. The victim answered as current from up to 60 blocks ago.
 
+The checker and the model check both counted the victim among the validators that can excuse an old answer, so both
+passed it. The model also never renewed a lease unless a node had just fetched a block.
 ## Options
 
-| Rule for a renewal | One liar of four | Two liars and two honest of seven, cut off together | |
+| Signatures for a renewal | One liar of four | Two liars and two honest of seven, cut off together | Evidence |
 |---|---|---|---|
 | f + 1, the node's own word included (`db2b322`) | Fooled | Fooled | Both ran |
 | f + 1 others | Holds | Fooled, since the two victims vouch for each other | Reasoned |
 | f + 1 that are current themselves | Fooled | Fooled: leases would renew each other for ever | Reasoned |
 | **A quorum** | **Holds** | **Holds** | Both ran |
 
-Any number below a quorum leaves a group that can be cut off while the rest, with the liars' votes, go on. A quorum also removed code: the kinds of poll, the flag by which a caller asked for a quorum,
-and the choice of which members to ask first.
+With any number below a quorum, a group of that size can be cut off while the rest go on with the liars' votes. Always
+requiring a quorum also removed code: the different kinds of poll, the flag by which a caller asked for a quorum, and
+the choice of which members to ask first.
 
 ## The price
 
-[An earlier entry](attacking-freshness.md) turned this rule down for two reasons. Both are real, and neither is worth a broken promise.
+[An earlier entry](attacking-freshness.md) rejected this rule for the first two reasons below. Both are real, and
+neither is worth a broken promise.
 
-- **Twice the signatures.** They are now checked as one batch, by the library that checks transfers. With 100 validators and 150 followers a node spends 6.0 ms of CPU a second on polls and empty blocks.
-  An [earlier run](current-without-a-clock.md#measured) of the same measurement gave 5.0. The new figure includes [the new schedule](polls-without-seats.md).
-- **A halted chain answers nothing**, 3.5 s after it lost its quorum. A node cannot tell that from being cut off. A chain that has a quorum up and makes no blocks still answers.
-- **With f validators down, every live one must answer.** Blocks need the same. A poll does not wait for a lost word, because a new one begins every 500 ms while the lease is short. In `polls-hung`, with exactly a quorum
-  alive, one of them was killed, wiped and started again, and no query was refused. A blank validator's word counts towards the quorum as soon as its port is open.
-  A validator that stays away for over about 2 s does end every lease, until it is back.
-- **Slow ones.** In the simulation, with every round trip ten times as long (up to 1.5 s), no query was refused. That case had no validator down.
+- **Twice as many signatures.** They are now checked as one batch, by the library that checks transfers. With 100
+  validators and 150 followers, a node spends 6.0 ms of CPU a second on polls and empty blocks. An [earlier
+  run](current-without-a-clock.md#measured) of the same measurement gave 5.0 ms. The new figure includes [the new
+  schedule](polls-without-seats.md).
+- **A halted chain answers nothing**, from 3.5 s after it has lost its quorum. A node cannot tell that from being cut
+  off. A chain that has a quorum up but makes no blocks still answers.
+- **With f validators down, every live one must answer.** Blocks need the same. A poll does not wait for a lost reply,
+  because a new poll begins every 500 ms while the lease is short. In `polls-hung`, exactly a quorum was alive. One of
+  them was killed, wiped and started again, and no query was refused. A wiped validator's word counts towards the quorum
+  as soon as its port is open. A validator that stays away for over about 2 s does end every lease, until it is back.
+- **Slow validators could delay a poll.** In the simulation, with every round trip ten times as long (up to 1.5 s), no
+  query was refused. That case had no validator down.
 
 ## Checked
 

@@ -1,14 +1,22 @@
 # Coming back with an old state
 
-**Decision.** Nothing that a returning node does for its old state may keep it from duty. The blocks that a crash lost are executed while the store opens, a gap is replayed only if one core could do that in 1.5 s, and the state is mended from whichever peers hold the changes.
-The only complete node of a network, away for 30 blocks, fetched 7 to 22 MB and was complete after 16 to 37 s. It now fetches 0.4 MB and is complete after 6 s.
+- **Decision.** Nothing that a returning node does for its old state may delay its votes. Blocks whose state a crash
+  lost are executed while the store opens. Missed blocks are replayed only if one core could do that in 1.5 s. The state
+  is repaired from whichever peers hold the changes, even incomplete ones.
+- **Main figure.** The only complete node of a network, away for 30 blocks, used to fetch 7 to 22 MB, and was complete
+  after 16 to 37 s. It now fetches 0.4 MB, and is complete after 6 s.
+- **Status.** Current. It builds on [mending](mending.md), and replaces the limits in [when to
+  jump](executing-and-catching-up.md).
 
-This builds on [mending](mending.md) and on [when to jump](executing-and-catching-up.md).
+A node *jumps* when it takes a newer root without executing the blocks in between. It then *mends* its old state from
+peers. Meanwhile it votes on *witnesses*, the paths that it fetches for each block.
 
 ## Blocks that a crash lost
 
-A crash leaves the state a block or two behind the archive. A complete node must execute those blocks, since after a power cut of every node nobody else may hold what they changed.
-It did that before it went on duty. Its peers' witnesses served for two minutes, until they had pruned those roots. After that it had to wait for its store to open, which takes 12 s for 150 million accounts on a busy machine. A blank node waits for nothing.
+A crash leaves the state a block or two behind the archive of blocks. A complete node must execute those blocks, because
+after all nodes have lost power, nobody else may hold what they changed. It used to do that before it voted. For two
+minutes it could use its peers' witnesses, until they had pruned those roots. After that it had to wait for its store to
+open, which takes 12 s for 150 million accounts on a busy machine. A node with an empty disk waits for nothing.
 
 | Option | Why not |
 |---|---|
@@ -17,20 +25,30 @@ It did that before it went on duty. Its peers' witnesses served for two minutes,
 | Jump in memory, and let the [write backlog](write-backlog.md) replay before it writes the jump | The backlog holds 16 blocks, and a store can take longer than that to open. The status would also need a new kind of incompleteness |
 | **Execute them as the last step of opening the store** | Chosen |
 
-The archive is then the state's redo log. At its start the node takes the root of the last block that it has as its head, and goes on from there with witnesses as on any store that is opening. Changes that are made meanwhile wait in memory, as before.
-The opening thread executes the lost blocks from the disk and stores them ahead of those changes, so no jump ever reaches the disk before them. A block that does not give its root still stops the node.
+The archive thus serves as the state's redo log. At its start, the node takes the root of its last block as its newest
+state. It goes on from there with witnesses, as it does whenever its store is opening, and changes made meanwhile wait
+in memory. The opening thread executes the lost blocks from the disk, and stores them ahead of those changes. So no jump
+ever reaches the disk before them. A block that does not give its stated root still stops the node.
 
-`blocks_that_a_crash_lost_do_not_keep_a_node_from_duty_after_peers_have_pruned_their_roots` kills a real node with three states unwritten, and starts it 28 blocks later on a disk whose reads are held up. It votes and answers before the disk is let go.
+The test `blocks_that_a_crash_lost_do_not_keep_a_node_from_duty_after_peers_have_pruned_their_roots` kills a real node
+while the states of three blocks are unwritten. It starts the node 28 blocks later, on a disk whose reads are blocked.
+The node votes and answers before the disk is released.
 
 ## Replay or jump
 
-A gap was replayed if it would take under 1.5 s at 23 µs a transfer. That had been measured on a node that was running. One that has just started is also opening its store, on the same core, and fetches every path.
-On 60 machines of one core with 20 million accounts, 20 validators that came back after 13 to 16 s replayed 15 to 25 blocks at 0.25 to 0.4 s each. They were on duty after 5 to 11 s, where blank ones took 2 to 3.
+A gap used to be replayed if that would take under 1.5 s at 23 µs a transfer. We had measured that figure on a running
+node. A node that has just started is also opening its store on the same core, and fetches every path. On 60 one-core
+machines with 20 million accounts, 20 validators came back after 13 to 16 s, and replayed 15 to 25 blocks at 0.25 to
+0.4 s each. They were on duty after 5 to 11 s, where nodes with empty disks took 2 to 3 s.
 
-The estimate is now 100 µs, so five blocks of 3,000 are replayed at most. It goes by the larger of the tip and the node's own last block, since a tip may be empty by chance. A complete node whose first try fails now jumps, as a partial one does. It used to try three times, for 2 s each.
+The estimate is now 100 µs a transfer, so at most five blocks of 3,000 are replayed. It uses the larger of the newest
+block and the node's own last block, since the newest may be empty by chance. A complete node whose first attempt at
+replaying fails now jumps, as an incomplete one does. It used to try three times, for 2 s each.
 
-One joiner still replayed 14 blocks after a crash, and was on duty after 9.7 s. Its archive had one block more than its state, so it took itself for a node that is running late, which may replay any 16.
-That now counts only once the head has moved. We first blamed the estimate, and fetched each gap to count its transfers (`aca1515`). The record showed that the estimate had not been consulted, so that was taken out again.
+One joiner still replayed 14 blocks after a crash, and was on duty after 9.7 s. Its archive had one block more than its
+state. So it took itself for a running node that is merely late, which may replay any 16 blocks. That rule now applies
+only once the node has applied a block. We first blamed the estimate, and fetched each gap to count its transfers
+(`aca1515`). The record then showed that the estimate had not been used at all, so we took that out again.
 
 | 60 machines of one core, 20 million accounts, 3,000 transfers a second. One run each | Away | On duty after |
 |---|---|---|
@@ -40,7 +58,9 @@ That now counts only once the head has moved. We first blamed the estimate, and 
 
 ## Mending with no complete peer
 
-In `only-complete-node-jumps` the three other validators hold a fifth of the state, and every account that the skipped blocks changed. The checker allows the returning node 2 to 2.5 MB. There were two causes, and the first hid the second.
+In the scenario `only-complete-node-jumps`, the three other validators hold a fifth of the state, and every account that
+the skipped blocks changed. The checker allows the returning node to fetch 2 to 2.5 MB, and it fetched far more. There
+were two causes, and the first hid the second.
 
 | One run each, unless two are given | Fetched | Complete after |
 |---|--:|--:|
@@ -48,7 +68,11 @@ In `only-complete-node-jumps` the three other validators hold a fifth of the sta
 | A server that holds part of a subtree compares and sends changes too | 0.7 MB, but 9.2 when the skipped blocks had 4,500 transfers | 5.1 s |
 | **The chunks are planned by the size of the old state** | **0.4 and 0.3 MB** | 6.0 and 6.2 s |
 
-- **A server answered a comparison only for a subtree that it held whole.** Otherwise it sent all that it had, most of which the asker had too. It now counts the parts of which it knows nothing as unchanged, which is right if it executed the skipped blocks.
-  The asker checks the hash as ever. If that is wrong it takes that peer's paths, so changes that are spread over several peers still add up.
-- **The fill learns the state's size from the paths of random keys, and no peer could give those.** So it planned for 65,000 accounts, and each chunk was a sixteenth of 5 million. A chunk with over 16,384 leaves in changed cells cannot be mended, and was fetched plainly.
-  `the_last_complete_node_completes_again_after_a_jump` had too small a state to show this. With 2 million leaves it receives 12.7 MB on the old code, and must stay under 1.1.
+- **A server compared hashes only for a subtree that it held whole.** Otherwise it sent all that it had, most of which
+  the returning node had too. It now reports the parts of which it knows nothing as unchanged, which is right if it
+  executed the skipped blocks. The returning node checks the resulting hash as always. If that is wrong, it still keeps
+  that peer's paths, so changes that are spread over several peers add up.
+- **The download learns the state's size from the paths of random keys, and no peer could give those.** So it planned
+  for 65,000 accounts, and each chunk was a sixteenth of the 5 million. A chunk with over 16,384 leaves in changed cells
+  cannot be mended, and was fetched whole. The test `the_last_complete_node_completes_again_after_a_jump` had too small
+  a state to show this. With 2 million leaves it receives 12.7 MB on the old code, and must now stay under 1.1 MB.

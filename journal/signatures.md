@@ -1,17 +1,26 @@
 # Checking transfers
 
-**Problem.** Every node checks every transfer's signature, 3,000 a second on one core that also runs consensus and the
-trie. All must reach the same verdict on every signature, however odd. And anyone can send forged ones for free.
+- **Decision.** Signatures of transfers are checked in batches, under the rules of ZIP 215. If a client's batch fails,
+  it is searched in groups of 24, and then one by one.
+- **Main figure.** A signature takes 3.2 to 5 µs in a batch of 3,000, against 15 to 17 µs alone. A batch of forgeries
+  costs at most 7 times as much as an honest one.
+- **Status.** Current.
+
+## The problem
+
+Every node checks every transfer's signature. That is 3,000 a second on one core that also runs consensus and the trie.
+All nodes must reach the same verdict on every signature, however unusual it is. And anyone can send forged ones for
+free.
 
 Times are the least of seven runs on one core of a shared, busy AMD EPYC with AVX-512 (load about 50 on 32 cores), from
 `cargo run --release -p kestrel-ledger --example costs`. Repeats differed by 10 to 30%.
 
 ## Batches, under ZIP 215
 
-Under most readings of RFC 8032 a batch and a single check can disagree on a crafted signature, and two validators with
-them. ZIP 215 fixes one rule for both. A prototype compared libraries, in µs a signature over 3,000 distinct keys:
-`commonware-cryptography-curve25519` 3.4 in a batch, `ed25519-dalek` 14.7 in a batch and 39.6 singly. We took the first.
-With our own copying it gives:
+Under most readings of RFC 8032, a batch and a single check can disagree on a crafted signature, and so can two
+validators. ZIP 215 defines one rule for both. A prototype compared two libraries over 3,000 distinct keys.
+`commonware-cryptography-curve25519` took 3.4 µs a signature in a batch. `ed25519-dalek` took 14.7 µs in a batch, and
+39.6 µs singly. We took the first. Including our own copying of the data, it gives:
 
 | | ms | µs each |
 |---|---|---|
@@ -38,17 +47,21 @@ transfers, the forged ones evenly spread; the better of two rounds:
 | One by one | 54 | 54 | 53 | 53 |
 | **Groups of 24, then one by one** | 25 | 35 | 69 | 69 |
 
-The first version cut into 16, on the guess that a single check costs ten times a place in a batch, as the prototype's
-figures across two libraries suggested. Within this library it is about four times, so every level of search costs a
-quarter of just checking them all. The textbook halving gives an attacker 35 times the honest cost.
+Our first version cut a failed batch into 16 parts. We had guessed that a single check costs ten times as much as one in
+a
+batch, as the prototype's
+figures from two different libraries suggested. Within this library it costs about four times as much. So each level of
+the search costs a quarter as much as simply checking every signature. The textbook method of halving lets an attacker
+cause 35 times the honest cost.
 
-Two rounds are best or level at the rates of forgery that a broken client causes, and cap an attacker at 7 times. One by
-one would cap it at 5 and is three lines shorter; it was a close call.
+Groups of 24 are best, or level with the best, at the rates of forgery that a broken client causes. They limit an
+attacker to 7 times the honest cost. Checking one by one would limit it to 5 times, and is three lines shorter, so this
+was a close decision.
 
 ## Execution
 
-One sort of the block's keys gives the trie its order and each transfer the places of its two accounts, so applying
-transfers touches no map. Among 2 million accounts, all keys distinct:
+One sort of the block's keys gives the trie its order, and gives each transfer the positions of its two accounts.
+Applying transfers then needs no map. These times are among 2 million accounts, with all keys distinct:
 
 | ms | 3,000 transfers | 20,000 |
 |---|---|---|
@@ -59,8 +72,9 @@ transfers touches no map. Among 2 million accounts, all keys distinct:
 | The trie's update | 7.8 | 55 |
 | All of `execute` | 11 | 73 |
 
-The single walk was expected to matter. It does at 20,000 transfers, and at 3,000 not at all. The update dominates, which is
-the trie's hashing.
+We expected the single walk to matter. It does at 20,000 transfers, and not at all at 3,000. Most of the time goes to
+the trie's update, which is hashing.
 
-Two earlier runs gave 21 and 180 ms for the last row. Three things changed together after them: the example took the node's
-allocator, the trie's update lost a pass, and the machine was less busy. Their shares were not told apart.
+Two earlier runs gave 21 and 180 ms for the last row. After them, three things changed together: the benchmark began to
+use the node's allocator, the trie's update lost one pass, and the machine was less busy. We did not separate their
+effects.

@@ -1,8 +1,17 @@
 # Sockets for state traffic
 
-**Problem.** A joiner has about a second for a block, and spends part of it on a witness of one or two megabytes,
-striped over a few peers. The validators' mesh cannot carry that: it has one connection a peer, does not pre-empt a
-large message, and pauses votes when a quota is passed. Followers are not in the mesh at all.
+- **Decision.** State travels over plain HTTP/2, apart from the validators' own connections. Urgent and bulk traffic
+  each have their own TCP connection (a *lane*), with the congestion controller BBR and large buffers.
+- **Main figure.** A reply of 0.6 MB once a second takes 187 ms with BBR, against 403 ms with Cubic, at a round trip of
+  100 ms and an MTU of 1,500.
+- **Status.** Current. New connections [are now warmed](paths-in-memory.md#warm-connections) before the first large
+  reply.
+
+## The problem
+
+A joiner has about a second for a block. It spends part of that on fetching a *witness* of one or two megabytes from a
+few peers. The *mesh* between validators cannot carry that. It has one connection for each peer, cannot interrupt a
+large message, and pauses votes when a quota is exceeded. Followers are not in the mesh at all.
 
 ## HTTP/2, and nothing on top
 
@@ -18,9 +27,10 @@ HTTP/2 priorities do not help once bytes are in the kernel, so each lane has its
 
 ## What TCP does to a reply a second
 
-One 40 KB request and one reply every second, over a TUN device that delays packets by 50 ms each way and carries
-200 Mbit/s. Milliseconds for the first call, dial included, and in the steady state (25 calls, one run each, on a busy
-shared machine; steady calls differed by under 10 ms). The floor is 126 ms for 0.6 MB and 198 ms for 2.4 MB.
+We sent one request of 40 KB and one reply every second, over a TUN device that delays packets by 50 ms each way and
+carries 200 Mbit/s. Each cell has the time in ms of the first call, including the dial, and then of a call in the steady
+state. Each is one run of 25 calls on a busy shared machine, and the steady calls differed by under 10 ms. The columns
+give the MTU and the size of the reply. The least possible time is 126 ms for 0.6 MB, and 198 ms for 2.4 MB.
 
 | | MTU 1,500, 0.6 MB | 1,500, 2.4 MB | 60,000, 0.6 MB | 60,000, 2.4 MB |
 |---|---|---|---|---|
@@ -30,13 +40,15 @@ shared machine; steady calls differed by under 10 ms). The floor is 126 ms for 0
 | BBR, no `TCP_NOTSENT_LOWAT` | 923; 187 | 1,123; 242 | 618; 235 | 843; 199 |
 
 - Cubic shrinks its window in every idle second, which costs one or two round trips on *every* block. BBR does not.
-- We expected the kernel's buffer tuning to be good enough. With large packets it was what held the first reply
-  back, by three round trips. The receive buffer alone gives the whole gain (317 and 447 ms). A fixed buffer turns
-  tuning off, and many kernels would cut it to 208 KB, so it is set only after a probe shows that it is granted.
-- We feared that BBR's periodic probe for the round trip would stall one witness in ten. No call showed it.
-- The 235 ms in the last row was not explained.
-- **Not solved:** at an ordinary MTU the first large reply on a connection takes about nine round trips, because the
-  initial window is ten packets and a program cannot raise it. Striping over several peers is the only remedy we have.
+- We expected the kernel's automatic tuning of buffers to be good enough. But with large packets, it delayed the first
+  reply by three round trips. Fixing the receive buffer alone gives the whole gain (317 and 447 ms). A fixed buffer
+  turns the tuning off, and many kernels would cut it to 208 KB. So the node sets it only after a test shows that the
+  kernel grants the full size.
+- We feared that BBR's periodic measurement of the round trip would stall one witness in ten. No call showed that.
+- We have no explanation for the 235 ms in the last row.
+- **Not solved here:** with an ordinary MTU, the first large reply on a connection takes about nine round trips. The
+  initial window is ten packets, and a program cannot raise it. Splitting a witness over several peers was our only
+  remedy.
 
 ## Bounds without a limit for each address
 
@@ -46,11 +58,12 @@ byte is written, so a caller that never reads evicts only itself.
 
 ## Spreading a herd
 
-The first version dialled the seeds, drew the rest at random, and dropped seeds first when over its quota. A
-simulation of 100 joiners with the same 3 seeds, among 300 validators of which 100 were dead, showed the flaw: dead
-draws kept the set from ever being over its quota, and the seeds ended up with 98 to 100 joiners each against a mean
-of 8. Now a seed holds no place, and is kept only until it can be replaced. That simulation is a test, which allows
-no validator three times the mean.
+A node knows a few *seed* peers from its configuration, and keeps a fixed quota of peers. The first version dialed the
+seeds, picked the rest at random, and dropped seeds first when it was over its quota. We simulated 100 joiners with the
+same 3 seeds, among 300 validators of which 100 were dead. The dead picks kept a joiner from ever exceeding its quota,
+so each seed ended up with 98 to 100 joiners, against a mean of 8. Now a seed does not count towards the quota, and is
+kept only until it can be replaced. That simulation is now a test, which fails if any validator has three times the
+mean.
 
-Taking the nearest 16 would send a whole site to the same peers, and needs a dial to everyone first. So the draw is
-random, and nearness enters slowly, through which member is dropped at each rotation.
+Taking the nearest 16 peers would send a whole site to the same ones, and would need a dial to everyone first. So peers
+are picked at random. Distance matters only gradually, through the choice of which peer to drop at each rotation.

@@ -1,21 +1,28 @@
 # Making a block cheap to read and store
 
-This entry is about the first store, which [a store of cells](store-cells.md) has replaced.
+- **Decision.** We made the first store cheaper by doing each step for many items at once. It hashed trie nodes in
+  parallel *waves*, fetched pages in batches, copied unchanged bytes without decoding them, and wrote inner pages as
+  deltas.
+- **Main figure.** A block of 6,000 keys took a median of 113 ms of CPU, down from 172 ms. One run of three was just
+  over the target of 120 ms, and our hope of 60 to 70 ms was missed.
+- **Status.** Replaced by [a store of cells](store-cells.md). Only the hashing in waves remains.
 
-**Problem.** A block of 6,000 keys cost 136 to 152 ms of CPU in `kestrel-lab bench state`, against an aim of 120, and a validator on a
-slow core has only half of it to spare. [The layout](store-layout.md) had left a flat profile, ruled by trips to memory.
+## The problem
 
-**Outcome.** About a third less: a median of 113 ms where the old code took 172 on the same machine, with one run of three just over the aim. The hope of
-60 to 70 ms is missed.
+A block of 6,000 keys cost 136 to 152 ms of CPU in `kestrel-lab bench state`, against a target of 120 ms. A validator on
+a slow core has only half of that core to spare. The profile of [the first layout](store-layout.md) had no hot spot, and
+was dominated by cache misses. In that layout, an *inner page* is four levels of the trie, and a *bucket* is a whole
+subtree of up to 64 leaves. A *hole* is a subtree that the store lacks.
 
-Two machines were used. *Zen 3* ran nothing else of ours, on a shared host, and has no AVX-512. *Zen 5* has it, but was at a load of 45 to 100 on 32
-cores, where one binary took 91 to 147 ms from run to run. There, only figures taken side by side mean anything.
+We used two machines. *Zen 3* has no AVX-512, and ran nothing else of ours, though its host was shared. *Zen 5* has
+AVX-512, but its load average was 45 to 100 on 32 cores, and one binary took 91 to 147 ms there from run to run. So on
+Zen 5, only figures that were taken side by side mean anything.
 
 ## What things cost
 
 On Zen 5, the best of 20 rounds of a small program:
 
-| | |
+| Operation | Time |
 |---|---|
 | A branch's hash, one after another, even when they are independent | 89 ns |
 | The same from blocks that were padded beforehand | 52 ns |
@@ -24,7 +31,8 @@ On Zen 5, the best of 20 rounds of a small program:
 | Reading 720 bytes that the kernel has cached | 677 ns |
 | Writing a MB to a new file; over a cached one | 0.75 ms; 0.06 ms |
 
-So a page found in a cache, one pointer after another, costs as much as hashing it. Nearly all below does one step for many things before the next.
+So finding a page in a cache, by following one pointer after another, costs as much as hashing it. Nearly every change
+below therefore does one step for many items before it begins the next step.
 
 ## What was changed
 
@@ -41,21 +49,28 @@ So a page found in a cache, one pointer after another, costs as much as hashing 
 | An inner page is written as a delta | `f929b84` | 15.6 to 10.2 MB written a block; finalizing 27 to 24 ms and upkeep 13 to 10, at the tenth percentile |
 | Encoding without recursion, and prefetching ahead of long walks | `8f4c15f` | Encoding a witness 0.9 to 0.6 ms. The prefetching showed only in the profile |
 
-Two things now leave the disk without being hashed: a bucket that is spliced, and one that is served. Both passed a checksum, and whoever
-uses them next hashes them. No node reaches a vote or an answer unhashed. The trie now depends on commonware's SHA-256 for its wide kernel.
+Two kinds of bucket are now read without being hashed: one whose bytes are copied into a new page, and one that is sent
+to a peer. Both have passed a checksum, and whoever uses them next hashes them. No trie node reaches a vote or an answer
+without being hashed. For hashing sixteen at a time, the trie took on commonware's SHA-256.
 
 ## The top in memory, or deltas
 
-A block changes 0.2 MB of accounts and wrote 10.4 MB of pages, of which 6 are inner pages. These were only reasoned about:
+A block changes 0.2 MB of accounts, but wrote 10.4 MB of pages, of which 6 MB were inner pages. We only reasoned about
+these three remedies:
 
-- **The top in memory, with a rolling checkpoint,** saves all 6 MB. But each of 120 versions must be servable, which takes an undo log of 75,000 hashes a
-  block, and a restart would have to replay. Holes, salvage and damage would each need a second design, and at 1.5 billion accounts the top does not fit.
-- **Writing every eighth block** saves little, since the two lowest levels are seldom touched twice: 15,000 pages a block become about 10,600.
-- **A bucket in quarters** would save about 10 of the 16 ms that verifying buckets takes, for 17% more disk and page cache, which a 4 GiB machine lacks.
+- **Keeping the top of the trie in memory, with a rolling checkpoint,** saves all 6 MB. But each of 120 versions must be
+  servable, which takes an undo log of 75,000 hashes a block, and a restart would have to replay. Holes, the reuse of
+  old state and damage would each need a second design. And at 1.5 billion accounts, the top does not fit in memory.
+- **Writing only every eighth block** saves little, since the two lowest levels are seldom touched twice. 15,000 pages a
+  block would become about 10,600.
+- **Storing a bucket in quarters** would save about 10 of the 16 ms that verifying buckets takes. It costs 17% more disk
+  and page cache, which a 4 GiB machine lacks.
 
-Deltas save 3.6 of the 6 MB and change no promise. A delta names the page's last full copy and lists at most six changed children, so a page is two reads
-away at worst. Only pages that the cache keeps for good get one, so a vote does not wait for the second read except after a restart. And only subtrees under 512 KB,
-because a damaged full copy now spoils every version that rests on it. The format's number is 2, and folders of the first are still read.
+We chose deltas, which save 3.6 of the 6 MB and change no promise. A delta names the page's last full copy, and lists at
+most six changed children, so reading a page takes at most two reads. Only pages that stay in the cache permanently get
+a delta, so a vote waits for the second read only after a restart. And only subtrees under 512 KB get one, because a
+damaged full copy now spoils every version that depends on it. This made the format's number 2, and folders of the first
+format could still be read.
 
 ## Before and after, on Zen 3
 
@@ -73,8 +88,9 @@ because a damaged full copy now spoils every version that rests on it. The forma
 | Verifying and importing it, per CPU second | 2.8, 2.1, 2.1 | 2.2, 2.5, 2.2 |
 | Verifying a witness and computing the root, ms | 20, 25, 23 | **26, 25, 27** |
 
-The next two ran at the same time as each other. No cgroup was used. In place of a cap at half of the state, the heap peaks at 0.37 GB beside a head of 0.8, and
-the kernel's cache of the store is emptied before every block, which is harsher. The host may still have had the blocks.
+The next two benchmarks ran at the same time as each other. We wanted to limit memory to half of the state, but used no
+cgroup. Instead, the heap peaks at 0.37 GB beside a state of 0.8 GB, and the kernel's cache of the store is emptied
+before every block, which is harsher. The virtual machine's host may still have cached the disk's blocks.
 
 | | Before | After |
 |---|---|---|
@@ -84,7 +100,7 @@ the kernel's cache of the store is emptied before every block, which is harsher.
 | Its CPU ms a block | 630, 727, 816 | 682, 851, 625 |
 | A joiner's, in the same runs | 468, 477, 569 | 531, 632, 509 |
 
-Several cores make a large block almost three times as quick, and use up the CPU that was saved.
+Using several cores makes a large block almost three times as quick, and uses up the CPU time that we had saved.
 
 ## And on Zen 5
 
@@ -102,12 +118,17 @@ The gains of the single changes, which came from a smaller program, add up to mo
 
 ## Wrong guesses
 
-- **That a library's fallback is no worse than our own code.** Without AVX-512, waves made hashing *dearer*, and only the other machine showed it. `9345a53` pads a whole wave
-  first and then hashes it. With that path forced on Zen 5, a witness takes 6.2 ms to verify, against 7.6 at the start and 5.1 with AVX-512.
-- **That hashing sixteen at a time gains nothing.** It does not within one bucket (27 ms before, 27 to 30 after), whose waves are too narrow. It needs many buckets in one `Verifier`.
-- **That the kernel's zeroing was our short-lived buffers.** In this benchmark 95% of it is the page cache of new log files, so the remedy was to write less.
+- **That a library's fallback is no worse than our own code.** Without AVX-512, waves made hashing *slower*, and only
+  the other machine showed it. `9345a53` pads a whole wave first, and then hashes it. With that path forced on Zen 5, a
+  witness takes 6.2 ms to verify, against 7.6 ms at the start and 5.1 ms with AVX-512.
+- **That hashing sixteen at a time gains nothing.** It gains nothing within one bucket (27 ms before, and 27 to 30 ms
+  after), because its waves are too narrow. It needs many buckets in one `Verifier`.
+- **That the kernel's zeroing of pages was caused by our short-lived buffers.** In this benchmark, 95% of it is for the
+  page cache of new log files. So the remedy was to write less.
 
 ## What was tested, and what is left
 
-The model test passed 400 seeds under each of its five mixes of faults at `f3865ce`, and 400 others with deltas; the joiners' simulation passed 1,500 seeds at each. Six fuzz targets,
-the new `store_delta` among them, ran a million inputs each. A store that holds salvage or a rival's witness still takes the general, slower way wherever those know something.
+The model test passed 400 seeds under each of its five mixes of faults at `f3865ce`, and 400 other seeds with deltas.
+The simulation of joiners passed 1,500 seeds at both points. Six fuzz targets, including the new `store_delta`, ran a
+million inputs each. The store still took the general, slower path wherever it held old state to reuse, or the witness
+of a rival block.

@@ -1,11 +1,20 @@
 # The store's layout
 
-This entry is about the first store, which [a store of cells](store-cells.md) has replaced.
+- **Decision.** The first store kept pages of the trie in an append-only log of our own. Each page was keyed by its
+  position, its hash and the batch that wrote it.
+- **Main figure.** A block of 6,000 keys took 143 ms of CPU, against 348 ms on an LSM tree. That missed our target of
+  120 ms.
+- **Status.** Replaced by [a store of cells](store-cells.md), because it wrote 100 MB for each block at 1.5 billion
+  accounts.
 
-**Problem.** A block changes 0.2 MB of accounts, but it replaces 15,000 pages of the trie, and 120 versions must stay
-readable. The store must prune while it is mostly holes, take over what a jump left unchanged, reopen at once after a
-crash, and leave most of one core to consensus. Early prototypes put an LSM tree at 280 to 430 ms of CPU a block, and
-an append-only log at 125 to 150 with no recovery and an index of several GB at Kestrel's size.
+## The problem
+
+A block changes 0.2 MB of accounts, but it replaces 15,000 pages of the trie, and 120 versions must stay readable. The
+store must be able to prune while it lacks most of the state. After a *jump*, in which the node skips to a newer root,
+it must reuse whatever did not change. It must reopen at once after a crash, and leave most of one core to consensus.
+
+In early prototypes, an LSM tree took 280 to 430 ms of CPU a block. An append-only log took 125 to 150 ms, but had no
+recovery, and would need an index of several GB at the real size.
 
 Unless it says otherwise, a figure is from `taskset -c 4 kestrel-lab bench state --json` on an otherwise idle virtual
 machine (AMD EPYC with SHA extensions, a shared host): 20 million accounts, 6,000 keys a block, 120 versions. Identical
@@ -13,16 +22,17 @@ runs there differ by up to 30%. "Busy" means the development machine, at a load 
 
 ## What was chosen
 
-A page is four levels of the trie, or a *bucket* with a whole subtree of up to 64 leaves and holes. It is stored under
-its **position, its hash and a stamp**, which names the batch that wrote it. Each batch of an append-only log carries a
-hash table of its own pages, at 12.5 bytes a page. A parent's link to a child holds the stamp, so it says which table
-to look in. The link also sums up the subtree: the share of it that is missing, its size, and its oldest stamp.
+A page is either four levels of the trie, or a *bucket* with a whole subtree of up to 64 leaves and missing parts. It is
+stored under its **position, its hash and a stamp**. The stamp names the batch that wrote it. Each batch of the log
+carries a hash table of its own pages, at 12.5 bytes a page. A parent's link to a child holds the child's stamp, and so
+says which table to look in. The link also sums up the child's subtree: the share of it that is missing, its size, and
+its oldest stamp.
 
-The stamp is the decision that the rest follows from. The first plan was to key by position and hash alone. On paper
-(it was not built) such a key changes its value as a partial page grows, and comes back to life when a value does. That
-needs stale lists, a set of pending deletes to rescue pages from, a guard against writing a sparse page over a full
-one, and a sweep after each jump that survives crashes and further jumps. With the stamp no key is written twice, and
-all of those go:
+Everything else follows from the stamp. Our first plan was to key pages by position and hash alone, and we worked it out
+only on paper. The value under such a key changes as a partial page grows, and a dead key comes back to life when an
+account returns to an old value. That needs lists of outdated pages, and a set of pending deletes from which pages can
+be rescued. It also needs a guard against writing a sparse page over a full one, and a sweep after each jump that
+survives crashes and further jumps. With the stamp, no key is written twice, and none of that is needed:
 
 | Need | How it is met |
 |---|---|
@@ -33,16 +43,17 @@ all of those go:
 | After a jump | Up to two earlier heads stay as roots. An unchanged subtree comes back with one link |
 | Recovery | A checkpoint of the kept roots, and the batches after it. No index is rebuilt |
 
-The price is that a page is reached through its parent. A request by bare position and hash walks the kept roots,
-newest first. A node inside a page needs that walk under any layout, but a miss costs 121 of them. And a damaged inner
-page cuts off the sound pages below it, so repair keeps an earlier version as a root to find them again.
+The price is that a page can be reached only through its parent. A request by position and hash alone walks down from
+each kept root, newest first. A node inside a page needs that walk under any layout, but here a miss costs 121 walks. A
+damaged inner page also cuts off the sound pages below it, so repair keeps an earlier version as a root from which to
+find them again.
 
 ## The log against fjall
 
-Both ran under the same pages, cache and walks. `3756293` has fjall (feature `lsm`; key of position, hash and stamp; a
-stale list a batch; no compression; 64 MB of block cache), and `faa2f18` removes it. It was built to be measured: it has
-no sweep after a jump, and the fault tests never ran on it. Its compaction outside the timed parts is not counted,
-which flatters it.
+fjall is an LSM tree. Both designs ran under the same pages, cache and walks. `3756293` has fjall behind the feature
+`lsm`, and `faa2f18` removes it. It was keyed by position, hash and stamp, with a list of outdated pages for each batch,
+no compression, and 64 MB of block cache. We built it only to measure it. It has no sweep after a jump, and the fault
+tests never ran on it. Its compaction outside the timed parts is not counted, which favours it.
 
 | | fjall, one run of 150 blocks | Log, `b1b7421`, three runs | Log, `1ddf23b`, three runs |
 |---|---|---|---|
@@ -60,13 +71,15 @@ which flatters it.
 The log wins every row, serving only barely. "Cold" empties the guest's cache, and the host may still have had the
 blocks. The witness is 2.388 MB, and verifying it and computing the new root takes 21 to 22 ms.
 
-**The aim of 120 ms a block is missed**, at a median of 143. The aim of 250 ms at p99 is met. [What came of that](store-cpu.md) changed the walks and added deltas.
+**The target of 120 ms a block is missed**, at a median of 143 ms. The target of 250 ms at p99 is met. [The next round
+of work](store-cpu.md) changed the walks, and added deltas.
 
 ## Where the time goes, and wrong guesses
 
-We estimated about 100 ms and first measured 341 (busy, under a profiler). The estimate counted hashes and bytes. The
-profile is flat and ruled by cache misses, since a block touches 15,000 pages that are nowhere near the processor. Of
-about 140 ms, reading the paths takes 60, hashing the new root 12, writing 50 and upkeep 15.
+We had estimated about 100 ms a block, and first measured 341 ms (on the busy machine, under a profiler). The estimate
+had counted only hashes and bytes. The profile has no hot spot, and is dominated by cache misses, since a block touches
+15,000 pages that are not in the processor's caches. Of about 140 ms, reading the paths takes 60, hashing the new root
+12, writing 50, and upkeep 15.
 
 | Tried, old and new at the same time, busy | Tenth percentile, ms a block | Median |
 |---|---|---|
@@ -75,29 +88,33 @@ about 140 ms, reading the paths takes 60, hashing the new root 12, writing 50 an
 | The top pages in an array in place of a hash table | 143 to 136 | 172 to 176 |
 | Caching pages as they are made, and moving 50 bytes a hundred in place of 70 | 132 to 125 | 142 to 141 |
 
-We expected 12% of the array and about as much of the last row. Neither shows above the noise, and the last (the two
-log columns above) costs 0.2 GB. The misses moved from the hash table to the pages themselves.
+We expected a gain of 12% from the array, and about as much from the last row. Neither shows above the noise. The last
+change, which is the difference between the log's two columns above, also costs 0.2 GB. The cache misses just moved from
+the hash table to the pages themselves.
 
-The largest piece left is hashing a whole bucket, 46 hashes, to read one leaf: about 30 ms a block. Storing a bucket
-as four quarters under their own hashes should save most of that (reasoned, not built). Writing the top behind was not
-built either: every kept version needs its top, and the top twelve levels are 273 of the 15,000 pages.
+The largest cost left is that reading one leaf means hashing its whole bucket, which takes 46 hashes, or about 30 ms a
+block. Storing a bucket as four quarters, each under its own hash, should save most of that (reasoned, not built). Nor
+did we delay the writing of the trie's top. Every kept version needs its top, and the top twelve levels are only 273 of
+the 15,000 pages.
 
 ## A cold disk
 
-On real machines, a node whose state had left the operating system's cache took seconds a block, because it read 6,000
-buckets one after another. Now a proof tries 32 of its paths with a read that may not wait. If any is cold, it goes down
-a level at a time and asks for all of a level's pages together. With every cache emptied, busy, six blocks each, reading
-a block's paths took 2.3 to 4.6 s before and 0.4 to 1.0 s after. On the idle machine, with the system's cache emptied
-before every block (`--cold --retain 10 --blocks 20`), a block takes 241 ms of CPU and 236 ms at worst to become final.
-No run had its memory capped.
+On real machines, a node whose state had left the operating system's cache took seconds for each block, because it read
+6,000 buckets one after another. So a proof first tried 32 of its paths with a read that is not allowed to wait. If any
+of those was not cached, it went down one level at a time, and requested all pages of a level together.
+
+With every cache emptied, on the busy machine, reading a block's paths took 2.3 to 4.6 s before the change, and 0.4 to
+1.0 s after it (six blocks each). On the idle machine we emptied the system's cache before every block
+(`--cold --retain 10 --blocks 20`). A block then took 241 ms of CPU, and at worst 236 ms to become final. No run had a
+limit on its memory.
 
 ## Larger states
 
-At 100 million accounts (`b1b7421`, 30 versions, 60 blocks, one run) a block takes 311 ms of CPU and 320 ms at p99,
-and reopening takes 8 ms. That size is awkward: buckets hold 6 leaves, the level above them does not fit the cache, and
-moving so many small pages takes 78 ms. The store's memory is the configured cache at any size, because a table that is
-not in memory is searched on the disk, for two more small reads. For 1.5 billion accounts we reckon 70 GB of head and
-three times that on disk (not measured).
+At 100 million accounts, a block took 311 ms of CPU and 320 ms at p99, and reopening took 8 ms (`b1b7421`, 30 versions,
+60 blocks, one run). That size suits the layout badly. Buckets hold only 6 leaves, the level above them does not fit the
+cache, and moving so many small pages takes 78 ms. At any size, the store's memory is just the configured cache. A table
+that is not in memory is searched on the disk, for two more small reads. For 1.5 billion accounts we estimated 70 GB for
+the newest version, and three times that on disk (not measured).
 
 ## Against nomt
 

@@ -1,7 +1,13 @@
 # What each of 300 validators does for a block of 15,000 transfers
 
-**Only the relays did not fit: each sent 13.7 MB for one block, which is 110 ms of its link. A large block now goes through 150 relays in place of 60, and each sends 5.5 MB.**
-This entry was worked out before the run, for 201 full validators and 99 joiners with 4 cores and 1 Gbit/s each. The costs of a key are from 16 machines with the same ratio of joiners to servers.
+- **Decision.** We worked out what each of 300 validators sends and computes for a block of 15,000 transfers. Only the
+  [relays](collectors.md#blocks), which pass pieces of the block on, did not fit. A large block now goes through 150
+  relays in place of 60.
+- **Main figure.** Each relay sent 13.7 MB for one block, which takes 110 ms of its link. It now sends 5.5 MB.
+- **Status.** Current. [The benchmarks](../docs/benchmarks.md#at-the-real-size) have the runs.
+
+We wrote this before any run of that size, for 201 full validators and 99 joiners with 4 cores and 1 Gbit/s each. The
+costs of a key are from 16 machines with the same ratio of joiners to servers.
 
 Code: `crates/consensus/src/blocks/pieces.rs`.
 
@@ -21,13 +27,18 @@ A block is 2.2 MB and touches 30,000 keys. It is coded into 300 shards of 22 KB,
 | A full validator | Paths for 15,000 keys, 5 to 8 MB | | 0.85 cores to read its own paths, and 0.2 to serve |
 | A joiner | | 9.5 to 16 MB of paths, from up to 12 servers | 80 to 130 ms of its link ahead of the block, and 0.8 cores to verify, gather and store |
 
-That leaves a server about two cores and 110 MB a second for the fill. To complete in 25 minutes the herd needs 18 MB a second from each.
+That leaves a server about two cores and 110 MB a second for the joiners' background downloads. For all joiners to
+complete in 25 minutes, each server must send 18 MB a second.
 
 ## Why the relays mattered
 
-All of a relay's copies share its link, so they all arrive at the end. The last piece came 70 + 110 ms and one hop after the announcement, and a validator that is still short after 200 ms asks other relays.
-Everyone would then have asked, the relays' audiences would have doubled, and for a block of 30,000 the second round of asking would have gone to all 300.
-A piece of 110 KB is also larger than the first receive window of a connection, and any two of 300 validators exchange a piece only every twelfth block.
+All of a relay's copies share its link, so they all arrive at the end. The last piece came 70 + 110 ms and one hop after
+the block was announced. A validator that is still short of pieces after 200 ms asks other relays. So everyone would
+have asked, and each relay would have sent twice as many copies. For a block of 30,000 transfers, the second round of
+asking would have gone to all 300 validators.
+
+A piece of 110 KB is also larger than the first receive window of a connection, and any two of 300 validators exchange a
+piece only every twelfth block.
 
 | Option | Why not |
 |---|---|
@@ -35,14 +46,20 @@ A piece of 110 KB is also larger than the first receive window of a connection, 
 | One shard a piece | It needs all 300 as relays, and a third of them are joiners whose links are full |
 | A longer wait before asking | It is the time that a dead relay costs |
 
-A relay tells from a piece's width which of the two cuts it belongs to. A faulty leader can choose either, and they make the relays send the same in all.
+A relay can tell from a piece's size whether the block was cut for 60 relays or for 150. A faulty leader can choose
+either, and the relays send the same total in both cases.
 
 ## What may still be missed
 
-- **The p99 from sending to final.** Relays, collectors for two votes, and the skipping of absent leaders each add a hop or two to the 2.5 s of 16 validators. While 99 are absent or new, one block in 27 follows three skipped views.
-- **The size of blocks.** Until the joiners vote, a certificate needs every one of the 201, and so waits for the slowest machine in each block. [The rule](block-size-rule.md) gave the quorum 0.75 s, of which about 0.4 s are now hops.
-  If the slowest takes 30 µs a transfer, blocks settle at the load itself, and a backlog never shrinks. The last quarter of the second is meant for validators that are slower than the quorum, and here there are none.
-  So in a set with collectors the quorum's time now rises to 0.9 s with the number of absent validators. This is reasoned: the rehearsal did not need it.
+- **The p99 from sending to final.** It is 2.5 s with 16 validators. Relays, collectors for two rounds of votes, and the
+  skipping of absent leaders each add a hop or two. While 99 validators are absent or new, one block in 27 follows three
+  skipped views.
+- **The size of blocks.** Until the joiners vote, a certificate needs every one of the 201, and so each block waits for
+  the slowest machine. [The size rule](block-size-rule.md) gave the quorum 0.75 s, of which hops now take about 0.4 s.
+  If the slowest machine takes 30 µs a transfer, blocks settle at exactly the load, and a backlog never shrinks. The
+  last quarter of the second is meant for validators that are slower than the quorum, and here there are none. So in a
+  set with collectors, the quorum's time now rises to 0.9 s as the number of absent validators grows. This is reasoned,
+  and the rehearsal did not need it.
 
 ## The rehearsal
 

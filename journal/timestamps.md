@@ -1,28 +1,33 @@
 # Timestamps, and a review that always ends
 
-A validator's clock may hold back its part in notarizing a block, and nothing after that. A timestamp need not be after its
-parent's, so a false one stays in its own block. A leader that used to halt the chain with one timestamp now costs it nothing:
-attacking in every turn, it lost the chain 0 of 143 views with 4 validators, and 0 of 143 with 22.
+- **Decision.** A validator's clock may delay its first vote on a block, but nothing after that. A block's timestamp
+  need not be later than its parent's, so a false one affects only its own block.
+- **Main figure.** One leader could halt the chain with a single timestamp. Making that attack in every turn now costs
+  the chain 0 of 143 views with 4 validators, and 0 of 143 with 22.
+- **Status.** Current.
 
 Code: `crates/consensus/src/voting/review.rs`, `certified.rs` and `blocks/store.rs`.
 
 ## The halt
 
-Timestamps had to rise. One leader could therefore have used the largest one, after which no block could follow. So voters refused
-a timestamp more than an hour ahead of their own clocks. Clocks differ, so this refusal could not be "invalid", on which all
-must agree. It was "unknown", which left the engine's question open.
+Timestamps used to have to rise. One leader could therefore have used the largest possible timestamp, after which no
+block could follow. So voters refused a timestamp that was more than an hour ahead of their own clocks. All validators
+must agree on the verdict "invalid", and clocks differ. So this refusal was "unknown", which gave the consensus engine
+no answer.
 
-The same review answers two questions of the engine: whether to vote for a proposal, and whether to accept it once it is
-notarized. Leaving the first open is abstaining. Leaving the second open is fatal, because the engine leaves a notarized view
-only on that answer or on another certificate.
+The task that checks a proposal, its *review*, answers two questions from the engine. The first is whether to vote for
+the proposal, and the second is whether to accept it once a quorum has voted for it (*notarized* it). Leaving the first
+unanswered is abstaining. Leaving the second unanswered is fatal, because the engine leaves a notarized view only on
+that answer, or on another certificate.
 
-An audit stamped a block 150 ms past the bound, and showed it to f voters 300 ms before the rest. The first f refused it. The
-others accepted it, notarized it with the attacker's vote, voted to finalize it and moved on. The first f timed out. The
-attacker said nothing more, and neither side had a quorum for anything. With 4 and with 22 validators no block came in 40 s,
-though the attacker was dead by then. Only a restart of a stuck validator helped.
+An audit gave a block a timestamp 150 ms past the limit, and showed it to f voters 300 ms before the rest. (Up to f
+validators, just under a third, may be faulty.) The first f refused it. The others accepted it, notarized it with the
+attacker's vote, voted to finalize it, and moved on. The first f timed out. The attacker then fell silent, and neither
+side had a quorum for anything. With 4 and with 22 validators, no block came in 40 s, although the attacker was dead by
+then. Only restarting a stuck validator helped.
 
-The tests missed it because no validator in them lied about timing. `skew.toml` sets clocks two hours wrong, but on two
-validators of seven, so the other five always made a quorum and carried those two along.
+The tests missed it because no validator in them lied about timing. `skew.toml` sets clocks two hours wrong, but only on
+two validators of seven. The other five always made a quorum, and carried those two along.
 
 ## Options
 
@@ -34,19 +39,21 @@ validators of seven, so the other five always made a quorum and carried those tw
 | 4. No rule on timestamps at all | cannot happen | only that block | nothing |
 | **5. As 1, and timestamps need not rise** | heals | only that block | within an hour |
 
-Only 5 was built; the other rows are reasoned. Under 2 a validator whose clock is half a minute slow takes no part in
-notarizing most blocks, so it uses up one of the f faults that the set can bear. Option 3 is three rules in place of one.
-Option 4 is the simplest, but clients are told to compare a block's timestamp with their clocks, and a block stamped a year
-ahead would let a lying node pass it off as new a year later. The hour costs three lines, and the mesh's handshake assumes it already.
+We built only option 5, and reasoned about the others. Under option 2, a validator whose clock is half a minute slow
+takes no part in notarizing most blocks, and so uses up one of the f faults that the set can bear. Option 3 needs three
+rules in place of one. Option 4 is the simplest. But clients are told to compare a block's timestamp with their own
+clocks, and a lying node could pass off a block that is dated a year ahead as new a year later. The limit of an hour
+costs three lines, and the validators' handshake already assumes it.
 
-Nothing in the node used the fact that timestamps rose. The schedule of blocks [never read them](pacing.md). The price is that a
-reader must order blocks by height. The checker's rule "each timestamp is after its parent's" became three: those of honest
-leaders with true clocks rise, none of those is in the future, and no other is more than an hour ahead of every clock.
+Nothing in the node relied on rising timestamps. The schedule of blocks [never read them](pacing.md). The price is that
+a reader must order blocks by height. The checker's rule that each timestamp is after its parent's became three rules.
+The timestamps of honest leaders with correct clocks rise. None of those is in the future. And no other timestamp is
+more than an hour ahead of every clock.
 
 ## Every other wait
 
-A review can no longer end as "unknown": the case is gone from its type. Each wait was then read for whether a notarization
-guarantees its end. None of these was seen to halt a chain.
+A review can no longer end as "unknown", since we removed that case from its type. We then read each of its waits, to
+see whether a notarization guarantees that the wait ends. We had not seen any of these halt a chain.
 
 | A review waits for | Before | Now |
 |---|---|---|
@@ -72,15 +79,18 @@ round trips of 10 and 50 ms, one run each, on a shared machine of 32 cores at a 
 
 ## A wrong guess
 
-The first two versions of that test passed on the old code. The attacker's votes were dropped on their way out, but its own engine
-still counted them. It completed certificates that nobody else could, served them, and so rescued its victims. It now abstains
-as well, and keeps such a block from its own node, until the others have made a later one final.
+The first two versions of that test passed on the old code. The attacker's votes were dropped on their way out, but its
+own engine still counted them. It completed certificates that nobody else could, served them, and so rescued its
+victims. It now also abstains, and hides such a block from its own node until the others have made a later one final.
 
 ## What else read a timestamp
 
-`block_age_ms` and the gauge `block_time_seconds` came from the tip's timestamp. So a last block that was stamped ahead hid a halt from the status and the alerts for up to an hour,
-and one that was stamped far behind would have paged the operator of a healthy chain. Both now count from the moment when the node got the block. Only for the first block of a process is the timestamp's age
-added, or a restart would make a halted chain look well. The test saw an age of 0 ms, twice, before the mend.
+The status field `block_age_ms` and the metric `block_time_seconds` came from the newest block's timestamp. So a last
+block that was dated ahead hid a halt from the status and the alerts for up to an hour. One that was dated far back
+would have paged the operator of a healthy chain. Both now count from the moment when the node got the block. The
+timestamp's age is added only for the first block after a start, since a restart would otherwise make a halted chain
+look healthy. Before the fix, the test twice saw an age of 0 ms.
 
-The checker's first rule for timestamps excused any leader that misbehaved or had a wrong clock, although the rule that it replaced had excused nobody. It now
-excuses only a Byzantine leader, and takes a known skew off the others' timestamps.
+The checker's first new rule for timestamps excused any leader that misbehaved or had a wrong clock, although the rule
+that it replaced had excused nobody. It now excuses only a Byzantine leader, and subtracts a known clock error from the
+other leaders' timestamps.

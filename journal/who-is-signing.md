@@ -1,11 +1,17 @@
 # Knowing who is signing
 
-**Decision.** Each validator tells the others whether it has voted lately, in one more byte of the messages that keep the mesh alive. Followers ask validators. With 31 validators, through kills, hangs,
-stuck disks and a halt, every node's `quorum_margin` reached the true value within 12 s. Going by the certificates of the last 30 blocks would have shown up to 15 of 60 healthy validators as missing.
+- **Decision.** Each validator tells the others whether it has voted lately, in one more byte of its keep-alive
+  messages. Followers ask validators. From that, every node reports `quorum_margin`: how many more validators may fail
+  before the chain halts.
+- **Main figure.** With 31 validators, through kills, hangs, stuck disks and a halt, every node showed the true margin
+  within 12 s. Going by the certificates of the last 30 blocks would have shown up to 15 of 60 healthy validators as
+  missing.
+- **Status.** Current.
 
 ## The problem
 
-An unreachable candidate was added while one of five validators was down, and the chain halted without a word. No node knew how near to a halt it was.
+An unreachable validator was added to the set while one of five validators was down, and the chain halted with no
+warning. No node knew how near to a halt it was.
 
 ## Certificates do not say
 
@@ -32,18 +38,25 @@ The true figure is 0 throughout, apart from one joiner in the smaller run. A win
 | Signed heartbeats, gossiped | 300 signatures to check and 24 KB to fetch for each round, on every node. The signature proves little: a validator can sign heartbeats and no votes |
 | **One byte in the mesh's questions and answers** | Chosen, in `42e196f` |
 
-A quiet connection already carries a question and an answer every 2 s, or every 7.5 s with 300 validators. A connection that is never quiet gets one message in 16 s, and a change is sent at once. Nothing is sent
-on a connection until it is as old as its first question would be, so a joiner has no message more to send or read before its first vote. A follower makes one call of 332 bytes at most every 2 s.
+A quiet connection between validators already carries a question and an answer every 2 s, or every 7.5 s with 300
+validators. A connection that is never quiet gets one extra message in 16 s, and a change is sent at once. Nothing is
+sent on a new connection before its first question would be due, so a joiner has no extra message to send or read before
+its first vote. A follower makes at most one call of 332 bytes every 2 s.
 
-It is the validator's own word. One that lies makes the margin too high by one, but it could as well sign truly and then stop. A certificate of the last 3 s outweighs what others say, so
-liars cannot feign a halt. A follower takes the middle of three validators' accounts, so one liar cannot mislead it.
+The byte is only the validator's own claim. One that lies makes the margin too high by one, but it could just as well
+sign honestly and then stop. A certificate from the last 3 s outweighs what others say, so liars cannot fake a halt. A
+follower takes the median of three validators' reports, so one liar cannot mislead it.
 
 ## What "signing" means
 
-The first idea was a vote within the last ten seconds. On a halted chain nobody votes for a block, so everyone would be missing, and the operator would not learn whom to call. It is therefore counted in
-blocks: a validator has stopped once eight blocks have gone by without it. That alone would miss a halt that is caused by validators which are up and abstain, since no block goes by. So proposals count too.
+Our first idea was a vote within the last ten seconds. But on a halted chain nobody votes for a block, so everyone would
+count as missing, and the operator would not learn whom to call. So it is counted in blocks: a validator has stopped
+once eight blocks have gone by without its vote. That alone would miss a halt that is caused by validators which are up
+but abstain, since no block goes by. So proposals count too.
 
-A node that has just restarted first heard from its peers that it was signing, which was true of the process before it. The runbook's wait between two upgrades could have ended on that. A node now knows best about itself.
+A node that had just restarted first heard from its peers that it was signing, which was true only of the process before
+it. The runbook's wait between two upgrades could have ended on that false report. A node now believes only its own
+record about itself.
 
 ## Figures
 
@@ -63,7 +76,10 @@ Once a node showed the true value, it kept it until the next step. On 60 separat
 
 ## Before a change of the set
 
-The commands do not rely on this, which is one node's view of the present set. They ask each member of the *future* set directly, and a newcomer must also be in touch with the chain and take a
-connection at its mesh address. A follower had nothing listening there, so a wrong address or a closed firewall would have shown only when its vote was needed. It now holds the port.
+The commands that change the set do not rely on this margin, which is one node's view of the present set. They ask each
+member of the *future* set directly. A new member must also be up to date with the chain, and accept a connection at the
+address that it will use as a validator. A follower used to have nothing listening there, so a wrong address or a closed
+firewall would have shown only when its vote was needed. It now keeps that port open.
 
-A candidate that is down is only a warning while a quorum remains. Refusing it outright would have taught operators to pass `--force` by habit.
+If a new member is down, that is only a warning as long as a quorum remains. Refusing it outright would have taught
+operators to pass `--force` by habit.
