@@ -145,7 +145,9 @@ impl Store {
     pub(super) fn damage_to_holes(&self) -> Result<()> {
         let cells = &self.0.cells;
         while !cells.damaged.lock().is_empty() && !self.is_opening() && self.head().is_some() {
-            let (damaged, watch) = (cells.damaged.lock().clone(), self.0.writer.lock().watch());
+            // Two statements, so that the first lock is released before the writer's is taken.
+            let damaged = cells.damaged.lock().clone();
+            let watch = self.0.writer.lock().watch();
             let lost = self.still_damaged(&watch.snapshot, &damaged)?;
             let draft = self.drafter(Cores::ONE).holes(&lost)?;
 

@@ -1,9 +1,15 @@
-//! A sector of the log that cannot be read.
+//! Sectors that cannot be read.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
 
 use kestrel_store::{Config, Disk, Limit, MemoryDisk, Store};
 use kestrel_trie::{Fragment, Key, Leaf, Position, Value};
 
-use crate::disk::{BadSectors, HookedDisk};
+use crate::disk::{BadSectors, HOOK, HookedDisk};
 
 /// A heap does not say what it holds, so its cells are lost with the records that name them.
 #[test]
@@ -42,5 +48,40 @@ fn an_unreadable_sector_of_the_log_costs_only_the_cells_that_it_named() {
         );
         let held = store.head().unwrap().subtree(Position::ROOT, Limit::Leaves(usize::MAX));
         assert!(held.unwrap().unwrap() == full);
+    }
+}
+
+/// The fill, the maintenance and a block may each find that a damaged cell is waiting.
+#[test]
+fn two_threads_may_turn_the_same_damaged_cell_into_a_hole() {
+    let (disk, bad) = (MemoryDisk::new(), BadSectors::default());
+    let store = Store::open_on(HookedDisk(disk.clone(), bad.clone()), Config::default()).unwrap();
+    let leaf = |n: u8| Leaf { key: Key([n; 32]), value: Value::new(&[n]).unwrap() };
+    store.load((0..200).map(leaf)).unwrap();
+    let run = disk.list().unwrap().into_iter().find(|name| name.ends_with(".run")).unwrap();
+    bad.lock().unwrap().insert((run, 1));
+    assert!(!store.check().unwrap().is_sound());
+
+    let (finished, holes) = mpsc::channel();
+    let list_holes = move || {
+        let missing = store.missing(Position::ROOT, 256, usize::MAX).unwrap().unwrap();
+        finished.send(missing.subtrees.len()).unwrap();
+    };
+    thread::spawn(move || {
+        // The second begins while the first is writing its frame, and so has the writer's lock.
+        let second = Cell::new(Some(list_holes.clone()));
+        HOOK.set(Some(Rc::new(move |_, file| {
+            if file.ends_with(".log")
+                && let Some(second) = second.take()
+            {
+                thread::spawn(second);
+                thread::sleep(Duration::from_millis(200));
+            }
+            Ok(())
+        })));
+        list_holes();
+    });
+    for _ in 0..2 {
+        assert!(holes.recv_timeout(Duration::from_secs(60)).expect("a deadlock") > 0);
     }
 }
