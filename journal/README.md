@@ -59,6 +59,7 @@ Each says under what conditions it measured, and marks what was only reasoned. A
 |---|---|
 | [One rule for a block's size](block-size-rule.md) | What the best of the last four proposals suggests, so that stalling leaders shrink nothing. The first version collapsed |
 | [Draining a backlog at the slowest validator's pace](slow-start.md) | A block holds up to three times the mean, and more only while every vote is early. A leader is sent its share of a backlog once |
+| [Flow control for blocks](flow-control.md) | Each validator tells the coming leaders how many transfers it can vote on in time. They keep to the least, but never go under 1.2 times the usual load |
 | [How large a block to propose](block-size.md) | Replaced. What the proposer can execute in good time, without its parent's transfers. Two fixes made it worse |
 | [The leader reads ahead](reading-ahead.md) | It reads from two turns before, and proposes what is in memory. Alone that gained nothing |
 | [Hints](hints.md) | The coming leader names its keys, and all read or fetch them before the block exists |

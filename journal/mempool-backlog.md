@@ -99,7 +99,7 @@ same second. Its limit is 6 s. These are single runs, not pinned to cores, at lo
 | | The backlog is gone after | `overtaken_ms` |
 |---|--:|--:|
 | Blocks grow to 20,000 at once, and transfers are parked as before | 10 blocks | 3,300 |
-| Blocks [begin at 4,000](../crates/consensus/src/pacing/slow_start.rs). A turn has passed once any later place has become final, and an outbox moves at one in 16 | 23 blocks | **8,800** |
+| Blocks [begin at 4,000](slow-start.md). A turn has passed once any later place has become final, and an outbox moves at one in 16 | 23 blocks | **8,800** |
 | The same blocks. A turn has passed once *only* later places become final, and an outbox moves at one in 64. Four seeds | about 24 blocks | 3,500; 3,700; 4,500; 5,700 |
 
 The simulation had passed the second row, because its clients never resend. The lab's clients do, so every outbox has

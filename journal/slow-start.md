@@ -4,7 +4,7 @@
   A leader is sent its share of a backlog once, and not while a block is on its way to it.
 - **Main figure.** After a halt, a validator on a link of 50 Mbit/s was off duty for 35 s. It is now on duty within 5 s
   in most runs, though [one still failed](#what-still-fails). The backlog takes about 20 s longer to drain.
-- **Status.** Current. [The rule for a block's size](block-size-rule.md) still limits every block as well.
+- **Status.** [Flow control](flow-control.md) has replaced the rule for growth. The rule for forwarding is current.
 
 Code: `crates/consensus/src/slow_start.rs`, and `Demand` in `crates/mempool/src/route/mod.rs`.
 

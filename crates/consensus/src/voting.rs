@@ -8,3 +8,4 @@ pub(crate) mod liveness;
 pub(crate) mod outbox;
 pub(crate) mod review;
 mod sent;
+pub(crate) mod windows;

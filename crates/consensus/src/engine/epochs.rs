@@ -11,7 +11,6 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
-    time::Instant,
 };
 
 use commonware_codec::Encode;
@@ -122,7 +121,7 @@ impl Engines {
 
     /// Tells every part of a new tip. Returns whether consensus had to leap to get there.
     fn take_in(&self, tip: &Tip) -> bool {
-        let Reviews { guard, progress, blocks, slow_start, .. } = &*self.reviews;
+        let Reviews { guard, progress, blocks, .. } = &*self.reviews;
         let round = tip.certificate.proposal.round;
         let scheme = self.scheme(round.epoch(), &tip.set);
         guard.observe_final(tip.block.header().context.round, scheme.participants());
@@ -132,7 +131,7 @@ impl Engines {
         let leaps = is_member && tip.block.height() > self.reached.load(SeqCst);
         if leaps {
             blocks.leap_to(tip);
-            slow_start.lock().proposed(round, &tip.block, Instant::now());
+            self.reviews.carried(round, &tip.block);
         }
         leaps
     }

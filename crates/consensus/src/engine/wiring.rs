@@ -1,6 +1,6 @@
 //! Puts the parts of consensus together, and runs them until one fails.
 
-use std::{convert::Infallible, num::NonZeroUsize, sync::Arc, time::Instant};
+use std::{convert::Infallible, num::NonZeroUsize, sync::Arc};
 
 use commonware_codec::Read;
 use commonware_consensus::types::{Epoch, Round};
@@ -25,7 +25,7 @@ use crate::{
     error::Error,
     hints::Hints,
     host::Host,
-    pacing::{block_size::BlockSize, schedule::Schedule, slow_start::SlowStart},
+    pacing::{block_size::BlockSize, flow_control::FlowControl, schedule::Schedule},
     params::Timing,
     progress::Progress,
     signing::{damage, guard::Guard, prober::Prober, scheme::Schemes, watermarks::Watermarks},
@@ -36,10 +36,7 @@ use crate::{
         routes::Routes,
     },
     voting::{
-        certified::Certified,
-        liveness::{NOTARIZE, NULLIFY},
-        outbox::Outbox,
-        review::Reviews,
+        certified::Certified, liveness::NULLIFY, outbox::Outbox, review::Reviews, windows::Windows,
     },
 };
 
@@ -93,6 +90,12 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         routes: routes.clone(),
         sent: Mutex::default(),
     });
+    let windows = Arc::new(Windows {
+        flow: Mutex::new(FlowControl::new(config.block_time)),
+        outlet: mesh.windows.0,
+        routes: routes.clone(),
+        progress: progress.clone(),
+    });
     let prober = Prober {
         started: config.started,
         is_blank,
@@ -105,7 +108,6 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         status: status.clone(),
     };
     let demuxes = Arc::new(Demuxes::default());
-    let slow_start = Arc::new(Mutex::new(SlowStart::new(timing, config.started)));
     members.follow(&me, &genesis, tip.borrow().as_ref());
 
     let catch_up = {
@@ -148,7 +150,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             progress: progress.clone(),
             schedule: Mutex::new(Schedule::new(config.block_time)),
             block_size: Mutex::new(BlockSize::new(timing)),
-            slow_start: slow_start.clone(),
+            windows: windows.clone(),
             status: status.clone(),
             epochs: genesis.epochs(),
             timing,
@@ -180,13 +182,12 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             failed = engines.run(tip) => failed,
         }
     };
-    // The engine drops the votes that come after a certificate, and these two want just those.
-    let notice =
-        |peer: &_, vote: &IoBuf| match <(u8, Round)>::read_cfg(&mut vote.clone(), &((), ())) {
-            Ok((NOTARIZE, round)) => slow_start.lock().voted(round, Instant::now()),
-            Ok((NULLIFY, round)) => outbox.help_straggler(&progress, peer, round),
-            _ => {}
-        };
+    // The engine drops the votes that come after a certificate, and this wants just those.
+    let notice = |peer: &_, vote: &IoBuf| {
+        if let Ok((NULLIFY, round)) = <(u8, Round)>::read_cfg(&mut vote.clone(), &((), ())) {
+            outbox.help_straggler(&progress, peer, round);
+        }
+    };
     tokio::select! {
         failed = mesh.task => failed,
         failed = demuxes.votes.run(mesh.votes.1, notice) => failed,
@@ -194,6 +195,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         failed = demuxes.requests.run(mesh.certificate_requests.1, |_, _| {}) => failed,
         failed = relay.listen(mesh.pieces.1) => failed,
         failed = hinted => failed,
+        failed = windows.listen(mesh.windows.1) => failed,
         failed = prober.run(mesh.probes) => failed,
         failed = chain => failed,
         never = catch_up => never,

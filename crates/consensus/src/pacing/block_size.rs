@@ -47,6 +47,8 @@ pub(crate) struct Sample {
     pub transfers: usize,
     /// `None` if a view failed in between.
     pub after_parent: Option<AfterParent>,
+    /// From its first sight until this node could begin to execute it.
+    pub wait: Duration,
     /// How long this node took to execute it.
     pub execution: Duration,
     /// From its first sight until a quorum had voted for it.
@@ -181,8 +183,8 @@ mod tests {
             let proposal = TIMING.block.max(work(self.leader_cost)).max(parent_took);
             let after_parent = Some(AfterParent { proposal, notarization: proposal - parent_took });
             self.view += 1;
-            let sample =
-                Sample { transfers, after_parent, execution, notarization, absent: self.absent };
+            let (wait, absent) = (self.latency, self.absent);
+            let sample = Sample { transfers, after_parent, wait, execution, notarization, absent };
             self.size.record(round(0, self.view), sample);
             notarization == needed
         }

@@ -81,7 +81,7 @@ impl Builder {
         let work = tokio::spawn(async move {
             let Reviews { host, blocks, hints, timing, .. } = &*reviews;
             let block = review.placed_block().await?.inner_shared();
-            let limit = reviews.block_limit();
+            let limit = reviews.block_limit(&roster);
             let expect = hints.sending(&roster, turn, Notice::Early, |hints| {
                 let turn = ComingTurn { round: turn, limit, hints };
                 host.expect_turn(block.clone(), blocks.ancestors_of(block), turn)
@@ -137,7 +137,7 @@ impl Builder {
                 context,
                 set: self.roster.set.clone(),
                 timestamp: (SystemTime::now() + wait).epoch_millis(),
-                limit: self.reviews.block_limit(),
+                limit: self.reviews.block_limit(&self.roster),
                 cut,
                 deadline: cut.max(asked + timing.reading()),
                 hints,

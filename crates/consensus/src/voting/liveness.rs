@@ -19,8 +19,7 @@ use crate::{roster::Roster, signing::scheme::Guarded, transport::routes::Routes}
 pub(crate) const NOTICE: u64 = 3;
 /// More views than pass while a heartbeat is remembered.
 const SOON: u64 = 16;
-/// The engine's tags for two kinds of vote.
-pub(crate) const NOTARIZE: u8 = 0;
+/// The engine's tag for that kind of vote.
 pub(crate) const NULLIFY: u8 = 1;
 const NO_SIGNATURE: [u8; <Guarded as Scheme>::Signature::SIZE] = [0; _];
 

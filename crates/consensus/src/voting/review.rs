@@ -31,7 +31,7 @@ use tokio::{
     time::{sleep, sleep_until},
 };
 
-use super::{certified::Certified, outbox::Outbox};
+use super::{certified::Certified, outbox::Outbox, windows::Windows};
 use crate::{
     blocks::store::Blocks,
     coding::Coded,
@@ -41,7 +41,6 @@ use crate::{
     pacing::{
         block_size::{AfterParent, BlockSize, Sample},
         schedule::Schedule,
-        slow_start::SlowStart,
     },
     params::{MAX_CLOCK_SKEW, Timing},
     progress::Progress,
@@ -68,7 +67,7 @@ pub(crate) struct Reviews {
     pub progress: Arc<Progress>,
     pub schedule: Mutex<Schedule>,
     pub block_size: Mutex<BlockSize>,
-    pub slow_start: Arc<Mutex<SlowStart>>,
+    pub windows: Arc<Windows>,
     pub status: Arc<Status>,
     pub epochs: Epochs,
     pub timing: Timing,
@@ -153,6 +152,7 @@ impl Review {
         (*self.stage.borrow() != Stage::Invalid).then(|| Sample {
             transfers: block.inner().transfers().len(),
             after_parent: self.after_parent.get().copied(),
+            wait: *began - self.seen,
             execution: or_now(&self.executed_at) - *began,
             notarization: or_now(&self.notarized_at) - self.seen,
             absent,
@@ -203,9 +203,7 @@ impl Reviews {
     pub fn notarized(self: &Arc<Self>, roster: &Roster, proposal: &Proposal) {
         self.certified(proposal.round, proposal.payload);
         if let Some(review) = self.of(roster, proposal.round, proposal.payload) {
-            if review.notarized_at.set(Instant::now()).is_ok() {
-                self.slow_start.lock().voted(proposal.round, Instant::now());
-            }
+            review.notarized_at.get_or_init(Instant::now);
             review.notarized.send_replace(Some(proposal.clone()));
         }
     }
@@ -213,15 +211,28 @@ impl Reviews {
     /// Records this node's own proposal as it is sent.
     pub fn proposed(&self, round: Round, commitment: Commitment, block: &Block) {
         let (review, height) = (Review::new(round, commitment, Stage::Valid), block.height());
-        self.slow_start.lock().proposed(round, block, review.seen);
         self.schedule.lock().saw(height, review.seen);
+        self.carried(round, block);
         self.open.lock().insert((round, commitment), review);
         self.announce(round, commitment, Some(height));
     }
 
-    /// The most transfers for a block that is begun now.
-    pub fn block_limit(&self) -> usize {
-        self.block_size.lock().limit().min(self.slow_start.lock().limit(Instant::now()))
+    /// Counts a block towards the chain's usual load.
+    pub fn carried(&self, round: Round, block: &Block) {
+        let spacing = self.schedule.lock().spacing();
+        self.windows.flow.lock().carried(round, block.height(), block.transfers().len(), spacing);
+    }
+
+    /// The most transfers for a block that is begun now. One that comes early holds fewer, since
+    /// the slowest validator has had less time for the one before.
+    pub fn block_limit(&self, roster: &Roster) -> usize {
+        let spacing = self.schedule.lock().spacing();
+        self.limit_at(roster, spacing)
+    }
+
+    fn limit_at(&self, roster: &Roster, spacing: f64) -> usize {
+        let for_everyone = self.windows.flow.lock().limit(roster.set.quorum(), spacing);
+        self.block_size.lock().limit().min(for_everyone)
     }
 
     /// Waits a little for a running execution of `block`, so that the node need not begin another.
@@ -262,17 +273,27 @@ impl Reviews {
             }
             unfinished
         });
-        if let Some(sample) = review.sample(self.absent(&roster)) {
-            review.notarized_at.get().inspect(|_| self.hints.executed(sample.transfers));
-            self.block_size.lock().record(review.round, sample);
-            self.status.block_limit.store(self.block_limit(), Relaxed);
-        }
+        self.learn_from(&roster, &review);
+        self.windows.advertise();
         if !self.guard.has_notarized(review.round) {
             let (epoch, view) = (review.round.epoch().get(), review.round.view().get());
             let reason = review.obstacle.lock().clone();
             tracing::debug!(epoch, view, %reason, "abstained");
             self.host.observe(Event::Abstain { epoch, view, reason });
         }
+    }
+
+    /// Tells the rules for a block's size how a review went.
+    fn learn_from(&self, roster: &Roster, review: &Review) {
+        let sample = review.sample(self.absent(roster));
+        let (Some(sample), Some(block)) = (sample, review.block.get()) else { return };
+        if review.notarized_at.get().is_some() {
+            self.hints.executed(sample.transfers);
+            self.carried(review.round, block.inner());
+        }
+        self.windows.flow.lock().reviewed(sample.transfers, sample.wait, sample.execution);
+        self.block_size.lock().record(review.round, sample);
+        self.status.block_limit.store(self.limit_at(roster, 1.0), Relaxed);
     }
 
     /// [`Sample::absent`]. In a small set a certificate follows the last vote at once, so there is no
@@ -377,9 +398,6 @@ impl Reviews {
         let store = async { Ok(self.blocks.store(round, coded.clone()).await) };
         let ((parent, transition), synced) = futures::try_join!(execute, store)?;
         let executed = Executed::new(&synced, parent.header(), transition).ok_or(Invalid::Root)?;
-
-        self.slow_start.lock().proposed(round, &block, review.seen);
-        self.slow_start.lock().voted(round, Instant::now());
 
         // Clocks differ, so ours may hold back our part in a notarization and nothing after it.
         if block.header().timestamp > (SystemTime::now() + MAX_CLOCK_SKEW).epoch_millis() {
