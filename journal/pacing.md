@@ -7,7 +7,7 @@
 - **Status.** The schedule is current. The rule for shrinking blocks was replaced by [one rule for a block's
   size](block-size-rule.md).
 
-Code: `crates/consensus/src/pace.rs`, `proposer.rs`, and the timeouts in `config.rs`.
+Code: `crates/consensus/src/pacing/schedule.rs`, `proposing/proposer.rs`, and the timeouts in `params.rs`.
 
 ## The problem
 

@@ -29,7 +29,7 @@ median vote in ms.
 
 - **Paths are read under the newest final root, and not under the parent's**, which does not exist yet. A block reveals
   every path that it changes, and everything else is as it was. So one walk over the paths of the recent blocks and the
-  paths read ahead gives the proof under the parent (`Fragment::gather`, `sync/load/recent.rs`).
+  paths read ahead gives the proof under the parent (`Fragment::gather`, `sync/local/recent.rs`).
 - **The leader after next** reads the accounts of whatever waits in its mempool. Most of those transfers go into its
   parent block, which it must read anyway.
 - **The next leader** continues from the arrival of its parent, while it executes that parent. It looks into its mempool

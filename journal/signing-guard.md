@@ -7,7 +7,7 @@
   runs. That bug no longer compiles.
 - **Status.** Current.
 
-Code: `crates/consensus/src/guard/`, `review.rs`, `proposer.rs`.
+Code: `crates/consensus/src/signing/`, `voting/review.rs`, `proposing/proposer.rs`.
 
 ## The problem
 

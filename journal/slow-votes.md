@@ -6,7 +6,7 @@
   voted on 4.
 - **Status.** Current.
 
-Code: `crates/consensus/src/review.rs`.
+Code: `crates/consensus/src/voting/review.rs`.
 
 ## The problem
 
