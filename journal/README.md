@@ -1,129 +1,149 @@
 # The journal
 
-One entry for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
-Each says under what conditions it measured, and marks what was only reasoned. An entry tells how things came to be;
-[ARCHITECTURE.md](../ARCHITECTURE.md) and [docs/](../docs) say how they are, and the second [explains the words](../docs/README.md#words).
+The journal says why Kestrel is built as it is. Each entry covers one design decision: the problem, the options with
+their measurements, the choice, and what we got wrong on the way. It opens with the decision, its main figure, and
+whether a later entry has replaced it.
+
+An entry describes the code as it was when the decision was made. [ARCHITECTURE.md](../ARCHITECTURE.md) and
+[the documents](../docs/README.md) describe it as it is now, and [the glossary](../docs/README.md#words) defines the
+terms. Each entry gives the conditions of its measurements. A claim that is marked *reasoned* was worked out and not
+measured. Many runs shared a machine with other work, and then the entry gives that machine's load average.
+
+## Ten entries to read first
+
+In this order, they explain how a node can vote with an empty disk, and why that is safe.
+
+1. [One way to execute](executing-and-catching-up.md): a node has no syncing mode, and executes every block on a proof.
+2. [The trie's shape](trie-shape.md): why a binary trie makes that proof a third of the size.
+3. [Witnesses and cold queries](witnesses.md): how a node fetches the proof in one round trip, from peers that may lie.
+4. [The fill](fill.md): how it downloads the rest of a state that changes every second.
+5. [A store for 1.5 billion accounts](store-cells.md): three layouts that we measured, and the one that won.
+6. [Hints](hints.md): how reading before the block exists lets the chain carry 15,000 transfers a second.
+7. [A header that names an earlier root](earlier-root.md): the rival design, which was faster, and why we removed it.
+8. [Never signing twice](double-signing.md): how a validator that has lost its disk can vote again in under 2 s.
+9. [Current without a clock](current-without-a-clock.md): how one fast clock forked the chain, and the fix.
+10. [Faults in combination](combined-faults.md): why 80 fault runs had missed that fork, and how we test now.
 
 ## The state
 
 | Entry | What was decided |
 |---|---|
-| [The trie's shape](trie-shape.md) | Binary, with no path compression and no deletes, and one type for all partial state |
-| [A store for 1.5 billion accounts](store-cells.md) | Cells in immutable files, their hashes in memory, and a rolling merge: one read a key, and 20 MB written a block |
-| [Old versions at a bounded cost](old-versions.md) | Each branch leads to its children's old values, and every seventh level keeps its old hashes: 4 ms for a lookup that took 15 s |
-| [A cache of cells, and disks that fail](reading-cells.md) | A state larger than memory keeps 256 MB of recently used cells. A read error is damage, passes, or ends the node |
-| [The first store's layout](store-layout.md) | Replaced. Pages under position, hash and stamp in a log of our own, which beat an LSM tree |
-| [Beside QMDB and nomt](peers.md) | QMDB commits four times as fast at 160 million accounts; we take the least memory and disk, reopen in 2 s, and copy faster |
-| [A cheap block](store-cpu.md) | Replaced but for the hashing. Hash in waves, fetch pages in strides, splice buckets as bytes, and write inner pages as deltas |
-| [The filler behind the disk](filler.md) | A test disk keeps the store's hashes and computes its cells: 1.5 billion accounts in 1.8 GB |
-| [Upgrading, and opening slowly](upgrading.md) | One command sets an old state aside and keeps the blocks. What real old homes and a held-up disk showed |
-| [Making the first accounts](first-accounts.md) | Keys only for those that spend, and sorting by dealing into 256 files |
+| [The trie's shape](trie-shape.md) | The trie is binary, with no path compression and no deletes. One type represents all partial state |
+| [A store for 1.5 billion accounts](store-cells.md) | Small subtrees in immutable files, with the hashes above them in memory. A key costs one read, and a block writes 20 MB |
+| [Old versions at a bounded cost](old-versions.md) | Any node of an old version takes at most 127 hashes. A lookup that an attacker had driven to 15 s takes 4 ms |
+| [A cache of cells, and disks that fail](reading-cells.md) | A state larger than memory has a cache of 256 MB. A read error counts as damage, passes, or ends the node |
+| [The first store's layout](store-layout.md) | *Replaced.* A log of pages of our own, which beat an LSM tree |
+| [Beside QMDB and nomt](peers.md) | QMDB commits four times as fast at 160 million accounts. Kestrel takes the least memory and disk, reopens in 2 s, and copies faster |
+| [A cheap block](store-cpu.md) | *Replaced, except for the hashing.* Doing each step for many items at once cut a block's CPU time by a third |
+| [The filler behind the disk](filler.md) | For tests, a special disk computes invented accounts on demand, so 1.5 billion take 1.8 GB |
+| [Upgrading, and opening slowly](upgrading.md) | One command sets a state in the old layout aside, and keeps the blocks |
+| [Making the first accounts](first-accounts.md) | Only accounts that spend get a key, and accounts are sorted by dealing them into 256 files |
 
 ## Joining
 
 | Entry | What was decided |
 |---|---|
-| [Executing and catching up](executing-and-catching-up.md) | No modes: every node executes on a proof. The more it holds, the longer the gap that it replays |
-| [Witnesses and cold queries](witnesses.md) | Ask by key and depth in one round trip, striped and hedged. Peers are ranked, not banned |
-| [A witness by name](witness-by-name.md) | Replaced. Ask for a block's paths at the first sight of its proposal, as far as the link affords. With the first two seconds of a join |
-| [Paths in memory](paths-in-memory.md) | Keep what was read for five blocks, and gather proofs and replies from it in one walk. Ask by key alone, on warmed connections |
-| [Slow disks](slow-disks.md) | Race a late disk against peers, and use the winner alone for a growing time |
-| [Answering before the state is written](write-backlog.md) | The head is the newest executed final state, and up to 16 blocks wait for the writer |
-| [The fill](fill.md) | The store is the only record of progress. The window follows delay. Its pauses are replaced |
-| [The fill's pace](fill-pace.md) | No fixed rate: the link's queue, the slack of votes and blocks, and the writer's backlog decide. Its ceiling is replaced |
-| [Measuring the link's queue with probes](fill-probes.md) | A chunk's own delay is no queue. With probes the fill takes all of a gigabit link, and passes over peers that are late |
-| [One way for background work to give way](background-work.md) | Every job takes turns, and is charged its time on a core or the disk. With the fill's time left |
-| [The room that a fill needs](room-for-a-fill.md) | Replaced cells are deleted at once, merging rests during a fill, and mended cells take edits |
-| [Whole cells ahead of a block](cells-ahead.md) | Built and removed: a joiner fetches only paths |
-| [The refill after a jump](refill.md) | Send a digest of the old leaves, and get only those that are not in it |
-| [Mending after a short outage](mending.md) | Jump, compare the hashes of cells, and mend only those that differ |
-| [Coming back with an old state](returning.md) | Blocks that a crash lost are executed while the store opens, and incomplete peers can mend a state |
-| [Keeping all that was verified](keeping-verified-state.md) | Nothing verified is dropped, and only what is synced is reported as held |
-| [Serving state](serving.md) | One budget for bytes and CPU. Refuse, do not queue |
-| [Paying for work as it is done](paying-for-work.md) | Requests are charged in steps and stopped between them. Strangers have accounts and threads of their own |
-| [Peers that lure](luring-peers.md) | A claim of being idle draws no requests, and a slow witness is raced one stripe at a time |
-| [A herd of validators](herds.md) | Servers say what they send, and joiners even it out. Its fixed rate is replaced |
-| [A crowd of followers](swarm.md) | Validators give a crowd a fixed rate. Followers pass on blocks, witnesses and the state |
-| [Kestrel's own size](kestrel-scale.md) | 1.5 billion accounts, mostly computed from a seed. The target at 15,000 transfers a second was missed then, and is met since hints |
-| [Finding the head](finding-the-head.md) | The head is verified two round trips after the start |
-| [Current without a clock](current-without-a-clock.md) | Only a poll with a nonce makes a node current. A few validators poll on behalf of all |
-| [A quorum in every poll](quorum-polls.md) | With f + 1, one liar kept a validator answering from an old chain. A chain without a quorum now answers only as stale |
-| [Polls without seats](polls-without-seats.md) | A private lottery picks who polls for others, and a node asks more relays as its lease runs short. No f validators can deny it |
-| [Bounds](bounds.md) | Leave a flood unread, share by origin only what has run out, and let each message carry its own charge |
-| [The dearest form of every request](dearest-requests.md) | Blocks and the API are paid for from one kind of ration, by origin. CPU time is measured, not estimated |
-| [Sockets for state traffic](state-sockets.md) | Plain HTTP/2 apart from the mesh, with a connection for each lane, and BBR |
+| [Executing and catching up](executing-and-catching-up.md) | There is no syncing mode. Every node executes every block on a proof of its accounts |
+| [Witnesses and cold queries](witnesses.md) | A joiner fetches all that a block needs in one round trip, from several peers. Bad peers are asked last, and not banned |
+| [A witness by name](witness-by-name.md) | *Removed.* Asking for a block's state before the block had arrived. It also explains the first two seconds of a join |
+| [Paths in memory](paths-in-memory.md) | What a node has read stays in memory for five blocks, and proofs and replies are put together from that |
+| [Slow disks](slow-disks.md) | A node whose disk is late also asks its peers, and then uses the faster source |
+| [Answering before the state is written](write-backlog.md) | A node answers from a final block before its state is written. Up to 16 blocks may wait for the disk |
+| [The fill](fill.md) | The background download keeps no record of its progress, and asks the store what is missing |
+| [The fill's pace](fill-pace.md) | *Partly replaced.* The download has no fixed rate. It slows down when votes, blocks or the disk come near their limits |
+| [Measuring the link's queue with probes](fill-probes.md) | Small probes measure the link's queue, so the download can use all of a gigabit link |
+| [One way for background work to give way](background-work.md) | All background jobs take turns from one scheduler, and are charged for their CPU and disk time |
+| [The room that a fill needs](room-for-a-fill.md) | A joiner's disk peaks at 1.16 times its state |
+| [Whole cells ahead of a block](cells-ahead.md) | *Removed.* Fetching the whole subtree around each of a block's keys made votes late |
+| [The refill after a jump](refill.md) | A node repairs an old state by sending a digest of its leaves, and gets only the leaves that differ |
+| [Mending after a short outage](mending.md) | A node that was away skips to the newest root, and repairs only the subtrees whose hashes differ |
+| [Coming back with an old state](returning.md) | Nothing that a returning node does for its old state may delay its votes |
+| [Keeping all that was verified](keeping-verified-state.md) | Verified state is never dropped, and only what is synced is reported as held |
+| [Serving state](serving.md) | *Partly replaced.* A server has one budget for bytes and CPU time, and refuses a request where it could queue it |
+| [Paying for work as it is done](paying-for-work.md) | Requests are charged step by step, and can be stopped. Before, one request cost a server 16 s |
+| [Peers that lure](luring-peers.md) | A peer cannot attract a joiner's requests by claiming to be idle, and then answer slowly |
+| [A herd of validators](herds.md) | *Partly replaced.* Servers report how busy they are, so many joiners spread their requests evenly |
+| [A crowd of followers](swarm.md) | Hundreds of joining followers get blocks and state mostly from each other |
+| [Kestrel's own size](kestrel-scale.md) | *Superseded.* The first runs at 1.5 billion accounts, which missed their target |
+| [Finding the head](finding-the-head.md) | *Partly replaced.* A starting node verifies the newest block within two round trips |
+| [Current without a clock](current-without-a-clock.md) | Only fresh signatures from validators show that a node is up to date. Trusting timestamps had forked the chain |
+| [A quorum in every poll](quorum-polls.md) | Those signatures must come from a quorum. With fewer, one liar kept a validator answering from an old chain |
+| [Polls without seats](polls-without-seats.md) | A private lottery picks the validators that collect those signatures for other nodes |
+| [Bounds](bounds.md) | A node leaves a flood unread, and shares its capacity by address only once it has run out |
+| [The most expensive form of every request](dearest-requests.md) | Blocks and the API are limited by address, and their CPU time is measured |
+| [Sockets for state traffic](state-sockets.md) | State travels over plain HTTP/2 with BBR, on separate connections for urgent and bulk traffic |
 
 ## Consensus
 
 | Entry | What was decided |
 |---|---|
-| [One rule for a block's size](block-size-rule.md) | What the best of the last four proposals suggests, so that stalling leaders shrink nothing. The first version collapsed |
-| [Draining a backlog at the slowest validator's pace](slow-start.md) | A block holds up to three times the mean, and more only while every vote is early. A leader is sent its share of a backlog once |
+| [One rule for a block's size](block-size-rule.md) | The best of the last four proposals sets a block's size, so a stalling leader cannot shrink the others' blocks |
+| [Draining a backlog at the slowest validator's pace](slow-start.md) | A block holds up to three times the recent mean, and more only while every vote is early |
 | [Flow control for blocks](flow-control.md) | Each validator tells the coming leaders how many transfers it can vote on in time. They keep to the least, but never go under 1.2 times the usual load |
-| [How large a block to propose](block-size.md) | Replaced. What the proposer can execute in good time, without its parent's transfers. Two fixes made it worse |
-| [The leader reads ahead](reading-ahead.md) | It reads from two turns before, and proposes what is in memory. Alone that gained nothing |
-| [Hints](hints.md) | The coming leader names its keys, and all read or fetch them before the block exists |
-| [Hints from two blocks ahead](early-hints.md) | The leader after next hints too, so that all read a block ahead and one faulty leader leaves no block without hints |
-| [The stages of a vote](vote-stages.md) | A proposal is in one stage at a time, and each vote's event carries their times |
-| [Fresh memory](fresh-memory.md) | The slowest votes waited for the kernel to map memory. It is now mapped before the block comes |
-| [300 validators at full load](three-hundred-at-full-load.md) | What each sends and computes for a block. A large block goes through 150 relays |
-| [A header that names an earlier root](earlier-root.md) | Built and removed. It orders transfers 0.5 s sooner than hints do, but a balance can be proved 1.5 s later, and a vote means less |
-| [Catching up with a backlog](backlog.md) | Partly replaced. A leader takes a few blocks' worth, builds early, and sizes a burst by the quorum |
-| [One guard for every signature](signing-guard.md) | The rule sits where the key is: no vote for a block that was not executed and synced. Only executing makes the evidence |
-| [Blank disks](blank-disks.md) | A wiped validator's word on where the chain ends does not count. With what no rule can close |
-| [Never signing twice](double-signing.md) | Every start asks a quorum what had been signed, and stays above that. With the argument and its one exception |
-| [A model check](model-check.md) | The real fence, tally and freshness under `stateright`. It found five more ways to sign twice |
-| [A slower validator still votes](slow-votes.md) | The engine runs on, and the review sends the late `notarize` itself |
-| [One block a second](pacing.md) | Each validator keeps a schedule of its own, and makes up lost time |
-| [Timestamps](timestamps.md) | A clock holds back only the first vote, and timestamps need not rise. One leader could halt the chain |
-| [Epochs](epochs.md) | The verified tip is the one input for a boundary, a blank start and a return |
-| [Collectors and relays](collectors.md) | In a large set votes go to three validators, and a block comes as 25 pieces from drawn relays. The next leader gets it whole |
-| [Connecting the mesh](dialing.md) | Two validators take turns to dial, since they refuse each other when both do. Neither ever stops |
-| [What one validator may send](mesh-rates.md) | One budget for each peer, of 32 messages a block, that pauses its connection and drops nothing |
+| [How large a block to propose](block-size.md) | *Replaced.* The first rules for a block's size. Two of four fixes made things worse |
+| [The leader reads ahead](reading-ahead.md) | A leader reads accounts from two turns before its own, and proposes what is in memory |
+| [Hints](hints.md) | The next leader announces its keys, and all validators read or fetch them before the block exists |
+| [Hints from two blocks ahead](early-hints.md) | The leader after next sends hints too, so one faulty leader leaves no block without them |
+| [The stages of a vote](vote-stages.md) | Each vote reports where its time went |
+| [Fresh memory](fresh-memory.md) | The slowest votes waited for the kernel to map memory, which is now done in advance |
+| [300 validators at full load](three-hundred-at-full-load.md) | What each of 300 validators sends and computes for a block of 15,000 transfers |
+| [A header that names an earlier root](earlier-root.md) | *Removed.* Deferred execution orders transfers 0.5 s sooner, but proves a balance 1.5 s later, and a vote means less |
+| [Catching up with a backlog](backlog.md) | *Partly replaced.* Leaders that were sent a whole backlog caused a congestion collapse |
+| [One guard for every signature](signing-guard.md) | No vote is signed without evidence that the block was executed and synced |
+| [Blank disks](blank-disks.md) | Validators that have lost their disks cannot decide where the chain ends. Two cases remain that no rule can close |
+| [Never signing twice](double-signing.md) | Every start asks a quorum what had been signed, and votes only above that. It has the proof, and its one exception |
+| [A model check](model-check.md) | A model checker drives the real signing rules. It found five more ways to sign twice |
+| [A slower validator still votes](slow-votes.md) | A validator that is slower than the quorum still casts its vote |
+| [One block a second](pacing.md) | Each validator keeps its own schedule of a block a second, and makes up lost time |
+| [Timestamps](timestamps.md) | A clock can delay only a validator's first vote on a block. Before, one timestamp could halt the chain |
+| [Epochs](epochs.md) | One input, the newest verified block, drives a new epoch, a first start and a return from an outage |
+| [Collectors and relays](collectors.md) | In a large set, votes go to three validators, and a block arrives as pieces through random relays |
+| [Connecting the mesh](dialing.md) | Two validators take turns to dial, because they refuse each other when both dial at once |
+| [What one validator may send](mesh-rates.md) | Each validator may send a peer 32 messages a block. Beyond that its connection is paused, and nothing is dropped |
 
 ## Blocks and transfers
 
 | Entry | What was decided |
 |---|---|
-| [Headers and set changes](headers-and-set-changes.md) | Every header repeats its epoch's changes, so that a handover stands alone |
-| [What an approval binds to](approvals.md) | Governors sign the digest of the validators that a change applies to, and not only its number |
-| [Replacing governors and keys](replacing-keys.md) | Each is one numbered change. New governors take over with the next change, and a key is swapped in one step |
-| [A trusting period](trusting-period.md) | It runs from when a node was last current, and not from a block's timestamp |
-| [Upgrading without a halt](protocol-switch.md) | A switch of protocol names its epoch, and needs a quorum's signed word. The longest gap in a rehearsal was 1.23 s |
-| [Knowing who is signing](who-is-signing.md) | One byte in the mesh's keep-alive messages. Certificates alone showed 15 of 60 healthy validators as missing |
-| [Replacing every first validator](growth.md) | Every node keeps all handovers and dials its seeds, so genesis outlives its validators |
-| [The block archive](archive.md) | A file for each 1,024 heights, and no recovery: damage is a gap to fetch again |
-| [Finding a transfer after a restart](transfer-index.md) | A sorted file for each 64 blocks, as a cache of the archive. A miss lists the heights that were searched |
-| [Followers relay blocks](follower-relay.md) | One peer feeds a follower and two announce, which forms a tree by itself |
-| [Checking transfers](signatures.md) | Batches under ZIP 215. A failed one is searched in groups of 24 |
-| [Getting transfers to the leaders](mempool-forwarding.md) | The node that accepted a transfer sends it to the next two live leaders, until it is final |
-| [A fair backlog](mempool-backlog.md) | A block is shared in proportion to the nodes' backlogs, and a vote checks signatures on all cores without the pool's lock |
-| [Transfers that never apply](mempool-junk.md) | Judge each batch by a sample of four, which nobody without funds can pass. Review what lingers |
-| [A transfer keeps its place](keeping-a-place.md) | A second copy gives a transfer more time at a leader, and does not send it to the back |
-| [Paid once](paid-once.md) | Each payment has a signature of its own, and a receipt needs those bytes in a final block |
-| [Fees](fees.md) | Two fixed fees, paid by the sender and burned. The mempool reads a recipient only for a transfer that lingers |
-| [Streams of payments](payment-streams.md) | One event for every block, and never a step over one. Clients verify whole blocks, since only those show that nothing was left out |
-| [Clients that get past bad nodes](client-failover.md) | Nodes are ranked by the time that they have wasted, and four lies that verify are met one by one |
-| [What hints cost one core](one-core-cost.md) | Idle threads end, and a vote reads for itself what it would wait for. Hints still cost 7 to 19% of the CPU and 140 MB |
-| [One core, in the order of urgency](one-core.md) | A runtime for each urgency, and queries in batches. Shedding them did harm |
-| [The HTTP server](http-api.md) | An accept loop of our own, with budgets in bytes |
+| [Headers and set changes](headers-and-set-changes.md) | Every header repeats its epoch's changes of the set, so one header proves the next set |
+| [What an approval binds to](approvals.md) | An approval names the set that it changes, and not only a serial number |
+| [Replacing governors and keys](replacing-keys.md) | Governors, and a validator's key, are each replaced by one numbered change |
+| [A trusting period](trusting-period.md) | Nodes and clients refuse a validator set that was last confirmed over 14 days ago |
+| [Upgrading without a halt](protocol-switch.md) | A new protocol begins at an approved epoch, once a quorum is ready. The longest gap in a rehearsal was 1.23 s |
+| [Knowing who is signing](who-is-signing.md) | Validators report whether they vote, so every node knows how near the chain is to a halt |
+| [Replacing every first validator](growth.md) | A new node can join after every validator of genesis is gone |
+| [The block archive](archive.md) | Blocks are kept in one file for each 1,024 heights. A damaged block is simply fetched again |
+| [Finding a transfer after a restart](transfer-index.md) | An index of the last hour's transfers, which can be rebuilt from the blocks |
+| [Followers relay blocks](follower-relay.md) | Followers pass blocks to each other, along a tree that forms by itself |
+| [Checking transfers](signatures.md) | Signatures are checked in batches, and a failed batch is searched in groups of 24 |
+| [Getting transfers to the leaders](mempool-forwarding.md) | The node that accepts a transfer sends it to the next two live leaders, until it is final |
+| [A fair backlog](mempool-backlog.md) | A block is shared among forwarding nodes in proportion to their backlogs |
+| [Transfers that never apply](mempool-junk.md) | Each batch of transfers is judged by a sample of four, which nobody without funds can pass |
+| [A transfer keeps its place](keeping-a-place.md) | Sending a transfer again does not move it to the back of the queue |
+| [Paid once](paid-once.md) | Each payment has its own signature, and a receipt requires those very bytes in a final block |
+| [Fees](fees.md) | Two fixed fees, which the sender pays and which are burned |
+| [Streams of payments](payment-streams.md) | Clients verify whole blocks, since nothing less shows that no payment was left out |
+| [Clients that get past bad nodes](client-failover.md) | Clients rank nodes by the time that they have wasted, and handle four lies that pass verification |
+| [What hints cost one core](one-core-cost.md) | On one core, hints cost 7 to 19% more CPU and 140 MB more memory |
+| [One core, in the order of urgency](one-core.md) | Work runs on separate threads by urgency, and queries go in batches. Refusing queries did harm |
+| [The HTTP server](http-api.md) | The API has its own accept loop, and limits clients by bytes |
 
 ## Testing and operating
 
 | Entry | What was decided |
 |---|---|
-| [Runs drawn from a seed](drawn-runs.md) | Traffic and overlapping outages are drawn before the run, into a plan that any machine can carry out |
-| [Measuring from outside](lab.md) | Links carry packets and not streams, and one judge serves the report and the timeline |
-| [Faults on real processes](faults.md) | A checker that shares no code with the node judges each record. With the bugs that it found |
-| [A Byzantine validator](byzantine.md) | Honest code behind a seeded filter that holds its key. It found that attackers could hide a timeout from the next leader |
-| [Faults in combination](combined-faults.md) | Why 80 runs missed a fork, a halt and lost state. Random scenarios now pile faults on a few nodes, and found six more defects |
-| [Planted bugs](planted-bugs.md) | Each promise has a bug that one named check must catch. With the gaps that they showed, and the survivors of `cargo-mutants` |
-| [Faults that meet partial state](faults-on-partial-state.md) | Half the validators of a drawn run hold part of the state. With a stricter `fresh`, colluders, and a power cut that undoes names |
-| [Running it as an operator would](operating.md) | Under real systemd and Prometheus, a halted chain looked healthy and the unit gave up too soon. A full disk warns, and ends in one clear line |
-| [Warnings about the host](host-warnings.md) | The disk and the clock are judged by the last 24 blocks, with no trial. The container files are untried |
+| [Runs drawn from a seed](drawn-runs.md) | Random traffic and outages become a plan that any machine can carry out |
+| [Measuring from outside](lab.md) | The lab measures real nodes from outside, over links that carry real packets |
+| [Faults on real processes](faults.md) | A checker that shares no code with the node judges each run. It found seven bugs at first |
+| [A Byzantine validator](byzantine.md) | A malicious validator for tests is the honest node behind a filter that holds its key |
+| [Faults in combination](combined-faults.md) | Why 80 fault runs missed a fork, a halt and lost state, and how combining faults found six more defects |
+| [Planted bugs](planted-bugs.md) | Each promise has a planted bug that one named check must catch |
+| [Faults that meet partial state](faults-on-partial-state.md) | Half of the validators in a random run hold only part of the state |
+| [Running it as an operator would](operating.md) | Under real systemd and Prometheus, a halted chain looked healthy, and the unit gave up too soon |
+| [Warnings about the host](host-warnings.md) | A node warns of a slow disk, a wrong clock and poor kernel settings |
 | [Mistakes that cannot be undone](irreversible-mistakes.md) | Addresses have a checksum, and input that is well formed but probably wrong is refused |
-| [Attacking the mends](attacking-the-mends.md) | A payment that is resumed or retried must be named. With six other defects, and what held |
-| [Attacking freshness](attacking-freshness.md) | After a start or a pause a poll needs a quorum. One unit of money could take all of a leader's room. With what held |
-| [Attacking the pipeline](attacking-the-pipeline.md) | No wrong answer and no lost data, but eight ways to take the chain's capacity or a joiner's. Four addresses left 28% of payments final |
-| [Attacking the store](attacking-the-store.md) | Note the synced frame before deleting files, and recover from every run. With twelve other defects, and what held |
-| [A second reading](second-reading.md) | One validator could stop the relays, and a leader could have a made-up chain executed. With what held |
+| [Attacking the fixes to payments](attacking-the-mends.md) | A payment that is resumed or retried must be named. The review found six other defects |
+| [Attacking freshness](attacking-freshness.md) | *Partly replaced.* One old disk could give stale answers, and one unit of money could fill a leader's mempool |
+| [Attacking the pipeline](attacking-the-pipeline.md) | Eight ways to take capacity from the chain or a joiner. In the worst, only 28% of payments became final |
+| [Attacking the store](attacking-the-store.md) | Thirteen defects of the new store, most of them in recovery |
+| [A second reading](second-reading.md) | One validator could halt the chain through the relays, and a leader could have an invented chain executed |
