@@ -54,12 +54,12 @@ fn an_unreadable_sector_of_the_log_costs_only_the_cells_that_it_named() {
 /// The fill, the maintenance and a block may each find that a damaged cell is waiting.
 #[test]
 fn two_threads_may_turn_the_same_damaged_cell_into_a_hole() {
-    let (disk, bad) = (MemoryDisk::new(), BadSectors::default());
-    let store = Store::open_on(HookedDisk(disk.clone(), bad.clone()), Config::default()).unwrap();
+    let disk = HookedDisk(MemoryDisk::new(), BadSectors::default());
+    let store = Store::open_on(disk.clone(), Config::default()).unwrap();
     let leaf = |n: u8| Leaf { key: Key([n; 32]), value: Value::new(&[n]).unwrap() };
     store.load((0..200).map(leaf)).unwrap();
     let run = disk.list().unwrap().into_iter().find(|name| name.ends_with(".run")).unwrap();
-    bad.lock().unwrap().insert((run, 1));
+    disk.open(&run).unwrap().write(1000, b"rot").unwrap();
     assert!(!store.check().unwrap().is_sound());
 
     let (finished, holes) = mpsc::channel();
