@@ -16,14 +16,22 @@ const MAX_RELAYED: usize = 2 * MAX_CHANGES;
 pub(crate) struct Changes {
     /// Each applies on top of the final ones and those before it.
     own: Vec<Change>,
-    /// The latest from peers, with the height at which each came.
-    relayed: VecDeque<(u64, Change)>,
+    /// The latest from peers.
+    relayed: VecDeque<Relayed>,
     revision: u64,
 }
 
+struct Relayed {
+    change: Change,
+    /// The height at which it came.
+    since: u64,
+    /// The serial number of the set whose governors and validators it was checked against.
+    checked_for: u64,
+}
+
 impl Changes {
-    /// Takes on a client's change. `upcoming` is the set that the final changes lead to, and
-    /// `epoch` that of the next block.
+    /// Takes on a client's change. `upcoming` is the set that the final changes lead to, against
+    /// which it was authorized, and `epoch` is that of the next block.
     pub fn add_own(
         &mut self,
         change: Change,
@@ -33,6 +41,7 @@ impl Changes {
         if self.own.iter().any(|held| held.is_same(&change)) {
             return Ok(());
         }
+        self.check_signers_known(&change, upcoming)?;
         if self.own.len() == MAX_CHANGES {
             return Err(ChangeError::EpochClosed);
         }
@@ -60,10 +69,10 @@ impl Changes {
         }
     }
 
-    /// Keeps a peer's change, which came at this height.
-    pub fn add_relayed(&mut self, change: Change, height: u64) {
-        self.relayed.retain(|(_, held)| !held.is_same(&change));
-        self.relayed.push_back((height, change));
+    /// Keeps a peer's change, which came at this height and was authorized against `upcoming`.
+    pub fn add_relayed(&mut self, change: Change, height: u64, upcoming: &ValidatorSet) {
+        self.relayed.retain(|held| !held.change.is_same(&change));
+        self.relayed.push_back(Relayed { change, since: height, checked_for: upcoming.serial() });
         if self.relayed.len() > MAX_RELAYED {
             self.relayed.pop_front();
         }
@@ -71,17 +80,18 @@ impl Changes {
 
     /// Drops what a new final block has settled or made impossible.
     pub fn on_final(&mut self, height: u64, upcoming: &ValidatorSet, epoch: u64) {
-        self.relayed.retain(|(since, _)| height < since + RELAYED_BLOCKS);
+        self.relayed.retain(|held| height < held.since + RELAYED_BLOCKS);
         let mut set = upcoming.clone();
         self.own.retain(|change| {
             set.apply(std::slice::from_ref(change), epoch + 1).map(|next| set = next).is_ok()
         });
     }
 
-    /// The same change as it is held, whoever approved this copy.
-    pub fn held(&self, change: &Change) -> Option<&Change> {
-        let relayed = self.relayed.iter().map(|(_, held)| held);
-        self.own.iter().chain(relayed).find(|held| held.is_same(change))
+    /// The same change as it is held, whoever approved this copy. A peer's counts only if it was
+    /// authorized against `upcoming`, since its signers may have been replaced by now.
+    pub fn held(&self, change: &Change, upcoming: &ValidatorSet) -> Option<&Change> {
+        let relayed = self.relayed.iter().filter(|held| held.checked_for == upcoming.serial());
+        self.own.iter().chain(relayed.map(|held| &held.change)).find(|held| held.is_same(change))
     }
 
     pub fn own(&self) -> &[Change] {
@@ -90,7 +100,7 @@ impl Changes {
 
     /// All that are held, ascending by serial number.
     pub fn all(&self) -> Vec<Change> {
-        let relayed = self.relayed.iter().map(|(_, change)| change);
+        let relayed = self.relayed.iter().map(|held| &held.change);
         let mut all: Vec<_> = self.own.iter().chain(relayed).cloned().collect();
         all.sort_by_key(|change| change.serial);
         all

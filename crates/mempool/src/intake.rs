@@ -144,9 +144,10 @@ impl Mempool {
         if change.serial < upcoming.serial() {
             return true;
         }
-        let held = self.0.changes.lock().held(&change).cloned();
+        let held = self.0.changes.lock().held(&change, &upcoming).cloned();
         let is_authorized = |change: &Change| change.authorize(&upcoming, &self.0.genesis).is_ok();
         let authorized = held.or_else(|| Some(change).filter(is_authorized));
-        authorized.map(|change| self.0.changes.lock().add_relayed(change, head.height())).is_some()
+        let keep = |change| self.0.changes.lock().add_relayed(change, head.height(), &upcoming);
+        authorized.map(keep).is_some()
     }
 }

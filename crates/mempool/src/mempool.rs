@@ -65,12 +65,12 @@ impl Mempool {
     pub async fn submit_change(&self, change: Change) -> Result<(), ChangeError> {
         let shared = self.0.clone();
         let add = move || {
-            let (.., upcoming) = shared.head.lock().clone();
+            // One set serves for all the checks. The next block may replace its governors.
+            let (head, _, upcoming) = shared.head.lock().clone();
             shared.changes.lock().check_signers_known(&change, &upcoming)?;
             change.authorize(&upcoming, &shared.genesis)?;
-            let (head, _, upcoming) = &*shared.head.lock();
             let epoch = shared.genesis.epochs().of(head.height() + 1);
-            shared.changes.lock().add_own(change, upcoming, epoch)?;
+            shared.changes.lock().add_own(change, &upcoming, epoch)?;
             shared.work.notify_one();
             Ok(())
         };

@@ -7,8 +7,8 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use commonware_codec::Encode;
 use futures::future::BoxFuture;
 use kestrel_ledger::{
-    Account, Action, Address, Change, MAX_TRANSFERS, Tip, Transfer,
-    testing::{Committee, account_key, candidate, node_key},
+    Account, Action, Address, Change, Governance, MAX_TRANSFERS, Tip, Transfer,
+    testing::{Committee, account_key, candidate, governor_key, node_key},
 };
 use kestrel_mempool::{Admission, Config, Fate, Full, Host, Mempool, Round};
 use kestrel_net::{Lane, Network, ServiceId};
@@ -237,4 +237,52 @@ async fn a_change_that_is_used_or_held_is_passed_over_without_a_look_at_its_sign
     cluster.forward(&unsigned, &[cluster.pay()]).await;
     assert_eq!(cluster.mempools[0].candidates(9), [cluster.pay()]);
     assert_eq!(cluster.mempools[0].changes(), [held]);
+}
+
+/// A change that replaces the governors, and one that the old governors approved to follow it.
+fn replacement_and_forgery(committee: &Committee) -> (Change, Change) {
+    let keys = vec![governor_key(9).address()];
+    let replacement = committee.change(Action::Governors(Governance { threshold: 1, keys }));
+    let genesis = committee.genesis();
+    let mut forgery =
+        committee.change_after(std::slice::from_ref(&replacement), Action::Add(candidate(9)));
+    forgery.approvals.clear();
+    for key in (0..genesis.governance().keys.len()).map(governor_key) {
+        forgery.approve(genesis.chain_id(), genesis.governance(), &key).unwrap();
+    }
+    (replacement, forgery)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn governors_get_no_change_in_at_the_moment_of_their_replacement() {
+    let mut cluster = Cluster::new();
+    let (replacement, forgery) = replacement_and_forgery(&cluster.committee);
+    let follower = cluster.mempools[FOLLOWER].clone();
+    let insist = tokio::spawn(async move {
+        while follower.submit_change(forgery.clone()).await.is_err_and(|it| it.is_retryable()) {}
+    });
+    sleep(Duration::from_millis(50)).await;
+    let tip = cluster.committee.extend(Hash::EMPTY, Vec::new(), vec![replacement]);
+    cluster.announce(tip);
+    insist.await.unwrap();
+    // Leaders would refuse every call with it, and so all of this node's transfers.
+    assert_eq!(cluster.mempools[FOLLOWER].own_changes(), []);
+}
+
+#[tokio::test]
+async fn a_copy_from_retired_governors_does_not_stand_in_for_their_successors() {
+    let mut cluster = Cluster::new();
+    let (replacement, forgery) = replacement_and_forgery(&cluster.committee);
+    cluster.forward(&[forgery], &[]).await;
+    let tip = cluster.committee.extend(Hash::EMPTY, Vec::new(), vec![replacement]);
+    cluster.announce(tip);
+    let genuine = [cluster.committee.change(Action::Add(candidate(9)))];
+    for _ in 0..3000 {
+        cluster.forward(&genuine, &[]).await;
+        if cluster.mempools[0].changes() == genuine {
+            return;
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+    panic!("the leader kept the old governors' copy");
 }
