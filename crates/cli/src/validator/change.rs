@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use kestrel_client::{ApiError, Client, Validators, retry};
+use kestrel_client::{ApiError, Client, Validators, VerifyingClient, retry};
 use kestrel_ledger::{Action, Change, Genesis, Switch, ValidatorSet};
 use kestrel_node::home::HomeError;
 
@@ -88,14 +88,13 @@ impl Delivery {
     async fn deliver(&self, draft: Draft, genesis: &Genesis) -> Result<()> {
         draft.check_approved().context("nothing was sent")?;
         let client = self.remote.connect(Some(genesis)).await?;
+        let verifier = (!self.no_wait).then(|| self.remote.verifying_client()).transpose()?;
         let change = self.prepare(draft.change, validators(&client).await?, genesis).await?;
 
         retry(PATIENCE, || client.change_validators(&change)).await?;
         say!("{change}");
-        if self.no_wait {
-            return Ok(());
-        }
-        let Validators { next, .. } = wait_final(&client, change.serial).await?;
+        let Some(verifier) = verifier else { return Ok(()) };
+        let next = wait_final(&client, verifier, change.serial).await?;
         ensure!(
             has_taken_effect(&next, &change.action, genesis),
             "another change took number {}: see `kestrel validator list`, and make this one again",
@@ -145,15 +144,31 @@ impl Delivery {
     }
 }
 
-async fn wait_final(client: &Client, serial: u64) -> Result<Validators> {
+/// The set that the final changes lead to, once they include number `serial`. It is taken from a
+/// verified block, since the node may belong to the very validator that the change removes.
+async fn wait_final(
+    client: &Client,
+    mut verifier: VerifyingClient,
+    serial: u64,
+) -> Result<ValidatorSet> {
     let waiting = retry(PATIENCE, || async {
         let validators = client.validators().await?;
         if validators.next.serial() <= serial {
             return Err(ApiError::not_yet("it is not final yet").into());
         }
-        Ok(validators)
+        Ok(validators.height)
     });
-    waiting.await.context("the change may still apply: see `kestrel validator list`")
+    let unsure = "the change may still apply: see `kestrel validator list`";
+    let block = verifier.block(waiting.await.context(unsure)?).await.context(unsure)?;
+    let (header, genesis) = (block.header(), verifier.trust().genesis());
+    let signers = verifier.trust().set_for(header.epoch()).context(unsure)?;
+    let next = signers.next(header, genesis)?.upcoming(header, genesis.epochs())?;
+    ensure!(
+        next.serial() > serial,
+        "{} calls the change final, but its block does not show that: send it to another node",
+        client.url()
+    );
+    Ok(next)
 }
 
 /// Whether `set` is as `action` would have left it.

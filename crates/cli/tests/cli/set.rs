@@ -1,8 +1,12 @@
 //! Who is signing, and changes of the validators and the governors.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::{
+    proxy::Proxy,
     runbook::{await_log, await_margin, network},
     shell::{Shell, eventually},
 };
@@ -153,4 +157,27 @@ fn the_governors_are_replaced_as_the_runbook_says() {
     shell.ok("validator submit change.json --home net/node2");
     assert!(shell.ok("validator list --home net/node2").contains(&format!("any 1 of {x}\n")));
     shell.ok(&format!("balance {x} --home net/node1"));
+}
+
+#[test]
+fn a_node_that_swallows_a_change_cannot_pass_it_off_as_final() {
+    let (shell, _machines) = network(5, 0);
+    // After the first question, its set is the one that the removal of the last member would give.
+    let liar = Proxy::lying(&shell.api(0), "/v1/validators", |reply| {
+        static IS_SENT: AtomicBool = AtomicBool::new(false);
+        let Ok(mut known) = serde_json::from_slice::<Value>(&reply) else {
+            IS_SENT.store(true, Relaxed);
+            return r#"{"serial":0}"#.into();
+        };
+        if IS_SENT.load(Relaxed) {
+            known["next"]["serial"] = 1.into();
+            known["next"]["validators"].as_array_mut().unwrap().pop();
+        }
+        known.to_string().into()
+    });
+    let last = shell.get(0, "/v1/validators").1["next"]["validators"][4]["mesh_key"].clone();
+    let remove = format!("validator remove {} {GOVERNORS}", last.as_str().unwrap());
+    shell.fails(&format!("{remove} --api {}", liar.url), "its block does not show that");
+    assert_eq!(changes_so_far(&shell), 0);
+    shell.ok(&remove);
 }
