@@ -1,6 +1,7 @@
 //! The handle that the rest of a node holds.
 
 use std::{
+    io,
     mem::replace,
     ops::RangeInclusive,
     path::PathBuf,
@@ -9,8 +10,8 @@ use std::{
 };
 
 use kestrel_ledger::{
-    Block, Certificate, Checkpoint, Expired, FinalProof, Genesis, Handover, MAX_PROOF_HEADERS,
-    NodeKey, ProofError, Tip, ValidatorSet, unix_ms,
+    Block, Certificate, Checkpoint, Expired, FinalProof, Genesis, Handover, Header,
+    MAX_PROOF_HEADERS, NodeKey, ProofError, Tip, ValidatorSet, unix_ms,
 };
 use kestrel_net::{Build, Network};
 use kestrel_safety::Freshness;
@@ -32,6 +33,7 @@ use crate::{
     poll, serve,
     shared::{Shared, WRITES},
     trusting::{self, Start, own_checkpoint},
+    undecided::Undecided,
 };
 
 /// What a chain is opened with.
@@ -113,6 +115,8 @@ impl Chain {
             network,
             archive,
             blank: Blank::open(&dir, tip.is_some()).map_err(disk)?,
+            undecided: Undecided::open(&dir).map_err(disk)?,
+            provisionally_current: Default::default(),
             writes: Arc::new(Semaphore::new(WRITES)),
             saved_handovers: Mutex::new(lineage.since(0).len()),
             verified: Mutex::new(tip.as_ref().map(Tip::certified)),
@@ -276,6 +280,25 @@ impl Chain {
     /// Waits until [`Self::is_current`].
     pub async fn caught_up(&self) {
         self.shared.caught_up().await;
+    }
+
+    /// Waits until the tip is new enough for this validator to begin voting. That is when it is
+    /// current, or would be but for validators that are undecided on the last block of their set.
+    pub async fn may_vote(&self) {
+        tokio::select! {
+            () = self.caught_up() => {}
+            _ = self.shared.provisionally_current.wait() => {}
+        }
+    }
+
+    /// Must succeed before this validator votes for the block of `header`. If that block would end
+    /// the set, this node vouches for no lower tip from now on.
+    pub async fn prepare_vote(&self, header: &Header) -> io::Result<()> {
+        let height = header.height;
+        if !self.shared.genesis.epochs().is_last(height) || header.changes.is_empty() {
+            return Ok(());
+        }
+        self.shared.blocking(move |shared| shared.undecided.mark(height)).await
     }
 
     /// While it is allowed, whatever the archive lacks is fetched, newest first and at a low rate.

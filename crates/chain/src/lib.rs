@@ -31,6 +31,7 @@ mod record;
 mod serve;
 mod shared;
 mod trusting;
+mod undecided;
 mod wire;
 
 #[cfg(feature = "adversary")]

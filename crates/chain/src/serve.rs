@@ -123,6 +123,7 @@ impl Server {
             reply.records = collect_records(BlocksRequest { top, bottom }, held);
         }
         if let Want::Attestation(nonce) = want {
+            let nonce = shared.undecided.nonce_to_sign(nonce, reply.height().max(after));
             attest(shared, &mut reply, after, blank, &nonce);
         }
         reply

@@ -29,6 +29,7 @@ use crate::{
     limits::{Avoided, SMALL_SET},
     lineage::Lineage,
     record::Record,
+    undecided::Undecided,
 };
 
 /// The newest blocks stay in memory, to be relayed, compared, and read before they are written.
@@ -49,6 +50,9 @@ pub(crate) struct Shared {
     pub(crate) network: Network,
     pub(crate) archive: Archive,
     pub(crate) blank: Blank,
+    pub(crate) undecided: Undecided,
+    /// Set once a quorum has attested to the tip, some of it provisionally.
+    pub(crate) provisionally_current: SetOnce<()>,
     pub(crate) writes: Arc<Semaphore>,
     /// How many handovers are on disk. Held while they are written.
     pub(crate) saved_handovers: Mutex<usize>,

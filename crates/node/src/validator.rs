@@ -70,7 +70,16 @@ impl Validator {
             let signed = blocking(move || mempool.all_signed(block.transfers())).await;
             signed.then_some(()).ok_or(Invalid::Signature.into())
         };
-        Ok(tokio::try_join!(biased; execute, check_signatures)?.0)
+        let (staged, ()) = tokio::try_join!(biased; execute, check_signatures)?;
+        self.prepare_vote(&block).await?;
+        Ok(staged)
+    }
+
+    async fn prepare_vote(&self, block: &Block) -> Result<(), Missing> {
+        let prepared = self.state.chain.prepare_vote(block.header()).await;
+        prepared
+            .inspect_err(|error| debug!(%error, "cannot prepare a vote"))
+            .or(Err(Missing::Store))
     }
 
     /// `block` and those of its `ancestors` of which the mempool has not been told.
@@ -122,6 +131,7 @@ impl Validator {
         let transition = after.transition;
         let draft = Draft { context, timestamp, state_root: transition.root(), transfers, changes };
         let block = Block::child(parent.header(), &slot.set, &self.genesis, draft);
+        self.prepare_vote(&block).await?;
         self.state.built(&block, after);
         let (mempool, chosen) = (self.mempool.clone(), block.transfers().to_vec());
         tokio::task::spawn_blocking(move || mempool.on_selected(tried, &chosen));
@@ -157,7 +167,7 @@ fn proof_of(chosen: &[Transfer], proof: Fragment, candidates: usize) -> Fragment
 
 impl Application for Validator {
     async fn caught_up(&self) {
-        self.state.chain.caught_up().await;
+        self.state.chain.may_vote().await;
         // A node votes while its store opens, on witnesses from its peers. On a new chain those are
         // opening theirs too, and the first views with transfers would fail.
         while self.state.store.is_opening() && self.state.tip_height() == 0 {

@@ -22,7 +22,7 @@
 //! | Input | Supplied by | Trusted to be |
 //! |---|---|---|
 //! | Sets and heights | `chain/intake.rs` | proved by certificates, from genesis or a checkpoint |
-//! | An [`Attestation`] | `chain/poll/` | signed by a member, on a nonce that this node drew at the time given |
+//! | An [`Attestation`] | `chain/poll/` | signed by a member, on a nonce that this node drew at the time given. A member that has voted for its set's last block gives none below it that counts for rule 2 (`chain/undecided.rs`) |
 //! | A [`Claim`] | `consensus/signing/prober.rs` | sent by that validator over the mesh, to this process |
 //! | This disk's highest round | `consensus/signing/watermarks.rs` | above every vote that was sent from this disk |
 //! | The two blank marks | `chain/blank.rs`, `consensus/signing/watermarks.rs` | set from a start with an empty disk until the node has been current, and until it has voted again |

@@ -24,6 +24,7 @@ pub struct Attestation {
 }
 
 /// The attestations of one set's members on one nonce.
+#[derive(Clone)]
 pub struct Tally {
     members: usize,
     /// f + 1.

@@ -14,8 +14,15 @@ use super::{
 use crate::{
     head::{ask, check},
     shared::Shared,
+    undecided::provisional,
     wire::{HeadReply, Nonce, Want},
 };
+
+struct Answer {
+    signed: SignedAttestation,
+    /// Whether its signer is [undecided](crate::undecided).
+    is_provisional: bool,
+}
 
 /// Asks until enough have answered. `None` if too few did, at whatever height.
 pub(super) async fn ask_members(
@@ -24,29 +31,41 @@ pub(super) async fn ask_members(
     nonce: Nonce,
     tally: &mut Tally,
 ) -> Option<Answers> {
-    let (me, own) = (set.index_of(&shared.key.mesh_key()), shared.attestation());
-    let signature = attestation_signature(own, &shared.key, shared.genesis.chain_id(), &nonce);
-    let mut attestations =
-        Vec::from_iter(me.map(|signer| SignedAttestation { signer, attestation: own, signature }));
-    attestations.iter().for_each(|own| tally.hear(own.attestation));
-
+    let me = set.index_of(&shared.key.mesh_key());
     // A third may be down, and to ask for more later takes round trips.
-    let others = (0..set.len()).filter(|index| Some(*index) != me);
-    let mut calls: FuturesUnordered<_> =
-        others.map(|index| ask_member(shared, set, index, nonce)).collect();
+    let ask = async |index| match Some(index) == me {
+        true => Some(own_answer(shared, index, nonce)),
+        false => ask_member(shared, set, index, nonce).await,
+    };
+    let mut calls: FuturesUnordered<_> = (0..set.len()).map(ask).collect();
+    let (mut attestations, mut with_provisional) = (Vec::new(), tally.clone());
     let mut freshness = shared.freshness.subscribe();
     while tally.lacking(freshness.borrow_and_update().known()) > 0 {
-        tokio::select! {
-            answer = calls.next() => {
-                let Some(signed) = answer else { break };
-                signed.iter().for_each(|signed| tally.hear(signed.attestation));
-                attestations.extend(signed);
-            }
-            _ = freshness.changed() => {}
+        if with_provisional.lacking(shared.height()) == 0 && shared.lineage().latest() == set {
+            let _ = shared.provisionally_current.set(());
+        }
+        let answer = tokio::select! {
+            answer = calls.next() => answer,
+            _ = freshness.changed() => continue,
+        };
+        let Some(answer) = answer else { break };
+        let Some(Answer { signed, is_provisional }) = answer else { continue };
+        with_provisional.hear(signed.attestation);
+        if !is_provisional {
+            tally.hear(signed.attestation);
+            attestations.push(signed);
         }
     }
     let known = shared.freshness.borrow().known();
     tally.may_suffice(known).then_some(Answers { levels: Vec::new(), attestations })
+}
+
+fn own_answer(shared: &Shared, signer: usize, nonce: Nonce) -> Answer {
+    let (attestation, chain) = (shared.attestation(), shared.genesis.chain_id());
+    let to_sign = shared.undecided.nonce_to_sign(nonce, attestation.height);
+    let signature = attestation_signature(attestation, &shared.key, chain, &to_sign);
+    let signed = SignedAttestation { signer, attestation, signature };
+    Answer { signed, is_provisional: to_sign != nonce }
 }
 
 /// One validator's attestation. The head and the handovers that come with it are taken if they hold.
@@ -55,7 +74,7 @@ async fn ask_member(
     set: &ValidatorSet,
     index: usize,
     nonce: Nonce,
-) -> Option<SignedAttestation> {
+) -> Option<Answer> {
     let peer = set.get(index)?.state_address.to_string().parse().ok()?;
     let after = shared.height();
     let reply =
@@ -66,5 +85,10 @@ async fn ask_member(
         let reply = HeadReply { records: Vec::new(), ..reply };
         check(shared, &peer, move |shared| shared.take_head(&reply)).await;
     }
-    SignedAttestation::recover(index, height, signature, set, shared.genesis.chain_id(), &nonce)
+    let signed_on = |nonce: Nonce, is_provisional| {
+        let (signature, chain) = (signature.clone(), shared.genesis.chain_id());
+        let signed = SignedAttestation::recover(index, height, signature, set, chain, &nonce)?;
+        Some(Answer { signed, is_provisional })
+    };
+    signed_on(nonce, false).or_else(|| signed_on(provisional(&nonce), true))
 }

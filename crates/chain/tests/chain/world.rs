@@ -119,6 +119,15 @@ impl World {
         Node { chain: Chain::open(config, network.clone()).unwrap(), network, dir }
     }
 
+    /// Keeps the port of a founder that has stopped, so that it can start there again.
+    pub async fn reserve(&mut self, index: usize, address: &Peer) {
+        eventually(async || {
+            self.ports[index] = std::net::TcpListener::bind(address.as_str()).ok();
+            self.ports[index].is_some()
+        })
+        .await;
+    }
+
     /// Starts a node that began with the state of genesis, and has no block yet.
     pub async fn start_founder(&mut self, index: usize) -> Node {
         let node = self.start(index, Options::default());

@@ -17,8 +17,8 @@ use rand::RngExt;
 use super::{
     leader::EDGE_DELAY,
     plan::Behaviour::{
-        BadCollector, BadRelay, ConflictingVotes, EdgeStamp, FalseAge, FalseClaims, LateBlock,
-        TwoBlocks, WithholdPieces, WithholdVotes,
+        BadCollector, BadRelay, ConflictingVotes, EdgeStamp, FalseAge, FalseClaims, HideFinality,
+        LateBlock, TwoBlocks, WithholdPieces, WithholdVotes,
     },
     scene::{Letter, Scene},
 };
@@ -61,6 +61,9 @@ pub(super) fn vote(scene: &Scene<'_>, mut bytes: IoBuf, letters: &mut Vec<Letter
         Vote::Finalize(_) => (1, false),
         Vote::Nullify(_) => (2, false),
     };
+    if matches!(vote, Vote::Finalize(_)) {
+        scene.hide_finality(letters);
+    }
     if step == plan.dice(Some(WithholdVotes), round).random_range(0..3) {
         scene.withhold((WithholdVotes, round), letters, 0);
     }
@@ -83,7 +86,11 @@ pub(super) fn certificate(
 ) -> Option<()> {
     let mut rest = bytes.clone();
     Epoch::read(&mut rest).ok()?;
-    let round = AnyCertificate::decode_cfg(rest, &scene.roster.set.len()).ok()?.round();
+    let certificate = AnyCertificate::decode_cfg(rest, &scene.roster.set.len()).ok()?;
+    if matches!(certificate, AnyCertificate::Finalization(_)) {
+        scene.hide_finality(letters);
+    }
+    let round = certificate.round();
     scene.rank(round, letters);
     if scene.adversary.keeps_silent(round) {
         letters.clear();
@@ -150,6 +157,7 @@ pub(super) fn repair(scene: &Scene<'_>, _: IoBuf, letters: &mut Vec<Letter>) -> 
     if scene.adversary.keeps_silent(scene.now) {
         letters.clear();
     }
+    scene.hide_finality(letters);
     scene.withhold((WithholdPieces, scene.now), letters, 0);
     Some(())
 }
@@ -180,6 +188,18 @@ impl Scene<'_> {
             self.adversary.probes.clone().send(Recipients::One(it.to.clone()), ask, true);
         };
         self.alter((FalseAge, self.now), letters, |_| true, ask);
+    }
+
+    /// With the adversary and its accomplices, those who are kept in the dark are a quorum.
+    fn hide_finality(&self, letters: &mut Vec<Letter>) {
+        let (founders, plan) = (self.adversary.genesis.validators(), &self.adversary.plan);
+        if plan.has(HideFinality, self.now) {
+            let mut victims: Vec<_> = founders.iter().collect();
+            victims.sort_by_key(|it| it.mesh_address.port());
+            victims.truncate(founders.faults() + 1);
+            letters.retain(|letter| victims.iter().all(|it| letter.to[..] != it.mesh_key.0));
+            plan.did(HideFinality, self.now);
+        }
     }
 
     fn signer(&self) -> Option<Scheme> {
