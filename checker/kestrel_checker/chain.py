@@ -35,6 +35,10 @@ class Chain:
     def set_of(self, epoch: int) -> ValidatorSet:
         return self._sets[min(epoch, len(self._sets) - 1)]
 
+    def set_after(self, height: int) -> ValidatorSet:
+        """The set that makes the next block. It is one object for all of its time in office."""
+        return self.set_of((height + 1) // self.genesis.epoch_blocks)
+
     def check_final(self, headers: list[str], certificate: str) -> Header:
         """Checks a finality proof, and returns the header that it is about."""
         chain = [Header(bytes.fromhex(header)) for header in headers]

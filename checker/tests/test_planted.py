@@ -1,8 +1,11 @@
 """Each test plants one fault in a good record. The checker must name just the promise it breaks."""
 
+from dataclasses import replace
+
 import pytest
 from story import ABSENT, JOINER, POPULATION, STREAK, Story
 
+from kestrel_checker.chain import Chain
 from kestrel_checker.ledger import Header, body_digest
 from kestrel_checker.promises import recovery, state
 from kestrel_checker.wire import sha256, u64
@@ -465,6 +468,17 @@ def test_a_returning_node_may_miss_a_block_only_if_a_quorum_does(
         restart(story, JOINER)
     story.ask(JOINER, 7, header=old)
     assert story.broken() - {"completes"} == broken
+
+
+def test_a_hidden_block_excuses_no_old_answer_if_it_ended_the_set(story, monkeypatch):
+    old = story.head
+
+    def set_after(chain, height):
+        return chain.genesis.set if height <= old.height else replace(chain.genesis.set, serial=1)
+
+    monkeypatch.setattr(Chain, "set_after", set_after)
+    broken = {"catch-up", "fresh"}
+    test_a_returning_node_may_miss_a_block_only_if_a_quorum_does(story, {0}, [0], None, broken)
 
 
 @pytest.mark.parametrize(

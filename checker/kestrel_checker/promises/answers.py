@@ -105,10 +105,12 @@ def _excuse(evidence: Evidence, query: dict, height: int) -> str | None:
     """Why a quorum could tell the node, within its lease, that the chain ends at that height.
 
     Each of the quorum must have been in reach, and have lied about heads or known no better. That
-    is beyond the promise only if over f lied, or if at most f honest validators knew better.
+    is beyond the promise only if over f lied, or if at most f honest validators knew better. The
+    latter ends with their set: those who voted for its last block no longer attest below that.
     """
-    signers = evidence.chain.set_of((height + 1) // evidence.chain.genesis.epoch_blocks)
+    signers = evidence.chain.set_after(height)
     node, since = query["node"], query["asked"] - CURRENT_S - SLACK_S
+    has_ended = evidence.chain.set_after(evidence.head_at(since)) is not signers
     told = evidence.told_of(height + 1, since)
 
     def count(nodes: Iterable[int], time: float) -> int:
@@ -123,7 +125,7 @@ def _excuse(evidence: Evidence, query: dict, height: int) -> str | None:
         if count(liars, period.start) > signers.faulty:
             return "over f validators lied about the head"
         honest = (other for other in told if not period.nodes[other].lies_about_heads)
-        if count(honest, period.start) <= signers.faulty:
+        if count(honest, period.start) <= signers.faulty and not has_ended:
             return "at most f honest validators knew of the next block"
     return None
 

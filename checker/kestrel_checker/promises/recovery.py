@@ -163,8 +163,7 @@ def _in_touch_with_a_quorum(evidence: Evidence, period: Period) -> set[int]:
 
 
 def _has_quorum(evidence: Evidence, period: Period, nodes: Iterable[int]) -> bool:
-    head = evidence.head_at(period.start)
-    signers = evidence.chain.set_of((head + 1) // evidence.chain.genesis.epoch_blocks)
+    signers = evidence.chain.set_after(evidence.head_at(period.start))
     keys = {evidence.vote_key(node, period.start) for node in nodes}
     keys -= evidence.byzantine_keys(period.start, period.start)
     return len(signers.vote_keys & keys) >= signers.quorum
