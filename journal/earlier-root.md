@@ -24,6 +24,7 @@ needed no change, and the trial is about 150 lines. Every node executes a block 
 until the block's grandchild is built. A leader reads no state, and proposes whatever its mempool holds. A voter checks
 the signatures, and compares the header's root with one that it computed a second earlier. A transfer that does not
 apply is skipped.
+
 ## The figures
 
 Sixteen validators ran on separate machines of 4 cores, 50 to 150 ms apart, at 15,000 transfers a second. They had 1.5

@@ -21,6 +21,7 @@ the other two. The victim answered as current from up to 60 blocks ago.
 
 The checker and the model check both counted the victim among the validators that can excuse an old answer, so both
 passed it. The model also never renewed a lease unless a node had just fetched a block.
+
 ## Options
 
 | Signatures for a renewal | One liar of four | Two liars and two honest of seven, cut off together | Evidence |
