@@ -5,6 +5,7 @@ mod checker;
 mod fuzz;
 mod lines;
 mod mutants;
+mod packages;
 mod peers;
 mod pins;
 mod python;
@@ -23,6 +24,7 @@ const USAGE: &str = "usage: cargo xtask COMMAND
   test              everything that a change must pass
   api               fuzz a real node's API, and try its status page
   typescript        test the TypeScript client against a real network
+  packages          check that the trie, the store and the sync can be packaged, and build from that
   peers             check that benches/peers still compiles
   fuzz [--help]     fuzz the decoders
   pins [--update]   check or rewrite the pinned bytes of messages and files
@@ -42,6 +44,7 @@ fn main() -> Result<()> {
         ["test"] => test(),
         ["api"] => api::check(),
         ["typescript"] => typescript::check(),
+        ["packages"] => packages::check(),
         ["peers"] => peers::check(),
         ["fuzz", rest @ ..] => fuzz::fuzz(rest),
         ["pins"] => pins::check(),
@@ -70,10 +73,10 @@ fn test() -> Result<()> {
     cargo("test --locked --workspace --all-features")?;
     // The two in the foreground mostly wait for blocks, which leaves the cores to the compiler.
     thread::scope(|scope| {
-        let peers = scope.spawn(peers::check);
+        let builds = scope.spawn(|| peers::check().and_then(|()| packages::check()));
         api::check()?;
         typescript::check()?;
-        peers.join().expect("it does not panic")
+        builds.join().expect("it does not panic")
     })?;
     fuzz::test()?;
     checker::test()?;

@@ -1,4 +1,4 @@
-//! The TypeScript client's tests, against a real network, in Node.js and in a browser.
+//! The TypeScript client's tests, against a real network, in Node.js, from its tarball, and in a browser.
 
 use std::{env, path::Path, process::Command};
 
@@ -27,6 +27,7 @@ pub fn check() -> Result<()> {
     };
     npm("ci --ignore-scripts --no-audit --no-fund")?;
     npm("test")?;
+    npm("run test:package")?;
     if env::var_os("CHROMIUM").is_some() || Path::new("/usr/bin/chromium").exists() {
         npm("run test:browser")
     } else {

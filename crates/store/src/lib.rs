@@ -89,3 +89,7 @@ pub use read::audit::Report;
 pub use read::region::Region;
 pub use selection::Limit;
 pub use version::Version;
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct TheExampleInTheReadme;

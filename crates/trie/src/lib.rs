@@ -70,3 +70,7 @@ pub use reserve::reserve_after_update;
 pub use update::{OutsidePosition, Update};
 pub use verify::{Forest, Verifier};
 pub use waves::HashingBuilder;
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct TheExampleInTheReadme;
