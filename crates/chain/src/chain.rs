@@ -25,9 +25,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Absent, AddError, Conflict, OpenError,
     archive::Archive,
     blank::Blank,
+    error::{Absent, AddError, Conflict, OpenError},
     follow, history,
     lineage::Lineage,
     poll, serve,
@@ -62,7 +62,7 @@ pub struct Chain {
     pub(crate) shared: Arc<Shared>,
     /// The services that it offers, for `adversary` to wrap.
     #[cfg_attr(not(feature = "adversary"), expect(dead_code))]
-    pub(crate) services: (Arc<serve::Server>, Arc<poll::Callers>),
+    pub(crate) services: (Arc<serve::Server>, Arc<poll::relay::Callers>),
     runtime: Handle,
     closed: CancellationToken,
 }

@@ -1,8 +1,10 @@
-//! What can go wrong, as callers see it.
+//! What can go wrong, as callers see it, and what can be wrong with a peer's reply.
 
 use std::{io, path::PathBuf};
 
 use kestrel_ledger::{Digest, Header, ProofError};
+
+use crate::framing::Malformed;
 
 /// Why a block is not here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,4 +79,32 @@ pub enum AddError {
     Proof(#[from] ProofError),
     #[error(transparent)]
     Conflict(#[from] Conflict),
+}
+
+/// Why a peer's reply was not taken.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error("a malformed reply")]
+    Malformed,
+    #[error("a block that is not on the chain")]
+    OffChain,
+    #[error("a header without its block")]
+    Withheld,
+    #[error("a false proof ({0})")]
+    Proof(#[from] ProofError),
+    #[error(transparent)]
+    Conflict(#[from] Conflict),
+}
+
+impl From<Malformed> for Fault {
+    fn from(_: Malformed) -> Self {
+        Self::Malformed
+    }
+}
+
+impl Fault {
+    /// An honest peer may hold a head without being able to show us the way to it.
+    pub(crate) fn is_lie(&self) -> bool {
+        !matches!(self, Self::Proof(ProofError::UnknownSet) | Self::Conflict(_))
+    }
 }

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use self::selection::{Offer, Selection};
 use crate::{
+    error::Fault,
     head::{ask, take},
     intake::News,
     shared::Shared,
@@ -92,7 +93,7 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
                 return (reply.slot == Slot::Granted).then_some(peer);
             }
             Some((reply, News::Header { .. })) if withheld(want, reply.slot) => {
-                shared.distrust(&peer, &"a header without its block");
+                shared.distrust(&peer, &Fault::Withheld);
                 selection.brought_nothing(peer, Slot::Full, now);
             }
             Some((reply, News::Header { timestamp })) => {

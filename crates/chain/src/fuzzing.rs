@@ -8,7 +8,7 @@ use kestrel_ledger::{Tip, Wire};
 use crate::{
     archive::{Archive, Lookup},
     framing::{decode_list, encode_list},
-    poll::Answers,
+    poll::answers::Answers,
     record::Record,
     wire::{BlocksRequest, HeadReply, HeadRequest, MAX_BLOCKS, Slot, Want},
 };

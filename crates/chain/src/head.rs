@@ -8,7 +8,8 @@ use kestrel_net::{Lane, Peer};
 use tokio::time::timeout;
 
 use crate::{
-    intake::{Fault, News},
+    error::Fault,
+    intake::News,
     limits::LONG_POLL,
     shared::Shared,
     wire::{HeadReply, HeadRequest, Want},

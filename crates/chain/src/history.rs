@@ -21,7 +21,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Absent, Conflict,
+    error::{Absent, Conflict},
     framing::decode_list,
     shared::Shared,
     wire::{BLOCKS, BlocksRequest, HeadReply, HeadRequest, MAX_BLOCKS, Want},

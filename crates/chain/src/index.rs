@@ -25,7 +25,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::Chain;
+use crate::chain::Chain;
 
 /// How often the archive is looked at for older blocks that have arrived.
 const RESCAN: Duration = Duration::from_secs(1);

@@ -9,35 +9,12 @@ use kestrel_ledger::{Block, Certificate, Certified, Digest, Handover, Header, Pr
 use kestrel_net::Peer;
 
 use crate::{
-    AddError, Conflict, framing::Malformed, lineage::Lineage, record::Record, shared::Shared,
+    error::{AddError, Conflict, Fault},
+    lineage::Lineage,
+    record::Record,
+    shared::Shared,
     wire::HeadReply,
 };
-
-/// Why a peer's reply was not taken.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum Fault {
-    #[error("a malformed reply")]
-    Malformed,
-    #[error("a block that is not on the chain")]
-    OffChain,
-    #[error("a false proof ({0})")]
-    Proof(#[from] ProofError),
-    #[error(transparent)]
-    Conflict(#[from] Conflict),
-}
-
-impl From<Malformed> for Fault {
-    fn from(_: Malformed) -> Self {
-        Self::Malformed
-    }
-}
-
-impl Fault {
-    /// An honest peer may hold a head without being able to show us the way to it.
-    pub(crate) fn is_lie(&self) -> bool {
-        !matches!(self, Self::Proof(ProofError::UnknownSet) | Self::Conflict(_))
-    }
-}
 
 /// What a head reply was good for.
 pub(crate) enum News {

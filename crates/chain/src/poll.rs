@@ -13,12 +13,12 @@
 //! The decisions do no I/O: `schedule` says when to ask whom, and `queue` which callers get a
 //! place. This file drives them over the network, and `simulation` drives them under attack.
 
-mod answers;
-mod attestation;
+pub(crate) mod answers;
+pub(crate) mod attestation;
 mod direct;
 mod lottery;
 mod queue;
-mod relay;
+pub(crate) mod relay;
 mod schedule;
 #[cfg(test)]
 mod simulation;
@@ -40,14 +40,9 @@ use tokio::{
     time::{Instant, sleep_until, timeout_at},
 };
 
-pub(crate) use self::{
-    answers::Answers,
-    attestation::attestation_signature,
-    relay::{Callers, POLL},
-};
 use self::{
-    answers::may_pass_on,
-    relay::Batch,
+    answers::{Answers, may_pass_on},
+    relay::{Batch, Callers, POLL},
     schedule::{AGGREGATOR_SILENCE, Kind, Schedule, Source},
 };
 use crate::shared::Shared;

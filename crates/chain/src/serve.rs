@@ -16,7 +16,7 @@ use tokio::{
 use crate::{
     framing::encode_list,
     limits::{LONG_POLL, Relay, slots_for_a_crowd},
-    poll::attestation_signature,
+    poll::attestation::attestation_signature,
     shared::Shared,
     wire::{
         BLOCK_BYTES, BLOCKS, BlocksRequest, HANDOVER_BYTES, HEAD, HeadReply, HeadRequest,

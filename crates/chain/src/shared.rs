@@ -23,9 +23,9 @@ use tokio::{
 };
 
 use crate::{
-    Absent, Conflict,
     archive::{Archive, Lookup},
     blank::Blank,
+    error::{Absent, Conflict, Fault},
     limits::{Avoided, SMALL_SET},
     lineage::Lineage,
     record::Record,
@@ -149,7 +149,7 @@ impl Shared {
         Attestation { height: self.height(), blank }
     }
 
-    pub(crate) fn distrust(&self, peer: &Peer, why: &dyn std::fmt::Display) {
+    pub(crate) fn distrust(&self, peer: &Peer, why: &Fault) {
         tracing::warn!(%peer, "avoiding a peer that sent {why}");
         self.avoided.lock().add(peer, DISTRUST, Instant::now());
         self.network.shun(peer);

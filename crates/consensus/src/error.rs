@@ -13,5 +13,21 @@ pub enum Error {
     #[error("consensus cannot use its disk: {0}")]
     Disk(#[from] commonware_runtime::Error),
     #[error("a part of consensus has stopped: {0}")]
-    Stopped(&'static str),
+    Stopped(Part),
+}
+
+/// A part of consensus that is meant to run for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum Part {
+    #[error("the connections to validators")]
+    Transport,
+    #[error("the engine")]
+    Engine,
+    #[error("the store of recent blocks")]
+    Blocks,
+    #[error("the node's chain")]
+    Chain,
+    #[error("its thread")]
+    Thread,
 }

@@ -39,7 +39,7 @@ use self::{
     wire::{Hint, MAX_HINTS},
 };
 use crate::{
-    error::Error,
+    error::{Error, Part},
     host::Host,
     progress::Progress,
     roster::Roster,
@@ -182,7 +182,7 @@ impl<S: Sender<PublicKey = PublicKey>> Hints<S> {
                 }
             }
         }
-        Err(Error::Stopped("the mesh"))
+        Err(Error::Stopped(Part::Transport))
     }
 
     /// `None` for a hint that is over its turn's quota, which an honest relay may have sent.

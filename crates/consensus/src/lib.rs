@@ -61,7 +61,7 @@ pub use application::{Application, Built, ComingTurn, Slot};
 pub use blocks::store::Ancestors;
 pub use config::Config;
 pub use engine::handle::{Handle, spawn};
-pub use error::Error;
+pub use error::{Error, Part};
 pub use event::{Event, Step, Turn, Voted, Wait};
 pub use hints::wire::MAX_HINT_KEYS;
 pub use signing::damage::{is_damage, report_damage};

@@ -15,6 +15,9 @@ pub(crate) const MAX_MESSAGE: usize = Block::MAX_SIZE + 4096;
 /// make an honest validator look faulty.
 pub(crate) const BLOCKED_FOR: Duration = Duration::from_secs(10);
 
+/// How often a task looks again at something that sends no signal.
+pub(crate) const TICK: Duration = Duration::from_millis(50);
+
 /// The timeouts. All run from the start of a view, which is up to a block time before its proposal
 /// is due.
 #[derive(Clone, Copy, Debug)]

@@ -1,8 +1,9 @@
-//! When a node may answer as current, and what a validator may sign after a start.
+//! When a node may answer as current, and what a validator may sign.
 //!
 //! An old or empty disk cannot tell what its owner did before, so nothing on it is evidence. These
-//! three rules decide from what validators say now. They do no I/O and never see a wall clock or a
-//! block's timestamp. `tests/model` checks them together.
+//! rules decide from what validators say now. They do no I/O and never see a block's timestamp. The
+//! wall clock can only make an answer to another validator more cautious. `tests/model` checks the
+//! first three rules together.
 //!
 //! # The rule
 //!
@@ -14,8 +15,8 @@
 //!    that height. Only then does it answer queries.
 //! 3. [`Fence`]: once it has been current, it knows which set is in office. It signs only in rounds
 //!    above those that a quorum of that set had reached when this process started.
-//!
-//! `kestrel-consensus` adds, in its guard, that a vote for a block needs the block executed and synced.
+//! 4. [`Guard`]: every signature needs the fence's leave. A `notarize` or a `finalize` also needs
+//!    [`Evidence`] that the block was executed and synced here, and a round gets one `notarize`.
 //!
 //! # What the rule trusts
 //!
@@ -23,9 +24,12 @@
 //! |---|---|---|
 //! | Sets and heights | `chain/intake.rs` | proved by certificates, from genesis or a checkpoint |
 //! | An [`Attestation`] | `chain/poll/` | signed by a member, on a nonce that this node drew at the time given. A member that has voted for its set's last block gives none below it that counts for rule 2 (`chain/undecided.rs`) |
+//! | That the node has been current, and its tip | `consensus/signing/guard.rs` | passed on from `Chain::caught_up` and `Chain::tip` by the node |
 //! | A [`Claim`] | `consensus/signing/prober.rs` | sent by that validator over the mesh, to this process |
 //! | This disk's highest round | `consensus/signing/watermarks.rs` | above every vote that was sent from this disk |
 //! | The two blank marks | `chain/blank.rs`, `consensus/signing/watermarks.rs` | set from a start with an empty disk until the node has been current, and until it has voted again |
+//! | [`Evidence`] | `consensus/signing/evidence.rs` | made only from a synced block and a root that was hashed here |
+//! | The vote key | `consensus/signing/scheme.rs` | used only after [`Guard::permit`] |
 //! | Spans of time | the monotonic clock | within 5% of other nodes' |
 //! | The engine | commonware's `simplex` | entering a view only on a certificate for the one before, and never contradicting its own journal |
 //!
@@ -35,10 +39,14 @@
 
 mod fence;
 mod freshness;
+mod guard;
+mod history;
 mod tally;
 
 pub use fence::{Claim, Fence, Permission};
 pub use freshness::{Freshness, LEASE};
+pub use guard::{Evidence, Guard, ROUNDS_KEPT, Refusal, Vote};
+pub use history::Moment;
 pub use tally::{Attestation, Tally};
 
 /// How many of so many members may lie.

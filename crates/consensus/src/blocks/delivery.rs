@@ -15,7 +15,7 @@ use kestrel_ledger::{Block, Certificate};
 use tokio::sync::mpsc;
 
 use super::store::Marshal;
-use crate::error::Error;
+use crate::error::{Error, Part};
 
 /// Final blocks kept for validators that missed them.
 const KEPT: u64 = 8;
@@ -57,7 +57,7 @@ impl Delivery {
                 self.marshal.prune(Height::new(height - KEPT));
             }
         }
-        Err(Error::Stopped("ordering blocks"))
+        Err(Error::Stopped(Part::Blocks))
     }
 }
 

@@ -32,7 +32,7 @@ use super::{
 };
 use crate::{
     coding::{Coded, digested, shard_counts},
-    error::Error,
+    error::{Error, Part},
     progress::Progress,
     roster::Roster,
     transport::{
@@ -82,7 +82,7 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         while let Ok((peer, bytes)) = inlet.recv().await {
             self.receive(peer, bytes);
         }
-        Err(Error::Stopped("the mesh"))
+        Err(Error::Stopped(Part::Transport))
     }
 
     fn receive(&self, peer: PublicKey, bytes: IoBuf) {

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     coding::encode,
-    error::Error,
+    error::{Error, Part},
     params::BUFFER,
     signing::scheme::Schemes,
     transport::{
@@ -96,7 +96,7 @@ pub(crate) async fn start(context: Context, parts: Parts) -> Result<Started, Err
     let recent = Recent::default();
     let ordering = actor.start(queue, recent.clone(), fetching);
 
-    let task = ordering.map(|_| Err(Error::Stopped("ordering blocks")));
+    let task = ordering.map(|_| Err(Error::Stopped(Part::Blocks)));
     let blocks = Blocks { marshal, relay, recent, strategy, origin };
     Ok(Started { blocks, delivery, task: task.boxed() })
 }

@@ -28,7 +28,7 @@ use tokio::sync::watch;
 
 use super::adapter::Adapter;
 use crate::{
-    error::Error,
+    error::{Error, Part},
     params::BUFFER,
     roster::Roster,
     signing::{
@@ -113,8 +113,8 @@ impl Engines {
                 }
             };
             tokio::select! {
-                () = stopped => return Err(Error::Stopped("the engine")),
-                changed = tips.changed() => changed.map_err(|_| Error::Stopped("the node's chain"))?,
+                () = stopped => return Err(Error::Stopped(Part::Engine)),
+                changed = tips.changed() => changed.map_err(|_| Error::Stopped(Part::Chain))?,
             }
         }
     }

@@ -14,7 +14,12 @@ use tracing::warn;
 
 use super::{clock, wiring};
 use crate::{
-    application::Application, config::Config, error::Error, event::Turn, host, status::Status,
+    application::Application,
+    config::Config,
+    error::{Error, Part},
+    event::Turn,
+    host,
+    status::Status,
     transport::mesh,
 };
 
@@ -157,7 +162,7 @@ impl Handle {
         let mut failure = self.failure.clone();
         while failure.changed().await.is_ok() {}
         let error = failure.borrow().clone();
-        error.unwrap_or_else(|| Arc::new(Error::Stopped("its thread")))
+        error.unwrap_or_else(|| Arc::new(Error::Stopped(Part::Thread)))
     }
 
     /// Stops consensus, and waits until it has let go of its port and its files. Nothing is

@@ -1,9 +1,9 @@
 //! Puts the parts of consensus together, and runs them until one fails.
 
-use std::{convert::Infallible, num::NonZeroUsize, sync::Arc};
+use std::{convert::Infallible, num::NonZeroUsize, sync::{Arc, atomic::Ordering::Relaxed}};
 
 use commonware_codec::Read;
-use commonware_consensus::types::{Epoch, Round};
+use commonware_consensus::types::Round;
 use commonware_cryptography::Signer;
 use commonware_runtime::{
     IoBuf, Strategizer, Supervisor,
@@ -12,8 +12,9 @@ use commonware_runtime::{
 };
 use commonware_utils::NZUsize;
 use kestrel_ledger::{Block, Genesis, NodeKey, Tip};
+use kestrel_safety::Permission;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::sleep};
 
 use super::epochs::{Demuxes, Engines};
 use crate::{
@@ -26,7 +27,7 @@ use crate::{
     hints::Hints,
     host::Host,
     pacing::{block_size::BlockSize, flow_control::FlowControl, schedule::Schedule},
-    params::Timing,
+    params::{TICK, Timing},
     progress::Progress,
     signing::{damage, guard::Guard, prober::Prober, scheme::Schemes, watermarks::Watermarks},
     status::Status,
@@ -102,27 +103,31 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         guard: guard.clone(),
         marks: marks.clone(),
         progress: progress.clone(),
-        routes,
+        routes: routes.clone(),
         certificates: mesh.certificates.0,
-        connected: mesh.connected,
-        status: status.clone(),
+        connected: mesh.connected.clone(),
     };
     let demuxes = Arc::new(Demuxes::default());
     members.follow(&me, &genesis, tip.borrow().as_ref());
 
-    let catch_up = {
-        let (host, guard, tip) = (host.clone(), guard.clone(), tip.clone());
-        let epochs = genesis.epochs();
-        async move {
-            host.caught_up().await;
-            let tip = tip.borrow().clone();
-            let epoch = Epoch::new(epochs.of(tip.as_ref().map_or(0, Tip::height) + 1));
-            let established = tip.filter(|tip| tip.set == tip.next_set);
-            guard.catch_up(
-                epoch,
-                established.map(|tip| tip.set.participants().into_keys()).as_ref(),
-            );
-            std::future::pending().await
+    let catch_up = async {
+        host.caught_up().await;
+        guard.catch_up(tip.borrow().as_ref(), genesis.epochs());
+        std::future::pending().await
+    };
+    let publish_status = async {
+        loop {
+            let (peers, current) = (mesh.connected.borrow().len(), progress.current());
+            let is_voting = current.as_ref().is_some_and(|(roster, round)| {
+                roster.me().is_some()
+                    && peers + 1 >= roster.set.quorum()
+                    && guard.permission(*round, roster.voters()) == Permission::Everything
+            });
+            let is_settling = current.is_some_and(|(roster, _)| routes.is_settling(&roster));
+            status.connected.store(peers, Relaxed);
+            status.voting.store(is_voting, Relaxed);
+            status.settling.store(is_settling, Relaxed);
+            sleep(TICK).await;
         }
     };
 
@@ -143,7 +148,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         let reviews = Arc::new(Reviews {
             host: host.clone(),
             blocks: started.blocks,
-            guard,
+            guard: guard.clone(),
             schemes,
             outbox: outbox.clone(),
             hints,
@@ -160,7 +165,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         let engines = Engines {
             context: context.child("epochs"),
             key,
-            genesis,
+            genesis: genesis.clone(),
             reached: started.delivery.reached.clone(),
             reviews: reviews.clone(),
             me,
@@ -179,7 +184,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         tokio::select! {
             failed = started.task => failed,
             failed = started.delivery.run(hand_over) => failed,
-            failed = engines.run(tip) => failed,
+            failed = engines.run(tip.clone()) => failed,
         }
     };
     // The engine drops the votes that come after a certificate, and this wants just those.
@@ -199,5 +204,6 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         failed = prober.run(mesh.probes) => failed,
         failed = chain => failed,
         never = catch_up => never,
+        never = publish_status => never,
     }
 }

@@ -11,6 +11,7 @@ use kestrel_ledger::{
     Block, Header, Transition,
     engine::{self, Commitment},
 };
+use kestrel_safety::Evidence;
 
 use crate::{coding::Coded, event::Voted};
 
@@ -60,15 +61,17 @@ impl Executed {
         Self { round, commitment, voted }
     }
 
-    pub fn round(&self) -> Round {
+    pub fn voted(&self) -> Voted {
+        self.voted
+    }
+}
+
+impl Evidence for Executed {
+    fn round(&self) -> Round {
         self.round
     }
 
-    pub fn commitment(&self) -> Commitment {
-        self.commitment
-    }
-
-    pub fn voted(&self) -> Voted {
-        self.voted
+    fn block(&self) -> &[u8] {
+        &self.commitment
     }
 }

@@ -4,13 +4,11 @@
 //! is stuck in a view where it may not sign, it keeps asking who else has timed out there. It also
 //! spreads the certificate that let it into that view, since the engine does so only along with a
 //! vote, and validators that lack it would never join the timeout.
-//!
-//! The same tick tells the node whether it is voting, since that follows from the answers.
 
 use std::{
     collections::HashMap,
     convert::Infallible,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -19,15 +17,13 @@ use commonware_consensus::types::Round;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Receiver, Recipients, Sender};
 use commonware_runtime::IoBuf;
-use kestrel_safety::{Claim, Permission};
+use kestrel_safety::{Claim, Moment};
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::{guard::Guard, watermarks::Watermarks};
 use crate::{
-    error::Error,
+    error::{Error, Part},
     progress::Progress,
-    roster::Roster,
-    status::Status,
     transport::{
         Connected,
         channel::{Inlet, Outlet},
@@ -89,7 +85,6 @@ pub(crate) struct Prober {
     pub routes: Arc<Routes>,
     pub certificates: Outlet,
     pub connected: Connected,
-    pub status: Arc<Status>,
 }
 
 impl Prober {
@@ -110,7 +105,8 @@ impl Prober {
         while let Ok((peer, bytes)) = inlet.recv().await {
             match Message::decode(bytes) {
                 Some(Message::Ask { nonce, age_ms }) => {
-                    let claim = self.guard.claim(Duration::from_millis(age_ms));
+                    let claim =
+                        self.guard.read().claim(Duration::from_millis(age_ms), Moment::now());
                     self.record_age(&peer, age_ms);
                     let age_ms = self.started.elapsed().as_millis() as u64;
                     outlet.send(
@@ -121,12 +117,12 @@ impl Prober {
                 }
                 Some(Message::Answer { nonce, age_ms, claim }) if nonce == ours => {
                     self.record_age(&peer, age_ms);
-                    self.guard.hear(peer, claim);
+                    self.guard.update(|rule| rule.fence.hear(peer, claim));
                 }
                 _ => {}
             }
         }
-        Err(Error::Stopped("the mesh"))
+        Err(Error::Stopped(Part::Transport))
     }
 
     fn record_age(&self, peer: &PublicKey, age_ms: u64) {
@@ -142,23 +138,18 @@ impl Prober {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            if is_marked_blank && !self.guard.is_blank() {
+            if is_marked_blank && !self.guard.read().fence.is_blank() {
                 self.marks.clear_blank().await?;
                 is_marked_blank = false;
             }
             let connected = self.connected.borrow().clone();
-            self.status.connected.store(connected.len(), Relaxed);
-            let Some((roster, round)) = self.progress.current() else {
-                self.status.voting.store(false, Relaxed);
-                continue;
-            };
+            let Some((roster, round)) = self.progress.current() else { continue };
             let now = Instant::now();
-            let permission = self.guard.permission(round, roster.voters());
-            self.publish_status(&roster, permission, connected.len());
-
             asked.retain(|_, at| now - *at < ASK_AGAIN);
             let peers: Vec<_> = (connected.iter())
-                .filter(|peer| self.guard.wants_answer(peer, round) && !asked.contains_key(peer))
+                .filter(|peer| {
+                    self.guard.read().wants_answer(peer, round) && !asked.contains_key(peer)
+                })
                 .cloned()
                 .collect();
             if !peers.is_empty() {
@@ -168,24 +159,16 @@ impl Prober {
                 outlet.send(Recipients::Some(peers), ask.encode(), true);
             }
 
-            if !self.guard.is_stuck(round) {
+            if !self.guard.read().is_stuck(round) {
                 continue;
             }
-            if permission.admits_nullify() {
+            if self.guard.permission(round, roster.voters()).admits_nullify() {
                 self.marks.mark(round).await?;
-                self.guard.marked(round);
+                self.guard.update(|rule| rule.marked(round));
             } else if let Some(entry) = self.progress.entry().filter(|_| now >= next_spread) {
                 next_spread = now + ASK_AGAIN;
                 self.certificates.in_epoch(round.epoch()).send(self.routes.gossip(), entry, true);
             }
         }
-    }
-
-    fn publish_status(&self, roster: &Roster, permission: Permission, peers: usize) {
-        let is_member = roster.me().is_some();
-        let reaches_quorum = peers + 1 >= roster.set.quorum();
-        let voting = is_member && reaches_quorum && permission == Permission::Everything;
-        self.status.voting.store(voting, Relaxed);
-        self.status.settling.store(self.routes.is_settling(roster), Relaxed);
     }
 }

@@ -97,9 +97,7 @@ impl Scheme for Guarded {
     type Signature = <Multisig as Scheme>::Signature;
 
     fn sign<D: Digest>(&self, subject: Subject<'_, D>) -> Option<Attestation<Self>> {
-        if !self.guard.permit(&subject, self.participants()) {
-            return None;
-        }
+        self.guard.permit(&subject, self.participants()).ok()?;
         self.multisig.sign(subject).map(recast)
     }
 

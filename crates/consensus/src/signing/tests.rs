@@ -14,14 +14,10 @@ use kestrel_ledger::{
     engine::{Commitment, Proposal},
     testing::{Committee, node_key},
 };
-use kestrel_safety::Claim;
+use kestrel_safety::{Claim, Moment, ROUNDS_KEPT};
 use kestrel_trie::Hash;
 
-use super::{
-    evidence::Executed,
-    guard::{Guard, ROUNDS_KEPT},
-    scheme::Guarded,
-};
+use super::{evidence::Executed, guard::Guard, scheme::Guarded};
 use crate::event::Voted;
 
 fn round(view: u64) -> Round {
@@ -39,7 +35,7 @@ impl Bench {
     fn new() -> Self {
         let mut committee = Committee::new(4, 100, Hash([0; 32]));
         let guard = Arc::new(Guard::new(node_key(0).mesh().public_key(), Round::zero(), false));
-        guard.catch_up(Epoch::zero(), None);
+        guard.catch_up(None, committee.genesis().epochs());
         let scheme =
             Guarded::new(committee.genesis(), committee.set(), &node_key(0), guard.clone());
         let blocks = [(); 2].map(|()| committee.step().certificate.proposal.payload);
@@ -51,7 +47,7 @@ impl Bench {
         let (me, signed) = (node_key(0).mesh().public_key(), round(view));
         let claim = Claim { signed, ever_signed: Some(signed), timed_out: Round::zero() };
         for peer in self.scheme.participants().iter().filter(|peer| **peer != me) {
-            self.guard.hear(peer.clone(), claim);
+            self.guard.update(|rule| rule.fence.hear(peer.clone(), claim));
         }
         self
     }
@@ -107,10 +103,10 @@ fn a_nullify_that_the_engine_would_not_journal_waits_for_a_mark() {
     let bench = Bench::new();
     assert!(!bench.nullifies(8));
     let bench = bench.fenced_at(7);
-    assert!(!bench.nullifies(8) && bench.guard.is_stuck(round(8)));
-    bench.guard.marked(round(8));
+    assert!(!bench.nullifies(8) && bench.guard.read().is_stuck(round(8)));
+    bench.guard.update(|rule| rule.marked(round(8)));
     assert!(bench.nullifies(8));
-    let Claim { signed, timed_out, .. } = bench.guard.claim(Duration::ZERO);
+    let Claim { signed, timed_out, .. } = bench.guard.read().claim(Duration::ZERO, Moment::now());
     assert_eq!([signed, timed_out], [round(8); 2]);
 }
 
@@ -118,7 +114,7 @@ fn a_nullify_that_the_engine_would_not_journal_waits_for_a_mark() {
 fn a_validator_that_missed_an_epochs_last_views_does_not_vouch_for_that_epoch() {
     let bench = Bench::new();
     bench.guard.begin_epoch(Epoch::new(1));
-    assert!(bench.guard.claim(Duration::ZERO).signed > round(u64::MAX));
+    assert!(bench.guard.read().claim(Duration::ZERO, Moment::now()).signed > round(u64::MAX));
 }
 
 #[test]
@@ -136,20 +132,21 @@ fn one_block_is_not_notarized_on_two_parents() {
 fn a_timeout_behind_the_fence_is_not_vouched_for_after_recovering() {
     let bench = Bench::new().fenced_at(7);
     assert!(!bench.nullifies(5));
-    assert_eq!(bench.guard.claim(Duration::ZERO).timed_out, round(5));
+    assert_eq!(bench.guard.read().claim(Duration::ZERO, Moment::now()).timed_out, round(5));
     bench.execute(9, 0);
     assert_eq!(bench.signs(9, 0), [true; 2]);
-    assert_eq!(bench.guard.claim(Duration::ZERO).timed_out, Round::zero());
+    assert_eq!(bench.guard.read().claim(Duration::ZERO, Moment::now()).timed_out, Round::zero());
 }
 
 #[test]
 fn it_remembers_what_it_voted_for_in_the_newest_rounds() {
     let (bench, last) = (Bench::new().fenced_at(0), 5 + ROUNDS_KEPT as u64);
     (5..last).for_each(|view| bench.execute(view, 0));
-    assert!(!bench.guard.has_notarized(round(5)));
+    assert!(!bench.guard.read().has_notarized(round(5)));
     assert_eq!(bench.signs(5, 0), [true; 2]);
-    assert!(bench.guard.has_notarized(round(5)));
-    let voted = |block: usize| bench.guard.voted(round(5), &bench.blocks[block]).is_some();
+    assert!(bench.guard.read().has_notarized(round(5)));
+    let voted =
+        |block: usize| bench.guard.read().evidence(round(5), &bench.blocks[block]).is_some();
     assert!(voted(0) && !voted(1));
 
     bench.execute(last, 0);
@@ -159,24 +156,28 @@ fn it_remembers_what_it_voted_for_in_the_newest_rounds() {
 #[test]
 fn it_asks_again_whoever_has_not_answered_and_everyone_while_it_is_stuck() {
     let (bench, peer) = (Bench::new(), node_key(1).mesh().public_key());
-    assert!(bench.guard.wants_answer(&peer, round(7)));
+    assert!(bench.guard.read().wants_answer(&peer, round(7)));
     let bench = bench.fenced_at(7);
-    assert!(!bench.guard.wants_answer(&peer, round(7)) && !bench.guard.is_stuck(round(7)));
+    assert!(
+        !bench.guard.read().wants_answer(&peer, round(7)) && !bench.guard.read().is_stuck(round(7))
+    );
     assert!(!bench.nullifies(7));
-    bench.guard.marked(round(6));
-    assert!(bench.guard.wants_answer(&peer, round(7)));
+    bench.guard.update(|rule| rule.marked(round(6)));
+    assert!(bench.guard.read().wants_answer(&peer, round(7)));
 
     // A block above the high water clears the next epoch, in which nobody need be asked.
     let (next, stranger) =
         (Round::new(Epoch::new(1), View::new(1)), node_key(9).mesh().public_key());
-    assert!(bench.guard.wants_answer(&stranger, next));
+    assert!(bench.guard.read().wants_answer(&stranger, next));
     bench.guard.observe_final(round(9), bench.scheme.participants());
-    assert!(!bench.guard.wants_answer(&stranger, next));
+    assert!(!bench.guard.read().wants_answer(&stranger, next));
 }
 
 #[test]
 fn it_is_blank_only_on_an_empty_disk() {
-    let is_blank = |blank| Guard::new(node_key(0).mesh().public_key(), round(0), blank).is_blank();
+    let is_blank = |blank| {
+        Guard::new(node_key(0).mesh().public_key(), round(0), blank).read().fence.is_blank()
+    };
     assert_eq!([true, false].map(is_blank), [true, false]);
 }
 

@@ -25,7 +25,10 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::channel::Inlet;
-use crate::{error::Error, params::BLOCKED_FOR};
+use crate::{
+    error::{Error, Part},
+    params::BLOCKED_FOR,
+};
 
 /// Messages for later epochs that are kept from each peer.
 const EARLY_PER_PEER: usize = 8;
@@ -79,7 +82,7 @@ impl Demux {
                 self.deliver(peer, epoch, bytes);
             }
         }
-        Err(Error::Stopped("the mesh"))
+        Err(Error::Stopped(Part::Transport))
     }
 
     pub fn deliver(&self, peer: PublicKey, epoch: Epoch, bytes: IoBuf) {

@@ -25,7 +25,10 @@ use super::{
     channel::{Inlet, Outlet},
     keepalive::{Action, Keepalive, settling_time},
 };
-use crate::{error::Error, status::Status};
+use crate::{
+    error::{Error, Part},
+    status::Status,
+};
 
 const TICK: Duration = Duration::from_millis(250);
 /// How long a handshake waits for the same peer's old connection, or our call to it, to end.
@@ -128,7 +131,7 @@ impl Links {
                 outlet.send(Recipients::One(peer), vec![ANSWER, signing.into()], true);
             }
         }
-        Err(Error::Stopped("the mesh"))
+        Err(Error::Stopped(Part::Transport))
     }
 
     /// When two call each other, each transport would refuse the other. So the higher key holds the

@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{
     config::Config,
-    error::Error,
+    error::{Error, Part},
     params::{BLOCKED_FOR, MAX_CLOCK_SKEW, MAX_MESSAGE},
     status::Status,
 };
@@ -136,7 +136,7 @@ pub(crate) fn start(
     let status = status.clone();
     let task = async move {
         tokio::select! {
-            _ = running => Err(Error::Stopped("the mesh")),
+            _ = running => Err(Error::Stopped(Part::Transport)),
             never = dialing => match never {},
             failed = links.run(keepalives, &status) => failed,
         }

@@ -40,6 +40,7 @@ use crate::{
     progress::Progress,
     roster::Roster,
     signing::{
+        evidence::Executed,
         guard::Guard,
         scheme::{AnyCertificate, Guarded},
     },
@@ -108,7 +109,9 @@ impl Outbox {
                 view: round.view().get(),
                 proposal: proposal.map(|proposal| proposal.encode().to_vec()).unwrap_or_default(),
                 signature: attestation.signature.encode().to_vec(),
-                voted: proposal.and_then(|proposal| self.guard.voted(round, &proposal.payload)),
+                voted: proposal.and_then(|proposal| {
+                    self.guard.read().evidence(round, &proposal.payload).map(Executed::voted)
+                }),
             });
         }
     }

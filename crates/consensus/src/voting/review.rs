@@ -275,7 +275,7 @@ impl Reviews {
         });
         self.learn_from(&roster, &review);
         self.windows.advertise();
-        if !self.guard.has_notarized(review.round) {
+        if !self.guard.read().has_notarized(review.round) {
             let (epoch, view) = (review.round.epoch().get(), review.round.view().get());
             let reason = review.obstacle.lock().clone();
             tracing::debug!(epoch, view, %reason, "abstained");
@@ -334,7 +334,7 @@ impl Reviews {
         review.waits_for(Abstention::TimedOut);
         // Until there is a certificate, only the engine may vote, for it alone keeps a journal.
         if let Some(proposal) = review.certificate().await
-            && !self.guard.has_notarized(review.round)
+            && !self.guard.read().has_notarized(review.round)
             && let Some(scheme) = self.schemes.get(roster.epoch)
             && let Some(vote) = Notarize::sign(&*scheme, proposal)
         {

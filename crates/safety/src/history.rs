@@ -16,9 +16,10 @@ const KEPT: usize = 256;
 /// A moment on both clocks: the monotonic one stands still while the machine is suspended, and
 /// the wall clock can be set.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Moment(Instant, SystemTime);
+pub struct Moment(Instant, SystemTime);
 
 impl Moment {
+    /// Reads both clocks.
     pub fn now() -> Self {
         Self(Instant::now(), SystemTime::now())
     }

@@ -1,0 +1,176 @@
+//! The decision on each signature: the [`Fence`] must be open, and a vote for a block needs that
+//! block executed. The engine treats a refusal as a vote that was lost on the way.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use commonware_consensus::types::{Epoch, Round, View};
+
+use crate::{
+    fence::{Claim, Fence, Permission},
+    history::{History, Moment},
+};
+
+/// Rounds for which executed blocks are remembered. Votes in older ones are refused.
+pub const ROUNDS_KEPT: usize = 64;
+
+/// Proof that a proposed block is on this node's disk, and that this node computed its state root.
+pub trait Evidence {
+    /// The round in which the block was proposed.
+    fn round(&self) -> Round;
+    /// The bytes by which a vote names the block.
+    fn block(&self) -> &[u8];
+}
+
+/// A vote that the engine asks to have signed.
+#[derive(Clone, Copy, Debug)]
+#[expect(missing_docs, reason = "docs/consensus.md defines the votes")]
+pub enum Vote<'a> {
+    Notarize { block: &'a [u8], parent: View },
+    Finalize { block: &'a [u8] },
+    Nullify,
+}
+
+/// Why a vote is not signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// An earlier process may have signed against it.
+    Fenced,
+    /// There is no evidence for its block in that round.
+    NotExecuted,
+    /// Another proposal has had this validator's `notarize` in that round.
+    SecondProposal,
+}
+
+/// All that one process knows about what it may sign. `K` names a validator.
+#[derive(Debug)]
+pub struct Guard<K, E> {
+    /// Takes the other validators' claims, and what the node learns of the chain.
+    pub fence: Fence<K>,
+    history: History,
+    rounds: BTreeMap<Round, Signable<E>>,
+    /// Everything up to here has been dropped from `rounds`.
+    forgotten: Round,
+    /// The engine journals only its first attempt at a `nullify`. If that was refused, the round
+    /// must be marked on disk before a later attempt is signed.
+    unmarked: Option<Round>,
+}
+
+/// What may be, and has been, voted for in one round.
+#[derive(Debug)]
+struct Signable<E> {
+    /// The leader's proposal, and the notarized one if the leader equivocated.
+    executed: Vec<E>,
+    /// The block that our `notarize` was for, with its parent's view: a block that is proposed again
+    /// can name more than one.
+    notarized: Option<(Vec<u8>, View)>,
+}
+
+impl<K: Ord + Clone, E: Evidence> Guard<K, E> {
+    /// `on_disk` is a round above which this disk holds no vote.
+    pub fn new(me: K, on_disk: Round, is_blank: bool) -> Self {
+        Self {
+            fence: Fence::new(me, on_disk, is_blank),
+            history: History::new(on_disk),
+            rounds: BTreeMap::new(),
+            forgotten: Round::zero(),
+            unmarked: None,
+        }
+    }
+
+    /// Decides on one vote in an epoch with these `voters`, and takes it as signed unless it refuses.
+    pub fn permit(
+        &mut self,
+        round: Round,
+        vote: Vote<'_>,
+        voters: &[K],
+        now: Moment,
+    ) -> Result<(), Refusal> {
+        match vote {
+            Vote::Notarize { block, parent } => {
+                let proposal = (block.to_vec(), parent);
+                let first = &mut self.signable(round, block, voters)?.notarized;
+                if *first.get_or_insert_with(|| proposal.clone()) != proposal {
+                    return Err(Refusal::SecondProposal);
+                }
+            }
+            Vote::Finalize { block } => _ = self.signable(round, block, voters)?,
+            Vote::Nullify => {
+                // Recorded also if it is refused, as that may be what shows the view to be dead.
+                self.fence.time_out(round);
+                if !self.fence.permission(round, voters).admits_nullify() {
+                    self.unmarked = Some(round);
+                }
+                if self.is_stuck(round) {
+                    return Err(Refusal::Fenced);
+                }
+            }
+        }
+        self.history.record(round, now);
+        self.fence.record_vote(round, voters);
+        Ok(())
+    }
+
+    /// The round's record, if the fence is open and `block` was executed.
+    fn signable(
+        &mut self,
+        round: Round,
+        block: &[u8],
+        voters: &[K],
+    ) -> Result<&mut Signable<E>, Refusal> {
+        if self.fence.permission(round, voters) != Permission::Everything {
+            return Err(Refusal::Fenced);
+        }
+        self.evidence(round, block).ok_or(Refusal::NotExecuted)?;
+        self.rounds.get_mut(&round).ok_or(Refusal::NotExecuted)
+    }
+
+    /// Lets a block be voted for, in its round.
+    pub fn admit(&mut self, executed: E) {
+        if executed.round() > self.forgotten {
+            let new = || Signable { executed: Vec::new(), notarized: None };
+            self.rounds.entry(executed.round()).or_insert_with(new).executed.push(executed);
+        }
+        if self.rounds.len() > ROUNDS_KEPT
+            && let Some((oldest, _)) = self.rounds.pop_first()
+        {
+            self.forgotten = oldest;
+        }
+    }
+
+    /// What was admitted for `block` in `round`.
+    pub fn evidence(&self, round: Round, block: &[u8]) -> Option<&E> {
+        self.rounds.get(&round)?.executed.iter().find(|executed| executed.block() == block)
+    }
+
+    /// Whether this process has signed a `notarize` in `round`.
+    pub fn has_notarized(&self, round: Round) -> bool {
+        self.rounds.get(&round).is_some_and(|round| round.notarized.is_some())
+    }
+
+    /// Our answer to a validator that started `age` ago.
+    pub fn claim(&self, age: Duration, now: Moment) -> Claim {
+        self.fence.claim(self.history.signed_by(age, now))
+    }
+
+    /// Records that the tip has entered `epoch`. Claims then show that the earlier ones are over,
+    /// even if this validator missed their last views.
+    pub fn begin_epoch(&mut self, epoch: Epoch, now: Moment) {
+        self.history.record(Round::new(epoch, View::zero()), now);
+    }
+
+    /// Whether an answer from `validator` could still open something in `round` or after it.
+    pub fn wants_answer(&self, validator: &K, round: Round) -> bool {
+        !self.fence.is_clear(round.epoch())
+            && (self.is_stuck(round) || self.fence.lacks_answer(validator))
+    }
+
+    /// Whether the engine has timed out in `round` and is being refused its `nullify`.
+    pub fn is_stuck(&self, round: Round) -> bool {
+        self.unmarked == Some(round)
+    }
+
+    /// Records that the disk now shows that this node may have signed in `round`.
+    pub fn marked(&mut self, round: Round) {
+        self.unmarked.take_if(|unmarked| *unmarked == round);
+    }
+}
