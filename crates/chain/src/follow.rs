@@ -10,7 +10,7 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_ledger::unix_ms;
 use kestrel_net::Peer;
-use rand::seq::SliceRandom;
+use kestrel_safety::LEASE;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::selection::{Offer, Selection};
@@ -18,21 +18,10 @@ use crate::{
     error::Fault,
     head::{ask, take},
     intake::News,
+    params::{CONSENSUS_PATIENCE, RETRY_PAUSE, ROTATION},
     shared::Shared,
     wire::{Slot, Want},
 };
-
-/// How long consensus may be silent before peers are asked.
-const CONSENSUS_PATIENCE: Duration = Duration::from_secs(2);
-/// A block with a timestamp this close to now is probably the newest: three blocks, and the time that
-/// one takes to become final. That only decides which peer is asked first, and proves nothing.
-const RECENT_MS: u64 = 3500;
-const FAST_TICK: Duration = Duration::from_millis(25);
-const SLOW_TICK: Duration = Duration::from_millis(250);
-/// A node that is not current replaces all its peers when none has helped for this long. It does so
-/// less and less often, in case the trouble is overload, which new connections make worse.
-const FIRST_ROTATION: Duration = Duration::from_secs(2);
-const LAST_ROTATION: Duration = Duration::from_secs(10);
 
 pub(crate) async fn run(shared: Arc<Shared>) {
     let mut feed = None;
@@ -55,15 +44,13 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
     let mut selection = Selection::new(feed, Instant::now());
     let mut calls = FuturesUnordered::new();
     let mut peer_changes = shared.network.peer_changes();
-    let (started, mut rotate_at) = (Instant::now(), Instant::now() + FIRST_ROTATION);
+    let (started, mut rotate_at) = (Instant::now(), Instant::now() + ROTATION.start);
     let mut tip = shared.tip.subscribe();
     while shared.height() == after {
         let (now, current) = (Instant::now(), shared.is_in_touch());
-        let mut peers = shared.network.peers();
-        peers.retain(|info| !shared.avoided.lock().contains(&info.peer, now));
-        peers.shuffle(&mut rand::rng());
+        let peers = shared.peers();
         if now >= rotate_at && !current && !selection.has_offers() {
-            rotate_at = now + ((now - started) / 3).clamp(FIRST_ROTATION, LAST_ROTATION);
+            rotate_at = now + ((now - started) / 3).clamp(ROTATION.start, ROTATION.end);
             peers.iter().filter(|info| info.connected).for_each(|i| shared.network.shun(&i.peer));
         }
         for (peer, want) in selection.plan(&peers, current, now) {
@@ -76,7 +63,7 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
             Some(finished) = calls.next() => finished,
             _ = tip.changed() => continue,
             _ = peer_changes.changed() => continue,
-            () = sleep(if selection.has_offers() { FAST_TICK } else { SLOW_TICK }) => continue,
+            () = sleep(RETRY_PAUSE / if selection.has_offers() { 10 } else { 1 }) => continue,
         };
         // Noted before the tip can move, since the node reads it when the tip does.
         if want != Want::Announcement {
@@ -97,7 +84,8 @@ async fn next_block(shared: &Arc<Shared>, feed: Option<Peer>) -> Option<Peer> {
                 selection.brought_nothing(peer, Slot::Full, now);
             }
             Some((reply, News::Header { timestamp })) => {
-                let recent = timestamp.abs_diff(unix_ms()) < RECENT_MS;
+                // This only decides which peer is asked first, and proves nothing.
+                let recent = Duration::from_millis(timestamp.abs_diff(unix_ms())) < LEASE;
                 selection.offered(
                     peer,
                     Offer { height: reply.height(), slot: reply.slot, recent },

@@ -1,7 +1,7 @@
 //! Asks one peer for its head. A reply is believed only once [`take`] has checked it, and a peer
 //! that lied is avoided for a while.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use kestrel_net::{Lane, Peer};
@@ -10,19 +10,16 @@ use tokio::time::timeout;
 use crate::{
     error::Fault,
     intake::News,
-    limits::LONG_POLL,
+    params::{CALL_TIMEOUT, LONG_POLL},
     shared::Shared,
     wire::{HeadReply, HeadRequest, Want},
 };
-
-/// Time for a reply to arrive, beside any wait for a new block.
-const TRANSFER: Duration = Duration::from_secs(10);
 
 /// One call to the head service. `None` if it fails.
 pub(crate) async fn ask(shared: &Shared, peer: &Peer, after: u64, want: Want) -> Option<Bytes> {
     let request = HeadRequest { epoch: shared.lineage().latest().first_epoch(), after, want };
     let call = shared.network.call(peer, request.service(), Lane::Urgent, request.encode());
-    timeout(LONG_POLL + TRANSFER, call).await.ok()?.ok()
+    timeout(LONG_POLL + CALL_TIMEOUT, call).await.ok()?.ok()
 }
 
 /// Decodes and checks a reply of the head service. `None` if it is refused.

@@ -17,19 +17,19 @@ use futures::{
 use kestrel_ledger::{Handover, Header, Trust, ValidatorSet};
 use kestrel_net::{Lane, Peer};
 use kestrel_work::Turn;
-use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     error::{Absent, Conflict},
     framing::decode_list,
+    params::{BACKFILL_RETRY, CALL_TIMEOUT, HEDGE, MAX_LIES},
     shared::Shared,
     wire::{BLOCKS, BlocksRequest, HeadReply, HeadRequest, MAX_BLOCKS, Want},
 };
 
 /// How a gap is fetched.
 #[derive(Clone, Copy)]
-pub(crate) struct Pace {
+pub(crate) struct Mode {
     lane: Lane,
     /// Blocks asked of one peer, and requests under way at once.
     chunk: u64,
@@ -40,34 +40,22 @@ pub(crate) struct Pace {
     per_megabyte: Duration,
 }
 
-pub(crate) const URGENT: Pace = Pace {
-    lane: Lane::Urgent,
-    chunk: 3,
-    parallel: 8,
-    hedge: Duration::from_millis(600),
-    per_megabyte: Duration::ZERO,
-};
+pub(crate) const URGENT: Mode =
+    Mode { lane: Lane::Urgent, chunk: 3, parallel: 8, hedge: HEDGE, per_megabyte: Duration::ZERO };
 
-const BACKGROUND: Pace = Pace {
+const BACKGROUND: Mode = Mode {
     lane: Lane::Bulk,
     chunk: MAX_BLOCKS as u64,
     parallel: 1,
-    hedge: Duration::from_secs(3),
+    hedge: HEDGE.saturating_mul(5),
     per_megabyte: Duration::from_millis(250),
 };
-
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// False replies for one chunk after which the gap is given up for now.
-const MAX_LIES: usize = 32;
-/// The pause before gaps that nobody could fill are tried again.
-const FIRST_RETRY: Duration = Duration::from_secs(1);
-const LAST_RETRY: Duration = Duration::from_secs(30);
 
 /// Fetches every missing block from the tip down to `bottom`.
 pub(crate) async fn fill_down_to(
     shared: &Arc<Shared>,
     bottom: u64,
-    pace: Pace,
+    mode: Mode,
 ) -> Result<(), Absent> {
     let mut top = shared.height();
     while let Some(gap) = shared.newest_gap(bottom.max(shared.floor())..=top).await {
@@ -79,7 +67,7 @@ pub(crate) async fn fill_down_to(
             continue;
         }
         top = gap.start() - 1;
-        let lowest = fill(shared, gap, above?.block.header().clone(), pace).await?;
+        let lowest = fill(shared, gap, above?.block.header().clone(), mode).await?;
         if let Ok(below) = shared.record(top).await
             && let Some(conflict) = Conflict::between(below.block.header(), &lowest)
         {
@@ -94,21 +82,21 @@ async fn fill(
     shared: &Arc<Shared>,
     gap: RangeInclusive<u64>,
     mut above: Header,
-    pace: Pace,
+    mode: Mode,
 ) -> Result<Header, Absent> {
-    let chunks = gap.clone().rev().step_by(pace.chunk as usize).map(|top| BlocksRequest {
+    let chunks = gap.clone().rev().step_by(mode.chunk as usize).map(|top| BlocksRequest {
         top,
-        bottom: top.saturating_sub(pace.chunk - 1).max(*gap.start()),
+        bottom: top.saturating_sub(mode.chunk - 1).max(*gap.start()),
     });
     let mut downloads = stream::iter(chunks)
-        .map(|chunk| async move { (chunk, download(shared, chunk, pace).await) })
-        .buffered(pace.parallel);
+        .map(|chunk| async move { (chunk, download(shared, chunk, mode).await) })
+        .buffered(mode.parallel);
     while let Some((chunk, mut reply)) = downloads.next().await {
         let mut lies = 0;
         loop {
             let (peer, encoded) = reply.filter(|_| lies < MAX_LIES).ok_or(Absent::NotYet)?;
             let megabytes = encoded.iter().map(Bytes::len).sum::<usize>() as f64 / 1e6;
-            let is_background = pace.lane == Lane::Bulk;
+            let is_background = mode.lane == Lane::Bulk;
             let turn = if is_background { Some(shared.backfill.turn().await) } else { None };
             let expected = above.parent;
             match shared.blocking(move |shared| shared.take_ancestors(&encoded, expected)).await {
@@ -127,11 +115,11 @@ async fn fill(
                 Err(_) => return Err(Absent::NotYet),
             }
             turn.into_iter().for_each(Turn::charge_elapsed);
-            sleep(pace.per_megabyte.mul_f64(megabytes)).await;
+            sleep(mode.per_megabyte.mul_f64(megabytes)).await;
             if above.height <= chunk.bottom {
                 break;
             }
-            reply = download(shared, BlocksRequest { top: above.height - 1, ..chunk }, pace).await;
+            reply = download(shared, BlocksRequest { top: above.height - 1, ..chunk }, mode).await;
         }
     }
     Ok(above)
@@ -141,18 +129,18 @@ async fn fill(
 async fn download(
     shared: &Shared,
     request: BlocksRequest,
-    pace: Pace,
+    mode: Mode,
 ) -> Option<(Peer, Vec<Bytes>)> {
     let most = (request.top - request.bottom + 1) as usize;
     let mut waiting = sources(shared).into_iter().map(|peer| async move {
-        let call = shared.network.call(&peer, BLOCKS, pace.lane, request.encode());
+        let call = shared.network.call(&peer, BLOCKS, mode.lane, request.encode());
         let records = decode_list(timeout(CALL_TIMEOUT, call).await.ok()?.ok()?, most).ok()?;
         (!records.is_empty()).then_some((peer, records))
     });
     let mut calls = FuturesUnordered::new();
     loop {
         calls.extend(waiting.next());
-        if let Ok(outcome) = timeout(pace.hedge, calls.next()).await
+        if let Ok(outcome) = timeout(mode.hedge, calls.next()).await
             && let Some(reply) = outcome?
         {
             return Some(reply);
@@ -162,9 +150,7 @@ async fn download(
 
 /// The working set in random order, without those that lied. A follower asks followers first.
 fn sources(shared: &Shared) -> Vec<Peer> {
-    let mut peers = shared.network.peers();
-    peers.retain(|info| !shared.avoided.lock().contains(&info.peer, Instant::now()));
-    peers.shuffle(&mut rand::rng());
+    let mut peers = shared.peers();
     let spares_validators = !shared.network.is_validator();
     peers.sort_by_key(|info| (!info.connected, spares_validators && info.validator));
     peers.into_iter().map(|info| info.peer).collect()
@@ -173,13 +159,13 @@ fn sources(shared: &Shared) -> Vec<Peer> {
 /// Keeps the archive whole, as far back as the operator wants it, whenever that is allowed. What
 /// is missing is counted also while it is not, so that the operator sees the cost beforehand.
 pub(crate) async fn backfill(shared: Arc<Shared>) {
-    let (mut retry, mut allowed) = (FIRST_RETRY, shared.may_backfill.subscribe());
+    let (mut retry, mut allowed) = (BACKFILL_RETRY.start, shared.may_backfill.subscribe());
     loop {
         count_missing(&shared).await;
         if !*allowed.borrow_and_update() {
             tokio::select! {
                 _ = allowed.changed() => {}
-                () = shared.gaps.notified() => sleep(FIRST_RETRY).await,
+                () = shared.gaps.notified() => sleep(BACKFILL_RETRY.start).await,
             }
             continue;
         }
@@ -191,14 +177,14 @@ pub(crate) async fn backfill(shared: Arc<Shared>) {
             _ = allowed.changed() => continue,
         };
         if is_whole {
-            retry = FIRST_RETRY;
+            retry = BACKFILL_RETRY.start;
             shared.missing_blocks.store(0, Relaxed);
             shared.gaps.notified().await;
             // Whoever needs the blocks of a fresh gap is fetching them already.
-            sleep(FIRST_RETRY).await;
+            sleep(BACKFILL_RETRY.start).await;
         } else {
             sleep(retry).await;
-            retry = LAST_RETRY.min(retry * 2);
+            retry = BACKFILL_RETRY.end.min(retry * 2);
         }
     }
 }

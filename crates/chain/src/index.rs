@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use kestrel_ledger::TransferId;
+use kestrel_ledger::{BLOCK_TIME, TransferId};
 use kestrel_work::blocking;
 use rangemap::RangeInclusiveSet;
 use table::{Draft, Table};
@@ -26,9 +26,6 @@ use tokio::{
 };
 
 use crate::chain::Chain;
-
-/// How often the archive is looked at for older blocks that have arrived.
-const RESCAN: Duration = Duration::from_secs(1);
 
 /// The index of a chain's newest blocks. Clones share it. It fills while [`Self::run`] runs.
 #[derive(Clone)]
@@ -85,7 +82,8 @@ impl TransferIndex {
                 Ok(false) => {}
                 Err(error) => tracing::error!(%error, "cannot write the index of transfers"),
             }
-            let _ = timeout(RESCAN, tips.changed()).await;
+            // Older blocks arrive without a signal.
+            let _ = timeout(BLOCK_TIME, tips.changed()).await;
         }
     }
 

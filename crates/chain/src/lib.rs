@@ -6,7 +6,7 @@
 //! else. `docs/network.md` describes the protocol.
 //!
 //! The decisions are plain structs that are told the time: `follow/selection` (whom to ask for the next
-//! block), `lineage` (who signs), `limits` (whom to serve) and, in `kestrel-safety`, whether the
+//! block), `lineage` (who signs), `serve/slots` (whom to feed) and, in `kestrel-safety`, whether the
 //! tip is current. `follow`, `poll`, `history` and `serve` drive them, and `archive` is the disk.
 //! Whatever they bring is checked in `intake`.
 
@@ -24,8 +24,8 @@ mod head;
 mod history;
 mod index;
 mod intake;
-mod limits;
 mod lineage;
+mod params;
 mod poll;
 mod record;
 mod serve;

@@ -43,9 +43,9 @@ use tokio::{
 use self::{
     answers::{Answers, may_pass_on},
     relay::{Batch, Callers, POLL},
-    schedule::{AGGREGATOR_SILENCE, Kind, Schedule, Source},
+    schedule::{Kind, Schedule, Source},
 };
-use crate::shared::Shared;
+use crate::{params::AGGREGATOR_SILENCE, shared::Shared};
 
 const WARN_EVERY: Duration = Duration::from_secs(30);
 

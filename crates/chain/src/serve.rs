@@ -1,5 +1,7 @@
 //! Answers peers: the head with the way to it, new blocks for a few, and old blocks at a pace.
 
+mod slots;
+
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -13,9 +15,10 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+use self::slots::{Slots, slots_for_a_crowd};
 use crate::{
     framing::encode_list,
-    limits::{LONG_POLL, Relay, slots_for_a_crowd},
+    params::{FOLLOWER_SLOTS, LONG_POLL, SHORT_GAP, VALIDATOR_SLOTS},
     poll::attestation::attestation_signature,
     shared::Shared,
     wire::{
@@ -24,11 +27,6 @@ use crate::{
     },
 };
 
-/// Three copies of a block are about what a validator uploads for consensus.
-const VALIDATOR_SLOTS: usize = 3;
-const FOLLOWER_SLOTS: usize = 4;
-/// A caller this close behind gets the blocks in between with the head.
-const SHORT_GAP: u64 = 4;
 /// KiB served a second, to all strangers together, and as many to all validators.
 const URGENT_RATE: u32 = 32 << 10;
 const BULK_RATE: u32 = 4 << 10;
@@ -41,7 +39,7 @@ const QUEUE_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Server {
     shared: Arc<Shared>,
-    relay: Mutex<Relay>,
+    slots: Mutex<Slots>,
     urgent: PerClass<RateLimiter<Origin>>,
     bulk: PerClass<RateLimiter<Origin>>,
     readers: PerClass<Arc<Semaphore>>,
@@ -50,7 +48,7 @@ pub(crate) struct Server {
 pub(crate) fn register(shared: &Arc<Shared>) -> Arc<Server> {
     let server = Arc::new(Server {
         shared: shared.clone(),
-        relay: Mutex::default(),
+        slots: Mutex::default(),
         urgent: PerClass::new(|| {
             RateLimiter::per_second(URGENT_RATE).warn_as("the service of new blocks")
         }),
@@ -83,7 +81,7 @@ impl Server {
             shared.aggregators.lock().insert(MeshKey(key), Instant::now());
         }
         let claimed =
-            matches!(want, Want::Feed | Want::Blocks).then(|| self.slot(caller, Relay::claim));
+            matches!(want, Want::Feed | Want::Blocks).then(|| self.slot(caller, Slots::claim));
         let fed = claimed == Some(Slot::Granted);
         if want == Want::Announcement || (want == Want::Feed && fed) {
             let mut tip = shared.tip.subscribe();
@@ -92,8 +90,8 @@ impl Server {
         }
 
         let (with_blocks, height) = (fed || want == Want::Blocks, shared.height());
-        let extra_copy = with_blocks && height > after && !self.relay.lock().covers(caller, height);
-        let slot = claimed.unwrap_or_else(|| self.slot(caller, Relay::peek));
+        let extra_copy = with_blocks && height > after && !self.slots.lock().covers(caller, height);
+        let slot = claimed.unwrap_or_else(|| self.slot(caller, Slots::peek));
         if !extra_copy && shared.lineage().since(epoch).is_empty() {
             return self.head_now(request, slot, with_blocks).encode();
         }
@@ -129,7 +127,7 @@ impl Server {
         reply
     }
 
-    fn slot(&self, caller: Caller, how: fn(&mut Relay, Caller, usize, Instant) -> Slot) -> Slot {
+    fn slot(&self, caller: Caller, how: fn(&mut Slots, Caller, usize, Instant) -> Slot) -> Slot {
         let shared = &self.shared;
         let slots = match shared.lineage().latest().index_of(&shared.key.mesh_key()) {
             _ if !shared.is_in_touch() => 0,
@@ -140,7 +138,7 @@ impl Server {
             Some(_) => VALIDATOR_SLOTS,
             None => FOLLOWER_SLOTS,
         };
-        how(&mut self.relay.lock(), caller, slots, Instant::now())
+        how(&mut self.slots.lock(), caller, slots, Instant::now())
     }
 
     async fn blocks(&self, caller: Caller, lane: Lane, request: BlocksRequest) -> Vec<Bytes> {

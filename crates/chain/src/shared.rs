@@ -13,9 +13,10 @@ use std::{
 
 use bytes::Bytes;
 use kestrel_ledger::{Certified, Genesis, MeshKey, NodeKey, Tip};
-use kestrel_net::{Network, Peer};
+use kestrel_net::{Network, Peer, PeerInfo};
 use kestrel_safety::{Attestation, Freshness};
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use tokio::{
     sync::{Notify, Semaphore, SetOnce, oneshot, watch},
     task::JoinHandle,
@@ -26,22 +27,11 @@ use crate::{
     archive::{Archive, Lookup},
     blank::Blank,
     error::{Absent, Conflict, Fault},
-    limits::{Avoided, SMALL_SET},
     lineage::Lineage,
+    params::{DISTRUST, RECENT, RELAY_GRACE, SMALL_SET},
     record::Record,
     undecided::Undecided,
 };
-
-/// The newest blocks stay in memory, to be relayed, compared, and read before they are written.
-const RECENT: usize = 12;
-/// Writes under way at once. Fewer than [`RECENT`], so that a new block is always in memory or on
-/// disk.
-pub(crate) const WRITES: usize = 8;
-/// How long a peer that lied is not asked.
-const DISTRUST: Duration = Duration::from_secs(10);
-/// How long after its lease a node of a large network goes on relaying blocks, so that the tree of
-/// followers does not fall apart when polls are late.
-const RELAY_GRACE: Duration = Duration::from_secs(4);
 
 pub(crate) struct Shared {
     pub(crate) genesis: Genesis,
@@ -69,7 +59,8 @@ pub(crate) struct Shared {
     pub(crate) consensus_heard: Mutex<Option<Instant>>,
     /// Whether the peer that last answered a request for a block is a follower.
     pub(crate) relayed: AtomicBool,
-    pub(crate) avoided: Mutex<Avoided>,
+    /// The peers that have lately lied, and when each last did.
+    pub(crate) liars: Mutex<HashMap<Peer, Instant>>,
     /// The validators that have lately asked for this node's attestation, and when each last did.
     pub(crate) aggregators: Mutex<HashMap<MeshKey, Instant>>,
     /// Whether this node is an aggregator itself.
@@ -151,8 +142,21 @@ impl Shared {
 
     pub(crate) fn distrust(&self, peer: &Peer, why: &Fault) {
         tracing::warn!(%peer, "avoiding a peer that sent {why}");
-        self.avoided.lock().add(peer, DISTRUST, Instant::now());
+        self.liars.lock().retain(|_, at| at.elapsed() < DISTRUST);
+        self.liars.lock().insert(peer.clone(), Instant::now());
         self.network.shun(peer);
+    }
+
+    pub(crate) fn is_distrusted(&self, peer: &Peer) -> bool {
+        self.liars.lock().get(peer).is_some_and(|at| at.elapsed() < DISTRUST)
+    }
+
+    /// The working set in random order, without those that have lately lied.
+    pub(crate) fn peers(&self) -> Vec<PeerInfo> {
+        let mut peers = self.network.peers();
+        peers.retain(|info| !self.is_distrusted(&info.peer));
+        peers.shuffle(&mut rand::rng());
+        peers
     }
 
     /// Runs disk or CPU work off the async threads.

@@ -6,6 +6,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use kestrel_ledger::BLOCK_TIME;
+
 /// How to run consensus.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -26,7 +28,12 @@ pub struct Config {
 impl Config {
     /// A block a second, started now.
     pub fn new(directory: PathBuf, listen: SocketAddr) -> Self {
-        let block_time = Duration::from_secs(1);
-        Self { directory, listen, block_time, started: Instant::now(), direct_up_to: 20 }
+        Self {
+            directory,
+            listen,
+            block_time: BLOCK_TIME,
+            started: Instant::now(),
+            direct_up_to: 20,
+        }
     }
 }

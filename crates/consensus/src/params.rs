@@ -1,22 +1,95 @@
-//! The timeouts, which follow from the block time, and the constants that several parts share.
+//! The timing and the sizes of consensus.
+//!
+//! A view's timeouts follow from the block time alone, in [`Timing`], because validators must agree on
+//! them. Waits for a peer follow from the round trip. The rules in `pacing` keep their own factors,
+//! and each message's bounds are with its format.
 
 use std::{num::NonZeroUsize, time::Duration};
 
 use commonware_utils::NZUsize;
-use kestrel_ledger::Block;
+use kestrel_ledger::{BLOCK_TIME, Block, ROUND_TRIP};
 
-/// The size of each of the engine's file buffers.
-pub(crate) const BUFFER: NonZeroUsize = NZUsize!(64 * 1024);
-/// How far apart two validators' clocks may be.
-pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_hours(1);
-/// A whole block with its certificate and framing.
-pub(crate) const MAX_MESSAGE: usize = Block::MAX_SIZE + 4096;
+/// How often a task looks again at something that sends no signal, and the same if there is no hurry.
+pub(crate) const TICK: Duration = Duration::from_millis(50);
+pub(crate) const SLOW_TICK: Duration = TICK.saturating_mul(4);
+/// The pause before a probe or a dial is repeated.
+pub(crate) const RETRY: Duration = Duration::from_millis(400);
+/// For a peer to accept a connection or to send a block. The kernel's first retransmission would take
+/// longer, so a healed link is found soon.
+pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
+/// For a handshake, and for the answer to a keepalive.
+pub(crate) const ANSWER_TIMEOUT: Duration = PEER_TIMEOUT.saturating_mul(3);
 /// How long a peer that sent something invalid is shut out. Short, since the fence's exception can
 /// make an honest validator look faulty.
 pub(crate) const BLOCKED_FOR: Duration = Duration::from_secs(10);
 
-/// How often a task looks again at something that sends no signal.
-pub(crate) const TICK: Duration = Duration::from_millis(50);
+// A connection and a question take two round trips, and the repeat must not overtake the answer.
+const _: () = assert!(2 * ROUND_TRIP.as_millis() < RETRY.as_millis());
+const _: () = assert!(2 * RETRY.as_millis() < PEER_TIMEOUT.as_millis());
+
+// Clocks.
+
+/// How far apart two validators' clocks may be.
+pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_hours(1);
+/// If the wall clock is set back by less, the engine's longer wait costs less than starting it again.
+pub(crate) const MAX_STEP_BACK: Duration = Duration::from_secs(2);
+/// A probe understates this node's age by this share, in case the other's clock runs slower.
+pub(crate) const CLOCK_RATE_MARGIN: f64 = 0.05;
+
+// Votes in a large set.
+
+/// The validators that a vote goes to first.
+pub(crate) const COLLECTORS: usize = 3;
+/// The collectors and those who stand in for them.
+pub(crate) const MORE_COLLECTORS: usize = 10;
+/// The peers that each validator passes a certificate to.
+pub(crate) const GOSSIP_PEERS: usize = 2;
+/// While the chain is halted, one in so many repeats of a `nullify` goes to everyone, beginning
+/// with the second.
+pub(crate) const REPEATS_TO_ALL: u32 = 4;
+/// A validator counts as prompt while it has signed one of so many latest certificates.
+pub(crate) const CERTIFICATES_REMEMBERED: u64 = 8;
+
+// How far validators look ahead, in views.
+
+/// A validator makes itself heard from so many views before its turn.
+pub(crate) const NOTICE: u64 = 3;
+/// A piece of a block is passed on at once if its view is no further away than this.
+pub(crate) const RELAY_VIEWS: u64 = 4;
+/// For the next leader that is there, and for its hints. With a third of the leaders absent, a longer
+/// run of them comes once in 6,000 blocks.
+pub(crate) const VIEWS_AHEAD: u64 = 8;
+/// More views than pass while the engine remembers a heartbeat.
+pub(crate) const HEARTBEAT_VIEWS: u64 = 16;
+
+const _: () = assert!(COLLECTORS < MORE_COLLECTORS && REPEATS_TO_ALL > 2);
+const _: () = assert!(NOTICE < VIEWS_AHEAD && VIEWS_AHEAD <= HEARTBEAT_VIEWS);
+// A notice is still remembered when its turn comes, and a heartbeat is not after so many views.
+const _: () = assert!(NOTICE as u128 * BLOCK_TIME.as_millis() < USUAL.silence().as_millis());
+const _: () =
+    assert!(USUAL.silence().as_millis() < HEARTBEAT_VIEWS as u128 * BLOCK_TIME.as_millis() / 2);
+
+// Memory and files.
+
+/// Blocks kept for validators that missed them.
+pub(crate) const BLOCKS_KEPT: u64 = 8;
+/// Rounds for which it is remembered what was certified and sent, for the reviews that go on after
+/// their block is final.
+pub(crate) const ROUNDS_REMEMBERED: usize = 64;
+/// A whole block with its certificate and framing.
+pub(crate) const MAX_MESSAGE: usize = Block::MAX_SIZE + 4096;
+/// The size of each of the engine's file buffers, and of its mailboxes.
+pub(crate) const BUFFER: NonZeroUsize = NZUsize!(64 * 1024);
+pub(crate) const MAILBOX: NonZeroUsize = NZUsize!(256);
+
+// The guard refuses votes in older rounds, so no later vote can be taken for a first one.
+const _: () = assert!(ROUNDS_REMEMBERED >= kestrel_safety::ROUNDS_KEPT);
+
+const USUAL: Timing = Timing { block: BLOCK_TIME };
+// A proposal crosses two hops after it is due, and a vote and its certificate two more before a retry.
+const _: () =
+    assert!(BLOCK_TIME.saturating_add(ROUND_TRIP).as_millis() < USUAL.leader().as_millis());
+const _: () = assert!(2 * ROUND_TRIP.as_millis() < USUAL.retry().as_millis());
 
 /// The timeouts. All run from the start of a view, which is up to a block time before its proposal
 /// is due.
@@ -27,8 +100,8 @@ pub(crate) struct Timing {
 
 impl Timing {
     /// For the proposal to arrive.
-    pub fn leader(self) -> Duration {
-        self.block * 3 / 2
+    pub const fn leader(self) -> Duration {
+        self.block.saturating_add(self.retry())
     }
 
     /// For a leader to read the accounts of its transfers, if its turn came without notice.
@@ -42,14 +115,14 @@ impl Timing {
     }
 
     /// For a quorum to execute it.
-    pub fn certification(self) -> Duration {
-        self.block * 3
+    pub const fn certification(self) -> Duration {
+        self.block.saturating_mul(3)
     }
 
     /// A leader that has been silent for this long is skipped at once. Well above the silence of a
     /// view that times out, or validators would disagree on whom to skip after one.
-    pub fn silence(self) -> Duration {
-        self.certification() + self.leader()
+    pub const fn silence(self) -> Duration {
+        self.certification().saturating_add(self.leader())
     }
 
     /// A validator of a large set lets its turns go for this long after its start. Its blocks would
@@ -69,8 +142,8 @@ impl Timing {
     }
 
     /// Between repeats of a `nullify`, and before any vote goes to more collectors.
-    pub fn retry(self) -> Duration {
-        self.block / 2
+    pub const fn retry(self) -> Duration {
+        Duration::from_nanos(self.block.as_nanos() as u64 / 2)
     }
 
     /// A view that lasted this long had no quorum even for its timeout.

@@ -30,7 +30,8 @@ pub use ids::{
     VoteKey,
 };
 pub use params::{
-    MAX_CHANGES, MAX_GOVERNORS, MAX_PROOF_HEADERS, MAX_TRANSFERS, MAX_VALIDATORS, MIN_VALIDATORS,
+    BLOCK_TIME, MAX_CHANGES, MAX_GOVERNORS, MAX_PROOF_HEADERS, MAX_TRANSFERS, MAX_VALIDATORS,
+    MIN_VALIDATORS, ROUND_TRIP,
 };
 pub use payments::{
     Account, AccountKey, Address, AddressError, ExecuteError, Fees, MalformedAccount, Population,

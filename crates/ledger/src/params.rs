@@ -1,5 +1,11 @@
 //! The bounds of the protocol. All nodes and clients must agree on them, and `docs/protocol.md` lists them.
 
+use std::time::Duration;
+
+/// The mean time between blocks.
+pub const BLOCK_TIME: Duration = Duration::from_secs(1);
+/// The longest round trip between nodes for which timeouts are made. A longer one costs retries.
+pub const ROUND_TRIP: Duration = Duration::from_millis(150);
 /// The most transfers in a block.
 pub const MAX_TRANSFERS: usize = 40_000;
 /// The fewest validators in a set. Fewer would tolerate no fault.

@@ -14,22 +14,10 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use kestrel_net::{Peer, PeerInfo};
 use tokio::time::Instant;
 
-use crate::wire::{Slot, Want};
-
-/// How much later than an announcement the feed may be.
-const FEED_PATIENCE: Duration = Duration::from_millis(300);
-/// How long a current node looks for a free slot before it takes the block from a full peer.
-const SLOT_PATIENCE: Duration = Duration::from_millis(600);
-/// The same if that peer is a validator. By then the block has come down a long line of followers.
-const VALIDATOR_PATIENCE: Duration = Duration::from_millis(900);
-/// How long an old block waits for an offer of a newer one.
-const OLD_PATIENCE: Duration = Duration::from_millis(300);
-/// How long a pull has before another is started beside it.
-const HEDGE: Duration = Duration::from_millis(600);
-/// After this much silence every peer is asked.
-const SILENCE: Duration = Duration::from_millis(1500);
-/// The pause before a peer that brought nothing is asked again.
-const REST: Duration = Duration::from_millis(250);
+use crate::{
+    params::{FEED_PATIENCE, HEDGE, RETRY_PAUSE, SILENCE, SLOT_PATIENCE, VALIDATOR_PATIENCE},
+    wire::{Slot, Want},
+};
 
 /// A verified header above the tip.
 #[derive(Clone, Copy, Debug)]
@@ -133,7 +121,7 @@ impl Selection {
         let has_followers = peers.iter().any(|info| !info.validator);
         let patience = |peer: &Peer, offer: Offer| match (current, offer.slot) {
             (false, _) if offer.recent => Duration::ZERO,
-            (false, _) => OLD_PATIENCE,
+            (false, _) => FEED_PATIENCE,
             (true, Slot::Full) if is_validator(peer) && has_followers => VALIDATOR_PATIENCE,
             (true, Slot::Full) => SLOT_PATIENCE,
             (true, _) if self.feed.is_some() => FEED_PATIENCE,
@@ -162,7 +150,7 @@ impl Selection {
     /// A peer had nothing new, or failed. It stays the feed only if it says so.
     pub(crate) fn brought_nothing(&mut self, peer: Peer, slot: Slot, now: Instant) {
         self.feed.take_if(|feed| *feed == peer && slot != Slot::Granted);
-        self.peers.insert(peer, State::Resting { until: now + REST });
+        self.peers.insert(peer, State::Resting { until: now + RETRY_PAUSE });
     }
 
     /// A peer's reply taught us validator sets but fell short of its head: ask it again at once.

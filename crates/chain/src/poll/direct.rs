@@ -5,7 +5,6 @@ use std::sync::Arc;
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_ledger::ValidatorSet;
 use kestrel_safety::Tally;
-use tokio::time::Instant;
 
 use super::{
     answers::Answers,
@@ -81,7 +80,7 @@ async fn ask_member(
         HeadReply::decode(ask(shared, &peer, after, Want::Attestation(nonce)).await?).ok()?;
     let (height, signature) = (reply.height().max(after), reply.signature.clone()?);
     let has_news = reply.head.is_some() || !reply.handovers.is_empty();
-    if has_news && !shared.avoided.lock().contains(&peer, Instant::now()) {
+    if has_news && !shared.is_distrusted(&peer) {
         let reply = HeadReply { records: Vec::new(), ..reply };
         check(shared, &peer, move |shared| shared.take_head(&reply)).await;
     }

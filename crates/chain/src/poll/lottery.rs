@@ -7,20 +7,12 @@
 //! Trouble makes losers draw sooner, and never raises the chance. A crowd of aggregators makes all
 //! draw sooner, which thins it. So a network that is late as a whole has about twice the usual number.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use rand::{Rng, RngExt};
 use tokio::time::Instant;
 
-/// How many members of a set are aggregators, on average. In a set no larger, all are.
-pub(super) const AGGREGATORS: usize = 12;
-/// Long, because a new aggregator dials the whole set.
-const TERM: Range<Duration> = Duration::from_secs(30)..Duration::from_secs(90);
-/// How soon a loser draws again when aggregators are lacking. That takes longer as the stall goes
-/// on, in case the trouble is overload, which each new aggregator's dialling makes worse.
-const RETRY: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(8);
-/// With too many aggregators, terms are this many times shorter.
-const CROWDED: u32 = 10;
+use crate::params::{AGGREGATORS, CROWDED, REDRAW, TERM};
 
 /// The outcome of one draw.
 #[derive(Clone, Copy)]
@@ -50,7 +42,7 @@ impl Draw {
     ) -> bool {
         let mut term = if others > 2 * AGGREGATORS { self.term / CROWDED } else { self.term };
         if !self.has_won && (stalled.is_some() || others < AGGREGATORS / 2) {
-            term = term.min((stalled.unwrap_or_default() / 2).clamp(RETRY.start, RETRY.end));
+            term = term.min((stalled.unwrap_or_default() / 2).clamp(REDRAW.start, REDRAW.end));
         }
         now >= self.drawn + term
     }

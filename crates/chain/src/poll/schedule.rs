@@ -21,27 +21,9 @@ use rand::{Rng, seq::SliceRandom};
 use tokio::time::Instant;
 
 use super::lottery::Draw;
-use crate::limits::SMALL_SET;
-
-/// How long a call may take before its relay counts as late: two relays' waits for their next step.
-const PATIENCE: Duration = STEP.saturating_mul(2);
-/// The least time between a node's steps. It bounds the work that its callers can cause.
-const STEP: Duration = Duration::from_millis(500);
-/// The same after a call has failed, as when nodes start together. It grows to [`STEP`].
-const FIRST_RETRY: Duration = Duration::from_millis(100);
-
-const RENEW_AT: Duration = HEDGE_AT.saturating_add(PATIENCE);
-const HEDGE_AT: Duration = Duration::from_millis(1250);
-
-/// An aggregator asks the members at least once in this time, and is forgotten if it does not.
-pub(super) const AGGREGATOR_SILENCE: Duration =
-    LEASE.saturating_sub(RENEW_AT).saturating_add(PATIENCE);
-/// How many peers that are not known to aggregate are asked in one hedge.
-const OTHER_PEERS: usize = 4;
-/// The same in the first step, on which a joiner's duty waits. It is dialling them anyway.
-const FIRST_PEERS: usize = 16;
-/// How long a relay's record is kept.
-const MEMORY: Duration = Duration::from_secs(300);
+use crate::params::{
+    FIRST_PEERS, FIRST_RETRY, HEDGE_AT, MEMORY, OTHER_PEERS, PATIENCE, RENEW_AT, SMALL_SET, STEP,
+};
 
 /// A way to get the validators' attestation.
 #[derive(Clone, Debug, PartialEq, Eq)]

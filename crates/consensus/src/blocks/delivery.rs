@@ -15,10 +15,10 @@ use kestrel_ledger::{Block, Certificate};
 use tokio::sync::mpsc;
 
 use super::store::Marshal;
-use crate::error::{Error, Part};
-
-/// Final blocks kept for validators that missed them.
-const KEPT: u64 = 8;
+use crate::{
+    error::{Error, Part},
+    params::BLOCKS_KEPT,
+};
 
 pub(crate) struct Delivery {
     marshal: Marshal,
@@ -53,8 +53,8 @@ impl Delivery {
                 hand_over(block, certificate.map(Into::into)).await;
             }
             acknowledgement.acknowledge();
-            if height > KEPT {
-                self.marshal.prune(Height::new(height - KEPT));
+            if height > BLOCKS_KEPT {
+                self.marshal.prune(Height::new(height - BLOCKS_KEPT));
             }
         }
         Err(Error::Stopped(Part::Blocks))

@@ -15,9 +15,7 @@ use kestrel_ledger::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot::Receiver;
 
-use crate::coding::Coded;
-
-const KEPT: usize = 8;
+use crate::{coding::Coded, params::BLOCKS_KEPT};
 
 #[derive(Clone, Default)]
 pub(super) struct Recent(Arc<Mutex<VecDeque<Coded>>>);
@@ -25,7 +23,7 @@ pub(super) struct Recent(Arc<Mutex<VecDeque<Coded>>>);
 impl Recent {
     pub fn keep(&self, block: Coded) {
         let mut blocks = self.0.lock();
-        blocks.truncate(KEPT - 1);
+        blocks.truncate(BLOCKS_KEPT as usize - 1);
         blocks.push_front(block);
     }
 

@@ -33,6 +33,7 @@ use super::{
 use crate::{
     coding::{Coded, digested, shard_counts},
     error::{Error, Part},
+    params::RELAY_VIEWS,
     progress::Progress,
     roster::Roster,
     transport::{
@@ -43,10 +44,8 @@ use crate::{
 
 /// Pieces kept from each peer.
 const KEPT: usize = 4;
-/// A piece is passed on at once if its view is no further ahead than this.
-const VIEWS_AHEAD: u64 = 4;
 /// Pieces kept of our own: so many that the leaders of nearby views cannot crowd out the present one.
-const PASSED: usize = 2 * VIEWS_AHEAD as usize + 1;
+const PASSED: usize = 2 * RELAY_VIEWS as usize + 1;
 
 pub(crate) struct Relay<S = Outlet> {
     outlet: S,
@@ -87,7 +86,7 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
 
     fn receive(&self, peer: PublicKey, bytes: IoBuf) {
         let Some((roster, now)) = self.progress.current() else { return };
-        let is_near = |round: Round| round.view().get().abs_diff(now.view().get()) <= VIEWS_AHEAD;
+        let is_near = |round: Round| round.view().get().abs_diff(now.view().get()) <= RELAY_VIEWS;
         match Message::decode(bytes, roster.set.len()) {
             Some(Message::Piece(piece, audience)) => {
                 let received = (Arc::new(piece), audience);

@@ -1,6 +1,6 @@
 //! Opens the store of recent blocks and starts the engine's actors that fill it.
 
-use std::{convert::Infallible, num::NonZeroU64, sync::Arc, time::Duration};
+use std::{convert::Infallible, num::NonZeroU64, sync::Arc};
 
 use commonware_consensus::{
     marshal::{self, Start, core::Actor, resolver},
@@ -20,7 +20,7 @@ use super::{
 use crate::{
     coding::encode,
     error::{Error, Part},
-    params::BUFFER,
+    params::{BLOCKS_KEPT, BUFFER, MAILBOX, PEER_TIMEOUT, TICK},
     signing::scheme::Schemes,
     transport::{
         channel::{Inlet, Outlet},
@@ -66,8 +66,8 @@ pub(crate) async fn start(context: Context, parts: Parts) -> Result<Started, Err
         // Also with a newer tip: `Blocks::leap_to` then moves on from here, as at any other time.
         start: Start::Genesis(origin.clone()),
         partition_prefix: PREFIX.into(),
-        mailbox_size: NZUsize!(256),
-        view_retention: ViewDelta::new(8),
+        mailbox_size: MAILBOX,
+        view_retention: ViewDelta::new(BLOCKS_KEPT),
         prunable_items_per_section: SECTION,
         page_cache: cache,
         replay_buffer: BUFFER,
@@ -85,9 +85,9 @@ pub(crate) async fn start(context: Context, parts: Parts) -> Result<Started, Err
         public_key: parts.me,
         peer_provider: members,
         blocker,
-        mailbox_size: NZUsize!(256),
-        fetch_timeout: NonZeroDuration::new_panic(Duration::from_secs(1)),
-        fetch_retry_delay: Duration::from_millis(50),
+        mailbox_size: MAILBOX,
+        fetch_timeout: NonZeroDuration::new_panic(PEER_TIMEOUT),
+        fetch_retry_delay: TICK,
         priority_requests: true,
         priority_responses: false,
     };

@@ -1,6 +1,6 @@
 //! The store of recent blocks, over the engine's `marshal`. What it lacks is fetched from peers.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use commonware_consensus::{
     Reporter,
@@ -22,15 +22,10 @@ use tokio::time::{sleep, timeout};
 use super::{recent::Recent, relay::Relay};
 use crate::{
     coding::{Coded, digested, encode},
+    params::PEER_TIMEOUT,
     roster::Roster,
     signing::{evidence::Synced, scheme::Guarded},
 };
-
-/// How long [`Ancestors::next`] waits for peers.
-const ANCESTOR_TIMEOUT: Duration = Duration::from_secs(1);
-/// When a block that is still wanted is asked for anew. Each further wait is longer by as much, so
-/// that a slow disk gets to answer.
-const ASK_AGAIN: Duration = Duration::from_secs(2);
 
 pub(super) type Marshal = Mailbox<Guarded, Coding<Block, engine::Coding, Sha256, PublicKey>>;
 
@@ -99,14 +94,15 @@ impl Blocks {
         if let Some(block) = self.recent.find(|known| known == commitment) {
             return block;
         }
-        let mut patience = ASK_AGAIN;
+        // Each wait is longer, so that a slow disk gets to answer.
+        let mut patience = 2 * PEER_TIMEOUT;
         loop {
             tokio::select! {
                 biased;
                 Ok(block) = self.marshal.subscribe_by_commitment(commitment, fallback) => {
                     return block;
                 }
-                () = sleep(patience) => patience += ASK_AGAIN,
+                () = sleep(patience) => patience += 2 * PEER_TIMEOUT,
             }
         }
     }
@@ -152,8 +148,7 @@ impl Ancestors {
     /// may be gone, so look for those in the node's own history first.
     pub async fn next(&mut self) -> Option<Arc<Block>> {
         if !std::mem::take(&mut self.unread) {
-            self.last =
-                timeout(ANCESTOR_TIMEOUT, self.blocks.parent(self.last.header())).await.ok()?;
+            self.last = timeout(PEER_TIMEOUT, self.blocks.parent(self.last.header())).await.ok()?;
         }
         Some(self.last.clone())
     }

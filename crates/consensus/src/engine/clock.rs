@@ -6,19 +6,17 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-const TICK: Duration = Duration::from_millis(250);
-/// A shorter wait costs less than starting the engine again.
-const TOLERATED: Duration = Duration::from_secs(2);
+use crate::params::{MAX_STEP_BACK, SLOW_TICK};
 
 /// Returns by how much, once the clock has been set back by more than is tolerated.
 pub(crate) async fn set_back(wall: impl Fn() -> SystemTime) -> Duration {
     loop {
         // The wall clock's span encloses the steady one's, so a pause cannot look like a step.
         let (before, began) = (wall(), Instant::now());
-        tokio::time::sleep(TICK).await;
+        tokio::time::sleep(SLOW_TICK).await;
         let due = before + began.elapsed();
         match due.duration_since(wall()) {
-            Ok(lost) if lost > TOLERATED => return lost,
+            Ok(lost) if lost > MAX_STEP_BACK => return lost,
             _ => {}
         }
     }

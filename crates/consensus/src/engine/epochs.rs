@@ -22,14 +22,14 @@ use commonware_cryptography::{certificate::Scheme, ed25519::PublicKey};
 use commonware_p2p::authenticated::lookup::Oracle;
 use commonware_parallel::Rayon;
 use commonware_runtime::{Handle, Supervisor, buffer::paged::CacheRef, tokio::Context};
-use commonware_utils::{NZUsize, NonZeroDuration};
+use commonware_utils::NonZeroDuration;
 use kestrel_ledger::{Genesis, NodeKey, Tip, ValidatorSet, engine::Commitment};
 use tokio::sync::watch;
 
 use super::adapter::Adapter;
 use crate::{
     error::{Error, Part},
-    params::BUFFER,
+    params::{BUFFER, MAILBOX},
     roster::Roster,
     signing::{
         scheme::{AnyCertificate, Guarded},
@@ -185,7 +185,7 @@ impl Engines {
             track_historical_votes: false,
             strategy: self.strategy.clone(),
             partition: journal_partition(epoch),
-            mailbox_size: NZUsize!(256),
+            mailbox_size: MAILBOX,
             epoch,
             floor,
             replay_buffer: BUFFER,

@@ -19,6 +19,7 @@ use crate::{
     error::{Error, Part},
     event::Turn,
     host,
+    params::PEER_TIMEOUT,
     status::Status,
     transport::mesh,
 };
@@ -94,7 +95,7 @@ enum End {
 fn run_engine(setup: wiring::Setup, mut stopping: watch::Receiver<bool>) -> End {
     let settings = runtime::Config::new()
         .with_storage_directory(&setup.config.directory)
-        .with_connect_timeout(mesh::CONNECT_TIMEOUT)
+        .with_connect_timeout(PEER_TIMEOUT)
         .with_read_write_timeout(mesh::SILENCE_TIMEOUT);
     runtime::Runner::new(settings).start(|context| async move {
         tokio::select! {

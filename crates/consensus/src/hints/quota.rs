@@ -6,9 +6,8 @@ use commonware_consensus::types::Round;
 use kestrel_ledger::MAX_TRANSFERS;
 
 use super::wire::MAX_HINT_KEYS;
+use crate::params::VIEWS_AHEAD;
 
-/// Hints are taken for this node's view and so many more, whose leaders may all be absent.
-const VIEWS_AHEAD: u64 = 8;
 /// A turn's hints may name the keys of so many blocks: its own, and the one before.
 const BLOCKS: usize = 2;
 /// Each of those may be a block that is so many times as large as the recent ones.

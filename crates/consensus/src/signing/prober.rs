@@ -23,6 +23,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use super::{guard::Guard, watermarks::Watermarks};
 use crate::{
     error::{Error, Part},
+    params::{CLOCK_RATE_MARGIN, RETRY, TICK},
     progress::Progress,
     transport::{
         Connected,
@@ -30,11 +31,6 @@ use crate::{
         routes::Routes,
     },
 };
-
-const TICK: Duration = Duration::from_millis(50);
-const ASK_AGAIN: Duration = Duration::from_millis(400);
-/// Our age is understated by this share, in case the other's clock runs slower than ours.
-const CLOCK_RATE_MARGIN: f64 = 0.05;
 
 /// The nonce names the asking process, so that no answer to an earlier one is taken for fresh. Both
 /// messages carry the sender's age, so that of two validators each knows whether the other is new.
@@ -145,7 +141,7 @@ impl Prober {
             let connected = self.connected.borrow().clone();
             let Some((roster, round)) = self.progress.current() else { continue };
             let now = Instant::now();
-            asked.retain(|_, at| now - *at < ASK_AGAIN);
+            asked.retain(|_, at| now - *at < RETRY);
             let peers: Vec<_> = (connected.iter())
                 .filter(|peer| {
                     self.guard.read().wants_answer(peer, round) && !asked.contains_key(peer)
@@ -166,7 +162,7 @@ impl Prober {
                 self.marks.mark(round).await?;
                 self.guard.update(|rule| rule.marked(round));
             } else if let Some(entry) = self.progress.entry().filter(|_| now >= next_spread) {
-                next_spread = now + ASK_AGAIN;
+                next_spread = now + RETRY;
                 self.certificates.in_epoch(round.epoch()).send(self.routes.gossip(), entry, true);
             }
         }

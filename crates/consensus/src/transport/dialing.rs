@@ -16,11 +16,12 @@ use std::{
 
 use rand::{Rng, RngExt as _};
 
+use crate::params::RETRY;
+
 /// The attempts that both sides make.
 const EAGER_ATTEMPTS: u32 = 3;
-/// The mean pause after an eager attempt, and after a later one.
-const EAGER_PAUSE: Duration = Duration::from_millis(400);
-const PATIENT_PAUSE: Duration = Duration::from_millis(1200);
+/// The mean pause after a later attempt.
+const PATIENT_PAUSE: Duration = RETRY.saturating_mul(3);
 /// With many absent each waits longer, so that dialing them all costs no more.
 const PATIENT_PAUSE_PER_PEER: Duration = Duration::from_millis(40);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
@@ -66,7 +67,7 @@ impl<P: Ord + Clone> Dialing<P> {
             (PATIENT_PAUSE_PER_PEER * absent.len() as u32).clamp(PATIENT_PAUSE, LONGEST_PAUSE);
         let mut end_turn = |peer: &P, attempts: &mut Attempts, at: Instant| {
             let pause = match attempts.made {
-                ..EAGER_ATTEMPTS => EAGER_PAUSE,
+                ..EAGER_ATTEMPTS => RETRY,
                 _ if self.me < *peer => patient_pause,
                 _ => patient_pause * DEFERENCE,
             };

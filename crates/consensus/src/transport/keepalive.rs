@@ -9,6 +9,8 @@
 
 use std::time::{Duration, Instant};
 
+use crate::params::ANSWER_TIMEOUT;
+
 const QUIET_PER_PEER: Duration = Duration::from_millis(25);
 const LEAST_QUIET: Duration = Duration::from_secs(2);
 pub(super) const MOST_QUIET: Duration = Duration::from_secs(8);
@@ -16,7 +18,6 @@ pub(super) const MOST_QUIET: Duration = Duration::from_secs(8);
 const DEFERENCE: Duration = Duration::from_millis(750);
 /// Anyone can cast doubt on a connection, so that counts only after it has been quiet for this long.
 const QUIET_IN_DOUBT: Duration = Duration::from_millis(250);
-pub(super) const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connection that is never quiet repeats this node's standing so often, in case it was dropped.
 const REPEAT: Duration = MOST_QUIET.saturating_mul(2);
 

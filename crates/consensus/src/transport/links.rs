@@ -27,12 +27,10 @@ use super::{
 };
 use crate::{
     error::{Error, Part},
+    params::{PEER_TIMEOUT, SLOW_TICK},
     status::Status,
 };
 
-const TICK: Duration = Duration::from_millis(250);
-/// How long a handshake waits for the same peer's old connection, or our call to it, to end.
-const MAKE_WAY: Duration = Duration::from_secs(1);
 /// For the transport to let go of a connection that has closed.
 const RELEASE: Duration = Duration::from_millis(20);
 /// A message is one of these, and then 1 if its sender is signing and else 0.
@@ -68,7 +66,7 @@ impl Links {
     /// Dialing it would spoil that.
     pub fn is_connecting(&self, peer: &PublicKey) -> bool {
         let mut returned = self.returned.lock();
-        if returned.get(peer).is_some_and(|at| at.elapsed() > MAKE_WAY) {
+        if returned.get(peer).is_some_and(|at| at.elapsed() > PEER_TIMEOUT) {
             returned.remove(peer);
         }
         returned.contains_key(peer) || self.calling.borrow().contains(peer)
@@ -89,7 +87,7 @@ impl Links {
     async fn ask(&self, mut outlet: Outlet, status: &Status) -> Infallible {
         let started = Instant::now();
         loop {
-            let _ = timeout(TICK, self.doubts.notified()).await;
+            let _ = timeout(SLOW_TICK, self.doubts.notified()).await;
             let (now, open, signing) =
                 (Instant::now(), self.open.borrow(), status.signing.load(Relaxed));
             let (mut to_ask, mut to_tell, mut peers) = (Vec::new(), Vec::new(), Vec::new());
@@ -139,7 +137,8 @@ impl Links {
     async fn give_way(&self, peer: &PublicKey) {
         let mut calling = self.calling.subscribe();
         if self.me > *peer && calling.borrow().contains(peer) {
-            let _ = timeout(MAKE_WAY, calling.wait_for(|calling| !calling.contains(peer))).await;
+            let _ =
+                timeout(PEER_TIMEOUT, calling.wait_for(|calling| !calling.contains(peer))).await;
             sleep(RELEASE).await;
         }
     }
@@ -151,7 +150,7 @@ impl Links {
         old.keepalive.lock().doubt();
         self.returned.lock().insert(peer.clone(), Instant::now());
         self.doubts.notify_one();
-        let _ = timeout(MAKE_WAY, self.watch().wait_for(|open| !open.contains_key(peer))).await;
+        let _ = timeout(PEER_TIMEOUT, self.watch().wait_for(|open| !open.contains_key(peer))).await;
         sleep(RELEASE).await;
     }
 }

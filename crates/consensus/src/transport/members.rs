@@ -5,7 +5,7 @@ use std::{
     convert::Infallible,
     net::{Ipv4Addr, SocketAddr},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use commonware_cryptography::ed25519::PublicKey;
@@ -25,10 +25,7 @@ use tokio::{
 };
 
 use super::{dialing::Dialing, links::Links};
-
-const TICK: Duration = Duration::from_millis(50);
-/// While nobody is being dialed. Turns that fall due meanwhile are taken together.
-const IDLE_TICK: Duration = Duration::from_millis(200);
+use crate::params::{SLOW_TICK, TICK};
 
 /// The current validators and those about to become one. Empty unless this node is among them.
 ///
@@ -146,7 +143,7 @@ impl Members {
                 tokio::select! {
                     _ = moved.changed() => {}
                     () = changed.notified() => {}
-                    () = sleep(IDLE_TICK) => {}
+                    () = sleep(SLOW_TICK) => {}
                 }
             }
         }

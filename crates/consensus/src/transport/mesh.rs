@@ -29,18 +29,15 @@ use super::{
 use crate::{
     config::Config,
     error::{Error, Part},
-    params::{BLOCKED_FOR, MAX_CLOCK_SKEW, MAX_MESSAGE},
+    params::{ANSWER_TIMEOUT, BLOCKED_FOR, MAX_CLOCK_SKEW, MAX_MESSAGE},
     status::Status,
 };
 
-/// Shorter than the kernel's first retransmission would make it, so a healed link is found soon.
-pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The sockets' own limit, which `keepalive` comes before.
 pub(crate) const SILENCE_TIMEOUT: Duration =
-    keepalive::MOST_QUIET.saturating_add(keepalive::ANSWER_TIMEOUT).saturating_mul(2);
+    keepalive::MOST_QUIET.saturating_add(ANSWER_TIMEOUT).saturating_mul(2);
 /// The transport's pings cannot be turned off.
 const PING: Duration = Duration::from_hours(1);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Handshakes at once: every validator may start at the same moment.
 const MAX_HANDSHAKES: usize = MAX_VALIDATORS;
 /// What one peer may send in a block's time, on all channels together. An honest one sends at most
@@ -97,8 +94,8 @@ pub(crate) fn start(
         tracked_peer_sets: NZUsize!(1),
         mailbox_size: NZUsize!(128),
         send_batch_size: NZUsize!(8),
-        handshake_timeout: HANDSHAKE_TIMEOUT,
-        dial_timeout: HANDSHAKE_TIMEOUT,
+        handshake_timeout: ANSWER_TIMEOUT,
+        dial_timeout: ANSWER_TIMEOUT,
         // `dialing` sets the real pace. These only say how soon the transport follows it.
         peer_connection_cooldown: Duration::from_millis(40),
         dial_frequency: Duration::from_micros(100),

@@ -19,16 +19,10 @@ use rand::seq::IndexedRandom;
 use super::{Connected, newcomers::Newcomers};
 use crate::{
     event::{Step, Turn},
-    params::Timing,
+    params::{CERTIFICATES_REMEMBERED, GOSSIP_PEERS, Timing, VIEWS_AHEAD},
     roster::Roster,
 };
 
-/// A validator counts as prompt while it has signed one of so many latest certificates.
-const CERTIFICATES_REMEMBERED: u64 = 8;
-/// With a third of the leaders absent, a longer run of them comes once in 6,000 blocks.
-const VIEWS_AHEAD: u64 = 8;
-/// The peers that each validator passes a certificate to.
-const GOSSIP_PEERS: usize = 2;
 /// Places between the starts of two jobs. A prime, so that small sets take turns too.
 const STRIDE: u64 = 37;
 /// For a set whose size is a multiple of that, where the same few would get every job.

@@ -9,8 +9,7 @@ use commonware_consensus::types::Round;
 use kestrel_ledger::engine::Commitment;
 use tokio::sync::watch;
 
-/// At least so many are remembered, for the reviews that go on after their block is final.
-const KEPT: usize = 32;
+use crate::params::ROUNDS_REMEMBERED;
 
 #[derive(Default)]
 pub(crate) struct Certified(watch::Sender<BTreeSet<(Round, Commitment)>>);
@@ -19,7 +18,9 @@ impl Certified {
     /// Records a block's certificate from `round`. `finalized` is the newest final round.
     pub fn insert(&self, round: Round, block: Commitment, finalized: Round) {
         self.0.send_if_modified(|known| {
-            while known.len() > KEPT && known.first().is_some_and(|(old, _)| *old < finalized) {
+            while known.len() > ROUNDS_REMEMBERED
+                && known.first().is_some_and(|(old, _)| *old < finalized)
+            {
                 known.pop_first();
             }
             known.insert((round, block))

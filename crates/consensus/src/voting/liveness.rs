@@ -13,12 +13,13 @@ use commonware_consensus::types::{Participant, Round, View};
 use commonware_cryptography::{certificate::Scheme, ed25519::PublicKey};
 use commonware_runtime::IoBuf;
 
-use crate::{roster::Roster, signing::scheme::Guarded, transport::routes::Routes};
+use crate::{
+    params::{HEARTBEAT_VIEWS, NOTICE},
+    roster::Roster,
+    signing::scheme::Guarded,
+    transport::routes::Routes,
+};
 
-/// A validator makes itself heard from so many views before its turn.
-pub(crate) const NOTICE: u64 = 3;
-/// More views than pass while a heartbeat is remembered.
-const SOON: u64 = 16;
 /// The engine's tag for that kind of vote.
 pub(crate) const NULLIFY: u8 = 1;
 const NO_SIGNATURE: [u8; <Guarded as Scheme>::Signature::SIZE] = [0; _];
@@ -36,7 +37,7 @@ pub(crate) fn certified(
 ) -> Vec<Heartbeat> {
     let (view, size) = (view.get(), roster.set.len() as u64);
     let leader = |ahead| roster.turn(view + ahead).leader;
-    let mut silenced: Vec<_> = (1..=SOON.min(size / 3)).map(leader).collect();
+    let mut silenced: Vec<_> = (1..=HEARTBEAT_VIEWS.min(size / 3)).map(leader).collect();
     silenced.retain(|index| newcomers.contains(index) && signers.contains(index));
     let stand_ins = (1..=size).rev().map(leader).filter(|index| !signers.contains(index));
     let vouched = signers.iter().copied().filter(|index| !silenced.contains(index));

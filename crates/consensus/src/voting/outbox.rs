@@ -29,14 +29,11 @@ use kestrel_ledger::engine::Commitment;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use super::{
-    liveness::{self, NOTICE},
-    sent::Sent,
-};
+use super::{liveness, sent::Sent};
 use crate::{
     event::{Event, Step},
     host::Host,
-    params::Timing,
+    params::{COLLECTORS, MORE_COLLECTORS, NOTICE, REPEATS_TO_ALL, Timing},
     progress::Progress,
     roster::Roster,
     signing::{
@@ -50,14 +47,6 @@ use crate::{
         routes::{Job, Routes},
     },
 };
-
-/// The validators that a vote goes to first.
-const COLLECTORS: usize = 3;
-/// The collectors and those who stand in for them.
-const MORE_COLLECTORS: usize = 10;
-/// While the chain is halted, one in so many repeats of a `nullify` goes to everyone, beginning
-/// with the second.
-const REPEATS_TO_ALL: u32 = 4;
 
 pub(crate) struct Outbox {
     pub votes: Outlet,

@@ -12,7 +12,7 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
-    time::{Duration, Instant, SystemTime},
+    time::{Instant, SystemTime},
 };
 
 use commonware_consensus::{
@@ -21,7 +21,7 @@ use commonware_consensus::{
 };
 use commonware_utils::SystemTimeExt;
 use kestrel_ledger::{
-    Block, Digest, Epochs,
+    Block, Digest, Epochs, ROUND_TRIP,
     engine::{Commitment, Proposal},
 };
 use kestrel_safety::Permission;
@@ -42,18 +42,13 @@ use crate::{
         block_size::{AfterParent, BlockSize, Sample},
         schedule::Schedule,
     },
-    params::{MAX_CLOCK_SKEW, Timing},
+    params::{MAX_CLOCK_SKEW, TICK, Timing},
     progress::Progress,
     roster::Roster,
     signing::{evidence::Executed, guard::Guard, scheme::Schemes},
     status::Status,
     verdict::{Abstention, Invalid, Verdict},
 };
-
-/// Shards travel ahead of votes, so a notarized block is most likely being decoded right now.
-const WAIT_FOR_SHARDS: Duration = Duration::from_millis(150);
-/// The pause before a block whose state was missing is executed again.
-const EXECUTE_AGAIN: Duration = Duration::from_millis(50);
 
 /// The open reviews, with the parts of consensus that outlast an epoch. Whatever is made for one
 /// epoch reaches those through here.
@@ -347,7 +342,8 @@ impl Reviews {
         let (round, commitment) = (review.round, review.commitment);
         let fetch = async {
             self.certified.in_round(round, commitment).await;
-            sleep(WAIT_FOR_SHARDS).await;
+            // Shards travel ahead of votes, so the block is most likely being decoded right now.
+            sleep(ROUND_TRIP).await;
             self.blocks.notarized(round, commitment).await
         };
         let coded = tokio::select! {
@@ -392,7 +388,7 @@ impl Reviews {
                     Verdict::Invalid(why) => break Err(why),
                     Verdict::Missing(why) => review.waits_for(why),
                 }
-                sleep(EXECUTE_AGAIN).await;
+                sleep(TICK).await;
             }
         };
         let store = async { Ok(self.blocks.store(round, coded.clone()).await) };

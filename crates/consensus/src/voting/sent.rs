@@ -7,10 +7,7 @@ use std::{
 
 use commonware_consensus::types::Round;
 
-use crate::event::Step;
-
-/// The most entries in each set. The oldest rounds are forgotten first.
-const REMEMBERED: usize = 256;
+use crate::{event::Step, params::ROUNDS_REMEMBERED};
 
 #[derive(Default)]
 pub(crate) struct Sent {
@@ -76,9 +73,9 @@ impl Sent {
     }
 }
 
-/// Returns whether `item` is new.
+/// Returns whether `item` is new. A round has three steps, and the oldest are forgotten first.
 fn remember(set: &mut BTreeSet<(Round, Step)>, item: (Round, Step)) -> bool {
-    if set.len() >= REMEMBERED {
+    if set.len() >= 3 * ROUNDS_REMEMBERED {
         set.pop_first();
     }
     set.insert(item)

@@ -15,10 +15,13 @@ use kestrel_safety::LEASE;
 use rand::{RngExt, SeedableRng, rngs::SmallRng, seq::index::sample};
 use tokio::time::Instant;
 
-use crate::poll::{
-    answers::{ATTESTATION_BYTES, MAX_LEVELS, may_pass_on},
-    queue::{Queue, Ticket},
-    schedule::{AGGREGATOR_SILENCE, Kind, Schedule, Source},
+use crate::{
+    params::AGGREGATOR_SILENCE,
+    poll::{
+        answers::{ATTESTATION_BYTES, MAX_LEVELS, may_pass_on},
+        queue::{Queue, Ticket},
+        schedule::{Kind, Schedule, Source},
+    },
 };
 
 pub const VALIDATORS: usize = 300;
