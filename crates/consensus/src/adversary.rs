@@ -28,7 +28,6 @@ use crate::{
     config::Config,
     engine::handle::{Handle, spawn_with},
     error::Error,
-    host::Host,
     progress::Progress,
     transport::{divert::Diversion, mesh::Mesh},
 };
@@ -57,8 +56,8 @@ fn take_over(
     genesis: &Genesis,
     progress: &Arc<Progress>,
     mut mesh: Mesh,
-    host: Arc<dyn Host>,
-) -> (Mesh, Arc<dyn Host>) {
+    host: Arc<dyn Application>,
+) -> (Mesh, Arc<dyn Application>) {
     let adversary = Arc::new(Adversary {
         plan,
         key: key.clone(),

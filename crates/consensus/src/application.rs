@@ -1,7 +1,8 @@
 //! What consensus asks of the node, and what it tells it.
 
-use std::{future::Future, sync::Arc, time::Instant};
+use std::{sync::Arc, time::Instant};
 
+use async_trait::async_trait;
 use commonware_consensus::types::Round;
 use kestrel_ledger::{Block, Certificate, Transition, ValidatorSet, engine::Context};
 use kestrel_trie::Key;
@@ -18,61 +19,43 @@ use crate::{
 /// The async methods run on the runtime that called [`spawn`](crate::spawn), several at a time.
 /// All but `finalized` may be dropped at any await. The others run on consensus's own threads
 /// and must return at once.
+#[async_trait]
 pub trait Application: Send + Sync + 'static {
     /// Returns once the tip is about the newest there is. Nothing is signed before. This must not
     /// depend on new blocks, for the chain may be waiting for this node.
-    fn caught_up(&self) -> impl Future<Output = ()> + Send;
+    async fn caught_up(&self);
 
     /// Builds a child of `parent`, or passes the turn. `ancestors` begins with the grandparent.
     ///
     /// Returning a block vouches for it as [`Verdict::Valid`] does. The call comes as soon as
     /// `parent` is here, which leaves the time until [`Slot::cut`] for reading. So `parent` may not
     /// be executed, valid or notarized yet, and the block may never be used.
-    fn propose(
-        &self,
-        parent: Arc<Block>,
-        ancestors: Ancestors,
-        slot: Slot,
-    ) -> impl Future<Output = Option<Built>> + Send;
+    async fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Option<Built>;
 
     /// Gets ready to propose a grandchild of a block that has just arrived, and may not be valid. The
     /// call is dropped when the block between them arrives.
-    fn expect_turn(
-        &self,
-        grandparent: Arc<Block>,
-        ancestors: Ancestors,
-        turn: ComingTurn,
-    ) -> impl Future<Output = ()> + Send;
+    async fn expect_turn(&self, grandparent: Arc<Block>, ancestors: Ancestors, turn: ComingTurn);
 
     /// Gets ready for the block of `turn`, whose leader has hinted that it will touch keys with the same
     /// first 64 bits as these. That may be false. A few such calls run at a time.
-    fn read_ahead(&self, turn: Turn, keys: Vec<Key>) -> impl Future<Output = ()> + Send;
+    async fn read_ahead(&self, turn: Turn, keys: Vec<Key>);
 
     /// For about how many keys this node would have to ask its peers, were it to execute `block` now.
-    fn keys_to_fetch(&self, block: Arc<Block>) -> impl Future<Output = usize> + Send;
+    async fn keys_to_fetch(&self, block: Arc<Block>) -> usize;
 
     /// Checks a block's header and signatures, and computes its state root from verified data.
     /// `set` signs the block. `ancestors` begins with the parent, which it always has at hand.
     ///
     /// The same block may come again, above all after [`Verdict::Missing`], and it may have become
     /// final meanwhile. Its parent need not have been executed here.
-    fn execute(
-        &self,
-        block: Arc<Block>,
-        set: ValidatorSet,
-        ancestors: Ancestors,
-    ) -> impl Future<Output = Verdict> + Send;
+    async fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Verdict;
 
     /// Takes a final block, with its certificate unless it became final through a descendant.
     /// It must be durable on return, and a certified block must have become the tip.
     ///
     /// Blocks come in order and at least once, except those that the tip has leapt over. A block
     /// that is still being executed is held back for up to a block time.
-    fn finalized(
-        &self,
-        block: Arc<Block>,
-        certificate: Option<Certificate>,
-    ) -> impl Future<Output = ()> + Send;
+    async fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>);
 
     /// Something happened that clients may watch.
     fn observe(&self, event: Event);

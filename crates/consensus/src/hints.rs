@@ -39,8 +39,8 @@ use self::{
     wire::{Hint, MAX_HINTS},
 };
 use crate::{
+    application::Application,
     error::{Error, Part},
-    host::Host,
     progress::Progress,
     roster::Roster,
     transport::{
@@ -162,7 +162,7 @@ impl<S: Sender<PublicKey = PublicKey>> Hints<S> {
     pub async fn listen(
         self: Arc<Self>,
         mut inlet: Inlet,
-        host: Arc<dyn Host>,
+        host: Arc<dyn Application>,
         mut blocker: impl Blocker<PublicKey = PublicKey>,
     ) -> Result<Infallible, Error> {
         let (mut reads, mut readers) = (JoinSet::new(), BTreeMap::new());
@@ -211,7 +211,12 @@ impl<S: Sender<PublicKey = PublicKey>> Hints<S> {
 
     /// A read that has begun is left to the application, also if the quorum moves on: this node's own execution of
     /// the block may be waiting for it.
-    async fn read(self: Arc<Self>, hint: Hint, readers: Arc<Semaphore>, host: Arc<dyn Host>) {
+    async fn read(
+        self: Arc<Self>,
+        hint: Hint,
+        readers: Arc<Semaphore>,
+        host: Arc<dyn Application>,
+    ) {
         let Some((roster, now)) = self.progress.current() else { return };
         let turn = roster.turn(hint.round.view().get());
         let before = self.routes.turns_after(&roster, now).take_while(|it| it.view < turn.view);

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use futures::{FutureExt, future::BoxFuture};
+use async_trait::async_trait;
 use kestrel_ledger::{Block, Certificate, ValidatorSet};
 use kestrel_trie::Key;
 use tokio::{runtime, task::JoinSet};
@@ -17,26 +17,7 @@ use crate::{
     verdict::Verdict,
 };
 
-type Call<T> = BoxFuture<'static, T>;
-
-/// [`Application`] without its type, which would otherwise be a parameter of everything here.
-pub(crate) trait Host: Send + Sync {
-    fn caught_up(&self) -> Call<()>;
-    fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Call<Option<Built>>;
-    fn expect_turn(
-        &self,
-        grandparent: Arc<Block>,
-        ancestors: Ancestors,
-        turn: ComingTurn,
-    ) -> Call<()>;
-    fn read_ahead(&self, turn: Turn, keys: Vec<Key>) -> Call<()>;
-    fn keys_to_fetch(&self, block: Arc<Block>) -> Call<usize>;
-    fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Call<Verdict>;
-    fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) -> Call<()>;
-    fn observe(&self, event: Event);
-}
-
-pub(crate) fn on_current_runtime(application: impl Application) -> Arc<dyn Host> {
+pub(crate) fn on_current_runtime(application: impl Application) -> Arc<dyn Application> {
     Arc::new(Hosted { application: Arc::new(application), runtime: runtime::Handle::current() })
 }
 
@@ -46,57 +27,48 @@ struct Hosted<A> {
 }
 
 impl<A> Hosted<A> {
-    fn call<F>(&self, call: impl FnOnce(Arc<A>) -> F) -> Call<F::Output>
+    async fn call<F>(&self, call: impl FnOnce(Arc<A>) -> F) -> F::Output
     where
         F: Future<Output: Send> + Send + 'static,
     {
         let mut task = JoinSet::new();
         task.spawn_on(call(self.application.clone()), &self.runtime);
-        async move {
-            match task.join_next().await {
-                Some(Ok(output)) => output,
-                Some(Err(error)) if error.is_panic() => {
-                    std::panic::resume_unwind(error.into_panic())
-                }
-                _ => std::future::pending().await,
-            }
+        match task.join_next().await {
+            Some(Ok(output)) => output,
+            Some(Err(error)) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            _ => std::future::pending().await,
         }
-        .boxed()
     }
 }
 
-impl<A: Application> Host for Hosted<A> {
-    fn caught_up(&self) -> Call<()> {
-        self.call(|node| async move { node.caught_up().await })
+#[async_trait]
+impl<A: Application> Application for Hosted<A> {
+    async fn caught_up(&self) {
+        self.call(|node| async move { node.caught_up().await }).await
     }
 
-    fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Call<Option<Built>> {
-        self.call(|node| async move { node.propose(parent, ancestors, slot).await })
+    async fn propose(&self, parent: Arc<Block>, ancestors: Ancestors, slot: Slot) -> Option<Built> {
+        self.call(|node| async move { node.propose(parent, ancestors, slot).await }).await
     }
 
-    fn expect_turn(
-        &self,
-        grandparent: Arc<Block>,
-        ancestors: Ancestors,
-        turn: ComingTurn,
-    ) -> Call<()> {
-        self.call(|node| async move { node.expect_turn(grandparent, ancestors, turn).await })
+    async fn expect_turn(&self, grandparent: Arc<Block>, ancestors: Ancestors, turn: ComingTurn) {
+        self.call(|node| async move { node.expect_turn(grandparent, ancestors, turn).await }).await
     }
 
-    fn read_ahead(&self, turn: Turn, keys: Vec<Key>) -> Call<()> {
-        self.call(|node| async move { node.read_ahead(turn, keys).await })
+    async fn read_ahead(&self, turn: Turn, keys: Vec<Key>) {
+        self.call(|node| async move { node.read_ahead(turn, keys).await }).await
     }
 
-    fn keys_to_fetch(&self, block: Arc<Block>) -> Call<usize> {
-        self.call(|node| async move { node.keys_to_fetch(block).await })
+    async fn keys_to_fetch(&self, block: Arc<Block>) -> usize {
+        self.call(|node| async move { node.keys_to_fetch(block).await }).await
     }
 
-    fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Call<Verdict> {
-        self.call(|node| async move { node.execute(block, set, ancestors).await })
+    async fn execute(&self, block: Arc<Block>, set: ValidatorSet, ancestors: Ancestors) -> Verdict {
+        self.call(|node| async move { node.execute(block, set, ancestors).await }).await
     }
 
-    fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) -> Call<()> {
-        self.call(|node| async move { node.finalized(block, certificate).await })
+    async fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) {
+        self.call(|node| async move { node.finalized(block, certificate).await }).await
     }
 
     fn observe(&self, event: Event) {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use async_trait::async_trait;
 use kestrel_chain::AddError;
 use kestrel_client::{Stage, Stages};
 use kestrel_consensus::{
@@ -165,6 +166,7 @@ fn proof_of(chosen: &[Transfer], proof: Fragment, candidates: usize) -> Fragment
     Fragment::gather(proof.id(), &kestrel_ledger::keys(chosen), &[&proof])
 }
 
+#[async_trait]
 impl Application for Validator {
     async fn caught_up(&self) {
         self.state.chain.may_vote().await;

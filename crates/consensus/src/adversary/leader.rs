@@ -2,10 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use async_trait::async_trait;
 use commonware_consensus::types::Round;
 use commonware_cryptography::Committable;
 use commonware_parallel::Sequential;
-use futures::{FutureExt, future::BoxFuture};
 use kestrel_ledger::{
     Address, Block, Certificate, Header, MAX_TRANSFERS, Signature, Transfer, Transition,
     ValidatorSet,
@@ -18,11 +18,10 @@ use super::{
     scene::{Adversary, Turn},
 };
 use crate::{
-    application::{Built, Slot},
+    application::{Application, Built, Slot},
     blocks::store::Ancestors,
     coding::{self, Coded},
     event::Event,
-    host::Host,
     params::MAX_CLOCK_SKEW,
     verdict::{Missing, Verdict},
 };
@@ -35,7 +34,7 @@ pub(super) const WRONG_ROOT_MARK: [u8; 8] = [0xbd; 8];
 
 pub(super) struct Leader {
     pub adversary: Arc<Adversary>,
-    pub host: Arc<dyn Host>,
+    pub host: Arc<dyn Application>,
 }
 
 impl Adversary {
@@ -98,120 +97,96 @@ pub(super) async fn encode(block: Block, set: &ValidatorSet) -> Coded {
     coding::encode(Arc::new(block), set, &Sequential).await
 }
 
-impl Host for Leader {
-    fn propose(
+#[async_trait]
+impl Application for Leader {
+    async fn propose(
         &self,
         parent: Arc<Block>,
         ancestors: Ancestors,
         mut slot: Slot,
-    ) -> BoxFuture<'static, Option<Built>> {
-        let (adversary, round, set) =
-            (self.adversary.clone(), slot.context.round, slot.set.clone());
+    ) -> Option<Built> {
+        let (adversary, round, set) = (&self.adversary, slot.context.round, slot.set.clone());
         if adversary.plan.has(Behaviour::NoBlock, round) {
             adversary.plan.did(Behaviour::NoBlock, round);
-            return std::future::pending().boxed();
+            return std::future::pending().await;
         }
         let stamp = adversary.stamp(round, slot.timestamp);
         slot.timestamp = stamp.map_or(slot.timestamp, |(_, stamp)| stamp);
         slot.hints = adversary.hints(round, slot.hints);
-        let built = self.host.propose(parent.clone(), ancestors, slot);
-        async move {
-            let Built { mut block, mut transition } = built.await?;
-            if adversary.plan.has(Behaviour::BadRoot, round) {
-                let mut state_root =
-                    Hash(adversary.plan.dice(Some(Behaviour::BadRoot), round).random());
-                state_root.0[..WRONG_ROOT_MARK.len()].copy_from_slice(&WRONG_ROOT_MARK);
-                block = Block::seal(
-                    Header { state_root, ..block.header().clone() },
-                    block.transfers().to_vec(),
-                );
-                transition = Transition::forged(parent.header(), block.header());
-                adversary.plan.did(Behaviour::BadRoot, round);
-            }
-            if adversary.plan.has(Behaviour::JunkBlock, round) {
-                block = Block::seal(block.header().clone(), forged_transfers());
-                transition = Transition::forged(parent.header(), block.header());
-                adversary.plan.did(Behaviour::JunkBlock, round);
-            }
-            let mut second = None;
-            if adversary.plan.has(Behaviour::TwoBlocks, round) {
-                let timestamp = block.header().timestamp;
-                second = Some((
-                    Behaviour::TwoBlocks,
-                    encode(stamped(&block, timestamp | 1), &set).await,
-                ));
-                block = stamped(&block, timestamp & !1);
-            }
-            let last = adversary.turn.lock().as_ref().and_then(|turn| turn.only.clone());
-            if let Some(last) =
-                last.filter(|_| adversary.plan.has(Behaviour::UnbackedParent, round))
-            {
-                second = Some((Behaviour::UnbackedParent, as_child_of(&last, &block, &set).await));
-            }
-            let only = second.is_none().then(|| Arc::new(block.clone()));
-            *adversary.turn.lock() =
-                Some(Turn { round, stamp: stamp.map(|it| it.0), second, only });
-            Some(Built { block, transition })
+        let Built { mut block, mut transition } =
+            self.host.propose(parent.clone(), ancestors, slot).await?;
+        if adversary.plan.has(Behaviour::BadRoot, round) {
+            let mut state_root =
+                Hash(adversary.plan.dice(Some(Behaviour::BadRoot), round).random());
+            state_root.0[..WRONG_ROOT_MARK.len()].copy_from_slice(&WRONG_ROOT_MARK);
+            block = Block::seal(
+                Header { state_root, ..block.header().clone() },
+                block.transfers().to_vec(),
+            );
+            transition = Transition::forged(parent.header(), block.header());
+            adversary.plan.did(Behaviour::BadRoot, round);
         }
-        .boxed()
+        if adversary.plan.has(Behaviour::JunkBlock, round) {
+            block = Block::seal(block.header().clone(), forged_transfers());
+            transition = Transition::forged(parent.header(), block.header());
+            adversary.plan.did(Behaviour::JunkBlock, round);
+        }
+        let mut second = None;
+        if adversary.plan.has(Behaviour::TwoBlocks, round) {
+            let timestamp = block.header().timestamp;
+            second =
+                Some((Behaviour::TwoBlocks, encode(stamped(&block, timestamp | 1), &set).await));
+            block = stamped(&block, timestamp & !1);
+        }
+        let last = adversary.turn.lock().as_ref().and_then(|turn| turn.only.clone());
+        if let Some(last) = last.filter(|_| adversary.plan.has(Behaviour::UnbackedParent, round)) {
+            second = Some((Behaviour::UnbackedParent, as_child_of(&last, &block, &set).await));
+        }
+        let only = second.is_none().then(|| Arc::new(block.clone()));
+        *adversary.turn.lock() = Some(Turn { round, stamp: stamp.map(|it| it.0), second, only });
+        Some(Built { block, transition })
     }
 
-    fn expect_turn(
-        &self,
-        block: Arc<Block>,
-        line: Ancestors,
-        mut turn: crate::ComingTurn,
-    ) -> BoxFuture<'static, ()> {
+    async fn expect_turn(&self, block: Arc<Block>, line: Ancestors, mut turn: crate::ComingTurn) {
         turn.hints = self.adversary.hints(turn.round, turn.hints);
-        self.host.expect_turn(block, line, turn)
+        self.host.expect_turn(block, line, turn).await
     }
 
-    fn read_ahead(&self, turn: crate::Turn, keys: Vec<Key>) -> BoxFuture<'static, ()> {
-        self.host.read_ahead(turn, keys)
+    async fn read_ahead(&self, turn: crate::Turn, keys: Vec<Key>) {
+        self.host.read_ahead(turn, keys).await
     }
 
-    fn keys_to_fetch(&self, block: Arc<Block>) -> BoxFuture<'static, usize> {
-        self.host.keys_to_fetch(block)
+    async fn keys_to_fetch(&self, block: Arc<Block>) -> usize {
+        self.host.keys_to_fetch(block).await
     }
 
-    fn caught_up(&self) -> BoxFuture<'static, ()> {
-        self.host.caught_up()
+    async fn caught_up(&self) {
+        self.host.caught_up().await
     }
 
-    fn execute(
-        &self,
-        block: Arc<Block>,
-        set: ValidatorSet,
-        line: Ancestors,
-    ) -> BoxFuture<'static, Verdict> {
+    async fn execute(&self, block: Arc<Block>, set: ValidatorSet, line: Ancestors) -> Verdict {
         // An unsent vote would still count in the certificates that it makes itself.
         if self.adversary.keeps_silent(block.header().context.round) {
-            return std::future::ready(Verdict::Missing(Missing::Paths)).boxed();
+            return Verdict::Missing(Missing::Paths);
         }
-        let (adversary, verdict) =
-            (self.adversary.clone(), self.host.execute(block.clone(), set.clone(), line));
-        async move {
-            if adversary.plan.colludes() {
-                adversary.abet(&block, &set).await;
+        let abet = async {
+            if self.adversary.plan.colludes() {
+                self.adversary.abet(&block, &set).await;
             }
-            verdict.await
-        }
-        .boxed()
+        };
+        tokio::join!(self.host.execute(block.clone(), set.clone(), line), abet).0
     }
 
-    fn finalized(&self, block: Arc<Block>, proof: Option<Certificate>) -> BoxFuture<'static, ()> {
-        let (adversary, host) = (self.adversary.clone(), self.host.clone());
-        async move {
-            // Its own unsent vote may have completed the certificate, which its node would serve.
-            let round = block.header().context.round;
-            let is_last = adversary.genesis.epochs().is_last(block.height());
-            adversary
-                .progress
-                .wait_for(|now| is_last || !adversary.is_silent(round, now.finalized))
-                .await;
-            host.finalized(block, proof).await;
-        }
-        .boxed()
+    async fn finalized(&self, block: Arc<Block>, proof: Option<Certificate>) {
+        let (adversary, host) = (&self.adversary, &self.host);
+        // Its own unsent vote may have completed the certificate, which its node would serve.
+        let round = block.header().context.round;
+        let is_last = adversary.genesis.epochs().is_last(block.height());
+        adversary
+            .progress
+            .wait_for(|now| is_last || !adversary.is_silent(round, now.finalized))
+            .await;
+        host.finalized(block, proof).await;
     }
 
     fn observe(&self, event: Event) {

@@ -1,6 +1,10 @@
 //! Puts the parts of consensus together, and runs them until one fails.
 
-use std::{convert::Infallible, num::NonZeroUsize, sync::{Arc, atomic::Ordering::Relaxed}};
+use std::{
+    convert::Infallible,
+    num::NonZeroUsize,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use commonware_codec::Read;
 use commonware_consensus::types::Round;
@@ -18,6 +22,7 @@ use tokio::{sync::watch, time::sleep};
 
 use super::epochs::{Demuxes, Engines};
 use crate::{
+    application::Application,
     blocks::{
         relay::Relay,
         start::{Parts, start},
@@ -25,7 +30,6 @@ use crate::{
     config::Config,
     error::Error,
     hints::Hints,
-    host::Host,
     pacing::{block_size::BlockSize, flow_control::FlowControl, schedule::Schedule},
     params::{TICK, Timing},
     progress::Progress,
@@ -47,15 +51,18 @@ pub(crate) struct Setup {
     pub key: NodeKey,
     pub genesis: Genesis,
     pub tip: watch::Receiver<Option<Tip>>,
-    pub host: Arc<dyn Host>,
+    pub host: Arc<dyn Application>,
     pub status: Arc<Status>,
     pub intercept: Intercept,
 }
 
 /// Wraps both sides of a validator at each start: its connections and its application. An honest
 /// validator leaves them as they are.
-pub(crate) type Intercept =
-    Arc<dyn Fn(Mesh, Arc<dyn Host>, &Arc<Progress>) -> (Mesh, Arc<dyn Host>) + Send + Sync>;
+pub(crate) type Intercept = Arc<
+    dyn Fn(Mesh, Arc<dyn Application>, &Arc<Progress>) -> (Mesh, Arc<dyn Application>)
+        + Send
+        + Sync,
+>;
 
 pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Error> {
     let Setup { config, key, genesis, tip, host, status, intercept } = setup;

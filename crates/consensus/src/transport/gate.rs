@@ -1,5 +1,5 @@
 //! Stands between the transport and its encrypted streams, to add the bounds that it lacks: one on
-//! unfinished handshakes, and for each peer a [`Backlog`].
+//! unfinished handshakes, and for each peer a [`Backlog`]. It also shows each connection in [`Links`].
 //!
 //! The transport turns newcomers away when it has too many handshakes, so idle strangers could keep
 //! every validator out. Here a newcomer always gets in, and the oldest handshake makes room. One whose
@@ -20,7 +20,10 @@ use kestrel_limit::{ConcurrencyLimiter, Permit, Ties};
 use rand::CryptoRng;
 use tokio::{sync::oneshot, time::sleep};
 
-use super::backlog::{Backlog, Backlogs};
+use super::{
+    backlog::{Backlog, Backlogs},
+    links::{Call, Line, Links},
+};
 
 /// The transport does not say where a handshake comes from, so each counts as a caller of its own.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,6 +38,7 @@ type Guard = oneshot::Sender<()>;
 #[derive(Clone)]
 pub(super) struct Gate<U> {
     inner: U,
+    links: Arc<Links>,
     handshakes: ConcurrencyLimiter<Handshake, Guard>,
     begun: Arc<AtomicU64>,
     backlogs: Arc<Backlogs>,
@@ -51,10 +55,16 @@ pub(super) enum Refusal<E> {
 
 impl<U> Gate<U> {
     /// `room` is for so many handshakes at once. A peer may send one message each `message_cost`.
-    pub fn new(inner: U, room: usize, backlogs: Arc<Backlogs>, message_cost: Duration) -> Self {
+    pub fn new(
+        inner: U,
+        links: Arc<Links>,
+        room: usize,
+        backlogs: Arc<Backlogs>,
+        message_cost: Duration,
+    ) -> Self {
         let weight = |handshake: &Handshake| if handshake.is_signed { 1 } else { 2 };
         let handshakes = ConcurrencyLimiter::weighted(room, Ties::EvictOldest, weight);
-        Self { inner, handshakes, begun: Arc::default(), backlogs, message_cost }
+        Self { inner, links, handshakes, begun: Arc::default(), backlogs, message_cost }
     }
 }
 
@@ -64,7 +74,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
     type PublicKey = PublicKey;
     type Error = Refusal<U::Error>;
     type Sender<I: Stream, O: Sink> = U::Sender<I, Watched<O>>;
-    type Receiver<I: Stream, O: Sink> = Bounded<U::Receiver<I, Watched<O>>>;
+    type Receiver<I: Stream, O: Sink> = Line<Bounded<U::Receiver<I, Watched<O>>>>;
 
     fn public_key(&self) -> PublicKey {
         self.inner.public_key()
@@ -79,10 +89,12 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
         stream: I,
         sink: O,
     ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), Self::Error> {
+        let _call = Call::begin(self.links.clone(), peer.clone());
         let sink = Watched { sink, handshake: None };
         let dialing = self.inner.dial(context, namespace, max_size, peer.clone(), stream, sink);
         let (sender, receiver) = dialing.await.map_err(Refusal::Handshake)?;
-        Ok((sender, Bounded::new(receiver, &peer, self.backlogs, self.message_cost)))
+        let receiver = Bounded::new(receiver, &peer, self.backlogs, self.message_cost);
+        Ok((sender, Line::new(receiver, peer, self.links)))
     }
 
     async fn listen<C: Clock + CryptoRng, I: Stream, O: Sink, B, F>(
@@ -103,6 +115,12 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
         let permit =
             Arc::new(self.handshakes.acquire(handshake, 1, guard).ok_or(Refusal::Crowded)?);
         let sink = Watched { sink, handshake: Some((handshake, Arc::downgrade(&permit))) };
+        let links = &self.links;
+        let bouncer = |peer| async {
+            links.give_way(&peer).await;
+            links.make_way(&peer).await;
+            bouncer(peer).await
+        };
         let listening = self.inner.listen(context, namespace, max_size, bouncer, stream, sink);
         let (peer, sender, receiver) = tokio::select! {
             biased;
@@ -110,7 +128,7 @@ impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Gate<U> {
             _ = pushed_out => return Err(Refusal::Crowded),
         };
         let receiver = Bounded::new(receiver, &peer, self.backlogs, self.message_cost);
-        Ok((peer, sender, receiver))
+        Ok((peer.clone(), sender, Line::new(receiver, peer, self.links)))
     }
 }
 

@@ -1,7 +1,7 @@
 //! The open connections: who is on them, and whether they are still there.
 //!
 //! The transport tells neither, and its own pings cost every validator the same whether a link is
-//! busy or not. So [`Linked`] wraps its handshake, to see each connection open, speak and close.
+//! busy or not. So the gate shows each connection here as it opens, speaks and closes.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},
@@ -12,10 +12,9 @@ use std::{
 
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Receiver as _, Recipients, Sender as _};
-use commonware_runtime::{Clock, IoBufs, Sink, Stream};
-use commonware_stream::{Receiver, Upgrader};
+use commonware_runtime::IoBufs;
+use commonware_stream::Receiver;
 use parking_lot::Mutex;
-use rand::CryptoRng;
 use tokio::{
     sync::{Notify, watch},
     time::{sleep, timeout},
@@ -134,7 +133,7 @@ impl Links {
 
     /// When two call each other, each transport would refuse the other. So the higher key holds the
     /// incoming call until its own has been refused.
-    async fn give_way(&self, peer: &PublicKey) {
+    pub async fn give_way(&self, peer: &PublicKey) {
         let mut calling = self.calling.subscribe();
         if self.me > *peer && calling.borrow().contains(peer) {
             let _ =
@@ -145,7 +144,7 @@ impl Links {
 
     /// The transport refuses a peer that it takes to be connected. If that peer has restarted, a
     /// question on the old connection has its machine reset it.
-    async fn make_way(&self, peer: &PublicKey) {
+    pub async fn make_way(&self, peer: &PublicKey) {
         let Some(old) = self.open.borrow().get(peer).cloned() else { return };
         old.keepalive.lock().doubt();
         self.returned.lock().insert(peer.clone(), Instant::now());
@@ -156,10 +155,10 @@ impl Links {
 }
 
 /// Shows one of our own handshakes in [`Links`] until it ends or is dropped.
-struct Call(Arc<Links>, PublicKey);
+pub(super) struct Call(Arc<Links>, PublicKey);
 
 impl Call {
-    fn begin(links: Arc<Links>, peer: PublicKey) -> Self {
+    pub fn begin(links: Arc<Links>, peer: PublicKey) -> Self {
         links.calling.send_if_modified(|calling| calling.insert(peer.clone()));
         Self(links, peer)
     }
@@ -171,13 +170,6 @@ impl Drop for Call {
     }
 }
 
-/// A handshake whose connections show in [`Links`].
-#[derive(Clone)]
-pub(super) struct Linked<U> {
-    pub inner: U,
-    pub links: Arc<Links>,
-}
-
 /// The receiving half of a connection. It counts as open from its first read, since the transport
 /// may yet refuse it after the handshake, and can send on it only by then.
 pub(super) struct Line<R> {
@@ -185,6 +177,12 @@ pub(super) struct Line<R> {
     peer: PublicKey,
     links: Arc<Links>,
     link: Option<Arc<Link>>,
+}
+
+impl<R> Line<R> {
+    pub fn new(receiver: R, peer: PublicKey, links: Arc<Links>) -> Self {
+        Self { receiver, peer, links, link: None }
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -222,61 +220,5 @@ impl<R> Drop for Line<R> {
             let is_ours = both.is_some_and(|(listed, ours)| Arc::ptr_eq(listed, ours));
             is_ours && open.remove(&self.peer).is_some()
         });
-    }
-}
-
-impl<U: Upgrader<PublicKey = PublicKey>> Upgrader for Linked<U> {
-    const MAX_SIZE: u32 = U::MAX_SIZE;
-
-    type PublicKey = PublicKey;
-    type Error = U::Error;
-    type Sender<I: Stream, O: Sink> = U::Sender<I, O>;
-    type Receiver<I: Stream, O: Sink> = Line<U::Receiver<I, O>>;
-
-    fn public_key(&self) -> PublicKey {
-        self.inner.public_key()
-    }
-
-    async fn dial<C: Clock + CryptoRng, I: Stream, O: Sink>(
-        self,
-        context: C,
-        namespace: &[u8],
-        max_size: u32,
-        peer: PublicKey,
-        stream: I,
-        sink: O,
-    ) -> Result<(Self::Sender<I, O>, Self::Receiver<I, O>), U::Error> {
-        let Self { inner, links } = self;
-        let _call = Call::begin(links.clone(), peer.clone());
-        let (sender, receiver) =
-            inner.dial(context, namespace, max_size, peer.clone(), stream, sink).await?;
-        Ok((sender, Line { receiver, peer, links, link: None }))
-    }
-
-    async fn listen<C, I, O, B, F>(
-        self,
-        context: C,
-        namespace: &[u8],
-        max_size: u32,
-        admits: B,
-        stream: I,
-        sink: O,
-    ) -> Result<(PublicKey, Self::Sender<I, O>, Self::Receiver<I, O>), U::Error>
-    where
-        C: Clock + CryptoRng,
-        I: Stream,
-        O: Sink,
-        B: FnOnce(PublicKey) -> F + Send,
-        F: Future<Output = bool> + Send,
-    {
-        let Self { inner, links } = self;
-        let admits = |peer| async {
-            links.give_way(&peer).await;
-            links.make_way(&peer).await;
-            admits(peer).await
-        };
-        let (peer, sender, receiver) =
-            inner.listen(context, namespace, max_size, admits, stream, sink).await?;
-        Ok((peer.clone(), sender, Line { receiver, peer, links, link: None }))
     }
 }

@@ -23,7 +23,7 @@ use super::{
     channel::{self, Inlet, Outlet},
     gate::Gate,
     keepalive,
-    links::{Linked, Links},
+    links::Links,
     members::Members,
 };
 use crate::{
@@ -79,11 +79,11 @@ pub(crate) fn start(
     // Probes are repeated by the second, however long a block takes.
     let message_cost = config.block_time.min(Duration::from_secs(1)) / MESSAGES_A_BLOCK;
     let backlogs = Arc::<Backlogs>::default();
-    let gate = Gate::new(handshake, MAX_HANDSHAKES, backlogs.clone(), message_cost);
+    let gate = Gate::new(handshake, links.clone(), MAX_HANDSHAKES, backlogs.clone(), message_cost);
     // Every validator may be behind one address.
     let handshakes = Quota::per_second(NZU32!(2048));
     let config = lookup::Config {
-        handshake: Linked { inner: gate, links: links.clone() },
+        handshake: gate,
         namespace: [engine::namespace(genesis.chain_id()).as_slice(), b"_MESH"].concat(),
         listen: config.listen,
         allow_private_ips: true,

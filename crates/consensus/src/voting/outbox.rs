@@ -31,8 +31,8 @@ use tokio::time::sleep;
 
 use super::{liveness, sent::Sent};
 use crate::{
+    application::Application,
     event::{Event, Step},
-    host::Host,
     params::{COLLECTORS, MORE_COLLECTORS, NOTICE, REPEATS_TO_ALL, Timing},
     progress::Progress,
     roster::Roster,
@@ -53,7 +53,7 @@ pub(crate) struct Outbox {
     pub certificates: Outlet,
     pub connected: Connected,
     pub guard: Arc<Guard>,
-    pub host: Arc<dyn Host>,
+    pub host: Arc<dyn Application>,
     pub timing: Timing,
     pub routes: Arc<Routes>,
     pub sent: Mutex<Sent>,

@@ -33,11 +33,11 @@ use tokio::{
 
 use super::{certified::Certified, outbox::Outbox, windows::Windows};
 use crate::{
+    application::Application,
     blocks::store::Blocks,
     coding::Coded,
     event::{Event, Wait},
     hints::Hints,
-    host::Host,
     pacing::{
         block_size::{AfterParent, BlockSize, Sample},
         schedule::Schedule,
@@ -53,7 +53,7 @@ use crate::{
 /// The open reviews, with the parts of consensus that outlast an epoch. Whatever is made for one
 /// epoch reaches those through here.
 pub(crate) struct Reviews {
-    pub host: Arc<dyn Host>,
+    pub host: Arc<dyn Application>,
     pub blocks: Blocks,
     pub guard: Arc<Guard>,
     pub schemes: Schemes,

@@ -10,7 +10,7 @@ use commonware_p2p::{Receiver, Recipients, Sender};
 use parking_lot::Mutex;
 
 use crate::{
-    error::Error,
+    error::{Error, Part},
     pacing::flow_control::{FlowControl, LEADERS_TOLD},
     progress::Progress,
     transport::{
@@ -44,6 +44,6 @@ impl Windows {
                 self.flow.lock().heard(peer, window as usize);
             }
         }
-        Err(Error::Stopped("the mesh"))
+        Err(Error::Stopped(Part::Transport))
     }
 }

@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use async_trait::async_trait;
 use kestrel_consensus::{
     Ancestors, Application, Built, Event, Invalid, Missing, Slot, Step, Verdict,
 };
@@ -76,6 +77,7 @@ pub fn advance(tip: &watch::Sender<Option<Tip>>, newer: Tip) {
     });
 }
 
+#[async_trait]
 impl Application for TestNode {
     async fn caught_up(&self) {
         let height = self.record.lock().height();
