@@ -249,7 +249,6 @@ impl<T: Transport> Driver<T> {
         self.fill.iter_mut().for_each(|fill| fill.tidy(now, &mut self.peers));
         let mut stats = self.shared.stats.lock();
         (stats.good_peers, stats.suspect_peers) = self.peers.census(now);
-        stats.fill_window = self.fill.as_ref().map_or(0, Fill::window);
     }
 
     fn do_lookup(&mut self, action: lookup::Action<Waiter>) {

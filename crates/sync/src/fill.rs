@@ -18,23 +18,20 @@ use std::time::{Duration, Instant};
 use kestrel_trie::{Key, NodeId, Position};
 use kestrel_work::Job;
 
-use self::congestion::Congestion;
+use self::congestion::{Congestion, InFlight};
 use self::offers::Offers;
 pub(crate) use self::plan::{Pass, estimate_size};
 use self::plan::{Plan, guess_size};
 use self::sources::Sources;
 use crate::check::Failure;
 use crate::peers::{Fault, PeerId, Peers, Probe};
-use crate::wire::{Demand, HeldMap, MAX_LEAVES, Refusal, Target};
+use crate::wire::{Demand, HeldMap, MAX_LEAVES, MAX_LEVELS, Refusal, Target};
 
 /// All that the fill takes before it is released, less what may then be on its way.
 const ALLOWANCE: u64 = 40_000_000;
 /// Unless it is released sooner, it does not begin for so long. Receiving it would take the core
 /// from the first vote, which gains nothing by it.
 const FIRST_VOTE: Duration = Duration::from_secs(3);
-const USUAL_CHUNK: f64 = 150_000.0;
-/// The requests for a chunk's changes have about this share of its bytes, however few changes come.
-const LEAST_SHARE: f64 = 0.125;
 /// No chunk of random keys is longer.
 const LARGEST_CHUNK: u64 = 512 << 10;
 /// A chunk scanned longer ago is scanned again, now or on the next sweep, before peers prune its root.
@@ -42,6 +39,8 @@ const STALE: Duration = Duration::from_secs(3);
 /// The pause after the store or the network has nothing to offer.
 const PAUSE: Duration = Duration::from_millis(250);
 const PAUSE_FOR_DISK: Duration = Duration::from_secs(5);
+/// Chunks that have been listed and wait to be asked for.
+const MAX_QUEUED: f64 = 1024.0;
 /// A reply that leaves more holes than this is not worth following up piece by piece.
 const MAX_FOLLOW_UPS: usize = 64;
 const LOG_EVERY: Duration = Duration::from_secs(1);
@@ -84,6 +83,8 @@ pub(crate) struct Fetch {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Want {
     Levels(usize),
+    /// So many levels, whose incomplete subtrees are then chunks of their own.
+    Split(usize),
     Leaves,
     /// What differs from the state that is left from before a jump.
     Changes,
@@ -91,7 +92,8 @@ pub(crate) enum Want {
 
 pub(crate) struct Scan {
     pub target: Target,
-    pub missing: Vec<NodeId>,
+    /// Each with the share of it that is stored, whether stale or not.
+    pub missing: Vec<(NodeId, f64)>,
     /// Where to go on, unless it reached the end of the key space.
     pub next: Option<Position>,
     /// Whether the store has leaves from before a jump.
@@ -102,6 +104,9 @@ pub(crate) struct Scan {
 
 pub(crate) struct Arrival {
     pub bytes: usize,
+    /// How many requests its chunk has taken, and the bytes of the longest message either way.
+    pub round_trips: u32,
+    pub longest: usize,
     pub latency: Duration,
     pub is_refusal: bool,
     pub demand: Demand,
@@ -118,6 +123,8 @@ struct Chunk {
     target: Target,
     id: NodeId,
     want: Want,
+    /// The share of it that is stored, whether stale or not.
+    stored: f64,
     scanned: Instant,
     /// Other chunks or the end of the fill wait for it, so it is not risked on a trial.
     is_awaited: bool,
@@ -126,6 +133,15 @@ struct Chunk {
 }
 
 impl Chunk {
+    /// How many bytes it is expected to put on the link at once.
+    fn bytes(&self, plan: &Plan) -> f64 {
+        match self.want {
+            Want::Levels(levels) | Want::Split(levels) => Plan::bytes_of_levels(levels),
+            Want::Leaves => plan.bytes(self.id.position, 0.0),
+            Want::Changes => plan.bytes(self.id.position, self.stored),
+        }
+    }
+
     /// Whether asking for `position` as well would fetch something twice. A larger chunk of the sweep
     /// does not count: perhaps no peer can serve it, and its parts must still be taken from offers.
     fn precludes(&self, position: Position) -> bool {
@@ -146,7 +162,10 @@ enum Origin {
 struct Flight {
     chunk: Chunk,
     peer: PeerId,
-    /// Since when it has waited for its peer. A chunk to mend waits for this node in between.
+    /// How much of the window it takes up.
+    bytes: f64,
+    is_split: bool,
+    /// Since when it has waited for its peer. A chunk to repair waits for this node in between.
     sent: Option<Instant>,
     is_trial: bool,
     is_late: bool,
@@ -181,6 +200,8 @@ pub(crate) struct Fill {
     asking: bool,
     ask_after: Option<Instant>,
     queue: VecDeque<Chunk>,
+    /// What the last chunk of leaves that was queued is expected to take.
+    chunk_bytes: f64,
     offers: Offers,
     flights: BTreeMap<Position, Flight>,
     sources: Sources,
@@ -204,6 +225,7 @@ impl Fill {
             asking: false,
             ask_after: Some(now + FIRST_VOTE),
             queue: VecDeque::new(),
+            chunk_bytes: Plan::bytes_of_levels(MAX_LEVELS),
             offers: Offers::new(&start),
             flights: BTreeMap::new(),
             sources: Sources::default(),
@@ -217,10 +239,6 @@ impl Fill {
     pub fn release(&mut self) {
         self.allowance = None;
         self.ask_after.take_if(|_| self.plan.is_none());
-    }
-
-    pub fn window(&self) -> usize {
-        self.congestion.window()
     }
 
     /// The store is complete. If that ends, the fill begins again from the top.
@@ -264,7 +282,7 @@ impl Fill {
 
     fn take_in(&mut self, scanned: Instant, scan: &Scan, origin: Origin) {
         let leaves = if scan.has_stale { Want::Changes } else { Want::Leaves };
-        for &id in &scan.missing {
+        for &(id, stored) in &scan.missing {
             let Some(plan) = &self.plan else { return };
             let want = plan.levels(id.position).map_or(leaves, Want::Levels);
             let queued = self.queue.iter().chain(&self.offers.queue);
@@ -274,7 +292,11 @@ impl Fill {
                 let is_awaited =
                     want != leaves || 1.0 - scan.progress < NEARLY_DONE.0.max(few_chunks);
                 let target = scan.target;
-                let chunk = Chunk { target, id, want, scanned, is_awaited, mismatches: 0, origin };
+                let chunk =
+                    Chunk { target, id, want, stored, scanned, is_awaited, mismatches: 0, origin };
+                if want == leaves {
+                    self.chunk_bytes = chunk.bytes(plan);
+                }
                 self.queue_of(origin).push_back(chunk);
             }
         }
@@ -305,9 +327,15 @@ impl Fill {
         self.allowance = self.allowance.map(|left| left.saturating_sub(arrival.bytes as u64));
         if !arrival.is_refusal {
             self.sources.delivered(now, flight.peer, arrival);
-            let is_mended = flight.chunk.want == Want::Changes;
-            let share = if is_mended { arrival.bytes as f64 / USUAL_CHUNK } else { 1.0 };
-            self.congestion.arrived(now, arrival.latency, share.clamp(LEAST_SHARE, 1.0));
+            let (Flight { chunk, bytes, .. }, longest) = (&*flight, arrival.longest as f64);
+            for _ in 0..arrival.round_trips {
+                self.congestion.arrived(now, arrival.latency, *bytes, longest);
+            }
+            if let (Some(plan), Want::Changes, false) =
+                (&mut self.plan, chunk.want, flight.is_split)
+            {
+                plan.on_changes(position, chunk.stored, longest);
+            }
         }
     }
 
@@ -325,12 +353,17 @@ impl Fill {
         outcome: Result<Stored, Failure>,
         peers: &mut Peers,
     ) {
-        let Some(Flight { mut chunk, peer, arrived, is_late, .. }) = self.flights.remove(&position)
-        else {
-            return;
-        };
+        let Some(flight) = self.flights.remove(&position) else { return };
+        let Flight { mut chunk, peer, arrived, is_late, is_split, .. } = flight;
         if !arrived {
             self.sources.landed(peer);
+        }
+        if let (Ok(Stored { rest, .. }), true) = (&outcome, is_split) {
+            if rest.iter().any(|part| part.position == position) {
+                self.sources.failed(now, peer, LONGEST_REST_AFTER_REFUSING);
+            }
+            let queue = self.queue_of(chunk.origin);
+            return rest.iter().rev().for_each(|&id| queue.push_front(Chunk { id, ..chunk }));
         }
         chunk.is_awaited = true;
         let was_busy = matches!(outcome, Err(Failure::Refused(Refusal::Busy { .. })));
@@ -340,7 +373,7 @@ impl Fill {
         match outcome {
             Ok(Stored { rest, leaves }) => {
                 if let (Some(plan), Want::Changes) = (&mut self.plan, chunk.want) {
-                    plan.on_mended(position, leaves);
+                    plan.on_repaired(position, leaves);
                 }
                 let is_cut_off = leaves >= MAX_LEAVES / 2;
                 if rest.is_empty() || is_cut_off {
@@ -397,8 +430,7 @@ impl Fill {
     pub fn tidy(&mut self, now: Instant, peers: &mut Peers) {
         if now >= self.next_log {
             self.next_log = now + LOG_EVERY;
-            let backlog = self.flights.values().filter(|flight| flight.arrived).count();
-            self.congestion.log(now, self.flights.len() - backlog, backlog, self.queue.len());
+            self.congestion.log(now, self.in_flight(), self.queue.len());
         }
         self.find_late(now);
         self.sources.tidy(&peers.for_fill(now, Position::ROOT));
@@ -424,8 +456,9 @@ impl Fill {
     pub fn poll(&mut self, now: Instant, peers: &mut Peers) -> Vec<Action> {
         self.drop_stale(now);
         let mut actions = Vec::new();
-        while let Some(fetch) = self.next_fetch(now, peers) {
-            let own = self.congestion.sent(now).then(|| self.sources.next_in_turn()).flatten();
+        while let Some((fetch, bytes)) = self.next_fetch(now, peers) {
+            let own =
+                self.congestion.sent(now, bytes).then(|| self.sources.next_in_turn()).flatten();
             actions.extend(own.map(|peer| Action::Probe(peer, Queue::Own)));
             if self.sources.take_probe(now, fetch.peer) && own != Some(fetch.peer) {
                 actions.push(Action::Probe(fetch.peer, Queue::Peers));
@@ -462,14 +495,27 @@ impl Fill {
         self.congestion.paced_until(now).filter(|_| has_work)
     }
 
-    fn next_fetch(&mut self, now: Instant, peers: &mut Peers) -> Option<Fetch> {
-        let backlog = self.flights.values().filter(|flight| flight.arrived).count();
-        let in_window =
-            self.flights.values().filter(|flight| !flight.arrived && flight.is_expected());
-        let promised = (self.flights.len() - backlog + 1) as u64 * LARGEST_CHUNK;
+    fn in_flight(&self) -> InFlight {
+        let mut all = InFlight::default();
+        for flight in self.flights.values() {
+            if flight.arrived {
+                all.backlog += 1;
+            } else if flight.is_expected() {
+                all.chunks += 1;
+                all.bytes += flight.bytes;
+                all.on_network += flight.sent.map_or(0.0, |_| flight.bytes);
+            }
+        }
+        all
+    }
+
+    /// The next chunk to fetch, and how much of the window it takes up.
+    fn next_fetch(&mut self, now: Instant, peers: &mut Peers) -> Option<(Fetch, f64)> {
+        let in_flight = self.in_flight();
+        let promised = (self.flights.len() - in_flight.backlog + 1) as u64 * LARGEST_CHUNK;
         if (self.queue.is_empty() && self.offers.queue.is_empty())
             || self.allowance.is_some_and(|left| left < promised)
-            || !self.congestion.may_send(now, in_window.count(), backlog)
+            || !self.congestion.may_send(now, in_flight)
         {
             return None;
         }
@@ -479,10 +525,24 @@ impl Fill {
             }
             self.assign(now, Origin::Offer, peers)
         })?;
-        let Chunk { target, id, want, .. } = chunk;
-        let flight = Flight { chunk, peer, sent: None, is_trial, is_late: false, arrived: false };
-        self.flights.insert(id.position, flight);
-        Some(Fetch { peer, target, id, want, timeout: self.congestion.timeout() })
+        let (Chunk { target, id, want, .. }, bytes) = (&chunk, chunk.bytes(self.plan.as_ref()?));
+        let split = self.congestion.split(bytes).filter(|_| !matches!(want, Want::Levels(_)));
+        let (want, timeout) = (split.map_or(*want, Want::Split), self.congestion.timeout());
+        let fetch = Fetch { peer, target: *target, id: *id, want, timeout };
+        // A split counts as one of its parts, so that few go ahead of the parts that they lead to.
+        let (bytes, is_split) = (bytes / f64::from(1 << split.unwrap_or(0)), split.is_some());
+        let flight = Flight {
+            chunk,
+            peer,
+            bytes,
+            is_split,
+            sent: None,
+            is_trial,
+            is_late: false,
+            arrived: false,
+        };
+        self.flights.insert(fetch.id.position, flight);
+        Some((fetch, bytes))
     }
 
     /// The first chunk of a queue, the peer to ask for it, and whether that is a trial.
@@ -496,10 +556,7 @@ impl Fill {
         // Flights are named by their position.
         while queue.pop_front_if(|chunk| self.flights.contains_key(&chunk.id.position)).is_some() {}
         let front = queue.front()?;
-        // Trials are outside the window, so that peers that stall cannot fill it.
-        let trials = self.flights.values().filter(|flight| !flight.arrived && flight.is_trial);
-        let may_try = (!front.is_awaited || origin == Origin::Offer)
-            && trials.count() <= self.congestion.window() / 4;
+        let may_try = !front.is_awaited || origin == Origin::Offer;
         let choices = match (origin, front.want) {
             (Origin::Offer, _) => peers.offering(now, front.id.position),
             (Origin::Sweep, Want::Levels(_)) => peers.for_top(now),
@@ -511,7 +568,9 @@ impl Fill {
 
     /// How many chunks to have ready, so that the link never waits for a scan.
     fn wanted(&mut self, now: Instant) -> usize {
-        self.congestion.window() + self.congestion.lately(now)
+        ((self.congestion.window() + self.congestion.lately(now)) / self.chunk_bytes)
+            .ceil()
+            .min(MAX_QUEUED) as usize
     }
 
     fn size_question(&mut self, now: Instant) -> Option<Action> {
@@ -541,8 +600,6 @@ impl Fill {
             return None;
         };
         self.asking = true;
-        let down = if plan.leaves().is_some() { self.congestion.levels_down() } else { 0 };
-        let pass = Pass { depth: plan.pass.depth + down, ..plan.pass };
-        Some(Action::Scan { from, pass, limit: 4 + wanted / 2 })
+        Some(Action::Scan { from, pass: plan.pass, limit: 4 + wanted / 2 })
     }
 }

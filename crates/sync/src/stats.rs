@@ -52,8 +52,6 @@ pub struct Stats {
     pub good_peers: usize,
     /// Peers that are avoided until they pass a trial, now.
     pub suspect_peers: usize,
-    /// How many chunks the fill may have on their way, now.
-    pub fill_window: usize,
 }
 
 impl Stats {

@@ -42,6 +42,19 @@ impl Region {
         (is_trusted && missing != Share::ALL).then(|| missing.held())
     }
 
+    /// An estimate of the share of it that is stored, whether stale or not, from eight of its cells.
+    pub fn stored(&self) -> f64 {
+        let mut samples = vec![self.position];
+        for _ in 0..3.min(Position::MAX_DEPTH - self.position.depth()) {
+            samples = samples.iter().flat_map(|part| <[_; 2]>::from(part.children())).collect();
+        }
+        let held = samples.iter().filter_map(|part| {
+            let deepest = Position::of(&part.first_key(), Position::MAX_DEPTH);
+            self.snapshot.root().seek(deepest, Reach::Stale, &mut |cell| cell.missing().held())
+        });
+        held.sum::<f64>() / samples.len() as f64
+    }
+
     /// Divides it into its cells, or into subtrees where those lie more than `levels` down. Each
     /// comes with its hash if all of it is stored, whether stale or not. It reads no disk.
     pub fn parts(&self, levels: usize) -> Vec<(Position, Option<Hash>)> {

@@ -1,6 +1,6 @@
 //! Fetching one chunk of the fill: asking a peer, checking its reply, and storing it.
 //!
-//! A subtree of which the store has an older copy is *mended*, in two round trips. First the peer
+//! A subtree of which the store has an older copy is *repaired*, in two round trips. First the peer
 //! says which cells differ, going by fingerprints of their hashes. Then it sends those leaves of
 //! these cells that are not in a digest of the old ones. Neither side reads any other cell. The
 //! subtree is rebuilt from the old hashes, the old leaves and the new, and must have its trusted hash.
@@ -34,12 +34,16 @@ struct Job<T: Transport> {
     salt: u64,
     /// As its latest reply said.
     peer_is_complete: bool,
+    /// How many requests have been answered, and the bytes of the longest message either way.
+    round_trips: u32,
+    longest: usize,
 }
 
 impl<T: Transport> Remote<T> {
     pub async fn fetch(self, fetch: Fetch, salt: u64) -> Event {
         let position = fetch.id.position;
-        let mut job = Job { remote: self, fetch, salt, peer_is_complete: true };
+        let mut job =
+            Job { remote: self, fetch, salt, peer_is_complete: true, round_trips: 0, longest: 0 };
         let outcome = job.run().await;
         match job.remote.counted(outcome) {
             Ok(Ok(stored)) => Event::Fetched(position, Ok(stored)),
@@ -63,7 +67,7 @@ impl<T: Transport> Job<T> {
         want: Want,
     ) -> Result<Result<Stored, kestrel_store::Error>, Failure> {
         let (shape, old) = match want {
-            Want::Levels(levels) => (Shape::Levels(levels), None),
+            Want::Levels(levels) | Want::Split(levels) => (Shape::Levels(levels), None),
             Want::Leaves => (Shape::Leaves, None),
             Want::Changes => match self.find_changes().await? {
                 Some((shape, old)) => (shape, Some(old)),
@@ -75,7 +79,14 @@ impl<T: Transport> Job<T> {
         self.peer_is_complete = complete;
         let (bytes, latency) = (body.data().len(), sent.elapsed());
         let is_refusal = matches!(body, Body::Refused(_));
-        let arrival = Arrival { bytes, latency, is_refusal, demand };
+        let arrival = Arrival {
+            bytes,
+            round_trips: self.round_trips,
+            longest: self.longest,
+            latency,
+            is_refusal,
+            demand,
+        };
         let _ = self.remote.events.send(Event::Arrived(id.position, arrival));
 
         // The wait for the store's lock is no cost, and the disk's part is charged to whoever syncs.
@@ -92,6 +103,9 @@ impl<T: Transport> Job<T> {
                 // What an incomplete peer left out may be just what the store has.
                 if !rest.is_empty() && is_complete(store, id.position)? {
                     rest.clear();
+                }
+                if let Want::Split(_) = want {
+                    rest.retain(|part| !is_complete(store, part.position).unwrap_or(false));
                 }
                 Ok(Stored { rest, leaves })
             }))
@@ -136,13 +150,16 @@ impl<T: Transport> Job<T> {
             .await)
     }
 
-    async fn ask(&self, shape: Shape) -> Result<Reply, Failure> {
+    async fn ask(&mut self, shape: Shape) -> Result<Reply, Failure> {
         let Fetch { target, id, timeout: patience, .. } = self.fetch;
         let _ =
             self.remote.events.send(Event::Calling(id.position, Some(Instant::now().into_std())));
-        let reply =
-            timeout(patience, self.remote.ask(&Request::Subtree { target, id, shape })).await;
-        reply.map_err(|_| Failure::TimedOut)?
+        let request = Request::Subtree { target, id, shape };
+        let reply = timeout(patience, self.remote.ask(&request)).await;
+        let reply = reply.map_err(|_| Failure::TimedOut)??;
+        self.round_trips += 1;
+        self.longest = self.longest.max(request.encode().len()).max(reply.body.data().len());
+        Ok(reply)
     }
 
     /// Does a piece of work in its turn, and charges it the time that `clock` has run.

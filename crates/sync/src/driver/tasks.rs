@@ -116,7 +116,7 @@ pub(super) fn scan(
     };
     let next =
         listed.last().filter(|_| listed.len() >= limit).and_then(|last| last.position.next());
-    let mut missing = Vec::new();
+    let (mut missing, has_stale) = (Vec::new(), store.has_stale_state());
     for id in listed {
         // An incomplete subtree may well have its top already.
         let lacks_top = |down_to: usize| -> Result<bool, Error> {
@@ -125,14 +125,15 @@ pub(super) fn scan(
             Ok(stubs.is_none_or(|stubs| stubs.iter().any(|stub| stub.position.depth() < down_to)))
         };
         if pass.down_to.map_or(Ok(true), lacks_top)? {
-            missing.push(id);
+            let region = head.region(id.position).filter(|_| has_stale);
+            missing.push((id, region.map_or(0.0, |region| region.stored())));
         }
     }
     Ok(Some(Scan {
         target: Target::of(&head),
         missing,
         next,
-        has_stale: store.has_stale_state(),
+        has_stale,
         progress: store.progress(),
     }))
 }
@@ -154,10 +155,11 @@ pub(super) fn scan_offers(
     let from = if part.first_key() > from.first_key() { part } else { from };
     let pass = Pass { depth, down_to: None };
     let Some(mut scan) = scan(store, from, pass, limit)? else { return Ok(None) };
-    scan.missing.retain(|id| id.position.depth() == depth && offered.holds(id.position));
+    scan.missing.retain(|(id, _)| id.position.depth() == depth && offered.holds(id.position));
     if let Some(older) = store.version_at(scan.target.height.saturating_sub(OFFER_LAG)) {
-        let then =
-            |id: &NodeId| Ok(older.subtree(id.position, Limit::Levels(0))?.map(|it| it.id()));
+        let then = |(id, stored): &(NodeId, f64)| {
+            Ok(older.subtree(id.position, Limit::Levels(0))?.map(|it| (it.id(), *stored)))
+        };
         let ids: Option<Vec<_>> = scan.missing.iter().map(then).collect::<Result<_, Error>>()?;
         if let Some(ids) = ids {
             (scan.target, scan.missing) = (Target::of(&older), ids);

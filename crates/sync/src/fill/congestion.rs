@@ -3,11 +3,11 @@
 //! The fill shares a link, cores and a disk with votes and answers, and is limited on each by what
 //! is measured there.
 //!
-//! - **The link.** TCP alone would keep its queue full. So the window of chunks in flight follows
+//! - **The link.** TCP alone would keep its queue full. So a window of bytes in flight follows
 //!   delay: it grows while the queue is shorter than [`TARGET_QUEUE`], and shrinks once it is longer.
 //!   The queue is measured by small probes on the lane that queries take. A chunk's own delay would
 //!   not do, since it also waits for lost packets and for its connection's congestion window.
-//!   Where one chunk is too much for the link, the window counts chunks of an eighth the size.
+//!   A chunk takes up the bytes that it is expected to have, and is split if those are too many.
 //! - **Cores and disk.** Chunks that have come take turns in the fill's [`Job`]. No more are asked
 //!   for while too many are waiting for theirs.
 
@@ -18,16 +18,25 @@ use std::time::{Duration, Instant};
 use kestrel_work::Job;
 
 const TARGET_QUEUE: Duration = Duration::from_millis(15);
-const MIN_WINDOW: f64 = 1.0;
-const FIRST_WINDOW: f64 = 2.0;
-/// Small chunks lie so many levels below the usual ones.
-const SMALL_CHUNK_LEVELS: usize = 3;
+/// In bytes. The least is 26 ms of a link of 10 Mbit/s. The most fills a gigabit link to peers that
+/// answer in 300 ms.
+const MIN_WINDOW: f64 = 32e3;
+const FIRST_WINDOW: f64 = 150e3;
+const MAX_WINDOW: f64 = 40e6;
+/// Until it first meets a queue, the window grows by at least this share in each round trip. It then
+/// overshoots once, by about 60 ms with peers that are 150 ms away.
+const SLOW_START: f64 = 0.3;
+/// However small the chunks are.
+const MAX_IN_FLIGHT: usize = 256;
+/// A chunk is split into at most two to this power parts at a time.
+const MAX_SPLIT_LEVELS: usize = 4;
 const FIRST_LATENCY: Duration = Duration::from_millis(100);
-/// Enough for a gigabit link to peers that answer in 300 ms.
-const MAX_WINDOW: f64 = 256.0;
 /// The median of so many delays is used, so a few peers cannot move the window.
 const SAMPLES: usize = 7;
 const PROBE_EVERY: Duration = Duration::from_millis(10);
+/// How long a change of the queue takes to show in that median. A window that moved faster would
+/// overshoot, since near peers answer many times meanwhile.
+const FEEDBACK: Duration = PROBE_EVERY.saturating_mul(SAMPLES as u32);
 const LATELY: Duration = Duration::from_millis(600);
 /// Time lost between two polls may be made up to this much.
 const SLACK: Duration = Duration::from_millis(5);
@@ -35,16 +44,29 @@ const SLACK: Duration = Duration::from_millis(5);
 /// and then stored, which together can take over half a second.
 const BACKLOG_A_THREAD: usize = 128;
 
+/// The chunks that have been asked for and are not yet stored.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct InFlight {
+    /// How many are expected, and their bytes.
+    pub chunks: usize,
+    pub bytes: f64,
+    /// The part of those bytes that is waiting for a peer, and not for this node's own threads.
+    pub on_network: f64,
+    /// How many have come.
+    pub backlog: usize,
+}
+
 pub(super) struct Congestion {
+    /// In bytes.
     window: f64,
-    has_small_chunks: bool,
+    has_met_queue: bool,
     /// From asking to having, smoothed over all peers.
     latency: Duration,
     queued: VecDeque<Duration>,
     next_send: Option<Instant>,
     next_probe: Option<Instant>,
-    /// When each chunk of the last [`LATELY`] was asked for.
-    sent: VecDeque<Instant>,
+    /// When each chunk of the last [`LATELY`] was asked for, and its bytes.
+    sent: VecDeque<(Instant, f64)>,
     /// When the window last held a chunk back. It grows only while it is what limits the rate.
     last_full: Option<Instant>,
     /// Since the last line of the log.
@@ -56,7 +78,7 @@ impl Congestion {
     pub fn new(job: Arc<Job>) -> Self {
         Self {
             window: FIRST_WINDOW,
-            has_small_chunks: false,
+            has_met_queue: false,
             latency: FIRST_LATENCY,
             queued: VecDeque::new(),
             next_send: None,
@@ -68,14 +90,14 @@ impl Congestion {
         }
     }
 
-    pub fn window(&self) -> usize {
-        self.window as usize
+    pub fn window(&self) -> f64 {
+        self.window
     }
 
-    /// How many chunks were asked for lately, and so are likely to be soon.
-    pub fn lately(&mut self, now: Instant) -> usize {
-        while self.sent.pop_front_if(|sent| now > *sent + LATELY).is_some() {}
-        self.sent.len()
+    /// How many bytes were asked for lately, and so are likely to be soon.
+    pub fn lately(&mut self, now: Instant) -> f64 {
+        while self.sent.pop_front_if(|(sent, _)| now > *sent + LATELY).is_some() {}
+        self.sent.iter().map(|(_, bytes)| bytes).sum()
     }
 
     /// When a chunk is late, so that others are asked for in its place.
@@ -88,18 +110,24 @@ impl Congestion {
         Duration::from_millis(1200) + self.patience()
     }
 
-    /// So many chunks are on the network, and a `backlog` of others has come and is not yet stored.
-    pub fn may_send(&mut self, now: Instant, in_flight: usize, backlog: usize) -> bool {
+    /// Whether there is room for another chunk. That may overrun the window, by at most a half.
+    pub fn may_send(&mut self, now: Instant, flights: InFlight) -> bool {
         // A small share takes longer over the same backlog, and the oldest chunks would grow stale.
-        if backlog as f64
-            >= (BACKLOG_A_THREAD * self.job.threads()) as f64 * self.job.background().share()
-        {
+        let room = (BACKLOG_A_THREAD * self.job.threads()) as f64 * self.job.background().share();
+        if flights.backlog as f64 >= room || flights.chunks >= MAX_IN_FLIGHT {
             return false;
         }
-        if 4 * (in_flight + 1) >= 3 * self.window() {
+        if flights.on_network >= 0.75 * self.window {
             self.last_full = Some(now);
         }
-        in_flight < self.window() && self.paced_until(now).is_none()
+        flights.bytes < self.window && self.paced_until(now).is_none()
+    }
+
+    /// By how many levels to split a chunk of so many bytes, if it is too large for the link. A peer
+    /// sends each at once, and at 10 Mbit/s a usual one overflows a queue of 100 ms by itself.
+    pub fn split(&self, bytes: f64) -> Option<usize> {
+        let halves = 2.0 * bytes / self.window;
+        (halves > 1.0).then(|| (halves.log2().ceil() as usize + 1).min(MAX_SPLIT_LEVELS))
     }
 
     /// When the next chunk is to go, if that is not yet.
@@ -107,14 +135,14 @@ impl Congestion {
         self.next_send?.checked_sub(SLACK).filter(|at| *at > now)
     }
 
-    /// A chunk is being asked for. Returns whether a probe should go ahead of it.
-    pub fn sent(&mut self, now: Instant) -> bool {
+    /// A chunk of so many bytes is being asked for. Returns whether a probe should go ahead of it.
+    pub fn sent(&mut self, now: Instant, bytes: f64) -> bool {
         if self.next_send.is_none() {
             self.job.background().start_slowly();
         }
-        self.sent.push_back(now);
+        self.sent.push_back((now, bytes));
         // A window is spread over nearly a round trip. Sent at once, it would all be queue.
-        let gap = self.latency.mul_f64(0.9 / self.window);
+        let gap = self.latency.mul_f64(0.9 * bytes / self.window);
         self.next_send = Some(self.next_send.map_or(now, |at| at.max(now)) + gap.min(LATELY));
         let probes = self.next_probe <= Some(now);
         self.next_probe = self.next_probe.max(probes.then(|| now + PROBE_EVERY));
@@ -123,7 +151,7 @@ impl Congestion {
 
     /// Whether so little is asked for that any delay must have another cause.
     pub fn is_idle(&self) -> bool {
-        self.window() < FIRST_WINDOW as usize
+        self.window < 2.0 * MIN_WINDOW
     }
 
     /// A probe took so much longer than its peer's best.
@@ -134,9 +162,8 @@ impl Congestion {
         self.queued.push_back(queued);
     }
 
-    /// A chunk came after `latency`. Its reply had this `share` of the bytes of a whole chunk. The
-    /// smaller they are, the more of them fit into the queue that is to spare.
-    pub fn arrived(&mut self, now: Instant, latency: Duration, share: f64) {
+    /// A chunk came after `latency`. It was `expected` to have so many bytes, and had `bytes`.
+    pub fn arrived(&mut self, now: Instant, latency: Duration, expected: f64, bytes: f64) {
         let latency = latency.min(self.patience());
         // An estimate that timeouts have blown up must not outlast them.
         self.latency = ((7 * self.latency + latency) / 8).min(FIRST_LATENCY + 4 * latency);
@@ -145,21 +172,15 @@ impl Congestion {
         let delay = self.queueing_delay();
         self.longest_queue = self.longest_queue.max(delay);
         let spare = TARGET_QUEUE.as_secs_f64() - delay.as_secs_f64();
-        let step = (spare / self.latency.max(TARGET_QUEUE).as_secs_f64()).max(-0.5);
-        let step = step.max((step / share).min(1.0));
-        if step < 0.0 || self.last_full.is_some_and(|at| now < at + 2 * self.latency) {
-            self.window = (self.window + step).clamp(MIN_WINDOW, MAX_WINDOW);
+        let gain = (spare / self.latency.max(FEEDBACK).as_secs_f64()).max(-0.5);
+        self.has_met_queue |= gain < 0.0;
+        let gain = if self.has_met_queue { gain } else { gain.max(SLOW_START) };
+        // A short queue shows room only if the window was really used. Peers that lack most of
+        // what is asked for answer at once with next to nothing.
+        let was_full = self.last_full.is_some_and(|at| now < at + 2 * self.latency);
+        if gain < 0.0 || (was_full && bytes >= expected / 2.0) {
+            self.window = (self.window + gain * bytes.min(expected)).clamp(MIN_WINDOW, MAX_WINDOW);
         }
-        // At 10 Mbit/s a usual chunk overflows a queue of 100 ms by itself, and votes lose packets.
-        self.has_small_chunks |= self.window < FIRST_WINDOW && delay > 4 * TARGET_QUEUE;
-        if self.has_small_chunks && self.window() >> SMALL_CHUNK_LEVELS >= FIRST_WINDOW as usize {
-            (self.has_small_chunks, self.window) = (false, FIRST_WINDOW);
-        }
-    }
-
-    /// How many levels below the usual chunks to ask for.
-    pub fn levels_down(&self) -> usize {
-        if self.has_small_chunks { SMALL_CHUNK_LEVELS } else { 0 }
     }
 
     /// Nothing has come for a whole timeout, so the link may be far slower than it seemed.
@@ -168,19 +189,19 @@ impl Congestion {
         self.latency = (2 * self.latency).min(Duration::from_secs(2));
     }
 
-    pub fn log(&mut self, now: Instant, in_flight: usize, backlog: usize, queue: usize) {
+    pub fn log(&mut self, now: Instant, flights: InFlight, queue: usize) {
         let longest = std::mem::take(&mut self.longest_queue);
         tracing::debug!(
-            chunks_a_second = (self.lately(now) as f64 / LATELY.as_secs_f64()) as u64,
-            window = self.window(),
-            in_flight,
+            kb_a_second = (self.lately(now) / LATELY.as_secs_f64() / 1e3) as u64,
+            window_kb = (self.window / 1e3) as u64,
+            in_flight = flights.chunks,
             latency_ms = self.latency.as_millis(),
             queueing_ms = self.queueing_delay().as_millis(),
             longest_ms = longest.as_millis(),
             share = format_args!("{:.2}", self.job.background().share()),
-            times = ?self.job.take_times(),
-            backlog,
+            backlog = flights.backlog,
             queue,
+            times = ?self.job.take_times(),
             "the fill's pace"
         );
     }

@@ -10,17 +10,22 @@ const CHUNK_LEVELS: f64 = 12.0;
 /// The top is fetched so many levels further than the chunks need, since every path that is asked for
 /// later is shorter by those. They are 0.2% of the state.
 const TOP_BELOW_CHUNKS: usize = 4;
-/// Where few cells have changed, a chunk to mend lies up to so many levels higher. Its cells are then
+/// Where few cells have changed, a chunk to repair lies up to so many levels higher. Its cells are then
 /// still within the levels that one request can compare.
 const MOST_LEVELS_HIGHER: usize = 4;
+/// What a leaf and a hash take in a reply, roughly.
+const LEAF_BYTES: f64 = 40.0;
+const HASH_BYTES: f64 = 33.0;
+/// Until it has been measured, a repair is expected to take this share of a chunk's bytes.
+const FIRST_REPAIR_SHARE: f64 = 0.0625;
 /// Keys that are all alike make a deep trie of few leaves.
 const MAX_CHUNK_DEPTH: usize = 32;
 
 /// The size to plan for until it is known, which it may never be if no peer is complete. For a blank
 /// store it is low, since chunks that turn out too large merely come in several replies. But those
-/// could not be mended, so an old state counts by its bytes, at about 40 a leaf.
+/// could not be repaired, so an old state counts by its bytes.
 pub(super) fn guess_size(stored_bytes: u64) -> f64 {
-    (stored_bytes as f64 / 40.0).log2().max(16.0)
+    (stored_bytes as f64 / LEAF_BYTES).log2().max(16.0)
 }
 
 /// The base-two logarithm of the number of leaves, from how deep some random keys' paths end.
@@ -48,6 +53,10 @@ pub(crate) struct Pass {
 }
 
 pub(super) struct Plan {
+    /// The base-two logarithm of the number of leaves.
+    log_size: f64,
+    /// What share of a chunk's bytes its repair puts on the link, going by the latest ones.
+    repair_share: f64,
     chunk_depth: usize,
     /// How deep the top is fetched before any leaves.
     top_depth: usize,
@@ -57,7 +66,7 @@ pub(super) struct Plan {
     pub cursor: Option<Position>,
     wrapped: bool,
     /// How many leaves the whole state has in changed cells, going by the latest chunks.
-    to_mend: Option<f64>,
+    to_repair: Option<f64>,
 }
 
 impl Plan {
@@ -69,13 +78,15 @@ impl Plan {
         let first = top_depth.saturating_sub(1) % MAX_LEVELS + 1;
         let pass = Pass { depth: 0, down_to: Some(first) };
         Self {
+            log_size,
+            repair_share: FIRST_REPAIR_SHARE,
             chunk_depth,
             top_depth,
             pass,
             start,
             cursor: Some(Position::ROOT),
             wrapped: false,
-            to_mend: None,
+            to_repair: None,
         }
     }
 
@@ -84,6 +95,26 @@ impl Plan {
         let resized = Self::new(log_size, self.start);
         if resized.chunk_depth != self.chunk_depth {
             *self = resized;
+        }
+        self.log_size = log_size;
+    }
+
+    /// The bytes that the subtree at `position` is expected to take, if this share of it is `stored`
+    /// and needs only to be repaired.
+    pub fn bytes(&self, position: Position, stored: f64) -> f64 {
+        let leaves = (self.log_size - position.depth() as f64).exp2().max(1.0);
+        leaves * LEAF_BYTES * (1.0 - stored + stored * self.repair_share)
+    }
+
+    pub fn bytes_of_levels(levels: usize) -> f64 {
+        HASH_BYTES * (levels as f64).exp2()
+    }
+
+    /// The repair of the subtree at `position` took so many bytes.
+    pub fn on_changes(&mut self, position: Position, stored: f64, bytes: f64) {
+        if stored >= 0.75 {
+            let share = (bytes / self.bytes(position, 0.0)).min(1.0);
+            self.repair_share += (share - self.repair_share) / 8.0;
         }
     }
 
@@ -101,11 +132,11 @@ impl Plan {
 
     /// The chunk at `position` had so many leaves in cells that had changed. The next chunks are
     /// chosen to have as many of those as a chunk usually has leaves.
-    pub fn on_mended(&mut self, position: Position, leaves: usize) {
+    pub fn on_repaired(&mut self, position: Position, leaves: usize) {
         let sample = leaves as f64 * (position.depth() as f64).exp2();
-        let to_mend = self.to_mend.get_or_insert(sample);
-        *to_mend += (sample - *to_mend) / 4.0;
-        let best = to_mend.max(1.0).log2() - CHUNK_LEVELS;
+        let to_repair = self.to_repair.get_or_insert(sample);
+        *to_repair += (sample - *to_repair) / 4.0;
+        let best = to_repair.max(1.0).log2() - CHUNK_LEVELS;
         // A margin, since each change of depth leaves a chunk for the next sweep.
         if self.pass.down_to.is_none() && (best - self.pass.depth as f64).abs() > 1.0 {
             let highest = self.chunk_depth.saturating_sub(MOST_LEVELS_HIGHER);

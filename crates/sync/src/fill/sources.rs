@@ -19,7 +19,7 @@ const MOST_LATENESS: f64 = 4.0;
 /// If a peer serves others too, and its probe waited longer than this, it is left alone for
 /// [`RESTS`] times the excess. The window cannot protect its link: each of a crowd would
 /// still have a chunk in flight there.
-const PEERS_QUEUE: Duration = Duration::from_millis(40);
+const PEERS_QUEUE: Duration = Duration::from_millis(80);
 const PROBE_EVERY: Duration = Duration::from_millis(100);
 const RESTS: u32 = 8;
 const LONGEST_REST: Duration = Duration::from_secs(2);
@@ -88,7 +88,14 @@ impl Sources {
             // A peer that is still filling has the less time to spare.
             let crowding = choice.crowding * if choice.partial { 2.0 } else { 1.0 };
             let sparing = if choice.spared { SPARING } else { Duration::ZERO };
-            (choice.rank, wait + A_MEGABYTE.mul_f64(crowding) + sparing)
+            // Each peer is tried once, or near ones that drip could keep a far one from ever showing
+            // that it is quicker.
+            let is_tried = source.latency.is_some() || source.in_flight > 0 || choice.spared;
+            (
+                choice.rank,
+                is_tried || source.failures > 0,
+                wait + A_MEGABYTE.mul_f64(crowding) + sparing,
+            )
         })?;
         let (peer, is_trial) = (chosen.peer, !sound(chosen));
         self.0.entry(peer).or_default().in_flight += 1;

@@ -24,7 +24,7 @@ fn scans(start: Key, takes: Duration) -> Vec<Position> {
             Scan { target: TARGET, missing: vec![], next: None, has_stale: false, progress: 0.0 };
         if pass.down_to.is_none() {
             asked.push(from);
-            scan.missing.push(NodeId { position: from, hash: TARGET.root });
+            scan.missing.push((NodeId { position: from, hash: TARGET.root }, 0.0));
             scan.next = from.next();
             now += takes;
             assert!(fill.poll(now, &mut peers).is_empty());
@@ -54,7 +54,7 @@ fn a_sweep_of_small_chunks_leaves_out_what_is_fetched_from_offers() {
         plan.next_pass();
     }
     let scan = |positions: &[Position]| {
-        let ids = positions.iter().map(|&position| NodeId { position, hash: TARGET.root });
+        let ids = positions.iter().map(|&position| (NodeId { position, hash: TARGET.root }, 0.0));
         let missing = ids.collect();
         Some(Scan { target: TARGET, missing, next: None, has_stale: false, progress: 0.0 })
     };
@@ -80,7 +80,7 @@ fn a_sweep_goes_back_over_the_end_of_the_key_space_and_never_forward() {
 }
 
 #[test]
-fn chunks_to_mend_are_larger_the_fewer_cells_have_changed() {
+fn chunks_to_repair_are_larger_the_fewer_cells_have_changed() {
     let mut plan = Plan::new(30.0, Key([0; 32]));
     while plan.leaves().is_none() {
         plan.next_pass();
@@ -88,23 +88,37 @@ fn chunks_to_mend_are_larger_the_fewer_cells_have_changed() {
     for (changed, depth) in [(0.001, 14), (0.25, 16), (1.0, 18)] {
         for _ in 0..20 {
             let leaves = changed * (30.0 - plan.pass.depth as f64).exp2();
-            plan.on_mended(Position::of(&Key([0; 32]), plan.pass.depth), leaves as usize);
+            plan.on_repaired(Position::of(&Key([0; 32]), plan.pass.depth), leaves as usize);
         }
         assert!(plan.pass.depth.abs_diff(depth) <= 1, "{:?} at {changed}", plan.pass);
     }
 }
 
 #[test]
-fn chunks_are_small_only_while_one_is_too_much_for_the_link() {
-    let (mut congestion, now) =
-        (Congestion::new(Arc::new(Background::default().job(1))), Instant::now());
-    let mut levels_after = |queued_millis| {
-        for _ in 0..100 {
-            congestion.may_send(now, congestion.window(), 0);
-            congestion.probed(Duration::from_millis(queued_millis));
-            congestion.arrived(now, Duration::from_millis(50), 1.0);
-        }
-        congestion.levels_down()
+fn chunks_are_split_only_while_one_is_too_much_for_the_link() {
+    let mut congestion = Congestion::new(Arc::new(Background::default().job(1)));
+    let mut split_after = |queued_millis| {
+        saturate(&mut congestion, Duration::from_millis(queued_millis), 150e3);
+        congestion.split(150e3)
     };
-    assert_eq!([30, 200, 30, 0].map(&mut levels_after), [0, 3, 3, 0]);
+    assert_eq!([0, 200, 0].map(&mut split_after), [None, Some(4), None]);
+}
+
+#[test]
+fn replies_with_next_to_nothing_in_them_do_not_open_the_window() {
+    let mut congestion = Congestion::new(Arc::new(Background::default().job(1)));
+    let first = congestion.window();
+    saturate(&mut congestion, Duration::ZERO, 2e3);
+    assert_eq!(congestion.window(), first);
+}
+
+/// Keeps the window full for a thousand usual chunks, whose replies have so many `bytes`.
+fn saturate(congestion: &mut Congestion, queued: Duration, bytes: f64) {
+    let now = Instant::now();
+    for _ in 0..1000 {
+        let on_network = congestion.window();
+        congestion.may_send(now, InFlight { on_network, ..InFlight::default() });
+        congestion.probed(queued);
+        congestion.arrived(now, Duration::from_millis(50), 150e3, bytes);
+    }
 }
