@@ -337,6 +337,13 @@ impl Chain {
         self.closed.cancel();
     }
 
+    /// Writes and syncs the newest blocks, for a clean stop. A block is shown before its write
+    /// begins, and the task that was to begin it may have been cancelled in between.
+    pub async fn flush(&self) -> Result<(), AddError> {
+        let recent = self.shared.recent.lock().values().cloned().collect();
+        Ok(self.shared.save(recent).await.synced().await?)
+    }
+
     pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.runtime.spawn(self.closed.clone().run_until_cancelled_owned(task));
     }

@@ -74,6 +74,9 @@ async fn run_on(
     network.close();
     let (backlog, syncer) = (state.backlog.clone(), state.syncer.clone());
     let flush = async {
+        if let Err(error) = state.chain.flush().await {
+            tracing::warn!(%error, "the newest blocks will be fetched again");
+        }
         // What was verified while the store was opening is written only once it has opened.
         opening.finished().await?;
         Ok(blocking(move || backlog.drain().and_then(|()| syncer.flush())).await?)
