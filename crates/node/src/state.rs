@@ -9,6 +9,7 @@
 //! | `apply` | moves the head along the final blocks |
 //! | `backlog` | writes their states to the store, while the node already answers from them |
 //! | `catch_up` | decides between replaying a gap and jumping over it |
+//! | `resume` | recovers what an incomplete store held before a crash |
 //! | `query` | reads accounts at a final height, or refuses |
 //! | `open` | opens the store while the node is already on duty |
 //! | `upkeep` | syncs and merges the store in the background |
@@ -18,7 +19,9 @@ mod backlog;
 mod catch_up;
 mod execute;
 mod open;
+mod params;
 mod query;
+mod resume;
 mod upkeep;
 
 use std::sync::Arc;

@@ -20,6 +20,7 @@ fn with_writes_held(flags: &str) -> (Shell, Running, [Running; 3], Load, Gate) {
     let node = start_gated(&mut shell, HOME, flags);
     let load = Load::start(&shell, 1, 50);
     shell.await_status(HOME, |status| status["voting"] == true && status["ready"] == true);
+    shell.await_status(HOME, |status| status["fill"].as_f64() > Some(0.0));
     let gate = Gate::on_writes(&shell);
     shell.await_status(HOME, |status| status["unwritten_blocks"].as_u64() >= Some(3));
     (shell, node, peers, load, gate)
@@ -61,4 +62,21 @@ fn with_a_full_backlog_a_node_abstains_and_refuses_and_says_why_until_its_disk_w
 
     drop(gate);
     shell.await_status(HOME, |status| status["ready"] == true && status["complete"] == true);
+}
+
+#[test]
+fn a_joiner_that_crashes_with_a_full_backlog_still_holds_as_much_on_a_halted_chain() {
+    let (shell, node, [_zero, _one, two], _load, gate) = with_writes_held("--fill off");
+    shell.await_status(HOME, |status| status["unwritten_blocks"] == 16);
+    let before = status(&shell);
+    node.stop(Signal::KILL);
+    two.stop(Signal::KILL);
+    drop(gate);
+
+    let _node = shell.start_node(HOME, "--fill off");
+    shell.await_status(HOME, |now| {
+        let has_head = !now["height"].is_null();
+        assert!(!has_head || now["fill"].as_f64() >= before["fill"].as_f64(), "{now}");
+        now["height"].as_u64() > before["height"].as_u64() && now["ready"] == true
+    });
 }

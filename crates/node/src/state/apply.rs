@@ -8,17 +8,18 @@ use std::time::Duration;
 use kestrel_ledger::Block;
 use kestrel_store::Version;
 use kestrel_sync::Priority;
+use kestrel_trie::Fragment;
 use kestrel_work::blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
 
-use super::catch_up::{REPLAY_TIME, Situation, Step};
-use super::execute::PATIENCE;
+use super::catch_up::{Situation, Step};
+use super::params::{PATIENCE, REPLAY_TIME, RETRY};
+use super::resume::keys_of;
 use super::{Failure, State};
 use crate::Error;
 use crate::upstream::Source;
 
-const RETRY: Duration = Duration::from_millis(100);
 /// How long a follower waits for a neighbour with a block's witness, before it asks validators.
 const AWAIT_SOURCE: Duration = Duration::from_millis(1200);
 const AWAIT_WHEN_BEHIND: Duration = Duration::from_millis(300);
@@ -26,8 +27,13 @@ const AWAIT_WHEN_BEHIND: Duration = Duration::from_millis(300);
 const NODES_A_KEY: usize = 33;
 
 /// Why the head did not move.
+#[derive(Debug, thiserror::Error)]
 enum Stuck {
-    Missing(String),
+    #[error("no peer delivered the skipped blocks")]
+    NoBlocks,
+    #[error(transparent)]
+    Failed(#[from] Failure),
+    #[error(transparent)]
     Fatal(Error),
 }
 
@@ -58,6 +64,7 @@ impl State {
         window: u64,
         on_final: impl Fn(&Block),
     ) -> Result<Infallible, Error> {
+        self.resume(&on_final).await?;
         let (mut failures, at_start) = (0, self.head());
         loop {
             self.backlog.has_room().await;
@@ -66,8 +73,9 @@ impl State {
             let is_starting = self.head() == at_start;
             match self.advance(tip, window, failures, is_starting, &on_final).await {
                 Ok(()) => failures = 0,
-                Err(Stuck::Missing(reason)) => {
-                    debug!(reason, "cannot replay a final block yet");
+                Err(Stuck::Fatal(error)) => return Err(error),
+                Err(reason) => {
+                    debug!(%reason, "cannot replay a final block yet");
                     // Being cut off, or waiting for the disk, is no reason to give up what is held.
                     failures += u32::from(self.chain.is_current() && !self.store.is_opening());
                     if self.head().map(|head| head.height()) != before {
@@ -75,7 +83,6 @@ impl State {
                     }
                     sleep(RETRY).await;
                 }
-                Err(Stuck::Fatal(error)) => return Err(error),
             }
         }
     }
@@ -106,7 +113,9 @@ impl State {
         is_starting: bool,
         on_final: &impl Fn(&Block),
     ) -> Result<(), Stuck> {
-        let Some(head) = self.head() else { return self.jump(&tip, on_final).await };
+        let Some(head) = self.head() else {
+            return Ok(self.jump(&tip, Vec::new(), on_final).await?);
+        };
         // A store that is opening holds nothing yet, but a jump would cost it all the same.
         let saved = self.store.saved();
         let last = self.chain.block(head.height()).await.map_or(0, |block| block.transfers().len());
@@ -123,19 +132,26 @@ impl State {
             is_starting,
         };
         match situation.step() {
-            Step::Jump => self.jump(&tip, on_final).await,
+            Step::Jump => Ok(self.jump(&tip, Vec::new(), on_final).await?),
             Step::Replay(heights) => self.replay(head, heights, on_final).await,
         }
     }
 
-    async fn jump(&self, tip: &Block, on_final: &impl Fn(&Block)) -> Result<(), Stuck> {
+    /// `paths` are stored in the same step.
+    pub(super) async fn jump(
+        &self,
+        tip: &Block,
+        paths: Vec<Arc<Fragment>>,
+        on_final: &impl Fn(&Block),
+    ) -> Result<(), kestrel_store::Error> {
         let (store, height, root) = (self.store.clone(), tip.height(), tip.header().state_root);
         info!(from = self.head().map(|head| head.height()), to = height, "jumping to the head");
         let keys = 2 * tip.transfers().len();
         self.expect_block_like(keys, keys * NODES_A_KEY);
         let backlog = self.backlog.clone();
         let head =
-            blocking(move || backlog.drain().and_then(|()| store.jump(height, root))).await?;
+            blocking(move || backlog.drain().and_then(|()| store.jump_with(height, root, paths)))
+                .await?;
         if height > 0 {
             on_final(tip);
         }
@@ -150,7 +166,7 @@ impl State {
         on_final: &impl Fn(&Block),
     ) -> Result<(), Stuck> {
         let Ok(Ok(mut blocks)) = timeout(REPLAY_TIME, self.chain.fetch(heights)).await else {
-            return Err(Stuck::Missing("no peer delivered the skipped blocks".into()));
+            return Err(Stuck::NoBlocks);
         };
         // A neighbour has the witness of each block that it executed, and not of a run of them.
         let is_relayed = self.chain.is_relayed() && !self.store.is_complete();
@@ -167,7 +183,7 @@ impl State {
                     let height = block.height();
                     return Err(Stuck::Fatal(Error::InvalidFinalBlock { height, reason }));
                 }
-                Err(missing) => return Err(Stuck::Missing(missing.to_string())),
+                Err(missing) => return Err(missing.into()),
             };
             self.upstream.executed(block.height());
             on_final(&block);
@@ -187,17 +203,15 @@ impl State {
 
     /// One round trip for a whole gap, where block by block it would be one each. The syncer
     /// keeps the paths in memory for the blocks' own loads.
-    async fn load_for_all(&self, head: &Version, blocks: &[Arc<Block>]) -> Result<(), Stuck> {
+    async fn load_for_all(&self, head: &Version, blocks: &[Arc<Block>]) -> Result<(), Failure> {
         let mut blocks = blocks.to_vec();
         blocks.retain(|block| self.runs.lock().get(block).is_none());
         if blocks.len() < 2 || self.store.is_complete() {
             return Ok(());
         }
-        let keys: Vec<_> = blocking(move || blocks.iter().flat_map(|b| b.keys()).collect()).await;
-        match self.syncer.load(head, &keys, Priority::Witness, Instant::now() + PATIENCE).await {
-            Ok(_) => Ok(()),
-            Err(error) => Err(Stuck::Missing(error.to_string())),
-        }
+        let keys = blocking(move || keys_of(&blocks)).await;
+        self.syncer.load(head, &keys, Priority::Witness, Instant::now() + PATIENCE).await?;
+        Ok(())
     }
 
     fn publish(&self, head: Version) {

@@ -2,7 +2,7 @@
 //!
 //! A node answers from such a state and executes the next block on it, so neither waits for the
 //! disk. A crash loses the backlog and nothing else: the blocks are in the archive, and the next
-//! start executes them again. An incomplete node jumps over them if that would take too long.
+//! start executes them again. An incomplete node fetches their paths instead (`resume`).
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -16,8 +16,7 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tracing::debug;
 
-/// A read passes through every state in the backlog, so small ones are limited by their number.
-const MOST_BLOCKS: usize = 16;
+use super::params::MOST_UNWRITTEN;
 
 /// Consecutive final states. The first is a child of the store's head.
 pub struct Backlog {
@@ -38,7 +37,7 @@ impl Waiting {
     /// One state always fits, however large it is.
     fn is_full(&self, most_bytes: usize) -> bool {
         let bytes: usize = self.states.iter().map(|(_, bytes)| bytes).sum();
-        self.states.len() >= MOST_BLOCKS || (self.states.len() > 1 && bytes >= most_bytes)
+        self.states.len() >= MOST_UNWRITTEN || (self.states.len() > 1 && bytes >= most_bytes)
     }
 }
 

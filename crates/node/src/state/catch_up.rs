@@ -7,18 +7,15 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use super::open::BEYOND_A_CRASH;
+use super::params::{BARE_GAP, BEYOND_A_CRASH, REPLAY_TIME};
 
-/// How long a node that was away may replay. With its start, it is then on duty within 3 s.
-pub const REPLAY_TIME: Duration = Duration::from_millis(1500);
 /// What fetching and executing a transfer takes on one core that is also opening the store: 0.3 s
 /// for 3,000. Four cores need a quarter of that, but to jump needlessly costs only some mending.
 const A_TRANSFER: Duration = Duration::from_micros(100);
 /// The longest gaps to replay, however small the blocks are.
 const COMPLETE_GAP: u64 = 24;
 const PARTIAL_GAP: u64 = 16;
-/// With next to nothing held there is nothing to lose. This much is just a late block or two.
-const BARE_GAP: u64 = 3;
+/// With next to nothing held there is nothing to lose.
 const BARE_SHARE: f64 = 0.01;
 /// Blocks whose witnesses are fetched as one.
 const BATCH: u64 = 6;

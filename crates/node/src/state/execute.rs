@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -19,10 +18,9 @@ use kestrel_work::blocking;
 use tokio::time::{Instant, timeout};
 
 use super::State;
+use super::params::PATIENCE;
 use crate::stages::round_of;
 
-/// Longer than a vote may take: a late block is still the next one's parent.
-pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// Each holds a witness and its successor. Forgetting one only means executing it again.
 const MAX_RUNS: usize = 16;
 

@@ -24,14 +24,12 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tracing::info;
 
+use super::params::BEYOND_A_CRASH;
 use crate::pools::Pools;
 use crate::{Error, home};
 
 /// A small store opens within this time, and the node then has no need of witnesses.
 const PATIENCE: Duration = Duration::from_millis(250);
-
-/// Further than a crash can set back the state of a node that was voting.
-pub(super) const BEYOND_A_CRASH: u64 = 64;
 
 /// [`Store::begin_open`] for the home at `home`, which the caller has open.
 pub fn open_store(home: &Path, config: Config) -> Result<(Store, kestrel_store::Opening), Error> {

@@ -81,14 +81,28 @@ impl Store {
     /// Stored branches are never undone. So a state that lacks keys which an earlier head had may
     /// stay incomplete until blocks have added them.
     pub fn jump(&self, height: u64, root: Hash) -> Result<Version> {
+        self.jump_with(height, root, Vec::new())
+    }
+
+    /// A version of which nothing is held, to fetch paths under. It is not kept.
+    pub fn bare(&self, height: u64, root: Hash) -> Version {
+        Version::bare(self.0.cells.clone(), height, root)
+    }
+
+    /// [`Self::jump`] and an import in one step. `paths` is empty, or else has the path under `root`
+    /// of every key that has changed. Then all that was held still counts.
+    pub fn jump_with(&self, height: u64, root: Hash, paths: Vec<Arc<Fragment>>) -> Result<Version> {
         self.advance(|head| {
-            let bare = Version::bare(self.0.cells.clone(), height, root);
+            let bare = self.bare(height, root);
             // What the log says is on the disk is of another root, and may not be told of this one.
-            if self.is_opening() && head.as_ref().is_some_and(|head| head.root() != root) {
+            if self.is_opening()
+                && paths.is_empty()
+                && head.as_ref().is_some_and(|head| head.root() != root)
+            {
                 self.0.status.lock().saved = Saved::default();
             }
             let forks = self.staged().into_iter().filter_map(|fork| fork.staged());
-            let pieces = forks.flat_map(|fork| [fork.before, fork.after]).collect();
+            let pieces = forks.flat_map(|fork| [fork.before, fork.after]).chain(paths).collect();
             Ok((head.filter(|head| *head == bare).unwrap_or(bare), Change { pieces, update: None }))
         })
     }
