@@ -19,7 +19,7 @@ with 32 cores and a load average of 20 to 94.
 
 ## What worked
 
-### One old disk beside f sleepers
+### One old disk beside f validators that were down
 
 A random fault run found this. Up to f honest validators may be down and miss any final block. Those f and one more with
 an old disk make f + 1, although none of them lies and none has an empty disk. When they were cut off together, they
@@ -125,7 +125,7 @@ no fix that removes the cause.
 
 | Attack | Outcome |
 |---|---|
-| A founder with a clock 40 s fast is paused before the set grows. The other three are wiped, get clocks 32 s slow, and start cut off with it as it wakes | No stale answer, and no second vote |
+| One of four founders, with a clock 40 s fast, is paused before the set grows. The other three are wiped, get clocks 32 s slow, and start cut off with it as it wakes | No stale answer, and no second vote |
 | Two wiped validators and three followers are paused 0.12 to 0.3 s after their start, to catch polls under way. They wake 22 blocks later, cut off, with clocks set back to that moment | The same |
 | A validator that lies about heads, claims and stamps is cut off with f that wake from a pause, and a follower | The same |
 | Seven of 22 withhold pieces and certificates, propose two blocks and lie about their age, at 3,000 transfers a second. Two honest ones are wiped | No validator ever exceeded its rate at another. The chain made 0.68 blocks a second, with a longest gap of 6.4 s |

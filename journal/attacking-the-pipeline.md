@@ -12,7 +12,7 @@ cores. A leader keeps one queue, or *line*, for each peer that forwards transfer
 *candidates* for its block from those lines in turn. *Junk* is transfers that never apply. [Hints](hints.md) are the
 keys that a leader announces before its block, and the *fill* is a joiner's background download.
 
-| Attacker | What it did | Before | Now | Kept as |
+| Attacker | What it did | Before the fix | After the fix | Regression test or scenario |
 |---|---|---|---|---|
 | A stranger with four funded keys | Forwarded transfers that never come due | 1,385 of 5,000 a second final, p99 34 s | 4,961, p99 2.9 s | `attacks/junk-shrinks-blocks` |
 | The same | Added one old transfer of a victim | The victim's new one was never a candidate | It keeps its turn | a test of `pool` |
@@ -32,8 +32,8 @@ pays none. **Honest transfers need over two thirds of a full list of candidates,
 
 | Option | Why not |
 |---|---|
-| Refuse a distant nonce in the sample at the door | It would stop the scenario and not the attack. Rivals for one nonce, or a chain of overdrafts, look good one by one |
-| Read every forwarded transfer's account | It gathers each path twice, with no attack at all |
+| Refuse a distant nonce when a batch is sampled | It would stop the scenario and not the attack. Rivals for one nonce, or a chain of overdrafts, look good one by one |
+| Read every forwarded transfer's account | Each path would be read twice, even with no attack |
 | Let small early blocks leave the limit alone | The limit would be 40,000 on machines that have never shown they can do it |
 | Blame an address whose transfers failed | A leader of 300 meets each address once in five minutes, so new addresses would cost the attacker little |
 | Credit an address for each transfer that became final | One paid transfer, sent to all 300 leaders, would earn credit at each |
@@ -99,8 +99,10 @@ votes were just in time (921 ms at the 99th percentile), and with 150 ms a fifth
 | Make size a rule of validity | Reasoned. Validators know different recent blocks, so they could disagree |
 | **Wait for the quorum's votes if more keys are lacking than twice a recent block has** | Chosen. Keys that hints have brought do not count, and a complete node never waits |
 
-Only notarized blocks now count as recent, also for the quota of hints. Otherwise a leader could double that figure in each turn with valid blocks that it never lets become final.
-The price is that an honest block which is over twice the recent size, and was not hinted, fails if the quorum needs a joiner. The size rule then makes the next one smaller.
+Only notarized blocks now count as recent, both here and for the quota of hints. Otherwise a leader could double that
+figure in each turn with valid blocks that it never lets become final. The price is that an honest block which is over
+twice the recent size, and was not hinted, fails if the quorum needs a joiner. The size rule then makes the next one
+smaller.
 
 ## Peers could feign a queue, or hide one
 
@@ -129,22 +131,28 @@ We also read these parts for an attack, and found none:
 
 - **Paths in memory.** Entries are chosen by height and by 8 bytes of a key, and either can be made to collide. But `Fragment::gather` takes a node only by its hash, so a wrong choice costs a second load.
 - **The backlog and jumps.** Versions are equal by height and root, so a block that was executed twice, or on a parent that was later jumped to, can still be stored. A clean stop and the writer share one lock.
-- **The log and the cache of cells.** A payment controls at most 48 bytes in a row of a frame, and a slice's header has 117. A cached cell is hashed like any other.
-- **Mending.** A rebuilt subtree must have its trusted hash. Two lies about a chunk make it be fetched whole, which is the most that they cost.
+- **The log and the cache of cells.** A payer cannot forge a header in the store's log. A payment controls at most 48
+  consecutive bytes there, and a header has 117. A cached cell is hashed like any other.
+- **Mending.** A rebuilt subtree must have its trusted hash. After two lies about a subtree it is fetched whole, which
+  is the most that lies can cost.
 - **The cache of signatures** is keyed by a salted hash of all of a transfer's bytes, and remembers only whole batches that held.
 - **Fees, governors and the switch of protocol.** The leader's choice and the execution share one function for fees. A validator's readiness is signed for one change on one chain, apart from its votes.
 - **The trusting period.** Only the newest set's blocks renew it, and a faulty leader's timestamp adds an hour at most.
-- **The stream of payments.** It never steps over a block, and the verifying client checks whole blocks. We did find that one node could hold a client back with old or slow answers, which `9796b5f` and `c8a8cd1` mend.
-- **Polls.** A level is a list of 32-byte nonces under its own hash, and a reply is now bounded before it is passed on.
+- **The stream of payments.** It never steps over a block, and the verifying client checks whole blocks. We did find
+  that one node could hold a client back with old or slow answers, which `9796b5f` and `c8a8cd1` fix.
+- **Polls.** Validators sign only the hash of a list of 32-byte nonces, and a reply's size is now checked before it is
+  passed on.
 
 ## What remains
 
 - The order of leaders follows from the keys and the epoch's number, so colluders can choose their places in one epoch. Four late blocks in a row still lower the limit.
-- A leader that withholds its block from the next leader alone makes that one fetch it. We reckon that the child is then up to 0.3 s late, and did not measure it.
+- A leader that withholds its block from the next leader alone makes that one fetch it. We estimate that the child is then up to 0.3 s late, and did not measure it.
 - Junk that stays under a quarter of a leader's candidates is not noticed, and counts against its limit.
 - After all validators have restarted, one that votes late on purpose holds the growth of blocks to about 4% a block (computed).
 - A joiner that has yet to see a notarized block fetches for a proposal of any size.
-- Whoever has 16,384 old transfers of one sender can fill that sender's places at a leader that has not seen it pay lately.
-- A faulty validator that passes on the transfers it has seen takes away the credit for them, from all honest lines alike.
+- An attacker who has 16,384 old transfers of one sender can use up that sender's limit at a leader that has not seen it
+  pay lately.
+- A faulty validator that forwards the honest transfers that it has seen takes the credit for them, at the expense of
+  all honest peers alike.
 
 None of these attacks was run at 1.5 billion accounts, or among more than seven validators.

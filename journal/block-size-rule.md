@@ -54,10 +54,13 @@ rest. Each row is one run, and reading ahead and hints arrived over the same com
 
 ## Wrong guesses
 
-- **That a leader always finishes a block.** We took a leader too slow to build for a remote case, and gave it a slow remedy so as not to punish stallers. It was the first thing that happened.
-  [pacing.md](pacing.md#overload) had recorded the same failure after a power cut.
-- **That time is proportional to size.** With hints, the reading is done before the proposal. A block of 7,254 transfers was executed in 28 ms and so suggested over 40,000, on machines that could not read 28,000 a second.
-  The best of four then preferred that guess to the plain evidence of a block of 37,442 that took 1.3 s. So a sample is now scaled up only a little, and a late block limits the others' scale.
+- **That a leader always finishes a block.** We thought it unlikely that a leader would be too slow to build its block.
+  We gave that case a slow remedy, so that leaders who stall on purpose could not exploit it. But it was the first thing
+  that happened. [pacing.md](pacing.md#overload) had recorded the same failure after a power cut.
+- **That time is proportional to size.** With hints, the reading is done before the proposal. A block of 7,254 transfers
+  was executed in 28 ms and so suggested over 40,000, on machines that could not read 28,000 a second. The rule then
+  preferred that extrapolation to the direct evidence of a block of 37,442 that took 1.3 s. So a sample is now scaled up
+  only a little, and a late block limits the others' scale.
 - **That executing and notarizing are all of a block's time.** No sample included the leader's own building. On real
   disks, the time between blocks was 0.74 s plus 27 µs for each transfer (a fit to 79 blocks), and blocks near 40,000
   made votes late and views fail. The rule allows 1.2 s between blocks, and not 1 s. On those machines only about 10,000

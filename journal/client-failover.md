@@ -50,5 +50,6 @@ too, so that error counts as the node's word, and not as the caller's mistake.
 
 ## HTTPS
 
-The node still has no TLS: a proxy does that better, and `deploy/nginx.conf` was tried with both clients and a stream. The Rust client uses rustls on the
-cryptography library that consensus already brings. It follows no redirect, so a node cannot send it off HTTPS or to another host.
+The node itself has no TLS, because a proxy does that better. `deploy/nginx.conf` was tried with both clients and a
+stream. The Rust client uses rustls on the cryptography library that consensus already brings. It follows no redirect,
+so a node cannot send it off HTTPS or to another host.

@@ -49,7 +49,7 @@ million accounts. The checker allows its fill 43.5 or 43.6 MB in all.
 | Build | Runs | Bytes that the fill received | Runs that the checker failed |
 |---|---|---|---|
 | `487d791` | 7 | 43.1, 44.5, 44.8, 45.7, 46.3, 47.5 and 48.1 MB | 6 |
-| `7294468`, with the mend | 5 | 36.9 to 37.8 MB | 0 |
+| `7294468`, with the fix | 5 | 36.9 to 37.8 MB | 0 |
 
 The fill starts at a random place, so the old build loses more in some runs than in others, and one run stayed under the
 bound. Our first scenario had six stops, each after a fifth of the state, and passed on the old build at 40.8 MB. Two of
@@ -87,10 +87,10 @@ These six defects showed in 139 runs on commits after the audit. The audit had r
 
 | Runs | What happened | Cause | Fix |
 |---|---|---|---|
-| 2 | A node back with an old disk answered as current from the time before its return, with no liar | f + 1 attestations made a node current. But f validators may have slept through any block, so one old disk beside them is enough. One document allowed this, and the promise did not | `db80e7d`: a poll needs a quorum, unless it only renews a lease |
+| 2 | A node back with an old disk answered as current from the time before its return, with no liar | f + 1 attestations made a node current. But f validators may have been down for any block, so one old disk beside them is enough. One document allowed this, and the promise did not | `db80e7d`: a poll needs a quorum, unless it only renews a lease |
 | 1 | Nine validators of 22 stood still for 3.5 s with no fault in force, and missed `duty` by 2.7 s | Validators that had restarted at different times disagreed about who was new, and so about who collects votes. Whoever then missed a nullification got no reply to its own `nullify` | `48553d3` |
-| 2 | A node with no peer in reach ended with a panic | A division by zero stripes, in the mend against peers that hold witnesses back | `a0ab256` |
-| 2 | A complete node that started on a full disk reported a `fill` of 0 | It reported only what it had synced since its start, and could sync nothing. That came with the mend for power cuts | `a0ab256` |
+| 2 | A node with no peer in reach ended with a panic | A division by zero stripes, in the fix against peers that hold witnesses back | `a0ab256` |
+| 2 | A complete node that started on a full disk reported a `fill` of 0 | It reported only what it had synced since its start, and could sync nothing. That came with the fix for power cuts | `a0ab256` |
 | 2 | A newcomer led while the others were 63 or 64 s old | The others counted as older only from 64.5 s, where the documents say a minute | `082f35a` |
 | 1 | A node said `complete` at a height to which it had just jumped | The new store reported its log's figure for as long as it was opening | `00a1259` |
 
@@ -151,6 +151,6 @@ the set.
 ## A short form that left the assumptions
 
 `cargo xtask test` runs a short form of each scenario, with every wait halved. `fast-clock` failed there once, with the
-chain halted for good at height 27. That scenario waits 36 s, so that the set grows from four to eight at height 30, and
+chain halted for ever at height 27. That scenario waits 36 s, so that the set grows from four to eight at height 30, and
 then wipes three founders. With half the wait it wiped three of *four* validators. No promise covers that, and the nodes
 rightly refused to go on. The short form now runs this scenario with its waits as written.

@@ -66,12 +66,12 @@ from before the node caught up counts only if it is of the current epoch.
    and the epoch before has ended; and it signs `finalize(v)` only when it holds a notarization of v.
    We read this in its source, at the pinned release. Its early "handoff" votes would break it, so our
    leader election declares itself `Dynamic`, which turns them off.
-6. Claims come over the authenticated mesh, and carry a nonce drawn by the asking process.
-7. **When the node takes itself to have caught up, it knows the current set**, or else assumption 1
-   holds for the older set that it knows. Catching up waits 800 ms for a better answer from any peer, and
-   [does not rest on wiped validators' word](blank-disks.md).
+6. Claims come over the validators' authenticated connections, and carry a nonce drawn by the asking process.
+7. **When the node takes itself to have caught up, it knows the current set**, or else assumption 1 holds for the older
+   set that it knows. Catching up waits 800 ms for a better answer from any peer, and [does not trust wiped validators'
+   reports](blank-disks.md).
 
-Only assumption 7 depends on message delay.
+Only assumption 7 depends on how long messages take.
 
 ## Why it is safe
 
@@ -119,14 +119,16 @@ This assumes that q honest validators are up and can reach each other in good ti
   V and the argument moves to V + 1. Now q claims name V, everyone may `nullify` it, and so on up to M + 2.
 - A new network is the case M = 0. Its view 1 is always nullified, which takes a round trip.
 
-## Options that we dropped (reasoned, not built, unless there is a number)
+## Options that we dropped
+
+We only reasoned about these, unless a row gives a measurement.
 
 | Option | Why not |
 |---|---|
 | Fence = highest *certificate* that peers show + 2 | Safe and needs no trust, but a view later: signers of v hold only the certificate for v - 1. |
 | Fence = the *highest* claim | One liar fences a validator for ever. |
 | Wait for 2f + 1 *other* validators | Never starts with 3 of 4 up. |
-| The exception on 2f + 1 *signed* `nullify`s | For n = 3f + 1 those are a quorum already, so it never applies when needed: one of four down and another restarted would halt for good. And after a restart of everyone, nobody may sign the first one. Timing out is the same promise without the signature. |
+| The exception on 2f + 1 *signed* `nullify`s | For n = 3f + 1 those are a quorum already, so it never applies when needed: one of four down and another restarted would halt for ever. And after a restart of everyone, nobody may sign the first one. Timing out is the same promise without the signature. |
 | `notarize` the leader's proposal in M + 1 | A block sooner, and wrong only if that leader equivocated. But then it is a real double vote. |
 | Skip the fence when the disk looks good | An old disk looks good. |
 | Ask what peers have signed *now*, not at T | Built and measured, below. Needs no assumption 3, and costs 0.6 s. |

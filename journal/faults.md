@@ -52,7 +52,7 @@ seven bugs into a copy of the node, and ran the short form of a scenario.
 | Pruning ignores what is still in use | `partition` | `keeps-state` | caught |
 | `complete` at 80% of the fill | `window-5` | `true-complete` | **missed** at 98.5%: no status fell into the short time in which that was false |
 | A vote does not wait for the sync | `slow-disk` | `synced-first` | **missed** |
-| No fence after a start | `wiped-leader` | `no-double-vote` | **missed** by `wiped-disk` |
+| No check of earlier votes after a start | `wiped-leader` | `no-double-vote` | **missed** by `wiped-disk` |
 
 We planted four more after [collectors](collectors.md) and [the rule on wiped disks](blank-disks.md) had been added. All
 were caught at once.

@@ -58,5 +58,5 @@ of its transfers made an account, so the fees that a wallet paid follow from its
 ## Measured
 
 `cargo run --release -p kestrel-ledger --features testing --example costs vote`, at `56fd6ab` and at its parent, four times each in turn, on a
-machine with a load of 40 to 55 on 32 cores. Each figure is the best of seven: 23.7, 21.3, 20.6 and 22.6 ms before; 21.3, 20.4, 26.2 and 19.2 ms after.
+machine with a load average of 40 to 55 on 32 cores. Each figure is the best of seven: 23.7, 21.3, 20.6 and 22.6 ms before; 21.3, 20.4, 26.2 and 19.2 ms after.
 With fees of 1 and 20, four validators on that machine finalized 15,264 transfers a second for 44 s, and the lab found no difference from its replay.

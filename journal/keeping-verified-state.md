@@ -38,7 +38,7 @@ right after a jump. The test of a power cut allowed a loss of 15%.
 | For the status | Assessment |
 |---|---|
 | Sync before each import returns | One sync for each chunk of 150 KB, on the path of the fill |
-| **Report the share at the last sync, and let upkeep sync whenever the fill is ahead of it** | `fill` lags by one round of upkeep, which is 100 ms and a sync |
+| **Report the share at the last sync, and let maintenance sync whenever the fill is ahead of it** | `fill` lags by one round of maintenance, which is 100 ms and a sync |
 
 A store that was opened after `kill -9` syncs once before it reports anything, since what it found may have been in the kernel's cache alone.
 

@@ -91,7 +91,7 @@ Within the assumptions, the high-water mark is no higher than before, so a join 
 ## Figures
 
 `cargo test -p kestrel-safety` has the first five rows. `cargo test --release -p kestrel-safety --test model -- --ignored --nocapture` has the others. Each visits every state within its bounds, on 8 threads
-of a machine with a load of 12 to 60 on 32 cores. Nodes 0 to 3 are the founders. The search begins with block 1 final, unless it says "from genesis".
+of a machine with a load average of 12 to 60 on 32 cores. Nodes 0 to 3 are the founders. The search begins with block 1 final, unless it says "from genesis".
 
 | Liar | Who restarts, how often in all | Disks | Last view of each epoch | States | Seconds |
 |---|---|---|---|---|---|

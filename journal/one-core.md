@@ -24,7 +24,7 @@ from its fourth second on.
 ## What was built
 
 - **A tokio runtime for each level of urgency**, since tokio has no priorities. Votes run at nice 0 and the API at 1.
-  Storing final blocks and forwarding transfers run at 5, and the background download and the store's upkeep at 10.
+  Storing final blocks and forwarding transfers run at 5, and the background download and the store's maintenance at 10.
   Storing gets a vote's urgency when the state is behind the newest block. Otherwise a busy node would go on voting
   while its state fell ever further behind (reasoned).
 - **A stream of events moves to the urgent runtime** once its response headers are sent, because clients time votes by

@@ -45,7 +45,7 @@ Only the chosen one was built. The others were rejected by reasoning.
 
 | Option | Assessment |
 |---|---|
-| Allow fewer nodes in a request, or ask a larger deposit | 4 ms a node would price honest requests out, and the next dear request would need its own number |
+| Allow fewer nodes in a request, or ask a larger deposit | 4 ms a node would price honest requests out, and the next expensive request would need its own number |
 | Make the store's lookup cheap | Worth doing, but the server would still trust every estimate |
 | A fair queue in place of refusals | A caller has other peers, and one that waits in a queue is only late |
 | **Steps, charged by the thread that does them** | Chosen. It needs no estimate to be right |

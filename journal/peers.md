@@ -32,7 +32,7 @@ of the memory, from before the load until after the reopening.
 | Blocks before measuring; blocks measured | 1,989; 300 | 200; 100 | 3,000; 300 | 100; 100 |
 | Keys to root, p50, ms | 71 to 112 | 98 to 120 | **20 to 22** | 56 to 60 |
 | Keys to root, p99, ms | 83 to 123 | 119 to 191 | **23 to 25** | 68 to 70 |
-| With the write, the sync and upkeep, p50, ms | 106 to 168 | 321 to 371 | **28 to 30** | 64 to 68 |
+| With the write, the sync and maintenance, p50, ms | 106 to 168 | 321 to 371 | **28 to 30** | 64 to 68 |
 | The same, p99, ms | 147 to 246 | 364 to 456 | **33 to 36** | 76 to 78 |
 | CPU a block, ms | 111 to 175 | 652 to 756 | **33 to 35** | 72 to 75 |
 | Read from the disk a block, MB | 11.2 | 14.9 | **4.7** | 22 to 23 |
@@ -56,7 +56,7 @@ The same at 100 million accounts, on three machines each. QMDB's cache was 2,304
 | 100 million accounts | Kestrel | nomt | QMDB |
 |---|---|---|---|
 | Keys to root, p50; p99, ms | 107 to 118; 131 to 141 | 82 to 138; 143 to 217 | **9 to 14; 11 to 18** |
-| With the write, the sync and upkeep, p50, ms | 154 to 172 | 314 to 442 | **14 to 21** |
+| With the write, the sync and maintenance, p50, ms | 154 to 172 | 314 to 442 | **14 to 21** |
 | CPU a block, ms | 142 to 160 | 599 to 731 | **18 to 26** |
 | Read; written a block, MB | 10.5; 4.1 | 7.7; 76.8 | **2.1; 1.2** |
 | Disk; peak memory, GB | **4.6; 1.2** | 7.1; 5.2 | 12.5; 5.0 |
@@ -76,7 +76,7 @@ same machines.
 | | Kestrel | nomt | QMDB |
 |---|---|---|---|
 | Keys to root, p50; p99, ms | 41 to 64; 44 to 68 | 150 to 191; 196 to 233 | **9 to 12; 11 to 16** |
-| With the write, the sync and upkeep, p50; p99, ms | 61 to 96; 92 to 147 | 365 to 427; 436 to 509 | **14 to 23; 21 to 28** |
+| With the write, the sync and maintenance, p50; p99, ms | 61 to 96; 92 to 147 | 365 to 427; 436 to 509 | **14 to 23; 21 to 28** |
 | CPU a block, ms | 66 to 103 | 293 to 346 | **14 to 21** |
 | Written a block, MB | 4.0 | 67.7 | **1.2** |
 | Disk; peak memory, GB | **1.1; 0.4** | 2.8; 2.7 | 2.3; 1.7 |

@@ -30,8 +30,8 @@ validators. ZIP 215 defines one rule for both. A prototype compared two librarie
 | 20,000 | 100 | 5.0 |
 | 3,000 one by one | 44 to 52 | 15 to 17 |
 
-Most of the gain is there at 30, so nothing needs to wait for a larger batch. The batch's weights come from the system's
-randomness, never from a seed: whoever knows them can make two forgeries cancel.
+A batch of 30 already gives most of the gain, so nothing needs to wait for a larger batch. The batch's weights come from
+the system's randomness, never from a seed: whoever knows them can make two forgeries cancel.
 
 A block's signatures are now [checked on all cores, and each only once](mempool-backlog.md).
 

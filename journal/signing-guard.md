@@ -48,7 +48,7 @@ The engine takes the answer `false` to mean invalid for ever, and all honest val
 decode, leave the question open while the node keeps trying. The node then follows the others' certificates, and reports
 an abstention, with the last obstacle as its reason.
 
-A timestamp over an hour ahead once left it open for good, which let one validator [halt the chain](timestamps.md).
+A timestamp over an hour ahead once left it open for ever, which let one validator [halt the chain](timestamps.md).
 
 ## A root can only come from hashing
 

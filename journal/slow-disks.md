@@ -78,7 +78,7 @@ block reaches that in 80 blocks.
 
 | Option | Assessment |
 |---|---|
-| Allow more edits, or leave the rewriting to the upkeep | It only puts the read off, and a hot cell is slower to decode meanwhile |
+| Allow more edits, or leave the rewriting to background maintenance | It only puts the read off, and a hot cell is slower to decode meanwhile |
 | Make such a cell a hole, and fetch it from peers | The node would give up verified state because its disk was slow for a moment |
 | **Drop the edits that later ones override** | Chosen. It happens in memory as the edits pass 1,050 bytes, so the log and its format stay as they are |
 

@@ -6,7 +6,8 @@
   in most runs, though [one still failed](#what-still-fails). The backlog takes about 20 s longer to drain.
 - **Status.** [Flow control](flow-control.md) has replaced the rule for growth. The rule for forwarding is current.
 
-Code: `crates/consensus/src/pacing/slow_start.rs`, and `Demand` in `crates/mempool/src/route/mod.rs`.
+Code: the rule for growth was in `crates/consensus/src/slow_start.rs`, until flow control replaced it. Forwarding is
+`Demand` in `crates/mempool/src/route/mod.rs`.
 
 ## The problem
 

@@ -46,7 +46,7 @@ below therefore does one step for many items before it begins the next step.
 | An incomplete store moves no pages while the kept versions hold the log anyway | `2f44182` | A joiner's first 60 blocks write 336 MB. They wrote 474 |
 | From 8,000 keys, a block is read and written on several cores | `2f44182` | See Zen 3 below |
 | A page's successor takes over its memory | `180bac0` | Finalizing, as a share of reading: 0.79 to 0.65 at the tenth percentile. Nothing for a joiner |
-| An inner page is written as a delta | `f929b84` | 15.6 to 10.2 MB written a block; finalizing 27 to 24 ms and upkeep 13 to 10, at the tenth percentile |
+| An inner page is written as a delta | `f929b84` | 15.6 to 10.2 MB written a block; finalizing 27 to 24 ms and maintenance 13 to 10, at the tenth percentile |
 | Encoding without recursion, and prefetching ahead of long walks | `8f4c15f` | Encoding a witness 0.9 to 0.6 ms. The prefetching showed only in the profile |
 
 Two kinds of bucket are now read without being hashed: one whose bytes are copied into a new page, and one that is sent
@@ -104,7 +104,7 @@ Using several cores makes a large block almost three times as quick, and uses up
 
 ## And on Zen 5
 
-`601724a` against `9345a53`, side by side on two cores and then on the same two swapped, at a load of about 20. `--blocks 100 --retain 30`, with the store in memory.
+`601724a` against `9345a53`, side by side on two cores and then on the same two swapped, at a load average of about 20. `--blocks 100 --retain 30`, with the store in memory.
 
 | | Before | After |
 |---|---|---|

@@ -18,7 +18,7 @@ recovery, and would need an index of several GB at the real size.
 
 Unless it says otherwise, a figure is from `taskset -c 4 kestrel-lab bench state --json` on an otherwise idle virtual
 machine (AMD EPYC with SHA extensions, a shared host): 20 million accounts, 6,000 keys a block, 120 versions. Identical
-runs there differ by up to 30%. "Busy" means the development machine, at a load of one to six times its cores.
+runs there differ by up to 30%. "Busy" means the development machine, at a load average of one to six times its cores.
 
 ## What was chosen
 
@@ -57,9 +57,9 @@ tests never ran on it. Its compaction outside the timed parts is not counted, wh
 
 | | fjall, one run of 150 blocks | Log, `b1b7421`, three runs | Log, `1ddf23b`, three runs |
 |---|---|---|---|
-| CPU ms a block, upkeep included | 348 | 174, 144, 134 | 152, 136, 143 |
+| CPU ms a block, maintenance included | 348 | 174, 144, 134 | 152, 136, 143 |
 | p99 ms, from reading to final | 608 | 201, 156, 145 | 160, 147, 159 |
-| The same with upkeep and sync | 700 | 259, 188, 171 | 201, 172, 186 |
+| The same with maintenance and sync | 700 | 259, 188, 171 | 201, 172, 186 |
 | Peak disk, GB (the head is 0.8) | 4.96 | 4.35 | 4.55 |
 | Peak memory, GB | 0.72 | 0.37 | 0.36 |
 | Reopening with a cold cache, ms | 1,041 | 15 to 16 | 15 to 17 |
@@ -79,7 +79,7 @@ of work](store-cpu.md) changed the walks, and added deltas.
 We had estimated about 100 ms a block, and first measured 341 ms (on the busy machine, under a profiler). The estimate
 had counted only hashes and bytes. The profile has no hot spot, and is dominated by cache misses, since a block touches
 15,000 pages that are not in the processor's caches. Of about 140 ms, reading the paths takes 60, hashing the new root
-12, writing 50, and upkeep 15.
+12, writing 50, and maintenance 15.
 
 | Tried, old and new at the same time, busy | Tenth percentile, ms a block | Median |
 |---|---|---|

@@ -101,7 +101,7 @@ day.
 At that size, no limit is reached. So we built a node that gives the crowd only 2 slots and 1.2 MB a second. We ran 36
 followers of 6 validators on four cores, with 600,000 accounts (22 MB) and 200 transfers a second, once:
 
-| | |
+| Measure | Result |
 |---|---|
 | Slowest on duty; complete | 1.2 s; 49 s, in which the validators can have given 3 copies of the 36 |
 | Witnesses sought among neighbours, and found | 1,360 of 1,360 |

@@ -57,8 +57,8 @@ see whether a notarization guarantees that the wait ends. We had not seen any of
 
 | A review waits for | Before | Now |
 |---|---|---|
-| The block, whose shards do not decode | Gave up for good | Waits for the whole block, and fetches it once it is notarized |
-| The block or its parent, from the engine's store | A closed subscription gave up for good, and a fetch was asked for once | Both are renewed after 2 s, then 4 s more, and so on |
+| The block, whose shards do not decode | Gave up for ever | Waits for the whole block, and fetches it once it is notarized |
+| The block or its parent, from the engine's store | A closed subscription gave up for ever, and a fetch was asked for once | Both are renewed after 2 s, then 4 s more, and so on |
 | News of the notarization, to begin that fetch | Was kept in the review, so one that was given up at that moment and opened again never fetched | Is kept apart from the reviews, and the engine's question records it too |
 | A quorum behind the block or its parent | Only the last 32 such blocks were remembered | None is forgotten while its view is undecided |
 | State to execute it on | Asked again every 50 ms | The same. f + 1 honest validators have executed the block |

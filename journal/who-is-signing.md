@@ -60,7 +60,7 @@ record about itself.
 
 ## Figures
 
-One run: 31 validators, so with collectors, and 2 followers. They were at three sites with round trips of 50 and 150 ms, on a shared machine at a load of 70 on 32 cores. Statuses were read about once a second.
+One run: 31 validators, so with collectors, and 2 followers. They were at three sites with round trips of 50 and 150 ms, on a shared machine at a load average of 70 on 32 cores. Statuses were read about once a second.
 
 | Step | True margin | All validators show it after | Both followers after |
 |---|---|---|---|
