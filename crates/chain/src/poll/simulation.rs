@@ -182,9 +182,12 @@ fn a_network_that_is_late_is_not_flooded() {
 #[test]
 #[ignore = "a measurement"]
 fn thousand_seeds() {
-    let seeds: u64 = std::env::var("SEEDS").map_or(1000, |it| it.parse().expect("a number"));
+    let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..1000".into());
+    let (first, end) = seeds.split_once("..").expect("SEEDS is FIRST..END");
+    let [first, end] = [first, end].map(|it| it.parse::<u64>().expect("a number"));
+    let seeds = end - first;
     let report = |attack: Attack, seeds: u64| {
-        let outcomes: Vec<_> = (0..seeds).map(|seed| run(attack, seed)).collect();
+        let outcomes: Vec<_> = (first..first + seeds).map(|seed| run(attack, seed)).collect();
         let spread = |figure: fn(&Outcome) -> f64| {
             let mut figures: Vec<_> = outcomes.iter().map(figure).collect();
             figures.sort_by(f64::total_cmp);
@@ -193,7 +196,9 @@ fn thousand_seeds() {
         println!(
             "{attack:?}: of {seeds} seeds, {:?} miss a limit. Median and worst: refused {:.3?}%, \
              delayed {:.3?}%, first lease {:.2?} s, {:.0?} calls, {:.0?} dials and {:.0?} KB a second",
-            Vec::from_iter((0..outcomes.len()).filter(|seed| !meets_the_limits(&outcomes[*seed]))),
+            Vec::from_iter(
+                (first..).zip(&outcomes).filter(|it| !meets_the_limits(it.1)).map(|it| it.0)
+            ),
             spread(|it| 100.0 * it.refused),
             spread(|it| 100.0 * it.delayed),
             spread(|it| it.first_lease_s),
