@@ -1,4 +1,5 @@
-//! Asks nodes directly how they are, before the validators or the protocol are changed.
+//! Asks nodes directly how they are: before the validators or the protocol are changed, and before a
+//! validator gives up a whole state.
 //!
 //! The question goes to the state port, the one address of a validator that the chain records and
 //! anyone can reach. The answer is the node's own word: of f + 1 who say the same, one is honest.
@@ -6,9 +7,13 @@
 use std::{io, net::Ipv4Addr, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{
+    StreamExt,
+    stream::{self, FuturesUnordered},
+};
 use kestrel_ledger::{
-    Action, ChainId, Change, MeshKey, NodeKey, Readiness, ReadySignature, Validator, Wire,
+    Action, ChainId, Change, MeshKey, NodeKey, Readiness, ReadySignature, Validator, ValidatorSet,
+    Wire,
 };
 use kestrel_net::{Build, CallError, Config, Lane, Network, ServiceId};
 use serde::{Deserialize, Serialize};
@@ -36,6 +41,9 @@ pub struct Report {
 /// What a node is doing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Health {
+    /// That of its newest state.
+    #[serde(default)]
+    pub height: u64,
     /// It holds the whole state.
     pub complete: bool,
     /// It is in touch with the chain.
@@ -93,6 +101,32 @@ pub async fn take(
     Ok(answers)
 }
 
+/// A validator's way to ask the others.
+pub(crate) struct Census {
+    pub network: Network,
+    pub own: MeshKey,
+}
+
+impl Census {
+    /// Whether `set` can do without this node's whole state: it is no member, or f + 1 other members
+    /// say that they hold all of a state from `height` on. One of those is honest, or outlives a third.
+    pub async fn can_spare_state(&self, set: &ValidatorSet, height: u64) -> bool {
+        if set.index_of(&self.own).is_none() {
+            return true;
+        }
+        let others = set.iter().filter(|member| member.mesh_key != self.own);
+        let mut reports: FuturesUnordered<_> =
+            others.map(|member| ask(&self.network, member, Bytes::new())).collect();
+        let mut holders = 0;
+        while holders <= set.faults() {
+            let Some(report) = reports.next().await else { return false };
+            let holds = report.is_ok_and(|it| it.health.complete && it.health.height >= height);
+            holders += usize::from(holds);
+        }
+        true
+    }
+}
+
 async fn ask(network: &Network, validator: &Validator, request: Bytes) -> Result<Report, NoReport> {
     let peer = validator.state_address.to_string().parse().or(Err(NoReport::Silent))?;
     let call = network.call(&peer, CENSUS, Lane::Urgent, request);
@@ -123,7 +157,7 @@ mod tests {
         let key = "11".repeat(32);
         let build = r#"{"version":"0.2.0","protocols":{"start":1,"end":2}}"#;
         let fields = format!(
-            r#""key":"{key}","build":{build},"complete":true,"following":true,"signing":false,"ready":null"#
+            r#""key":"{key}","build":{build},"height":7,"complete":true,"following":true,"signing":false,"ready":null"#
         );
         let report: Report = serde_json::from_str(&format!(r#"{{{fields},"new":1}}"#)).unwrap();
         assert_eq!(serde_json::to_string(&report).unwrap(), format!("{{{fields}}}"));

@@ -19,7 +19,7 @@ use kestrel_work::blocking;
 use tracing::info;
 
 use crate::backend::Backend;
-use crate::census::Health;
+use crate::census::{Census, Health};
 use crate::duty::Duty;
 use crate::home::{self, Home};
 use crate::http::{self, Api};
@@ -127,13 +127,6 @@ impl Node {
         }
 
         let (own, participation) = (home.key.mesh_key(), Participation::default());
-        let (counted, followed, votes) = (store.clone(), chain.clone(), participation.clone());
-        census::serve(&network, *home.genesis.chain_id(), home.key.clone(), move || Health {
-            complete: is_whole(&counted),
-            following: followed.is_current(),
-            signing: votes.is_signing(&followed),
-        });
-
         let upstream = Upstream::serve(&network);
         let link = StateLink::new(network.clone(), upstream.clone());
         #[cfg(feature = "baselines")]
@@ -144,7 +137,16 @@ impl Node {
         state_link::serve(&network, server.clone());
 
         let backlog = config.state.backlog_bytes();
-        let state = State::new(store, syncer, chain.clone(), upstream, backlog, pools);
+        let census = Census { network: network.clone(), own };
+        let state = State::new(store, syncer, chain.clone(), upstream, census, backlog, pools);
+        let (seen, votes) = (state.clone(), participation.clone());
+        census::serve(&network, *home.genesis.chain_id(), home.key.clone(), move || Health {
+            // The height is read first, so that a jump in between cannot pass for a whole state.
+            height: seen.head().map_or(0, |head| head.height()),
+            complete: is_whole(&seen.store),
+            following: seen.chain.is_current(),
+            signing: votes.is_signing(&seen.chain),
+        });
         let (host, lag, answers, consensus) = Default::default();
         let backend = Backend {
             own,

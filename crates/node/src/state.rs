@@ -39,6 +39,7 @@ use self::backlog::Backlog;
 use self::execute::Runs;
 pub use self::execute::{Failure, Staged};
 pub use self::open::{Opening, open_store};
+use crate::census::Census;
 use crate::pools::Pools;
 use crate::stages::Stopwatches;
 use crate::upstream::Upstream;
@@ -57,6 +58,7 @@ pub struct State {
     pub backlog: Arc<Backlog>,
     pub stopwatches: Stopwatches,
     upstream: Upstream,
+    census: Census,
     queries: Queries,
     waiting_queries: Semaphore,
     /// Where final blocks are stored while the node keeps up.
@@ -69,11 +71,12 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(
+    pub(crate) fn new(
         store: Store,
         syncer: Syncer,
         chain: Chain,
         upstream: Upstream,
+        census: Census,
         backlog_bytes: usize,
         pools: &Pools,
     ) -> Arc<Self> {
@@ -87,6 +90,7 @@ impl State {
             syncer,
             chain,
             upstream,
+            census,
             head,
             stopwatches: Stopwatches::default(),
             runs: Mutex::default(),

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
 
 use super::catch_up::{Situation, Step};
-use super::params::{PATIENCE, REPLAY_TIME, RETRY};
+use super::params::{MAX_LAG, PATIENCE, REPLAY_TIME, RETRY};
 use super::resume::keys_of;
 use super::{Failure, State};
 use crate::Error;
@@ -131,7 +131,15 @@ impl State {
             failures,
             is_starting,
         };
-        match situation.step() {
+        let mut step = situation.step();
+        if step == Step::Jump && situation.complete {
+            let (set, recent) = (self.chain.validators(), tip.height().saturating_sub(MAX_LAG));
+            if !self.census.can_spare_state(&set, recent).await {
+                debug!("too few validators hold the whole state for this one to jump");
+                step = situation.replay();
+            }
+        }
+        match step {
             Step::Jump => Ok(self.jump(&tip, Vec::new(), on_final).await?),
             Step::Replay(heights) => self.replay(head, heights, on_final).await,
         }

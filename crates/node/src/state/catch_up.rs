@@ -3,6 +3,9 @@
 //! A jump puts the node back on duty at once, whatever the gap. But the node is then incomplete
 //! until the fill has compared the hash of every cell with a peer's and mended those that differ.
 //! A replay keeps the node complete, and off duty meanwhile. So a gap is replayed if that is quick.
+//!
+//! After a jump only peers can supply what the skipped blocks changed. So a complete validator also
+//! replays any gap unless f + 1 others hold the whole state, which `apply` asks them.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -70,11 +73,12 @@ impl Situation {
             }
             _ => BARE_GAP.min(self.window),
         };
-        if gap > longest {
-            Step::Jump
-        } else {
-            Step::Replay(self.head + 1..=self.head + gap.min(BATCH))
-        }
+        if gap > longest { Step::Jump } else { self.replay() }
+    }
+
+    /// The next few blocks, however long the gap.
+    pub fn replay(&self) -> Step {
+        Step::Replay(self.head + 1..=self.tip.min(self.head + BATCH))
     }
 
     /// How many blocks can be replayed in good time. A node that has the next one, and not just

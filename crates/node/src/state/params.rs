@@ -17,3 +17,5 @@ pub const MOST_UNWRITTEN: usize = 16;
 pub const BEYOND_A_CRASH: u64 = 64;
 
 const _: () = assert!(BEYOND_A_CRASH > MOST_UNWRITTEN as u64 + BARE_GAP);
+/// How far the head may be behind the tip: the blocks that are being executed.
+pub(super) const MAX_LAG: u64 = 2;

@@ -12,14 +12,13 @@ use kestrel_trie::{Fragment, Key};
 use tokio::time::{Instant, timeout_at};
 
 use super::State;
+use super::params::MAX_LAG;
 
 /// A client is promised an answer or a refusal within a second.
 const DEADLINE: Duration = Duration::from_millis(900);
 /// Each that waits for the head holds a connection, and its client opens another for the next. In
 /// a flood that costs more than answering, so the rest are refused at once.
 pub(super) const MAX_WAITING: usize = 256;
-/// How far the head may be behind the tip: the blocks that are being executed.
-const MAX_LAG: u64 = 2;
 
 /// Why a query is refused. It may be answered later.
 #[derive(Debug, thiserror::Error)]
