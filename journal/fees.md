@@ -7,7 +7,7 @@
   any cost is below the noise.
 - **Status.** Current.
 
-Code: `crates/ledger/src/payments/fees.rs`, and `crates/mempool/src/pool/review.rs`. Commit `56fd6ab`.
+Code: `crates/ledger/src/payments/fees.rs`, and `crates/mempool/src/pool/recheck.rs`. Commit `56fd6ab`.
 
 ## The problem
 

@@ -8,7 +8,7 @@
   holds](backlog.md). A leader that meets junk [now weighs the shares
   differently](attacking-the-pipeline.md#junk-shrank-the-blocks).
 
-Code: `crates/mempool/src/pool/shares.rs`, `pool/shelves.rs` and `signatures.rs`.
+Code: `crates/mempool/src/pool/fairness.rs`, `pool/entries.rs` and `signatures.rs`.
 
 ## Where the time went
 

@@ -7,7 +7,7 @@
 - **Status.** [Flow control](flow-control.md) has replaced the rule for growth. The rule for forwarding is current.
 
 Code: the rule for growth was in `crates/consensus/src/slow_start.rs`, until flow control replaced it. Forwarding is
-`Demand` in `crates/mempool/src/route/mod.rs`.
+`Demand` in `crates/mempool/src/pool/fairness.rs`.
 
 ## The problem
 

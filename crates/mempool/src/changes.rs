@@ -7,10 +7,7 @@ use std::{cmp::Ordering, collections::VecDeque};
 
 use kestrel_ledger::{Action, Change, ChangeError, MAX_CHANGES, ValidatorSet};
 
-/// Blocks for which a peer's change is kept.
-const RELAYED_BLOCKS: u64 = 16;
-/// The most changes from peers that are kept. The oldest give way.
-const MAX_RELAYED: usize = 2 * MAX_CHANGES;
+use crate::params::{MAX_RELAYED_CHANGES, RELAYED_CHANGE_BLOCKS};
 
 #[derive(Default)]
 pub(crate) struct Changes {
@@ -73,14 +70,14 @@ impl Changes {
     pub fn add_relayed(&mut self, change: Change, height: u64, upcoming: &ValidatorSet) {
         self.relayed.retain(|held| !held.change.is_same(&change));
         self.relayed.push_back(Relayed { change, since: height, checked_for: upcoming.serial() });
-        if self.relayed.len() > MAX_RELAYED {
+        if self.relayed.len() > MAX_RELAYED_CHANGES {
             self.relayed.pop_front();
         }
     }
 
     /// Drops what a new final block has settled or made impossible.
     pub fn on_final(&mut self, height: u64, upcoming: &ValidatorSet, epoch: u64) {
-        self.relayed.retain(|held| height < held.since + RELAYED_BLOCKS);
+        self.relayed.retain(|held| height < held.since + RELAYED_CHANGE_BLOCKS);
         let mut set = upcoming.clone();
         self.own.retain(|change| {
             set.apply(std::slice::from_ref(change), epoch + 1).map(|next| set = next).is_ok()

@@ -6,24 +6,24 @@ use bytes::Bytes;
 use kestrel_ledger::{Change, Transfer};
 
 use crate::{
-    route::{Receipt, Round, Standing},
+    route::{Ack, Round, TurnStatus},
     wire::Forwarded,
 };
 
-/// A call or its receipt. Gives the encoding of what it took.
+/// A call or its acknowledgement. Gives the encoding of what it took.
 pub fn message(bytes: &[u8]) -> Option<Vec<u8>> {
     let bytes = Bytes::copy_from_slice(bytes);
     let call = Forwarded::decode(bytes.clone()).map(Forwarded::encode);
-    call.or(Receipt::decode(bytes).map(Receipt::encode)).map(Vec::from)
+    call.or(Ack::decode(bytes).map(Ack::encode)).map(Vec::from)
 }
 
-/// A call that carries these, and its receipt.
+/// A call that carries these, and its acknowledgement.
 pub fn messages(changes: Vec<Change>, transfers: Vec<Transfer>) -> Vec<Vec<u8>> {
     let (taken, pause) = (transfers.len(), Duration::from_millis(20));
     let call = Forwarded { round: Round { epoch: 1, view: 2 }, backlog: taken, changes, transfers };
     vec![
         call.encode().into(),
-        Receipt { standing: Standing::Coming, taken, demand: Default::default(), pause }
+        Ack { status: TurnStatus::Coming, taken, demand: Default::default(), pause }
             .encode()
             .into(),
     ]

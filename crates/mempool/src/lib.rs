@@ -8,22 +8,20 @@
 //! Nothing here is durable: an accepted transfer is lost with its node, unless a leader has it.
 //!
 //! `pool` (what is held), `route` (who gets it, and when), `changes` and `select` are plain logic.
-//! `mempool` puts them behind a lock, `intake`, `screen` and `signatures` decide what gets in, and `driver`
-//! connects them to the network.
+//! `mempool` puts them behind a lock. Below it, `admission` and `prefilter` decide what gets in, and
+//! `driver` connects it all to the network.
 
 mod changes;
 mod config;
 mod counters;
-mod driver;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
-mod intake;
 mod mempool;
 mod outcome;
+mod params;
 mod pool;
 mod recent;
 mod route;
-mod screen;
 mod select;
 mod signatures;
 #[cfg(test)]
@@ -34,8 +32,7 @@ mod wire;
 
 pub use config::Config;
 pub use counters::{Counts, Forwarding};
-pub use driver::Host;
-pub use mempool::Mempool;
+pub use mempool::{Host, Mempool};
 pub use outcome::{Admission, Dropped, Fate, Full, Rejection};
 pub use route::Round;
 pub use select::select;

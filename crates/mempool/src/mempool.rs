@@ -1,44 +1,65 @@
 //! The handle that the rest of a node holds.
 
+mod admission;
+mod driver;
+mod prefilter;
+
 use std::sync::{Arc, OnceLock, Weak};
 
+use futures::future::BoxFuture;
 use kestrel_ledger::{
-    Block, Change, ChangeError, Genesis, MAX_VALIDATORS, Transfer, TransferId, ValidatorSet,
+    Address, Block, Change, ChangeError, Genesis, MAX_VALIDATORS, Transfer, TransferId,
+    ValidatorSet,
 };
 use kestrel_net::Caller;
+use kestrel_trie::Fragment;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use self::prefilter::Ingress;
 use crate::{
-    Config, Counts, Fate, Forwarding, Host,
+    Config, Counts, Fate, Forwarding, Round,
     changes::Changes,
     pool::{Identified, Pending, Pool},
     recent::Recent,
-    screen::Intake,
     signatures::Signatures,
 };
+
+/// What the mempool needs from its node.
+pub trait Host: Send + Sync + 'static {
+    /// The first round whose proposal is still to come, or `None` if the node would not propose in
+    /// its turn. Asked often, on async threads.
+    fn round(&self) -> Option<Round>;
+
+    /// The most transfers that the node would now put in a block.
+    fn block_limit(&self) -> usize;
+
+    /// A final height that [`Mempool::on_final`] has been told of, the newer the better, and a
+    /// proof of as many of these accounts there as can be had without costing a vote.
+    fn accounts<'a>(&'a self, addresses: &'a [Address]) -> BoxFuture<'a, Option<(u64, Fragment)>>;
+}
 
 /// A node's mempool. Clones share it. It takes transfers at once, and forwards them from
 /// [`Mempool::start`] on.
 #[derive(Clone)]
-pub struct Mempool(pub(crate) Arc<Shared>);
+pub struct Mempool(Arc<Shared>);
 
-pub(crate) struct Shared {
-    pub genesis: Genesis,
-    pub pool: Mutex<Pool>,
-    pub signatures: Signatures,
-    pub changes: Mutex<Changes>,
+struct Shared {
+    genesis: Genesis,
+    pool: Mutex<Pool>,
+    signatures: Signatures,
+    changes: Mutex<Changes>,
     /// The newest final block, the set that signs its child, and the set that its changes lead to.
-    pub head: Mutex<(Arc<Block>, ValidatorSet, ValidatorSet)>,
-    pub forwarding: Mutex<Forwarding>,
+    head: Mutex<(Arc<Block>, ValidatorSet, ValidatorSet)>,
+    forwarding: Mutex<Forwarding>,
     /// Signals that there may be something to forward.
-    pub work: Notify,
-    pub clients: Intake,
-    pub peers: Intake,
+    work: Notify,
+    clients: Ingress,
+    peers: Ingress,
     /// How many more transfers each peer may send before its next sample.
-    pub credit: Mutex<Recent<Caller, usize>>,
+    credit: Mutex<Recent<Caller, usize>>,
     /// Weak, since the node holds its mempool.
-    pub host: OnceLock<Weak<dyn Host>>,
+    host: OnceLock<Weak<dyn Host>>,
 }
 
 impl Mempool {
@@ -53,8 +74,8 @@ impl Mempool {
             head: Mutex::new((genesis.block().clone(), first.clone(), first.clone())),
             forwarding: Mutex::default(),
             work: Notify::new(),
-            clients: Intake::new(),
-            peers: Intake::new(),
+            clients: Ingress::new(),
+            peers: Ingress::new(),
             credit: Mutex::new(Recent::new(MAX_VALIDATORS)),
             host: OnceLock::new(),
         }))
@@ -146,6 +167,6 @@ impl Mempool {
     }
 }
 
-pub(crate) fn identify(transfers: &[Transfer]) -> Vec<Identified> {
+fn identify(transfers: &[Transfer]) -> Vec<Identified> {
     transfers.iter().map(|transfer| (transfer.id(), *transfer)).collect()
 }

@@ -1,7 +1,29 @@
-//! Chooses a block's transfers, given the state that the block builds on.
+//! Judges transfers by their accounts, and so chooses those of a block.
+
+use std::collections::HashMap;
 
 use kestrel_ledger::{Account, Address, Fees, MAX_TRANSFERS, Touched, Transfer};
 use kestrel_trie::{Fragment, Lookup};
+
+/// Some senders' accounts at a final height.
+#[derive(Default)]
+pub(crate) struct Accounts {
+    pub height: u64,
+    pub known: HashMap<Address, Account>,
+    pub fees: Fees,
+}
+
+impl Accounts {
+    /// Whether the sender's account is known, and cannot pay for this transfer, even if the
+    /// recipient has an account.
+    pub fn refutes(&self, transfer: &Transfer) -> bool {
+        let account = self.known.get(&transfer.from);
+        let cost = self.fees.cost(transfer.amount, false);
+        account.is_some_and(|it| {
+            transfer.nonce < it.nonce || cost.is_none_or(|cost| cost > it.balance)
+        })
+    }
+}
 
 /// Those of `candidates` that apply to `parent` in order, up to a full block.
 ///

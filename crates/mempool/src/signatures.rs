@@ -2,15 +2,13 @@
 //!
 //! The memory of good signatures is apart from the pool, so a vote never waits for the pool's lock.
 
-use kestrel_ledger::{ChainId, MAX_TRANSFERS, Transfer, Wire, all_signed, badly_signed};
+use kestrel_ledger::{ChainId, Transfer, Wire, all_signed, badly_signed};
 use kestrel_trie::{side_by_side, threads_for};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 
-use crate::recent::Recent;
+use crate::{params::TRANSFERS_IN_FLIGHT, recent::Recent};
 
-/// At least so many are remembered: a leader is sent a transfer up to three blocks before its turn.
-const REMEMBERED: usize = 3 * MAX_TRANSFERS;
 /// A signature costs about as much as so many keys of the trie.
 const KEYS_A_SIGNATURE: usize = 4;
 
@@ -26,7 +24,7 @@ pub(crate) struct Signatures {
 
 impl Signatures {
     pub fn new(chain: ChainId) -> Self {
-        Self { chain, salt: rand::random(), good: Mutex::new(Recent::new(REMEMBERED)) }
+        Self { chain, salt: rand::random(), good: Mutex::new(Recent::new(TRANSFERS_IN_FLIGHT)) }
     }
 
     /// Whether every signature holds.

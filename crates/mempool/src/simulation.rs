@@ -21,7 +21,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::{
     Config, Round,
     pool::{Identified, Pending, Pool},
-    route::{Parcel, Receipt, Router, Standing, Turn, coming_turns, pause_for},
+    route::{Ack, Batch, Router, Turn, TurnStatus, coming_turns, pause_for},
     select::{account, select},
     testing::{address, pay, state},
 };
@@ -53,15 +53,15 @@ struct Node {
     pool: Pool,
     router: Router,
     head: Block,
-    legs: Vec<Vec<Turn>>,
+    schedules: Vec<Vec<Turn>>,
 }
 
 enum Happening {
     Cut,
     Enter(Round),
     Final(Box<Block>, Vec<Identified>, Fragment),
-    Call { from: usize, to: usize, parcel: Parcel },
-    Reply { to: usize, turn: Turn, receipt: Option<Receipt> },
+    Call { from: usize, to: usize, batch: Batch },
+    Reply { to: usize, turn: Turn, ack: Option<Ack> },
 }
 
 #[derive(Debug)]
@@ -95,7 +95,7 @@ fn run(case: Case) -> Figures {
         pool: Pool::new(Config { remembered: 4 * rate as usize, ..Config::default() }),
         router: Router::default(),
         head: Block::clone(genesis.block()),
-        legs: Vec::new(),
+        schedules: Vec::new(),
     };
     let mut nodes: Vec<_> = members.iter().map(|member| node(member.mesh_key)).collect();
     let (live, mut round) = (validators - down, Round { epoch: 0, view: 1 });
@@ -153,29 +153,29 @@ fn run(case: Case) -> Figures {
                     for node in &mut nodes {
                         node.pool.on_final(block.height(), &transfers);
                         node.head = Block::clone(&block);
-                        for sender in node.pool.due_for_review(usize::MAX) {
+                        for sender in node.pool.due_for_recheck(usize::MAX) {
                             let account = account(&state, &sender).unwrap();
                             node.pool
-                                .review(&sender, account, block.height(), Fees::ZERO, |_| false);
+                                .recheck(&sender, account, block.height(), Fees::ZERO, |_| false);
                         }
                     }
                     replan = true;
                 }
-                Happening::Call { from, to, parcel: Parcel { turn, transfers, backlog, .. } } => {
+                Happening::Call { from, to, batch: Batch { turn, transfers, backlog, .. } } => {
                     *calls.entry((to, ms / 1000)).or_default() += 1;
                     let (pool, origin) = (&mut nodes[to].pool, (from as u32).to_be_bytes().into());
                     let batch: Vec<_> = transfers.iter().map(|it| (it.id(), *it)).collect();
-                    let (standing, taken) = match round > turn.round {
-                        true => (Standing::Over, 0),
-                        false => (Standing::Coming, pool.add_relayed(origin, backlog, &batch)),
+                    let (status, taken) = match round > turn.round {
+                        true => (TurnStatus::Over, 0),
+                        false => (TurnStatus::Coming, pool.add_relayed(origin, backlog, &batch)),
                     };
                     pool.set_block_limit(block_limit);
                     let (demand, pause) = (pool.demand(origin, backlog), pause_for(pool.origins()));
-                    let receipt = Some(Receipt { standing, taken, demand, pause });
-                    after(one_way_ms(from, to), Happening::Reply { to: from, turn, receipt });
+                    let ack = Some(Ack { status, taken, demand, pause });
+                    after(one_way_ms(from, to), Happening::Reply { to: from, turn, ack });
                 }
-                Happening::Reply { to, turn, receipt } => {
-                    nodes[to].router.on_receipt(now, &turn, receipt);
+                Happening::Reply { to, turn, ack } => {
+                    nodes[to].router.on_ack(now, &turn, ack);
                 }
             }
         }
@@ -195,21 +195,22 @@ fn run(case: Case) -> Figures {
             let node = &mut nodes[from];
             if replan {
                 let voting_in = (from < validators).then_some(round);
-                node.legs = coming_turns(&genesis, node.head.header(), &set, &node.key, voting_in);
+                node.schedules =
+                    coming_turns(&genesis, node.head.header(), &set, &node.key, voting_in);
             }
             if !(ms + from as u64).is_multiple_of(TICK_MS) || node.pool.counts().outbox == 0 {
                 continue;
             }
-            for parcel in node.router.poll(now, &node.legs, &node.pool, 0) {
-                let turn = parcel.turn.clone();
+            for batch in node.router.poll(now, &node.schedules, &node.pool, 0) {
+                let turn = batch.turn.clone();
                 let to = index_of[turn.leader.as_ref().unwrap()];
                 let trips = if dialled.insert((from, to)) { 3 } else { 1 };
-                copies += parcel.transfers.len();
+                copies += batch.transfers.len();
                 match to < live {
                     true => {
-                        after(trips * one_way_ms(from, to), Happening::Call { from, to, parcel })
+                        after(trips * one_way_ms(from, to), Happening::Call { from, to, batch })
                     }
-                    false => after(3000, Happening::Reply { to: from, turn, receipt: None }),
+                    false => after(3000, Happening::Reply { to: from, turn, ack: None }),
                 }
             }
         }

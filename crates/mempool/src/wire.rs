@@ -1,4 +1,4 @@
-//! The one call between mempools: transfers for a leader's turn, and its receipt.
+//! The one call between mempools: transfers for a leader's turn, and its acknowledgement.
 
 use std::time::Duration;
 
@@ -7,14 +7,18 @@ use commonware_codec::{Decode, Encode, FixedSize};
 use kestrel_ledger::{Change, Header, MAX_CHANGES, Transfer};
 use kestrel_net::ServiceId;
 
-use crate::route::{BATCH, Demand, Receipt, Round, Standing};
+use crate::{
+    params::MAX_BATCH,
+    pool::Demand,
+    route::{Ack, Round, TurnStatus},
+};
 
 /// A header can hold as many changes as a call, so its bound covers those and the numbers.
-const MAX_CALL_SIZE: usize = Header::MAX_SIZE + BATCH * Transfer::SIZE;
-const RECEIPT_SIZE: usize = u8::SIZE + 2 * u16::SIZE + 2 * u32::SIZE;
+const MAX_CALL_SIZE: usize = Header::MAX_SIZE + MAX_BATCH * Transfer::SIZE;
+const ACK_SIZE: usize = u8::SIZE + 2 * u16::SIZE + 2 * u32::SIZE;
 
 pub(crate) const SERVICE: ServiceId =
-    ServiceId::new("mempool").max_request(MAX_CALL_SIZE).max_reply(RECEIPT_SIZE).cost_us(100);
+    ServiceId::new("mempool").max_request(MAX_CALL_SIZE).max_reply(ACK_SIZE).cost_us(100);
 
 /// What a node sends a leader for its turn. Nothing in it is checked yet.
 pub(crate) struct Forwarded {
@@ -32,27 +36,27 @@ impl Forwarded {
     }
 
     pub fn decode(bytes: Bytes) -> Option<Self> {
-        let limits = ((), (), (), ((..=MAX_CHANGES).into(), ()), ((..=BATCH).into(), ()));
+        let limits = ((), (), (), ((..=MAX_CHANGES).into(), ()), ((..=MAX_BATCH).into(), ()));
         let (epoch, view, backlog, changes, transfers): (_, _, u32, _, _) =
             Decode::decode_cfg(bytes, &limits).ok()?;
         Some(Self { round: Round { epoch, view }, backlog: backlog as usize, changes, transfers })
     }
 }
 
-impl Receipt {
-    const STANDINGS: [Standing; 3] = [Standing::Coming, Standing::Over, Standing::Absent];
+impl Ack {
+    const STATUSES: [TurnStatus; 3] = [TurnStatus::Coming, TurnStatus::Over, TurnStatus::Absent];
 
     pub fn encode(self) -> Bytes {
         let (share, lacking) = (self.demand.share as u32, self.demand.lacking as u32);
         let pause = self.pause.as_millis() as u16;
-        (self.standing as u8, self.taken as u16, share, lacking, pause).encode()
+        (self.status as u8, self.taken as u16, share, lacking, pause).encode()
     }
 
     pub fn decode(bytes: Bytes) -> Option<Self> {
-        let (standing, taken, share, lacking, pause) =
+        let (status, taken, share, lacking, pause) =
             <(u8, u16, u32, u32, u16)>::decode_cfg(bytes, &((), (), (), (), ())).ok()?;
         Some(Self {
-            standing: *Self::STANDINGS.get(usize::from(standing))?,
+            status: *Self::STATUSES.get(usize::from(status))?,
             taken: taken.into(),
             demand: Demand { share: share as usize, lacking: lacking as usize },
             pause: Duration::from_millis(pause.into()),

@@ -18,27 +18,14 @@ use std::{
 use rand::{rngs::SmallRng, seq::SliceRandom};
 use tokio::time::Instant;
 
-use crate::{CallError, Peer, PeerInfo, origin::Depth};
-
-const VALIDATOR_QUOTA: usize = 16;
-const OTHER_QUOTA: usize = 8;
-/// Seeds greeted at the start whatever the quotas say: the validators we know may be long gone.
-const SEEDS_AT_START: usize = 8;
-const MAX_LEARNED: usize = 1024;
-/// How often each group takes in one new member.
-const ROTATION: Duration = Duration::from_secs(15);
-/// A greeting unanswered for this long no longer holds a place.
-const HOPE: Duration = Duration::from_millis(500);
-const MAX_GREETINGS: usize = 64;
-const FIRST_RETRY: Duration = Duration::from_millis(100);
-const LAST_RETRY: Duration = Duration::from_millis(500);
-/// A learned address is forgotten after this many failures in a row.
-const STRIKES: u32 = 3;
-/// A dropped member is not taken back sooner, which bounds the churn when everyone is shunned.
-const DROPPED: Duration = Duration::from_secs(5);
-const SHUNNED: Duration = Duration::from_secs(30);
-/// How long a second name for a member is left alone.
-const ALIAS: Duration = Duration::from_secs(300);
+use crate::{
+    CallError, Peer, PeerInfo,
+    origin::Scope,
+    params::{
+        ALIAS_IGNORED_FOR, DIAL_AGAIN, DROPPED_FOR, MAX_FAILURES, MAX_GREETINGS, MAX_LEARNED,
+        OTHER_QUOTA, REDIAL, ROTATION, SEEDS_AT_START, SHUNNED_FOR, SLOW_GREETING, VALIDATOR_QUOTA,
+    },
+};
 
 /// Who told us of an address.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,12 +38,12 @@ pub(crate) enum Source {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
-    Resting {
+    Idle {
         until: Instant,
     },
-    /// Being greeted, and counted as if it would answer until `hope` runs out.
+    /// Being greeted, and counted as if it would answer until then.
     Greeting {
-        hope: Instant,
+        counts_until: Instant,
     },
     Member,
     Myself,
@@ -68,7 +55,7 @@ struct Entry {
     seed: bool,
     source: Option<Source>,
     /// How far inside it may lead, on the word of those who told us of it.
-    depth: Depth,
+    scope: Scope,
     /// Where the name last led.
     socket: Option<SocketAddr>,
     rtt: Option<Duration>,
@@ -82,7 +69,7 @@ impl Entry {
     }
 
     fn is_ready(&self, now: Instant) -> bool {
-        matches!(self.state, State::Resting { until } if until <= now)
+        matches!(self.state, State::Idle { until } if until <= now)
     }
 
     fn is_shunned(&self, now: Instant) -> bool {
@@ -90,33 +77,33 @@ impl Entry {
     }
 
     /// Whether it counts towards its quota. A shunned member stays until it can be replaced.
-    fn holds_a_place(&self, now: Instant) -> bool {
+    fn counts_in_quota(&self, now: Instant) -> bool {
         match self.state {
-            State::Greeting { hope } => now < hope,
+            State::Greeting { counts_until } => now < counts_until,
             State::Member => !self.is_shunned(now),
-            State::Resting { .. } | State::Myself => false,
+            State::Idle { .. } | State::Myself => false,
         }
     }
 }
 
-pub(crate) struct Book {
+pub(crate) struct AddressBook {
     entries: BTreeMap<Peer, Entry>,
     rng: SmallRng,
     next_rotation: Instant,
 }
 
-impl Book {
+impl AddressBook {
     pub(crate) fn new(rng: SmallRng, now: Instant) -> Self {
         Self { entries: BTreeMap::new(), rng, next_rotation: now + ROTATION }
     }
 
     fn entry(&mut self, peer: Peer, now: Instant) -> &mut Entry {
         self.entries.entry(peer).or_insert(Entry {
-            state: State::Resting { until: now },
+            state: State::Idle { until: now },
             validator: false,
             seed: false,
             source: None,
-            depth: Depth::Public,
+            scope: Scope::Public,
             socket: None,
             rtt: None,
             failures: 0,
@@ -136,9 +123,9 @@ impl Book {
             let entry = self.entry(peer.clone(), now);
             entry.seed = true;
             if entry.is_ready(now) && greet.len() < SEEDS_AT_START {
-                entry.state = State::Greeting { hope: now };
+                entry.state = State::Greeting { counts_until: now };
                 // Kept only until it can be replaced, or every node would keep the same few.
-                entry.shunned_until = Some(now + SHUNNED);
+                entry.shunned_until = Some(now + SHUNNED_FOR);
                 greet.push(peer);
             }
         }
@@ -161,11 +148,12 @@ impl Book {
                 resolved.or(peer.socket_addr()).map(|socket| socket.ip())
             }
         };
-        let depth = from.map_or(Depth::Public, Depth::of);
-        let is_deeper = |peer: &Peer| peer.socket_addr().is_some_and(|s| Depth::of(s.ip()) > depth);
-        for peer in peers.into_iter().filter(|peer| !is_deeper(peer)) {
+        let scope = from.map_or(Scope::Public, Scope::of);
+        let is_further_inside =
+            |peer: &Peer| peer.socket_addr().is_some_and(|s| Scope::of(s.ip()) > scope);
+        for peer in peers.into_iter().filter(|peer| !is_further_inside(peer)) {
             let entry = self.entry(peer, now);
-            entry.depth = entry.depth.max(depth);
+            entry.scope = entry.scope.max(scope);
             if entry.source.is_none() || matches!(source, Source::Itself(_)) {
                 entry.source = Some(source.clone());
             }
@@ -176,7 +164,7 @@ impl Book {
     fn forget_one(&mut self) -> bool {
         let mut by_source = BTreeMap::<_, Vec<&Peer>>::new();
         for (peer, entry) in &self.entries {
-            if entry.is_learned() && matches!(entry.state, State::Resting { .. }) {
+            if entry.is_learned() && matches!(entry.state, State::Idle { .. }) {
                 by_source.entry(&entry.source).or_default().push(peer);
             }
         }
@@ -198,7 +186,8 @@ impl Book {
             .saturating_sub(self.count(|entry| matches!(entry.state, State::Greeting { .. })));
         let mut greet = Vec::new();
         for (validator, quota) in [(true, VALIDATOR_QUOTA), (false, OTHER_QUOTA)] {
-            let held = self.count(|entry| entry.validator == validator && entry.holds_a_place(now));
+            let held =
+                self.count(|entry| entry.validator == validator && entry.counts_in_quota(now));
             let wanted = (quota + usize::from(rotate)).saturating_sub(held).min(room);
             if wanted == 0 {
                 continue;
@@ -213,7 +202,8 @@ impl Book {
             greet.extend(ready);
         }
         for peer in &greet {
-            self.entry(peer.clone(), now).state = State::Greeting { hope: now + HOPE };
+            self.entry(peer.clone(), now).state =
+                State::Greeting { counts_until: now + SLOW_GREETING };
         }
         greet
     }
@@ -232,13 +222,13 @@ impl Book {
                 let rest = match error {
                     // Not for good: a liar's address may pass to an honest node.
                     CallError::Myself | CallError::WrongNetwork | CallError::WrongVersion => {
-                        SHUNNED
+                        SHUNNED_FOR
                     }
-                    _ => LAST_RETRY.min(FIRST_RETRY * (1 << entry.failures.min(8))),
+                    _ => DIAL_AGAIN.min(REDIAL * (1 << entry.failures.min(8))),
                 };
-                entry.state = State::Resting { until: now + rest };
+                entry.state = State::Idle { until: now + rest };
                 entry.failures = entry.failures.saturating_add(1);
-                if entry.is_learned() && entry.failures >= STRIKES {
+                if entry.is_learned() && entry.failures >= MAX_FAILURES {
                     self.entries.remove(peer);
                 }
             }
@@ -257,7 +247,7 @@ impl Book {
         names
             .iter_mut()
             .skip(1)
-            .for_each(|alias| alias.state = State::Resting { until: now + ALIAS });
+            .for_each(|alias| alias.state = State::Idle { until: now + ALIAS_IGNORED_FOR });
     }
 
     /// Brings a group down to its quota: the shunned go first, then the farthest of three.
@@ -273,20 +263,20 @@ impl Book {
             };
             let worst = (0..members.len()).max_by_key(badness).unwrap_or_default();
             self.entry(members.swap_remove(worst), now).state =
-                State::Resting { until: now + DROPPED };
+                State::Idle { until: now + DROPPED_FOR };
         }
     }
 
     /// The connection to a peer has ended.
     pub(crate) fn lost(&mut self, peer: &Peer, now: Instant) {
         if let Some(entry) = self.entries.get_mut(peer).filter(|e| e.state == State::Member) {
-            entry.state = State::Resting { until: now + FIRST_RETRY };
+            entry.state = State::Idle { until: now + REDIAL };
         }
     }
 
     pub(crate) fn shun(&mut self, peer: &Peer, now: Instant) {
         if let Some(entry) = self.entries.get_mut(peer) {
-            entry.shunned_until = Some(now + SHUNNED);
+            entry.shunned_until = Some(now + SHUNNED_FOR);
         }
     }
 
@@ -304,9 +294,9 @@ impl Book {
     }
 
     /// How far inside the address may lead, if we have it only on another node's word.
-    pub(crate) fn hearsay(&self, peer: &Peer) -> Option<Depth> {
+    pub(crate) fn gossiped(&self, peer: &Peer) -> Option<Scope> {
         let told = self.entries.get(peer).filter(|e| e.is_learned() && e.source.is_some());
-        told.map(|entry| entry.depth)
+        told.map(|entry| entry.scope)
     }
 
     pub(crate) fn is_validator(&self, peer: &Peer) -> bool {
@@ -322,7 +312,7 @@ impl Book {
         let listed = self.entries.iter().filter(|(_, entry)| match entry.state {
             State::Member => true,
             State::Greeting { .. } => entry.failures == 0,
-            State::Resting { .. } | State::Myself => false,
+            State::Idle { .. } | State::Myself => false,
         });
         let mut peers: Vec<_> = listed
             .map(|(peer, entry)| PeerInfo {
@@ -339,11 +329,11 @@ impl Book {
     /// Addresses to pass on: only those known at first hand, so that false ones do not spread.
     /// Validators come last, as whoever has found the head knows them all. An untried one is
     /// not passed on to a caller further inside than its source, where our word would weigh more.
-    pub(crate) fn sample(&mut self, limit: usize, caller: Depth) -> Vec<Peer> {
+    pub(crate) fn sample(&mut self, limit: usize, caller: Scope) -> Vec<Peer> {
         let mut known = self.shuffled(|entry| match (entry.state, &entry.source) {
             (State::Member, _) => true,
             (State::Myself, _) => false,
-            (_, Some(Source::Itself(_))) => entry.failures == 0 && entry.depth >= caller,
+            (_, Some(Source::Itself(_))) => entry.failures == 0 && entry.scope >= caller,
             _ => false,
         });
         known.sort_by_cached_key(|peer| self.entries[peer].validator);
@@ -352,7 +342,7 @@ impl Book {
     }
 
     /// A random member to ask for more addresses.
-    pub(crate) fn informant(&mut self) -> Option<Peer> {
+    pub(crate) fn random_member(&mut self) -> Option<Peer> {
         self.shuffled(|entry| entry.state == State::Member).pop()
     }
 

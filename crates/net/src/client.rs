@@ -26,21 +26,14 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     CallError, Lane, Peer, ServiceId,
     directory::Directory,
+    params::{
+        BULK_PONG_TIMEOUT, IDLE_TIMEOUT, PING_INTERVAL, PING_WHILE_WAITING, REDIAL,
+        URGENT_PONG_TIMEOUT,
+    },
     resolver::Resolver,
-    socket::{self, Activity, Counters, Metered},
+    socket::{self, Activity, Counters},
     wire::{self, Identity},
 };
-
-/// A little over the block interval, so that a stream of blocks needs no pings.
-const PING_WHILE_WAITING: Duration = Duration::from_millis(1200);
-const PING_INTERVAL: Duration = Duration::from_secs(5);
-const URGENT_PONG_TIMEOUT: Duration = Duration::from_millis(1800);
-/// Bulk traffic fills queues, and nobody is in a hurry to learn that it has stopped.
-const BULK_PONG_TIMEOUT: Duration = Duration::from_secs(5);
-/// A connection outside the working set is closed after this long without a call.
-const IDLE: Duration = Duration::from_secs(30);
-/// How long calls fail at once after a failed dial.
-const REDIAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Client {
     identity: Arc<Identity>,
@@ -163,12 +156,12 @@ impl Client {
     }
 
     async fn drive(&self, peer: &Peer, lane: Lane, link: &Link) -> Result<(), Ended> {
-        let hearsay = self.directory.note(|book| book.hearsay(peer));
-        let stream = socket::dial(peer, hearsay.map(|depth| (&self.resolver, depth))).await?;
+        let gossiped = self.directory.note(|book| book.gossiped(peer));
+        let stream = socket::dial(peer, gossiped.map(|scope| (&self.resolver, scope))).await?;
         let socket = stream.peer_addr()?;
         let _ = link.initial_window.set(socket::initial_window(&stream)?);
         self.directory.note(|book| book.resolved(peer, socket));
-        let (stream, activity) = Metered::new(stream, self.counters.clone());
+        let (reader, writer, activity) = socket::metered(stream, self.counters.clone());
         // Windows as large as any reply, so that none waits for the reader's permission.
         let (sender, mut connection) = h2::client::Builder::new()
             .initial_window_size(ServiceId::MAX_REPLY as u32)
@@ -179,7 +172,7 @@ impl Client {
             .max_concurrent_reset_streams(wire::MAX_RESETS)
             .reset_stream_duration(Duration::from_secs(10))
             .enable_push(false)
-            .handshake(stream)
+            .handshake(tokio::io::join(reader, writer))
             .await?;
         let pings = connection.ping_pong().expect("taken only here");
         let _ = link.sender.set(Some(sender));
@@ -219,7 +212,8 @@ impl Client {
             while due() > Instant::now() {
                 let _ = timeout_at(due(), link.first_call.notified()).await;
             }
-            let unused = link.calls.load(Relaxed) == 0 && link.last_call.lock().elapsed() > IDLE;
+            let unused =
+                link.calls.load(Relaxed) == 0 && link.last_call.lock().elapsed() > IDLE_TIMEOUT;
             if unused && !(lane == Lane::Urgent && self.directory.note(|book| book.is_member(peer)))
             {
                 return Ok(());

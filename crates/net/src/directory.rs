@@ -6,10 +6,10 @@ use tokio::{
     time::Instant,
 };
 
-use crate::book::Book;
+use crate::book::AddressBook;
 
 pub(crate) struct Directory {
-    book: Mutex<Book>,
+    book: Mutex<AddressBook>,
     /// Wakes discovery, which may have peers to greet.
     pub(crate) replan: Notify,
     /// Wakes the users of the working set.
@@ -18,17 +18,17 @@ pub(crate) struct Directory {
 
 impl Directory {
     pub(crate) fn new() -> Self {
-        let book = Mutex::new(Book::new(rand::make_rng(), Instant::now()));
+        let book = Mutex::new(AddressBook::new(rand::make_rng(), Instant::now()));
         Self { book, replan: Notify::new(), changes: watch::Sender::new(()) }
     }
 
     /// Uses the book in a way that leaves the working set as it is.
-    pub(crate) fn note<T>(&self, action: impl FnOnce(&mut Book) -> T) -> T {
+    pub(crate) fn note<T>(&self, action: impl FnOnce(&mut AddressBook) -> T) -> T {
         action(&mut self.book.lock())
     }
 
     /// Uses the book in a way that may change the working set.
-    pub(crate) fn change<T>(&self, action: impl FnOnce(&mut Book, Instant) -> T) -> T {
+    pub(crate) fn change<T>(&self, action: impl FnOnce(&mut AddressBook, Instant) -> T) -> T {
         let result = self.note(|book| action(book, Instant::now()));
         self.replan.notify_one();
         self.changes.send_replace(());

@@ -3,17 +3,18 @@
 //! A greeting carries the caller's own address, or nothing. Its reply is a few other addresses,
 //! one a line. It doubles as the check that a peer is alive and belongs to this chain.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     CallError, Caller, Lane, Peer, ServiceId,
-    book::{Book, Source},
+    book::{AddressBook, Source},
     client::Client,
     directory::Directory,
-    origin::{Depth, address_block},
+    origin::{Scope, address_block},
+    params::{FIRST_EXCHANGE, GREETING_TIMEOUT, ROTATION, SLOW_GREETING},
     peer::MAX_NAME_LEN,
 };
 
@@ -22,11 +23,6 @@ pub(crate) const GREETING: ServiceId = ServiceId::new("peers")
     .max_request(MAX_NAME_LEN)
     .max_reply(MAX_SHARED * (MAX_NAME_LEN + 1))
     .cost_us(500);
-const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
-const TICK: Duration = Duration::from_millis(250);
-/// Members are asked for news often at first, when a herd is still finding each other.
-const FIRST_EXCHANGE: Duration = Duration::from_millis(500);
-const LAST_EXCHANGE: Duration = Duration::from_secs(15);
 
 /// Learns the caller's address, and gives it some others.
 pub(crate) fn answer_greeting(directory: &Directory, caller: Caller, request: &[u8]) -> Bytes {
@@ -36,7 +32,7 @@ pub(crate) fn answer_greeting(directory: &Directory, caller: Caller, request: &[
         _ => peer,
     });
     let known = directory.note(|book| {
-        let known = book.sample(MAX_SHARED, Depth::of(caller.ip));
+        let known = book.sample(MAX_SHARED, Scope::of(caller.ip));
         book.learn(own.collect(), &Source::Itself(address_block(caller.ip)), Instant::now());
         known
     });
@@ -60,15 +56,15 @@ impl Discovery {
         let plan = async {
             loop {
                 self.greet(self.directory.note(|book| book.plan(Instant::now())));
-                let _ = timeout(TICK, self.directory.replan.notified()).await;
+                let _ = timeout(SLOW_GREETING / 2, self.directory.replan.notified()).await;
             }
         };
         let ask_around = async {
             let mut pause = FIRST_EXCHANGE;
             loop {
                 sleep(pause).await;
-                pause = LAST_EXCHANGE.min(pause * 2);
-                if let Some(peer) = self.directory.note(Book::informant) {
+                pause = ROTATION.min(pause * 2);
+                if let Some(peer) = self.directory.note(AddressBook::random_member) {
                     let _ = self.exchange(&peer).await;
                 }
             }

@@ -15,25 +15,16 @@ use std::{
 use kestrel_limit::LeakyBucket;
 use tokio::time::Instant;
 
-use crate::{Caller, Lane};
+use crate::{
+    Caller, Lane,
+    params::{
+        CROWD, CROWD_BLOCKS, CROWD_BURST, CROWD_MEMORY, MAX_BULK_BACKLOG, MAX_URGENT_BACKLOG,
+        MIN_CROWD_RATE, RETRY_A_FOLLOWER,
+    },
+};
 
-/// All validators together give so many times a block's size each second. With 300 that is under
-/// half of what each sends for consensus.
-const BLOCKS_IN_ALL: f64 = 170.0;
-/// And at least so many bytes a second, which is the same at 3,000 transfers a block.
-const LEAST_IN_ALL: f64 = 75e6;
-const CROWD: usize = 6;
-/// Longer than a follower that lacks state goes without a probe.
-const PRESENT: Duration = Duration::from_secs(6);
 /// Callers are told apart by a few bits, so the count takes no memory that they could grow.
 const BINS: usize = 64;
-const BURST: Duration = Duration::from_secs(2);
-/// A crowd's first blocks and witnesses all come from validators, and must not stop its fill for long.
-const MAX_BACKLOG: Duration = Duration::from_secs(6);
-/// Chunks are admitted before any of them is counted, and a dozen are ten seconds of a small share.
-const MAX_BACKLOG_OF_BULK: Duration = Duration::from_secs(60);
-/// A refused caller stays away so long for each that is present, so refusals have a fixed rate too.
-const A_CALLER: Duration = Duration::from_millis(100);
 
 pub(crate) struct FollowerLimit {
     /// The size of the validator set, if this node is in it.
@@ -68,11 +59,11 @@ impl FollowerLimit {
         if caller.validator.is_some() {
             return;
         }
-        let in_all = LEAST_IN_ALL.max(BLOCKS_IN_ALL * self.block_bytes);
+        let in_all = MIN_CROWD_RATE.max(CROWD_BLOCKS * self.block_bytes);
         self.seen[self.hasher.hash_one(caller) as usize % BINS] = Some(now);
         if let Some(validators) = self.validators.filter(|_| self.is_crowded(now)) {
             let rate = in_all / validators as f64;
-            let most = if lane == Lane::Bulk { MAX_BACKLOG_OF_BULK } else { MAX_BACKLOG };
+            let most = if lane == Lane::Bulk { MAX_BULK_BACKLOG } else { MAX_URGENT_BACKLOG };
             self.sent.add_up_to(now.into_std(), Duration::from_secs_f64(bytes as f64 / rate), most);
         }
     }
@@ -84,12 +75,12 @@ impl FollowerLimit {
     /// How long the caller should stay away with its bulk requests, if at all.
     pub(crate) fn wait(&self, caller: Caller, now: Instant) -> Option<Duration> {
         let backlog = self.sent.level(now.into_std());
-        let over = backlog.checked_sub(BURST).filter(|_| caller.validator.is_none())?;
-        Some(over.max(A_CALLER * self.present(now) as u32))
+        let over = backlog.checked_sub(CROWD_BURST).filter(|_| caller.validator.is_none())?;
+        Some(over.max(RETRY_A_FOLLOWER * self.present(now) as u32))
     }
 
     fn present(&self, now: Instant) -> usize {
-        self.seen.iter().flatten().filter(|seen| now < **seen + PRESENT).count()
+        self.seen.iter().flatten().filter(|seen| now < **seen + CROWD_MEMORY).count()
     }
 }
 

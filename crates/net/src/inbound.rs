@@ -9,44 +9,32 @@
 //! 50 µs, and a flood is left unread.
 
 use std::{
-    io::{self, IoSlice},
+    io,
     net::IpAddr,
     pin::Pin,
     sync::{Arc, OnceLock},
     task::{Context, Poll, ready},
-    time::Duration,
 };
 
 use futures::{FutureExt, future::BoxFuture};
 use kestrel_limit::{ConcurrencyLimiter, Permit, RateLimiter, Ties};
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, ReadBuf},
     time::{error::Elapsed, timeout},
 };
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
-    CallError, ServiceId,
+    CallError,
     origin::{Origin, PerClass},
-    socket::{self, Metered, ReceiveBuffer},
+    params::{
+        BYTES_A_UNIT, CONNECTION_COST, FIRST_BYTES, LONGEST_WAIT, MAX_BUFFERED,
+        MAX_BUFFERED_A_CONNECTION, MAX_CONNECTIONS, STRANGER_WEIGHT, STRANGERS_RATE,
+        VALIDATORS_RATE,
+    },
+    socket::{self, Reader, ReceiveBuffer},
 };
-
-const MAX_CONNECTIONS: usize = 4096;
-/// Bytes of requests and of unsent replies, for all connections and for one.
-const MAX_BUFFERED: usize = 256 << 20;
-const MAX_BUFFERED_A_CONNECTION: usize = ServiceId::MAX_REPLY + 4 * ServiceId::MAX_REQUEST;
-/// A validator may hold this many times what a stranger does before it is the one to be evicted.
-const STRANGER_WEIGHT: usize = 16;
-/// Units a second for each core, up to eight.
-const STRANGERS_RATE: u32 = 3000;
-const VALIDATORS_RATE: u32 = 8000;
-const BYTES_A_UNIT: usize = 2048;
-const CONNECTION_COST: u32 = 2;
-/// So many of a connection's first bytes are read without waiting. A validator's pass is among them.
-const FIRST_BYTES: usize = 512;
-/// By then the caller has given the connection up, and the kernel should have its buffer back.
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
 
 /// What all inbound connections share.
 pub(crate) struct Limits {
@@ -142,9 +130,9 @@ impl Drop for Reservation {
     }
 }
 
-/// A stream whose reads wait for the rate limit, and count against it. Writes pass straight through.
+/// A stream whose reads wait for the rate limit, and count against it.
 pub(crate) struct Throttled {
-    stream: Metered,
+    stream: Reader,
     connection: Arc<Connection>,
     delay: Option<BoxFuture<'static, Result<(), Elapsed>>>,
     /// Bytes so far.
@@ -153,7 +141,7 @@ pub(crate) struct Throttled {
 }
 
 impl Throttled {
-    pub(crate) fn new(stream: Metered, connection: Arc<Connection>) -> Self {
+    pub(crate) fn new(stream: Reader, connection: Arc<Connection>) -> Self {
         Self { stream, connection, delay: None, read: 0, buffer: ReceiveBuffer::Full }
     }
 
@@ -215,35 +203,5 @@ impl AsyncRead for Throttled {
             waited?;
         }
         self.read_and_charge(cx, buf).map_ok(drop)
-    }
-}
-
-impl AsyncWrite for Throttled {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buf: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(buf)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bufs: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write_vectored(cx, bufs)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }

@@ -34,6 +34,7 @@ mod handshake;
 mod inbound;
 mod network;
 mod origin;
+mod params;
 mod pass;
 mod peer;
 mod resolver;

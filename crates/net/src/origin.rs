@@ -64,14 +64,14 @@ impl<T> PerClass<T> {
 /// How far inside an address lies. A peer can send us only to addresses that are no further inside
 /// than its own, so nobody on the internet can have a node knock on its neighbours' doors.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Depth {
+pub(crate) enum Scope {
     Public,
     Private,
     /// This machine or its link, where clouds keep their credentials.
     Local,
 }
 
-impl Depth {
+impl Scope {
     pub(crate) fn of(ip: IpAddr) -> Self {
         let (local, private) = match ip.to_canonical() {
             IpAddr::V4(ip) => {
@@ -111,9 +111,9 @@ mod tests {
 
     #[test]
     fn no_spelling_hides_how_far_inside_an_address_is() {
-        let all = |depth, ips: &str| ips.split(' ').all(|text| Depth::of(ip(text)) == depth);
-        assert!(all(Depth::Local, "127.3.2.1 0.0.0.0 169.254.169.254 ::1 :: ::ffff:127.0.0.1"));
-        assert!(all(Depth::Private, "10.1.1.1 172.16.0.1 100.64.0.1 fd00::1 ::ffff:192.168.0.1"));
-        assert!(all(Depth::Public, "198.51.100.7 100.128.0.1 2001:db8::1"));
+        let all = |scope, ips: &str| ips.split(' ').all(|text| Scope::of(ip(text)) == scope);
+        assert!(all(Scope::Local, "127.3.2.1 0.0.0.0 169.254.169.254 ::1 :: ::ffff:127.0.0.1"));
+        assert!(all(Scope::Private, "10.1.1.1 172.16.0.1 100.64.0.1 fd00::1 ::ffff:192.168.0.1"));
+        assert!(all(Scope::Public, "198.51.100.7 100.128.0.1 2001:db8::1"));
     }
 }

@@ -9,13 +9,13 @@ use std::{io, sync::Arc};
 
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
-const AT_ONCE: usize = 8;
+use crate::params::MAX_LOOKUPS;
 
 pub(crate) struct Resolver(Arc<Semaphore>);
 
 impl Resolver {
     pub(crate) fn new() -> Self {
-        Self(Arc::new(Semaphore::new(AT_ONCE)))
+        Self(Arc::new(Semaphore::new(MAX_LOOKUPS)))
     }
 
     /// Waits for a turn, which lasts until `lookup` returns even if the caller gives up.
@@ -48,7 +48,7 @@ mod tests {
             answer
         };
         let answers: Vec<_> = (0..100).map(abandon).collect();
-        assert_eq!(answers.iter().filter(|answer| !answer.is_closed()).count(), AT_ONCE);
+        assert_eq!(answers.iter().filter(|answer| !answer.is_closed()).count(), MAX_LOOKUPS);
         drop(answers);
         assert_eq!(resolver.run(|| 7).await.unwrap(), 7);
     }

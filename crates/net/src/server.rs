@@ -7,6 +7,7 @@ use h2::{RecvStream, server::SendResponse};
 use http::{HeaderMap, Request, Response, StatusCode};
 use parking_lot::{Mutex, RwLock};
 use tokio::{
+    io::{AsyncRead, AsyncWrite},
     net::TcpListener,
     time::{Instant, sleep, sleep_until},
 };
@@ -17,16 +18,10 @@ use crate::{
     follower_limit::FollowerLimit,
     inbound::{Connection, Limits, Reservation, Throttled},
     origin::Origin,
-    socket::{Activity, Counters, Metered},
+    params::{CALL_OVERHEAD, PASS_COST, SILENCE_TIMEOUT},
+    socket::{self, Activity, Counters},
     wire::{self, Identity},
 };
-
-/// Callers ping several times as often, so a connection this quiet is dead.
-const SILENCE: Duration = Duration::from_secs(20);
-/// What a call costs beside its messages, so that idle calls count against the limits too.
-const CALL_OVERHEAD: usize = 4 << 10;
-/// In the units of the rate limit.
-const PASS_COST: u32 = 2;
 
 type Services = HashMap<&'static str, (ServiceId, Arc<dyn Service>)>;
 
@@ -58,8 +53,9 @@ impl Server {
             };
             let evicted = closed.child_token();
             let Some(connection) = self.limits.admit(from.ip(), &evicted) else { continue };
-            let (stream, activity) = Metered::new(stream, self.counters.clone());
-            let (server, stream) = (self.clone(), Throttled::new(stream, connection.clone()));
+            let (reader, writer, activity) = socket::metered(stream, self.counters.clone());
+            let stream = tokio::io::join(Throttled::new(reader, connection.clone()), writer);
+            let server = self.clone();
             tokio::spawn(async move {
                 tokio::select! {
                     _ = server.serve(stream, connection) => {}
@@ -73,7 +69,7 @@ impl Server {
 
     async fn serve(
         self: &Arc<Self>,
-        stream: Throttled,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
         connection: Arc<Connection>,
     ) -> Result<(), h2::Error> {
         let mut calls = h2::server::Builder::new()
@@ -162,8 +158,8 @@ impl Server {
 }
 
 async fn silence(activity: &Activity) {
-    while activity.last_either().elapsed() < SILENCE {
-        sleep_until(activity.last_either() + SILENCE).await;
+    while activity.last_either().elapsed() < SILENCE_TIMEOUT {
+        sleep_until(activity.last_either() + SILENCE_TIMEOUT).await;
     }
 }
 

@@ -1,7 +1,7 @@
 //! TCP sockets: dialling, tuning, and counting what passes through.
 
 use std::{
-    io::{self, IoSlice},
+    io,
     net::{SocketAddr, ToSocketAddrs},
     pin::Pin,
     sync::{
@@ -9,29 +9,23 @@ use std::{
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
-    time::Duration,
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
+    net::{TcpListener, TcpSocket, TcpStream, lookup_host, tcp::OwnedReadHalf},
     time::{Instant, sleep, timeout},
 };
+use tokio_util::io::InspectWriter;
 
-use crate::{Peer, origin::Depth, resolver::Resolver};
-
-const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
-/// The kernel resends a lost SYN only after a second or more. Racing a fresh attempt this often
-/// notices a healed link sooner, without giving up on a slow one.
-const DIAL_AGAIN: Duration = Duration::from_millis(500);
-/// Whoever owns a name decides how many addresses it has.
-const MAX_ADDRESSES: usize = 8;
-/// Left to itself the kernel takes several round trips to open the window this far.
-const RECEIVE_BUFFER: u32 = 4 << 20;
-/// A herd dials all at once.
-const BACKLOG: u32 = 4096;
+use crate::{
+    Peer,
+    origin::Scope,
+    params::{DIAL_AGAIN, DIAL_TIMEOUT, MAX_ADDRESSES, MAX_CONNECTIONS, RECEIVE_BUFFER},
+    resolver::Resolver,
+};
 
 /// TCP's initial window, in segments (RFC 6928).
 const INITIAL_WINDOW: usize = 10;
@@ -61,7 +55,7 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = open(address)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    socket.listen(BACKLOG)
+    socket.listen(MAX_CONNECTIONS as u32)
 }
 
 /// How much of what was sent to us the kernel may hold unread. It takes twice this, for overheads.
@@ -87,21 +81,21 @@ pub(crate) fn initial_window(stream: &TcpStream) -> io::Result<usize> {
 
 /// Connects to whichever of the peer's addresses answers first.
 ///
-/// `hearsay` is given for a peer that is known only on another node's word. Its name then waits for
-/// that resolver, and no address further inside than that depth is dialled.
+/// `gossiped` is given for a peer that is known only on another node's word. Its name then waits for
+/// that resolver, and no address further inside than that scope is dialled.
 pub(crate) async fn dial(
     peer: &Peer,
-    hearsay: Option<(&Resolver, Depth)>,
+    gossiped: Option<(&Resolver, Scope)>,
 ) -> io::Result<TcpStream> {
     let race = async {
         let name = peer.clone();
-        let mut addresses: Vec<_> = match hearsay.filter(|_| peer.socket_addr().is_none()) {
+        let mut addresses: Vec<_> = match gossiped.filter(|_| peer.socket_addr().is_none()) {
             Some((resolver, _)) => {
                 resolver.run(move || name.as_str().to_socket_addrs()).await??.collect()
             }
             None => lookup_host(peer.as_str()).await?.collect(),
         };
-        addresses.retain(|to| hearsay.is_none_or(|(_, depth)| Depth::of(to.ip()) <= depth));
+        addresses.retain(|to| gossiped.is_none_or(|(_, scope)| Scope::of(to.ip()) <= scope));
         addresses.truncate(MAX_ADDRESSES);
         let mut untried = addresses.len();
         let mut attempts = FuturesUnordered::new();
@@ -183,68 +177,44 @@ impl Activity {
     }
 }
 
-/// A stream that reports to the node's counters and to its own [`Activity`].
-pub(crate) struct Metered {
+/// The two halves of a stream, which report to the node's counters and to their own [`Activity`].
+pub(crate) fn metered(
     stream: TcpStream,
+    counters: Arc<Counters>,
+) -> (Reader, impl AsyncWrite + Unpin, Arc<Activity>) {
+    let (now, (half, writer)) = (Instant::now(), stream.into_split());
+    let activity = Arc::new(Activity { read: Mutex::new(now), written: Mutex::new(now) });
+    let reader = Reader { half, counters: counters.clone(), activity: activity.clone() };
+    let written = activity.clone();
+    let writer = InspectWriter::new(writer, move |bytes: &[u8]| {
+        counters.sent.fetch_add(bytes.len() as u64, Relaxed);
+        *written.written.lock() = Instant::now();
+    });
+    (reader, writer, activity)
+}
+
+pub(crate) struct Reader {
+    half: OwnedReadHalf,
     counters: Arc<Counters>,
     activity: Arc<Activity>,
 }
 
-impl Metered {
-    pub(crate) fn new(stream: TcpStream, counters: Arc<Counters>) -> (Self, Arc<Activity>) {
-        let now = Instant::now();
-        let activity = Arc::new(Activity { read: Mutex::new(now), written: Mutex::new(now) });
-        (Self { stream, counters, activity: activity.clone() }, activity)
-    }
-
+impl Reader {
     pub(crate) fn socket(&self) -> &TcpStream {
-        &self.stream
+        self.half.as_ref()
     }
 }
 
-impl AsyncRead for Metered {
+impl AsyncRead for Reader {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buf: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let before = buf.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(cx, buf))?;
+        ready!(Pin::new(&mut self.half).poll_read(cx, buf))?;
         self.counters.received.fetch_add((buf.filled().len() - before) as u64, Relaxed);
         *self.activity.read.lock() = Instant::now();
         Poll::Ready(Ok(()))
-    }
-}
-
-impl AsyncWrite for Metered {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buf: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(buf)])
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bufs: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, bufs))?;
-        self.counters.sent.fetch_add(written as u64, Relaxed);
-        *self.activity.written.lock() = Instant::now();
-        Poll::Ready(Ok(written))
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }

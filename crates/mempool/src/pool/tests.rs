@@ -1,7 +1,8 @@
 use kestrel_ledger::{Account, Fees};
 
-use super::{review::LINGER_BLOCKS, *};
-use crate::route::Demand;
+use super::*;
+use crate::params::STUCK_BLOCKS;
+use crate::pool::Demand;
 use crate::testing::{address, pay};
 
 const CONFIG: Config = Config { capacity: 40, per_sender: 10, parked_blocks: 20, remembered: 100 };
@@ -34,8 +35,8 @@ impl Pool {
 
     /// Shows every lingering sender the same account.
     fn review_all(&mut self, balance: u64, nonce: u64) {
-        for address in self.due_for_review(usize::MAX) {
-            self.review(&address, Account { balance, nonce }, self.height, Fees::ZERO, |_| false);
+        for address in self.due_for_recheck(usize::MAX) {
+            self.recheck(&address, Account { balance, nonce }, self.height, Fees::ZERO, |_| false);
         }
     }
 
@@ -87,9 +88,9 @@ fn a_transfer_is_parked_only_for_fees_that_it_is_sure_to_lack() {
     let fates = |balance, is_absent: bool| {
         let (mut pool, sent) = (Pool::new(CONFIG), [pay(1, 9, 5, 0), pay(1, 9, 5, 1)]);
         pool.submit(&sent).unwrap();
-        pool.pass(LINGER_BLOCKS);
+        pool.pass(STUCK_BLOCKS);
         assert_eq!(pool.next_recipient(&address(1)), Some(address(9)));
-        pool.review(&address(1), Account { balance, nonce: 0 }, pool.height, fees, |_| is_absent);
+        pool.recheck(&address(1), Account { balance, nonce: 0 }, pool.height, fees, |_| is_absent);
         pool.fates(&sent)
     };
     assert_eq!(fates(14, false), [Fate::Pending, Fate::Pending]);
@@ -102,13 +103,13 @@ fn a_transfer_is_parked_only_for_fees_that_it_is_sure_to_lack() {
 fn only_lingering_transfers_cost_a_look_at_the_state() {
     let mut pool = Pool::new(CONFIG);
     pool.submit(&[pay(1, 9, 1, 0)]).unwrap();
-    pool.pass(LINGER_BLOCKS - 1);
-    assert_eq!(pool.due_for_review(10), []);
+    pool.pass(STUCK_BLOCKS - 1);
+    assert_eq!(pool.due_for_recheck(10), []);
     pool.pass(1);
-    assert_eq!(pool.due_for_review(10), [address(1)]);
+    assert_eq!(pool.due_for_recheck(10), [address(1)]);
     // The account could not be had, so it is asked for again.
-    pool.pass(LINGER_BLOCKS);
-    assert_eq!(pool.due_for_review(10), [address(1)]);
+    pool.pass(STUCK_BLOCKS);
+    assert_eq!(pool.due_for_recheck(10), [address(1)]);
 }
 
 #[test]
@@ -116,11 +117,11 @@ fn a_backlog_of_valid_transfers_is_not_read_to_its_end_but_one_of_junk_is() {
     for (balance, expected) in [(1, 100), (0, 1000)] {
         let mut pool = Pool::new(Config::default());
         pool.submit(&(0..1000).map(|from| pay(from, 9, 1, 0)).collect::<Vec<_>>()).unwrap();
-        pool.pass(LINGER_BLOCKS);
+        pool.pass(STUCK_BLOCKS);
         let mut read = 0;
         for _ in 0..20 {
-            for address in pool.due_for_review(100) {
-                pool.review(
+            for address in pool.due_for_recheck(100) {
+                pool.recheck(
                     &address,
                     Account { balance, nonce: 0 },
                     pool.height,
@@ -139,7 +140,7 @@ fn a_review_sorts_the_stale_the_valid_and_the_blocked() {
     let mut pool = Pool::new(CONFIG);
     let sent = [pay(1, 9, 5, 4), pay(1, 9, 60, 5), pay(1, 9, 60, 6), pay(1, 9, 1, 8)];
     pool.submit(&sent).unwrap();
-    pool.pass(LINGER_BLOCKS);
+    pool.pass(STUCK_BLOCKS);
     pool.review_all(100, 5);
     let stale = Fate::Dropped(Dropped::StaleNonce);
     assert_eq!(pool.fates(&sent), [stale, Fate::Pending, Fate::Parked, Fate::Parked]);
@@ -172,7 +173,7 @@ fn whatever_may_unblock_a_parked_transfer_wakes_it() {
         let mut pool = Pool::new(CONFIG);
         let sent = [pay(1, 9, 5, 1), pay(1, 9, 5, 2)];
         pool.submit(&sent).unwrap();
-        pool.pass(LINGER_BLOCKS);
+        pool.pass(STUCK_BLOCKS);
         pool.review_all(0, 0);
         assert_eq!(pool.fates(&sent), [Fate::Parked; 2]);
         wake(&mut pool);
@@ -185,9 +186,9 @@ fn an_account_from_before_a_payment_parks_nothing() {
     let mut pool = Pool::new(CONFIG);
     let sent = [pay(1, 9, 5, 0)];
     pool.submit(&sent).unwrap();
-    pool.pass(LINGER_BLOCKS);
+    pool.pass(STUCK_BLOCKS);
     pool.finalize(&[pay(2, 1, 50, 0)]);
-    pool.review(&address(1), Account::default(), LINGER_BLOCKS, Fees::ZERO, |_| false);
+    pool.recheck(&address(1), Account::default(), STUCK_BLOCKS, Fees::ZERO, |_| false);
     assert_eq!(pool.fates(&sent), [Fate::Pending]);
 }
 
@@ -197,10 +198,10 @@ fn parked_transfers_give_way_and_expire() {
     let junk: Vec<_> = (100..140).map(|from| pay(from, 9, 1, 0)).collect();
     pool.submit(&junk).unwrap();
     assert_eq!(pool.submit(&[pay(1, 9, 1, 0)]), Err(Full::Pool));
-    pool.pass(LINGER_BLOCKS);
+    pool.pass(STUCK_BLOCKS);
     pool.review_all(0, 0);
     pool.submit(&[pay(1, 9, 1, 0)]).unwrap();
-    pool.pass(LINGER_BLOCKS);
+    pool.pass(STUCK_BLOCKS);
     (0..2).for_each(|_| pool.review_all(0, 0));
     assert_eq!(pool.counts(), Counts { outbox: 0, parked: CONFIG.capacity, relayed: 0 });
     pool.pass(CONFIG.parked_blocks);
@@ -224,7 +225,7 @@ fn a_queue_full_of_later_nonces_lets_the_missing_one_in() {
     let mut pool = Pool::new(CONFIG);
     let later: Vec<_> = (1..=10).map(|nonce| pay(1, 9, 1, nonce)).collect();
     pool.submit(&later).unwrap();
-    pool.pass(LINGER_BLOCKS);
+    pool.pass(STUCK_BLOCKS);
     pool.review_all(100, 0);
     pool.submit(&[pay(1, 9, 1, 0)]).unwrap();
     assert_eq!(pool.fates(&later), [Fate::Pending; 10]);
@@ -236,7 +237,7 @@ fn waking_junk_again_and_again_does_not_keep_it() {
     let mut pool = Pool::new(CONFIG);
     let junk = [pay(1, 9, 1_000_000, 0)];
     pool.submit(&junk).unwrap();
-    for nonce in 0..CONFIG.parked_blocks + 2 * LINGER_BLOCKS {
+    for nonce in 0..CONFIG.parked_blocks + 2 * STUCK_BLOCKS {
         pool.finalize(&[pay(2, 1, 1, nonce)]);
         pool.review_all(nonce, 0);
     }
@@ -254,7 +255,7 @@ fn a_flooding_peer_leaves_others_room_in_the_pool_and_in_the_block() {
     assert!(block.len() == 8 && honest.iter().all(|(_, transfer)| block.contains(transfer)));
     pool.pass(RELAYED_BLOCKS);
     assert!(pool.counts() == Counts::default() && pool.origins() == 0);
-    assert!(pool.shelves.senders.is_empty());
+    assert!(pool.entries.senders.is_empty());
 }
 
 #[test]
@@ -421,7 +422,7 @@ fn a_peer_that_forwards_anothers_transfer_first_cannot_keep_it_out() {
         pool.relay(peer(1), &Vec::from_iter(junk.chain(honest)));
         pool.relay(peer(2), &honest);
         if is_trimmed {
-            pool.shelves.take(&honest[1].0);
+            pool.entries.take(&honest[1].0);
         }
         for limit in [6, 100] {
             let block = pool.first(limit);
@@ -446,8 +447,8 @@ fn a_gap_is_parked_once_its_turn_has_passed_or_if_the_outbox_hardly_moves() {
             pool.fates(&[gap]) == [Fate::Parked]
         })
     };
-    assert_eq!(blocks_until_parked(1), Some(LINGER_BLOCKS));
-    assert_eq!(blocks_until_parked(10), Some(20 + LINGER_BLOCKS));
+    assert_eq!(blocks_until_parked(1), Some(STUCK_BLOCKS));
+    assert_eq!(blocks_until_parked(10), Some(20 + STUCK_BLOCKS));
 }
 
 proptest::proptest! {

@@ -3,9 +3,7 @@
 use kestrel_ledger::{Genesis, Header, MeshKey, ValidatorSet};
 
 use super::{Round, Turn, WINDOW};
-
-/// With a third of the leaders down, a run this long without a live one does not happen.
-const VIEWS_AHEAD: u64 = 32;
+use crate::params::VIEWS_AHEAD;
 
 /// The coming turns of the epoch after `head`, which `set` signs, and near that epoch's end the
 /// first turns of the next as a second list.
@@ -18,7 +16,7 @@ pub(crate) fn coming_turns(
     me: &MeshKey,
     voting_in: Option<Round>,
 ) -> Vec<Vec<Turn>> {
-    let leg = |set: &ValidatorSet, first: Round| {
+    let schedule = |set: &ValidatorSet, first: Round| {
         let Round { epoch, view } = first.max(voting_in.unwrap_or_default());
         if epoch != first.epoch {
             return Vec::new();
@@ -36,11 +34,11 @@ pub(crate) fn coming_turns(
     let epochs = genesis.epochs();
     let epoch = epochs.of(head.height + 1);
     let view = if epochs.is_last(head.height) { 1 } else { head.view() + 1 };
-    let mut legs = vec![leg(set, Round { epoch, view })];
+    let mut schedules = vec![schedule(set, Round { epoch, view })];
     if epochs.last(epoch) - head.height <= WINDOW as u64
         && let Ok(next) = set.upcoming(head, epochs)
     {
-        legs.push(leg(&next, Round { epoch: epoch + 1, view: 1 }));
+        schedules.push(schedule(&next, Round { epoch: epoch + 1, view: 1 }));
     }
-    legs
+    schedules
 }

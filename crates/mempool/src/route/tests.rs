@@ -31,19 +31,20 @@ impl Bench {
     }
 
     /// Runs for a while, and returns (view, transfers) of each call that carried any.
-    /// A leader without a standing never answers.
-    fn run(&mut self, ms: u64, standing: impl Fn(u64) -> Option<Standing>) -> Vec<(u64, usize)> {
+    /// A leader without a status never answers.
+    fn run(&mut self, ms: u64, status: impl Fn(u64) -> Option<TurnStatus>) -> Vec<(u64, usize)> {
         let mut sent = Vec::new();
         for _ in 0..ms / 10 {
             self.now += Duration::from_millis(10);
-            let legs = [self.turns.clone()];
-            for Parcel { turn, transfers, .. } in self.router.poll(self.now, &legs, &self.pool, 0) {
+            let schedules = [self.turns.clone()];
+            for Batch { turn, transfers, .. } in
+                self.router.poll(self.now, &schedules, &self.pool, 0)
+            {
                 let (view, taken) = (turn.round.view, transfers.len());
                 sent.extend((taken > 0).then_some((view, taken)));
-                if let Some(standing) = standing(view) {
-                    let receipt =
-                        Receipt { standing, taken, demand: self.demand, pause: pause_for(1) };
-                    self.router.on_receipt(self.now, &turn, Some(receipt));
+                if let Some(status) = status(view) {
+                    let ack = Ack { status, taken, demand: self.demand, pause: pause_for(1) };
+                    self.router.on_ack(self.now, &turn, Some(ack));
                 }
             }
         }
@@ -52,7 +53,7 @@ impl Bench {
 }
 
 const ALL: Demand = Demand { share: usize::MAX, lacking: 0 };
-const COMING: fn(u64) -> Option<Standing> = |_| Some(Standing::Coming);
+const COMING: fn(u64) -> Option<TurnStatus> = |_| Some(TurnStatus::Coming);
 
 #[test]
 fn two_leaders_get_each_transfer_once_and_the_next_gets_what_is_left() {
@@ -82,10 +83,10 @@ fn the_second_leader_is_called_seldom_and_catches_up_once_it_is_the_first() {
 fn turns_that_are_over_absent_or_silent_do_not_count() {
     let mut bench = Bench::new(1);
     let sent = bench.run(5000, |view| match view {
-        1 => Some(Standing::Over),
+        1 => Some(TurnStatus::Over),
         2 | 4 => None,
-        3 | 6 => Some(Standing::Absent),
-        _ => Some(Standing::Coming),
+        3 | 6 => Some(TurnStatus::Absent),
+        _ => Some(TurnStatus::Coming),
     });
     let views: Vec<_> = sent.iter().map(|(view, _)| *view).collect();
     assert!(views.ends_with(&[5, 7]), "{views:?}");
@@ -94,7 +95,7 @@ fn turns_that_are_over_absent_or_silent_do_not_count() {
 #[test]
 fn a_leader_that_comes_back_gets_everything() {
     let mut bench = Bench::new(3);
-    bench.run(1000, |view| Some(if view == 1 { Standing::Absent } else { Standing::Coming }));
+    bench.run(1000, |view| Some(if view == 1 { TurnStatus::Absent } else { TurnStatus::Coming }));
     assert_eq!(bench.run(1000, COMING), [(1, 3)]);
 }
 
@@ -102,10 +103,9 @@ fn a_leader_that_comes_back_gets_everything() {
 fn what_a_full_leader_did_not_take_comes_again() {
     let mut bench = Bench::new(5);
     bench.turns.truncate(1);
-    let parcel = bench.router.poll(bench.now, &[bench.turns.clone()], &bench.pool, 0).remove(0);
-    let receipt =
-        Receipt { standing: Standing::Coming, taken: 2, demand: ALL, pause: Duration::ZERO };
-    bench.router.on_receipt(bench.now, &parcel.turn, Some(receipt));
+    let batch = bench.router.poll(bench.now, &[bench.turns.clone()], &bench.pool, 0).remove(0);
+    let ack = Ack { status: TurnStatus::Coming, taken: 2, demand: ALL, pause: Duration::ZERO };
+    bench.router.on_ack(bench.now, &batch.turn, Some(ack));
     assert_eq!(bench.run(1000, COMING), [(1, 3)]);
 }
 
@@ -113,23 +113,22 @@ fn what_a_full_leader_did_not_take_comes_again() {
 fn a_full_leader_is_offered_little_until_it_has_room_again() {
     let mut bench = Bench::new(FIRST_BATCH as u64);
     bench.turns.truncate(1);
-    let parcel = bench.router.poll(bench.now, &[bench.turns.clone()], &bench.pool, 0).remove(0);
-    let receipt =
-        Receipt { standing: Standing::Coming, taken: 0, demand: ALL, pause: Duration::ZERO };
-    bench.router.on_receipt(bench.now, &parcel.turn, Some(receipt));
+    let batch = bench.router.poll(bench.now, &[bench.turns.clone()], &bench.pool, 0).remove(0);
+    let ack = Ack { status: TurnStatus::Coming, taken: 0, demand: ALL, pause: Duration::ZERO };
+    bench.router.on_ack(bench.now, &batch.turn, Some(ack));
     let sent = bench.run(1000, COMING);
-    assert_eq!(sent[..2], [(1, LEAST_BATCH), (1, 2 * LEAST_BATCH)]);
+    assert_eq!(sent[..2], [(1, MIN_BATCH), (1, 2 * MIN_BATCH)]);
     assert_eq!(sent.iter().map(|(_, count)| count).sum::<usize>(), FIRST_BATCH);
 }
 
 #[test]
 fn a_backlog_goes_in_bounded_batches_and_a_bounded_number_a_turn() {
-    let mut bench = Bench::new(TURN_LIMIT as u64 + 1000);
+    let mut bench = Bench::new(TRANSFERS_IN_FLIGHT as u64 + 1000);
     bench.turns.truncate(1);
-    (0..2).for_each(|_| drop(bench.pool.due_for_review(usize::MAX)));
+    (0..2).for_each(|_| drop(bench.pool.due_for_recheck(usize::MAX)));
     let sent = bench.run(1000, COMING);
-    assert!(sent.iter().all(|(_, count)| *count <= BATCH));
-    assert_eq!(sent.iter().map(|(_, count)| count).sum::<usize>(), TURN_LIMIT);
+    assert!(sent.iter().all(|(_, count)| *count <= MAX_BATCH));
+    assert_eq!(sent.iter().map(|(_, count)| count).sum::<usize>(), TRANSFERS_IN_FLIGHT);
 }
 
 #[test]
@@ -157,12 +156,12 @@ fn near_an_epochs_end_the_next_sets_leaders_are_on_the_schedule() {
     committee.extend(Hash::EMPTY, Vec::new(), vec![add]);
     let firsts = |committee: &Committee, voting_in| {
         let (head, me) = (committee.head().header(), node_key(4).mesh_key());
-        let legs = coming_turns(committee.genesis(), head, committee.set(), &me, voting_in);
-        let first = |leg: &Vec<Turn>| {
-            let Round { epoch, view } = leg.first()?.round;
-            Some((epoch, view, leg.iter().any(|turn| turn.leader.is_none())))
+        let schedules = coming_turns(committee.genesis(), head, committee.set(), &me, voting_in);
+        let first = |schedule: &Vec<Turn>| {
+            let Round { epoch, view } = schedule.first()?.round;
+            Some((epoch, view, schedule.iter().any(|turn| turn.leader.is_none())))
         };
-        legs.iter().filter_map(first).collect::<Vec<_>>()
+        schedules.iter().filter_map(first).collect::<Vec<_>>()
     };
     assert_eq!(firsts(&committee, None), [(0, 2, false)]);
     assert_eq!(firsts(&committee, Some(Round { epoch: 0, view: 5 })), [(0, 5, false)]);

@@ -14,7 +14,7 @@ fn port(peer: &Peer) -> u16 {
 
 /// A book in a world where `rtt` says how far each peer is, or that it is dead.
 struct Node<F> {
-    book: Book,
+    book: AddressBook,
     now: Instant,
     rtt: F,
 }
@@ -22,7 +22,8 @@ struct Node<F> {
 impl<F: Fn(u16) -> Option<u64>> Node<F> {
     fn start(seed: u64, seeds: Vec<Peer>, validators: Vec<Peer>, rtt: F) -> Self {
         let now = Instant::now();
-        let mut node = Self { book: Book::new(SmallRng::seed_from_u64(seed), now), now, rtt };
+        let mut node =
+            Self { book: AddressBook::new(SmallRng::seed_from_u64(seed), now), now, rtt };
         let mut greet = node.book.add_seeds(seeds, now);
         node.book.set_validators(validators, now);
         greet.extend(node.book.plan(now));
@@ -108,14 +109,15 @@ fn a_flood_of_gossip_is_bounded_and_displaces_only_itself() {
     assert!(node.book.entries.len() <= MAX_LEARNED + 5);
     assert!(peers(0..5).iter().chain(&peers(100..110)).all(|p| node.book.entries.contains_key(p)));
     assert!(
-        node.book.sample(100, Depth::Private).iter().all(|peer| port(peer) < 5),
-        "hearsay is not passed on"
+        node.book.sample(100, Scope::Private).iter().all(|peer| port(peer) < 5),
+        "gossiped is not passed on"
     );
 }
 
 #[test]
 fn a_stranger_cannot_send_a_node_further_inside_than_it_is_itself() {
-    let (mut book, now) = (Book::new(SmallRng::seed_from_u64(1), Instant::now()), Instant::now());
+    let (mut book, now) =
+        (AddressBook::new(SmallRng::seed_from_u64(1), Instant::now()), Instant::now());
     let named = |names: &str| names.split(' ').map(|n| n.parse().unwrap()).collect::<Vec<Peer>>();
     let stranger = Source::Itself([198, 51, 100, 7].into());
     book.learn(
@@ -123,9 +125,9 @@ fn a_stranger_cannot_send_a_node_further_inside_than_it_is_itself() {
         &stranger,
         now,
     );
-    assert_eq!(book.sample(10, Depth::Private), []);
+    assert_eq!(book.sample(10, Scope::Private), []);
     assert_eq!(book.plan(now), named("evil.example:80"));
-    assert_eq!(book.hearsay(&named("evil.example:80")[0]), Some(Depth::Public));
+    assert_eq!(book.gossiped(&named("evil.example:80")[0]), Some(Scope::Public));
 
     book.learn(named("127.0.0.1:22 10.0.0.5:80"), &Source::Itself([10, 0, 0, 9].into()), now);
     assert_eq!(book.plan(now), named("10.0.0.5:80"));

@@ -1,7 +1,7 @@
 //! Takes in a client's batch, or a peer's.
 //!
 //! Both go the same way: what the pool already knows is set aside, the rest is
-//! [screened](crate::screen), and only then are its signatures checked. That happens on blocking
+//! [prefiltered](super::prefilter), and only then are its signatures checked. That happens on blocking
 //! threads and outside the lock, which is held for about a microsecond a transfer.
 
 use std::collections::HashSet;
@@ -12,14 +12,11 @@ use kestrel_net::{Caller, address_block};
 use crate::{
     Admission, Full, Mempool, Rejection,
     mempool::identify,
+    params::CREDIT,
     pool::{Identified, Origin},
-    screen::Accounts,
+    select::Accounts,
     wire::Forwarded,
 };
-
-/// For each transfer of a batch whose sample was good, so many more from the same peer are taken
-/// without one. Each call would otherwise read the state, which takes a joiner a round trip.
-const CREDIT: usize = 16;
 
 /// The part of a peer's batch that the pool holds or has room for.
 struct Offer {
@@ -35,17 +32,17 @@ impl Mempool {
     /// Takes on a client's batch, except for those that can never apply. When there is no room it
     /// takes none.
     pub async fn submit(&self, transfers: Vec<Transfer>) -> Result<Admission, Full> {
-        let (intake, mempool) = (&self.0.clients, self.clone());
+        let (ingress, mempool) = (&self.0.clients, self.clone());
         let sort_out = move || {
             let (batch, pool) = (identify(&transfers), mempool.0.pool.lock());
             let unsent = batch.iter().filter(|it| !pool.forwards(it)).map(|(_, it)| *it);
             let (void, new): (Vec<_>, Vec<_>) = unsent.partition(|it| pool.is_void(it));
             (batch, void.len(), new)
         };
-        let (batch, void, new) = intake.work(sort_out).await;
-        let accounts = self.screen(intake, &new).await?;
-        let (checks_void, mempool) = (intake.may_waste(void), self.clone());
-        intake.work(move || mempool.admit(&batch, accounts, checks_void)).await
+        let (batch, void, new) = ingress.work(sort_out).await;
+        let accounts = self.prefilter(ingress, &new).await?;
+        let (checks_void, mempool) = (ingress.may_waste(void), self.clone());
+        ingress.work(move || mempool.admit(&batch, accounts, checks_void)).await
     }
 
     /// A void transfer is not taken whatever its signature, which only decides the reason given.
@@ -87,16 +84,16 @@ impl Mempool {
     /// Keeps what a peer sent, and returns how many of its transfers need not come again for this
     /// turn. An honest peer has checked all that it sends, so one bad signature ends the work.
     pub(crate) async fn relay(&self, caller: Caller, forwarded: Forwarded) -> usize {
-        let (intake, origin, mempool) = (&self.0.peers, address_block(caller.ip), self.clone());
+        let (ingress, origin, mempool) = (&self.0.peers, address_block(caller.ip), self.clone());
         let Forwarded { backlog, changes, transfers, .. } = forwarded;
         let sort_out = move || {
             let authorized = changes.into_iter().all(|change| mempool.relay_change(change));
             authorized.then(|| mempool.offer(origin, backlog, &transfers))
         };
-        let Some(mut offer) = intake.work(sort_out).await else { return 0 };
+        let Some(mut offer) = ingress.work(sort_out).await else { return 0 };
         let on_credit = self.take_credit(caller, offer.new.len());
         if !on_credit {
-            let Ok(accounts) = self.screen(intake, &offer.new).await else { return offer.end };
+            let Ok(accounts) = self.prefilter(ingress, &offer.new).await else { return offer.end };
             offer.transfers.retain(|(_, (_, transfer))| !accounts.refutes(transfer));
             offer.new.retain(|transfer| !accounts.refutes(transfer));
         }
@@ -112,7 +109,7 @@ impl Mempool {
             let done = shared.pool.lock().add_relayed(origin, backlog, &batch);
             indices.get(done).copied().unwrap_or(offer.end)
         };
-        intake.work(keep).await
+        ingress.work(keep).await
     }
 
     fn offer(&self, origin: Origin, backlog: usize, transfers: &[Transfer]) -> Offer {

@@ -1,4 +1,4 @@
-//! How a leader divides its room and its block among the peers that forward to it.
+//! How a leader divides its capacity and its block among the peers that forward to it.
 //!
 //! Each peer says how long its backlog is, and gets that part of the whole. Queues that are served
 //! in proportion to their lengths have equal waits, so a busy node's clients wait no longer than a
@@ -7,29 +7,32 @@
 //! whose whole backlog fits in an equal share goes first, so that lies cannot make it fall behind.
 //!
 //! Transfers that never apply pay no fee, so their senders could take those parts for nothing. A
-//! leader that has met many of them goes by [`Trust`] as well.
+//! leader that has met many of them goes by [`Reputation`] as well.
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 use foldhash::{HashMap, HashSet};
 use kestrel_ledger::{Address, Transfer};
 
-use super::{Entry, Origin, Pool, Shelf};
-use crate::route::Demand;
-
-/// How many blocks' worth a leader takes from its peers: two that are not final yet, and its own.
-/// To take a whole backlog would make the chain slower the further it was behind.
-const BLOCKS_TAKEN: usize = 3;
-/// However small blocks have to be, hundreds of peers must each have room for a few transfers.
-const LEAST_ROOM: usize = 6000;
-/// For so many blocks a leader remembers junk. That is several turns of the largest set.
-const WARY_BLOCKS: u64 = 3600;
-/// Meanwhile the usual parts of a block are divided by this. What does not apply then takes a fifth
-/// of the candidates at most, if there are enough others.
-const WARY_DIVISOR: usize = 8;
+use super::{Entry, Origin, Pool, Subpool};
+use crate::params::{
+    BLOCKS_IN_FLIGHT, JUNK_PENALTY_BLOCKS, JUNK_PENALTY_DIVISOR, MIN_RELAY_CAPACITY,
+};
 
 /// For each sender in the blocks that are not final yet, its next nonce after them.
 pub(crate) type Pending = HashMap<Address, u64>;
+
+/// How much of a backlog a leader wants for its turn.
+///
+/// Its room comes free as blocks become final. To fill that again would take its link for
+/// transfers that its one block cannot hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Demand {
+    /// So many in all.
+    pub share: usize,
+    /// And so many more now in any case, because it is short, as when many were copies of each other.
+    pub lacking: usize,
+}
 
 /// Some backlogs, summed up.
 struct Backlogs {
@@ -49,9 +52,9 @@ impl Backlogs {
     }
 }
 
-/// Whose transfers applied in this leader's last block. Each line gets the same part of the next.
+/// Whose transfers applied in this leader's last block. Each queue gets the same part of the next.
 /// No claim and no new address can win such a part.
-pub(super) struct Trust {
+pub(super) struct Reputation {
     /// `None` stands for our own clients.
     applied: HashMap<Option<Origin>, usize>,
     total: usize,
@@ -63,77 +66,83 @@ impl Pool {
     /// Notes that of so many candidates, only the `chosen` applied.
     pub fn on_selected(&mut self, tried: usize, chosen: &[Transfer]) {
         let is_junk = 4 * (tried - chosen.len()) > self.block_limit.max(tried);
-        let earlier = self.trust.take().map(|it| it.until).filter(|until| self.clock < *until);
-        let Some(until) = is_junk.then_some(self.clock + WARY_BLOCKS).or(earlier) else { return };
+        let earlier = self.reputation.take().map(|it| it.until).filter(|until| self.clock < *until);
+        let Some(until) = is_junk.then_some(self.clock + JUNK_PENALTY_BLOCKS).or(earlier) else {
+            return;
+        };
         // Anyone can pass on what it has seen, so a transfer that came twice earns nothing.
-        let copies = self.shelves.all_relayed().filter(|(_, entry)| entry.is_copy);
+        let copies = self.entries.all_relayed().filter(|(_, entry)| entry.is_copy);
         let copies: HashSet<_> = copies.map(|(_, entry)| entry.id).collect();
         let ids = chosen.iter().map(Transfer::id).filter(|id| !copies.contains(id));
         let mut applied = HashMap::default();
-        for shelf in ids.filter_map(|id| self.shelves.shelf_of(&id)) {
-            let origin = if let Shelf::Relayed(origin) = shelf { Some(origin) } else { None };
+        for subpool in ids.filter_map(|id| self.entries.subpool_of(&id)) {
+            let origin = if let Subpool::Relayed(origin) = subpool { Some(origin) } else { None };
             *applied.entry(origin).or_default() += 1;
         }
-        self.trust = Some(Trust { total: applied.values().sum(), applied, until });
+        self.reputation = Some(Reputation { total: applied.values().sum(), applied, until });
     }
 
     /// How many candidates it takes to fill a block of `limit` transfers. Junk must not count against
     /// that limit, because consensus raises it only after blocks that were nearly full.
     pub fn candidates_needed(&self, limit: usize) -> usize {
-        if self.trust.is_some() { limit + 2 * limit / WARY_DIVISOR } else { limit }
+        if self.reputation.is_some() { limit + 2 * limit / JUNK_PENALTY_DIVISOR } else { limit }
     }
 
-    /// The part of `whole` that a line has earned.
+    /// The part of `whole` that a queue has earned.
     fn earned(&self, origin: Option<Origin>, whole: usize) -> usize {
-        let part = |trust: &Trust| Some(whole * trust.applied.get(&origin)? / trust.total);
-        self.trust.as_ref().and_then(part).unwrap_or(0)
+        let part = |reputation: &Reputation| {
+            Some(whole * reputation.applied.get(&origin)? / reputation.total)
+        };
+        self.reputation.as_ref().and_then(part).unwrap_or(0)
     }
 
-    /// How much of the room a peer may fill. The parts add up to twice the room at most.
-    fn room_of(&self, origin: Origin, backlog: usize, backlogs: &Backlogs) -> usize {
-        let divisor = if self.trust.is_some() { 2 } else { 1 };
-        backlogs.part(backlog, self.room() / divisor).max(self.earned(Some(origin), self.room()))
+    /// How much of the capacity a peer may fill. The parts add up to twice the capacity at most.
+    fn capacity_of(&self, origin: Origin, backlog: usize, backlogs: &Backlogs) -> usize {
+        let divisor = if self.reputation.is_some() { 2 } else { 1 };
+        backlogs
+            .part(backlog, self.relay_capacity() / divisor)
+            .max(self.earned(Some(origin), self.relay_capacity()))
     }
 
     /// How many more transfers a peer may have here, if it says that it has this `backlog`.
     pub fn relay_room(&self, origin: Origin, backlog: usize) -> usize {
-        let others = self.shelves.origins.iter().filter(|(other, _)| **other != origin);
+        let others = self.entries.origins.iter().filter(|(other, _)| **other != origin);
         let backlogs = Backlogs::of(others.map(|(_, other)| other.backlog).chain([backlog]));
-        let held = self.shelves.origins.get(&origin).map_or(0, |it| it.line.len());
-        self.room_of(origin, backlog, &backlogs).saturating_sub(held)
+        let held = self.entries.origins.get(&origin).map_or(0, |it| it.queue.len());
+        self.capacity_of(origin, backlog, &backlogs).saturating_sub(held)
     }
 
     /// How much a peer with this `backlog` should send for our turn. Our own clients count as a peer.
     pub fn demand(&self, origin: Origin, backlog: usize) -> Demand {
-        let others = self.shelves.origins.iter().filter(|(other, _)| **other != origin);
-        let own = self.shelves.outbox.len();
+        let others = self.entries.origins.iter().filter(|(other, _)| **other != origin);
+        let own = self.entries.outbox.len();
         let backlogs = Backlogs::of(others.map(|(_, other)| other.backlog).chain([backlog, own]));
-        let lacking = self.room().saturating_sub(self.shelves.in_line());
+        let lacking = self.relay_capacity().saturating_sub(self.entries.queued());
         Demand {
-            share: self.room_of(origin, backlog, &backlogs),
+            share: self.capacity_of(origin, backlog, &backlogs),
             lacking: backlogs.part(backlog, lacking),
         }
     }
 
     /// What the peers' parts are parts of.
-    fn room(&self) -> usize {
-        (BLOCKS_TAKEN * self.block_limit).max(LEAST_ROOM).min(self.config.capacity / 2)
+    fn relay_capacity(&self) -> usize {
+        (BLOCKS_IN_FLIGHT * self.block_limit).max(MIN_RELAY_CAPACITY).min(self.config.capacity / 2)
     }
 
     /// Peers that came early were given larger parts than they have now. If that matters, they lose
     /// their newest entries, which they will offer again for a later turn.
     pub(super) fn trim_relayed(&mut self) {
-        if self.shelves.relayed() <= 2 * self.room() {
+        if self.entries.relayed() <= 2 * self.relay_capacity() {
             return;
         }
-        let backlogs = Backlogs::of(self.shelves.origins.values().map(|peer| peer.backlog));
-        let excess = self.shelves.origins.iter().flat_map(|(origin, peer)| {
+        let backlogs = Backlogs::of(self.entries.origins.values().map(|peer| peer.backlog));
+        let excess = self.entries.origins.iter().flat_map(|(origin, peer)| {
             let excess =
-                peer.line.len().saturating_sub(self.room_of(*origin, peer.backlog, &backlogs));
-            peer.line.iter().rev().take(excess).map(|(place, entry)| (entry.shelf, *place))
+                peer.queue.len().saturating_sub(self.capacity_of(*origin, peer.backlog, &backlogs));
+            peer.queue.iter().rev().take(excess).map(|(position, entry)| (entry.subpool, *position))
         });
-        for (shelf, place) in excess.collect::<Vec<_>>() {
-            self.shelves.take_at(shelf, place);
+        for (subpool, position) in excess.collect::<Vec<_>>() {
+            self.entries.take_at(subpool, position);
         }
     }
 
@@ -143,53 +152,53 @@ impl Pool {
     /// This is weighted fair queueing. Our own clients count as one more peer.
     pub fn candidates(&self, pending: &Pending, limit: usize) -> Vec<Transfer> {
         const WHOLE: usize = 1 << 20;
-        let own = (None, &self.shelves.outbox, self.shelves.outbox.len());
-        let peers = self.shelves.origins.iter().map(|(at, it)| (Some(*at), &it.line, it.backlog));
-        let mut lines: Vec<_> =
-            peers.chain([own]).filter(|(_, line, _)| !line.is_empty()).collect();
-        // The map's order is random, and ties should go to the line that has waited longest.
-        lines.sort_by_key(|(_, line, _)| line.keys().next().copied());
-        let backlogs = Backlogs::of(lines.iter().map(|(.., backlog)| *backlog));
+        let own = (None, &self.entries.outbox, self.entries.outbox.len());
+        let peers = self.entries.origins.iter().map(|(at, it)| (Some(*at), &it.queue, it.backlog));
+        let mut queues: Vec<_> =
+            peers.chain([own]).filter(|(_, queue, _)| !queue.is_empty()).collect();
+        // The map's order is random, and ties should go to the queue that has waited longest.
+        queues.sort_by_key(|(_, queue, _)| queue.keys().next().copied());
+        let backlogs = Backlogs::of(queues.iter().map(|(.., backlog)| *backlog));
 
-        let divisor = if self.trust.is_some() { WARY_DIVISOR } else { 1 };
+        let divisor = if self.reputation.is_some() { JUNK_PENALTY_DIVISOR } else { 1 };
         let next_nonce = |sender| pending.get(sender).copied().unwrap_or(0);
-        let mut lines: Vec<_> = (lines.into_iter())
-            .map(|(origin, line, backlog)| {
-                let is_short = backlog.max(line.len()) <= limit / divisor / backlogs.count;
+        let mut queues: Vec<_> = (queues.into_iter())
+            .map(|(origin, queue, backlog)| {
+                let is_short = backlog.max(queue.len()) <= limit / divisor / backlogs.count;
                 let part = backlogs.part(backlog, WHOLE / divisor).max(self.earned(origin, WHOLE));
                 let step = if is_short { 1 } else { WHOLE * WHOLE / part.max(1) };
-                let entries = line.values().map(Box::as_ref);
+                let entries = queue.values().map(Box::as_ref);
                 (step, entries.filter(|it| it.transfer.nonce >= next_nonce(&it.transfer.from)))
             })
             .collect();
         let mut turns: BinaryHeap<_> =
-            (0..lines.len()).map(|at| Reverse((lines[at].0, at))).collect();
+            (0..queues.len()).map(|at| Reverse((queues[at].0, at))).collect();
         let mut chosen = Chosen::default();
-        let mut seen = self.shelves.has_copies().then(HashSet::default);
+        let mut seen = self.entries.has_copies().then(HashSet::default);
         while chosen.transfers.len() < limit
-            && let Some(Reverse((time, line))) = turns.pop()
+            && let Some(Reverse((time, queue))) = turns.pop()
         {
-            let (step, entries) = &mut lines[line];
+            let (step, entries) = &mut queues[queue];
             let is_new = |entry: &&Entry| seen.as_mut().is_none_or(|seen| seen.insert(entry.id));
             let Some(entry) = entries.find(is_new) else { continue };
-            turns.push(Reverse((time + *step, line)));
+            turns.push(Reverse((time + *step, queue)));
             self.take_turn(entry, pending, &mut chosen);
         }
         chosen.in_order()
     }
 
-    /// An entry's turn goes to the lowest nonce that its sender has left, in whichever line that is.
+    /// An entry's turn goes to the lowest nonce that its sender has left, in whichever queue that is.
     ///
     /// But if the sender's next nonce is not known, the lowest may be an old transfer that a stranger
     /// has copied from a block to keep this one out. The entry then keeps its turn.
     fn take_turn(&self, entry: &Entry, pending: &Pending, chosen: &mut Chosen) {
         let sender = entry.transfer.from;
-        let is_queued = |id| self.shelves.shelf_of(id).is_some_and(|it| it != Shelf::Parked);
+        let is_queued = |id| self.entries.subpool_of(id).is_some_and(|it| it != Subpool::Parked);
         if entry.is_copy && !is_queued(&entry.id) {
             return chosen.transfers.push(entry.transfer);
         }
-        let queue = &self.shelves.senders[&sender].active;
-        if queue.len() == 1 {
+        let by_nonce = &self.entries.senders[&sender].active;
+        if by_nonce.len() == 1 {
             return chosen.transfers.push(entry.transfer);
         }
         let next = pending.get(&sender).copied();
@@ -197,11 +206,11 @@ impl Pool {
             chosen.unordered.entry(sender).or_default().push(chosen.transfers.len());
             return chosen.transfers.push(entry.transfer);
         }
-        let first = || queue.partition_point(|(nonce, _)| Some(*nonce) < next);
+        let first = || by_nonce.partition_point(|(nonce, _)| Some(*nonce) < next);
         let cursor = chosen.cursors.entry(sender).or_insert_with(first);
-        let (_, id) = &queue[*cursor];
+        let (_, id) = &by_nonce[*cursor];
         *cursor += 1;
-        let lowest = if *id == entry.id { entry } else { self.shelves.indexed(id) };
+        let lowest = if *id == entry.id { entry } else { self.entries.indexed(id) };
         chosen.transfers.push(lowest.transfer);
     }
 }
@@ -210,7 +219,7 @@ impl Pool {
 #[derive(Default)]
 struct Chosen {
     transfers: Vec<Transfer>,
-    /// How far the queue of each sender with a known nonce has been used.
+    /// How far the list of each sender with a known nonce has been used.
     cursors: HashMap<Address, usize>,
     /// For each other sender with several entries, where those stand among the transfers.
     unordered: HashMap<Address, Vec<usize>>,
@@ -219,9 +228,9 @@ struct Chosen {
 impl Chosen {
     fn in_order(mut self) -> Vec<Transfer> {
         for places in self.unordered.into_values() {
-            let mut own: Vec<_> = places.iter().map(|&place| self.transfers[place]).collect();
+            let mut own: Vec<_> = places.iter().map(|&position| self.transfers[position]).collect();
             own.sort_by_key(|transfer| transfer.nonce);
-            places.into_iter().zip(own).for_each(|(place, it)| self.transfers[place] = it);
+            places.into_iter().zip(own).for_each(|(position, it)| self.transfers[position] = it);
         }
         self.transfers
     }

@@ -1,4 +1,4 @@
-//! Keeps a stranger with no funds from taking room in the pool, or much time at its door.
+//! Keeps a stranger with no funds from taking room in the pool, or much CPU time.
 //!
 //! To read the account of every sender would slow honest traffic, so a few transfers of each batch
 //! are drawn at random. Whoever has no funds can make no transfer that is both funded and signed,
@@ -6,7 +6,7 @@
 //! it may be an honest mistake. Only so much of that is done for each block, and the rest is refused.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashSet,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -14,38 +14,27 @@ use std::{
     thread,
 };
 
-use kestrel_ledger::{Account, Address, Fees, Transfer};
+use kestrel_ledger::Transfer;
 use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
 
-use crate::{Full, Mempool, select::account};
-
-/// How many transfers of a batch are drawn. It passes if half of them are funded and signed.
-pub(crate) const SAMPLE: usize = 4;
-/// How many transfers that seem useless are looked at for each final block, on average.
-const WASTE_A_BLOCK: usize = 1024;
-/// At least so many batches are worked on at once.
-const LEAST_WORKERS: usize = 2;
+use crate::{
+    Full, Mempool,
+    params::{SAMPLE, WASTE_A_BLOCK},
+    select::{Accounts, account},
+};
 
 /// One way into the pool. Clients and peers each have their own, so that a flood from one side does
-/// not hold up the other, and each may use half of the cores.
-pub(crate) struct Intake {
+/// not hold up the other, and each may use half of the cores, or two threads.
+pub(crate) struct Ingress {
     workers: Arc<Semaphore>,
     wasted: AtomicUsize,
 }
 
-/// Some senders' accounts at a final height.
-#[derive(Default)]
-pub(crate) struct Accounts {
-    pub height: u64,
-    pub known: HashMap<Address, Account>,
-    pub fees: Fees,
-}
-
-impl Intake {
+impl Ingress {
     pub fn new() -> Self {
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let workers = LEAST_WORKERS.max(cores / 2);
+        let workers = (cores / 2).max(2);
         Self { workers: Arc::new(Semaphore::new(workers)), wasted: AtomicUsize::new(0) }
     }
 
@@ -71,22 +60,14 @@ impl Intake {
     }
 }
 
-impl Accounts {
-    /// Whether the sender's account is known, and cannot pay for this transfer, even if the
-    /// recipient has an account.
-    pub fn refutes(&self, transfer: &Transfer) -> bool {
-        let account = self.known.get(&transfer.from);
-        let cost = self.fees.cost(transfer.amount, false);
-        account.is_some_and(|it| {
-            transfer.nonce < it.nonce || cost.is_none_or(|cost| cost > it.balance)
-        })
-    }
-}
-
 impl Mempool {
     /// Decides whether a batch's `new` transfers are worth checking, and returns the accounts that
     /// were read for that. A sender whose account cannot be had counts as funded.
-    pub(crate) async fn screen(&self, intake: &Intake, new: &[Transfer]) -> Result<Accounts, Full> {
+    pub(crate) async fn prefilter(
+        &self,
+        ingress: &Ingress,
+        new: &[Transfer],
+    ) -> Result<Accounts, Full> {
         let mut sample: Vec<_> = new.sample(&mut rand::rng(), SAMPLE).copied().collect();
         let (needed, accounts) = (sample.len().div_ceil(2), self.senders_of(&sample).await);
         sample.retain(|transfer| !accounts.refutes(transfer));
@@ -94,11 +75,11 @@ impl Mempool {
         // To check all of a small batch, as the caller will, costs no more than this.
         if good >= needed && new.len() > SAMPLE {
             let Self(shared) = self.clone();
-            good -= intake.work(move || shared.signatures.bad(&sample).len()).await;
+            good -= ingress.work(move || shared.signatures.bad(&sample).len()).await;
         }
         if good >= needed {
             Ok(accounts)
-        } else if intake.may_waste(new.len()) {
+        } else if ingress.may_waste(new.len()) {
             Ok(self.senders_of(new).await)
         } else {
             Err(Full::Pool)

@@ -6,10 +6,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_ledger::{Address, MeshKey, Tip};
 use kestrel_net::{Caller, Lane, Network, address_block};
-use kestrel_trie::{Fragment, Lookup};
+use kestrel_trie::Lookup;
 use tokio::{
     runtime::Handle,
     sync::watch,
@@ -18,32 +18,13 @@ use tokio::{
 };
 
 use crate::{
-    Mempool, Round,
-    route::{Demand, Parcel, Receipt, Router, Standing, Turn, coming_turns, pause_for},
+    Host, Mempool,
+    params::{CALL_TIMEOUT, RECHECK_BATCH, RECHECK_EVERY, TICK},
+    pool::Demand,
+    route::{Ack, Batch, Router, Turn, TurnStatus, coming_turns, pause_for},
     select::account,
     wire::{Forwarded, SERVICE},
 };
-
-/// How often the router is asked while anything waits.
-const TICK: Duration = Duration::from_millis(20);
-const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-/// The most accounts asked for at once, and how often.
-const REVIEW_BATCH: usize = 2048;
-const REVIEW_EVERY: Duration = Duration::from_millis(250);
-
-/// What the mempool needs from its node.
-pub trait Host: Send + Sync + 'static {
-    /// The first round whose proposal is still to come, or `None` if the node would not propose in
-    /// its turn. Asked often, on async threads.
-    fn round(&self) -> Option<Round>;
-
-    /// The most transfers that the node would now put in a block.
-    fn block_limit(&self) -> usize;
-
-    /// A final height that [`Mempool::on_final`] has been told of, the newer the better, and a
-    /// proof of as many of these accounts there as can be had without costing a vote.
-    fn accounts<'a>(&'a self, addresses: &'a [Address]) -> BoxFuture<'a, Option<(u64, Fragment)>>;
-}
 
 impl Mempool {
     /// Begins to forward, and to take what peers forward, until the tip's sender is dropped.
@@ -66,7 +47,7 @@ impl Mempool {
         tokio::spawn(async move {
             tokio::select! {
                 () = mempool.forward(&network, me, tip, &*host) => {}
-                () = mempool.review(&*host) => {}
+                () = mempool.recheck(&*host) => {}
             }
         });
     }
@@ -80,15 +61,11 @@ impl Mempool {
     ) -> Bytes {
         self.0.forwarding.lock().bytes_received += request.len() as u64;
         let Some(forwarded) = Forwarded::decode(request) else { return Bytes::new() };
-        let declined = |standing| Receipt {
-            standing,
-            taken: 0,
-            demand: Demand::default(),
-            pause: Duration::ZERO,
-        };
-        let receipt = match host.round() {
-            None => declined(Standing::Absent),
-            Some(round) if round > forwarded.round => declined(Standing::Over),
+        let declined =
+            |status| Ack { status, taken: 0, demand: Demand::default(), pause: Duration::ZERO };
+        let ack = match host.round() {
+            None => declined(TurnStatus::Absent),
+            Some(round) if round > forwarded.round => declined(TurnStatus::Over),
             // This thread serves votes too, so the pool is locked only on others.
             Some(_) => {
                 // A set, so that the work ends when the caller has gone.
@@ -99,13 +76,13 @@ impl Mempool {
                     let taken = self.relay(caller, forwarded).await;
                     let pool = self.0.pool.lock();
                     let (demand, pause) = (pool.demand(origin, backlog), pause_for(pool.origins()));
-                    Receipt { standing: Standing::Coming, taken, demand, pause }
+                    Ack { status: TurnStatus::Coming, taken, demand, pause }
                 };
                 work.spawn_on(relay, &runtime);
-                work.join_next().await.and_then(Result::ok).unwrap_or(declined(Standing::Absent))
+                work.join_next().await.and_then(Result::ok).unwrap_or(declined(TurnStatus::Absent))
             }
         };
-        receipt.encode()
+        ack.encode()
     }
 
     async fn forward(
@@ -116,7 +93,7 @@ impl Mempool {
         host: &dyn Host,
     ) {
         let (mut router, mut calls) = (Router::default(), FuturesUnordered::new());
-        let (mut legs, mut planned_for) = (Vec::new(), None);
+        let (mut schedules, mut planned_for) = (Vec::new(), None);
         tip.mark_changed();
         loop {
             let waiting = self.has_anything_to_forward();
@@ -126,8 +103,8 @@ impl Mempool {
                     Ok(()) => self.follow(tip.borrow_and_update().clone()),
                     Err(_) => return,
                 },
-                Some((turn, receipt)) = calls.next() => {
-                    router.on_receipt(Instant::now(), &turn, receipt);
+                Some((turn, ack)) = calls.next() => {
+                    router.on_ack(Instant::now(), &turn, ack);
                 }
                 () = self.0.work.notified(), if !waiting => {}
                 () = sleep(TICK), if waiting => {}
@@ -139,10 +116,10 @@ impl Mempool {
             let ((head, set, _), round) = (self.0.head.lock().clone(), host.round());
             if planned_for != Some((head.height(), round)) {
                 planned_for = Some((head.height(), round));
-                legs = coming_turns(&self.0.genesis, head.header(), &set, &me, round);
+                schedules = coming_turns(&self.0.genesis, head.header(), &set, &me, round);
             }
-            let parcels = router.poll(Instant::now(), &legs, &self.0.pool.lock(), revision);
-            calls.extend(parcels.into_iter().map(|parcel| self.deliver(network, parcel)));
+            let batches = router.poll(Instant::now(), &schedules, &self.0.pool.lock(), revision);
+            calls.extend(batches.into_iter().map(|batch| self.deliver(network, batch)));
         }
     }
 
@@ -159,8 +136,8 @@ impl Mempool {
         *head = (block, next_set, upcoming);
     }
 
-    async fn deliver(&self, network: &Network, parcel: Parcel) -> (Turn, Option<Receipt>) {
-        let Parcel { turn, transfers, backlog, with_changes } = parcel;
+    async fn deliver(&self, network: &Network, batch: Batch) -> (Turn, Option<Ack>) {
+        let Batch { turn, transfers, backlog, with_changes } = batch;
         let Some(leader) = &turn.leader else { return (turn, None) };
         let changes = if with_changes { self.own_changes() } else { Vec::new() };
         let count = transfers.len() as u64;
@@ -173,17 +150,17 @@ impl Mempool {
         }
         let call = network.call(leader, SERVICE, Lane::Urgent, request);
         let reply = timeout(CALL_TIMEOUT, call).await.ok().and_then(Result::ok);
-        let receipt = reply.and_then(Receipt::decode);
-        if receipt.is_none() {
+        let ack = reply.and_then(Ack::decode);
+        if ack.is_none() {
             tracing::debug!(%leader, round = ?turn.round, "a coming leader does not answer");
         }
-        (turn, receipt)
+        (turn, ack)
     }
 
-    async fn review(&self, host: &dyn Host) {
+    async fn recheck(&self, host: &dyn Host) {
         loop {
-            sleep(REVIEW_EVERY).await;
-            let senders = self.0.pool.lock().due_for_review(REVIEW_BATCH);
+            sleep(RECHECK_EVERY).await;
+            let senders = self.0.pool.lock().due_for_recheck(RECHECK_BATCH);
             if senders.is_empty() {
                 continue;
             }
@@ -199,7 +176,7 @@ impl Mempool {
                     |to: &Address| fees.account > 0 && state.get(&to.key()) == Lookup::Absent;
                 for address in &senders {
                     if let Some(account) = account(&state, address) {
-                        mempool.0.pool.lock().review(address, account, height, fees, is_absent);
+                        mempool.0.pool.lock().recheck(address, account, height, fees, is_absent);
                     }
                 }
             })

@@ -1,15 +1,15 @@
 //! The transfers that a node holds. No I/O, and its only clock is the count of final blocks.
 //!
 //! The pool admits most transfers without knowing their accounts, and finds out later what is wrong with
-//! those that linger (see [`review`]). A transfer from our own client leaves only when it is
+//! those that are stuck (see [`recheck`]). A transfer from our own client leaves only when it is
 //! final, when its nonce is used, or while it is parked, that is, proven not to apply. So a flood
 //! can have new transfers refused, but cannot push out a valid one that was accepted.
 //!
 //! Callers check signatures before they add anything.
 
-mod review;
-mod shares;
-mod shelves;
+mod entries;
+mod fairness;
+mod recheck;
 #[cfg(test)]
 mod tests;
 
@@ -17,22 +17,24 @@ use std::collections::HashMap;
 
 use kestrel_ledger::{Address, MAX_TRANSFERS, Transfer, TransferId};
 
-use self::shelves::{Entry, Shelf, Shelves};
-pub(crate) use self::{shares::Pending, shelves::Origin};
-use crate::{Config, Counts, Dropped, Fate, Full, Rejection, recent::Recent, screen::Accounts};
-
-/// Blocks for which a leader keeps what a peer sent ahead of its turn.
-const RELAYED_BLOCKS: u64 = 8;
-/// For so many blocks the pool remembers who was paid, since the accounts that it is shown may be
-/// that much older than its newest block.
-const PAID_BLOCKS: usize = 2;
+use self::entries::{Entries, Entry, Subpool};
+pub(crate) use self::{
+    entries::Origin,
+    fairness::{Demand, Pending},
+};
+use crate::{
+    Config, Counts, Dropped, Fate, Full, Rejection,
+    params::{PAID_BLOCKS, RELAYED_BLOCKS},
+    recent::Recent,
+    select::Accounts,
+};
 
 /// A transfer with its id, which is hashed once and outside the lock.
 pub(crate) type Identified = (TransferId, Transfer);
 
 pub(crate) struct Pool {
     config: Config,
-    shelves: Shelves,
+    entries: Entries,
     /// The heights of recent final transfers.
     finals: Recent<TransferId, u64>,
     dropped: Recent<TransferId, Dropped>,
@@ -48,14 +50,14 @@ pub(crate) struct Pool {
     /// The most transfers that this node would put in a block.
     block_limit: usize,
     /// Set while junk is about.
-    trust: Option<shares::Trust>,
-    review: review::Progress,
+    reputation: Option<fairness::Reputation>,
+    recheck: recheck::Progress,
 }
 
 impl Pool {
     pub fn new(config: Config) -> Self {
         Self {
-            shelves: Shelves::default(),
+            entries: Entries::default(),
             finals: Recent::new(config.remembered),
             dropped: Recent::new(config.remembered / 4),
             nonces: Recent::new(config.remembered / 2),
@@ -64,8 +66,8 @@ impl Pool {
             height: 0,
             clock: 0,
             block_limit: MAX_TRANSFERS,
-            trust: None,
-            review: review::Progress::default(),
+            reputation: None,
+            recheck: recheck::Progress::default(),
             config,
         }
     }
@@ -80,12 +82,12 @@ impl Pool {
 
     /// Whether the pool holds these very bytes, so that their signature is known to hold.
     pub fn holds(&self, (id, transfer): &Identified) -> bool {
-        self.shelves.get(id).is_some_and(|entry| entry.transfer == *transfer)
+        self.entries.get(id).is_some_and(|entry| entry.transfer == *transfer)
     }
 
     /// Whether these very bytes are being forwarded already.
     pub fn forwards(&self, transfer: &Identified) -> bool {
-        self.holds(transfer) && self.shelves.shelf_of(&transfer.0) == Some(Shelf::Outbox)
+        self.holds(transfer) && self.entries.subpool_of(&transfer.0) == Some(Subpool::Outbox)
     }
 
     /// Whether no later block can hold the transfer, as far as that is plain without its account.
@@ -103,18 +105,18 @@ impl Pool {
         let batch: Vec<_> = batch
             .iter()
             .filter(|(id, transfer)| !self.is_used(transfer) && self.finals.get(id).is_none())
-            .filter(|(id, _)| self.shelves.shelf_of(id) != Some(Shelf::Outbox))
+            .filter(|(id, _)| self.entries.subpool_of(id) != Some(Subpool::Outbox))
             .collect();
         let mut growth = HashMap::<Address, usize>::new();
         for (_, transfer) in &batch {
             *growth.entry(transfer.from).or_default() += 1;
         }
         // Parked entries give way, so only the outbox counts.
-        if self.shelves.outbox.len() + batch.len() > self.config.capacity {
+        if self.entries.outbox.len() + batch.len() > self.config.capacity {
             return Err(Full::Pool);
         }
         for (address, growth) in &growth {
-            let sender = self.shelves.senders.get(address);
+            let sender = self.entries.senders.get(address);
             let held = sender.map_or(0, |sender| sender.own() - sender.parked.len());
             if held + growth > self.config.per_sender {
                 return Err(Full::Sender(*address));
@@ -122,9 +124,9 @@ impl Pool {
         }
         for (id, transfer) in batch {
             if accounts.refutes(transfer) {
-                self.put(*id, *transfer, Shelf::Parked, self.clock);
+                self.put(*id, *transfer, Subpool::Parked, self.clock);
             } else {
-                self.put(*id, *transfer, Shelf::Outbox, self.clock);
+                self.put(*id, *transfer, Subpool::Outbox, self.clock);
                 self.wake(&transfer.from, transfer.nonce.saturating_add(1));
             }
         }
@@ -142,31 +144,31 @@ impl Pool {
     /// `backlog` is how many it says that it has in all.
     pub fn add_relayed(&mut self, origin: Origin, backlog: usize, batch: &[Identified]) -> usize {
         let (mut room, mut done) = (self.relay_room(origin, backlog), 0);
-        let shelf = Shelf::Relayed(origin);
+        let subpool = Subpool::Relayed(origin);
         for (id, transfer) in batch {
-            match self.shelves.shelf_of(id) {
-                Some(Shelf::Parked) => {}
+            match self.entries.subpool_of(id) {
+                Some(Subpool::Parked) => {}
                 // Sent again, so for a later turn: it starts its time afresh.
-                Some(held) if held == shelf => self.shelves.renew(id, self.clock),
+                Some(held) if held == subpool => self.entries.renew(id, self.clock),
                 _ if room == 0 => break,
                 Some(_) => {
                     let (id, transfer, since, born) = (*id, *transfer, self.clock, self.clock);
-                    let copy = Entry { id, transfer, shelf, since, born, is_copy: true };
-                    self.shelves.put(copy, self.height);
+                    let copy = Entry { id, transfer, subpool, since, born, is_copy: true };
+                    self.entries.put(copy, self.height);
                     room -= 1;
                 }
                 None => {
-                    let sender = self.shelves.senders.get(&transfer.from);
+                    let sender = self.entries.senders.get(&transfer.from);
                     let fits = sender.is_none_or(|sender| sender.relayed < self.config.per_sender);
                     if fits && !self.is_void(transfer) {
-                        self.put(*id, *transfer, shelf, self.clock);
+                        self.put(*id, *transfer, subpool, self.clock);
                         room -= 1;
                     }
                 }
             }
             done += 1;
         }
-        self.shelves.origins.entry(origin).and_modify(|peer| peer.backlog = backlog);
+        self.entries.origins.entry(origin).and_modify(|peer| peer.backlog = backlog);
         self.trim_relayed();
         done
     }
@@ -183,10 +185,10 @@ impl Pool {
         self.paid_since = if skipped { height } else { remembered };
         for (id, _) in transfers {
             self.finals.insert(*id, height);
-            let Some((shelf, place)) = self.shelves.locate(id) else { continue };
-            self.shelves.take_at(shelf, place);
-            if shelf == Shelf::Outbox {
-                self.review.on_served(place);
+            let Some((subpool, position)) = self.entries.locate(id) else { continue };
+            self.entries.take_at(subpool, position);
+            if subpool == Subpool::Outbox {
+                self.recheck.on_served(position);
             }
         }
         for (_, transfer) in transfers {
@@ -198,30 +200,32 @@ impl Pool {
         }
         // The blocks that were skipped may have changed any account.
         if skipped {
-            let senders: Vec<_> = self.shelves.senders.keys().copied().collect();
+            let senders: Vec<_> = self.entries.senders.keys().copied().collect();
             senders.iter().for_each(|address| self.account_changed(address));
         }
-        let old = self.shelves.all_relayed().filter(|(_, entry)| {
+        let old = self.entries.all_relayed().filter(|(_, entry)| {
             entry.since + RELAYED_BLOCKS <= self.clock
                 || (entry.is_copy && self.is_used(&entry.transfer))
         });
-        for (shelf, place) in Vec::from_iter(old.map(|(place, entry)| (entry.shelf, place))) {
-            self.shelves.take_at(shelf, place);
+        for (subpool, position) in
+            Vec::from_iter(old.map(|(position, entry)| (entry.subpool, position)))
+        {
+            self.entries.take_at(subpool, position);
         }
         self.expire_parked();
-        self.review.on_final(self.clock, self.shelves.outbox.len());
+        self.recheck.on_final(self.clock, self.entries.outbox.len());
     }
 
-    /// The outbox after a place in it, oldest first, with each entry's place.
-    pub fn outbox_after(&self, place: u64) -> impl Iterator<Item = (u64, &Transfer)> {
-        let rest = self.shelves.outbox.range(place + 1..);
-        rest.map(|(place, entry)| (*place, &entry.transfer))
+    /// The outbox after a position in it, oldest first, with each entry's position.
+    pub fn outbox_after(&self, position: u64) -> impl Iterator<Item = (u64, &Transfer)> {
+        let rest = self.entries.outbox.range(position + 1..);
+        rest.map(|(position, entry)| (*position, &entry.transfer))
     }
 
     pub fn fate(&self, id: &TransferId) -> Option<Fate> {
-        match (self.finals.get(id), self.shelves.shelf_of(id)) {
+        match (self.finals.get(id), self.entries.subpool_of(id)) {
             (Some(height), _) => Some(Fate::Final { height }),
-            (None, Some(Shelf::Parked)) => Some(Fate::Parked),
+            (None, Some(Subpool::Parked)) => Some(Fate::Parked),
             (None, Some(_)) => Some(Fate::Pending),
             (None, None) => self.dropped.get(id).map(Fate::Dropped),
         }
@@ -229,25 +233,25 @@ impl Pool {
 
     pub fn counts(&self) -> Counts {
         Counts {
-            outbox: self.shelves.outbox.len(),
-            parked: self.shelves.parked.len(),
-            relayed: self.shelves.relayed(),
+            outbox: self.entries.outbox.len(),
+            parked: self.entries.parked.len(),
+            relayed: self.entries.relayed(),
         }
     }
 
     /// How many peers have transfers waiting here.
     pub fn origins(&self) -> usize {
-        self.shelves.origins.len()
+        self.entries.origins.len()
     }
 
-    fn put(&mut self, id: TransferId, transfer: Transfer, shelf: Shelf, born: u64) {
-        let entry = Entry { id, transfer, shelf, since: self.clock, born, is_copy: false };
-        self.shelves.put(entry, self.height);
+    fn put(&mut self, id: TransferId, transfer: Transfer, subpool: Subpool, born: u64) {
+        let entry = Entry { id, transfer, subpool, since: self.clock, born, is_copy: false };
+        self.entries.put(entry, self.height);
     }
 
     fn discard(&mut self, id: TransferId, why: Dropped) {
-        let own = |entry: Box<Entry>| !matches!(entry.shelf, Shelf::Relayed(_));
-        if self.shelves.take(&id).is_some_and(own) {
+        let own = |entry: Box<Entry>| !matches!(entry.subpool, Subpool::Relayed(_));
+        if self.entries.take(&id).is_some_and(own) {
             self.dropped.insert(id, why);
         }
     }
@@ -256,10 +260,10 @@ impl Pool {
     fn use_nonces(&mut self, address: &Address, next: u64, why: Dropped) {
         let known = self.nonces.get(address).unwrap_or(0);
         self.nonces.insert(*address, next.max(known));
-        let Some(sender) = self.shelves.senders.get(address) else { return };
+        let Some(sender) = self.entries.senders.get(address) else { return };
         let used: Vec<_> = [&sender.active, &sender.parked]
             .into_iter()
-            .flat_map(|queue| queue.iter().take_while(|(nonce, _)| *nonce < next))
+            .flat_map(|by_nonce| by_nonce.iter().take_while(|(nonce, _)| *nonce < next))
             .copied()
             .collect();
         for (nonce, id) in used {
@@ -270,7 +274,7 @@ impl Pool {
 
     /// Evicts a sender's furthest parked entries until it is within its bound.
     fn trim_sender(&mut self, address: &Address) {
-        while let Some(sender) = self.shelves.senders.get(address)
+        while let Some(sender) = self.entries.senders.get(address)
             && sender.own() > self.config.per_sender
             && let Some(&(_, id)) = sender.parked.back()
         {
@@ -280,8 +284,8 @@ impl Pool {
 
     /// Evicts the longest parked entries until the pool is within its bound.
     fn trim(&mut self) {
-        while self.shelves.outbox.len() + self.shelves.parked.len() > self.config.capacity
-            && let Some(entry) = self.shelves.parked.values().next()
+        while self.entries.outbox.len() + self.entries.parked.len() > self.config.capacity
+            && let Some(entry) = self.entries.parked.values().next()
         {
             self.discard(entry.id, Dropped::Evicted);
         }

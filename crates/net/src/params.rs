@@ -1,0 +1,117 @@
+//! The constants that tune the state port. Those of its protocol are in `wire`.
+
+use std::time::Duration;
+
+use crate::ServiceId;
+
+// Dialling
+
+pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The kernel resends a lost SYN only after a second or more. Racing a fresh attempt this often
+/// notices a healed link sooner, without giving up on a slow one.
+pub(crate) const DIAL_AGAIN: Duration = Duration::from_millis(500);
+/// The pause after a peer's first failure, during which calls to it fail at once. For the working
+/// set it doubles up to [`DIAL_AGAIN`].
+pub(crate) const REDIAL: Duration = Duration::from_millis(100);
+/// Whoever owns a name decides how many addresses it has, and how long it takes to look up.
+pub(crate) const MAX_ADDRESSES: usize = 8;
+pub(crate) const MAX_LOOKUPS: usize = 8;
+/// Left to itself the kernel takes several round trips to open the window this far.
+pub(crate) const RECEIVE_BUFFER: u32 = 4 << 20;
+
+// Keepalive
+
+pub(crate) const PING_INTERVAL: Duration = Duration::from_secs(5);
+/// A little over the block interval, so that a stream of blocks needs no pings.
+pub(crate) const PING_WHILE_WAITING: Duration = Duration::from_millis(1200);
+pub(crate) const URGENT_PONG_TIMEOUT: Duration = Duration::from_millis(1800);
+/// Bulk traffic fills queues, and nobody is in a hurry to learn that it has stopped.
+pub(crate) const BULK_PONG_TIMEOUT: Duration = PING_INTERVAL;
+/// A connection outside the working set is closed after this long without a call.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// An inbound connection that is quiet for so long has missed several pings, and is dead.
+pub(crate) const SILENCE_TIMEOUT: Duration = PING_INTERVAL.saturating_mul(4);
+
+// Inbound connections
+
+/// A herd dials all at once, so the kernel's queue of new connections is as long.
+pub(crate) const MAX_CONNECTIONS: usize = 4096;
+/// Bytes of requests and of unsent replies, for all connections and for one.
+pub(crate) const MAX_BUFFERED: usize = 256 << 20;
+pub(crate) const MAX_BUFFERED_A_CONNECTION: usize =
+    ServiceId::MAX_REPLY + 4 * ServiceId::MAX_REQUEST;
+/// What a call holds beside its messages, so that idle calls count against those limits too.
+pub(crate) const CALL_OVERHEAD: usize = 4 << 10;
+/// A validator may hold this many times what a stranger does before it is the one to be evicted.
+pub(crate) const STRANGER_WEIGHT: usize = 16;
+
+// The rate limit, in units of about 50 µs. A read and a call cost one each.
+
+/// Units a second for each core, up to eight.
+pub(crate) const STRANGERS_RATE: u32 = 3000;
+pub(crate) const VALIDATORS_RATE: u32 = 8000;
+pub(crate) const BYTES_A_UNIT: usize = 2048;
+pub(crate) const CONNECTION_COST: u32 = 2;
+pub(crate) const PASS_COST: u32 = 2;
+/// So many of a connection's first bytes are read without waiting. A validator's pass is among them.
+pub(crate) const FIRST_BYTES: usize = 512;
+/// A connection that has waited so long to be read is closed, which gives the kernel its buffer back.
+pub(crate) const LONGEST_WAIT: Duration = Duration::from_secs(2);
+
+// What validators give a crowd of followers
+
+/// So many followers are a crowd.
+pub(crate) const CROWD: usize = 6;
+/// One counts for so long after a call. That is longer than a follower that lacks state goes
+/// without a probe.
+pub(crate) const CROWD_MEMORY: Duration = Duration::from_secs(6);
+/// All validators together give so many times a block's size each second. With 300 that is under
+/// half of what each sends for consensus.
+pub(crate) const CROWD_BLOCKS: f64 = 170.0;
+/// And at least so many bytes a second, which is the same at 3,000 transfers a block.
+pub(crate) const MIN_CROWD_RATE: f64 = 75e6;
+pub(crate) const CROWD_BURST: Duration = Duration::from_secs(2);
+/// A crowd's first blocks and witnesses all come from validators, and must not stop its fill for long.
+pub(crate) const MAX_URGENT_BACKLOG: Duration = Duration::from_secs(6);
+/// Chunks are admitted before any of them is counted, and a dozen are ten seconds of a small share.
+pub(crate) const MAX_BULK_BACKLOG: Duration = Duration::from_secs(60);
+/// A refused caller stays away so long for each follower, so refusals have a fixed rate too.
+pub(crate) const RETRY_A_FOLLOWER: Duration = Duration::from_millis(100);
+
+// The address book and the working set
+
+pub(crate) const VALIDATOR_QUOTA: usize = 16;
+pub(crate) const OTHER_QUOTA: usize = 8;
+/// Seeds greeted at the start whatever the quotas say: the validators we know may be long gone.
+pub(crate) const SEEDS_AT_START: usize = 8;
+pub(crate) const MAX_LEARNED: usize = 1024;
+/// A learned address is forgotten after this many failures in a row.
+pub(crate) const MAX_FAILURES: u32 = 3;
+pub(crate) const MAX_GREETINGS: usize = 64;
+/// A greeting that is unanswered for this long no longer counts towards a quota.
+pub(crate) const SLOW_GREETING: Duration = Duration::from_millis(500);
+pub(crate) const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often each group takes in one new member, and a member is asked for addresses. At first that
+/// is asked more often, since a herd is still finding each other.
+pub(crate) const ROTATION: Duration = Duration::from_secs(15);
+pub(crate) const FIRST_EXCHANGE: Duration = Duration::from_millis(500);
+/// A dropped member is not taken back sooner, which bounds the churn when everyone is shunned.
+pub(crate) const DROPPED_FOR: Duration = Duration::from_secs(5);
+pub(crate) const SHUNNED_FOR: Duration = Duration::from_secs(30);
+/// How long a second name for a member is left alone.
+pub(crate) const ALIAS_IGNORED_FOR: Duration = Duration::from_secs(300);
+
+const _: () = {
+    // A caller has given its connection up before the server does.
+    assert!(URGENT_PONG_TIMEOUT.as_millis() < LONGEST_WAIT.as_millis());
+    // A greeting outlasts its dial, and a caller notices a dead connection before it pings again.
+    assert!(DIAL_TIMEOUT.as_millis() < GREETING_TIMEOUT.as_millis());
+    assert!(
+        PING_WHILE_WAITING.as_millis() + URGENT_PONG_TIMEOUT.as_millis()
+            < PING_INTERVAL.as_millis()
+    );
+    assert!(VALIDATOR_QUOTA + OTHER_QUOTA + SEEDS_AT_START < MAX_GREETINGS);
+    assert!(4 * MAX_BUFFERED_A_CONNECTION < MAX_BUFFERED);
+    // Or bulk data would never have to wait.
+    assert!(CROWD_BURST.as_millis() < MAX_URGENT_BACKLOG.as_millis());
+};
