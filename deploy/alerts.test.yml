@@ -7,11 +7,11 @@ tests:
     input_series:
       - {series: 'up{job="kestrel"}', values: 1x30}
       - {series: kestrel_start_time_seconds, values: 0x30}
-      - {series: kestrel_block_time_seconds, values: 0+60x30}
+      - {series: kestrel_last_block_timestamp_seconds, values: 0+60x30}
       - {series: kestrel_validator, values: 1x30}
       - {series: kestrel_voting, values: 0 1x29}
       - {series: kestrel_ready, values: 0 1x29}
-      - {series: kestrel_behind_seconds, values: 0x30}
+      - {series: kestrel_state_lag_seconds, values: 0x30}
       - {series: kestrel_unwritten_blocks, values: 0 5 1x28}
       - {series: kestrel_peers, values: 0 8x29}
       - {series: kestrel_connected_validators, values: 0 2x29}
@@ -22,7 +22,7 @@ tests:
       - {series: kestrel_protocol_newest, values: 2x30}
       - {series: kestrel_disk_low, values: 0x30}
       - {series: kestrel_state_complete, values: 0x30}
-      - {series: kestrel_state_held_ratio, values: 0+0.001x30}
+      - {series: kestrel_state_sync_progress_ratio, values: 0+0.001x30}
       - {series: 'kestrel_votes_total{outcome="on_time"}', values: 0+60x30}
       - {series: 'kestrel_votes_total{outcome="abstained"}', values: 0 1x29}
     promql_expr_test:
@@ -35,18 +35,18 @@ tests:
     input_series:
       - {series: 'up{job="kestrel"}', values: 0x30}
       - {series: kestrel_start_time_seconds, values: 0+60x30}
-      - {series: kestrel_block_time_seconds, values: 0+60x30}
+      - {series: kestrel_last_block_timestamp_seconds, values: 0+60x30}
       - {series: kestrel_validator, values: 1x30}
       - {series: kestrel_voting, values: 0x30}
       - {series: kestrel_ready, values: 0x30}
-      - {series: kestrel_behind_seconds, values: 10+60x30}
+      - {series: kestrel_state_lag_seconds, values: 10+60x30}
       - {series: kestrel_unwritten_blocks, values: 16x30}
       - {series: kestrel_peers, values: 1x30}
       - {series: kestrel_connected_validators, values: 1x30}
       - {series: kestrel_quorum, values: 3x30}
       - {series: kestrel_disk_low, values: 1x30}
       - {series: kestrel_state_complete, values: 0x30}
-      - {series: kestrel_state_held_ratio, values: 0.5x30}
+      - {series: kestrel_state_sync_progress_ratio, values: 0.5x30}
       - {series: 'kestrel_votes_total{outcome="on_time"}', values: 0+57x30}
       - {series: 'kestrel_votes_total{outcome="late"}', values: 0+3x30}
       - {series: 'kestrel_http_requests_total{route="/v1/transfers", status="429"}', values: 0+5x30}
@@ -58,7 +58,7 @@ tests:
   - name: a halted chain pages once
     interval: 1m
     input_series:
-      - {series: kestrel_block_time_seconds, values: 0x30}
+      - {series: kestrel_last_block_timestamp_seconds, values: 0x30}
       - {series: 'kestrel_validator{instance="a"}', values: 1x30}
       - {series: 'kestrel_voting{instance="a"}', values: 1 0x29}
     promql_expr_test:

@@ -10,13 +10,13 @@ groups:
         annotations: {summary: "The node does not answer. Look at its process and its log."}
 
       - alert: KestrelChainHalted
-        expr: time() - max(kestrel_block_time_seconds) > 60
+        expr: time() - max(kestrel_last_block_timestamp_seconds) > 60
         labels: {severity: page}
         annotations: {summary: "No node has seen a new block for a minute. Over a third of the validators are down, or these nodes are cut off."}
 
       - alert: KestrelValidatorNotVoting
         # On a halted chain nobody votes, and one page is enough.
-        expr: (kestrel_voting == 0 and kestrel_validator == 1) unless on () time() - max(kestrel_block_time_seconds) > 60
+        expr: (kestrel_voting == 0 and kestrel_validator == 1) unless on () time() - max(kestrel_last_block_timestamp_seconds) > 60
         for: 1m
         labels: {severity: page}
         annotations: {summary: "A member of the set is not voting. Check that its mesh port reaches the others."}
@@ -54,7 +54,7 @@ groups:
 
       - alert: KestrelStateBehind
         # One of the alerts above pages a minute later; this says why.
-        expr: kestrel_behind_seconds > 0
+        expr: kestrel_state_lag_seconds > 0
         labels: {severity: ticket}
         annotations: {summary: "Blocks are coming, but the node's state does not follow them. Check its disk, its processor and its log."}
 
@@ -87,7 +87,7 @@ groups:
         annotations: {summary: "Over 2% of votes are late or missing. The node's status page gives the reasons."}
 
       - alert: KestrelFillStalled
-        expr: kestrel_state_complete == 0 and changes(kestrel_state_held_ratio[10m]) == 0
+        expr: kestrel_state_complete == 0 and changes(kestrel_state_sync_progress_ratio[10m]) == 0
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The state is incomplete and not growing. Check that the fill is on and a peer is complete."}

@@ -85,7 +85,7 @@ victims. It now also abstains, and hides such a block from its own node until th
 
 ## What else read a timestamp
 
-The status field `block_age_ms` and the metric `block_time_seconds` came from the newest block's timestamp. So a last
+The status field `block_age_ms` and the metric `last_block_timestamp_seconds` came from the newest block's timestamp. So a last
 block that was dated ahead hid a halt from the status and the alerts for up to an hour. One that was dated far back
 would have paged the operator of a healthy chain. Both now count from the moment when the node got the block. The
 timestamp's age is added only for the first block after a start, since a restart would otherwise make a halted chain

@@ -123,12 +123,24 @@ pub(super) async fn metrics(State(api): State<Api>) -> Response {
     let Metrics { votes, vote_delay, vote_stages, missed_votes, requests, request_time, .. } =
         &api.0.metrics;
     registry.register("votes", "Proposals, by what this node did about them", votes.clone());
-    registry.register("vote_delay_seconds", "From seeing a proposal to voting", vote_delay.clone());
-    registry.register("vote_stage_seconds", "The part of that in each stage", vote_stages.clone());
+    registry.register(
+        "vote_latency_seconds",
+        "From seeing a proposal to voting",
+        vote_delay.clone(),
+    );
+    registry.register(
+        "vote_stage_duration_seconds",
+        "The part of that in each stage",
+        vote_stages.clone(),
+    );
     let help = "Late votes and abstentions, by their longest stage";
     registry.register("missed_votes", help, missed_votes.clone());
     registry.register("http_requests", "Requests answered", requests.clone());
-    registry.register("http_request_seconds", "Time to answer a request", request_time.clone());
+    registry.register(
+        "http_request_duration_seconds",
+        "Time to answer a request",
+        request_time.clone(),
+    );
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a string cannot fail");
     let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -143,14 +155,22 @@ fn register_status(registry: &mut Registry, api: &Api) {
     gauge("voting", "1 if it signs votes", status.voting.into());
     gauge("ready", "1 if it answers queries", status.ready.into());
     gauge("state_complete", "1 if it holds the whole state", status.complete.into());
-    gauge("state_held_ratio", "The share of the state that it holds", status.fill);
-    gauge("lag_blocks", "How far its state is behind the newest known block", status.lag as f64);
+    gauge("state_sync_progress_ratio", "The share of the state that it holds", status.fill);
+    gauge(
+        "state_lag_blocks",
+        "How far its state is behind the newest known block",
+        status.lag as f64,
+    );
     let unwritten = status.unwritten_blocks as f64;
     gauge("unwritten_blocks", "Final blocks whose state is waiting to be written", unwritten);
     let behind = status.behind_ms.unwrap_or(0) as f64 / 1000.0;
-    gauge("behind_seconds", "How long its state has not followed the chain, from 10 s on", behind);
+    gauge(
+        "state_lag_seconds",
+        "How long its state has not followed the chain, from 10 s on",
+        behind,
+    );
     let history = status.history_bytes_left as f64;
-    gauge("history_left_bytes", "An estimate of the old blocks that it will fetch", history);
+    gauge("backfill_remaining_bytes", "An estimate of the old blocks that it will fetch", history);
     gauge("peers", "Peers connected for state and history", status.peers as f64);
     if let Some(height) = status.height {
         gauge("height", "The final height that its state has reached", height as f64);
@@ -177,7 +197,11 @@ fn register_status(registry: &mut Registry, api: &Api) {
     }
     if let Some(age) = api.block_age() {
         let time = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(age).as_secs_f64();
-        gauge("block_time_seconds", "When the newest final block came, by this node's clock", time);
+        gauge(
+            "last_block_timestamp_seconds",
+            "When the newest final block came, by this node's clock",
+            time,
+        );
     }
     let aggregates = api.0.node.get().is_some_and(|node| node.chain.is_aggregator());
     gauge("poll_aggregator", "1 while it polls the validators for other nodes", aggregates.into());

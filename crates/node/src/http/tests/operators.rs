@@ -70,7 +70,8 @@ async fn a_leaders_timestamp_neither_hides_a_halt_nor_feigns_one() {
         assert!(u128::from(later) <= (now() - before).as_millis());
 
         let scrape = rig.request("GET", "/metrics").send().await.unwrap().text().await.unwrap();
-        let gauge = scrape.lines().find_map(|it| it.strip_prefix("kestrel_block_time_seconds "));
+        let gauge =
+            scrape.lines().find_map(|it| it.strip_prefix("kestrel_last_block_timestamp_seconds "));
         let time = Duration::from_secs_f64(gauge.unwrap().parse().unwrap());
         assert!(before < time + Duration::from_millis(1) && time < now(), "{time:?}");
     }
