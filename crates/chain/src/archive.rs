@@ -11,7 +11,7 @@ mod tests;
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind},
     ops::RangeInclusive,
     path::{Path, PathBuf},
 };
@@ -21,7 +21,7 @@ use kestrel_ledger::{Handover, Wire};
 use parking_lot::Mutex;
 use segment::{HEIGHTS, Segment, Slot};
 
-use crate::{framing, record::Record};
+use crate::{durable, framing, record::Record};
 
 /// The names carry the format's version.
 const SEGMENT_SUFFIX: &str = ".blocks-v1";
@@ -105,7 +105,7 @@ impl Archive {
             let mut segments = self.segments.lock();
             if record.protocol() > segments.protocol {
                 File::create(self.dir.join(format!("{NEEDS_PROTOCOL}{}", record.protocol())))?;
-                File::open(&self.dir)?.sync_all()?;
+                durable::sync_folder(&self.dir)?;
                 segments.protocol = record.protocol();
             }
             let segment = self.create(height / HEIGHTS, &mut segments)?;
@@ -194,12 +194,8 @@ impl Archive {
     /// Replaces the saved handovers, atomically and durably. Only one caller at a time.
     pub(crate) fn save_handovers(&self, handovers: &[Handover]) -> io::Result<()> {
         let list = framing::encode_list(handovers.iter().map(Wire::to_bytes));
-        let draft = self.dir.join(HANDOVERS).with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(&[&crc32fast::hash(&list).to_be_bytes(), &list[..]].concat())?;
-        file.sync_data()?;
-        fs::rename(draft, self.dir.join(HANDOVERS))?;
-        File::open(&self.dir)?.sync_all()
+        let checksum = crc32fast::hash(&list).to_be_bytes();
+        durable::replace(&self.dir, HANDOVERS, &[&checksum, &list[..]].concat())
     }
 
     fn path(&self, number: u64) -> PathBuf {
@@ -223,7 +219,7 @@ impl Archive {
         if !segments.present.contains(&number) {
             // The file's name must last as well as its contents, and so must the folder's.
             for dir in self.dir.ancestors().take(2).filter(|dir| dir.is_dir()) {
-                File::open(dir)?.sync_all()?;
+                durable::sync_folder(dir)?;
             }
             segments.present.insert(number);
         }

@@ -11,6 +11,8 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
+use crate::durable;
+
 const MARK: &str = "blank";
 
 pub(crate) struct Blank {
@@ -38,7 +40,7 @@ impl Blank {
             return;
         }
         let removed = fs::remove_file(self.dir.join(MARK));
-        if let Err(error) = removed.and_then(|()| File::open(&self.dir)?.sync_all()) {
+        if let Err(error) = removed.and_then(|()| durable::sync_folder(&self.dir)) {
             tracing::warn!(%error, "cannot remove the mark of a blank disk");
         }
     }

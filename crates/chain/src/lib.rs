@@ -15,6 +15,7 @@ mod adversary;
 mod archive;
 mod blank;
 mod chain;
+pub mod durable;
 mod error;
 mod follow;
 mod framing;

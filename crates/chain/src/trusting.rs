@@ -6,8 +6,7 @@
 //! node counts on the monotonic clock, so setting the wall clock cannot stop it.
 
 use std::{
-    fs::{self, File},
-    io::{self, Write},
+    fs, io,
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -15,7 +14,7 @@ use std::{
 use kestrel_ledger::{Checkpoint, Expired, Genesis, Trusting, ValidatorSet, unix_ms};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::shared::Shared;
+use crate::{durable, shared::Shared};
 
 const FILE: &str = "checkpoint.json";
 /// The checkpoint is renewed ten times a period, and at least this often.
@@ -77,12 +76,7 @@ pub(crate) async fn keep(
 }
 
 fn save(dir: &Path, own: &Checkpoint) -> io::Result<()> {
-    let draft = dir.join(FILE).with_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(&serde_json::to_vec_pretty(own)?)?;
-    file.sync_data()?;
-    fs::rename(draft, dir.join(FILE))?;
-    File::open(dir)?.sync_all()
+    durable::replace(dir, FILE, &serde_json::to_vec_pretty(own)?)
 }
 
 #[cfg(test)]

@@ -9,8 +9,8 @@
 //! still let a validator that has restarted vote, for otherwise the block might never be decided.
 
 use std::{
-    fs::{self, File},
-    io::{self, ErrorKind, Write},
+    fs,
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::SeqCst},
 };
@@ -18,7 +18,7 @@ use std::{
 use commonware_cryptography::{Hasher, Sha256};
 use parking_lot::Mutex;
 
-use crate::wire::Nonce;
+use crate::{durable, wire::Nonce};
 
 const MARK: &str = "undecided";
 
@@ -43,10 +43,7 @@ impl Undecided {
     pub(crate) fn mark(&self, height: u64) -> io::Result<()> {
         let dir = self.dir.lock();
         if height > self.height.load(SeqCst) {
-            let mut file = File::create(dir.join(MARK))?;
-            file.write_all([height, !height].map(u64::to_be_bytes).as_flattened())?;
-            file.sync_data()?;
-            File::open(&*dir)?.sync_all()?;
+            durable::replace(&dir, MARK, [height, !height].map(u64::to_be_bytes).as_flattened())?;
             self.height.store(height, SeqCst);
         }
         Ok(())

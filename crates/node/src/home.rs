@@ -183,7 +183,7 @@ impl Home {
 pub(crate) fn create_durably(home: &Path, folder: &Path) -> Result<(), HomeError> {
     fs::create_dir_all(folder).map_err(HomeError::io(folder))?;
     [&home.join(DATA_DIR), home].into_iter().try_for_each(|parent| {
-        fs::File::open(parent).and_then(|it| it.sync_all()).map_err(HomeError::io(parent))
+        kestrel_chain::durable::sync_folder(parent).map_err(HomeError::io(parent))
     })
 }
 

@@ -122,7 +122,7 @@ fn write(
         writeln!(draft, "{}", serde_json::to_string(contents)?)?;
         draft.as_file().sync_all()?;
         persist(draft, path.clone())?;
-        Ok(File::open(folder)?.sync_all()?)
+        Ok(kestrel_chain::durable::sync_folder(folder)?)
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
