@@ -1,8 +1,7 @@
 //! A quorum's finalize votes, and the proofs made of them. All of these are mere claims until
 //! [`crate::Trust`] has checked them.
 
-use bytes::BufMut;
-use commonware_codec::{Buf, Encode, EncodeSize, Read, ReadExt, Write};
+use commonware_codec::Encode;
 use commonware_consensus::simplex::{scheme::Namespace, types::Finalization};
 use commonware_cryptography::{
     bls12381::primitives::{
@@ -16,10 +15,10 @@ use commonware_math::algebra::Additive;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Block, ChainId, ChangeError, DecodeError, Digest, Header, MAX_PROOF_HEADERS, MAX_VALIDATORS,
-    ValidatorSet, Wire,
+    Block, ChainId, ChangeError, Digest, Header, MAX_PROOF_HEADERS, MAX_VALIDATORS, ValidatorSet,
+    Wire,
     engine::{self, Commitment, Proposal, Votes},
-    wire::{encode_fields, list_size, read_list, serde_as_hex, write_list},
+    wire::{encode_fields, serde_as_hex},
 };
 
 /// Why a proof is not accepted.
@@ -117,26 +116,7 @@ impl<S: Scheme<Certificate = Votes>> From<Finalization<S, Commitment>> for Certi
     }
 }
 
-impl Write for Certificate {
-    fn write(&self, buf: &mut impl BufMut) {
-        self.proposal.write(buf);
-        self.votes.write(buf);
-    }
-}
-
-impl EncodeSize for Certificate {
-    fn encode_size(&self) -> usize {
-        self.proposal.encode_size() + self.votes.encode_size()
-    }
-}
-
-impl Read for Certificate {
-    type Cfg = ();
-
-    fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
-        Ok(Self { proposal: Proposal::read(buf)?, votes: Votes::read_cfg(buf, &MAX_VALIDATORS)? })
-    }
-}
+encode_fields!(Certificate { proposal, votes(MAX_VALIDATORS) });
 
 serde_as_hex!(Certificate);
 
@@ -163,25 +143,7 @@ impl Handover {
     }
 }
 
-impl Write for Handover {
-    fn write(&self, buf: &mut impl BufMut) {
-        self.0.write(buf);
-    }
-}
-
-impl EncodeSize for Handover {
-    fn encode_size(&self) -> usize {
-        self.0.encode_size()
-    }
-}
-
-impl Read for Handover {
-    type Cfg = ();
-
-    fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
-        Certified::read(buf).map(Self)
-    }
-}
+encode_fields!(Handover { 0 });
 
 /// Shows that a block is final, which it may have become through a descendant.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -209,23 +171,4 @@ impl From<Certified> for FinalProof {
     }
 }
 
-impl Write for FinalProof {
-    fn write(&self, buf: &mut impl BufMut) {
-        write_list(&self.headers, buf);
-        self.certificate.write(buf);
-    }
-}
-
-impl EncodeSize for FinalProof {
-    fn encode_size(&self) -> usize {
-        list_size(&self.headers) + self.certificate.encode_size()
-    }
-}
-
-impl Read for FinalProof {
-    type Cfg = ();
-
-    fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
-        Ok(Self { headers: read_list(buf, MAX_PROOF_HEADERS)?, certificate: ReadExt::read(buf)? })
-    }
-}
+encode_fields!(FinalProof { headers[MAX_PROOF_HEADERS], certificate });

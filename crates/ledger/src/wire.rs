@@ -58,18 +58,19 @@ pub(crate) fn read_list<T: Read<Cfg = ()>>(
     (0..count).map(|_| T::read(buf)).collect()
 }
 
-/// Encodes a struct as its fields, in the order given.
+/// Encodes a struct as its fields, in the order given. `field[MOST]` is a list of at most so many
+/// items, and `field(CONFIG)` is decoded with that configuration of the codec.
 macro_rules! encode_fields {
-    ($name:ident { $($field:ident),+ }) => {
+    ($name:ident { $($field:tt $([$most:expr])? $(($config:expr))?),+ }) => {
         impl commonware_codec::Write for $name {
             fn write(&self, buf: &mut impl bytes::BufMut) {
-                $(commonware_codec::Write::write(&self.$field, buf);)+
+                $(encode_fields!(@write &self.$field, buf $(, $most)?);)+
             }
         }
 
         impl commonware_codec::EncodeSize for $name {
             fn encode_size(&self) -> usize {
-                0 $(+ commonware_codec::EncodeSize::encode_size(&self.$field))+
+                0 $(+ encode_fields!(@size &self.$field $(, $most)?))+
             }
         }
 
@@ -80,10 +81,16 @@ macro_rules! encode_fields {
                 buf: &mut impl commonware_codec::Buf,
                 _: &(),
             ) -> Result<Self, $crate::DecodeError> {
-                Ok(Self { $($field: commonware_codec::ReadExt::read(buf)?),+ })
+                Ok(Self { $($field: encode_fields!(@read buf $([$most])? $(($config))?)?),+ })
             }
         }
     };
+    (@write $value:expr, $buf:ident) => { commonware_codec::Write::write($value, $buf) };
+    (@write $list:expr, $buf:ident, $most:expr) => { $crate::wire::write_list($list, $buf) };
+    (@size $value:expr) => { commonware_codec::EncodeSize::encode_size($value) };
+    (@size $list:expr, $most:expr) => { $crate::wire::list_size($list) };
+    (@read $buf:ident [$most:expr]) => { $crate::wire::read_list($buf, $most) };
+    (@read $buf:ident $(($config:expr))?) => { commonware_codec::Read::read_cfg($buf, &($($config)?)) };
 }
 pub(crate) use encode_fields;
 

@@ -47,7 +47,7 @@ pub enum ChangeError {
     SwitchTooFar(u64),
     #[error("only {have} validators are ready for that protocol, and {need} must be")]
     TooFewReady { have: usize, need: usize },
-    #[error("the validators' word that they are ready does not hold for this change")]
+    #[error("the validators' signatures that they are ready do not hold for this change")]
     BadReadiness,
 }
 

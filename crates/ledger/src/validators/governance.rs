@@ -1,13 +1,8 @@
 //! The governors, whose signatures allow a change of the validators, the protocol or themselves.
 
-use bytes::BufMut;
-use commonware_codec::{Buf, EncodeSize, Read, ReadExt, Write};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Address, ChangeError, DecodeError, MAX_GOVERNORS,
-    wire::{list_size, read_list, write_list},
-};
+use crate::{Address, ChangeError, MAX_GOVERNORS, wire::encode_fields};
 
 /// Who may approve a change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,23 +25,4 @@ impl Governance {
     }
 }
 
-impl Write for Governance {
-    fn write(&self, buf: &mut impl BufMut) {
-        self.threshold.write(buf);
-        write_list(&self.keys, buf);
-    }
-}
-
-impl EncodeSize for Governance {
-    fn encode_size(&self) -> usize {
-        self.threshold.encode_size() + list_size(&self.keys)
-    }
-}
-
-impl Read for Governance {
-    type Cfg = ();
-
-    fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
-        Ok(Self { threshold: u8::read(buf)?, keys: read_list(buf, MAX_GOVERNORS)? })
-    }
-}
+encode_fields!(Governance { threshold, keys[MAX_GOVERNORS] });

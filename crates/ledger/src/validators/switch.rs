@@ -5,13 +5,12 @@
 //! that only with the [`Readiness`] of a quorum of validators. So no switch can halt the chain
 //! for want of upgraded validators, unless they downgrade afterwards.
 
-use bytes::BufMut;
-use commonware_codec::{Buf, EncodeSize, FixedSize, Read, Write};
+use commonware_codec::FixedSize;
 use serde::{Deserialize, Serialize};
 
 use super::validator::Votes;
 use crate::{
-    ChangeError, DecodeError, MAX_VALIDATORS, ReadySignature,
+    ChangeError, MAX_VALIDATORS, ReadySignature,
     wire::{encode_fields, serde_as_hex},
 };
 
@@ -64,24 +63,6 @@ impl Readiness {
     pub(crate) const MAX_SIZE: usize = u64::SIZE + MAX_VALIDATORS / 8 + ReadySignature::SIZE;
 }
 
-impl Write for Readiness {
-    fn write(&self, buf: &mut impl BufMut) {
-        self.0.write(buf);
-    }
-}
-
-impl EncodeSize for Readiness {
-    fn encode_size(&self) -> usize {
-        self.0.encode_size()
-    }
-}
-
-impl Read for Readiness {
-    type Cfg = ();
-
-    fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, DecodeError> {
-        Votes::read_cfg(buf, &MAX_VALIDATORS).map(Self)
-    }
-}
+encode_fields!(Readiness { 0(MAX_VALIDATORS) });
 
 serde_as_hex!(Readiness);
