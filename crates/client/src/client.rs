@@ -7,11 +7,10 @@ use reqwest::{Certificate, RequestBuilder, Response, Url, header::CONTENT_TYPE, 
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
-use crate::params::MAX_REPLY_BYTES;
 use crate::{
     AccountAnswer, AccountQuery, ApiError, BlockAnswer, BlockPayments, ChangeAccepted, Error,
     ErrorCode, Events, Handovers, Overview, Status, Submitted, TransferFate, Validators,
-    nodes::PAUSES,
+    params::{MAX_BACKOFF, MAX_REPLY_BYTES, MIN_BACKOFF},
 };
 
 /// A connection to one node's API. Clones share their sockets.
@@ -184,14 +183,14 @@ pub async fn retry<T, F: Future<Output = Result<T, Error>>>(
     mut call: impl FnMut() -> F,
 ) -> Result<T, Error> {
     let deadline = Instant::now() + patience;
-    let mut pause = PAUSES[0];
+    let mut pause = MIN_BACKOFF;
     loop {
         match call().await {
             Err(error) if error.is_retryable() && Instant::now() + pause < deadline => {}
             result => return result,
         }
         sleep(pause).await;
-        pause = (pause * 2).min(PAUSES[1]);
+        pause = (pause * 2).min(MAX_BACKOFF);
     }
 }
 

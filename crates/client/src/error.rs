@@ -59,7 +59,7 @@ pub enum Error {
     },
     /// The payment is not one that [`crate::VerifyingClient::prepare`] made for this chain.
     #[error("the payment is invalid: {0}")]
-    InvalidPayment(&'static str),
+    InvalidPayment(InvalidPayment),
     /// The client was started from a checkpoint, and cannot verify what came before that.
     #[error("block {0} is older than the checkpoint: use an older checkpoint, or none")]
     BeforeCheckpoint(u64),
@@ -75,6 +75,16 @@ pub enum Error {
     /// The list of nodes is empty.
     #[error("there is no node to ask")]
     NoNodes,
+}
+
+/// What is wrong with a payment that the caller made or changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "the messages say it")]
+pub enum InvalidPayment {
+    #[error("it moves nothing, or is not signed for this chain")]
+    Transfer,
+    #[error("its nonce was used at or before the height `unused_at`")]
+    UnusedAt,
 }
 
 /// Whose fault an [`Error`] is. No node can cause a `Mistake` or a `Conflict` by a falsehood. A lack

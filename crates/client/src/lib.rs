@@ -33,7 +33,7 @@ mod verifying;
 mod watch;
 
 pub use client::{Client, retry};
-pub use error::{Error, ErrorKind};
+pub use error::{Error, ErrorKind, InvalidPayment};
 pub use events::Events;
 pub use kestrel_ledger::{AccountKey, Address, Checkpoint, Fees, Genesis};
 pub use nodes::Nodes;

@@ -9,18 +9,10 @@ use std::{fmt, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, Error, ErrorCode, ErrorKind};
-
-/// With slower answers, a client that is behind would not get through four blocks a second.
-const SLOW: Duration = Duration::from_millis(250);
-/// A node goes behind the others for this many times as long as it kept the client waiting.
-const PENALTY_FACTOR: u32 = 8;
-/// And for so long after a lie, or a refusal that is not retryable.
-const PENALTY: Duration = Duration::from_secs(60);
-/// A call asks all other nodes before it asks one again, except those with more penalty left than this.
-const SHORT_PENALTY: Duration = Duration::from_secs(10);
-/// The pause before a node is asked again in one call doubles from the first to the second.
-pub(crate) const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(250)];
+use crate::{
+    Client, Error, ErrorCode, ErrorKind,
+    params::{MAX_BACKOFF, MIN_BACKOFF, PENALTY, PENALTY_FACTOR, SHORT_PENALTY, SLOW_ANSWER},
+};
 
 type Observer = dyn Fn(&str, &Error) + Send + Sync;
 
@@ -79,7 +71,7 @@ impl Nodes {
     pub(crate) fn call(&self, patience: Duration) -> Call {
         let (now, standings) = (Instant::now(), vec![Standing::Unasked; self.clients.len()]);
         let (nodes, deadline) = (self.clone(), now + patience);
-        Call { nodes, deadline, standings, pause: PAUSES[0], node: 0, began: now, lie: None }
+        Call { nodes, deadline, standings, pause: MIN_BACKOFF, node: 0, began: now, lie: None }
     }
 
     fn first_among(&self, is_eligible: impl Fn(usize, Instant) -> bool) -> Option<usize> {
@@ -139,7 +131,7 @@ impl Call {
         self.node = node.expect("a call with no node left has ended");
         if self.standings[self.node] == Standing::JustAsked {
             sleep(self.pause).await;
-            self.pause = (self.pause * 2).min(PAUSES[1]);
+            self.pause = (self.pause * 2).min(MAX_BACKOFF);
             let paused = self.standings.iter_mut().filter(|it| **it == Standing::JustAsked);
             paused.for_each(|standing| *standing = Standing::Asked);
         }
@@ -151,7 +143,7 @@ impl Call {
     pub fn conclude<T>(&mut self, result: Result<T, Error>) -> Option<Result<T, Error>> {
         let took = self.began.elapsed();
         let is_out = result.as_ref().is_err_and(|error| !error.is_retryable());
-        if result.is_err() || took > SLOW {
+        if result.is_err() || took > SLOW_ANSWER {
             let penalty = if is_out { PENALTY } else { Duration::ZERO };
             let until = Instant::now() + penalty.max(took * PENALTY_FACTOR);
             self.nodes.penalties.lock()[self.node] = until;
@@ -167,7 +159,7 @@ impl Call {
             return Some(Err(self.lie.take().unwrap_or(error)));
         }
         if self.is_overdue() && !self.standings.contains(&Standing::Unasked) {
-            // Some node may yet answer, so one node's final word is not the call's.
+            // Some node may yet answer, so one node's refusal for good is not the call's.
             let waited = || crate::ApiError::not_yet("no node has the answer yet").into();
             return Some(Err(if is_out { waited() } else { error }));
         }

@@ -1,4 +1,24 @@
 //! The constants that tune the clients.
 
+use std::time::Duration;
+
 /// A few times the largest block in JSON. A hostile node can make a client hold no more.
 pub(crate) const MAX_REPLY_BYTES: usize = 32 << 20;
+const _: () = assert!(MAX_REPLY_BYTES >= 4 * kestrel_ledger::Block::MAX_SIZE);
+
+/// If an answer's block is so old, the other nodes are asked for a newer one.
+pub(crate) const STALE_ANSWER_SECONDS: u64 = 30;
+
+/// With slower answers, a client that is behind would not get through four blocks a second.
+pub(crate) const SLOW_ANSWER: Duration = Duration::from_millis(250);
+/// A node goes behind the others for this many times as long as it kept the client waiting.
+pub(crate) const PENALTY_FACTOR: u32 = 8;
+/// And for so long after a lie, or a refusal that is not retryable.
+pub(crate) const PENALTY: Duration = Duration::from_secs(60);
+/// A call asks all other nodes before it asks one again, except those with more penalty left than this.
+pub(crate) const SHORT_PENALTY: Duration = Duration::from_secs(10);
+const _: () = assert!(SHORT_PENALTY.as_secs() < PENALTY.as_secs());
+
+/// The pause before a node is asked again doubles from the least to the most.
+pub(crate) const MIN_BACKOFF: Duration = Duration::from_millis(50);
+pub(crate) const MAX_BACKOFF: Duration = Duration::from_millis(250);

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
-    AccountQuery, ApiError, Client, Error, RejectCode, TransferFate, VerifyError, VerifyingClient,
+    AccountQuery, ApiError, Client, Error, InvalidPayment, RejectCode, TransferFate, VerifyError,
+    VerifyingClient,
 };
 
 /// A signed payment. It holds no secret. Save it before it is first sent, and after a crash or an
@@ -71,7 +72,7 @@ impl VerifyingClient {
         if_used: fn() -> Result<(), Error>,
     ) -> Result<(), Error> {
         if transfer.amount == 0 || !transfer.is_signed(self.trust().genesis().chain_id()) {
-            return Err(Error::InvalidPayment("it moves nothing, or is not signed for this chain"));
+            return Err(Error::InvalidPayment(InvalidPayment::Transfer));
         }
         let submit = |node: Client| async move {
             match node.submit(&[transfer]).await?.rejected.first().map(|it| it.code) {
@@ -129,6 +130,6 @@ impl VerifyingClient {
                 None => {}
             }
         }
-        Err(Error::InvalidPayment("its nonce was used at or before the height `unused_at`"))
+        Err(Error::InvalidPayment(InvalidPayment::UnusedAt))
     }
 }

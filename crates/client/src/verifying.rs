@@ -9,12 +9,9 @@ use std::time::Duration;
 use kestrel_ledger::{Address, Block, Checkpoint, Genesis, ProofError, Trust, unix_ms};
 
 use crate::{
-    AccountQuery, Client, Error, Nodes, Status, Verified, VerifyError, verify::verify_proven,
-    verify_account,
+    AccountQuery, Client, Error, Nodes, Status, Verified, VerifyError,
+    params::STALE_ANSWER_SECONDS, verify::verify_proven, verify_account,
 };
-
-/// If an answer's block is so old, the other nodes are asked for a newer one.
-const OLD_SECONDS: u64 = 30;
 
 fn age_in_seconds(answer: &Verified) -> u64 {
     unix_ms().saturating_sub(answer.timestamp) / 1000
@@ -88,7 +85,7 @@ impl VerifyingClient {
             // An old truth verifies too. It may also be that the chain has halted or this clock is
             // wrong, so the answer stands if no other node has a newer one.
             if let Ok(verified) = result
-                && let age @ OLD_SECONDS.. = age_in_seconds(&verified)
+                && let age @ STALE_ANSWER_SECONDS.. = age_in_seconds(&verified)
             {
                 newest = Some(verified);
                 call.end_after_this_round();

@@ -1,6 +1,6 @@
 //! The one way in which background work gives way to votes and answers.
 //!
-//! Each kind of background work is a [`Job`]: the fill, merging, the patrol, fetching old blocks. A
+//! Each kind of background work is a [`Job`]: the fill, merging, scrubbing, fetching old blocks. A
 //! job does its work in short pieces, and takes a turn before each. A turn waits for two things.
 //!
 //! - **For blocks.** No piece begins while a block is being executed or built. A low priority is not
@@ -19,13 +19,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Throttle, blocking, busy_time};
+use crate::params::{MAX_WAIT, MIN_REST};
 
-/// A job waits for blocks for at most so long on end, and for at most half of the time. It also
-/// rests for no longer, so that it goes on even where one piece takes seconds.
-const LONGEST: Duration = Duration::from_secs(1);
-/// A shorter rest is saved up, since timers are coarse.
-const SHORTEST_REST: Duration = Duration::from_millis(5);
+use crate::{Throttle, blocking, busy_time};
 
 /// What all of one node's background work gives way to. Clones are the same.
 #[derive(Clone, Default)]
@@ -110,7 +106,7 @@ impl Background {
     /// Waits until a piece of reading ahead may be done.
     pub async fn after_hashing(&self) {
         let mut blocks = self.blocks.subscribe();
-        let _ = timeout(LONGEST, blocks.wait_for(|blocks| !blocks.need_the_cores())).await;
+        let _ = timeout(MAX_WAIT, blocks.wait_for(|blocks| !blocks.need_the_cores())).await;
     }
 }
 
@@ -158,11 +154,11 @@ impl Job {
     pub async fn turn(&self) -> Turn<'_> {
         let place = self.places.acquire().await.expect("it is never closed");
         let (began, rest) = (Instant::now(), self.busy.lock().level(now()));
-        if rest > SHORTEST_REST {
+        if rest > MIN_REST {
             sleep(rest).await;
         }
         let (rested, mut blocks) = (Instant::now(), self.background.blocks.subscribe());
-        let patience = LONGEST.saturating_sub(self.paused.lock().level(now()) / 2);
+        let patience = MAX_WAIT.saturating_sub(self.paused.lock().level(now()) / 2);
         let _ = timeout(patience, blocks.wait_for(|blocks| blocks.paused_for == 0)).await;
         self.paused.lock().add(now(), rested.elapsed() / self.threads);
         let mut times = self.times.lock();
@@ -210,7 +206,7 @@ impl Turn<'_> {
         background.throttle.lock().spend(now, cost);
         let mut busy = busy.lock();
         busy.add(self.began.into_std(), cost.div_f64(background.share()));
-        let excess = busy.level(now).saturating_sub(LONGEST);
+        let excess = busy.level(now).saturating_sub(MAX_WAIT);
         busy.refund(now, excess);
     }
 
@@ -249,7 +245,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_job_has_all_of_its_threads_until_there_is_pressure_and_then_its_least_share() {
         let time =
-            async |pressure| time_of(&Default::default(), 2000, LONGEST / 100, pressure).await;
+            async |pressure| time_of(&Default::default(), 2000, MAX_WAIT / 100, pressure).await;
         let (calm, pressed) = (time(0.5).await, time(1.0).await);
         assert!(calm < 10.5 && (130.0..170.0).contains(&pressed), "{calm} {pressed}");
     }
@@ -257,8 +253,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_job_whose_disk_takes_seconds_goes_on_and_holds_up_no_other() {
         let background = Background::default();
-        let slow = time_of(&background, 40, 2 * LONGEST, 1.0);
-        let (slow, quick) = tokio::join!(slow, time_of(&background, 100, LONGEST / 100, 1.0));
+        let slow = time_of(&background, 40, 2 * MAX_WAIT, 1.0);
+        let (slow, quick) = tokio::join!(slow, time_of(&background, 100, MAX_WAIT / 100, 1.0));
         assert!(slow < 60.0 && quick < 9.0, "{slow} {quick}");
     }
 
@@ -267,18 +263,18 @@ mod tests {
         let (background, began) = (Background::default(), Instant::now());
         let (job, pause) = (background.job(2), background.pause());
         let end = async {
-            sleep(LONGEST / 3).await;
+            sleep(MAX_WAIT / 3).await;
             drop(pause);
         };
         let work = async { (job.turn().await, began.elapsed()).1 };
-        assert!((LONGEST / 3..LONGEST / 2).contains(&tokio::join!(end, work).1));
+        assert!((MAX_WAIT / 3..MAX_WAIT / 2).contains(&tokio::join!(end, work).1));
     }
 
     #[tokio::test(start_paused = true)]
     async fn reading_ahead_goes_on_in_a_pause_while_the_block_waits_for_its_paths() {
         let background = Background::default();
         let _pause = background.pause();
-        assert!(timeout(LONGEST / 3, background.after_hashing()).await.is_err());
+        assert!(timeout(MAX_WAIT / 3, background.after_hashing()).await.is_err());
         let _waiting = background.wait_for_paths();
         assert!(timeout(Duration::ZERO, background.after_hashing()).await.is_ok());
     }
@@ -287,6 +283,6 @@ mod tests {
     async fn a_pause_that_never_ends_leaves_the_work_some_of_the_time() {
         let background = Background::default();
         let _pause = background.pause();
-        assert!(time_of(&background, 2000, LONGEST / 100, 0.0).await < 30.0);
+        assert!(time_of(&background, 2000, MAX_WAIT / 100, 0.0).await < 30.0);
     }
 }

@@ -12,6 +12,7 @@
 
 mod background;
 mod meter;
+mod params;
 mod throttle;
 
 use std::{io, num::NonZero, time::Duration};

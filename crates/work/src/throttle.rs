@@ -8,21 +8,10 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// The share is halved for each fifth of a deadline beyond the target. One late vote says little:
-/// a large block makes it late with no background work at all.
-const HALVINGS: f64 = 5.0;
-/// It doubles each second while half of a deadline is to spare below the target.
-const DOUBLINGS_A_SECOND: f64 = 2.0;
-/// A node whose votes are late for other reasons must still become complete, and serve others.
-const LEAST_SHARE: f64 = 1.0 / 16.0;
-/// A queue that is beyond its bound lowers even that, by the square of its pressure up to this.
-const MOST_PRESSURE: f64 = 4.0;
-/// A report limits growth until the next block's has surely come.
-const REMEMBERED: Duration = Duration::from_millis(1500);
-/// Reports that come within this time are about one event, and only the highest of them counts.
-const ONE_EVENT: Duration = Duration::from_millis(500);
-/// What the work has used is forgotten over about so long.
-const LATELY: Duration = Duration::from_secs(2);
+use crate::params::{
+    DOUBLINGS_A_SECOND, EVENT_WINDOW, HALVINGS_A_DEADLINE, MAX_PRESSURE, MIN_SHARE,
+    REPORT_LIFETIME, USAGE_WINDOW,
+};
 
 /// A share of the machine that follows pressure.
 pub struct Throttle {
@@ -30,7 +19,7 @@ pub struct Throttle {
     updated: Option<Instant>,
     /// The share that the work has really taken lately, if it says.
     used: Option<f64>,
-    /// The reports of the last [`REMEMBERED`], without those that a later one exceeds.
+    /// The reports of the last [`REPORT_LIFETIME`], without those that a later one exceeds.
     reports: VecDeque<(Instant, f64)>,
     /// When the latest event began, and the pressure for which the share has been cut since.
     event: Option<(Instant, f64)>,
@@ -60,7 +49,7 @@ impl Throttle {
     /// The work has taken the whole machine for so long.
     pub(crate) fn spend(&mut self, now: Instant, time: Duration) {
         self.advance(now);
-        *self.used.get_or_insert(0.0) += time.div_duration_f64(LATELY);
+        *self.used.get_or_insert(0.0) += time.div_duration_f64(USAGE_WINDOW);
     }
 
     /// A limit above what the work has been using changes nothing, so there it comes down three times
@@ -69,30 +58,30 @@ impl Throttle {
         self.advance(now);
         while self.reports.pop_back_if(|(_, earlier)| *earlier <= pressure).is_some() {}
         self.reports.push_back((now, pressure));
-        let event = self.event.filter(|(began, _)| now < *began + ONE_EVENT);
+        let event = self.event.filter(|(began, _)| now < *began + EVENT_WINDOW);
         let (began, counted) = event.unwrap_or((now, Self::TARGET));
         if pressure > counted {
             self.event = Some((began, pressure));
-            let cut = (HALVINGS * (counted - pressure)).exp2();
+            let cut = (HALVINGS_A_DEADLINE * (counted - pressure)).exp2();
             let from = self.used.unwrap_or(1.0).clamp(self.share * cut * cut, self.share);
-            let least = LEAST_SHARE / self.pressure().clamp(1.0, MOST_PRESSURE).powi(2);
+            let least = MIN_SHARE / self.pressure().clamp(1.0, MAX_PRESSURE).powi(2);
             self.share = (from * cut).max(least);
         }
     }
 
     /// Begins with a small share, so that the work finds its limit from below.
     pub(crate) fn start_slowly(&mut self, now: Instant) {
-        self.share = self.share(now).min(2.0 * LEAST_SHARE);
+        self.share = self.share(now).min(2.0 * MIN_SHARE);
     }
 
     /// Lets the share grow for the time that has passed.
     fn advance(&mut self, now: Instant) {
         let since = now.saturating_duration_since(self.updated.replace(now).unwrap_or(now));
-        while self.reports.pop_front_if(|(at, _)| now > *at + REMEMBERED).is_some() {}
+        while self.reports.pop_front_if(|(at, _)| now > *at + REPORT_LIFETIME).is_some() {}
         let slack = (Self::TARGET - self.pressure()).max(0.0);
         let growth = (DOUBLINGS_A_SECOND * slack * since.as_secs_f64()).exp2();
         self.share = (self.share * growth).min(1.0);
-        self.used = self.used.map(|used| used * (-since.div_duration_f64(LATELY)).exp());
+        self.used = self.used.map(|used| used * (-since.div_duration_f64(USAGE_WINDOW)).exp());
     }
 }
 
@@ -141,11 +130,11 @@ mod tests {
     fn a_queue_far_beyond_its_bound_all_but_stops_the_work() {
         let (mut throttle, now) = (Throttle::default(), Instant::now());
         [9.0, 0.8].into_iter().for_each(|pressure| throttle.report(now, pressure));
-        assert_eq!(throttle.share, LEAST_SHARE / 16.0);
+        assert_eq!(throttle.share, MIN_SHARE / 16.0);
     }
 
     #[test]
     fn votes_that_are_always_late_do_not_stop_the_work() {
-        assert!((LEAST_SHARE..1.01 * LEAST_SHARE).contains(&run(2.0, 0.0).0));
+        assert!((MIN_SHARE..1.01 * MIN_SHARE).contains(&run(2.0, 0.0).0));
     }
 }
