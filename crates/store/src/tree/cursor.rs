@@ -287,3 +287,47 @@ impl<'a> InRange<'a> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kestrel_trie::{Leaf, Value};
+
+    use super::*;
+    use crate::{Config, MemoryDisk, Store};
+
+    /// How many hashes [`Cursor::hash`] computes here.
+    fn hashes_for(node: InRange<'_>) -> usize {
+        if node.is_exact() { 0 } else { 1 + node.children().map(hashes_for).iter().sum::<usize>() }
+    }
+
+    fn most_hashes_from(cursor: Cursor<'_>) -> usize {
+        let here = if let At::Range(node) = cursor.at { hashes_for(node) } else { 0 };
+        cursor.open(|_, shape| match shape {
+            Shape::Branch { children, .. } => {
+                children.map(most_hashes_from).into_iter().fold(here, usize::max)
+            }
+            Shape::Cell(_) => here,
+        })
+    }
+
+    #[test]
+    fn no_node_of_an_old_version_costs_over_127_hashes_although_every_cell_has_changed() {
+        let leaves = |value: u8| {
+            let leaf = |n: u32| Leaf {
+                key: Key::of(&n.to_le_bytes()),
+                value: Value::new(&[value]).unwrap(),
+            };
+            let mut leaves = Vec::from_iter((0..30_000).map(leaf));
+            leaves.sort_by_key(|leaf| leaf.key);
+            leaves
+        };
+        let store = Store::open_on(MemoryDisk::new(), Config::default()).unwrap();
+        let old = store.load(leaves(0)).unwrap();
+        let keys = Vec::from_iter(leaves(1).iter().map(|leaf| leaf.key));
+        let update = old.prove(&keys).unwrap().update(&leaves(1)).unwrap();
+        store.finalize(&store.stage(&old, update).unwrap()).unwrap();
+
+        let most = most_hashes_from(old.snapshot().unwrap().root());
+        assert!((1..=127).contains(&most), "{most}");
+    }
+}

@@ -169,7 +169,7 @@ fn a_store_without_a_fill_costs_no_more_than_a_complete_one() {
 }
 
 #[test]
-fn memory_stays_bounded_although_nobody_calls_for_upkeep() {
+fn memory_stays_bounded_although_nobody_calls_maintain() {
     let config = Config { memory_bytes: 4 << 20, retain: 0, ..SMALL };
     let store = Store::open_on(MemoryDisk::new(), config).unwrap();
     store.load(genesis(200_000)).unwrap();
