@@ -17,6 +17,8 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct Client {
     http: reqwest::Client,
+    /// The connections for [`Self::account`].
+    queries: reqwest::Client,
     base: String,
     timeout: Duration,
 }
@@ -43,11 +45,7 @@ impl Client {
             Some("http") => Some(Vec::new()),
             _ => return Err(Error::BadUrl(url.to_owned())),
         };
-        // Sooner than a node closes an idle connection, so that no request races that.
-        let idle = Duration::from_secs(15);
-        // A node must not be able to send its client to another host, or off HTTPS.
-        let mut builder =
-            reqwest::Client::builder().no_proxy().redirect(Policy::none()).pool_idle_timeout(idle);
+        let mut builder = Self::builder().http1_only();
         if let Some(authorities) = authorities {
             builder = builder.tls_certs_only(authorities);
         }
@@ -55,7 +53,22 @@ impl Client {
             Error::Authorities(error.source().map_or(error.to_string(), ToString::to_string))
         })?;
         let base = url.trim_end_matches('/').to_owned();
-        Ok(Self { http, base, timeout: Duration::from_secs(10) })
+        Ok(Self { queries: http.clone(), http, base, timeout: Duration::from_secs(10) })
+    }
+
+    fn builder() -> reqwest::ClientBuilder {
+        // Sooner than a node closes an idle connection, so that no request races that.
+        let idle = Duration::from_secs(15);
+        // A node must not be able to send its client to another host, or off HTTPS.
+        reqwest::Client::builder().no_proxy().redirect(Policy::none()).pool_idle_timeout(idle)
+    }
+
+    /// Sends all queries for accounts over one HTTP/2 connection, which costs a busy node far less.
+    /// The URL must be a node's own `http` address, and not a proxy's.
+    pub fn with_http2_queries(self) -> Result<Self, Error> {
+        let queries = Self::builder().tls_certs_only([]).http2_prior_knowledge().build().ok();
+        let queries = queries.filter(|_| self.base.starts_with("http://"));
+        Ok(Self { queries: queries.ok_or_else(|| Error::BadUrl(self.base.clone()))?, ..self })
     }
 
     /// Sets how long one request may take. The default is 10 s.
@@ -89,7 +102,8 @@ impl Client {
         address: &Address,
         query: AccountQuery,
     ) -> Result<AccountAnswer, Error> {
-        self.json(self.get(&format!("/v1/accounts/{}", address.to_hex())).query(&query)).await
+        let url = format!("{}/v1/accounts/{}", self.base, address.to_hex());
+        self.json(self.queries.get(url).query(&query)).await
     }
 
     /// Sends up to [`crate::MAX_BATCH`] transfers. Sending them again is harmless.

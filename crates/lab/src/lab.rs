@@ -82,8 +82,13 @@ impl Lab {
         facts: Arc<RwLock<Facts>>,
     ) -> Result<Arc<Self>> {
         let watched = |api| -> Result<Watched> {
+            let client = Client::new(api)?.with_timeout(REQUEST_TIMEOUT);
             Ok(Watched {
-                client: Client::new(api)?.with_timeout(REQUEST_TIMEOUT),
+                client: if run.scenario.watch.http2 {
+                    client.with_http2_queries()?
+                } else {
+                    client
+                },
                 up: AtomicBool::new(false),
                 last_down: Mutex::new(0.0),
                 height: AtomicU64::new(0),

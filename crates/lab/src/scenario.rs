@@ -216,6 +216,8 @@ pub struct Watch {
     pub probes: f64,
     /// Further cold queries a second to each of them.
     pub cold_queries: f64,
+    /// Whether all queries for accounts go over HTTP/2.
+    pub http2: bool,
     /// Questions a second, to each node, about what became of a transfer that is final.
     pub fates: f64,
     /// How many accounts, the first ones, have their payments streamed from each node.
@@ -239,6 +241,7 @@ impl Default for Watch {
         Self {
             probes: 50.0,
             cold_queries: 0.0,
+            http2: false,
             fates: 0.0,
             payments: 0,
             background_probes: 2.0,

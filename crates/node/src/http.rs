@@ -13,9 +13,9 @@ mod blocks;
 mod downloads;
 mod events;
 mod fill_rate;
-mod impatient;
 mod limits;
 mod metrics;
+mod multiplexed;
 mod page;
 mod payments;
 mod query;
@@ -29,6 +29,7 @@ mod tests;
 mod transfers;
 mod validators;
 mod votes;
+mod write_timeout;
 
 use std::{
     io,

@@ -9,6 +9,8 @@ use rustix::process::{Resource, getrlimit};
 pub struct Limits {
     /// Open connections. Each serves one request at a time.
     pub connections: usize,
+    /// How many of those may speak HTTP/2, and so serve many queries at a time.
+    pub multiplexed: usize,
     /// CPU time, in cores. Beyond it each address gets an equal part.
     pub cores: f64,
     /// Open streams of events.
@@ -28,6 +30,7 @@ impl Default for Limits {
         Self {
             // Twice what 2,000 queries a second hold while they wait for a node that starts.
             connections: 4096.min(most_files() / 2),
+            multiplexed: 32,
             // About what its threads get of cores that votes want too.
             cores: 0.5 * std::thread::available_parallelism().map_or(1, usize::from) as f64,
             streams: 256,

@@ -6,9 +6,10 @@
 //! time is counted against its [`Sender`].
 
 use std::{
+    convert::Infallible,
     future::poll_fn,
     io,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     pin::Pin,
     sync::{
         Arc,
@@ -18,7 +19,10 @@ use std::{
     time::Duration,
 };
 
+use axum::{Router, response::Response};
 use hyper::{
+    Request,
+    body::Incoming,
     server::conn::http1,
     service::{Service, service_fn},
 };
@@ -29,19 +33,19 @@ use hyper_util::{
 use kestrel_limit::{ConcurrencyLimiter, Ties};
 use kestrel_work::metered;
 use tokio::{
-    net::{TcpListener, TcpSocket},
+    net::{TcpListener, TcpSocket, TcpStream},
     runtime::Handle,
     sync::oneshot,
     task::JoinSet,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use super::{
-    Api, accounts,
-    impatient::Impatient,
+    Api, accounts, multiplexed,
     reply::Prompt,
     routes,
     sender::{self, Sender},
+    write_timeout::WriteTimeout,
 };
 
 /// The longest head of a request, and the most of a reply that is gathered for one write.
@@ -55,10 +59,21 @@ pub(super) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
+/// What all connections share.
+struct Server {
+    api: Api,
+    router: TowerToHyperService<Router>,
+    http1: http1::Builder,
+    multiplexed: ConcurrencyLimiter<IpAddr, oneshot::Sender<()>>,
+    prompt: Handle,
+}
+
 pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
     let (router, limits) = (TowerToHyperService::new(routes::router(api.clone())), api.0.limits);
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(limits.idle).max_buf_size(BUFFER_BYTES);
+    let mut http1 = http1::Builder::new();
+    http1.timer(TokioTimer::new()).header_read_timeout(limits.idle).max_buf_size(BUFFER_BYTES);
+    let multiplexed = ConcurrencyLimiter::new(limits.multiplexed, Ties::EvictOldest);
+    let server = Arc::new(Server { api, router, http1, multiplexed, prompt });
     let connections = ConcurrencyLimiter::new(limits.connections, Ties::RefuseNewcomer);
     let cpu = sender::cpu_limit(limits.cores);
     loop {
@@ -70,44 +85,71 @@ pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
                 continue;
             }
         };
-        if stream.set_nodelay(true).is_err() {
-            continue;
+        let sender = Sender::new(client.ip(), cpu.clone());
+        let (address, served) = (sender.address, server.clone().serve(stream, sender));
+        admit(&connections, address, served).map(tokio::spawn);
+    }
+}
+
+/// `work` with a place in `limiter`, if there is one. It ends early if it is evicted.
+fn admit<F: Future>(
+    limiter: &ConcurrencyLimiter<IpAddr, oneshot::Sender<()>>,
+    address: IpAddr,
+    work: F,
+) -> Option<impl Future<Output = ()> + use<F>> {
+    let (guard, evicted) = oneshot::channel();
+    let permit = limiter.acquire(address, 1, guard)?;
+    Some(async move {
+        let _permit = permit;
+        tokio::select! {
+            _ = work => {}
+            _ = evicted => {}
         }
-        let (sender, (guard, evicted)) =
-            (Sender::new(client.ip(), cpu.clone()), oneshot::channel::<()>());
-        let Some(permit) = connections.acquire(sender.address, 1, guard) else { continue };
-        let stream = Impatient::new(stream, limits.stall);
-        let is_prompt = Arc::<AtomicBool>::default();
-        let shared = Arc::new((api.clone(), router.clone(), is_prompt.clone(), sender.clone()));
-        let service = service_fn(move |mut request: hyper::Request<_>| {
-            let shared = shared.clone();
-            async move {
-                let (api, router, is_prompt, sender) = &*shared;
-                sender.ready().await;
-                if let Some((address, options)) = accounts::plain_query(&request) {
-                    return Ok(accounts::answer_plain(api.clone(), sender, address, options).await);
-                }
-                request.extensions_mut().insert(sender.clone());
-                router.call(request).await.inspect(|response| {
+    })
+}
+
+impl Server {
+    /// Serves a connection in the version of HTTP that its first bytes show.
+    async fn serve(self: Arc<Self>, stream: TcpStream, sender: Sender) -> Option<()> {
+        let (limits, mut first) = (self.api.0.limits, [0; multiplexed::PREFACE.len()]);
+        stream.set_nodelay(true).ok()?;
+        timeout(limits.idle, stream.peek(&mut first)).await.ok()?.ok()?;
+        let (stream, payer) = (WriteTimeout::new(stream, limits.stall), sender.clone());
+        let charge = move |time| payer.charge(time);
+        if first == multiplexed::PREFACE {
+            let address = sender.address;
+            let served = Box::pin(multiplexed::serve(stream, self.api.clone(), sender));
+            admit(&self.multiplexed, address, metered(served, charge))?.await;
+        } else {
+            let is_prompt = Arc::<AtomicBool>::default();
+            let shared = (self.clone(), sender, is_prompt.clone());
+            let service = service_fn(move |request| {
+                let (server, sender, is_prompt) = shared.clone();
+                async move {
+                    let response = server.respond(request, sender).await;
                     is_prompt.store(response.extensions().get::<Prompt>().is_some(), Relaxed);
-                })
-            }
-        });
-        let connection = http.serve_connection(TokioIo::new(stream), service);
-        let connection = Box::pin(metered(connection, move |time| sender.charge(time)));
-        let served = drive(connection, is_prompt, prompt.clone());
-        tokio::spawn(async move {
-            let _permit = permit;
-            tokio::select! {
-                () = served => {}
-                _ = evicted => {}
-            }
-        });
+                    Ok::<_, Infallible>(response)
+                }
+            });
+            let connection = self.http1.serve_connection(TokioIo::new(stream), service);
+            drive(Box::pin(metered(connection, charge)), is_prompt, &self.prompt).await;
+        }
+        Some(())
+    }
+
+    async fn respond(&self, mut request: Request<Incoming>, sender: Sender) -> Response {
+        sender.ready().await;
+        if let Some((address, options)) = accounts::plain_query(&request) {
+            return accounts::answer_plain(self.api.clone(), &sender, address, options).await;
+        }
+        request.extensions_mut().insert(sender);
+        let Ok(response) = self.router.call(request).await;
+        response
     }
 }
 
 /// Runs a connection here, and on `prompt` from the moment that a response asks for it.
-async fn drive<F>(mut connection: Pin<Box<F>>, is_prompt: Arc<AtomicBool>, prompt: Handle)
+async fn drive<F>(mut connection: Pin<Box<F>>, is_prompt: Arc<AtomicBool>, prompt: &Handle)
 where
     F: Future<Output: Send> + Send + 'static,
 {
@@ -119,7 +161,7 @@ where
     if moves.await {
         // A set, so that aborting this task ends that one.
         let mut moved = JoinSet::new();
-        moved.spawn_on(connection, &prompt);
+        moved.spawn_on(connection, prompt);
         moved.join_next().await;
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{num::NonZero, sync::mpsc};
 
+use futures::future::join_all;
 use kestrel_client::MAX_BATCH;
 use kestrel_work::{Pool, Urgency};
 use serde_json::json;
@@ -153,4 +154,37 @@ async fn events_flow_while_the_threads_for_requests_are_taken() {
     let heard = timeout(PATIENCE, events.next()).await;
     assert_eq!(heard.unwrap().unwrap(), Some(event));
     drop(release);
+}
+
+#[tokio::test]
+async fn http2_gives_the_same_answers_to_more_queries_than_fit_at_once_and_serves_nothing_else() {
+    let rig = Rig::running();
+    let client = rig.client.clone().with_timeout(PATIENCE).with_http2_queries().unwrap();
+    let expected = rig.client.account(&address(0), Default::default()).await.unwrap();
+    let ask = async |_| client.account(&address(0), Default::default()).await.unwrap();
+    assert!(join_all((0..1500).map(ask)).await.iter().all(|answer| *answer == expected));
+
+    let http2 = reqwest::Client::builder().no_proxy().tls_certs_only([]).http2_prior_knowledge();
+    let status = http2.build().unwrap().get(format!("{}/v1/status", client.url())).send().await;
+    assert!(format!("{status:?}").contains("HTTP_1_1_REQUIRED"), "{status:?}");
+}
+
+#[tokio::test]
+async fn an_http2_connection_ends_when_it_is_idle_or_another_address_needs_its_place() {
+    let open = async |rig: &Rig, from: u8| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, from], 0).into()).unwrap();
+        let mut stream = socket.connect(rig.api.address()).await.unwrap();
+        stream.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
+        stream.read_u8().await.expect("the server's settings");
+        stream
+    };
+    let ends = async |mut stream: TcpStream| {
+        drop(timeout(PATIENCE, stream.read_to_end(&mut Vec::new())).await.unwrap());
+    };
+    let rig = Rig::starting(Limits { idle: Duration::from_secs(2), ..Limits::default() });
+    ends(open(&rig, 2).await).await;
+    let rig = Rig::starting(Limits { multiplexed: 1, idle: 2 * PATIENCE, ..Limits::default() });
+    let (first, _second) = (open(&rig, 2).await, open(&rig, 3).await);
+    ends(first).await;
 }
