@@ -32,6 +32,8 @@ In this order, they explain how a node can vote with an empty disk, and why that
 | [A store for 1.5 billion accounts](store-cells.md) | Small subtrees in immutable files, with the hashes above them in memory. A key costs one read, and a block writes 20 MB |
 | [Old versions at a bounded cost](old-versions.md) | Any node of an old version takes at most 127 hashes. A lookup that an attacker had driven to 15 s takes 4 ms |
 | [A cache of cells, and disks that fail](reading-cells.md) | A state larger than memory has a cache of 256 MB. A read error counts as damage, passes, or ends the node |
+| [Making the store readable](store-walks.md) | Plain names, worked examples, and a test against import cycles. More seeds of the race test found a deadlock |
+| [The state layer as crates that stand alone](standalone-state.md) | The trie has its own kernel for sixteen hashes at once, and brings in 18 crates where it brought 129 |
 | [The first store's layout](store-layout.md) | *Replaced.* A log of pages of our own, which beat an LSM tree |
 | [Beside QMDB and nomt](peers.md) | QMDB commits four times as fast at 160 million accounts. Kestrel takes the least memory and disk, reopens in 2 s, and copies faster |
 | [A cheap block](store-cpu.md) | *Replaced, except for the hashing.* Doing each step for many items at once cut a block's CPU time by a third |

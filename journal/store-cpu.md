@@ -5,7 +5,7 @@
   deltas.
 - **Main figure.** A block of 6,000 keys took a median of 113 ms of CPU, down from 172 ms. One run of three was just
   over the target of 120 ms, and our hope of 60 to 70 ms was missed.
-- **Status.** Replaced by [a store of cells](store-cells.md). Only the hashing in waves remains.
+- **Status.** Replaced by [a store of cells](store-cells.md). Only the hashing in waves remains, now with [a kernel of our own](standalone-state.md).
 
 ## The problem
 

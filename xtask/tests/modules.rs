@@ -19,7 +19,6 @@ use walkdir::WalkDir;
 type Names = Vec<String>;
 
 #[test]
-#[ignore = "until every crate keeps the rule"]
 fn a_module_with_children_is_a_file_beside_their_folder() {
     let files = source_folders().into_iter().flat_map(WalkDir::new).flatten();
     let misplaced: Vec<_> =
@@ -28,7 +27,6 @@ fn a_module_with_children_is_a_file_beside_their_folder() {
 }
 
 #[test]
-#[ignore = "until every crate keeps the rule"]
 fn no_crate_has_an_import_cycle() {
     let mut found = Vec::new();
     for folder in source_folders() {
