@@ -173,7 +173,10 @@ impl<K: Ord + Copy> FairShare<K> {
         while let Some(&(finish, key)) = self.by_finish.first() {
             let needed = (finish - self.virtual_time) * self.total_weight;
             if needed > elapsed {
-                self.virtual_time += elapsed / self.total_weight;
+                // What the division leaves is kept, or frequent calls would drain nothing.
+                let step = elapsed / self.total_weight;
+                self.virtual_time += step;
+                self.drained_until = Some(until.max(now) - (elapsed - step * self.total_weight));
                 return;
             }
             elapsed -= needed;

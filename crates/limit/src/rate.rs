@@ -21,8 +21,6 @@ use tokio::{
 use crate::{FairShare, Quota};
 
 const QUOTA: Quota = Quota { burst: Duration::from_secs(1), ceiling: Duration::from_millis(1500) };
-/// A caller that waits whenever it is told to stays near the burst, and so below this.
-const OVERDRAWN: Duration = Duration::from_millis(1250);
 /// The weight of a boosted caller, and how far ahead it can earn that.
 const BOOST: u32 = 16;
 const LONGEST_BOOST: Duration = Duration::from_secs(2);
@@ -94,9 +92,10 @@ impl<K: Ord + Copy + Display + Send + 'static> RateLimiter<K> {
         *until = ((*until).max(now) + time).min(now + LONGEST_BOOST);
     }
 
-    /// Whether the caller is far over its share, by work that could not be made to wait.
+    /// Whether the caller is far over its share, by work that could not be made to wait. One that
+    /// waits whenever it is told to stays near the burst.
     pub fn is_overdrawn(&self, key: K) -> bool {
-        self.0.lock().share.drain_time(Instant::now().into_std(), key) > OVERDRAWN
+        self.0.lock().share.drain_time(Instant::now().into_std(), key) > QUOTA.ceiling
     }
 
     /// What to wait for before the caller's next short piece of work, if anything.

@@ -70,8 +70,8 @@ impl Limits {
             Origin::Validator(_) => 1,
         };
         // The oldest of equals goes, so that a newcomer has the time to show its pass.
-        let [connections, buffers] = [MAX_CONNECTIONS, MAX_BUFFERED]
-            .map(|capacity| ConcurrencyLimiter::weighted(capacity, Ties::EvictOldest, weight));
+        let connections = ConcurrencyLimiter::weighted(MAX_CONNECTIONS, Ties::EvictOldest, weight);
+        let buffers = ConcurrencyLimiter::weighted(MAX_BUFFERED, Ties::RefuseNewcomer, weight);
         Self { rates: Arc::new(rates), connections, buffers }
     }
 
@@ -203,5 +203,50 @@ impl AsyncRead for Throttled {
             waited?;
         }
         self.read_and_charge(cx, buf).map_ok(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+    use crate::ServiceId;
+
+    /// A connection from an address of its own, and whether it has been evicted.
+    fn connect(limits: &Limits, number: usize) -> (Arc<Connection>, CancellationToken) {
+        let (ip, evicted) = (Ipv4Addr::from_bits(number as u32).into(), CancellationToken::new());
+        (limits.admit(ip, &evicted).expect("a new address gets in"), evicted)
+    }
+
+    #[test]
+    fn a_flood_from_many_addresses_keeps_no_validator_out() {
+        let limits = Limits::new();
+        let flood =
+            |from| Vec::from_iter((from..from + MAX_CONNECTIONS).map(|it| connect(&limits, it)));
+        let before = flood(10);
+        let both_lanes = [1, 2].map(|number| connect(&limits, number));
+        both_lanes.iter().for_each(|(it, _)| it.set_origin(Origin::Validator([1; 32])));
+        let _after = flood(10 + MAX_CONNECTIONS);
+        assert!(before.iter().all(|(_, evicted)| evicted.is_cancelled()));
+        assert!(!both_lanes.iter().any(|(_, evicted)| evicted.is_cancelled()));
+    }
+
+    #[test]
+    fn a_connection_holds_only_its_share_and_hoarded_bytes_are_taken_from_a_hoarder() {
+        let limits = Limits::new();
+        let hoard = |number| {
+            let (connection, evicted) = connect(&limits, number);
+            let mut held = Reservation::new(connection);
+            assert_eq!(held.add(MAX_BUFFERED_A_CONNECTION), Ok(()));
+            assert_eq!(held.add(1), Err(CallError::Busy));
+            (held, evicted)
+        };
+        let hoarders = Vec::from_iter((0..MAX_BUFFERED / MAX_BUFFERED_A_CONNECTION).map(hoard));
+        let (honest, _) = connect(&limits, 100);
+        for _ in 0..3 {
+            assert_eq!(Reservation::new(honest.clone()).add(ServiceId::MAX_REPLY), Ok(()));
+        }
+        assert_eq!(hoarders.iter().filter(|(_, evicted)| evicted.is_cancelled()).count(), 1);
     }
 }

@@ -46,7 +46,7 @@ use kestrel_mempool::Mempool;
 use kestrel_net::Network;
 use kestrel_trie::Fragment;
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, sync::Semaphore};
+use tokio::runtime::Handle;
 
 pub use self::limits::Limits;
 use self::reply::{Refusal, Reply};
@@ -84,7 +84,7 @@ struct Shared {
     node: OnceLock<Node>,
     started: SystemTime,
     limits: Limits,
-    body_bytes: Arc<Semaphore>,
+    bodies: reply::Bodies,
     blocks: blocks::Budget,
     hub: events::Hub,
     searcher: payments::Searcher,
@@ -121,7 +121,7 @@ pub fn serve(
         node: OnceLock::new(),
         started: SystemTime::now(),
         limits,
-        body_bytes: Arc::new(Semaphore::new(limits.body_bytes)),
+        bodies: reply::bodies(limits.body_bytes),
         blocks: blocks::Budget::new(limits.block_bytes),
         hub: events::Hub::new(limits.streams),
         searcher: payments::Searcher::new(searching.clone()),

@@ -32,6 +32,12 @@ struct Handshake {
     is_signed: bool,
 }
 
+impl Handshake {
+    fn limiter(room: usize) -> ConcurrencyLimiter<Self, Guard> {
+        ConcurrencyLimiter::weighted(room, Ties::EvictOldest, |it| if it.is_signed { 1 } else { 2 })
+    }
+}
+
 /// Dropping it ends a handshake.
 type Guard = oneshot::Sender<()>;
 
@@ -62,8 +68,7 @@ impl<U> Gate<U> {
         backlogs: Arc<Backlogs>,
         message_cost: Duration,
     ) -> Self {
-        let weight = |handshake: &Handshake| if handshake.is_signed { 1 } else { 2 };
-        let handshakes = ConcurrencyLimiter::weighted(room, Ties::EvictOldest, weight);
+        let handshakes = Handshake::limiter(room);
         Self { inner, links, handshakes, begun: Arc::default(), backlogs, message_cost }
     }
 }
@@ -182,5 +187,24 @@ impl<R: Receiver> Receiver for Bounded<R> {
                 return Ok(message);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn strangers_push_out_only_each_other_and_the_oldest_first() {
+        let limiter = Handshake::limiter(3);
+        let begin = |number| {
+            let handshake = Handshake { number, is_signed: false };
+            limiter.acquire(handshake, 1, oneshot::channel().0).expect("a newcomer gets in")
+        };
+        let validator = begin(0);
+        validator.reassign(Handshake { number: 0, is_signed: true });
+        let strangers = Vec::from_iter((1..=100).map(begin));
+        assert!(!validator.is_evicted());
+        assert_eq!(strangers.iter().position(|it| !it.is_evicted()), Some(98));
     }
 }

@@ -89,3 +89,11 @@ fn nothing_drains_while_the_rate_is_preempted() {
     let left = [300, 350, 400].map(|at| share.drain_time(start + at * MS, 1));
     assert_eq!(left, [100 * MS, 50 * MS, Duration::ZERO]);
 }
+
+#[test]
+fn many_backlogs_drain_on_time_however_often_they_are_looked_at() {
+    let (mut share, start) = (FairShare::new(QUOTA), Instant::now());
+    (0..10_000).for_each(|key| share.charge(start, key, MS / 100, 1));
+    (0..=100_000).for_each(|tick| share.drain(start + tick * MS / 1000));
+    assert!(share.callers.is_empty());
+}

@@ -123,24 +123,15 @@ pub(super) async fn metrics(State(api): State<Api>) -> Response {
     let Metrics { votes, vote_delay, vote_stages, missed_votes, requests, request_time, .. } =
         &api.0.metrics;
     registry.register("votes", "Proposals, by what this node did about them", votes.clone());
-    registry.register(
-        "vote_latency_seconds",
-        "From seeing a proposal to voting",
-        vote_delay.clone(),
-    );
-    registry.register(
-        "vote_stage_duration_seconds",
-        "The part of that in each stage",
-        vote_stages.clone(),
-    );
+    let help = "From seeing a proposal to voting";
+    registry.register("vote_latency_seconds", help, vote_delay.clone());
+    let help = "The part of that in each stage";
+    registry.register("vote_stage_duration_seconds", help, vote_stages.clone());
     let help = "Late votes and abstentions, by their longest stage";
     registry.register("missed_votes", help, missed_votes.clone());
     registry.register("http_requests", "Requests answered", requests.clone());
-    registry.register(
-        "http_request_duration_seconds",
-        "Time to answer a request",
-        request_time.clone(),
-    );
+    let help = "Time to answer a request";
+    registry.register("http_request_duration_seconds", help, request_time.clone());
     let mut text = String::new();
     encode(&mut text, &registry).expect("writing to a string cannot fail");
     let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";

@@ -1,5 +1,7 @@
 //! Reading requests and refusing them, so that every error has the API's one shape.
 
+use std::net::IpAddr;
+
 use axum::{
     Json,
     body::{Body, HttpBody},
@@ -10,9 +12,9 @@ use axum::{
 use http_body_util::BodyExt;
 use kestrel_client::{ApiError, ErrorCode, MAX_BATCH};
 use kestrel_ledger::Transfer;
-use kestrel_limit::InFlight;
+use kestrel_limit::{ConcurrencyLimiter, InFlight, Permit, Ties};
 use serde::de::DeserializeOwned;
-use tokio::{sync::OwnedSemaphorePermit, time::timeout};
+use tokio::{sync::oneshot, time::sleep};
 
 use super::{Api, sender::Sender};
 
@@ -97,12 +99,20 @@ pub(super) fn has_type(headers: &HeaderMap, media_type: &str) -> bool {
     essence.is_some_and(|essence| essence.trim().eq_ignore_ascii_case(media_type))
 }
 
-/// A body's place in the budget for all bodies, and in what its sender may have under way.
-pub(super) type Charge = (OwnedSemaphorePermit, InFlight);
+/// The bytes of request bodies, by the address that is sending them. A body that has been read
+/// belongs to no address, since to evict it would free nothing.
+pub(super) type Bodies = ConcurrencyLimiter<Option<IpAddr>, oneshot::Sender<()>>;
 
-/// Reads a whole body of at most `limit` bytes, which count against the budget for bodies until
-/// the charge is dropped. Only bytes that have arrived count, so a slow client holds little. One
-/// address may have as many bytes under way as a full batch has.
+/// A body's place among those, and in what its sender may have in flight.
+pub(super) type Charge = (Permit<Option<IpAddr>, oneshot::Sender<()>>, InFlight);
+
+pub(super) fn bodies(bytes: usize) -> Bodies {
+    Bodies::weighted(bytes, Ties::RefuseNewcomer, |address| usize::from(address.is_some()))
+}
+
+/// Reads a whole body of at most `limit` bytes, which count against the limit on bodies until the
+/// charge is dropped. Only bytes that have arrived count, so a slow client holds little. One
+/// address may have as many bytes in flight as a full batch has.
 pub(super) async fn read_body(
     api: &Api,
     sender: &Sender,
@@ -110,26 +120,33 @@ pub(super) async fn read_body(
     limit: usize,
 ) -> Reply<(Vec<u8>, Charge)> {
     let length = body.size_hint().upper().unwrap_or(u64::MAX).min(limit as u64);
-    let turn = sender.acquire(length as f64 / MAX_BATCH_BYTES as f64).await;
-    let charge_for = |bytes: usize| {
-        let charge = api.0.body_bytes.clone().try_acquire_many_owned(bytes as u32);
-        charge.map_err(|_| Refusal::new(ErrorCode::Busy, "too many requests are being read"))
-    };
+    let in_flight = sender.acquire(length as f64 / MAX_BATCH_BYTES as f64).await;
+    let busy = || Refusal::new(ErrorCode::Busy, "too many requests are being read");
+    let (guard, evicted) = oneshot::channel();
+    let permit = api.0.bodies.acquire(Some(sender.address), 0, guard).ok_or_else(busy)?;
     let reading = async {
-        let (mut bytes, mut charge) = (Vec::new(), charge_for(0)?);
+        let mut bytes = Vec::new();
         while let Some(frame) = body.frame().await {
             let Ok(data) = frame.map_err(Refusal::malformed)?.into_data() else { continue };
             if bytes.len() + data.len() > limit {
                 let why = format!("the body is over {limit} bytes");
                 return Err(Refusal::new(ErrorCode::TooLarge, why));
             }
-            charge.merge(charge_for(data.len())?);
+            permit.grow(data.len(), limit).then_some(()).ok_or_else(busy)?;
             bytes.extend_from_slice(&data);
         }
-        Ok((bytes, (charge, turn)))
+        Ok(bytes)
     };
-    let late = |_| Refusal::new(ErrorCode::Timeout, "the body came too slowly");
-    timeout(api.0.limits.stall, reading).await.map_err(late)?
+    let bytes = tokio::select! {
+        biased;
+        _ = evicted => return Err(busy()),
+        bytes = reading => bytes?,
+        () = sleep(api.0.limits.stall) => {
+            return Err(Refusal::new(ErrorCode::Timeout, "the body came too slowly"));
+        }
+    };
+    permit.reassign(None);
+    Ok((bytes, (permit, in_flight)))
 }
 
 /// Reads a small body that must be JSON.

@@ -1,6 +1,6 @@
 //! Clients that are wrong, greedy or slow.
 
-use std::{num::NonZero, sync::mpsc};
+use std::{net::IpAddr, num::NonZero, sync::mpsc};
 
 use futures::future::join_all;
 use kestrel_client::MAX_BATCH;
@@ -76,29 +76,47 @@ async fn a_client_that_stops_sending_is_cut_off() {
     let head = "POST /v1/transfers HTTP/1.1\r\nContent-Type: application/octet-stream\r\n";
     let reply = heard_after(&format!("{head}Content-Length: 144\r\n\r\nonly this")).await;
     assert!(reply.starts_with("HTTP/1.1 408") && reply.contains(r#""code":"timeout""#), "{reply}");
-    assert_eq!(rig.api.0.body_bytes.available_permits(), rig.api.0.limits.body_bytes);
+    assert_eq!(rig.api.0.bodies.held_by(Some([127, 0, 0, 1].into())), 0);
+}
+
+const FULL_BODY: usize = MAX_BATCH * Transfer::SIZE;
+
+/// Sends a full batch but for its last byte from 127.0.0.`host`, and waits until that address holds
+/// as much.
+async fn leave_a_body_unfinished(rig: &Rig, host: u8) -> IpAddr {
+    let (socket, address) = (TcpSocket::new_v4().unwrap(), IpAddr::from([127, 0, 0, host]));
+    socket.bind((address, 0).into()).unwrap();
+    let mut stream = socket.connect(rig.api.address()).await.unwrap();
+    let head = "POST /v1/transfers HTTP/1.1\r\nContent-Type: application/octet-stream\r\n";
+    let head = format!("{head}Content-Length: {FULL_BODY}\r\n\r\n");
+    tokio::spawn(async move {
+        stream.write_all(&[head.into(), vec![0; FULL_BODY - 1]].concat()).await.unwrap();
+        stream.read_u8().await
+    });
+    while rig.api.0.bodies.held_by(Some(address)) < FULL_BODY - 1 {
+        sleep(Duration::from_millis(10)).await;
+    }
+    address
 }
 
 #[tokio::test]
 async fn one_address_cannot_take_all_the_room_for_bodies() {
-    let full = MAX_BATCH * Transfer::SIZE;
-    let rig = Rig::starting(Limits { body_bytes: 2 * full, stall: PATIENCE, ..Limits::default() });
-    let head = "POST /v1/transfers HTTP/1.1\r\nContent-Type: application/octet-stream\r\n";
-    let unfinished = [format!("{head}Content-Length: {full}\r\n\r\n").into(), vec![0; full - 1]];
-    for _ in 0..2 {
-        let (socket, unfinished) = (TcpSocket::new_v4().unwrap(), unfinished.concat());
-        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
-        let mut stream = socket.connect(rig.api.address()).await.unwrap();
-        tokio::spawn(async move {
-            stream.write_all(&unfinished).await.unwrap();
-            stream.read_u8().await
-        });
-    }
-    while rig.api.0.body_bytes.available_permits() > full + 1 {
-        sleep(Duration::from_millis(10)).await;
-    }
+    let rig =
+        Rig::starting(Limits { body_bytes: 2 * FULL_BODY, stall: PATIENCE, ..Limits::default() });
+    leave_a_body_unfinished(&rig, 2).await;
+    let address = leave_a_body_unfinished(&rig, 2).await;
     // Time for the second body to be read too, if it were allowed to be.
     sleep(Duration::from_millis(200)).await;
+    assert_eq!(rig.api.0.bodies.held_by(Some(address)), FULL_BODY - 1);
+    assert_eq!(rig.client.submit(&[rig.pay(0, 1, 0)]).await.unwrap().accepted, 1);
+}
+
+#[tokio::test]
+async fn unfinished_bodies_make_way_for_another_address() {
+    let rig =
+        Rig::starting(Limits { body_bytes: 2 * FULL_BODY, stall: PATIENCE, ..Limits::default() });
+    leave_a_body_unfinished(&rig, 2).await;
+    leave_a_body_unfinished(&rig, 3).await;
     assert_eq!(rig.client.submit(&[rig.pay(0, 1, 0)]).await.unwrap().accepted, 1);
 }
 
