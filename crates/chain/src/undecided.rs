@@ -49,9 +49,14 @@ impl Undecided {
         Ok(())
     }
 
+    /// Whether the set may have ended above `height`.
+    pub(crate) fn is_above(&self, height: u64) -> bool {
+        height < self.height.load(SeqCst)
+    }
+
     /// What to sign for `nonce` in an attestation that the chain ends at `height`.
     pub(crate) fn nonce_to_sign(&self, nonce: Nonce, height: u64) -> Nonce {
-        if height < self.height.load(SeqCst) { provisional(&nonce) } else { nonce }
+        if self.is_above(height) { provisional(&nonce) } else { nonce }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use kestrel_ledger::{Action, testing::candidate};
 use kestrel_safety::LEASE;
 use tokio::time::{Instant, interval, sleep};
 
@@ -26,6 +27,22 @@ async fn a_large_set_finds_new_aggregators_when_a_third_goes_down_with_the_old_o
     sleep(LEASE).await;
     nodes.push(world.start(FOLLOWER, Options::default()));
     eventually(async || nodes.iter().all(|node| node.chain.is_current())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_set_that_starts_undecided_on_its_last_block_may_vote() {
+    let members = 49;
+    let mut world = World::of(members);
+    world.change(Action::Add(candidate(members)));
+    let (last, mut nodes) = (world.tips.pop().unwrap(), Vec::new());
+    for key in 0..members {
+        nodes.push(world.start_full(key).await);
+        if key <= members / 3 {
+            nodes[key].chain.prepare_vote(last.block.header()).await.unwrap();
+        }
+    }
+    join_all(nodes.iter().map(|node| node.chain.may_vote())).await;
+    assert!(nodes.iter().all(|node| !node.chain.is_current()));
 }
 
 #[tokio::test(flavor = "multi_thread")]
