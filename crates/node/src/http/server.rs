@@ -50,7 +50,10 @@ use super::{
 
 /// The longest head of a request, and the most of a reply that is gathered for one write.
 const BUFFER_BYTES: usize = 64 << 10;
-const BACKLOG: u32 = 2048;
+/// The connections that may wait to be accepted. The kernel ignores any more, which costs one packet.
+/// To accept one whose client gives up before it is served costs seven, and that client's next query
+/// then opens another. With a long queue, a node that once fell behind a flood stayed behind.
+const BACKLOG: u32 = 128;
 
 pub(super) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -88,6 +91,8 @@ pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
         let sender = Sender::new(client.ip(), cpu.clone());
         let (address, served) = (sender.address, server.clone().serve(stream, sender));
         admit(&connections, address, served).map(tokio::spawn);
+        // The open connections are served first, so that a busy node takes on few new ones.
+        tokio::task::yield_now().await;
     }
 }
 
