@@ -53,9 +53,7 @@ fn spread(mut times: Vec<Duration>) -> String {
 #[ignore = "a measurement"]
 fn figures() {
     simulate(async {
-        let leaves = crate::seeds::setting("KESTREL_LEAVES").unwrap_or(20_000_000) as usize;
-        let world = World::new(1, Chain::new(1, leaves, 8, 0.0));
-        (0..15).for_each(|peer| _ = world.honest(millis(50 + 50 * (peer % 3))));
+        let (world, leaves) = World::for_figures(15);
         let joiner = world.join(config(1, true));
         joiner.syncer.release_fill();
         fill("blank", &world, &joiner).await;

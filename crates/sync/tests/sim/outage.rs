@@ -12,8 +12,8 @@ use kestrel_sync::Priority;
 use kestrel_work::cpu_time;
 use tokio::time::Instant;
 
-use crate::chain::{self, Block, Chain};
-use crate::world::{Joiner, SECOND, World, config, millis, simulate};
+use crate::chain::{self, Block};
+use crate::world::{Joiner, SECOND, World, config, simulate};
 
 const SERVERS: usize = 6;
 
@@ -55,9 +55,7 @@ async fn catch_up(way: Way, joiner: &Joiner, skipped: &[Block]) {
 #[ignore = "a measurement"]
 fn figures() {
     simulate(async {
-        let leaves = crate::seeds::setting("KESTREL_LEAVES").unwrap_or(20_000_000) as usize;
-        let world = World::new(1, Chain::new(1, leaves, 8, 0.0));
-        (0..SERVERS).for_each(|peer| _ = world.honest(millis(50 + 50 * (peer as u64 % 3))));
+        let (world, leaves) = World::for_figures(SERVERS);
         let served =
             || (0..SERVERS).map(|it| world.net.host(it, |host| host.cpu)).sum::<Duration>();
         let first = world.join(config(1, true));

@@ -47,6 +47,15 @@ impl World {
         Self { net: Net::new(seed), chain: Arc::new(chain) }
     }
 
+    /// The world of the journal's figures: 20 million leaves, or `KESTREL_LEAVES`, and so many honest
+    /// peers at 50, 100 and 150 ms. Also gives the number of leaves.
+    pub fn for_figures(peers: usize) -> (Self, usize) {
+        let leaves = crate::seeds::setting("KESTREL_LEAVES").unwrap_or(20_000_000) as usize;
+        let world = Self::new(1, Chain::new(1, leaves, 8, 0.0));
+        (0..peers as u64).for_each(|peer| _ = world.honest(millis(50 + 50 * (peer % 3))));
+        (world, leaves)
+    }
+
     /// Adds a host that serves `store` from this far away.
     pub fn serve(&self, store: &Store, delay: Duration, config: ServerConfig) -> usize {
         let (index, server) = (self.net.hosts(), Server::new(store.clone(), config).unwrap());
