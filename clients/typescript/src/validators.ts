@@ -107,7 +107,7 @@ export function readChange(reader: Reader): Action {
   const action = readAction(reader);
   reader.list(16, () => reader.take(1 + 64)); // the approvals
   if ("switch" in action && reader.uint(1) === 1) {
-    reader.take(Math.ceil(reader.uint(8) / 8) + 48); // the validators' word that they are ready
+    reader.take(Math.ceil(reader.uint(8) / 8) + 48); // the validators' signatures that they are ready
   }
   return action;
 }

@@ -1,15 +1,11 @@
 //! `kestrel balance`.
 
-use std::time::Duration;
-
 use anyhow::Result;
 use kestrel_client::{AccountQuery, Client};
 use kestrel_ledger::{Account, Address};
 use serde_json::json;
 
-use crate::remote::Remote;
-
-const PATIENCE: Duration = Duration::from_secs(30);
+use crate::{params::RETRY_TIMEOUT, remote::Remote};
 
 #[derive(clap::Args)]
 pub struct Balance {
@@ -37,11 +33,10 @@ impl Balance {
         let (height, account) = if self.no_verify {
             self.remote.connect(None).await?;
             let ask = |node: Client| async move { node.account(&self.address, query).await };
-            let answer = self.remote.nodes()?.ask(PATIENCE, ask).await?;
+            let answer = self.remote.nodes()?.ask(RETRY_TIMEOUT, ask).await?;
             (answer.height, answer.account())
         } else {
-            let mut client = self.remote.verifying_client()?;
-            self.remote.connect(Some(client.trust().genesis())).await?;
+            let mut client = self.remote.connect_verifying().await?;
             let verified = client.account_with(&self.address, query).await?;
             (verified.height, verified.account)
         };

@@ -18,12 +18,11 @@ use tokio::{
 };
 
 use crate::{
+    params::STOP_TIMEOUT,
     signals,
     testnet::{self, NODES_FILE, Node},
 };
 
-/// How long nodes get to stop by themselves.
-const GRACE: Duration = Duration::from_secs(15);
 const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
@@ -160,7 +159,7 @@ async fn stop_all(processes: Vec<Process>) {
         // It may have ended just now.
         let _ = kill_process(pid, Signal::TERM);
     }
-    let deadline = Instant::now() + GRACE;
+    let deadline = Instant::now() + STOP_TIMEOUT;
     for mut process in processes {
         if timeout_at(deadline, process.child.wait()).await.is_err() {
             eprintln!("{} did not stop in time, and is killed", process.node.home);

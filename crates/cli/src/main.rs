@@ -14,6 +14,7 @@ mod balance;
 mod db;
 mod devnet;
 mod keys;
+mod params;
 mod remote;
 mod run;
 mod send;

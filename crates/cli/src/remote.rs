@@ -115,6 +115,13 @@ impl Remote {
         Ok(VerifyingClient::pinned(self.nodes()?, trust.genesis(), &trust.checkpoint())?)
     }
 
+    /// A verifying client, once some node has answered that it is on the right chain.
+    pub async fn connect_verifying(&self) -> Result<VerifyingClient> {
+        let client = self.verifying_client()?;
+        self.connect(Some(client.trust().genesis())).await?;
+        Ok(client)
+    }
+
     /// The first node to answer that it is on the right chain. Calls that retry would take long to
     /// find that none is there.
     pub async fn connect(&self, genesis: Option<&Genesis>) -> Result<Client> {

@@ -7,7 +7,7 @@
 
 mod record;
 
-use std::{num::NonZeroU64, path::PathBuf, time::Duration};
+use std::{num::NonZeroU64, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use kestrel_client::{AccountQuery, Error, Payment, VerifyingClient};
@@ -15,9 +15,7 @@ use kestrel_ledger::{AccountKey, Address, Fees, Transfer, TransferId};
 use kestrel_node::home::Secret;
 
 use self::record::{Record, Stage};
-use crate::remote::Remote;
-
-const PATIENCE: Duration = Duration::from_secs(30);
+use crate::{params::RETRY_TIMEOUT, remote::Remote};
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("what").required(true).args(["to", "to_hex", "resume"])))]
@@ -59,9 +57,8 @@ pub struct Send {
 impl Send {
     pub async fn run(self) -> Result<()> {
         let key = Secret::read(&self.key)?.account_key();
-        let mut client = self.remote.verifying_client()?.with_patience(PATIENCE);
+        let mut client = self.remote.connect_verifying().await?.with_retry_timeout(RETRY_TIMEOUT);
         let genesis = client.trust().genesis().clone();
-        self.remote.connect(Some(&genesis)).await?;
         let record = Record::lock(&self.key, self.record.clone(), genesis.chain_id())?;
         let last = record.load()?;
         let is_foreign = last.is_some_and(|(last, _)| last.transfer.from != key.address());

@@ -8,12 +8,13 @@ use std::{
 use anyhow::Result;
 use kestrel_client::{DiskSpace, Outcome, Overview, Phase, Role, Status, VoteRecord};
 
-use crate::remote::{Remote, explain};
+use crate::{
+    params::STALLED_SECONDS,
+    remote::{Remote, explain},
+};
 
 /// Of the map and the strip of votes, so that they fit 80 columns.
 const WIDTH: usize = 64;
-/// A block is due every second, and a dead leader costs a few.
-const STALLED_SECONDS: u64 = 10;
 const MISSING_SHOWN: usize = 3;
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 

@@ -1,7 +1,5 @@
 //! `kestrel transfer`. Only a success is proven: that a transfer is in no block is the node's word.
 
-use std::time::Duration;
-
 use anyhow::{Context, Result};
 use kestrel_client::{
     ApiError, Client, Error, ErrorCode, TransferFate, VerifyError, VerifyingClient,
@@ -9,9 +7,7 @@ use kestrel_client::{
 use kestrel_ledger::{Transfer, TransferId};
 use serde_json::json;
 
-use crate::remote::Remote;
-
-const PATIENCE: Duration = Duration::from_secs(10);
+use crate::{params::LOOKUP_TIMEOUT, remote::Remote};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,8 +25,8 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self) -> Result<()> {
-        let mut verifying = self.remote.verifying_client()?.with_patience(PATIENCE);
-        self.remote.connect(Some(verifying.trust().genesis())).await?;
+        let mut verifying =
+            self.remote.connect_verifying().await?.with_retry_timeout(LOOKUP_TIMEOUT);
         let (height, found) = match self.height {
             Some(height) => {
                 let found = find(&mut verifying, height, self.id).await?;
@@ -73,5 +69,5 @@ async fn search(client: &VerifyingClient, id: TransferId) -> Result<(u64, Transf
         };
         Err(ApiError::new(ErrorCode::NotFound, why).into())
     };
-    client.nodes().ask(PATIENCE, ask).await
+    client.nodes().ask(LOOKUP_TIMEOUT, ask).await
 }

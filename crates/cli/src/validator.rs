@@ -131,8 +131,7 @@ impl Command {
             Self::Sign { change, keys, remote } => change::sign(&change, &keys, &remote.genesis()?),
             Self::Submit { change, delivery } => delivery.submit(&change).await,
             Self::Checkpoint(remote) => {
-                let mut client = remote.verifying_client()?;
-                remote.connect(Some(client.trust().genesis())).await?;
+                let mut client = remote.connect_verifying().await?;
                 client.follow_sets().await?;
                 // The newest block says when the set was last in office.
                 if client.trust().genesis().trusting().is_some() {

@@ -1,13 +1,11 @@
 //! `kestrel watch`.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_ledger::Address;
 
-use crate::remote::Remote;
-
-const PATIENCE: Duration = Duration::from_secs(30);
+use crate::{params::RETRY_TIMEOUT, remote::Remote};
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("who").required(true).multiple(true)))]
@@ -41,8 +39,7 @@ impl Args {
         }
         let (first, last) = (self.from_height.max(1), self.to_height.unwrap_or(u64::MAX));
         ensure!(first <= last, "--to-height is below the first block");
-        let client = self.remote.verifying_client()?.with_patience(PATIENCE);
-        self.remote.connect(Some(client.trust().genesis())).await?;
+        let client = self.remote.connect_verifying().await?.with_retry_timeout(RETRY_TIMEOUT);
 
         let mut watch = client.watch(self.addresses, first);
         for height in first..=last {

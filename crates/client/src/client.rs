@@ -191,12 +191,12 @@ impl Client {
     }
 }
 
-/// Repeats a call while it fails in a retryable way, and gives the last error after `patience`.
+/// Repeats a call while it fails in a retryable way, and gives the last error after `retry_timeout`.
 pub async fn retry<T, F: Future<Output = Result<T, Error>>>(
-    patience: Duration,
+    retry_timeout: Duration,
     mut call: impl FnMut() -> F,
 ) -> Result<T, Error> {
-    let deadline = Instant::now() + patience;
+    let deadline = Instant::now() + retry_timeout;
     let mut pause = MIN_BACKOFF;
     loop {
         match call().await {

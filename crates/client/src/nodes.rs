@@ -43,13 +43,13 @@ impl Nodes {
     }
 
     /// Makes a request of one node after another, and returns the first success, unverified.
-    /// Retryable failures are tried again for as long as `patience`.
+    /// Retryable failures are tried again for as long as `retry_timeout`.
     pub async fn ask<T, F: Future<Output = Result<T, Error>>>(
         &self,
-        patience: Duration,
+        retry_timeout: Duration,
         mut request: impl FnMut(Client) -> F,
     ) -> Result<T, Error> {
-        let mut call = self.call(patience);
+        let mut call = self.call(retry_timeout);
         loop {
             let result = request(call.next_node().await).await;
             if let Some(result) = call.conclude(result) {
@@ -68,9 +68,9 @@ impl Nodes {
         self.nth(self.first_among(|_, _| true).unwrap_or(0))
     }
 
-    pub(crate) fn call(&self, patience: Duration) -> Call {
+    pub(crate) fn call(&self, retry_timeout: Duration) -> Call {
         let (now, standings) = (Instant::now(), vec![Standing::Unasked; self.clients.len()]);
-        let (nodes, deadline) = (self.clone(), now + patience);
+        let (nodes, deadline) = (self.clone(), now + retry_timeout);
         Call { nodes, deadline, standings, pause: MIN_BACKOFF, node: 0, began: now, lie: None }
     }
 
@@ -184,7 +184,7 @@ mod tests {
     use super::*;
     use crate::{ApiError, VerifyError};
 
-    const PATIENCE: Duration = Duration::from_secs(15);
+    const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 
     /// Each node does what its name says.
     fn nodes(names: &[&str]) -> Nodes {
@@ -208,7 +208,7 @@ mod tests {
                 name => Ok(name.to_owned()),
             }
         };
-        nodes.ask(PATIENCE, answer).await
+        nodes.ask(RETRY_TIMEOUT, answer).await
     }
 
     #[tokio::test(start_paused = true)]

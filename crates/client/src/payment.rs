@@ -81,7 +81,7 @@ impl VerifyingClient {
                 Some(_) => Err(VerifyError::FalseRejection.into()),
             }
         };
-        self.nodes.ask(self.patience, submit).await
+        self.nodes.ask(self.retry_timeout, submit).await
     }
 
     /// Sends a payment, again with each block, until the chain has settled it.
@@ -90,7 +90,7 @@ impl VerifyingClient {
     /// send the same payment again, and never prepare a new one in its place.
     pub async fn send(&mut self, payment: &Payment) -> Result<Receipt, Error> {
         let Payment { transfer, mut unused_at } = *payment;
-        let deadline = Instant::now() + self.patience;
+        let deadline = Instant::now() + self.retry_timeout;
         let (mut round, mut offers) = (0, JoinSet::new());
         let used_at = loop {
             self.hand_over(transfer, || Ok(())).await?;

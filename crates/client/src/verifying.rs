@@ -22,7 +22,7 @@ fn age_in_seconds(answer: &Verified) -> u64 {
 pub struct VerifyingClient {
     pub(crate) nodes: Nodes,
     trust: Trust,
-    pub(crate) patience: Duration,
+    pub(crate) retry_timeout: Duration,
     /// The highest height verified so far.
     height: u64,
 }
@@ -43,12 +43,12 @@ impl VerifyingClient {
     }
 
     fn trusting(nodes: Nodes, trust: Trust) -> Self {
-        Self { nodes, trust, patience: Duration::from_secs(15), height: 0 }
+        Self { nodes, trust, retry_timeout: Duration::from_secs(15), height: 0 }
     }
 
     /// Sets for how long retryable refusals are retried. The default is 15 s.
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
+    pub fn with_retry_timeout(self, retry_timeout: Duration) -> Self {
+        Self { retry_timeout, ..self }
     }
 
     /// Believes its genesis or checkpoint for another trusting period, however old that is.
@@ -78,7 +78,7 @@ impl VerifyingClient {
         address: &Address,
         query: AccountQuery,
     ) -> Result<Verified, Error> {
-        let (mut call, mut newest) = (self.nodes.call(self.patience), None);
+        let (mut call, mut newest) = (self.nodes.call(self.retry_timeout), None);
         loop {
             self.trust.check_age(unix_ms())?;
             let mut result = self.account_from(&call.next_node().await, address, query).await;
@@ -127,7 +127,7 @@ impl VerifyingClient {
         if self.trust.set_for(genesis.epochs().of(height)).is_none() {
             return Err(Error::BeforeCheckpoint(height));
         }
-        let mut call = self.nodes.call(self.patience);
+        let mut call = self.nodes.call(self.retry_timeout);
         loop {
             self.trust.check_age(unix_ms())?;
             let result = self.block_from(&call.next_node().await, height).await;
@@ -169,7 +169,7 @@ impl VerifyingClient {
 
     /// Learns every change of the validator set that the first node to answer knows of.
     pub async fn follow_sets(&mut self) -> Result<(), Error> {
-        let mut call = self.nodes.call(self.patience);
+        let mut call = self.nodes.call(self.retry_timeout);
         loop {
             self.trust.check_age(unix_ms())?;
             let result = self.sets_from(&call.next_node().await).await;

@@ -34,7 +34,7 @@ impl VerifyingClient {
 
 impl Watch {
     /// The next block's payments, which may be none. It waits for that block as long as the client's
-    /// patience lasts. An error or a cancelled call skips nothing: call it again.
+    /// retry timeout lasts. An error or a cancelled call skips nothing: call it again.
     pub async fn next(&mut self) -> Result<BlockPayments, Error> {
         let block = self.client.block(self.height).await?;
         if self.parent.is_some_and(|parent| parent != block.header().parent) {

@@ -50,18 +50,18 @@ pub fn candidate(index: usize) -> Candidate {
     node_key(index).candidate(at(1), at(2))
 }
 
-/// The word of the first `ready` members of `set`, which must be test nodes, for a switch.
+/// The signatures of the first `ready` members of `set`, which must be test nodes, for a switch.
 pub fn readiness(
     change: &Change,
     chain: &ChainId,
     set: &ValidatorSet,
     ready: usize,
 ) -> Result<Readiness, ChangeError> {
-    let words = set.iter().take(ready).map(|member| {
+    let signatures = set.iter().take(ready).map(|member| {
         let key = (0..).map(node_key).find(|key| key.mesh_key() == member.mesh_key)?;
         Some(Readiness::sign(&key, chain, change))
     });
-    Readiness::gather(words, chain, change, set)
+    Readiness::gather(signatures, chain, change, set)
 }
 
 /// A chain that grows on request.

@@ -1,9 +1,6 @@
 //! A change's way from the command line, past its governors, into a final block.
 
-use std::{
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use kestrel_client::{ApiError, Client, Validators, VerifyingClient, retry};
@@ -11,9 +8,7 @@ use kestrel_ledger::{Action, Change, Genesis, Switch, ValidatorSet};
 use kestrel_node::home::HomeError;
 
 use super::{draft::Draft, preflight::Survey};
-use crate::remote::Remote;
-
-const PATIENCE: Duration = Duration::from_secs(30);
+use crate::{params::RETRY_TIMEOUT, remote::Remote};
 
 #[derive(clap::Args)]
 pub struct Signing {
@@ -91,7 +86,7 @@ impl Delivery {
         let verifier = (!self.no_wait).then(|| self.remote.verifying_client()).transpose()?;
         let change = self.prepare(draft.change, validators(&client).await?, genesis).await?;
 
-        retry(PATIENCE, || client.change_validators(&change)).await?;
+        retry(RETRY_TIMEOUT, || client.change_validators(&change)).await?;
         say!("{change}");
         let Some(verifier) = verifier else { return Ok(()) };
         let next = wait_final(&client, verifier, change.serial).await?;
@@ -112,7 +107,7 @@ impl Delivery {
         Ok(())
     }
 
-    /// Sees that the chain would survive `change`, and adds the validators' word to a switch.
+    /// Sees that the chain would survive `change`, and adds the validators' signatures to a switch.
     async fn prepare(
         &self,
         mut change: Change,
@@ -151,7 +146,7 @@ async fn wait_final(
     mut verifier: VerifyingClient,
     serial: u64,
 ) -> Result<ValidatorSet> {
-    let waiting = retry(PATIENCE, || async {
+    let waiting = retry(RETRY_TIMEOUT, || async {
         let validators = client.validators().await?;
         if validators.next.serial() <= serial {
             return Err(ApiError::not_yet("it is not final yet").into());
@@ -186,5 +181,5 @@ fn has_taken_effect(set: &ValidatorSet, action: &Action, genesis: &Genesis) -> b
 }
 
 pub async fn validators(client: &Client) -> Result<Validators> {
-    Ok(retry(PATIENCE, || client.validators()).await?)
+    Ok(retry(RETRY_TIMEOUT, || client.validators()).await?)
 }

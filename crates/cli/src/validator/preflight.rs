@@ -7,8 +7,8 @@ use futures::future::join_all;
 use kestrel_ledger::{Action, ChainId, Change, Readiness, Validator, ValidatorSet};
 use kestrel_node::census::{self, NoReport, Report};
 
-/// For how long the count is repeated while it falls short, since a node may have only just started.
-const PATIENCE: Duration = Duration::from_secs(5);
+use crate::params::SURVEY_TIMEOUT;
+
 const NAMES_SHOWN: usize = 3;
 
 /// What each member of the set after a change says.
@@ -38,7 +38,7 @@ impl<'a> Survey<'a> {
             });
             let absent = join_all(verdicts).await.into_iter().flatten().collect();
             let survey = Self { after, reports, absent };
-            if survey.live() >= after.quorum() || began.elapsed() >= PATIENCE {
+            if survey.live() >= after.quorum() || began.elapsed() >= SURVEY_TIMEOUT {
                 return Ok(survey);
             }
             tokio::time::sleep(Duration::from_secs(1)).await;
@@ -91,10 +91,10 @@ impl<'a> Survey<'a> {
         Ok(())
     }
 
-    /// The word of those who are ready for a switch, which leaves the members as they are.
+    /// The signatures of those who are ready for a switch, which leaves the members as they are.
     pub fn readiness(&self, chain: &ChainId, change: &Change) -> Result<Readiness> {
-        let words = self.reports.iter().map(|report| report.as_ref().ok()?.ready);
-        Readiness::gather(words, chain, change, self.after).map_err(|error| {
+        let signatures = self.reports.iter().map(|report| report.as_ref().ok()?.ready);
+        Readiness::gather(signatures, chain, change, self.after).map_err(|error| {
             anyhow::anyhow!("{error}. Not ready: {}. Nothing was sent", self.names())
         })
     }

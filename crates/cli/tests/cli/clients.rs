@@ -95,7 +95,7 @@ fn a_payment_is_offered_to_every_node_whatever_its_rank() {
     ];
     let nodes = Nodes::new(liars.iter().map(|liar| Client::new(&liar.url).unwrap()));
     let client = VerifyingClient::new(nodes.unwrap(), &genesis);
-    let mut client = client.with_patience(Duration::from_secs(40));
+    let mut client = client.with_retry_timeout(Duration::from_secs(40));
     let key = Secret::read(&shell.path(KEY)).unwrap().account_key();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let payment = client.prepare(&key, key.address(), 5).await.unwrap();

@@ -124,7 +124,7 @@ pub struct Change {
     pub base: Hex32,
     pub action: Action,
     pub approvals: Vec<Approval>,
-    /// For a switch only: the word of a quorum of validators that they are ready.
+    /// For a switch only: the signatures of a quorum of validators that they are ready.
     pub ready: Option<Hex>,
 }
 

@@ -124,13 +124,13 @@ async fn a_verifying_client_takes_no_answer_from_a_set_that_it_knows_is_retired(
         rig.finalize(Vec::new(), Vec::from_iter((height == 1).then_some(add)), true).await;
     }
     let client = VerifyingClient::new(rig.client.clone(), rig.committee.genesis());
-    let mut client = client.with_patience(Duration::ZERO);
+    let mut client = client.with_retry_timeout(Duration::ZERO);
     client.follow_sets().await.unwrap();
     assert_eq!(client.trust().latest().len(), 5);
     assert!(client.account(&address(0)).await.is_err());
 
     rig.finalize(Vec::new(), Vec::new(), true).await;
-    let mut client = client.with_patience(PATIENCE);
+    let mut client = client.with_retry_timeout(PATIENCE);
     assert_eq!(client.account(&address(0)).await.unwrap().height, EPOCH_BLOCKS);
 }
 
