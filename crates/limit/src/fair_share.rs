@@ -105,10 +105,14 @@ impl<K: Ord + Copy> FairShare<K> {
     /// The larger that is beside one caller's part, the sooner it is refused. So small requests
     /// still get in after many callers have each had a large one.
     pub fn admits(&mut self, now: Instant, key: K, estimate: Duration) -> bool {
-        let Quota { burst, ceiling } = self.quota;
-        let demand = self.demand(now, key);
-        let size = (estimate * (self.total_weight + 1)).min(ceiling - burst);
-        self.exact_total.level(now) <= burst || demand + size <= ceiling
+        let demand = self.demand(now, key) + self.margin(estimate);
+        self.exact_total.level(now) <= self.quota.burst || demand <= self.quota.ceiling
+    }
+
+    /// How long it is until the total has room for such work, from a caller with no backlog.
+    pub fn time_to_fit(&mut self, now: Instant, estimate: Duration) -> Duration {
+        self.drain(now);
+        (self.total(now) + self.margin(estimate)).saturating_sub(self.quota.ceiling)
     }
 
     /// When a refused caller should come back, if the others ask for nothing meanwhile.
@@ -158,6 +162,11 @@ impl<K: Ord + Copy> FairShare<K> {
     /// What the rule compares with the ceiling.
     fn demand(&mut self, now: Instant, key: K) -> Duration {
         self.total(now) + self.drain_time(now, key).mul_f64(self.slope())
+    }
+
+    /// How far below the ceiling work of this size is refused: what it would add if all did the same.
+    fn margin(&self, estimate: Duration) -> Duration {
+        (estimate * (self.total_weight + 1)).min(self.quota.ceiling - self.quota.burst)
     }
 
     /// Of the line in the module's picture.

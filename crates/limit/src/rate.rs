@@ -1,11 +1,12 @@
 //! A [`FairShare`] for async callers, who wait and are never refused.
 //!
-//! A task waits first behind the other tasks of its own caller, then for that caller's backlog, and
-//! last, while the total is above the ceiling, in one queue with everybody. So a caller gains
-//! nothing by having many connections.
+//! A task waits first behind the other tasks of its own caller, so a caller gains nothing by having
+//! many connections. It then waits for that caller's backlog, and last, if the total is still too
+//! high, in one queue with everybody.
 //!
-//! Work is charged when it is done. A caller could therefore begin much long work before the first
-//! charge, and [`RateLimiter::acquire`] also bounds what it has in flight.
+//! Work is charged when it is done, so a caller's next piece is taken to cost what its last did.
+//! It could also begin much long work before the first charge, and [`RateLimiter::acquire`] bounds
+//! what it has in flight.
 
 #[cfg(test)]
 mod tests;
@@ -56,6 +57,8 @@ struct Caller {
     queue: Queue,
     in_flight: Arc<Semaphore>,
     boosted_until: Instant,
+    /// What it has been charged since it was last admitted.
+    estimate: Duration,
 }
 
 impl<K: Ord + Copy + Display + Send + 'static> RateLimiter<K> {
@@ -80,9 +83,12 @@ impl<K: Ord + Copy + Display + Send + 'static> RateLimiter<K> {
     /// Counts work that has been done.
     pub fn charge(&self, key: K, units: u32) {
         let (state, now) = (&mut *self.0.lock(), Instant::now());
-        let is_boosted = state.callers.get(&key).is_some_and(|it| it.boosted_until > now);
-        let weight = if is_boosted { BOOST } else { 1 };
-        state.share.charge(now.into_std(), key, state.unit * units, weight);
+        let (cost, mut weight) = (state.unit * units, 1);
+        if let Some(caller) = state.callers.get_mut(&key) {
+            caller.estimate += cost;
+            weight = if caller.boosted_until > now { BOOST } else { 1 };
+        }
+        state.share.charge(now.into_std(), key, cost, weight);
     }
 
     /// Gives the caller sixteen parts of the rate in place of one, for so much longer.
@@ -101,9 +107,8 @@ impl<K: Ord + Copy + Display + Send + 'static> RateLimiter<K> {
     /// What to wait for before the caller's next short piece of work, if anything.
     pub fn delay(&self, key: K) -> Option<impl Future<Output = ()> + Send + use<K>> {
         let (state, now) = (&mut *self.0.lock(), Instant::now());
-        let is_behind_others = is_shared(&state.queue)
-            || state.callers.get(&key).is_some_and(|caller| is_shared(&caller.queue));
-        if !is_behind_others && state.share.admits(now.into_std(), key, Duration::ZERO) {
+        let is_queued = state.callers.get(&key).is_some_and(|caller| is_shared(&caller.queue));
+        if !is_queued && state.try_admit(key).is_ok() {
             return None;
         }
         if let Some((name, next)) = state.warning.as_mut().filter(|(_, next)| now >= *next) {
@@ -134,15 +139,28 @@ impl<K: Ord + Copy + Display + Send + 'static> RateLimiter<K> {
         let _first_of_its_caller = own_queue.lock().await;
         let pause = self.0.lock().share.pause(Instant::now().into_std(), key);
         sleep_unless_zero(pause).await;
+        let Err(estimate) = self.0.lock().try_admit(key) else { return };
 
         let queue = self.0.lock().queue.clone();
         let _first_of_all = queue.lock().await;
-        let total = self.0.lock().share.total(Instant::now().into_std());
-        sleep_unless_zero(total.saturating_sub(QUOTA.ceiling)).await;
+        let pause = self.0.lock().share.time_to_fit(Instant::now().into_std(), estimate);
+        sleep_unless_zero(pause).await;
+        self.0.lock().caller(key, Instant::now()).estimate = Duration::ZERO;
     }
 }
 
-impl<K: Ord> State<K> {
+impl<K: Ord + Copy> State<K> {
+    /// Admits the caller's next piece of work, or else returns what that is expected to cost.
+    fn try_admit(&mut self, key: K) -> Result<(), Duration> {
+        let caller = self.callers.get_mut(&key);
+        let estimate = caller.as_ref().map_or(Duration::ZERO, |caller| caller.estimate);
+        if !self.share.admits(Instant::now().into_std(), key, estimate) {
+            return Err(estimate);
+        }
+        caller.into_iter().for_each(|caller| caller.estimate = Duration::ZERO);
+        Ok(())
+    }
+
     fn caller(&mut self, key: K, now: Instant) -> &mut Caller {
         if self.callers.len() >= self.sweep_at {
             self.callers.retain(|_, it| {
@@ -154,6 +172,7 @@ impl<K: Ord> State<K> {
             queue: Queue::default(),
             in_flight: Arc::new(Semaphore::new(PARTS as usize)),
             boosted_until: now,
+            estimate: Duration::ZERO,
         })
     }
 }

@@ -57,6 +57,27 @@ async fn thousands_of_callers_get_no_more_than_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn small_work_does_not_queue_behind_many_callers_whose_work_is_large() {
+    let limiter = RateLimiter::per_second(1000);
+    for key in 1..=16 {
+        let limiter = limiter.clone();
+        tokio::spawn(async move {
+            loop {
+                limiter.ready(key).await;
+                limiter.charge(key, 250);
+            }
+        });
+    }
+    // Their first pieces are of unknown size.
+    sleep(10 * SECOND).await;
+    for _ in 0..50 {
+        assert!(limiter.delay(0).is_none());
+        limiter.charge(0, 1);
+        sleep(SECOND * 3 / 7).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_caller_may_have_the_whole_rate() {
     assert_eq!(spent(&[(90, 1000)]).await, [18_000]);
 }
