@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kestrel_store::{Store, Version};
-use kestrel_work::{Urgency, cpu_time};
+use kestrel_work::{Urgency, busy_time, cpu_time};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -43,6 +43,9 @@ const PARK_POLL: Duration = Duration::from_millis(4);
 const A_POLL: Cost = Cost { bytes: 0, cpu: Duration::from_micros(10) };
 /// The part of each second's budget that one read of a slow disk takes.
 const A_SLOW_READ: Duration = Duration::from_millis(4);
+/// The part of the time for which the disk may be reading paths for strangers. Random reads cost
+/// little CPU time and few bytes, and a vote's writes wait behind them.
+const STRANGERS_DISK_SHARE: f64 = 0.25;
 /// The deposits. The real cost is charged as it arises.
 const A_KEY: Cost = Cost { bytes: 400, cpu: Duration::from_micros(10) };
 const A_CHUNK: Cost = Cost { bytes: 200_000, cpu: Duration::from_millis(2) };
@@ -228,7 +231,9 @@ impl Inner {
             }
             _ => Err(Refusal::NotHeld),
         };
-        let (workers, mut draft) = (bill.workers(), Draft::new(request, version));
+        let is_stranger = matches!(bill.payer.class, Class::Stranger);
+        let (workers, mut draft) =
+            (bill.workers(), Draft::new(request, version).for_stranger(is_stranger));
         loop {
             // Each step goes to the back of the queue, so a long request holds up no short one.
             let (purpose, bill) = (bill.payer.purpose, bill.clone());
@@ -306,11 +311,16 @@ impl Bill {
         if let Err(wait) = allowed {
             return Some(Err(draft.cut_short().unwrap_or_else(|| self.server.refuse(wait))));
         }
-        let began = self.workers().time(cpu_time);
+        let began = [cpu_time, busy_time].map(|clock| self.workers().time(clock));
         let body =
             draft.step(now(), local).inspect_err(|error| tracing::warn!(%error, "cannot serve"));
-        let cpu = self.workers().time(cpu_time).saturating_sub(began);
-        let reads = budget.lock().as_cpu(A_SLOW_READ * draft.slow_reads as u32);
+        let cpu = self.workers().time(cpu_time).saturating_sub(began[0]);
+        let mut disk = A_SLOW_READ * draft.slow_reads as u32;
+        if draft.reads_cold_paths() {
+            let waited = self.workers().time(busy_time).saturating_sub(began[1] + cpu);
+            disk = disk.max(waited.div_f64(STRANGERS_DISK_SHARE));
+        }
+        let reads = budget.lock().as_cpu(disk);
         self.charge(Cost { bytes: 0, cpu: cpu + reads });
         stats.lock().cpu += cpu;
         body.or(Err(Body::Refused(Refusal::NotHeld))).transpose()

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
@@ -23,6 +24,7 @@ struct State {
     files: BTreeMap<String, Shared>,
     synced_files: BTreeMap<String, Shared>,
     capacity: Option<u64>,
+    read_time: Duration,
     changes_left: Option<u64>,
 }
 
@@ -80,6 +82,11 @@ impl MemoryDisk {
     /// Cuts short any write that would take the files past so many bytes. `None` lifts it.
     pub fn set_capacity(&self, bytes: Option<u64>) {
         self.0.lock().capacity = bytes;
+    }
+
+    /// Makes each read sleep for so long.
+    pub fn set_read_time(&self, time: Duration) {
+        self.0.lock().read_time = time;
     }
 
     /// The size of all files.
@@ -165,6 +172,8 @@ impl File for MemoryFile {
     }
 
     fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        let read_time = self.disk.0.lock().read_time;
+        std::thread::sleep(read_time);
         let content = self.content.lock();
         let found = content.bytes.get(offset as usize..offset as usize + buffer.len());
         Ok(found.map(|bytes| buffer.copy_from_slice(bytes)).is_some())

@@ -29,12 +29,12 @@ const DISK_IS_SLOW: Duration = Duration::from_millis(200);
 pub(super) const STEP: Duration = Duration::from_millis(1);
 /// A path under a version that is more blocks old than this costs several times as much.
 const RECENT_BLOCKS: u64 = 4;
-const OLD_PATHS_A_STEP: usize = 256;
+const PATHS_A_SHORT_STEP: usize = 256;
 
 /// An answer that is being built.
 ///
 /// A subtree and recent paths take one step, whose work is bounded by the size of its reply. Old
-/// paths take several. To look for a node by hash can take long and yield nothing, so that takes as
+/// paths take several, and so do those that a stranger has read from the disk. To look for a node by hash can take long and yield nothing, so that takes as
 /// many steps as it needs.
 pub(crate) struct Draft {
     request: Request,
@@ -47,6 +47,7 @@ pub(crate) struct Draft {
     paths: Option<Paths>,
     /// How many keys the last step may have read from a disk that is too slow.
     pub slow_reads: usize,
+    is_for_stranger: bool,
 }
 
 /// The proof of a request's keys, in parts.
@@ -56,11 +57,24 @@ struct Paths {
     /// Each part is the proof of so many of them.
     keys_a_step: usize,
     parts: Vec<Fragment>,
+    /// Whether they are for a stranger, and were not all in memory.
+    are_cold: bool,
 }
 
 impl Draft {
     pub fn new(request: Request, version: Result<Version, Refusal>) -> Self {
-        Self { request, version, found: Vec::new(), search: None, paths: None, slow_reads: 0 }
+        let (found, search, paths, slow_reads) = Default::default();
+        Self { request, version, found, search, paths, slow_reads, is_for_stranger: false }
+    }
+
+    /// Makes it read paths from the disk in short steps, between which it can be stopped.
+    pub fn for_stranger(self, is_for_stranger: bool) -> Self {
+        Self { is_for_stranger, ..self }
+    }
+
+    /// Whether it is reading a stranger's paths from the disk.
+    pub fn reads_cold_paths(&self) -> bool {
+        self.paths.as_ref().is_some_and(|paths| paths.are_cold)
     }
 
     /// Does the next step, and returns the answer if that was the last.
@@ -73,6 +87,12 @@ impl Draft {
                 let lend = local.sources.lock().lend_disk(now, *is_held, keys);
                 self.slow_reads = if lend == Lend::Dearly { keys } else { 0 };
                 let paths = self.paths.get_or_insert_with(|| Paths::new(store, &version, holes));
+                if self.is_for_stranger && !paths.are_cold {
+                    if let Some(proof) = local.prove(&version, &paths.keys, false)? {
+                        return Ok(Some(cut(&proof, holes)));
+                    }
+                    (paths.are_cold, paths.keys_a_step) = (true, PATHS_A_SHORT_STEP);
+                }
                 return paths.step(local, &version, holes, lend != Lend::Not);
             }
             (Request::Padding { window }, _) => {
@@ -139,8 +159,8 @@ impl Paths {
         keys.sort_unstable();
         keys.dedup();
         let is_old = store.head().is_some_and(|it| version.height() + RECENT_BLOCKS < it.height());
-        let keys_a_step = if is_old { OLD_PATHS_A_STEP } else { keys.len() };
-        Self { keys, keys_a_step, parts: Vec::new() }
+        let keys_a_step = if is_old { PATHS_A_SHORT_STEP } else { keys.len() };
+        Self { keys, keys_a_step, parts: Vec::new(), are_cold: false }
     }
 
     fn step(
@@ -162,8 +182,12 @@ impl Paths {
         if !self.parts.is_empty() {
             proof = proof.merge(&self.parts);
         }
-        Ok(Some(fragments(holes.iter().map(|hole| proof.prove(hole.position, &hole.keys)))))
+        Ok(Some(cut(&proof, holes)))
     }
+}
+
+fn cut(proof: &Fragment, holes: &[Asked]) -> Body {
+    fragments(holes.iter().map(|hole| proof.prove(hole.position, &hole.keys)))
 }
 
 fn subtree(version: &Version, id: NodeId, shape: &Shape) -> Result<Body, Error> {

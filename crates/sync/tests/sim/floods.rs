@@ -2,12 +2,12 @@
 
 use bytes::Bytes;
 use futures::poll;
-use kestrel_sync::wire::{Body, MAX_KEYS, Purpose, Reply, Request, Shape, Target};
+use kestrel_sync::wire::{Body, MAX_KEYS, Purpose, Refusal, Reply, Request, Shape, Target};
 use kestrel_sync::{Server, ServerConfig, Threads};
 use kestrel_trie::{Fragment, Hash, Key, NodeId, Position};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::chain::Chain;
+use crate::chain::{Chain, open};
 use crate::world::{SECOND, millis, server_config, simulate};
 
 fn paths(chain: &Chain, purpose: Purpose, keys: usize) -> Bytes {
@@ -59,6 +59,35 @@ async fn a_caller_that_hangs_up_pays_for_what_was_done_and_no_more_is() {
     let spent = server.stats().cpu;
     sleep(millis(100)).await;
     assert_eq!(server.stats().cpu, spent);
+}
+
+#[tokio::test]
+async fn a_stranger_is_stopped_for_its_use_of_the_disk_although_that_takes_little_cpu_time() {
+    let chain = Chain::new(3, 100_000, 4, 0.0);
+    let disk = chain.first_state();
+    let config = ServerConfig { threads: Threads::Dedicated, cores: 100.0, ..server_config() };
+    let server = Server::new(open(disk.clone(), 4), config).unwrap();
+    let stranger = async |keys| {
+        let request = paths(&chain, Purpose::Query, keys);
+        Reply::decode(server.handle_stranger(Purpose::Query, 1, request).await).unwrap().body
+    };
+    disk.set_read_time(millis(5));
+    assert!(matches!(stranger(1).await, Body::Fragments(_)));
+    assert!(matches!(stranger(MAX_KEYS).await, Body::Refused(Refusal::Busy { .. })));
+    assert!(is_served(server.handle(2, paths(&chain, Purpose::Query, 1)).await));
+}
+
+#[test]
+fn a_stranger_gets_the_same_paths_as_a_validator() {
+    simulate(async {
+        let chain = Chain::new(3, 5000, 4, 0.0);
+        let server = Server::new(chain.store.clone(), server_config()).unwrap();
+        let request = paths(&chain, Purpose::Query, 1000);
+        let body = |reply| Reply::decode(reply).unwrap().body;
+        let validators = body(server.handle(1, request.clone()).await);
+        assert!(matches!(validators, Body::Fragments(_)));
+        assert_eq!(body(server.handle_stranger(Purpose::Query, 2, request).await), validators);
+    });
 }
 
 /// Whether a validator is always served, for each purpose, while so many others flood the server.
