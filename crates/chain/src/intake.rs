@@ -6,13 +6,12 @@ use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use kestrel_ledger::{Block, Certificate, Certified, Digest, Handover, Header, ProofError, Tip};
-use kestrel_net::Peer;
 
 use crate::{
     error::{AddError, Conflict, Fault},
     lineage::Lineage,
     record::Record,
-    shared::Shared,
+    shared::{Shared, address},
     wire::HeadReply,
 };
 
@@ -165,9 +164,10 @@ impl Shared {
 
     /// Adopts a lineage, and tells the network who the validators are.
     pub(crate) fn set_lineage(&self, lineage: Lineage) {
-        let members = lineage.latest().iter().filter_map(|member| {
-            Some((member.mesh_key.0, member.state_address.to_string().parse::<Peer>().ok()?))
-        });
+        let members = lineage
+            .latest()
+            .iter()
+            .filter_map(|member| Some((member.mesh_key.0, address(member)?)));
         self.network.set_keys(self.key.mesh(), members.clone().collect());
         self.network.set_validators(members.map(|(_, address)| address));
         let handover = lineage.since(0).last().map_or(0, |handover| handover.0.header.height);

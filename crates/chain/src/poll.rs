@@ -45,7 +45,10 @@ use self::{
     relay::{Batch, Callers, POLL},
     schedule::{Kind, Schedule, Source},
 };
-use crate::{params::AGGREGATOR_SILENCE, shared::Shared};
+use crate::{
+    params::AGGREGATOR_SILENCE,
+    shared::{Shared, address},
+};
 
 const WARN_EVERY: Duration = Duration::from_secs(30);
 
@@ -126,7 +129,7 @@ impl Poller {
         aggregators.retain(|_, asked| now < *asked + AGGREGATOR_SILENCE);
         relays.extend(aggregators.keys().filter_map(|key| {
             let member = self.set.get(self.set.index_of(key)?)?;
-            Some((member.state_address.to_string().parse().ok()?, Kind::Aggregator))
+            Some((address(member)?, Kind::Aggregator))
         }));
         relays.into_iter().collect()
     }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kestrel_ledger::{Certified, Genesis, MeshKey, NodeKey, Tip};
+use kestrel_ledger::{Certified, Genesis, MeshKey, NodeKey, Tip, Validator};
 use kestrel_net::{Network, Peer, PeerInfo};
 use kestrel_safety::{Attestation, Freshness};
 use parking_lot::Mutex;
@@ -74,6 +74,11 @@ pub(crate) struct Shared {
     pub(crate) missing_blocks: AtomicU64,
     pub(crate) conflict: SetOnce<Conflict>,
     pub(crate) expired: SetOnce<kestrel_ledger::Expired>,
+}
+
+/// Where a validator serves the state and the chain.
+pub(crate) fn address(validator: &Validator) -> Option<Peer> {
+    validator.state_address.to_string().parse().ok()
 }
 
 /// A write under way.

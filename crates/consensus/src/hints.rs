@@ -17,11 +17,11 @@
 mod quota;
 pub(crate) mod wire;
 
-use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc};
+use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
 use commonware_consensus::types::{Round, View};
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_p2p::{Blocker, Receiver, Recipients, Sender};
+use commonware_p2p::{Blocker, Recipients, Sender};
 use commonware_runtime::IoBuf;
 use kestrel_ledger::{Genesis, NodeKey, engine};
 use kestrel_trie::Key;
@@ -40,7 +40,7 @@ use self::{
 };
 use crate::{
     application::Application,
-    error::{Error, Part},
+    error::Error,
     progress::Progress,
     roster::Roster,
     transport::{
@@ -161,12 +161,12 @@ impl<S: Sender<PublicKey = PublicKey>> Hints<S> {
     /// Takes the others' hints, passes them on, and has `host` read them.
     pub async fn listen(
         self: Arc<Self>,
-        mut inlet: Inlet,
+        inlet: Inlet,
         host: Arc<dyn Application>,
         mut blocker: impl Blocker<PublicKey = PublicKey>,
-    ) -> Result<Infallible, Error> {
+    ) -> Error {
         let (mut reads, mut readers) = (JoinSet::new(), BTreeMap::new());
-        while let Ok((peer, bytes)) = inlet.recv().await {
+        let take = |peer, bytes| {
             while reads.try_join_next().is_some() {}
             match self.receive(&peer, bytes) {
                 Ok(Some(hint)) => {
@@ -181,8 +181,8 @@ impl<S: Sender<PublicKey = PublicKey>> Hints<S> {
                     blocker.block(peer);
                 }
             }
-        }
-        Err(Error::Stopped(Part::Transport))
+        };
+        inlet.serve(take).await
     }
 
     /// `None` for a hint that is over its turn's quota, which an honest relay may have sent.

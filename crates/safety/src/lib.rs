@@ -3,7 +3,7 @@
 //! An old or empty disk cannot tell what its owner did before, so nothing on it is evidence. These
 //! rules decide from what validators say now. They do no I/O and never see a block's timestamp. The
 //! wall clock can only make an answer to another validator more cautious. `tests/model` checks the
-//! first three rules together.
+//! first three rules together, but for provisional signatures.
 //!
 //! # The rule
 //!
@@ -11,10 +11,13 @@
 //!
 //! 1. [`Tally`]: the chain ends at a height if a quorum of the newest known set signs a fresh nonce
 //!    with that height or a lower one, and f + 1 of the signers have not lost their disks.
+//!    A member that has voted for its set's last block, and does not know that block to be final,
+//!    signs only *provisionally*, since the next set may be going on without it.
 //! 2. [`Freshness`]: the node is *current* for [`LEASE`] from drawing that nonce, once its tip is at
-//!    that height. Only then does it answer queries.
-//! 3. [`Fence`]: once it has been current, it knows which set is in office. It signs only in rounds
-//!    above those that a quorum of that set had reached when this process started.
+//!    that height. Only then does it answer queries. No provisional signature counts for this.
+//! 3. [`Fence`]: once a tally has held for its tip, also with provisional signatures, the node knows
+//!    which set is in office. It signs only in rounds above those that a quorum of that set had
+//!    reached when this process started.
 //! 4. [`Guard`]: every signature needs the fence's leave. A `notarize` or a `finalize` also needs
 //!    [`Evidence`] that the block was executed and synced here, and a round gets one `notarize`.
 //!
@@ -23,8 +26,9 @@
 //! | Input | Supplied by | Trusted to be |
 //! |---|---|---|
 //! | Sets and heights | `chain/intake.rs` | proved by certificates, from genesis or a checkpoint |
-//! | An [`Attestation`] | `chain/poll/` | signed by a member, on a nonce that this node drew at the time given. A member that has voted for its set's last block gives none below it that counts for rule 2 (`chain/undecided.rs`) |
-//! | That the node has been current, and its tip | `consensus/signing/guard.rs` | passed on from `Chain::caught_up` and `Chain::tip` by the node |
+//! | An [`Attestation`] | `chain/poll/` | signed by a member, on a nonce that this node drew at the time given |
+//! | The mark of a vote for a set's last block | `chain/undecided.rs` | on disk before that vote |
+//! | That a tally has held, and the tip | `consensus/signing/guard.rs` | passed on from `Chain::may_vote` and `Chain::tip` by the node |
 //! | A [`Claim`] | `consensus/signing/prober.rs` | sent by that validator over the mesh, to this process |
 //! | This disk's highest round | `consensus/signing/watermarks.rs` | above every vote that was sent from this disk |
 //! | The two blank marks | `chain/blank.rs`, `consensus/signing/watermarks.rs` | set from a start with an empty disk until the node has been current, and until it has voted again |

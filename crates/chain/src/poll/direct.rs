@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     head::{ask, check},
-    shared::Shared,
+    shared::{Shared, address},
     undecided::provisional,
     wire::{HeadReply, Nonce, Want},
 };
@@ -74,7 +74,7 @@ async fn ask_member(
     index: usize,
     nonce: Nonce,
 ) -> Option<Answer> {
-    let peer = set.get(index)?.state_address.to_string().parse().ok()?;
+    let peer = address(set.get(index)?)?;
     let after = shared.height();
     let reply =
         HeadReply::decode(ask(shared, &peer, after, Want::Attestation(nonce)).await?).ok()?;

@@ -1,11 +1,8 @@
 //! Hands final blocks to the application, in order, and deletes our copies some time after.
 
-use std::{
-    convert::Infallible,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::SeqCst},
 };
 
 use commonware_actor::Feedback;
@@ -42,10 +39,7 @@ impl Delivery {
     }
 
     /// `hand_over` must return only once the block is durable elsewhere.
-    pub async fn run(
-        mut self,
-        hand_over: impl AsyncFn(Arc<Block>, Option<Certificate>),
-    ) -> Result<Infallible, Error> {
+    pub async fn run(mut self, hand_over: impl AsyncFn(Arc<Block>, Option<Certificate>)) -> Error {
         while let Some((block, acknowledgement)) = self.queue.recv().await {
             let height = block.height();
             if height > 0 {
@@ -57,7 +51,7 @@ impl Delivery {
                 self.marshal.prune(Height::new(height - BLOCKS_KEPT));
             }
         }
-        Err(Error::Stopped(Part::Blocks))
+        Error::Stopped(Part::Blocks)
     }
 }
 

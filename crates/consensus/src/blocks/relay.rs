@@ -18,7 +18,7 @@ use bytes::Bytes;
 use commonware_codec::{DecodeExt, Encode, EncodeSize};
 use commonware_consensus::{marshal::coding::types::CodedBlock, types::Round};
 use commonware_cryptography::{Committable, ed25519::PublicKey};
-use commonware_p2p::{Receiver, Recipients, Sender};
+use commonware_p2p::{Recipients, Sender};
 use commonware_parallel::{Rayon, Strategy};
 use commonware_runtime::IoBuf;
 use kestrel_ledger::{Block, engine::Commitment};
@@ -32,7 +32,7 @@ use super::{
 };
 use crate::{
     coding::{Coded, digested, shard_counts},
-    error::{Error, Part},
+    error::Error,
     params::RELAY_VIEWS,
     progress::Progress,
     roster::Roster,
@@ -77,11 +77,8 @@ impl<S: Sender<PublicKey = PublicKey>> Relay<S> {
         Self { outlet, routes, progress, patience, received, passed, whole }
     }
 
-    pub async fn listen(&self, mut inlet: Inlet) -> Result<Infallible, Error> {
-        while let Ok((peer, bytes)) = inlet.recv().await {
-            self.receive(peer, bytes);
-        }
-        Err(Error::Stopped(Part::Transport))
+    pub async fn listen(&self, inlet: Inlet) -> Error {
+        inlet.serve(|peer, bytes| self.receive(peer, bytes)).await
     }
 
     fn receive(&self, peer: PublicKey, bytes: IoBuf) {

@@ -1,6 +1,6 @@
 //! Opens the store of recent blocks and starts the engine's actors that fill it.
 
-use std::{convert::Infallible, num::NonZeroU64, sync::Arc};
+use std::{num::NonZeroU64, sync::Arc};
 
 use commonware_consensus::{
     marshal::{self, Start, core::Actor, resolver},
@@ -48,7 +48,7 @@ pub(crate) struct Started {
     pub blocks: Blocks,
     pub delivery: Delivery,
     /// Returns if the actor stops.
-    pub task: BoxFuture<'static, Result<Infallible, Error>>,
+    pub task: BoxFuture<'static, Error>,
 }
 
 pub(crate) async fn start(context: Context, parts: Parts) -> Result<Started, Error> {
@@ -96,7 +96,7 @@ pub(crate) async fn start(context: Context, parts: Parts) -> Result<Started, Err
     let recent = Recent::default();
     let ordering = actor.start(queue, recent.clone(), fetching);
 
-    let task = ordering.map(|_| Err(Error::Stopped(Part::Blocks)));
+    let task = ordering.map(|_| Error::Stopped(Part::Blocks));
     let blocks = Blocks { marshal, relay, recent, strategy, origin };
     Ok(Started { blocks, delivery, task: task.boxed() })
 }

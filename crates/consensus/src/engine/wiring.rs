@@ -91,7 +91,6 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
     let outbox = Arc::new(Outbox {
         votes: mesh.votes.0,
         certificates: mesh.certificates.0.clone(),
-        connected: mesh.connected.clone(),
         guard: guard.clone(),
         host: host.clone(),
         timing,
@@ -112,7 +111,6 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         progress: progress.clone(),
         routes: routes.clone(),
         certificates: mesh.certificates.0,
-        connected: mesh.connected.clone(),
     };
     let demuxes = Arc::new(Demuxes::default());
     members.follow(&me, &genesis, tip.borrow().as_ref());
@@ -188,11 +186,11 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             reviews.let_finish(block.digest()).await;
             host.finalized(block, certificate).await;
         };
-        tokio::select! {
+        Err(tokio::select! {
             failed = started.task => failed,
             failed = started.delivery.run(hand_over) => failed,
-            failed = engines.run(tip.clone()) => failed,
-        }
+            Err(failed) = engines.run(tip.clone()) => failed,
+        })
     };
     // The engine drops the votes that come after a certificate, and this wants just those.
     let notice = |peer: &_, vote: &IoBuf| {
@@ -200,7 +198,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             outbox.help_straggler(&progress, peer, round);
         }
     };
-    tokio::select! {
+    Err(tokio::select! {
         failed = mesh.task => failed,
         failed = demuxes.votes.run(mesh.votes.1, notice) => failed,
         failed = demuxes.certificates.run(mesh.certificates.1, |_, _| {}) => failed,
@@ -209,8 +207,8 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
         failed = hinted => failed,
         failed = windows.listen(mesh.windows.1) => failed,
         failed = prober.run(mesh.probes) => failed,
-        failed = chain => failed,
+        Err::<Infallible, _>(failed) = chain => failed,
         never = catch_up => never,
         never = publish_status => never,
-    }
+    })
 }

@@ -68,7 +68,7 @@ impl Proposer {
     /// to notarize, proposing would make those few wait out the whole view.
     async fn loses_quorum(&self, round: Round) {
         let too_few_left = |&(latest, count): &(Round, usize)| {
-            let reachable = self.reviews.outbox.connected.borrow().len() + 1;
+            let reachable = self.reviews.outbox.routes.connected.borrow().len() + 1;
             latest == round && reachable < self.roster.set.quorum() + count
         };
         let _ = self.timeouts.subscribe().wait_for(too_few_left).await;

@@ -47,7 +47,7 @@ impl Guard {
         self.update(|rule| rule.admit(executed));
     }
 
-    /// Records that the node has been current, and had this tip then or later. Nothing is signed before.
+    /// Records that the node has caught up, to this tip or an earlier one. Nothing is signed before.
     pub fn catch_up(&self, tip: Option<&Tip>, epochs: Epochs) {
         let epoch = Epoch::new(epochs.of(tip.map_or(0, Tip::height) + 1));
         let established = tip.filter(|tip| tip.set == tip.next_set).map(|tip| keys(&tip.set));

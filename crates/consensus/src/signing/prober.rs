@@ -15,18 +15,17 @@ use std::{
 use commonware_codec::{DecodeExt, Encode};
 use commonware_consensus::types::Round;
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_p2p::{Receiver, Recipients, Sender};
+use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::IoBuf;
 use kestrel_safety::{Claim, Moment};
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::{guard::Guard, watermarks::Watermarks};
 use crate::{
-    error::{Error, Part},
+    error::Error,
     params::{CLOCK_RATE_MARGIN, RETRY, TICK},
     progress::Progress,
     transport::{
-        Connected,
         channel::{Inlet, Outlet},
         routes::Routes,
     },
@@ -80,45 +79,36 @@ pub(crate) struct Prober {
     pub progress: Arc<Progress>,
     pub routes: Arc<Routes>,
     pub certificates: Outlet,
-    pub connected: Connected,
 }
 
 impl Prober {
-    pub async fn run(self, (outlet, inlet): (Outlet, Inlet)) -> Result<Infallible, Error> {
+    pub async fn run(self, (outlet, inlet): (Outlet, Inlet)) -> Error {
         let nonce = rand::random();
         tokio::select! {
             failed = self.listen(nonce, outlet.clone(), inlet) => failed,
-            failed = self.ask(nonce, outlet) => failed,
+            Err(failed) = self.ask(nonce, outlet) => failed,
         }
     }
 
-    async fn listen(
-        &self,
-        ours: u128,
-        mut outlet: Outlet,
-        mut inlet: Inlet,
-    ) -> Result<Infallible, Error> {
-        while let Ok((peer, bytes)) = inlet.recv().await {
-            match Message::decode(bytes) {
-                Some(Message::Ask { nonce, age_ms }) => {
-                    let claim =
-                        self.guard.read().claim(Duration::from_millis(age_ms), Moment::now());
-                    self.record_age(&peer, age_ms);
-                    let age_ms = self.started.elapsed().as_millis() as u64;
-                    outlet.send(
-                        Recipients::One(peer),
-                        Message::Answer { nonce, age_ms, claim }.encode(),
-                        true,
-                    );
-                }
-                Some(Message::Answer { nonce, age_ms, claim }) if nonce == ours => {
-                    self.record_age(&peer, age_ms);
-                    self.guard.update(|rule| rule.fence.hear(peer, claim));
-                }
-                _ => {}
+    async fn listen(&self, ours: u128, mut outlet: Outlet, inlet: Inlet) -> Error {
+        let take = |peer, bytes| match Message::decode(bytes) {
+            Some(Message::Ask { nonce, age_ms }) => {
+                let claim = self.guard.read().claim(Duration::from_millis(age_ms), Moment::now());
+                self.record_age(&peer, age_ms);
+                let age_ms = self.started.elapsed().as_millis() as u64;
+                outlet.send(
+                    Recipients::One(peer),
+                    Message::Answer { nonce, age_ms, claim }.encode(),
+                    true,
+                );
             }
-        }
-        Err(Error::Stopped(Part::Transport))
+            Some(Message::Answer { nonce, age_ms, claim }) if nonce == ours => {
+                self.record_age(&peer, age_ms);
+                self.guard.update(|rule| rule.fence.hear(peer, claim));
+            }
+            _ => {}
+        };
+        inlet.serve(take).await
     }
 
     fn record_age(&self, peer: &PublicKey, age_ms: u64) {
@@ -138,7 +128,7 @@ impl Prober {
                 self.marks.clear_blank().await?;
                 is_marked_blank = false;
             }
-            let connected = self.connected.borrow().clone();
+            let connected = self.routes.connected.borrow().clone();
             let Some((roster, round)) = self.progress.current() else { continue };
             let now = Instant::now();
             asked.retain(|_, at| now - *at < RETRY);

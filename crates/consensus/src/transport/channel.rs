@@ -16,7 +16,11 @@ use commonware_p2p::{
 use commonware_runtime::{IoBuf, IoBufs, tokio::Context};
 
 use super::backlog::Backlogs;
-use crate::{params::MAX_MESSAGE, status::Status};
+use crate::{
+    error::{Error, Part},
+    params::MAX_MESSAGE,
+    status::Status,
+};
 
 /// More than the four blocks that a validator asks for at once, unless they are very full.
 const REPLIES_A_PEER: usize = 2 * MAX_MESSAGE;
@@ -123,6 +127,16 @@ impl CheckedSender for Checked<'_> {
         }
         self.status.bytes_sent.fetch_add((message.len() * self.recipients().len()) as u64, Relaxed);
         self.sender.send(message, priority)
+    }
+}
+
+impl Inlet {
+    /// Hands each message to `take`, until the mesh stops.
+    pub async fn serve(mut self, mut take: impl FnMut(PublicKey, IoBuf)) -> Error {
+        while let Ok((peer, bytes)) = self.recv().await {
+            take(peer, bytes);
+        }
+        Error::Stopped(Part::Transport)
     }
 }
 

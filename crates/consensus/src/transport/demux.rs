@@ -6,7 +6,6 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    convert::Infallible,
     io,
     num::NonZeroUsize,
     sync::Arc,
@@ -25,10 +24,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
 use super::channel::Inlet;
-use crate::{
-    error::{Error, Part},
-    params::BLOCKED_FOR,
-};
+use crate::{error::Error, params::BLOCKED_FOR};
 
 /// Messages for later epochs that are kept from each peer.
 const EARLY_PER_PEER: usize = 8;
@@ -69,20 +65,16 @@ pub(crate) struct Purging<B> {
 
 impl Demux {
     /// Sorts what arrives, and shows each message to `notice` first.
-    pub async fn run(
-        &self,
-        mut inlet: Inlet,
-        notice: impl Fn(&PublicKey, &IoBuf),
-    ) -> Result<Infallible, Error> {
-        while let Ok((peer, mut bytes)) = inlet.recv().await {
+    pub async fn run(&self, inlet: Inlet, notice: impl Fn(&PublicKey, &IoBuf)) -> Error {
+        let take = |peer: PublicKey, mut bytes: IoBuf| {
             if let Ok(epoch) = Epoch::read(&mut bytes)
                 && bytes.len() <= MAX_VOTE
             {
                 notice(&peer, &bytes);
                 self.deliver(peer, epoch, bytes);
             }
-        }
-        Err(Error::Stopped(Part::Transport))
+        };
+        inlet.serve(take).await
     }
 
     pub fn deliver(&self, peer: PublicKey, epoch: Epoch, bytes: IoBuf) {

@@ -11,8 +11,8 @@ use std::{
 };
 
 use commonware_cryptography::ed25519::PublicKey;
-use commonware_p2p::{Receiver as _, Recipients, Sender as _};
-use commonware_runtime::IoBufs;
+use commonware_p2p::{Recipients, Sender as _};
+use commonware_runtime::{IoBuf, IoBufs};
 use commonware_stream::Receiver;
 use parking_lot::Mutex;
 use tokio::{
@@ -25,7 +25,7 @@ use super::{
     keepalive::{Action, Keepalive, settling_time},
 };
 use crate::{
-    error::{Error, Part},
+    error::Error,
     params::{PEER_TIMEOUT, SLOW_TICK},
     status::Status,
 };
@@ -72,11 +72,7 @@ impl Links {
     }
 
     /// Asks after quiet peers, answers theirs, and hangs up on the silent.
-    pub async fn run(
-        &self,
-        (outlet, inlet): (Outlet, Inlet),
-        status: &Status,
-    ) -> Result<Infallible, Error> {
+    pub async fn run(&self, (outlet, inlet): (Outlet, Inlet), status: &Status) -> Error {
         tokio::select! {
             failed = self.answer(outlet.clone(), inlet, status) => failed,
             never = self.ask(outlet, status) => match never {},
@@ -112,23 +108,18 @@ impl Links {
         }
     }
 
-    async fn answer(
-        &self,
-        mut outlet: Outlet,
-        mut inlet: Inlet,
-        status: &Status,
-    ) -> Result<Infallible, Error> {
-        while let Ok((peer, message)) = inlet.recv().await {
+    async fn answer(&self, mut outlet: Outlet, inlet: Inlet, status: &Status) -> Error {
+        let take = |peer: PublicKey, message: IoBuf| {
             let link = self.open.borrow().get(&peer).cloned();
-            let (Some(link), &[kind, peer_signs, ..]) = (link, message.as_ref()) else { continue };
+            let (Some(link), &[kind, peer_signs, ..]) = (link, message.as_ref()) else { return };
             let (mut keepalive, signing) = (link.keepalive.lock(), status.signing.load(Relaxed));
             keepalive.peer_signs = peer_signs == 1;
             if kind == QUESTION {
                 keepalive.told(signing, Instant::now());
                 outlet.send(Recipients::One(peer), vec![ANSWER, signing.into()], true);
             }
-        }
-        Err(Error::Stopped(Part::Transport))
+        };
+        inlet.serve(take).await
     }
 
     /// When two call each other, each transport would refuse the other. So the higher key holds the

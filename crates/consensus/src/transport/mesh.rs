@@ -3,7 +3,7 @@
 //! Only the current set, and validators about to enter it, are let in. A message to a peer that is
 //! not connected is lost. A peer that exceeds its rate, in messages or in bytes, is paused.
 
-use std::{convert::Infallible, num::NonZeroU32, sync::Arc, time::Duration};
+use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
 use commonware_cryptography::{ChaCha20Poly1305, Signer, ed25519::PublicKey};
 use commonware_p2p::authenticated::lookup::{self, Network, Oracle};
@@ -56,7 +56,7 @@ pub(crate) struct Mesh {
     pub blocker: Oracle<PublicKey>,
     pub connected: Connected,
     /// Must be polled for peers to be dialed.
-    pub task: BoxFuture<'static, Result<Infallible, Error>>,
+    pub task: BoxFuture<'static, Error>,
 }
 
 pub(crate) fn start(
@@ -133,7 +133,7 @@ pub(crate) fn start(
     let status = status.clone();
     let task = async move {
         tokio::select! {
-            _ = running => Err(Error::Stopped(Part::Transport)),
+            _ = running => Error::Stopped(Part::Transport),
             never = dialing => match never {},
             failed = links.run(keepalives, &status) => failed,
         }

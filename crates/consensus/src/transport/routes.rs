@@ -37,7 +37,7 @@ pub(crate) enum Job {
 }
 
 pub(crate) struct Routes {
-    connected: Connected,
+    pub connected: Connected,
     direct_up_to: usize,
     timing: Timing,
     prompt: Mutex<Prompt>,

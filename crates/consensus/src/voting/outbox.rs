@@ -42,7 +42,6 @@ use crate::{
         scheme::{AnyCertificate, Guarded},
     },
     transport::{
-        Connected,
         channel::Outlet,
         routes::{Job, Routes},
     },
@@ -51,7 +50,6 @@ use crate::{
 pub(crate) struct Outbox {
     pub votes: Outlet,
     pub certificates: Outlet,
-    pub connected: Connected,
     pub guard: Arc<Guard>,
     pub host: Arc<dyn Application>,
     pub timing: Timing,

@@ -27,7 +27,7 @@ use kestrel_ledger::{
 use kestrel_safety::Permission;
 use parking_lot::Mutex;
 use tokio::{
-    sync::watch,
+    sync::{SetOnce, watch},
     time::{sleep, sleep_until},
 };
 
@@ -76,18 +76,14 @@ pub(crate) struct Review {
     pub commitment: Commitment,
     seen: Instant,
     stage: watch::Sender<Stage>,
-    /// The proposal as a quorum signed it.
-    notarized: watch::Sender<Option<Proposal>>,
-    /// Set once its shards have made one.
-    block: OnceLock<Coded>,
-    /// Whether the block is known to follow a parent that a quorum stands behind.
-    is_placed: watch::Sender<bool>,
+    /// The proposal as a quorum signed it, and when that became known.
+    notarized: SetOnce<(Proposal, Instant)>,
+    /// The block, once it is known to follow a parent that a quorum stands behind, and when this node
+    /// began to execute it.
+    placed: SetOnce<(Coded, Instant)>,
     /// Set if its parent was reviewed or proposed here in the view before.
     after_parent: OnceLock<AfterParent>,
-    /// When this node began to execute the block, when it had a verdict, and when a quorum had voted.
-    execution_began: OnceLock<Instant>,
     executed_at: OnceLock<Instant>,
-    notarized_at: OnceLock<Instant>,
     /// Why there is no vote yet.
     obstacle: Mutex<Abstention>,
 }
@@ -107,13 +103,10 @@ impl Review {
             commitment,
             seen: Instant::now(),
             stage: watch::Sender::new(stage),
-            notarized: watch::Sender::new(None),
-            block: OnceLock::new(),
-            is_placed: watch::Sender::new(false),
+            notarized: SetOnce::new(),
+            placed: SetOnce::new(),
             after_parent: OnceLock::new(),
-            execution_began: OnceLock::new(),
             executed_at: OnceLock::new(),
-            notarized_at: OnceLock::new(),
             obstacle: Mutex::new(Abstention::NoBlock),
         })
     }
@@ -127,29 +120,26 @@ impl Review {
 
     /// The block, as soon as it may be executed. `None` if the review ends without that.
     pub async fn placed_block(&self) -> Option<Coded> {
-        let mut is_placed = self.is_placed.subscribe();
         tokio::select! {
             biased;
-            Ok(_) = is_placed.wait_for(|is_placed| *is_placed) => self.block.get().cloned(),
+            (block, _) = self.placed.wait() => Some(block.clone()),
             _ = self.verdict() => None,
         }
     }
 
-    /// Waits until a quorum has signed the proposal.
-    async fn certificate(&self) -> Option<Proposal> {
-        self.notarized.subscribe().wait_for(Option::is_some).await.ok()?.clone()
+    fn notarized_at(&self) -> Option<Instant> {
+        self.notarized.get().map(|(_, at)| *at)
     }
 
     /// How the block has fared until now, if it was executed here and not found invalid.
     fn sample(&self, absent: f64) -> Option<Sample> {
-        let (block, began) = (self.block.get()?, self.execution_began.get()?);
-        let or_now = |at: &OnceLock<Instant>| at.get().copied().unwrap_or_else(Instant::now);
+        let ((block, began), now) = (self.placed.get()?, Instant::now());
         (*self.stage.borrow() != Stage::Invalid).then(|| Sample {
             transfers: block.inner().transfers().len(),
             after_parent: self.after_parent.get().copied(),
             wait: *began - self.seen,
-            execution: or_now(&self.executed_at) - *began,
-            notarization: or_now(&self.notarized_at) - self.seen,
+            execution: *self.executed_at.get().unwrap_or(&now) - *began,
+            notarization: self.notarized_at().unwrap_or(now) - self.seen,
             absent,
         })
     }
@@ -198,8 +188,7 @@ impl Reviews {
     pub fn notarized(self: &Arc<Self>, roster: &Roster, proposal: &Proposal) {
         self.certified(proposal.round, proposal.payload);
         if let Some(review) = self.of(roster, proposal.round, proposal.payload) {
-            review.notarized_at.get_or_init(Instant::now);
-            review.notarized.send_replace(Some(proposal.clone()));
+            let _ = review.notarized.set((proposal.clone(), Instant::now()));
         }
     }
 
@@ -281,8 +270,8 @@ impl Reviews {
     /// Tells the rules for a block's size how a review went.
     fn learn_from(&self, roster: &Roster, review: &Review) {
         let sample = review.sample(self.absent(roster));
-        let (Some(sample), Some(block)) = (sample, review.block.get()) else { return };
-        if review.notarized_at.get().is_some() {
+        let (Some(sample), Some((block, _))) = (sample, review.placed.get()) else { return };
+        if review.notarized.initialized() {
             self.hints.executed(sample.transfers);
             self.carried(review.round, block.inner());
         }
@@ -297,7 +286,8 @@ impl Reviews {
         if self.outbox.routes.is_direct(roster) {
             return 0.0;
         }
-        let absent = roster.set.len().saturating_sub(self.outbox.connected.borrow().len() + 1);
+        let absent =
+            roster.set.len().saturating_sub(self.outbox.routes.connected.borrow().len() + 1);
         (absent as f64 / roster.set.faults().max(1) as f64).min(1.0)
     }
 
@@ -328,10 +318,10 @@ impl Reviews {
         self.guard.wait_for(review.round, roster.voters(), |it| it == Permission::Everything).await;
         review.waits_for(Abstention::TimedOut);
         // Until there is a certificate, only the engine may vote, for it alone keeps a journal.
-        if let Some(proposal) = review.certificate().await
+        let (proposal, _) = review.notarized.wait().await;
+        if let Some(scheme) = self.schemes.get(roster.epoch)
             && !self.guard.read().has_notarized(review.round)
-            && let Some(scheme) = self.schemes.get(roster.epoch)
-            && let Some(vote) = Notarize::sign(&*scheme, proposal)
+            && let Some(vote) = Notarize::sign(&*scheme, proposal.clone())
         {
             self.outbox.vote(roster, &Vote::Notarize(vote));
         }
@@ -350,7 +340,7 @@ impl Reviews {
             coded = self.blocks.gather(roster, round, commitment) => coded,
             coded = fetch => coded,
         };
-        let block = review.block.get_or_init(|| coded.clone()).inner_shared();
+        let block = coded.inner_shared();
         self.check_round(&block, round)?;
         self.enter(round, Wait::Parent);
 
@@ -372,10 +362,10 @@ impl Reviews {
                 () = self.becomes_affordable(&block) => {}
                 () = self.certified.any_of(std::slice::from_ref(&commitment)) => {}
             }
-            review.is_placed.send_replace(true);
+            let began = Instant::now();
+            let _ = review.placed.set((coded.clone(), began));
             self.hints.proposed(round);
             review.waits_for(Abstention::Executing);
-            let began = review.execution_began.get_or_init(Instant::now);
             loop {
                 let ancestors = self.blocks.starting_with(parent.clone());
                 match self.host.execute(block.clone(), roster.set.clone(), ancestors).await {
@@ -420,7 +410,7 @@ impl Reviews {
         else {
             return;
         };
-        let notarized = parent.notarized_at.get().copied().unwrap_or(review.seen);
+        let notarized = parent.notarized_at().unwrap_or(review.seen);
         let (proposal, notarization) = (review.seen - parent.seen, review.seen - notarized);
         review.after_parent.get_or_init(|| AfterParent { proposal, notarization });
     }

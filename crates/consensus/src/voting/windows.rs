@@ -3,14 +3,14 @@
 //! A message is one number, and the connection says whose it is. Losing one is harmless, since a
 //! leader is told three times.
 
-use std::{convert::Infallible, sync::Arc};
+use std::sync::Arc;
 
 use commonware_codec::{DecodeExt, Encode};
-use commonware_p2p::{Receiver, Recipients, Sender};
+use commonware_p2p::{Recipients, Sender};
 use parking_lot::Mutex;
 
 use crate::{
-    error::{Error, Part},
+    error::Error,
     pacing::flow_control::{FlowControl, LEADERS_TOLD},
     progress::Progress,
     transport::{
@@ -38,12 +38,12 @@ impl Windows {
     }
 
     /// Takes the others' windows.
-    pub async fn listen(&self, mut inlet: Inlet) -> Result<Infallible, Error> {
-        while let Ok((peer, bytes)) = inlet.recv().await {
+    pub async fn listen(&self, inlet: Inlet) -> Error {
+        let take = |peer, bytes| {
             if let Ok(window) = u32::decode(bytes) {
                 self.flow.lock().heard(peer, window as usize);
             }
-        }
-        Err(Error::Stopped(Part::Transport))
+        };
+        inlet.serve(take).await
     }
 }
