@@ -91,6 +91,7 @@ In this order, they explain how a node can vote with an empty disk, and why that
 | [300 validators at full load](three-hundred-at-full-load.md) | What each of 300 validators sends and computes for a block of 15,000 transfers |
 | [A header that names an earlier root](earlier-root.md) | *Removed.* Deferred execution orders transfers 0.5 s sooner, but proves a balance 1.5 s later, and a vote means less |
 | [Catching up with a backlog](backlog.md) | *Partly replaced.* Leaders that were sent a whole backlog caused a congestion collapse |
+| [Consensus, laid out by job](consensus-layout.md) | One folder for each job, no import cycle, and the whole signing rule in one crate. A new validator still does not lead in its first minute |
 | [One guard for every signature](signing-guard.md) | No vote is signed without evidence that the block was executed and synced |
 | [Blank disks](blank-disks.md) | Validators that have lost their disks cannot decide where the chain ends. Two cases remain that no rule can close |
 | [Never signing twice](double-signing.md) | Every start asks a quorum what had been signed, and votes only above that. It has the proof, and its one exception |

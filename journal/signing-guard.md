@@ -7,7 +7,7 @@
   runs. That bug no longer compiles.
 - **Status.** Current.
 
-Code: `crates/consensus/src/signing/`, `voting/review.rs`, `proposing/proposer.rs`.
+Code: `crates/safety/src/guard.rs`, `crates/consensus/src/signing/`, `voting/review.rs`, `proposing/proposer.rs`.
 
 ## The problem
 

@@ -1,4 +1,4 @@
-//! The bounds of the protocol. All nodes and clients must agree on them, and `docs/protocol.md` lists them.
+//! The bounds of the protocol. All nodes and clients must agree on them, and `docs/protocol.md` lists the sizes.
 
 use std::time::Duration;
 
