@@ -18,7 +18,7 @@ use super::{
     leader::EDGE_DELAY,
     plan::Behaviour::{
         BadCollector, BadRelay, ConflictingVotes, EdgeStamp, FalseAge, FalseClaims, HideFinality,
-        LateBlock, TwoBlocks, WithholdPieces, WithholdVotes,
+        LateBlock, TwoBlocks, WithholdPieces, WithholdVotes, ZeroWindow,
     },
     scene::{Letter, Scene},
 };
@@ -175,6 +175,12 @@ pub(super) fn probe(scene: &Scene<'_>, bytes: IoBuf, letters: &mut Vec<Letter>) 
     let claim = Claim { signed, ever_signed: Some(signed), timed_out: scene.now };
     let lie = prober::Message::Answer { nonce, age_ms, claim }.encode();
     scene.alter((FalseClaims, scene.now), letters, |_| true, |it| it.bytes = lie.clone());
+    Some(())
+}
+
+#[expect(clippy::ptr_arg, reason = "every kind of message has the same signature")]
+pub(super) fn window(scene: &Scene<'_>, _: IoBuf, letters: &mut Vec<Letter>) -> Option<()> {
+    scene.alter((ZeroWindow, scene.now), letters, |_| true, |it| it.bytes = 0u32.encode().into());
     Some(())
 }
 

@@ -7,7 +7,8 @@
 //!
 //! A window may be a lie, so it cannot take a block below the *floor*, which is a fifth above the
 //! usual [`Load`]. Full blocks raise that by a fifth every 20 blocks. Liars can therefore slow the
-//! draining of a backlog and the rise of the load, and can never lower what the chain has been carrying.
+//! draining of a backlog and the rise of the load, but not shrink blocks. If they also waste their
+//! turns, fewer blocks of that size carry less, until the floor has risen.
 
 use std::{
     collections::{BTreeMap, HashMap},
