@@ -241,6 +241,12 @@ impl Chain {
         Ok(blocks)
     }
 
+    /// Whether any block at `heights` is missing that this node is to keep. No block is read.
+    pub async fn lacks_any(&self, heights: RangeInclusive<u64>) -> bool {
+        let kept = self.shared.floor().max(*heights.start())..=*heights.end();
+        self.shared.newest_gap(kept).await.is_some()
+    }
+
     /// Up to `limit` handovers, of `epoch` and later, in order.
     pub fn handovers(&self, epoch: u64, limit: usize) -> Vec<Handover> {
         self.shared.lineage().since(epoch).iter().take(limit).cloned().collect()

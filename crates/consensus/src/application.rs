@@ -1,6 +1,6 @@
 //! What consensus asks of the node, and what it tells it.
 
-use std::{sync::Arc, time::Instant};
+use std::{ops::RangeInclusive, sync::Arc, time::Instant};
 
 use async_trait::async_trait;
 use commonware_consensus::types::Round;
@@ -53,9 +53,13 @@ pub trait Application: Send + Sync + 'static {
     /// Takes a final block, with its certificate unless it became final through a descendant.
     /// It must be durable on return, and a certified block must have become the tip.
     ///
-    /// Blocks come in order and at least once, except those that the tip has leapt over. A block
-    /// that is still being executed is held back for up to a block time.
+    /// Blocks come in order and at least once. Of those that the tip has leapt over, only the ones
+    /// that consensus holds come, in any order. A block that is still being executed is held back for up
+    /// to a block time.
     async fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>);
+
+    /// Whether the node lacks any final block at these heights that it would keep.
+    async fn lacks_any(&self, heights: RangeInclusive<u64>) -> bool;
 
     /// Something happened that clients may watch.
     fn observe(&self, event: Event);

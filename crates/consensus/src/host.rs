@@ -3,7 +3,7 @@
 //! Dropping a call's future cancels the call. A call that the node's runtime has dropped, because
 //! it is shutting down, never returns.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use async_trait::async_trait;
 use kestrel_ledger::{Block, Certificate, ValidatorSet};
@@ -69,6 +69,10 @@ impl<A: Application> Application for Hosted<A> {
 
     async fn finalized(&self, block: Arc<Block>, certificate: Option<Certificate>) {
         self.call(|node| async move { node.finalized(block, certificate).await }).await
+    }
+
+    async fn lacks_any(&self, heights: RangeInclusive<u64>) -> bool {
+        self.call(|node| async move { node.lacks_any(heights).await }).await
     }
 
     fn observe(&self, event: Event) {

@@ -1,5 +1,6 @@
 //! What consensus asks of a node: judge a block, build one, and take the final ones.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -227,6 +228,10 @@ impl Application for Validator {
             }
             tokio::time::sleep(RETRY_ARCHIVE).await;
         }
+    }
+
+    async fn lacks_any(&self, heights: RangeInclusive<u64>) -> bool {
+        self.state.chain.lacks_any(heights).await
     }
 
     fn observe(&self, event: Event) {

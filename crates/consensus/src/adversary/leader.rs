@@ -1,6 +1,6 @@
 //! The adversary's turns to lead: it chooses its block's timestamp and root, and may make a second block.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use commonware_consensus::types::Round;
@@ -187,6 +187,10 @@ impl Application for Leader {
             .wait_for(|now| is_last || !adversary.is_silent(round, now.finalized))
             .await;
         host.finalized(block, proof).await;
+    }
+
+    async fn lacks_any(&self, heights: RangeInclusive<u64>) -> bool {
+        self.host.lacks_any(heights).await
     }
 
     fn observe(&self, event: Event) {

@@ -11,7 +11,7 @@ use commonware_consensus::{
     simplex::types::Activity,
     types::{Epoch, Height, Round, View},
 };
-use commonware_cryptography::{Committable, Sha256, ed25519::PublicKey};
+use commonware_cryptography::{Committable, Sha256, ed25519::PublicKey, sha256};
 use commonware_parallel::Rayon;
 use kestrel_ledger::{
     Block, Header, Tip, ValidatorSet,
@@ -86,6 +86,11 @@ impl Blocks {
         let height = Height::new(child.height.saturating_sub(1));
         let fallback = CommitmentFallback::FetchByCommitment { height };
         self.wait_for(child.context.parent.1, fallback).await.inner_shared()
+    }
+
+    /// The parent that `child` names, if it is here. No peer is asked.
+    pub async fn stored_parent(&self, child: &Header) -> Option<Arc<Block>> {
+        Some(self.marshal.get_block(&sha256::Digest::from(child.parent)).await?.inner_shared())
     }
 
     /// Marshal may close a subscription or drop a fetch without a word, so both are renewed.

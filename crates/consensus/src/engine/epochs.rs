@@ -23,7 +23,9 @@ use commonware_p2p::authenticated::lookup::Oracle;
 use commonware_parallel::Rayon;
 use commonware_runtime::{Handle, Supervisor, buffer::paged::CacheRef, tokio::Context};
 use commonware_utils::NonZeroDuration;
+use futures::future::join_all;
 use kestrel_ledger::{Genesis, NodeKey, Tip, ValidatorSet, engine::Commitment};
+use kestrel_safety::ROUNDS_KEPT;
 use tokio::sync::watch;
 
 use super::adapter::Adapter;
@@ -87,6 +89,9 @@ impl Engines {
             let height = tip.as_ref().map_or(0, |tip| tip.block.height());
             let epoch = Epoch::new(self.genesis.epochs().of(height + 1));
             self.members.follow(&self.me, &self.genesis, tip.as_ref());
+            if let Some(tip) = &tip {
+                self.save_skipped(tip).await;
+            }
             let leapt = tip.as_ref().is_some_and(|tip| self.take_in(tip));
 
             if current < Some(epoch) {
@@ -117,6 +122,22 @@ impl Engines {
                 changed = tips.changed() => changed.map_err(|_| Error::Stopped(Part::Chain))?,
             }
         }
+    }
+
+    /// Hands the node those ancestors of `tip` that only consensus holds, since a leap deletes them.
+    /// They may have become final on this validator's vote, and no honest archive may have them.
+    async fn save_skipped(&self, tip: &Tip) {
+        let Reviews { host, blocks, .. } = &*self.reviews;
+        let (mut child, mut skipped) = (tip.block.clone(), Vec::new());
+        let below = |height: u64| height.saturating_sub(ROUNDS_KEPT as u64)..=height - 1;
+        while child.height() > self.reached.load(SeqCst) + 1
+            && host.lacks_any(below(child.height())).await
+            && let Some(parent) = blocks.stored_parent(child.header()).await
+        {
+            skipped.push(parent.clone());
+            child = parent;
+        }
+        join_all(skipped.into_iter().map(|block| host.finalized(block, None))).await;
     }
 
     /// Tells every part of a new tip. Returns whether consensus had to leap to get there.

@@ -1,6 +1,7 @@
 //! A node for tests. Its state is a hash chain, and it learns of missed blocks from the record.
 
 use std::{
+    ops::RangeInclusive,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst},
@@ -156,6 +157,10 @@ impl Application for TestNode {
         if let Some(tip) = self.record.finalized(self.index, block, certificate) {
             advance(&self.tip, tip);
         }
+    }
+
+    async fn lacks_any(&self, _: RangeInclusive<u64>) -> bool {
+        true
     }
 
     fn observe(&self, event: Event) {
