@@ -26,6 +26,8 @@ CLOCK_SPREAD_S = 3590
 JOINER_MBIT_S = 50
 #: In one of so many runs the chain switches to the next protocol during a round of faults.
 RUNS_AN_UPGRADE = 4
+#: The share of the runs whose queries go over HTTP/2.
+HTTP2_SHARE = 0.25
 
 
 def draw(seed: str, rounds: int, base: Path, sizes: range, most_accounts: int = 1_000_000) -> str:
@@ -57,6 +59,8 @@ def draw(seed: str, rounds: int, base: Path, sizes: range, most_accounts: int = 
         network["testnet_args"] += [f"--{kind}-fee={fee}" for kind, fee in fees.items()]
     tables = {"network": network, "links": {"joiner_mbit_s": JOINER_MBIT_S}}
     tables |= LIGHTER if validators > 20 else {}
+    if rng.random() < HTTP2_SHARE:
+        tables["watch"] = {**tables.get("watch", {}), "http2": True}
     lines = _pairs({"extends": str(base), "about": f"Faults drawn from the seed {seed}"})
     lines += ["timeline = [", *(f"  {{ {', '.join(_pairs(s))} }}," for s in plan.steps), "]"]
     for name, table in tables.items():

@@ -20,6 +20,7 @@ SET_BACK_S = 2
 BEHAVIOURS = (
     *("selective", "delay", "withhold_votes", "withhold_pieces", "two_blocks", "conflicting_votes"),
     *("edge_stamp", "false_stamp", "false_claims", "false_age", "bad_collector", "bad_relay"),
+    "hide_finality",
 )
 
 
