@@ -28,6 +28,10 @@ const DECAY: f64 = 0.7;
 pub(crate) const LEADERS_TOLD: usize = 3;
 /// It counts for so many blocks, by when the last of those leaders has built its own.
 const WINDOW_LIFETIME: u64 = LEADERS_TOLD as u64 + 1;
+/// Reading ahead hides work from a vote until it no longer fits between two blocks, so a window is
+/// trusted only up to this multiple of the last so many blocks.
+const GROWTH: f64 = 1.5;
+const RECENT: usize = 4;
 /// The usual load is that of so many blocks.
 const HISTORY: usize = 60;
 /// The floor, as a multiple of the usual load.
@@ -92,6 +96,11 @@ impl Load {
         }
     }
 
+    fn recent(&self) -> usize {
+        let last = self.rates.values().rev().take(RECENT);
+        last.clone().sum::<usize>() / last.len().max(1)
+    }
+
     /// The rate that a third of the blocks reached. Faulty leaders could pull a mean or a median
     /// down with tiny blocks, and the floor would then hold the honest ones down too.
     fn usual(&self) -> usize {
@@ -142,7 +151,8 @@ impl FlowControl {
     pub fn limit(&self, quorum: usize, spacing: f64) -> usize {
         let floor = HEADROOM * self.load.usual() as f64;
         let least = self.peers.values().map(|(window, _)| *window).fold(self.window(), usize::min);
-        let rate = if self.peers.len() + 1 >= quorum { floor.max(least as f64) } else { floor };
+        let trusted = f64::min(least as f64, GROWTH * self.load.recent() as f64);
+        let rate = if self.peers.len() + 1 >= quorum { floor.max(trusted) } else { floor };
         LEAST_LIMIT.max((rate * spacing) as usize)
     }
 }
@@ -200,9 +210,10 @@ mod tests {
     }
 
     #[test]
-    fn quick_validators_drain_a_backlog_at_once() {
+    fn blocks_grow_step_by_step_while_every_validator_is_quick() {
         let mut chain = Chain { backlog: 100_000, ..Chain::carrying(3000, 5) };
-        chain.run(3000, 5);
+        assert_eq!(chain.run(3000, 4), [4500, 5062, 5835, 6898]);
+        chain.run(3000, 8);
         assert_eq!(chain.backlog, 0);
     }
 
@@ -251,7 +262,7 @@ mod tests {
     #[test]
     fn a_leader_that_has_not_heard_from_a_quorum_lately_keeps_to_the_floor() {
         let Chain { mut leader, height, .. } = Chain::carrying(3000, 5);
-        assert!(leader.limit(2, 1.0) > 10_000 && leader.limit(3, 1.0) == 3600);
+        assert!(leader.limit(2, 1.0) == 4500 && leader.limit(3, 1.0) == 3600);
         leader.carried(round(2, 1), height + WINDOW_LIFETIME + 1, 3000, 1.0);
         assert_eq!(leader.limit(2, 1.0), 3600);
     }
