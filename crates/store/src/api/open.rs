@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use kestrel_trie::{Hash, Update};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use super::change::{Change, Deferred};
 use super::{Saved, Shared, Status, Store};
@@ -171,9 +171,19 @@ impl Opening {
         }
         writer.most_missing = writer.missing();
         drop(writer);
-        for Deferred { version, change } in deferred.take().unwrap_or_default() {
-            store.change(&version, &change, || ())?;
+        // These can take seconds, and must not hold up new blocks. So those wait in memory too, for
+        // as long as each round leaves fewer for the next.
+        let write = |changes: Vec<Deferred>| {
+            changes.into_iter().try_for_each(|it| store.change(&it.version, &it.change, || ()))
+        };
+        let mut last_round = usize::MAX;
+        while let Some(waiting) = deferred.as_mut().filter(|it| (1..last_round).contains(&it.len()))
+        {
+            let round = std::mem::take(waiting);
+            last_round = round.len();
+            MutexGuard::unlocked(&mut deferred, || write(round))?;
         }
+        write(deferred.take().unwrap_or_default())?;
         let writer = shared.writer.lock();
         store.publish(&writer);
         let mut status = shared.status.lock();
