@@ -2,10 +2,7 @@
 
 use crate::leaf::split;
 use crate::node::Slot;
-use crate::{Fragment, Hash, Key, Leaf, Node, NodeId, Position, View, reserve};
-
-/// [`Builder::with_capacity`], or [`Builder::in_reserve`].
-pub(crate) type Start = fn(Position, usize, usize) -> Builder;
+use crate::{Fragment, Hash, Key, Leaf, Node, NodeId, Position, View};
 
 /// A stack of subtrees, from which [`Builder::join_as`] makes branches until one is left.
 ///
@@ -27,12 +24,6 @@ impl Builder {
     /// The same, with room for so many nodes and leaves.
     pub fn with_capacity(position: Position, nodes: usize, leaves: usize) -> Self {
         Self { position, slots: Vec::with_capacity(nodes), leaves: Vec::with_capacity(leaves) }
-    }
-
-    /// The same, in the memory that was [reserved](reserve) for an update of so many keys, if any was.
-    pub(crate) fn in_reserve(position: Position, nodes: usize, keys: usize) -> Self {
-        let slots = reserve::take(keys).unwrap_or_else(|| Vec::with_capacity(nodes));
-        Self { position, slots, leaves: Vec::with_capacity(keys) }
     }
 
     /// Pushes a copy of all that `node` reveals.

@@ -6,10 +6,10 @@
 
 use std::borrow::Borrow;
 
-use crate::builder::Start;
 use crate::cores::{both, threads_for};
 use crate::leaf::{in_key_order, split};
 use crate::params::NODES_A_KEY;
+use crate::reserve::Memory;
 use crate::{Builder, Fragment, Hash, Key, Node, NodeId, Position, View};
 
 impl Fragment {
@@ -27,7 +27,7 @@ impl Fragment {
         keys: &[Key],
         pieces: &[P],
     ) -> (Self, Vec<Key>) {
-        Self::gather_from(Builder::with_capacity, id, keys, pieces)
+        Self::gather_from(Memory::Allocated, id, keys, pieces)
     }
 
     /// [`Self::gather_or_miss`], in the memory from [`reserve_after_update`](crate::reserve_after_update).
@@ -36,11 +36,11 @@ impl Fragment {
         keys: &[Key],
         pieces: &[P],
     ) -> (Self, Vec<Key>) {
-        Self::gather_from(Builder::in_reserve, id, keys, pieces)
+        Self::gather_from(Memory::Reserved, id, keys, pieces)
     }
 
     fn gather_from<P: Borrow<Self>>(
-        start: Start,
+        memory: Memory,
         id: NodeId,
         keys: &[Key],
         pieces: &[P],
@@ -53,7 +53,7 @@ impl Fragment {
         let keys = in_key_order(keys);
         let keys = id.position.select(&keys);
         let place = Place { position: id.position, hash: id.hash, keys, pieces: &below };
-        gathered(place, nodes, threads_for(keys.len()), start)
+        gathered(place, nodes, threads_for(keys.len()), memory)
     }
 }
 
@@ -70,6 +70,7 @@ struct Place<'a> {
 
 struct Gather<'a> {
     builder: Builder,
+    memory: Memory,
     /// A stack with a run for each level being walked: the pieces' nodes at that position, less
     /// their stubs.
     nodes: Vec<Node<'a>>,
@@ -81,11 +82,11 @@ fn gathered<'a>(
     place: Place<'a>,
     nodes: Vec<Node<'a>>,
     threads: usize,
-    start: Start,
+    memory: Memory,
 ) -> (Fragment, Vec<Key>) {
     let (position, keys) = (place.position, place.keys.len());
-    let builder = start(position, NODES_A_KEY * keys, keys);
-    let mut gather = Gather { builder, nodes, missed: Vec::new() };
+    let builder = memory.builder(position, NODES_A_KEY * keys, keys);
+    let mut gather = Gather { builder, memory, nodes, missed: Vec::new() };
     gather.push(place, 0, threads);
     (gather.builder.finish(), gather.missed)
 }
@@ -134,11 +135,13 @@ impl<'a> Gather<'a> {
         self.descend(run..end, 1);
         let nodes = self.nodes.split_off(end);
         self.descend(run..end, 0);
+        let memory = self.memory;
         let ((), (right, missed)) = both(
             || self.push(left, end, threads.div_ceil(2)),
-            || gathered(right, nodes.clone(), threads / 2, Builder::with_capacity),
+            || gathered(right, nodes.clone(), threads / 2, memory),
         );
         self.builder.push(right.root());
+        memory.release(right);
         self.missed.extend(missed);
     }
 

@@ -7,6 +7,9 @@ pub const MAX_NODES: usize = 1 << 22;
 pub(crate) const NODES_A_KEY: usize = 42;
 const _: () = assert!(MAX_NODES >= 2 * 40_000 * NODES_A_KEY);
 
+/// No memory is reserved for blocks of fewer nodes, since the allocator has such arrays at hand.
+pub(crate) const MIN_RESERVED_NODES: usize = 1 << 15;
+
 /// Fewer keys are not worth a thread, whose result must be copied once more.
 pub(crate) const KEYS_A_THREAD: usize = 2500;
 

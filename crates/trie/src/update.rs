@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use crate::builder::Start;
 use crate::cores::both;
 use crate::leaf::{in_key_order, split};
+use crate::reserve::Memory;
 use crate::waves::{Wave, Waves};
-use crate::{Builder, Fragment, Holes, Leaf, Node, Position, View, threads_for};
+use crate::{Fragment, Holes, Leaf, Node, Position, View, threads_for};
 
 /// A fragment, and what some changes made of it.
 ///
@@ -53,11 +53,10 @@ fn updated(
     position: Position,
     changes: &[Leaf],
     threads: usize,
-    start: Start,
 ) -> Option<Fragment> {
     // With room for the new leaves, since to grow would be to copy everything.
     let nodes = node.node_count() + 3 * changes.len();
-    let mut waves = Waves::on(start(position, nodes, changes.len()));
+    let mut waves = Waves::on(Memory::Reserved.builder(position, nodes, changes.len()));
     waves.reserve(nodes, node.leaves().len() + changes.len());
     divide(&mut waves, node, position, changes, threads)?;
     Some(waves.finish().finish())
@@ -78,10 +77,11 @@ fn divide(
         (position.children(), position.split(changes));
     let (left, right) = both(
         || divide(waves, left, left_at, left_changes, threads.div_ceil(2)),
-        || updated(right, right_at, right_changes, threads / 2, Builder::with_capacity),
+        || updated(right, right_at, right_changes, threads / 2),
     );
-    let (left, right) = left.zip(right)?;
-    let right = waves.push(right.root());
+    let (left, part) = left.zip(right)?;
+    let right = waves.push(part.root());
+    Memory::Reserved.release(part);
     Some(waves.join(left, right))
 }
 
@@ -116,7 +116,7 @@ impl Update {
         let inside = before.position.select(&changes).len();
         assert_eq!(inside, changes.len(), "a change is outside the fragment");
         let threads = threads_for(changes.len());
-        match updated(before.root(), before.position, &changes, threads, Builder::in_reserve) {
+        match updated(before.root(), before.position, &changes, threads) {
             Some(after) => Ok(Self { before, after: after.into() }),
             None => Err(Holes(before.holes_of(&changes))),
         }
