@@ -115,7 +115,9 @@ impl Client {
     }
 
     pub(crate) fn initial_window(&self, peer: &Peer) -> Option<usize> {
-        self.links.lock().get(&(peer.clone(), Lane::Urgent))?.initial_window.get().copied()
+        let links = self.links.lock();
+        let of = |lane| links.get(&(peer.clone(), lane))?.initial_window.get().copied();
+        of(Lane::Urgent).or_else(|| of(Lane::Short))
     }
 
     /// Finds or starts the connection, and counts a call on it.
@@ -192,7 +194,7 @@ impl Client {
         mut pings: PingPong,
         activity: &Activity,
     ) -> Result<(), Ended> {
-        let patience = if lane == Lane::Urgent { URGENT_PONG_TIMEOUT } else { BULK_PONG_TIMEOUT };
+        let patience = if lane == Lane::Bulk { BULK_PONG_TIMEOUT } else { URGENT_PONG_TIMEOUT };
         loop {
             let sent = Instant::now();
             let mut pong = std::pin::pin!(pings.ping(Ping::opaque()));

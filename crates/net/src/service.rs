@@ -7,12 +7,14 @@ use futures::future::BoxFuture;
 
 use crate::Origin;
 
-/// Which of a peer's two connections carries a call, so that bulk data never queues ahead of
-/// something a vote waits for.
+/// Which of a peer's connections carries a call, so that no reply queues behind a larger one that is
+/// less pressing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
-    /// Someone is waiting: heads, new blocks, witnesses, queries, transfers.
+    /// Someone is waiting: heads, new blocks, witnesses, transfers.
     Urgent,
+    /// Someone is waiting for a short reply: queries. A server treats it as [`Self::Urgent`].
+    Short,
     /// Background work: the fill and the block history.
     Bulk,
 }

@@ -89,7 +89,7 @@ impl Identity {
             .header(VERSION_HEADER, self.greeting())
             .header(NETWORK_HEADER, &self.network)
             .header(INSTANCE_HEADER, self.instance)
-            .header(LANE_HEADER, if lane == Lane::Urgent { "urgent" } else { "bulk" })
+            .header(LANE_HEADER, if lane == Lane::Bulk { "bulk" } else { "urgent" })
             .body(())
             .expect("a service's name is a plain word")
     }

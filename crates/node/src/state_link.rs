@@ -102,6 +102,7 @@ impl Transport for StateLink {
     ) -> Result<Bytes, Unreachable> {
         let lane = match lane {
             Lane::Urgent => kestrel_net::Lane::Urgent,
+            Lane::Short => kestrel_net::Lane::Short,
             Lane::Bulk => kestrel_net::Lane::Bulk,
         };
         self.network

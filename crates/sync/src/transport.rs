@@ -60,11 +60,13 @@ impl<P> Contact<P> {
     }
 }
 
-/// A reply on one lane must never wait behind a reply on the other.
+/// A reply on one lane must never wait behind a reply on another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
-    /// Witnesses, queries and probes.
+    /// Witnesses.
     Urgent,
+    /// Queries and probes, whose short replies must not wait behind a witness.
+    Short,
     /// The fill.
     Bulk,
 }

@@ -77,7 +77,12 @@ impl<T: Transport> Remote<T> {
     pub async fn ask(&self, request: &Request) -> Result<Reply, Failure> {
         let peer = self.peer.as_ref().ok_or(Failure::Unreachable)?;
         let (purpose, bytes) = (request.purpose(), request.encode());
-        let lane = if purpose == Some(Purpose::Fill) { Lane::Bulk } else { Lane::Urgent };
+        // Probes keep the connection for queries open, and meet the same delays as those.
+        let lane = match (purpose, request) {
+            (Some(Purpose::Fill), _) => Lane::Bulk,
+            (Some(Purpose::Query), _) | (_, Request::Status) => Lane::Short,
+            _ => Lane::Urgent,
+        };
         let count = |calls, sent: usize, received: usize| {
             if let Some(purpose) = purpose {
                 self.shared.stats.lock().count(purpose, calls, sent, received);
