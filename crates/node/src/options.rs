@@ -27,10 +27,6 @@ pub enum Baseline {
     NodeByNode,
     /// Ask the same three peers as everybody else, and serve without a budget
     Stampede,
-    /// After an outage, execute every skipped block
-    Replay,
-    /// After an outage, fetch the paths of the skipped blocks' keys. Use it with the fill off
-    Paths,
 }
 
 impl Options {

@@ -139,8 +139,6 @@ impl Node {
         let backlog = config.state.backlog_bytes();
         let census = Census { network: network.clone(), own };
         let state = State::new(store, syncer, chain.clone(), upstream, census, backlog, pools);
-        #[cfg(feature = "baselines")]
-        state.baseline.get_or_init(|| options.baseline);
         let (seen, votes) = (state.clone(), participation.clone());
         census::serve(&network, *home.genesis.chain_id(), home.key.clone(), move || Health {
             // The height is read first, so that a jump in between cannot pass for a whole state.

@@ -16,8 +16,6 @@
 
 mod apply;
 mod backlog;
-#[cfg(feature = "baselines")]
-mod baselines;
 mod catch_up;
 mod execute;
 mod open;
@@ -59,8 +57,6 @@ pub struct State {
     pub chain: Chain,
     pub backlog: Arc<Backlog>,
     pub stopwatches: Stopwatches,
-    #[cfg(feature = "baselines")]
-    pub baseline: std::sync::OnceLock<Option<crate::Baseline>>,
     upstream: Upstream,
     census: Census,
     queries: Queries,
@@ -93,8 +89,6 @@ impl State {
             store,
             syncer,
             chain,
-            #[cfg(feature = "baselines")]
-            baseline: Default::default(),
             upstream,
             census,
             head,

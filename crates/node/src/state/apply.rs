@@ -139,8 +139,6 @@ impl State {
                 step = situation.replay();
             }
         }
-        #[cfg(feature = "baselines")]
-        let step = self.step_of_baseline(step, &situation);
         match step {
             Step::Jump => Ok(self.jump(&tip, Vec::new(), on_final).await?),
             Step::Replay(heights) => self.replay(head, heights, on_final).await,
