@@ -8,20 +8,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_trie::{Fragment, Key, Position};
+use kestrel_trie::{Key, Position};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use self::tasks::Remote;
 use crate::check::{Failure, Found};
 use crate::command::{Command, Delivery, Waiter};
 use crate::fill::{self, Arrival, Fill, Scan, Stored};
-use crate::lookup::{self, CallId, Load, Lookups, Need};
+use crate::load::Load;
+use crate::lookup::{self, CallId, Lookups};
 use crate::peers::{PeerId, Peers, Probe};
+use crate::priority::Priority;
 use crate::shared::Shared;
-use crate::wire::{Purpose, Target};
+use crate::wire::Purpose;
 use crate::{Config, Contact, Transport};
 
 /// The longest sleeps. Whatever must happen sooner has a time of its own, or follows an event.
@@ -41,8 +43,6 @@ enum Event {
     /// With whether the peer says that it is complete.
     Replied(CallId, PeerId, bool),
     Looked(CallId, Result<Found, Failure>),
-    /// Random keys, and what the store has of their paths.
-    Sampled(Target, Vec<Key>, Fragment),
     Sized(Option<f64>),
     Scanned(Option<Scan>),
     ScannedOffers(Option<Scan>),
@@ -58,6 +58,8 @@ struct Driver<T: Transport> {
     shared: Arc<Shared>,
     transport: Arc<T>,
     events: mpsc::UnboundedSender<Event>,
+    /// For loads of its own. It must not keep the driver running.
+    commands: mpsc::WeakUnboundedSender<Command>,
     /// Dropped with the driver, which ends them all.
     tasks: JoinSet<()>,
     calls: BTreeMap<CallId, AbortHandle>,
@@ -76,11 +78,11 @@ pub(crate) async fn run<T: Transport>(
     shared: Arc<Shared>,
     transport: T,
     config: Config,
-    mut commands: mpsc::UnboundedReceiver<Command>,
+    (own, mut commands): (mpsc::WeakUnboundedSender<Command>, mpsc::UnboundedReceiver<Command>),
     complete: watch::Sender<bool>,
 ) {
     let (events, mut inbox) = mpsc::unbounded_channel();
-    let mut driver = Driver::new(shared, transport, &config, events);
+    let mut driver = Driver::new(shared, transport, &config, events, own);
     loop {
         let is_complete = driver.shared.store.is_complete();
         complete.send_if_modified(|was| std::mem::replace(was, is_complete) != is_complete);
@@ -111,6 +113,7 @@ impl<T: Transport> Driver<T> {
         transport: T,
         config: &Config,
         events: mpsc::UnboundedSender<Event>,
+        commands: mpsc::WeakUnboundedSender<Command>,
     ) -> Self {
         #[cfg(feature = "baselines")]
         let by_hash = config.node_by_node;
@@ -122,6 +125,7 @@ impl<T: Transport> Driver<T> {
             shared,
             transport: Arc::new(transport),
             events,
+            commands,
             tasks: JoinSet::new(),
             calls: BTreeMap::new(),
             names: BTreeMap::new(),
@@ -169,7 +173,6 @@ impl<T: Transport> Driver<T> {
                 self.lookups.on_reply(now, call, outcome, peers);
             }
             (Event::Imported | Event::CannotStore(None, _), _) => self.is_importing = false,
-            (Event::Sampled(target, keys, held), _) => self.ask_for_sample(now, target, keys, held),
             (Event::Timed(peer, queue, Some(probe)), Some(fill)) => {
                 fill.on_probe(now, peer, queue, &probe)
             }
@@ -192,8 +195,9 @@ impl<T: Transport> Driver<T> {
         if !is_complete {
             self.refresh(now);
         }
-        self.lookups
-            .abandon(|need, waiter| waiter.is_closed() && (is_complete || need == Need::Ahead));
+        self.lookups.abandon(|priority, waiter| {
+            waiter.is_closed() && (is_complete || priority == Priority::Ahead)
+        });
         if is_complete {
             self.lookups.yield_to_busy_peers(now, &mut self.peers);
         }
@@ -262,13 +266,16 @@ impl<T: Transport> Driver<T> {
             lookup::Action::Cancel(id) => {
                 self.calls.remove(&id).iter().for_each(AbortHandle::abort)
             }
-            lookup::Action::Deliver { waiter, need, pieces, whole } => {
+            lookup::Action::Deliver { waiter, priority, pieces, whole } => {
                 let pieces = Arc::new(pieces);
                 let delivery = Delivery { pieces: pieces.clone(), whole };
                 let taken = waiter.is_some_and(|waiter| waiter.send(delivery).is_ok());
                 // A whole witness that reached its caller is stored with its block.
-                let is_stored_later = need == Need::Witness && whole && taken;
-                if !is_stored_later && need != Need::Ahead && !self.shared.store.is_complete() {
+                let is_stored_later = priority == Priority::Witness && whole && taken;
+                if !is_stored_later
+                    && priority != Priority::Ahead
+                    && !self.shared.store.is_complete()
+                {
                     self.shared.imports.push(pieces);
                 }
             }
@@ -277,7 +284,7 @@ impl<T: Transport> Driver<T> {
 
     fn do_fill(&mut self, action: fill::Action) {
         match action {
-            fill::Action::Size => self.read_sample(),
+            fill::Action::Size => self.estimate_size(),
             fill::Action::Scan { from, pass, limit } => self.on_worker(SCANS, move |store| {
                 let scan = tasks::scan(store, from, pass, limit);
                 let scan = scan.inspect_err(|error| tracing::warn!(%error, "cannot list holes"));
@@ -303,26 +310,17 @@ impl<T: Transport> Driver<T> {
     }
 
     /// Looks up random keys like any query: first in the store, and then at peers.
-    fn read_sample(&mut self) {
+    fn estimate_size(&mut self) {
         let keys: Vec<_> = (0..SIZE_SAMPLE).map(|_| Key(self.rng.random())).collect();
-        self.on_worker(SCANS, move |store| {
-            let held = store.head().and_then(|it| Some((Target::of(&it), it.prove(&keys).ok()?)));
-            held.map_or(Event::Sized(None), |(target, held)| Event::Sampled(target, keys, held))
-        });
-    }
-
-    fn ask_for_sample(&mut self, now: Instant, target: Target, keys: Vec<Key>, held: Fragment) {
-        let ((waiter, delivery), holes) = (oneshot::channel(), held.holes(&keys));
-        if !holes.is_empty() {
-            let load =
-                Load { waiter, target, need: Need::Size, holes, deadline: now + SIZE_DEADLINE };
-            self.lookups.on_load(now, load, &mut self.peers);
-        }
-        self.spawn(async move {
-            let pieces = delivery.await.map(|delivery| delivery.pieces).unwrap_or_default();
-            let proof = held.merge(&pieces);
-            Event::Sized(proof.holes(&keys).is_empty().then(|| fill::estimate_size(&proof, &keys)))
-        });
+        let (shared, commands) = (self.shared.clone(), self.commands.upgrade());
+        let estimate = async move {
+            let (version, deadline) = (shared.store.head()?, (now() + SIZE_DEADLINE).into());
+            let priority = Priority::Query;
+            let load = Load { shared, commands: commands?, version, priority, deadline };
+            let (proof, unsettled) = load.run(keys.clone(), |_| {}).await.ok()?;
+            (unsettled == 0).then(|| fill::estimate_size(&proof, &keys))
+        };
+        self.spawn(async move { Event::Sized(estimate.await) });
     }
 
     fn remote(&self, id: PeerId) -> Remote<T> {

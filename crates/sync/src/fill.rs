@@ -4,7 +4,9 @@
 //! root, a few chunks at a time, and fetches those. Whatever goes wrong with a chunk, it is still
 //! missing on the next sweep. So a restart, a jump and a cell found corrupt need no handling here.
 
+mod chunk;
 mod congestion;
+mod messages;
 mod offers;
 mod plan;
 mod sources;
@@ -15,17 +17,19 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kestrel_trie::{Key, NodeId, Position};
+use kestrel_trie::{Key, Position};
 use kestrel_work::Job;
 
+use self::chunk::{Chunk, Flight, Origin};
 use self::congestion::{Congestion, InFlight};
+pub(crate) use self::messages::{Action, Arrival, Fetch, Queue, Scan, Stored, Want};
 use self::offers::Offers;
 pub(crate) use self::plan::{Pass, estimate_size};
 use self::plan::{Plan, guess_size};
 use self::sources::Sources;
 use crate::check::Failure;
 use crate::peers::{Fault, PeerId, Peers, Probe};
-use crate::wire::{Demand, HeldMap, MAX_LEAVES, MAX_LEVELS, Refusal, Target};
+use crate::wire::{HeldMap, MAX_LEAVES, MAX_LEVELS, Refusal};
 
 /// All that the fill takes before it is released, less what may then be on its way.
 const ALLOWANCE: u64 = 40_000_000;
@@ -50,134 +54,6 @@ const NEARLY_DONE: (f64, f64) = (0.05, 4.0);
 const MAX_MISMATCHES: u32 = 2;
 const LONGEST_REST_AFTER_REFUSING: Duration = Duration::from_secs(2);
 const LONGEST_REST_AFTER_CHEATING: Duration = Duration::from_secs(30);
-
-pub(crate) enum Action {
-    /// Estimate the size of the state, for [`Fill::on_size`], which must be told within a second.
-    Size,
-    /// List the next incomplete subtrees, for [`Fill::on_scan`].
-    Scan { from: Position, pass: Pass, limit: usize },
-    /// The same within the parts that are `offered`, for [`Fill::on_offers`].
-    ScanOffers { from: Position, offered: HeldMap, depth: usize, limit: usize },
-    /// Fetch, check and store a chunk. Tell [`Fill::on_call`] of each request, [`Fill::on_arrival`] of
-    /// each reply with state, and then in any case [`Fill::on_done`].
-    Fetch(Fetch),
-    /// Time a probe of this peer, for [`Fill::on_probe`].
-    Probe(PeerId, Queue),
-}
-
-/// The link whose queue a probe is to measure.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Queue {
-    Own,
-    Peers,
-}
-
-pub(crate) struct Fetch {
-    pub peer: PeerId,
-    pub target: Target,
-    pub id: NodeId,
-    pub want: Want,
-    pub timeout: Duration,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Want {
-    Levels(usize),
-    /// So many levels, whose incomplete subtrees are then chunks of their own.
-    Split(usize),
-    Leaves,
-    /// What differs from the state that is left from before a jump.
-    Changes,
-}
-
-pub(crate) struct Scan {
-    pub target: Target,
-    /// Each with the share of it that is stored, whether stale or not.
-    pub missing: Vec<(NodeId, f64)>,
-    /// Where to go on, unless it reached the end of the key space.
-    pub next: Option<Position>,
-    /// Whether the store has leaves from before a jump.
-    pub has_stale: bool,
-    /// The part of the state that is held.
-    pub progress: f64,
-}
-
-pub(crate) struct Arrival {
-    pub bytes: usize,
-    /// How many requests its chunk has taken, and the bytes of the longest message either way.
-    pub round_trips: u32,
-    pub longest: usize,
-    pub latency: Duration,
-    pub is_refusal: bool,
-    pub demand: Demand,
-}
-
-/// What a stored chunk still lacks of what was asked.
-pub(crate) struct Stored {
-    pub rest: Vec<NodeId>,
-    /// How many leaves it had, without those of cells that were found unchanged.
-    pub leaves: usize,
-}
-
-struct Chunk {
-    target: Target,
-    id: NodeId,
-    want: Want,
-    /// The share of it that is stored, whether stale or not.
-    stored: f64,
-    scanned: Instant,
-    /// Other chunks or the end of the fill wait for it, so it is not risked on a trial.
-    is_awaited: bool,
-    mismatches: u32,
-    origin: Origin,
-}
-
-impl Chunk {
-    /// How many bytes it is expected to put on the link at once.
-    fn bytes(&self, plan: &Plan) -> f64 {
-        match self.want {
-            Want::Levels(levels) | Want::Split(levels) => Plan::bytes_of_levels(levels),
-            Want::Leaves => plan.bytes(self.id.position, 0.0),
-            Want::Changes => plan.bytes(self.id.position, self.stored),
-        }
-    }
-
-    /// Whether asking for `position` as well would fetch something twice. A larger chunk of the sweep
-    /// does not count: perhaps no peer can serve it, and its parts must still be taken from offers.
-    fn precludes(&self, position: Position) -> bool {
-        position.contains(&self.id.position)
-            || (self.origin == Origin::Offer && self.id.position.contains(&position))
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Origin {
-    /// The sweep waits for it, so that what is held is of one piece and can be offered.
-    Sweep,
-    /// It was of the sweep, but a peer has failed at it. Perhaps nobody in reach has it.
-    Retry,
-    Offer,
-}
-
-struct Flight {
-    chunk: Chunk,
-    peer: PeerId,
-    /// How much of the window it takes up.
-    bytes: f64,
-    is_split: bool,
-    /// Since when it has waited for its peer. A chunk to repair waits for this node in between.
-    sent: Option<Instant>,
-    is_trial: bool,
-    is_late: bool,
-    arrived: bool,
-}
-
-impl Flight {
-    /// Trials and late chunks may never come. They are outside the window, and nothing waits for them.
-    fn is_expected(&self) -> bool {
-        !self.is_trial && !self.is_late
-    }
-}
 
 /// What is known of the size of the state, which only decides how large the chunks are.
 #[derive(Clone, Copy)]

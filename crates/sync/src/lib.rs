@@ -53,6 +53,7 @@ mod load;
 mod local;
 mod lookup;
 mod peers;
+mod priority;
 mod queries;
 mod serve;
 mod shared;
@@ -66,7 +67,7 @@ mod workers;
 
 pub use config::Config;
 pub use load::Phase;
-pub use local::Priority;
+pub use priority::Priority;
 pub use queries::Queries;
 #[cfg(feature = "adversary")]
 pub use serve::{Misbehave, Spoil};

@@ -19,11 +19,12 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::command::{Command, Delivery, LAST_CALL};
+use crate::local::Needs;
 use crate::local::prefixes::Prefixes;
 use crate::local::reading::{Read, Reading, Run};
 use crate::local::source::{Outcome, PEERS_PATIENCE, Plan, WATCH};
-use crate::local::{Needs, Priority};
 use crate::lookup;
+use crate::priority::Priority;
 use crate::shared::Shared;
 use crate::wire::Target;
 
@@ -326,7 +327,7 @@ impl Load {
             let top = version.prove_without_reading(&keys);
             (top.holes(&keys), top)
         };
-        let (holes, top) = self.shared.pool(self.priority.need()).run(top).await;
+        let (holes, top) = self.shared.pool(self.priority).run(top).await;
         let mut pieces = Pieces { read: vec![top.into()], fetched: Vec::new() };
         if !holes.is_empty() {
             let delivery = self.ask(holes)?.await.ok().filter(|delivery| delivery.whole)?;
@@ -345,7 +346,7 @@ impl Load {
         let load = lookup::Load {
             waiter,
             target: self.target(),
-            need: self.priority.need(),
+            priority: self.priority,
             holes,
             deadline,
         };
@@ -385,7 +386,7 @@ impl Load {
         if keys <= FEW_KEYS {
             return work();
         }
-        self.shared.pool(self.priority.need()).run(work).await
+        self.shared.pool(self.priority).run(work).await
     }
 
     fn runs(&self, sorted: &[Key]) -> Arc<[Arc<Run>]> {

@@ -1,7 +1,6 @@
 //! What a node can prove without asking anyone. Its syncer and its server share this.
 
 pub(crate) mod prefixes;
-mod priority;
 pub(crate) mod reading;
 mod recent;
 pub(crate) mod source;
@@ -14,10 +13,10 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::prefixes::Prefixes;
-pub use self::priority::Priority;
 use self::reading::Run;
 use self::recent::Recent;
 use self::source::Sources;
+use crate::priority::Priority;
 use crate::wire::Target;
 
 pub(crate) struct Local {

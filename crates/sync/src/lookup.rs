@@ -14,34 +14,15 @@ use kestrel_trie::{Fragment, Hole};
 use self::job::Job;
 use crate::check::{Failure, Found};
 use crate::peers::{PeerId, Peers};
-use crate::wire::{Purpose, Target};
-
-/// What the paths are needed for.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Need {
-    Witness,
-    /// A witness that may never be wanted, and is not stored.
-    Ahead,
-    Query,
-    /// The fill's estimate of the state's size. It is as urgent as a witness, but belongs to no
-    /// block, so any peer will do and what it brings is stored.
-    Size,
-}
-
-impl Need {
-    /// A peer treats paths that are read ahead as a witness, since it has them in memory and a vote
-    /// will need them within the second.
-    pub fn purpose(self) -> Purpose {
-        if self == Self::Query { Purpose::Query } else { Purpose::Witness }
-    }
-}
+use crate::priority::Priority;
+use crate::wire::Target;
 
 /// The holes that one caller wants filled.
 pub(crate) struct Load<W> {
     /// Comes back in [`Action::Deliver`].
     pub waiter: W,
     pub target: Target,
-    pub need: Need,
+    pub priority: Priority,
     pub holes: Vec<Hole>,
     pub deadline: Instant,
 }
@@ -54,7 +35,7 @@ pub(crate) struct CallId(u64, u32);
 pub(crate) struct Call {
     pub id: CallId,
     pub peer: PeerId,
-    pub need: Need,
+    pub priority: Priority,
     pub target: Target,
     pub holes: Arc<[Hole]>,
     /// Ask for nodes by position and hash, which needs no root but takes several round trips.
@@ -70,7 +51,7 @@ pub(crate) enum Action<W> {
     /// delivers what it has by then, and what comes later to no waiter.
     Deliver {
         waiter: Option<W>,
-        need: Need,
+        priority: Priority,
         pieces: Vec<Fragment>,
         whole: bool,
     },
@@ -94,17 +75,17 @@ impl<W> Lookups<W> {
     }
 
     pub fn on_load(&mut self, now: Instant, load: Load<W>, peers: &mut Peers) {
-        let Load { waiter, target, need, holes, deadline } = load;
+        let Load { waiter, target, priority, holes, deadline } = load;
         let holes = stripe::combine(holes);
         let (id, load) =
-            (self.job_id(), Load { waiter: Some(waiter), target, need, holes, deadline });
+            (self.job_id(), Load { waiter: Some(waiter), target, priority, holes, deadline });
         self.jobs.insert(id, Job::start(id, now, load, self.by_hash, peers, &mut self.actions));
     }
 
     /// Ends the jobs whose waiters have gone and whose results are `useless` without them.
-    pub fn abandon(&mut self, useless: impl Fn(Need, &W) -> bool) {
+    pub fn abandon(&mut self, useless: impl Fn(Priority, &W) -> bool) {
         let is_useless =
-            |job: &Job<W>| job.waiter().is_some_and(|waiter| useless(job.need, waiter));
+            |job: &Job<W>| job.waiter().is_some_and(|waiter| useless(job.priority, waiter));
         for (_, job) in self.jobs.extract_if(.., |_, job| is_useless(job)) {
             job.cancel(&mut self.actions);
         }

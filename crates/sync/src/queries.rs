@@ -33,7 +33,6 @@ const LONGEST_GATHER: Duration = Duration::from_millis(20);
 /// Answers clients. It stops with its last clone.
 #[derive(Clone)]
 pub struct Queries {
-    syncer: Syncer,
     waiting: mpsc::Sender<Query>,
 }
 
@@ -49,8 +48,8 @@ impl Queries {
     pub fn spawn(syncer: Syncer, runtime: &Handle) -> Self {
         let (waiting, inbox) = mpsc::channel(MAX_WAITING);
         let fetches = Arc::new(Semaphore::new(MAX_FETCHES));
-        runtime.spawn(Batches { syncer: syncer.clone(), fetches }.run(inbox));
-        Self { syncer, waiting }
+        runtime.spawn(Batches { syncer, fetches }.run(inbox));
+        Self { waiting }
     }
 
     /// A proof under `version` that settles `key`, and may hold other callers' keys too.
@@ -64,7 +63,7 @@ impl Queries {
     ) -> Result<Arc<Fragment>, Unavailable> {
         let (reply, answer) = oneshot::channel();
         if self.waiting.try_send(Query { version, key, deadline, reply }).is_err() {
-            return Err(self.syncer.overloaded());
+            return Err(Unavailable::Overloaded);
         }
         answer.await.unwrap_or(Err(Unavailable::Overloaded))
     }
@@ -118,20 +117,20 @@ impl Batches {
         let (shared, place) = (&self.syncer.shared, self.fetches.clone().try_acquire_owned());
         let admit = || place.is_ok() && shared.admit_cold(&shared.cold_queries, 1);
         let refused = cold.extract_if(.., |_| !admit());
-        refused.for_each(|query| query.refuse(self.syncer.overloaded()));
+        refused.for_each(|query| query.refuse(Unavailable::Overloaded));
 
-        let (asked, syncer) = (cold.len(), self.syncer.clone());
+        let asked = cold.len();
         if asked > 0 {
             tokio::spawn(async move {
                 let keys = sorted_keys(&cold);
                 if is_read {
                     let holes = held.holes(&keys);
-                    await_rest(&syncer, async { Ok(load.fetch(holes).await) }, held, cold).await;
+                    await_rest(async { Ok(load.fetch(holes).await) }, held, cold).await;
                 } else {
                     if asked < wanted {
                         begun.narrow(&load, &keys);
                     }
-                    await_rest(&syncer, load.finish(begun), held, cold).await;
+                    await_rest(load.finish(begun), held, cold).await;
                 }
                 drop(place);
             });
@@ -142,7 +141,6 @@ impl Batches {
 
 /// Adds `rest` to what is `held` for `cold`, and refuses each query as its own time runs out.
 async fn await_rest(
-    syncer: &Syncer,
     rest: impl Future<Output = Read<Pieces>>,
     mut held: Arc<Fragment>,
     mut cold: Vec<Query>,
@@ -150,7 +148,6 @@ async fn await_rest(
     cold.sort_by_key(|query| std::cmp::Reverse(query.deadline));
     let mut rest = pin!(rest);
     let late = |query: Query, held: &Fragment| {
-        syncer.shared.stats.lock().late_loads += 1;
         let partial = held.prove(held.position(), &[query.key]);
         query.refuse(match partial {
             Some(partial) => Unavailable::Late { missing: 1, partial: partial.into() },

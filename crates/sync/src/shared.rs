@@ -14,7 +14,7 @@ use crate::config::Config;
 use crate::imports::Imports;
 use crate::local::Local;
 use crate::local::reading::Reader;
-use crate::lookup::Need;
+use crate::priority::Priority;
 use crate::stats::Stats;
 use crate::wire::Purpose;
 use crate::workers::{Pool, Workers};
@@ -70,8 +70,12 @@ impl Shared {
         !self.imports.is_full() && limit.lock().try_add(now, cost, COLD_BURST)
     }
 
-    /// The threads that verify and join paths for this need.
-    pub fn pool(&self, need: Need) -> &Pool {
-        if need == Need::Ahead { &self.ahead } else { self.workers.pool(need.purpose()) }
+    /// The threads that verify and join paths for this priority.
+    pub fn pool(&self, priority: Priority) -> &Pool {
+        if priority == Priority::Ahead {
+            &self.ahead
+        } else {
+            self.workers.pool(priority.purpose())
+        }
     }
 }

@@ -34,20 +34,12 @@ pub struct Stats {
     pub fill: Traffic,
     /// Second requests, sent because the first was late.
     pub hedges: u64,
-    /// Replies that were refusals.
-    pub refusals: u64,
-    /// Replies that did not verify.
-    pub lies: u64,
     /// Chunks rebuilt from old leaves and changes that did not match their hash.
     pub mismatches: u64,
-    /// Loads that missed their deadline.
-    pub late_loads: u64,
     /// Loads that asked peers for held state, because the disk was too slow.
     pub disk_races: u64,
     /// How often peers won such a race, and were then used in place of the disk for a while.
     pub disk_losses: u64,
-    /// Queries refused because too many came.
-    pub shed_queries: u64,
     /// Peers with nothing against them, now.
     pub good_peers: usize,
     /// Peers that are avoided until they pass a trial, now.

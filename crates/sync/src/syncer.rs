@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::command::Command;
 use crate::driver;
 use crate::load::{Load, Phase};
-use crate::local::Priority;
+use crate::priority::Priority;
 use crate::shared::Shared;
 use crate::wire::{Purpose, Target};
 use crate::{Config, Stats, Transport};
@@ -56,7 +56,13 @@ impl Syncer {
         let (completion, complete) = watch::channel(store.is_complete());
         let shared = Arc::new(Shared::new(store, &config)?);
         let (commands, inbox) = mpsc::unbounded_channel();
-        tokio::spawn(driver::run(shared.clone(), transport, config, inbox, completion));
+        tokio::spawn(driver::run(
+            shared.clone(),
+            transport,
+            config,
+            (commands.downgrade(), inbox),
+            completion,
+        ));
         Ok(Self { commands, complete, shared })
     }
 
@@ -91,15 +97,12 @@ impl Syncer {
             && !self.shared.store.is_complete()
             && !self.shared.admit_cold(&self.shared.cold_loads, keys.len())
         {
-            return Err(self.overloaded());
+            return Err(Unavailable::Overloaded);
         }
         let load = self.prepare(version.clone(), priority, deadline);
         match load.run(keys.to_vec(), enter).await.map_err(Unavailable::Store)? {
             (proof, 0) => Ok(proof),
-            (partial, missing) => {
-                self.shared.stats.lock().late_loads += 1;
-                Err(Unavailable::Late { missing, partial })
-            }
+            (partial, missing) => Err(Unavailable::Late { missing, partial }),
         }
     }
 
@@ -108,7 +111,7 @@ impl Syncer {
     pub async fn read_ahead(&self, version: &Version, keys: Vec<Key>, deadline: Instant) {
         let (syncer, under) = (self.clone(), version.clone());
         let lacking = move || syncer.to_read_ahead(&under, keys);
-        let keys = self.shared.pool(Priority::Ahead.need()).run(lacking).await;
+        let keys = self.shared.pool(Priority::Ahead).run(lacking).await;
         let _ = self.load(version, &keys, Priority::Ahead, deadline).await;
     }
 
@@ -196,10 +199,5 @@ impl Syncer {
             priority,
             deadline,
         }
-    }
-
-    pub(crate) fn overloaded(&self) -> Unavailable {
-        self.shared.stats.lock().shed_queries += 1;
-        Unavailable::Overloaded
     }
 }

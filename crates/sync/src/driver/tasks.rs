@@ -10,8 +10,9 @@ use tokio::time::{Instant, timeout};
 use super::Event;
 use crate::check::{self, Failure};
 use crate::fill::{Pass, Scan};
-use crate::lookup::{Call, Need};
+use crate::lookup::Call;
 use crate::peers::{PROBE_TIMEOUT, PeerId, Probe};
+use crate::priority::Priority;
 use crate::shared::Shared;
 use crate::wire::{Body, HeldMap, Purpose, Reply, Request, Target};
 use crate::{Lane, Transport};
@@ -52,8 +53,8 @@ impl<T: Transport> Remote<T> {
     }
 
     pub async fn look_up(self, call: Call) -> Event {
-        let Call { id, need, target, holes, by_hash, .. } = call;
-        let purpose = need.purpose();
+        let Call { id, priority, target, holes, by_hash, .. } = call;
+        let purpose = priority.purpose();
         let mut request = if by_hash {
             Request::Nodes { purpose, ids: holes.iter().map(|hole| hole.id).collect() }
         } else {
@@ -66,10 +67,10 @@ impl<T: Transport> Remote<T> {
         let outcome = async {
             let Reply { complete, body, .. } = self.ask(&request).await?;
             let _ = self.events.send(Event::Replied(id, self.id, complete));
-            if need == Need::Ahead {
+            if priority == Priority::Ahead {
                 self.shared.turns.after_hashing().await;
             }
-            self.shared.pool(need).run(move || check::paths(body, &holes, bits)).await
+            self.shared.pool(priority).run(move || check::paths(body, &holes, bits)).await
         };
         Event::Looked(id, self.counted(outcome.await))
     }
@@ -98,13 +99,7 @@ impl<T: Transport> Remote<T> {
     pub fn counted<V>(&self, outcome: Result<V, Failure>) -> Result<V, Failure> {
         outcome.inspect_err(|failure| {
             tracing::debug!(peer = ?self.peer, ?failure, "a request for state failed");
-            let mut stats = self.shared.stats.lock();
-            match failure {
-                Failure::Refused(_) => stats.refusals += 1,
-                Failure::Lie => stats.lies += 1,
-                Failure::Mismatch => stats.mismatches += 1,
-                Failure::Unreachable | Failure::TimedOut => {}
-            }
+            self.shared.stats.lock().mismatches += u64::from(*failure == Failure::Mismatch);
         })
     }
 }

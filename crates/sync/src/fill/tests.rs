@@ -1,7 +1,8 @@
-use kestrel_trie::Hash;
+use kestrel_trie::{Hash, NodeId};
 use kestrel_work::Background;
 
 use super::*;
+use crate::wire::Target;
 
 const TARGET: Target = Target { height: 1, root: Hash([1; 32]) };
 

@@ -17,9 +17,9 @@ use tokio::sync::MutexGuard;
 use tokio::time::{Instant, timeout};
 
 use super::prefixes::Prefixes;
-use super::priority::Priority;
 use super::source::{KEYS_A_SHORT_RUN, Progress, Spent};
 use crate::Config;
+use crate::priority::Priority;
 use crate::workers::Pool;
 
 /// Enough to keep a disk's queue full, and read in about 4 ms.

@@ -9,7 +9,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::priority::Priority;
+use crate::priority::Priority;
 
 /// For a disk that has lately been too slow, and may do only a hundred reads a second.
 pub(super) const KEYS_A_SHORT_RUN: usize = 32;

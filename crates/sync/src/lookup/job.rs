@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 
 use kestrel_trie::{Fragment, Hole};
 
-use super::{Action, Call, CallId, Load, Need, stripe};
+use super::{Action, Call, CallId, Load, stripe};
 use crate::check::{Failure, Found};
 use crate::peers::{Choice, Fault, PeerId, Peers};
+use crate::priority::Priority;
 use crate::wire::{Refusal, Target};
 
 /// A call is late after two round trips, this, and [`PATIENCE_A_KEY`] for the whole job, since all
@@ -32,7 +33,7 @@ const RETRY_SAME_PEER: Duration = Duration::from_millis(50);
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
 pub(super) struct Job<W> {
-    pub need: Need,
+    pub priority: Priority,
     pub started: Instant,
     pub keys: usize,
     id: u64,
@@ -87,9 +88,9 @@ impl<W> Job<W> {
         let holes = std::mem::take(&mut load.holes);
         let mut job = Self::new(id, now, load, &holes);
         job.by_hash = by_hash;
-        let is_witness = job.need == Need::Witness;
+        let is_witness = job.priority == Priority::Witness;
         let choices = if is_witness { peers.for_witness(now) } else { peers.for_lookup(now) };
-        let chosen = stripe::choose(choices, job.keys, job.need);
+        let chosen = stripe::choose(choices, job.keys, job.priority);
         job.stripes = stripe::cut(holes, chosen.len()).into_iter().map(Stripe::new).collect();
         for (index, &choice) in (0..job.stripes.len()).zip(chosen.iter().cycle()) {
             job.call(now, index, choice, actions);
@@ -105,8 +106,9 @@ impl<W> Job<W> {
         suspect: Choice,
         actions: &mut Vec<Action<W>>,
     ) -> Self {
-        let (waiter, holes, need) = (None, Vec::new(), Need::Query);
-        let mut job = Self::new(id, now, Load { waiter, target, need, holes, deadline: now }, &[]);
+        let (waiter, holes, priority) = (None, Vec::new(), Priority::Query);
+        let mut job =
+            Self::new(id, now, Load { waiter, target, priority, holes, deadline: now }, &[]);
         (job.is_trial, job.root_served) = (true, true);
         job.stripes.push(Stripe::new(vec![hole]));
         job.call(now, 0, suspect, actions);
@@ -116,9 +118,9 @@ impl<W> Job<W> {
     fn new(id: u64, now: Instant, load: Load<Option<W>>, holes: &[Hole]) -> Self {
         let sample = |hole: &Hole| Hole { id: hole.id, keys: hole.keys[..1].to_vec() };
         let keys = stripe::count_keys(holes);
-        let is_raced = load.need == Need::Witness && keys > stripe::MANY_KEYS;
+        let is_raced = load.priority == Priority::Witness && keys > stripe::MANY_KEYS;
         Self {
-            need: load.need,
+            priority: load.priority,
             started: now,
             keys,
             race_at: is_raced.then_some(now + RACE_AFTER),
@@ -184,7 +186,7 @@ impl<W> Job<W> {
     fn hand_over(&mut self, actions: &mut Vec<Action<W>>) {
         actions.push(Action::Deliver {
             waiter: self.waiter.take(),
-            need: self.need,
+            priority: self.priority,
             pieces: std::mem::take(&mut self.pieces),
             whole: self.stripes.is_empty(),
         });
@@ -355,8 +357,8 @@ impl<W> Job<W> {
         let by_hash = self.by_hash || self.refusers.contains(&peer);
         let stripe = &mut self.stripes[index];
         let (holes, hedge) = (stripe.holes.clone(), !stripe.calls.is_empty());
-        let (need, target) = (self.need, self.target);
-        actions.push(Action::Call(Call { id, peer, need, target, holes, by_hash, hedge }));
+        let (priority, target) = (self.priority, self.target);
+        actions.push(Action::Call(Call { id, peer, priority, target, holes, by_hash, hedge }));
 
         let call = Pending::new(now, id, choice, stripe.holes.clone(), self.keys);
         stripe.calls.push(Pending { by_hash, ..call });

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use kestrel_trie::Hole;
 
-use super::Need;
 use crate::peers::Choice;
+use crate::priority::Priority;
 use crate::wire::MAX_KEYS;
 
 const MAX_STRIPES: usize = 12;
@@ -51,14 +51,14 @@ pub(super) fn combine(mut holes: Vec<Hole>) -> Vec<Hole> {
 /// The best-ranked peers over which `keys` are expected to arrive soonest.
 ///
 /// Another peer means less work for each, but the batch is as slow as the farthest.
-pub(super) fn choose(mut choices: Vec<Choice>, keys: usize, need: Need) -> Vec<Choice> {
+pub(super) fn choose(mut choices: Vec<Choice>, keys: usize, priority: Priority) -> Vec<Choice> {
     let best = choices.iter().map(|choice| choice.rank).min();
     choices.retain(|choice| Some(choice.rank) == best);
     let least = choices.iter().map(|choice| choice.crowding).fold(f64::INFINITY, f64::min);
     let distance =
         |choice: &Choice| choice.round_trip + A_MEGABYTE.mul_f64(choice.crowding - least);
     choices.sort_by_key(|choice| distance(choice).mul_f64(choice.jitter));
-    let fewest_keys = if need == Need::Ahead { MIN_KEYS_AHEAD } else { MIN_KEYS };
+    let fewest_keys = if priority == Priority::Ahead { MIN_KEYS_AHEAD } else { MIN_KEYS };
     choices.truncate(keys.div_ceil(fewest_keys).min(MAX_STRIPES));
     // No vote waits for a node that spares its peers, and in a herd their loads add up.
     if choices.iter().all(|choice| choice.spared) && choices.iter().any(|it| it.crowding > 0.0) {
@@ -118,8 +118,9 @@ mod tests {
             crowding,
             jitter: 1.0,
         };
-        let first =
-            |near| choose(vec![choice(0, 1, near), choice(1, 50, 3.0)], 1, Need::Witness)[0].peer;
+        let first = |near| {
+            choose(vec![choice(0, 1, near), choice(1, 50, 3.0)], 1, Priority::Witness)[0].peer
+        };
         assert_eq!([first(4.0), first(7.0)], [PeerId(0), PeerId(1)]);
     }
 

@@ -1,6 +1,6 @@
 //! Who waits for a load, which decides its threads and what becomes of its result.
 
-use crate::lookup::Need;
+use crate::wire::Purpose;
 
 /// Who waits for a load.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,11 +16,9 @@ pub enum Priority {
 }
 
 impl Priority {
-    pub(crate) fn need(self) -> Need {
-        match self {
-            Self::Witness => Need::Witness,
-            Self::Ahead => Need::Ahead,
-            Self::Query => Need::Query,
-        }
+    /// A peer treats paths that are read ahead as a witness, since it has them in memory and a vote
+    /// will need them within the second.
+    pub(crate) fn purpose(self) -> Purpose {
+        if self == Self::Query { Purpose::Query } else { Purpose::Witness }
     }
 }
