@@ -14,8 +14,8 @@ pub(super) struct FillRate(Option<Run>);
 /// A fill since its beginning, a jump or a stall.
 struct Run {
     first: Mark,
-    /// Where the mean is taken from, once the start is over.
-    settled: Option<Mark>,
+    /// The last mark of the start, from which the mean is taken.
+    settled: Mark,
     /// The newest share, and since when it has been that.
     newest: Mark,
 }
@@ -42,16 +42,15 @@ impl FillRate {
         self.0.take_if(|Run { newest: (since, held), .. }| {
             fill < *held - Self::JUMP || (fill <= *held && now > *since + Self::STALLED)
         });
-        let run = self.0.get_or_insert(Run { first: mark, settled: None, newest: mark });
+        let run = self.0.get_or_insert(Run { first: mark, settled: mark, newest: mark });
+        let start_ends = run.first.1 + Self::START * (1.0 - run.first.1);
         if fill > run.newest.1 {
+            if run.newest.1 <= start_ends {
+                run.settled = run.newest;
+            }
             run.newest = mark;
         }
-        let start = Self::START * (1.0 - run.first.1);
-        if fill >= run.first.1 + start {
-            run.settled.get_or_insert(mark);
-        }
-        let settled = run.settled.filter(|(_, held)| fill >= held + start / 2.0);
-        let (then, before) = settled.unwrap_or(run.first);
+        let (then, before) = if fill > start_ends { run.settled } else { run.first };
         let (seconds, left) = ((now - then).as_secs_f64(), Self::work_left(fill));
         (fill > before && seconds > 0.0).then(|| Estimate {
             rate: (fill - before) / seconds,
@@ -87,6 +86,13 @@ mod tests {
             let error = said.as_ref().unwrap().seconds_left / (853 - second) as f64 - 1.0;
             assert!(error.abs() < 0.2, "{error} at {second} s");
         }
+    }
+
+    #[test]
+    fn a_fill_that_passes_its_start_between_two_looks_is_not_judged_by_that_start() {
+        let growth = [&[0.002; 20][..], &[0.04, 0.02], &[0.03; 29]].concat();
+        let said = observe(growth.into_iter())[21].1.as_ref().unwrap().seconds_left;
+        assert!((said / 30.0 - 1.0).abs() < 0.2, "{said}");
     }
 
     #[test]
