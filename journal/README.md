@@ -59,6 +59,9 @@ In this order, they explain how a node can vote with an empty disk, and why that
 | [Whole cells ahead of a block](cells-ahead.md) | *Removed.* Fetching the whole subtree around each of a block's keys made votes late |
 | [The refill after a jump](refill.md) | A node repairs an old state by sending a digest of its leaves, and gets only the leaves that differ |
 | [Mending after a short outage](mending.md) | A node that was away skips to the newest root, and repairs only the subtrees whose hashes differ |
+| [The fill's window in bytes](window-in-bytes.md) | The download limits the bytes that it has asked for, so small replies cannot make it flood the link later |
+| [Three ways to catch up, on real processes](three-ways-back.md) | Fetching the changed paths costs more than comparing hashes, and is kept only for blocks that a crash lost |
+| [A connection for queries, and the time left](query-lane.md) | Queries no longer wait behind witnesses. No formula made the time left right within a fifth on one core |
 | [Coming back with an old state](returning.md) | Nothing that a returning node does for its old state may delay its votes |
 | [Keeping all that was verified](keeping-verified-state.md) | Verified state is never dropped, and only what is synced is reported as held |
 | [Serving state](serving.md) | *Partly replaced.* A server has one budget for bytes and CPU time, and refuses a request where it could queue it |

@@ -107,4 +107,5 @@ took 51 s. Those runs showed three faults:
   small, and mending takes 2.6 s (`0109e9a`).
 
 With all three fixed, the node with 250 million accounts was on duty after 2.2 s and **complete after 25.0 s**, for
-71 MB (`0abb99d`, one run). We had not run ten minutes away at that size.
+71 MB (`0abb99d`, one run). We had not run ten minutes away at that size. Paths were later [built into the node and
+compared again](three-ways-back.md).

@@ -60,6 +60,8 @@ async fn history_is_backfilled_with_proofs_and_repaired() {
     }
     let joiner = world.start(FOLLOWER, Options::default());
     eventually(async || joiner.chain.missing_history().0 == 60).await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert!(joiner.chain.block(1).await.is_err(), "old blocks wait until the state is complete");
     joiner.chain.allow_backfill(true);
     eventually(async || holds_all(&joiner, &world).await).await;
     eventually(async || joiner.chain.missing_history() == (0, 0)).await;
