@@ -104,6 +104,7 @@ In this order, they explain how a node can vote with an empty disk, and why that
 | [Timestamps](timestamps.md) | A clock can delay only a validator's first vote on a block. Before, one timestamp could halt the chain |
 | [Epochs](epochs.md) | One input, the newest verified block, drives a new epoch, a first start and a return from an outage |
 | [Collectors and relays](collectors.md) | In a large set, votes go to three validators, and a block arrives as pieces through random relays |
+| [A validator does not lead while it fills](resting-while-filling.md) | A joiner's blocks are half empty, and make the next ones too large. In a large set it now rests until it is complete |
 | [Connecting the mesh](dialing.md) | Two validators take turns to dial, because they refuse each other when both dial at once |
 | [What one validator may send](mesh-rates.md) | Each validator may send a peer 32 messages a block. Beyond that its connection is paused, and nothing is dropped |
 

@@ -136,11 +136,6 @@ impl Timing {
         self.settling() + self.silence()
     }
 
-    /// Until this age its link is likely to be full, and it is not made a relay.
-    pub fn filling(self) -> Duration {
-        self.block * 150
-    }
-
     /// Between repeats of a `nullify`, and before any vote goes to more collectors.
     pub const fn retry(self) -> Duration {
         Duration::from_nanos(self.block.as_nanos() as u64 / 2)

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
+use commonware_cryptography::ed25519::PublicKey;
 use kestrel_ledger::MeshKey;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -14,8 +15,11 @@ pub(crate) struct Status {
     pub voting: AtomicBool,
     pub settling: AtomicBool,
     pub connected: AtomicUsize,
-    /// Written by the node.
+    /// These two are written by the node.
     pub signing: AtomicBool,
+    pub filling: AtomicBool,
+    /// The validators that say that they are filling.
+    pub peers_filling: Mutex<Vec<PublicKey>>,
     pub peers_signing: Mutex<Option<Vec<(MeshKey, bool)>>>,
     pub block_limit: AtomicUsize,
     pub turn: watch::Sender<Option<Turn>>,

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use kestrel_chain::{Chain, TransferIndex};
 use kestrel_client::Event;
-use kestrel_ledger::{Block, Change, Endpoint, Genesis, MeshKey, Tip};
+use kestrel_ledger::{BLOCK_TIME, Block, Change, Endpoint, Genesis, MeshKey, Tip};
 use kestrel_mempool::Mempool;
 use kestrel_net::{Network, Peer};
 use kestrel_sync::{Server, Syncer};
@@ -223,7 +223,12 @@ impl Node {
             kestrel_consensus::adversary::spawn(plan, config, key, genesis, tip, validator)?
         };
         let consensus = self.backend.consensus.get_or_init(|| consensus);
-        Err(consensus.failed().await.into())
+        loop {
+            consensus.set_filling(!state.store.is_complete());
+            if let Ok(error) = tokio::time::timeout(BLOCK_TIME, consensus.failed()).await {
+                return Err(error.into());
+            }
+        }
     }
 
     fn on_final(&self, block: &Block) {

@@ -112,7 +112,7 @@ impl Handle {
         self.status.voting.load(Relaxed)
     }
 
-    /// Whether this node has only just started, and lets its turns to lead go by.
+    /// Whether this node has only just started or is filling, and lets its turns to lead go by.
     pub fn settling(&self) -> bool {
         self.status.settling.load(Relaxed)
     }
@@ -125,6 +125,11 @@ impl Handle {
     /// Sets what this node tells the other validators: whether it has lately voted for a block.
     pub fn set_signing(&self, is_signing: bool) {
         self.status.signing.store(is_signing, Relaxed);
+    }
+
+    /// Sets whether this node's state is incomplete. In a large set it then lets its turns to lead go by.
+    pub fn set_filling(&self, is_filling: bool) {
+        self.status.filling.store(is_filling, Relaxed);
     }
 
     /// The validators that this node has a connection to, and whether each says that it is signing.

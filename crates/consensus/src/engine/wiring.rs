@@ -4,6 +4,7 @@ use std::{
     convert::Infallible,
     num::NonZeroUsize,
     sync::{Arc, atomic::Ordering::Relaxed},
+    time::Instant,
 };
 
 use commonware_codec::Read;
@@ -128,6 +129,9 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
                     && peers + 1 >= roster.set.quorum()
                     && guard.permission(*round, roster.voters()) == Permission::Everything
             });
+            let own = status.filling.load(Relaxed).then(|| me.clone());
+            let filling = status.peers_filling.lock().clone();
+            routes.saw_filling(filling.into_iter().chain(own), Instant::now());
             let is_settling = current.is_some_and(|(roster, _)| routes.is_settling(&roster));
             status.connected.store(peers, Relaxed);
             status.voting.store(is_voting, Relaxed);
@@ -173,7 +177,7 @@ pub(crate) async fn run(context: Context, setup: Setup) -> Result<Infallible, Er
             genesis: genesis.clone(),
             reached: started.delivery.reached.clone(),
             reviews: reviews.clone(),
-            me,
+            me: me.clone(),
             members,
             marks,
             demuxes: demuxes.clone(),

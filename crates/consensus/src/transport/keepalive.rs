@@ -4,7 +4,7 @@
 //! node has, the longer each may be quiet, which keeps down the cost of asking. Peers need not agree
 //! on that time.
 //!
-//! Questions and answers also say whether their sender is signing, so that costs no message of its own
+//! Questions and answers also carry their sender's [`Standing`], so that costs no message of its own
 //! unless it changes or the connection is never quiet.
 
 use std::time::{Duration, Instant};
@@ -21,6 +21,13 @@ const QUIET_IN_DOUBT: Duration = Duration::from_millis(250);
 /// A connection that is never quiet repeats this node's standing so often, in case it was dropped.
 const REPEAT: Duration = MOST_QUIET.saturating_mul(2);
 
+/// What a validator says of itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Standing {
+    pub signing: bool,
+    pub filling: bool,
+}
+
 /// What is known of one connection.
 #[derive(Debug)]
 pub(super) struct Keepalive {
@@ -29,10 +36,10 @@ pub(super) struct Keepalive {
     heard: Instant,
     in_doubt: bool,
     asked: Option<Instant>,
-    /// Whether this node last said that it is signing, and when.
-    told: Option<(bool, Instant)>,
-    /// Whether the peer last said that it is signing.
-    pub peer_signs: bool,
+    /// What this node last said of itself, and when.
+    told: Option<(Standing, Instant)>,
+    /// What the peer last said of itself.
+    pub peer: Standing,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -62,7 +69,7 @@ impl Keepalive {
             in_doubt: false,
             asked: None,
             told: None,
-            peer_signs: false,
+            peer: Standing::default(),
         }
     }
 
@@ -70,8 +77,8 @@ impl Keepalive {
         (self.heard, self.in_doubt, self.asked) = (now, false, None);
     }
 
-    pub fn told(&mut self, signing: bool, now: Instant) {
-        self.told = Some((signing, now));
+    pub fn told(&mut self, own: Standing, now: Instant) {
+        self.told = Some((own, now));
     }
 
     /// Someone is connecting in this peer's name, so it may have restarted without a goodbye.
@@ -79,7 +86,7 @@ impl Keepalive {
         self.in_doubt = true;
     }
 
-    pub fn poll(&mut self, connections: usize, signing: bool, now: Instant) -> Option<Action> {
+    pub fn poll(&mut self, connections: usize, own: Standing, now: Instant) -> Option<Action> {
         if let Some(asked) = self.asked {
             return (now - asked >= ANSWER_TIMEOUT).then_some(Action::HangUp);
         }
@@ -89,9 +96,9 @@ impl Keepalive {
         // A new connection is left alone, as one of its ends may be hurrying to its first vote.
         let has_news = self
             .told
-            .map_or(now - self.opened >= usual, |(told, at)| told != signing || now - at >= REPEAT);
+            .map_or(now - self.opened >= usual, |(told, at)| told != own || now - at >= REPEAT);
         let action = self.asked.map(|_| Action::Ask).or(has_news.then_some(Action::Tell));
-        action.inspect(|_| self.told(signing, now))
+        action.inspect(|_| self.told(own, now))
     }
 }
 
@@ -99,20 +106,22 @@ impl Keepalive {
 mod tests {
     use super::*;
 
+    const SIGNING: Standing = Standing { signing: true, filling: false };
+
     #[test]
     fn only_a_quiet_peer_is_asked_and_only_a_silent_one_is_dropped() {
         let start = Instant::now();
         let at = |seconds| start + Duration::from_secs(seconds);
         let mut keepalive = Keepalive::new(false, start);
         keepalive.heard(at(1));
-        keepalive.told(true, at(1));
-        assert_eq!(keepalive.poll(6, true, at(2)), None);
-        assert_eq!(keepalive.poll(6, true, at(3)), Some(Action::Ask));
+        keepalive.told(SIGNING, at(1));
+        assert_eq!(keepalive.poll(6, SIGNING, at(2)), None);
+        assert_eq!(keepalive.poll(6, SIGNING, at(3)), Some(Action::Ask));
         keepalive.heard(at(4));
         // However long this node itself has been held up, the peer gets its time to answer.
-        assert_eq!(keepalive.poll(6, true, at(60)), Some(Action::Ask));
-        assert_eq!(keepalive.poll(6, true, at(62)), None);
-        assert_eq!(keepalive.poll(6, true, at(63)), Some(Action::HangUp));
+        assert_eq!(keepalive.poll(6, SIGNING, at(60)), Some(Action::Ask));
+        assert_eq!(keepalive.poll(6, SIGNING, at(62)), None);
+        assert_eq!(keepalive.poll(6, SIGNING, at(63)), Some(Action::HangUp));
     }
 
     #[test]
@@ -122,7 +131,7 @@ mod tests {
         let mut poll = |seconds, signing| {
             let now = start + Duration::from_secs(seconds);
             keepalive.heard(now);
-            keepalive.poll(299, signing, now) == Some(Action::Tell)
+            keepalive.poll(299, Standing { signing, ..SIGNING }, now) == Some(Action::Tell)
         };
         let told: Vec<_> =
             (0..40).filter(|&second| poll(second, (2..12).contains(&second))).collect();
@@ -133,8 +142,8 @@ mod tests {
     fn in_a_large_set_a_peer_is_asked_early_only_if_it_seems_to_have_restarted() {
         let start = Instant::now();
         let (mut keepalive, later) = (Keepalive::new(true, start), start + Duration::from_secs(4));
-        assert_eq!(keepalive.poll(299, true, later), None);
+        assert_eq!(keepalive.poll(299, SIGNING, later), None);
         keepalive.doubt();
-        assert_eq!(keepalive.poll(299, true, later), Some(Action::Ask));
+        assert_eq!(keepalive.poll(299, SIGNING, later), Some(Action::Ask));
     }
 }

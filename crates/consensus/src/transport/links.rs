@@ -22,7 +22,7 @@ use tokio::{
 
 use super::{
     channel::{Inlet, Outlet},
-    keepalive::{Action, Keepalive, settling_time},
+    keepalive::{Action, Keepalive, Standing, settling_time},
 };
 use crate::{
     error::Error,
@@ -32,7 +32,7 @@ use crate::{
 
 /// For the transport to let go of a connection that has closed.
 const RELEASE: Duration = Duration::from_millis(20);
-/// A message is one of these, and then 1 if its sender is signing and else 0.
+/// A message is one of these, and then a 1 or a 0 each for whether its sender is signing and filling.
 const QUESTION: u8 = 0;
 const ANSWER: u8 = 1;
 
@@ -83,26 +83,30 @@ impl Links {
         let started = Instant::now();
         loop {
             let _ = timeout(SLOW_TICK, self.doubts.notified()).await;
-            let (now, open, signing) =
-                (Instant::now(), self.open.borrow(), status.signing.load(Relaxed));
+            let (now, open, own) = (Instant::now(), self.open.borrow(), standing(status));
             let (mut to_ask, mut to_tell, mut peers) = (Vec::new(), Vec::new(), Vec::new());
+            let mut filling = Vec::new();
             for (peer, link) in open.iter() {
                 let mut keepalive = link.keepalive.lock();
-                match keepalive.poll(open.len(), signing, now) {
+                match keepalive.poll(open.len(), own, now) {
                     Some(Action::Ask) => to_ask.push(peer.clone()),
                     Some(Action::Tell) => to_tell.push(peer.clone()),
                     Some(Action::HangUp) => link.hang_up.notify_one(),
                     None => {}
                 }
-                peers.push((peer.into(), keepalive.peer_signs));
+                peers.push((peer.into(), keepalive.peer.signing));
+                if keepalive.peer.filling {
+                    filling.push(peer.clone());
+                }
             }
+            *status.peers_filling.lock() = filling;
             let mut published = status.peers_signing.lock();
             if published.is_some() || now - started >= settling_time(open.len()) {
                 *published = Some(peers);
             }
             for (kind, peers) in [(QUESTION, to_ask), (ANSWER, to_tell)] {
                 if !peers.is_empty() {
-                    outlet.send(Recipients::Some(peers), vec![kind, signing.into()], true);
+                    outlet.send(Recipients::Some(peers), encode(kind, own), true);
                 }
             }
         }
@@ -111,12 +115,14 @@ impl Links {
     async fn answer(&self, mut outlet: Outlet, inlet: Inlet, status: &Status) -> Error {
         let take = |peer: PublicKey, message: IoBuf| {
             let link = self.open.borrow().get(&peer).cloned();
-            let (Some(link), &[kind, peer_signs, ..]) = (link, message.as_ref()) else { return };
-            let (mut keepalive, signing) = (link.keepalive.lock(), status.signing.load(Relaxed));
-            keepalive.peer_signs = peer_signs == 1;
+            let (Some(link), &[kind, signing, ref rest @ ..]) = (link, message.as_ref()) else {
+                return;
+            };
+            let (mut keepalive, own) = (link.keepalive.lock(), standing(status));
+            keepalive.peer = Standing { signing: signing == 1, filling: rest.first() == Some(&1) };
             if kind == QUESTION {
-                keepalive.told(signing, Instant::now());
-                outlet.send(Recipients::One(peer), vec![ANSWER, signing.into()], true);
+                keepalive.told(own, Instant::now());
+                outlet.send(Recipients::One(peer), encode(ANSWER, own), true);
             }
         };
         inlet.serve(take).await
@@ -143,6 +149,14 @@ impl Links {
         let _ = timeout(PEER_TIMEOUT, self.watch().wait_for(|open| !open.contains_key(peer))).await;
         sleep(RELEASE).await;
     }
+}
+
+fn standing(status: &Status) -> Standing {
+    Standing { signing: status.signing.load(Relaxed), filling: status.filling.load(Relaxed) }
+}
+
+fn encode(kind: u8, standing: Standing) -> Vec<u8> {
+    vec![kind, standing.signing.into(), standing.filling.into()]
 }
 
 /// Shows one of our own handshakes in [`Links`] until it ends or is dropped.

@@ -1,9 +1,12 @@
-//! Which validators have only just started. No I/O.
+//! Which validators have only just started, or are still filling in their state. No I/O.
 //!
 //! For its first seconds a validator is busy connecting and fetching state. As a leader it would be
 //! late, and split those who have heard of it from those who have not. So in a large set it lets its
 //! turns go, and others keep work off it. They know its age from the fence's questions and answers.
-//! A peer that lies about that only shirks, which it could anyway.
+//!
+//! A validator that is filling gets a transfer's accounts half a second later than the others. Its block
+//! would be half empty, and the next too large for its like to vote on in time. So it rests as well,
+//! and says so in its keepalives. A peer that lies about either only shirks, which it could anyway.
 
 use std::{
     collections::HashMap,
@@ -24,9 +27,14 @@ impl Newcomers {
         Self { started: HashMap::new(), longest }
     }
 
-    pub fn record(&mut self, validator: PublicKey, started: Instant, now: Instant) {
+    pub fn record(
+        &mut self,
+        validators: impl IntoIterator<Item = PublicKey>,
+        started: Instant,
+        now: Instant,
+    ) {
         self.started.retain(|_, started| now.saturating_duration_since(*started) < self.longest);
-        self.started.insert(validator, started);
+        self.started.extend(validators.into_iter().map(|validator| (validator, started)));
     }
 
     pub fn has_any(&self, age: Duration, now: Instant) -> bool {
@@ -70,10 +78,10 @@ mod tests {
         let among = |newcomers: &Newcomers, now| {
             newcomers.among(keys.iter().enumerate(), age, (1, age), now)
         };
-        keys[2..].iter().for_each(|key| newcomers.record(key.clone(), start, start));
+        keys[2..].iter().for_each(|key| newcomers.record([key.clone()], start, start));
         assert_eq!(among(&newcomers, start + age / 2), [2, 3]);
         assert_eq!(among(&newcomers, start + age), [0; 0]);
-        newcomers.record(keys[1].clone(), start, start);
+        newcomers.record([keys[1].clone()], start, start);
         assert_eq!(among(&newcomers, start + age / 2), [0; 0]);
     }
 
@@ -82,8 +90,8 @@ mod tests {
         let keys: Vec<_> = (0..4).map(|node| node_key(node).mesh().public_key()).collect();
         let [settled, now, probation] = [60, 62, 65].map(Duration::from_secs);
         let (start, mut newcomers) = (Instant::now(), Newcomers::new(probation));
-        keys[..3].iter().for_each(|key| newcomers.record(key.clone(), start, start));
-        newcomers.record(keys[3].clone(), start + settled, start + settled);
+        keys[..3].iter().for_each(|key| newcomers.record([key.clone()], start, start));
+        newcomers.record([keys[3].clone()], start + settled, start + settled);
         let spared = newcomers.among(keys.iter().enumerate(), probation, (1, settled), start + now);
         assert_eq!(spared, [3]);
     }

@@ -42,6 +42,8 @@ pub(crate) struct Routes {
     timing: Timing,
     prompt: Mutex<Prompt>,
     newcomers: Mutex<Newcomers>,
+    /// Those that are filling, each as if its first minute were about to end.
+    filling: Mutex<Newcomers>,
 }
 
 /// Who has signed the latest certificates.
@@ -53,26 +55,44 @@ struct Prompt {
 
 impl Routes {
     pub fn new(connected: Connected, direct_up_to: usize, timing: Timing) -> Self {
-        let newcomers = Mutex::new(Newcomers::new(timing.filling()));
-        Self { connected, direct_up_to, timing, prompt: Mutex::default(), newcomers }
+        let [newcomers, filling] = [timing.probation(); 2].map(Newcomers::new).map(Mutex::new);
+        Self { connected, direct_up_to, timing, prompt: Mutex::default(), newcomers, filling }
     }
 
     /// Records when a validator, which may be this one, started.
     pub fn started(&self, validator: PublicKey, at: Instant) {
-        self.newcomers.lock().record(validator, at, Instant::now());
+        self.newcomers.lock().record([validator], at, Instant::now());
     }
 
-    /// The indices, in order, of those who are spared for being younger than `age`.
+    /// Records who is filling now. Each rests for one more block time, and is then on probation.
+    pub fn saw_filling(&self, validators: impl IntoIterator<Item = PublicKey>, now: Instant) {
+        let Some(started) = now.checked_sub(self.timing.settling() - self.timing.block) else {
+            return;
+        };
+        self.filling.lock().record(validators, started, now);
+    }
+
+    /// The indices, in order, of those who are spared for being younger than `age`, or for filling.
     pub fn newcomers(&self, roster: &Roster, age: Duration) -> Vec<usize> {
-        if self.is_direct(roster) || !self.newcomers.lock().has_any(age, Instant::now()) {
+        let (now, groups) = (Instant::now(), [&self.newcomers, &self.filling]);
+        if self.is_direct(roster) || !groups.iter().any(|group| group.lock().has_any(age, now)) {
             return Vec::new();
         }
         let (voters, me) = (roster.voters().iter().enumerate(), roster.me());
         // A newcomer's last connections take seconds, so signatures count as well.
         let is_live = |voter| self.is_connected(voter) || self.is_prompt(voter);
         let live = voters.filter(|&(index, voter)| Some(index) == me || is_live(voter));
-        let elders = (roster.set.faults(), self.timing.settling());
-        self.newcomers.lock().among(live, age, elders, Instant::now())
+        let (live, faults): (Vec<_>, _) = (live.collect(), roster.set.faults());
+        let among = |group: &Mutex<Newcomers>, others| {
+            group.lock().among(live.iter().copied(), age, (others, self.timing.settling()), now)
+        };
+        // A fill may take hours, so half of those who lead meanwhile must be sure to be honest.
+        let mut spared =
+            [among(&self.newcomers, faults), among(&self.filling, 2 * faults - 1)].concat();
+        spared.sort_unstable();
+        spared.dedup();
+        // The two groups together must not be everyone.
+        if live.len() - spared.len() > faults { spared } else { among(&self.newcomers, faults) }
     }
 
     /// Whether this node is a newcomer that lets its turns to lead go by.
@@ -146,16 +166,16 @@ impl Routes {
 
     /// This node and its peers in the order that the view and the job fix, and the newcomers.
     fn candidates(&self, roster: &Roster, round: Round, job: Job) -> (Vec<usize>, Vec<usize>) {
-        let (place, spared_until) = match job {
-            Job::Collect(step) => (step as u64, self.timing.probation()),
-            Job::Relay => (3, self.timing.filling()),
+        let place = match job {
+            Job::Collect(step) => step as u64,
+            Job::Relay => 3,
         };
         let size = roster.voters().len() as u64;
         let stride = if size.is_multiple_of(STRIDE) { OTHER_STRIDE } else { STRIDE };
         let start = (round.view().get() % size * 4 + place) * stride;
         let order = (start..start + size).map(|place| roster.turn(place).leader);
         let present = order.filter(|&index| self.is_there(roster, index));
-        (present.collect(), self.newcomers(roster, spared_until))
+        (present.collect(), self.newcomers(roster, self.timing.probation()))
     }
 
     fn is_there(&self, roster: &Roster, index: usize) -> bool {
@@ -185,5 +205,20 @@ mod tests {
         assert_eq!(routes.newcomers(&roster, timing.settling()).len(), 0);
         routes.record([&unmet].into_iter());
         assert_eq!(routes.newcomers(&roster, timing.settling()).len(), 4);
+    }
+
+    #[test]
+    fn validators_rest_while_they_fill_but_only_as_long_as_2f_others_are_complete() {
+        let roster = Roster::first_of(&Committee::new(7, 100, Hash([0; 32])));
+        let (voters, timing) = (roster.voters(), Timing { block: Duration::from_secs(1) });
+        let resting = |filling: usize, ago: u64, age| {
+            let routes = Routes::new(watch::channel(voters.iter().cloned().collect()).1, 0, timing);
+            let seen = Instant::now() - Duration::from_secs(ago);
+            routes.saw_filling(voters.iter().take(filling).cloned(), seen);
+            routes.newcomers(&roster, age)
+        };
+        assert_eq!(resting(3, 0, timing.probation()), [0, 1, 2]);
+        assert_eq!(resting(4, 0, timing.probation()), [0; 0]);
+        assert_eq!(resting(3, 2, timing.settling()), [0; 0], "they have completed");
     }
 }

@@ -13,7 +13,10 @@ use commonware_stream::{
 use kestrel_ledger::{engine, testing::node_key};
 use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::network::{BLOCK_TIME, Network};
+use crate::{
+    network::{BLOCK_TIME, Network},
+    record::Log,
+};
 
 #[tokio::test]
 async fn a_validator_that_cannot_be_dialed_connects_to_all_who_start_later() {
@@ -76,4 +79,20 @@ async fn a_validator_learns_the_ages_of_those_that_started_before_it() {
     network.start([6]);
     network.all_vote([6]).await;
     assert!(!network.handle(6).settling(), "it takes the others for old, and draws differently");
+}
+
+#[tokio::test]
+async fn a_validator_does_not_lead_while_it_fills_and_does_once_it_is_complete() {
+    let mut network = Network::new(7, 0, 1000);
+    network.start(0..7);
+    network.handle(6).set_filling(true);
+    network.all_vote(0..7).await;
+    let (from, key) = (network.height() + 1, node_key(6).mesh().public_key());
+    let has_led = |log: &Log| {
+        log.finals.range(from + 1..).any(|(_, (block, _))| block.header().context.leader == key)
+    };
+    network.blocks(15).await;
+    assert!(network.handle(6).settling() && !has_led(&network.record.lock()));
+    network.handle(6).set_filling(false);
+    network.until("it leads", has_led).await;
 }
