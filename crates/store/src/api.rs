@@ -24,6 +24,7 @@ use crate::commit::Writer;
 use crate::config::Config;
 use crate::error::Result;
 use crate::files::Files;
+use crate::merge::Caller;
 use crate::read::cells::Cells;
 use crate::read::missing::list_missing;
 use crate::share::Share;
@@ -53,6 +54,10 @@ pub struct Stats {
     pub reads: u64,
     /// Reads that met a damaged cell.
     pub damaged_reads: u64,
+    /// Merging is so far behind that an import would first wait for it.
+    pub imports_wait: bool,
+    /// It is further behind still, so that a block or a jump would wait too.
+    pub blocks_wait: bool,
 }
 
 /// How much of the head would still be held after a power cut.
@@ -216,6 +221,8 @@ impl Store {
             freed_bytes: files.freed_bytes.load(Relaxed),
             reads: cells.reads.load(Relaxed),
             damaged_reads: cells.damaged_reads.load(Relaxed),
+            imports_wait: self.excess_edits(Caller::Import) > 0,
+            blocks_wait: self.excess_edits(Caller::Block) > 0,
         }
     }
 

@@ -41,7 +41,7 @@ impl Store {
     /// Comes before a change. It turns damage into holes, and merges for as long as the edits in memory are too
     /// far over their budget for this caller.
     pub(super) fn make_room(&self, caller: Caller) -> Result<()> {
-        let excess = || self.snapshot().map_or(0, |head| caller.excess(&head.top, &self.0.config));
+        let excess = || self.excess_edits(caller);
         self.damage_to_holes()?;
         while excess() > 0 && !self.is_opening() {
             let (_maintenance, before) = (self.0.maintenance.lock(), excess());
@@ -51,6 +51,11 @@ impl Store {
             }
         }
         Ok(())
+    }
+
+    /// How many bytes of edits must be merged before `caller` may go on.
+    pub(super) fn excess_edits(&self, caller: Caller) -> u64 {
+        self.snapshot().map_or(0, |head| caller.excess(&head.top, &self.0.config))
     }
 
     /// The order that makes a power cut safe: sync the frames and their cells, sync the names of

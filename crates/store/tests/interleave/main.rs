@@ -166,6 +166,17 @@ fn every_interleaving_recovers_a_state_that_the_store_once_had() {
     many(false)
 }
 
+/// In these, so many blocks run inside one call of `maintain` that the edits pass their budget.
+/// About one seed in fifty does that, and takes half a minute: also 424000228, 255, 282 and 316.
+#[test]
+fn interleavings_in_which_merging_falls_behind_recover_too() {
+    std::thread::scope(|scope| {
+        for seed in [424_000_145, 424_000_188] {
+            scope.spawn(move || run(seed, false));
+        }
+    });
+}
+
 #[test]
 fn on_a_ruined_disk_nothing_is_wrong_and_the_store_heals() {
     many(true)

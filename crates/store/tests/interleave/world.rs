@@ -174,9 +174,15 @@ impl World {
     pub fn act(&self) {
         let store = self.store();
         let h = store.head().unwrap().height();
-        let [upkeeping, importing] = self.busy.get();
+        let [maintaining, importing] = self.busy.get();
+        // A step that waits for a merge cannot run inside the maintenance that is making it.
+        let stats = store.stats();
+        let (may_advance, may_import) = (
+            !(maintaining && stats.blocks_wait),
+            !(importing || maintaining && stats.imports_wait),
+        );
         match self.below(100) {
-            0..40 => {
+            0..40 if may_advance => {
                 let (parent, block) = (self.block_at(h), self.block_at(h + 1));
                 let keys: Vec<_> = block.changes.iter().map(|l| l.key).collect();
                 let head = store.head().unwrap();
@@ -194,13 +200,13 @@ impl World {
                 }
                 self.note(true);
             }
-            40..44 if self.chance(self.jump_chance) => {
+            40..44 if may_advance && self.chance(self.jump_chance) => {
                 let to = h + 1 + self.below(4) as u64;
                 let root = self.block_at(to).full.hash();
                 self.succeeded(self.within(Inside::Nothing, || store.jump(to, root).map(drop)));
                 self.note(true);
             }
-            44..68 if !importing => {
+            44..68 if may_import => {
                 let from = self.block_at(h.saturating_sub([0, 0, 0, 1, 3][self.below(5)]));
                 let mut pieces = Vec::new();
                 if self.chance(0.3) {
@@ -224,12 +230,12 @@ impl World {
                             .map(|f| f.top(levels)),
                     );
                 }
-                self.busy.set([upkeeping, true]);
+                self.busy.set([maintaining, true]);
                 self.succeeded(self.within(Inside::Import, || store.import(&pieces)));
-                self.busy.set([upkeeping, false]);
+                self.busy.set([maintaining, false]);
                 self.note(true);
             }
-            68..96 if !upkeeping => {
+            68..96 if !maintaining => {
                 self.busy.set([true, importing]);
                 for _ in 0..[1, 2, 30][self.below(3)] {
                     let upto = self.seen.borrow().len().saturating_sub(1);
@@ -244,7 +250,7 @@ impl World {
                 }
                 self.busy.set([false, importing]);
             }
-            96..98 if !upkeeping => {
+            96..98 if !maintaining => {
                 self.within(Inside::Nothing, || {
                     store.scrub(self.keys[self.below(self.keys.len())], 3000)
                 })
