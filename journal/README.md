@@ -91,6 +91,7 @@ In this order, they explain how a node can vote with an empty disk, and why that
 | [Hints from two blocks ahead](early-hints.md) | The leader after next sends hints too, so one faulty leader leaves no block without them |
 | [The stages of a vote](vote-stages.md) | Each vote reports where its time went |
 | [Fresh memory](fresh-memory.md) | The slowest votes waited for the kernel to map memory, which is now done in advance |
+| [Mapping the memory of every block ahead](mapping-every-block.md) | While a joiner's heap grew, every block touched fresh memory on the way to its vote. Now a quarter as much |
 | [300 validators at full load](three-hundred-at-full-load.md) | What each of 300 validators sends and computes for a block of 15,000 transfers |
 | [A header that names an earlier root](earlier-root.md) | *Removed.* Deferred execution orders transfers 0.5 s sooner, but proves a balance 1.5 s later, and a vote means less |
 | [Catching up with a backlog](backlog.md) | *Partly replaced.* Leaders that were sent a whole backlog caused a congestion collapse |

@@ -4,7 +4,7 @@
   need. The kernel has then mapped that memory before a vote needs it.
 - **Main figure.** The first write to memory took 2.5 ms for each MB on our virtual machines, so a block that was larger
   than any before waited 300 to 1,000 ms. This change halves the part of that cost that falls on a vote.
-- **Status.** Current.
+- **Status.** Extended: now [every block gets such arrays](mapping-every-block.md), and so do the helper threads.
 
 Code: `crates/trie/src/reserve.rs`.
 
