@@ -76,6 +76,8 @@ In this order, they explain how a node can vote with an empty disk, and why that
 | [Polls without seats](polls-without-seats.md) | A private lottery picks the validators that collect those signatures for other nodes |
 | [Bounds](bounds.md) | A node leaves a flood unread, and shares its capacity by address only once it has run out |
 | [The most expensive form of every request](dearest-requests.md) | Blocks and the API are limited by address, and their CPU time is measured |
+| [Two limiters for every port](two-limiters.md) | One fair rate limiter and one concurrency limiter replaced twelve hand-made mechanisms |
+| [Paying for the disk](paying-for-the-disk.md) | A stranger is charged for the time that its reads take. Before, one could slow a chain to 0.86 blocks a second |
 | [Sockets for state traffic](state-sockets.md) | State travels over plain HTTP/2 with BBR, on separate connections for urgent and bulk traffic |
 
 ## Consensus

@@ -5,11 +5,11 @@
   sender until it is freed.
 - **Main figure.** 64 hostile connections used to stop a validator's votes completely (0 of 19 on time). Under each
   attack that we tried, all votes are now on time.
-- **Status.** Current. [A later entry](dearest-requests.md) extends the same limit to blocks and the API.
+- **Status.** Current. [A later entry](dearest-requests.md) extends the same limit to blocks and the API, and
+  [another](two-limiters.md) rebuilt the limiters.
 
-Code: `crates/net/src/{ration,inbound,admission,pass,origin}.rs`, `crates/consensus/src/transport/{gate,lobby,backlog}.rs`,
-and the
-attacker in `crates/lab/src/attack/`.
+Code: `crates/limit/`, `crates/net/src/{inbound,pass,origin}.rs`, `crates/consensus/src/transport/{gate,backlog}.rs`,
+and the attacker in `crates/lab/src/attack/`.
 
 ## The problem
 

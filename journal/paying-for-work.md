@@ -5,7 +5,8 @@
   cache, apart from those of validators.
 - **Main figure.** One anonymous request of 156 KB used to cost a server 16 s of CPU. One such request to each of three
   servers delayed a joiner's duty to 50 s. Under a lasting attack, a joiner is now on duty in 1.94 s.
-- **Status.** Current. It replaced the sharing and billing of [the first design](serving.md).
+- **Status.** Current. It replaced the sharing and billing of [the first design](serving.md). Its own rule for
+  sharing is now that of [the common rate limiter](two-limiters.md), and [a stranger also pays for the disk](paying-for-the-disk.md).
 
 ## How it came about
 

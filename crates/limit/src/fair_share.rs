@@ -21,6 +21,9 @@
 //! Greedy callers therefore stop when the total reaches `burst`, however many they are, and leave
 //! the room up to `ceiling` to modest ones. Nobody is admitted above the ceiling, so the rate also
 //! holds against an attacker that is a new caller each time.
+//!
+//! Some work overruns, or cannot be held back. The total is capped a burst above the ceiling, so
+//! that this holds the others up only briefly. What does not fit is a *penalty* on its caller alone.
 
 #[cfg(test)]
 mod tests;
@@ -32,13 +35,13 @@ use std::{
 
 use crate::LeakyBucket;
 
-/// Further callers are charged to the total alone, until some of these have drained.
-const MAX_CALLERS: usize = 16_384;
+/// Further callers get none, until some of these have ended.
+const MAX_PENALTIES: usize = 16_384;
 
 /// How far callers may run ahead of a rate, in seconds of that rate.
 #[derive(Clone, Copy, Debug)]
 pub struct Quota {
-    /// Anyone is admitted while the total backlog is at most this.
+    /// Anyone without a penalty is admitted while the total backlog is at most this.
     pub burst: Duration,
     /// Nobody is admitted while it is above this.
     pub ceiling: Duration,
@@ -48,9 +51,6 @@ pub struct Quota {
 pub struct FairShare<K> {
     quota: Quota,
     /// The sum of the backlogs.
-    exact_total: LeakyBucket,
-    /// The same, but capped a little above the ceiling. Work that overruns, or that cannot be held
-    /// back, then shuts its own caller out for long and the others only briefly.
     total: LeakyBucket,
     /// How much has drained for each unit of weight since the start.
     virtual_time: Duration,
@@ -60,6 +60,10 @@ pub struct FairShare<K> {
     callers: BTreeMap<K, Caller>,
     by_finish: BTreeSet<(Duration, K)>,
     total_weight: u32,
+    /// Those that have one, and some whose penalty has lately ended.
+    penalties: BTreeMap<K, LeakyBucket>,
+    /// Drains between two sweeps of those.
+    sweep: LeakyBucket,
 }
 
 #[derive(Clone, Copy)]
@@ -77,13 +81,14 @@ impl<K: Ord + Copy> FairShare<K> {
         assert!(Duration::ZERO < quota.burst && quota.burst < quota.ceiling);
         Self {
             quota,
-            exact_total: LeakyBucket::default(),
             total: LeakyBucket::default(),
             virtual_time: Duration::ZERO,
             drained_until: None,
             callers: BTreeMap::new(),
             by_finish: BTreeSet::new(),
             total_weight: 0,
+            penalties: BTreeMap::new(),
+            sweep: LeakyBucket::default(),
         }
     }
 
@@ -92,12 +97,14 @@ impl<K: Ord + Copy> FairShare<K> {
         self.total.level(now)
     }
 
-    /// How long the caller's backlog will take to drain, at its present part of the rate.
+    /// How long the caller's backlog will take to drain, at its present part of the rate, and with
+    /// any penalty.
     pub fn drain_time(&mut self, now: Instant, key: K) -> Duration {
         self.drain(now);
-        let Some(caller) = self.callers.get(&key) else { return Duration::ZERO };
-        let at_present_part = (caller.finish - self.virtual_time) * self.total_weight;
-        at_present_part.min(self.exact_total.level(now))
+        let at_present_part = |it: &Caller| (it.finish - self.virtual_time) * self.total_weight;
+        let backlog = self.callers.get(&key).map(at_present_part).unwrap_or_default();
+        let penalty = self.penalties.get(&key).map(|it| it.level(now)).unwrap_or_default();
+        backlog.min(self.total(now)) + penalty
     }
 
     /// Whether the caller may begin work that is expected to cost `estimate`.
@@ -106,7 +113,7 @@ impl<K: Ord + Copy> FairShare<K> {
     /// still get in after many callers have each had a large one.
     pub fn admits(&mut self, now: Instant, key: K, estimate: Duration) -> bool {
         let demand = self.demand(now, key) + self.margin(estimate);
-        self.exact_total.level(now) <= self.quota.burst || demand <= self.quota.ceiling
+        self.retry_after(now, key).is_zero() || demand <= self.quota.ceiling
     }
 
     /// How long it is until the total has room for such work, from a caller with no backlog.
@@ -124,30 +131,43 @@ impl<K: Ord + Copy> FairShare<K> {
     /// others keep theirs. The total may then still be above the ceiling.
     pub fn pause(&mut self, now: Instant, key: K) -> Duration {
         let excess = self.demand(now, key).saturating_sub(self.quota.ceiling);
-        let Some(caller) = self.callers.get(&key) else { return Duration::ZERO };
         // While it pauses, its drain time falls at a second a second, and the total at its part.
-        let part = f64::from(caller.weight) / f64::from(self.total_weight);
+        let part = |it: &Caller| f64::from(it.weight) / f64::from(self.total_weight);
+        let part = self.callers.get(&key).map_or(0.0, part);
         excess.div_f64(self.slope() + part).min(self.drain_time(now, key))
     }
 
     /// Adds to the caller's backlog, which from now on drains with this `weight`, usually 1.
     pub fn charge(&mut self, now: Instant, key: K, cost: Duration, weight: u32) {
         self.drain(now);
-        self.total.add_up_to(now, cost, self.quota.ceiling + self.quota.burst);
+        let cap = self.quota.ceiling + self.quota.burst;
+        let fits = cost.min(cap.saturating_sub(self.total(now)));
+        self.total.add(now, fits);
         let backlog = self.remove(key);
-        if self.callers.len() < MAX_CALLERS {
-            self.exact_total.add(now, cost);
-            self.insert(key, backlog + cost, weight);
+        self.insert(key, backlog + fits, weight);
+
+        if self.sweep.try_add(now, self.quota.burst, Duration::ZERO) {
+            self.penalties.retain(|_, penalty| !penalty.level(now).is_zero());
+        }
+        if fits < cost && self.penalties.len() < MAX_PENALTIES {
+            let mut penalty = *self.penalties.entry(key).or_default();
+            penalty.add(now, (cost - fits) * self.parts() / weight);
+            self.penalties.insert(key, penalty);
         }
     }
 
     /// Takes back a charge, as far as it has not drained yet.
-    pub fn refund(&mut self, now: Instant, key: K, cost: Duration) {
+    pub fn refund(&mut self, now: Instant, key: K, mut cost: Duration) {
         self.drain(now);
+        let parts = self.parts();
+        if let Some(penalty) = self.penalties.get_mut(&key) {
+            let from_penalty = cost.min(penalty.level(now) / parts);
+            penalty.refund(now, from_penalty * parts);
+            cost -= from_penalty;
+        }
         let Some(&Caller { weight, .. }) = self.callers.get(&key) else { return };
         let backlog = self.remove(key);
         self.total.refund(now, cost.min(backlog));
-        self.exact_total.refund(now, cost.min(backlog));
         self.insert(key, backlog.saturating_sub(cost), weight);
     }
 
@@ -155,8 +175,12 @@ impl<K: Ord + Copy> FairShare<K> {
     pub fn preempt(&mut self, now: Instant, time: Duration) {
         self.drain(now);
         self.total.add(now, time);
-        self.exact_total.add(now, time);
         self.drained_until = self.drained_until.map(|until| until + time);
+    }
+
+    /// How many parts the rate would have, if all who have a penalty wanted one too.
+    fn parts(&self) -> u32 {
+        self.total_weight + self.penalties.len() as u32
     }
 
     /// What the rule compares with the ceiling.

@@ -23,3 +23,7 @@ pub use bucket::LeakyBucket;
 pub use concurrency::{ConcurrencyLimiter, Permit, Ties};
 pub use fair_share::{FairShare, Quota};
 pub use rate::{InFlight, RateLimiter};
+
+#[cfg(doctest)]
+#[doc = include_str!("../README.md")]
+struct TheExampleInTheReadme;

@@ -59,8 +59,8 @@ fn a_new_name_for_each_request_gains_nothing_and_takes_bounded_memory() {
         }
     }
     assert!((10_000..=12_001).contains(&admitted), "{admitted}");
-    (0..100_000).for_each(|key| share.charge(start, key, MS, 1));
-    assert_eq!(share.callers.len(), MAX_CALLERS);
+    (0..100_000).for_each(|key| share.charge(start + 10_000 * MS, key, MS, 1));
+    assert!(share.callers.len() < 5000 && share.penalties.len() == MAX_PENALTIES);
 }
 
 #[test]
@@ -79,6 +79,9 @@ fn an_idle_rate_admits_a_request_of_any_size_and_a_refund_gives_back_only_its_ow
     share.charge(now, 2, 300 * MS, 1);
     share.refund(now, 1, 200 * MS);
     assert_eq!(share.total(now), 300 * MS);
+    share.charge(now, 2, 60_000 * MS, 1);
+    share.refund(now, 2, 60_000 * MS);
+    assert_eq!(share.drain_time(now, 2), 300 * MS);
 }
 
 #[test]
@@ -96,4 +99,28 @@ fn many_backlogs_drain_on_time_however_often_they_are_looked_at() {
     (0..10_000).for_each(|key| share.charge(start, key, MS / 100, 1));
     (0..=100_000).for_each(|tick| share.drain(start + tick * MS / 1000));
     assert!(share.callers.is_empty());
+}
+
+#[test]
+fn a_flood_that_could_not_be_held_back_takes_nothing_from_others_once_it_is_over() {
+    let (mut share, start) = (FairShare::new(QUOTA), Instant::now());
+    (1..4000).for_each(|key| share.charge(start, key, 50 * MS, 1));
+    for tick in 0..1000 {
+        let now = start + QUOTA.ceiling + QUOTA.burst + 10 * tick * MS;
+        assert!(share.admits(now, 0, 9 * MS), "after {tick}");
+        share.charge(now, 0, 9 * MS, 1);
+    }
+    assert!(!share.admits(start + 10_000 * MS, 3999, Duration::ZERO));
+}
+
+#[test]
+fn callers_that_overrun_together_get_less_than_twice_the_rate() {
+    let (mut share, start, mut spent) = (FairShare::new(QUOTA), Instant::now(), 0);
+    for now in (0..6000).map(|tick| start + 100 * tick * MS) {
+        for key in Vec::from_iter((0..16).filter(|key| share.admits(now, *key, Duration::ZERO))) {
+            share.charge(now, key, 1000 * MS, 1);
+            spent += 1;
+        }
+    }
+    assert!((590..1200).contains(&spent), "{spent}");
 }
