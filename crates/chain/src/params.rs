@@ -112,7 +112,7 @@ pub(crate) const AGGREGATORS: usize = 12;
 pub(crate) const TERM: Range<Duration> = Duration::from_secs(30)..Duration::from_secs(90);
 /// With too many aggregators, terms are this many times shorter.
 pub(crate) const CROWDED: u32 = 10;
-/// How soon a loser draws again while its polls stall. That takes longer as the stall goes
+/// How soon a loser draws again when aggregators are lacking. That takes longer as the stall goes
 /// on, in case the trouble is overload, which each new aggregator's dialling makes worse.
 pub(crate) const REDRAW: Range<Duration> = STEP.saturating_mul(4)..STEP.saturating_mul(16);
 

@@ -41,8 +41,8 @@ impl Draw {
         now: Instant,
     ) -> bool {
         let mut term = if others > 2 * AGGREGATORS { self.term / CROWDED } else { self.term };
-        if let Some(stalled) = stalled.filter(|_| !self.has_won) {
-            term = term.min((stalled / 2).clamp(REDRAW.start, REDRAW.end));
+        if !self.has_won && (stalled.is_some() || others < AGGREGATORS / 2) {
+            term = term.min((stalled.unwrap_or_default() / 2).clamp(REDRAW.start, REDRAW.end));
         }
         now >= self.drawn + term
     }
