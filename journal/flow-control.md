@@ -1,7 +1,68 @@
 # Flow control for blocks
 
-- **Decision.** Each validator tells the coming leaders how many transfers it can vote on in half a second, and they keep to the least. No validator can push a block below 1.2 times the usual load.
-- **Main figure.** Behind a backlog, the slowest validator is asked for about 1.3 times the usual transfers a second. Before, it was asked for up to 4.3 times.
+- **Decision.** Each validator tells the coming leaders how many transfers it can vote on in half a second, and they keep to the least. No validator can push a block below 1.2 times the usual one.
+- **Main figure.** On 60 one-core machines under overlapping outages, the slowest return to duty fell from 33.5 s to 9.8 s with the same seed, one run each. The limit is 10 s.
 - **Status.** Current. It replaces the rule for growth in [the slow start](slow-start.md). [The rule for a block's size](block-size-rule.md) still caps every block at what the quorum can carry.
 
-Code: `crates/consensus/src/pacing/flow_control.rs` and `voting/windows.rs`.
+Code: `crates/consensus/src/pacing/flow_control.rs` and `voting/windows.rs`. Commits `fb5219a` and `491ee17`.
+
+## The problem
+
+A validator is on duty once it has cast 30 votes in a row on time, so one late vote starts the count again. In [`rough.toml`](../scenarios/rough.toml) the validators were back within 3 s,
+and then took up to 62 s to reach duty. We listed every block of those runs with its size, its interval and its slowest votes. The late votes followed gaps in the chain, and three things came together.
+
+| After a gap of 4 s, at about 3,000 transfers a second | |
+|---|---|
+| Blocks could hold three times the mean | 7,000 to 11,200 transfers |
+| The schedule makes up lost time with blocks 0.7 s apart | So up to 4.3 times the usual transfers a second |
+| Slow leaders made small blocks, and the next leader took what they had left | 792 then 7,125; 2, 640 and then 8,993 |
+
+The median validator voted on those blocks in 0.3 to 0.6 s, so the quorum saw no reason to slow down. The slowest machines, which voted in 0.3 s at the usual load, took 1.4 to 2.0 s, and each late block delayed their next.
+The slow start did wait for the last vote before it let blocks grow further, but it always allowed three times the mean. And among more than 20 validators only three collectors see the last vote.
+
+## The options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Never exceed the usual load by more than a fixed fifth | Every network would then need a minute to carry twice its load, however fast its machines |
+| Collectors pass the time of the last vote on to the leaders | It takes a hop more, and a vote that is very late is seen by nobody. A validator that has just started has cast no vote to time |
+| Ignore the f lowest windows, so that liars have no say | Then the f slowest validators have none either, and they are the ones to protect |
+| **Each validator sends a window to the next three leaders, over a floor** | Chosen. It is three messages of 4 bytes a view for each validator, and a validator that has just started can ask for care before its first vote |
+
+## The design
+
+- **The window** is a least-squares fit of a vote's delay to its block's size, solved for half a second. The other half is for work that a vote's delay does not show.
+  A wait for the block counts only if three blocks in a row had it, so a leader that holds its block back shrinks no window.
+- **The floor** is the only defence against a false window, so windows need no signature and no check. A slow validator and a liar look the same.
+  Either may ask that a backlog be drained gently, and neither that the usual load be turned away.
+- **The usual load is the upper tercile of the last 60 blocks, and not their mean.** If a third of the leaders make tiny blocks and one window is zero, honest blocks hold 1.2 times the mean, and the mean is then 0.8 times itself.
+  It would fall to the least size. We found that on paper, and a planted bug now keeps it found.
+- **The limit is a rate.** A block that comes 0.7 s after its parent may hold 0.7 of it. The same factor is taken out when the block is counted towards the usual load.
+  With the planned interval on one side and the measured one on the other, a chain whose blocks are late for other reasons would shrink them without end.
+
+## What the runs showed
+
+Sixty separate machines of one core, 20 million accounts, seed `c3d9`, one run each. The machines were not the same ones, and differ by a factor of two or more.
+
+| | Slowest return to duty | The next slowest | Finality during the outages, p99 |
+|---|--:|--:|--:|
+| Slow start (`0fbd62f`) | 33.5 s | 17.8 s | 4.4 s |
+| Windows (`00ce4f1`) | 9.8 s | 4.0 s | 4.4 s |
+
+Other changes landed between the two, among them one for [votes that waited for a lesser thread](one-core-cost.md#a-vote-that-waited-for-a-lesser-thread). So the rows do not measure the windows alone.
+
+**A wrong guess: that a quick vote shows spare capacity.** In the second run the windows allowed blocks of 9,137 and 8,920, since every vote was quick at 3,500. Reading ahead hides a block's reads for as long as they fit between two blocks.
+One validator voted in 0.5 s, 0.7 s and then 1.35 s, and that was the 9.8 s. A window is now trusted only up to 1.5 times the mean of the last four blocks, which gives it time to come down.
+
+**Flow control cannot help a machine that is too slow for the load itself.** The same validator was later wiped, and stayed behind for over 30 s at an ordinary 4,000 transfers a second. On one shared machine,
+a joiner that was left 28% of a busy core did worse with windows than without: it was late in both, and the gentler drain lasted twice as long.
+
+## The costs
+
+- **One liar can slow any rise of the load over a fifth.** Before, it could only slow a load that more than tripled. The floor then grows by a fifth every 20 blocks: a minute for twice the load, and about 220 blocks from a quiet chain to 15,000 a second.
+  An honest validator that is hopelessly slow does the same.
+- **Liars that also waste their turns delay payers for about two minutes**, because fewer blocks must then carry the same load. With two of seven doing both at 6,000 transfers a second, the median from sending to final was 10.3 s, against 1.8 s without the lie (`attacks/leaders-throttle`).
+- **A small block is made up for over two or three blocks, and not in one.** At 1.5 billion accounts and 15,000 transfers a second, with five joiners of 16 that also led, the p99 from sending to final rose from 2.4 to 3.7 s while they filled.
+- A backlog of 135,000 on seven quick one-core validators drains in 18 s. Without the limit of 1.5 times it took 12 s.

@@ -103,3 +103,4 @@ votes, over 99.95% of its answers were good, and it used 0.36 of its core.
 the queries were answered within a second. The lab itself asked unevenly, between 550 and 3,200 times a second, so its
 own machine may have been overloaded too. The beginning looks like the [storm of connections](one-core.md#what-failed)
 that we had seen before, but we did not find the cause.
+[A later entry](query-floods.md) found the cause in the number of packets.
