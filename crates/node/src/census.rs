@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 /// The request is empty, or a change that switches the protocol. The reply is a [`Report`] in JSON,
 /// to which later releases can add.
 const CENSUS: ServiceId = ServiceId::new("census").max_request(2048).max_reply(2048).cost_us(500);
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 const AT_ONCE: usize = 128;
 
 /// What a node says of itself.
@@ -130,7 +130,7 @@ impl Census {
 async fn ask(network: &Network, validator: &Validator, request: Bytes) -> Result<Report, NoReport> {
     let peer = validator.state_address.to_string().parse().or(Err(NoReport::Silent))?;
     let call = network.call(&peer, CENSUS, Lane::Urgent, request);
-    match tokio::time::timeout(PATIENCE, call).await {
+    match tokio::time::timeout(TIMEOUT, call).await {
         Ok(Ok(bytes)) => serde_json::from_slice(&bytes)
             .ok()
             .filter(|report: &Report| report.key == validator.mesh_key)
@@ -145,7 +145,7 @@ async fn ask(network: &Network, validator: &Validator, request: Bytes) -> Result
 /// that this can be tried before it is added.
 pub async fn reaches_mesh(validator: &Validator) -> bool {
     let dial = tokio::net::TcpStream::connect(validator.mesh_address.to_string());
-    matches!(tokio::time::timeout(PATIENCE, dial).await, Ok(Ok(_)))
+    matches!(tokio::time::timeout(TIMEOUT, dial).await, Ok(Ok(_)))
 }
 
 #[cfg(test)]

@@ -11,17 +11,9 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tracing::info;
 
+use crate::params::{BLOCK_DEADLINE, MANY_UNWRITTEN, USUAL_WAIT, VOTE_DEADLINE};
 use crate::state::State;
 
-/// A vote is due so long after the first sight of its proposal.
-const VOTE_DEADLINE: Duration = Duration::from_secs(1);
-/// A leader can make its own block as late as it likes. So a longer wait for a block than this
-/// counts only as far as the proposals before it had to wait too.
-const USUAL_WAIT: Duration = Duration::from_millis(300);
-/// Queries are refused once the state after a final block has been lacking for about so long.
-const BLOCK_DEADLINE: Duration = Duration::from_secs(2);
-/// With so many states waiting to be written, the fill has taken too much of the disk.
-const MOST_UNWRITTEN: f64 = 4.0;
 /// So many votes in a row with time to spare show that the node has settled, and can bear the fill.
 const PROMPT_VOTES: u32 = 3;
 /// A node that has just started abstains for reasons that have nothing to do with load.
@@ -75,7 +67,7 @@ impl Duty {
             let began = Instant::now();
             let _ = timeout(BLOCK_DEADLINE, state.reach(state.tip_height())).await;
             self.report(began.elapsed().div_duration_f64(BLOCK_DEADLINE));
-            self.syncer.report_pressure(state.backlog.blocks() as f64 / MOST_UNWRITTEN);
+            self.syncer.report_pressure(state.backlog.blocks() as f64 / MANY_UNWRITTEN as f64);
         }
     }
 
@@ -115,6 +107,8 @@ struct Waits([Duration; 3]);
 
 impl Waits {
     /// The part of its deadline that a vote used, as far as this node's load may be the reason.
+    /// A leader can make its own block as late as it likes, so a wait beyond [`USUAL_WAIT`] counts
+    /// only as far as the proposals before it had to wait too.
     fn pressure(&mut self, stages: &Stages) -> f64 {
         let millis = [Stage::Pieces, Stage::Parent, Stage::Signing].map(|it| stages.0.get(&it));
         let wait = Duration::from_millis(millis.into_iter().flatten().sum());

@@ -112,7 +112,7 @@ pub fn serve(
     answering: &Handle,
     searching: &Handle,
 ) -> io::Result<Api> {
-    let (prompt, _answering) = (Handle::current(), answering.enter());
+    let (urgent, _answering) = (Handle::current(), answering.enter());
     let listener = server::listen(address)?;
     let api = Api(Arc::new(Shared {
         address: listener.local_addr()?,
@@ -130,7 +130,7 @@ pub fn serve(
         block_age: Mutex::default(),
         metrics: metrics::Metrics::new(),
     }));
-    tokio::spawn(server::run(listener, api.clone(), prompt));
+    tokio::spawn(server::run(listener, api.clone(), urgent));
     Ok(api)
 }
 

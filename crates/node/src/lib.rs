@@ -11,7 +11,7 @@
 //! | `state`, `http` | execute blocks and read accounts; serve the API, the page and the metrics |
 //! | `state_link`, `upstream`, [`census`] | what the node asks and answers on its state port |
 //! | `monitor`, `governance` | tell the operator of the machine, the chain and the other validators; follow changes of the protocol |
-//! | [`home`], [`config`], `options`, `memory`, `pools`, `error` | its files, settings, memory, threads and failures |
+//! | [`home`], [`config`], `options`, `memory`, `params`, `pools`, `error` | its files, settings, memory, constants, threads and failures |
 
 #[cfg(feature = "adversary")]
 mod adversary;
@@ -26,6 +26,7 @@ mod http;
 mod memory;
 mod monitor;
 mod options;
+mod params;
 mod pools;
 mod read_ahead;
 mod run;

@@ -1,7 +1,7 @@
 //! The coming leader reads the accounts of waiting transfers before it builds its block.
 //!
 //! From the arrival of the parent until the *cut*, the moment at which the block's transfers are
-//! chosen, the leader looks into its mempool a few times and loads the keys that are new. The
+//! chosen, the leader polls its mempool a few times and loads the keys that are new. The
 //! syncer keeps those paths in memory. A transfer whose paths have not come by the cut is left to
 //! the next leader, so a slow disk or a slow peer makes a block smaller, and hardly later.
 //!
@@ -25,23 +25,14 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tracing::debug;
 
+use crate::params::{CUT_GRACE, LEAST_LEAD, MOST_LEAD, OVERLAP_AFTER, POLL_INTERVAL};
 use crate::state::State;
 
 /// A batch is of use only once all of it is read, so it has no more keys than a core reads in
 /// about 70 ms, for each core.
 const BATCH_KEYS_A_CORE: usize = 2048;
-/// Loads that share the cores all end late. So the next begins only when the one before has ended,
-/// or has lasted so long that it is probably waiting for a disk or a peer.
-const OVERLAP_AFTER: Duration = Duration::from_millis(120);
+/// How many loads may be under way at once.
 const MOST_LOADS: usize = 3;
-/// The longest time between two looks into the mempool.
-const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// How long before the cut the last look is, at least and at most.
-const LEAST_LEAD: Duration = Duration::from_millis(15);
-const MOST_LEAD: Duration = Duration::from_millis(150);
-/// How long the loads that are under way may hold up the cut. A slow leader's block is then a
-/// little late. Otherwise it would be small, and the next one so large that its votes are late.
-const GRACE: Duration = Duration::from_millis(150);
 /// So many keys of a hint are compared with its block.
 const SAMPLE: usize = 64;
 
@@ -60,7 +51,7 @@ pub struct Waiting {
 
 impl Waiting {
     /// Twice as many as are to be read. Behind a backlog the order changes as more arrive, and what
-    /// was read for an earlier look or on another leader's hint can fill the block. It blocks.
+    /// was read for an earlier poll or on another leader's hint can fill the block. It blocks.
     fn candidates(&self) -> Vec<Transfer> {
         self.mempool.candidates_after(&self.pending, 2 * self.limit)
     }
@@ -115,22 +106,22 @@ async fn read<T>(
     parent: impl Future<Output = T>,
 ) -> (T, Vec<Transfer>) {
     let (began, limit, waiting) = (Instant::now(), waiting.limit, Arc::new(waiting));
-    let (mut looks, mut reading) = (Looks::until(cut), Reading::default());
+    let (mut polls, mut reading) = (Polls::until(cut), Reading::default());
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let batch = MAX_HINT_KEYS.min(cores * BATCH_KEYS_A_CORE);
-    let (mut looking, mut loading) = (JoinSet::new(), JoinSet::new());
+    let (mut polling, mut loading) = (JoinSet::new(), JoinSet::new());
     let mut loads_began = HashMap::<_, Instant>::new();
     let (mut parent, mut executed) = (std::pin::pin!(parent), None);
     let (result, parent_took) = loop {
-        // Behind a backlog a look is dear, and finds nothing that could be read any sooner.
-        let look =
-            looks.next(began).filter(|_| looking.is_empty() && reading.waiting.len() <= batch);
+        // Behind a backlog a poll is dear, and finds nothing that could be read any sooner.
+        let poll =
+            polls.next(began).filter(|_| polling.is_empty() && reading.waiting.len() <= batch);
         let load =
             loads_began.values().max().map_or(Instant::now(), |newest| *newest + OVERLAP_AFTER);
         let may_load = !reading.waiting.is_empty()
             && loading.len() < MOST_LOADS
-            && (load < deadline + GRACE / 2 || executed.is_none());
-        let end = if loading.is_empty() && looking.is_empty() { cut } else { deadline + GRACE };
+            && (load < deadline + CUT_GRACE / 2 || executed.is_none());
+        let end = if loading.is_empty() && polling.is_empty() { cut } else { deadline + CUT_GRACE };
         tokio::select! {
             biased;
             result = &mut parent, if executed.is_none() => {
@@ -139,17 +130,17 @@ async fn read<T>(
                 executed = Some((result, began.elapsed()));
             }
             Some(Ok((load, ()))) = loading.join_next_with_id() => {
-                looks.load_time = loads_began.remove(&load).map_or(Duration::ZERO, |at| at.elapsed());
+                polls.load_time = loads_began.remove(&load).map_or(Duration::ZERO, |at| at.elapsed());
             }
-            Some(Ok(found)) = looking.join_next() => {
+            Some(Ok(found)) = polling.join_next() => {
                 let (state, hints) = (state.clone(), hints.clone());
                 reading = blocking(move || reading.with(found, limit, |new| to_load(&state, &hints, new))).await;
-                looks.look_time = looks.last.map_or(Duration::ZERO, |last| last.elapsed());
+                polls.poll_time = polls.last.map_or(Duration::ZERO, |last| last.elapsed());
             }
-            () = until(look.unwrap_or(cut)), if look.is_some() => {
-                looks.last = Some(Instant::now());
+            () = until(poll.unwrap_or(cut)), if poll.is_some() => {
+                polls.last = Some(Instant::now());
                 let waiting = waiting.clone();
-                looking.spawn_blocking(move || waiting.candidates());
+                polling.spawn_blocking(move || waiting.candidates());
             }
             () = until(load), if may_load => {
                 let (Some(keys), state) = (reading.next_batch(batch), state.clone()) else { continue };
@@ -167,12 +158,12 @@ async fn read<T>(
         }
     };
     let (keys, waiting, unfinished) = (reading.known.len(), reading.waiting.len(), loading.len());
-    let (Looks { look_time, load_time, .. }, took, late) = (looks, began.elapsed(), cut.elapsed());
+    let (Polls { poll_time, load_time, .. }, took, late) = (polls, began.elapsed(), cut.elapsed());
     debug!(
         keys,
         waiting,
         unfinished,
-        ?look_time,
+        ?poll_time,
         ?load_time,
         ?parent_took,
         ?took,
@@ -200,35 +191,35 @@ async fn until(time: Instant) {
     }
 }
 
-/// When to look into the mempool. No I/O.
-struct Looks {
+/// When to poll the mempool. No I/O.
+struct Polls {
     cut: Instant,
     last: Option<Instant>,
-    /// How long the latest look and the latest load took.
-    look_time: Duration,
+    /// How long the latest poll and the latest load took.
+    poll_time: Duration,
     load_time: Duration,
 }
 
-impl Looks {
+impl Polls {
     fn until(cut: Instant) -> Self {
-        Self { cut, last: None, look_time: Duration::ZERO, load_time: Duration::ZERO }
+        Self { cut, last: None, poll_time: Duration::ZERO, load_time: Duration::ZERO }
     }
 
-    /// Looks are evenly spaced from the `first` on, and the last leaves just enough time to load
+    /// Polls are evenly spaced from the `first` on, and the last leaves just enough time to load
     /// what it finds.
     fn next(&self, first: Instant) -> Option<Instant> {
         let Some(last) = self.last else { return Some(first) };
-        let lead = (self.look_time + self.load_time).clamp(LEAST_LEAD, MOST_LEAD);
+        let lead = (self.poll_time + self.load_time).clamp(LEAST_LEAD, MOST_LEAD);
         let left = self.cut.saturating_duration_since(last + lead);
-        let looks = left.div_duration_f64(LOOK_EVERY).ceil() as u32;
-        (left >= LOOK_EVERY / 4).then(|| last + left / looks)
+        let polls = left.div_duration_f64(POLL_INTERVAL).ceil() as u32;
+        (left >= POLL_INTERVAL / 4).then(|| last + left / polls)
     }
 }
 
 /// Which keys of the candidates are still to be loaded. No I/O.
 #[derive(Default)]
 struct Reading {
-    /// As of the last look.
+    /// As of the last poll.
     candidates: Vec<Transfer>,
     /// Every account that a candidate has named.
     known: HashSet<Address>,
@@ -264,22 +255,22 @@ mod tests {
 
     use super::*;
 
-    /// In milliseconds, the looks of a turn whose cut is 700 ms away.
-    fn looks(load_millis: u64) -> Vec<u128> {
+    /// In milliseconds, the polls of a turn whose cut is 700 ms away.
+    fn polls(load_millis: u64) -> Vec<u128> {
         let (start, load_time) = (Instant::now(), Duration::from_millis(load_millis));
-        let mut looks = Looks { load_time, ..Looks::until(start + Duration::from_millis(700)) };
+        let mut polls = Polls { load_time, ..Polls::until(start + Duration::from_millis(700)) };
         let next = || {
-            looks.last = Some(looks.next(start)?);
-            looks.last.map(|at| (at - start).as_millis())
+            polls.last = Some(polls.next(start)?);
+            polls.last.map(|at| (at - start).as_millis())
         };
         std::iter::from_fn(next).collect()
     }
 
     #[test]
-    fn the_last_look_is_as_late_as_its_load_allows() {
-        assert_eq!(looks(0), [0, 228, 456, 685]);
-        assert_eq!(looks(100), [0, 200, 400, 600]);
-        assert_eq!(looks(900), [0, 183, 366, 550]);
+    fn the_last_poll_is_as_late_as_its_load_allows() {
+        assert_eq!(polls(0), [0, 228, 456, 685]);
+        assert_eq!(polls(100), [0, 200, 400, 600]);
+        assert_eq!(polls(900), [0, 183, 366, 550]);
     }
 
     #[test]

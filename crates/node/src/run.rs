@@ -213,7 +213,7 @@ impl Node {
         };
         let mut config =
             kestrel_consensus::Config::new(home.consensus_dir(), home.config.listen.mesh);
-        config.started = self.started;
+        (config.started, config.block_time) = (self.started, crate::params::BLOCK_TIME);
         let (key, genesis, tip) = (home.key.clone(), home.genesis.clone(), state.chain.tip());
         #[cfg(not(feature = "adversary"))]
         let consensus = kestrel_consensus::spawn(config, key, genesis, tip, validator)?;

@@ -23,7 +23,7 @@ use super::{
 };
 
 /// The backend has its own, shorter deadline. This one frees the connection if that fails.
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 const ROUTE: &str = "/v1/accounts/{address}";
 
@@ -69,7 +69,7 @@ pub(super) async fn account(
     let node = api.node()?;
     sender.charge(A_QUERY);
     let not_held = || Refusal::not_yet("the account has not arrived yet");
-    let found = timeout(PATIENCE, node.backend.account(address, query)).await;
+    let found = timeout(TIMEOUT, node.backend.account(address, query)).await;
     let (height, state) = found.map_err(|_| not_held())??;
     if query.min_height.is_some_and(|least| height < least) {
         return Err(Refusal::not_yet(format!("the node is at height {height}")));

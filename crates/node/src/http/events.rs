@@ -23,7 +23,7 @@ use tokio::{
 
 use super::{
     Api,
-    reply::{Prompt, Refusal, Reply},
+    reply::{Refusal, Reply, Urgent},
     sender::Sender,
 };
 
@@ -96,7 +96,7 @@ impl Hub {
 ))]
 pub(super) async fn events(State(api): State<Api>, sender: Sender) -> Reply<Response> {
     let response = api.0.hub.respond(sender.address, api.0.hub.subscribe().map(Ok))?;
-    Ok((Extension(Prompt), response).into_response())
+    Ok((Extension(Urgent), response).into_response())
 }
 
 #[cfg(test)]

@@ -29,7 +29,7 @@ pub(super) type Reply<T> = Result<T, Refusal>;
 /// Marks a response that must not wait behind others. It must also close its connection, or the
 /// client could go on to send any request past the queue.
 #[derive(Clone)]
-pub(super) struct Prompt;
+pub(super) struct Urgent;
 
 /// An error on its way to a client.
 pub(super) struct Refusal(pub ApiError);

@@ -42,7 +42,7 @@ use tokio::{
 
 use super::{
     Api, accounts, multiplexed,
-    reply::Prompt,
+    reply::Urgent,
     routes,
     sender::{self, Sender},
     write_timeout::WriteTimeout,
@@ -68,15 +68,15 @@ struct Server {
     router: TowerToHyperService<Router>,
     http1: http1::Builder,
     multiplexed: ConcurrencyLimiter<IpAddr, oneshot::Sender<()>>,
-    prompt: Handle,
+    urgent: Handle,
 }
 
-pub(super) async fn run(listener: TcpListener, api: Api, prompt: Handle) {
+pub(super) async fn run(listener: TcpListener, api: Api, urgent: Handle) {
     let (router, limits) = (TowerToHyperService::new(routes::router(api.clone())), api.0.limits);
     let mut http1 = http1::Builder::new();
     http1.timer(TokioTimer::new()).header_read_timeout(limits.idle).max_buf_size(BUFFER_BYTES);
     let multiplexed = ConcurrencyLimiter::new(limits.multiplexed, Ties::EvictOldest);
-    let server = Arc::new(Server { api, router, http1, multiplexed, prompt });
+    let server = Arc::new(Server { api, router, http1, multiplexed, urgent });
     let connections = ConcurrencyLimiter::new(limits.connections, Ties::RefuseNewcomer);
     let cpu = sender::cpu_limit(limits.cores);
     loop {
@@ -126,18 +126,18 @@ impl Server {
             let served = Box::pin(multiplexed::serve(stream, self.api.clone(), sender));
             admit(&self.multiplexed, address, metered(served, charge))?.await;
         } else {
-            let is_prompt = Arc::<AtomicBool>::default();
-            let shared = (self.clone(), sender, is_prompt.clone());
+            let is_urgent = Arc::<AtomicBool>::default();
+            let shared = (self.clone(), sender, is_urgent.clone());
             let service = service_fn(move |request| {
-                let (server, sender, is_prompt) = shared.clone();
+                let (server, sender, is_urgent) = shared.clone();
                 async move {
                     let response = server.respond(request, sender).await;
-                    is_prompt.store(response.extensions().get::<Prompt>().is_some(), Relaxed);
+                    is_urgent.store(response.extensions().get::<Urgent>().is_some(), Relaxed);
                     Ok::<_, Infallible>(response)
                 }
             });
             let connection = self.http1.serve_connection(TokioIo::new(stream), service);
-            drive(Box::pin(metered(connection, charge)), is_prompt, &self.prompt).await;
+            drive(Box::pin(metered(connection, charge)), is_urgent, &self.urgent).await;
         }
         Some(())
     }
@@ -153,20 +153,20 @@ impl Server {
     }
 }
 
-/// Runs a connection here, and on `prompt` from the moment that a response asks for it.
-async fn drive<F>(mut connection: Pin<Box<F>>, is_prompt: Arc<AtomicBool>, prompt: &Handle)
+/// Runs a connection here, and on `urgent` from the moment that a response asks for it.
+async fn drive<F>(mut connection: Pin<Box<F>>, is_urgent: Arc<AtomicBool>, urgent: &Handle)
 where
     F: Future<Output: Send> + Send + 'static,
 {
     let moves = poll_fn(|cx| match connection.as_mut().poll(cx) {
         Poll::Ready(_) => Poll::Ready(false),
-        Poll::Pending if is_prompt.load(Relaxed) => Poll::Ready(true),
+        Poll::Pending if is_urgent.load(Relaxed) => Poll::Ready(true),
         Poll::Pending => Poll::Pending,
     });
     if moves.await {
         // A set, so that aborting this task ends that one.
         let mut moved = JoinSet::new();
-        moved.spawn_on(connection, prompt);
+        moved.spawn_on(connection, urgent);
         moved.join_next().await;
     }
 }

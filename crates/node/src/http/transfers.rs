@@ -1,7 +1,5 @@
 //! Taking transfers, and telling what became of them.
 
-use std::time::Duration;
-
 use axum::{
     Json,
     body::Body,
@@ -21,9 +19,7 @@ use super::{
     reply::{BINARY, MAX_BATCH_BYTES, Path, Refusal, Reply, has_type, read_body, read_json},
     sender::Sender,
 };
-
-/// How long a search waits for the index to take in the blocks that the node holds.
-const INDEX_PATIENCE: Duration = Duration::from_millis(900);
+use crate::params::ANSWER_DEADLINE;
 
 /// Takes one transfer as JSON, or up to 4,096 back to back in binary.
 ///
@@ -93,7 +89,7 @@ pub(super) async fn fate(
     let (search, is_current) = match api.0.node.get() {
         Some(node) => {
             if waiting.is_none() {
-                node.index.catch_up(INDEX_PATIENCE).await;
+                node.index.catch_up(ANSWER_DEADLINE).await;
             }
             let _turn = sender.acquire(0.25).await;
             // Read first: a node that catches up during the search has searched an old window.

@@ -7,9 +7,10 @@ use std::{
 
 use kestrel_client::{Event, Outcome, Step, VoteRecord};
 
+use crate::params::VOTE_DEADLINE;
+
 /// How many proposals are remembered.
 const PROPOSALS: usize = 120;
-const ON_TIME: Duration = Duration::from_secs(1);
 /// A proposal with no vote and no abstention after this long counts as abstained from.
 const SILENCE: Duration = Duration::from_secs(5);
 
@@ -41,7 +42,7 @@ impl Votes {
         (record.outcome, record.reason) = match (event, before) {
             (Event::Proposal { .. }, _) | (_, Outcome::OnTime | Outcome::Late) => return,
             (Event::Abstain { reason, .. }, _) => (Outcome::Abstained, Some(reason.clone())),
-            _ if delay <= ON_TIME => (Outcome::OnTime, None),
+            _ if delay <= VOTE_DEADLINE => (Outcome::OnTime, None),
             _ => (Outcome::Late, None),
         };
         record.delay_ms = Some(delay.as_millis() as u64);

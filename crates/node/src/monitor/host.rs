@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tracing::{info, warn};
 
+use crate::params::{MANY_UNWRITTEN, USUAL_WAIT};
 use crate::state::State;
 
 /// The API may hold 4,096, the state of 1.5 billion accounts 5,000, and peers some thousands more.
@@ -24,13 +25,9 @@ const ENOUGH_FILES: u64 = 16_384;
 const WINDOW: usize = 24;
 /// An honest block is final within about two seconds of its timestamp.
 const CLOCK_TOLERANCE_MS: i64 = 5000;
-/// A vote waits for one sync, and has a second for everything.
-const SLOW_SYNC: Duration = Duration::from_millis(300);
-/// A disk that keeps up has one block waiting, or two.
-const MANY_UNWRITTEN: usize = 4;
 /// Longer than the longest time for which a slow disk is left untried.
 const SLOW_READS_LAST: Duration = Duration::from_secs(300);
-const LOOK_EVERY: Duration = Duration::from_secs(2);
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What is wrong with the machine now. Clones share it.
 #[derive(Clone, Default)]
@@ -47,7 +44,7 @@ impl HostWarnings {
         loop {
             recent.note_reads(Instant::now(), state.syncer.stats().disk_losses);
             self.set([settings.clone(), recent.warnings(Instant::now())].concat());
-            let has_changed = tokio::time::timeout(LOOK_EVERY, tips.changed()).await.is_ok();
+            let has_changed = tokio::time::timeout(CHECK_INTERVAL, tips.changed()).await.is_ok();
             let stamp = tips.borrow_and_update().as_ref().map(|tip| tip.block.header().timestamp);
             // A node that is catching up gets blocks long after they were made.
             if let Some(stamp) = stamp.filter(|_| has_changed && state.chain.is_current()) {
@@ -154,7 +151,7 @@ impl Recent {
             );
             found.push(warning("wrong_clock", message));
         }
-        if self.mostly(|it| it.sync_time > SLOW_SYNC) {
+        if self.mostly(|it| it.sync_time > USUAL_WAIT) {
             let ms = self.median(|it| it.sync_time).as_millis();
             let message = format!(
                 "the disk takes {ms} ms to sync a block, and each vote waits for that: use an SSD"
@@ -199,7 +196,7 @@ mod tests {
     #[test]
     fn warnings_about_the_disk_end_when_it_recovers() {
         let (mut recent, start) = (Recent::default(), Instant::now());
-        let slow = Sample { sync_time: 2 * SLOW_SYNC, unwritten: 9, ..Sample::default() };
+        let slow = Sample { sync_time: 2 * USUAL_WAIT, unwritten: 9, ..Sample::default() };
         (0..WINDOW).for_each(|_| recent.note_block(slow));
         recent.note_reads(start, 1);
         assert_eq!(codes(&recent, start), ["slow_sync", "slow_writes", "slow_reads"]);

@@ -9,9 +9,9 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 /// Longer than any replay after a restart should take.
-const LAG_PATIENCE: Duration = Duration::from_secs(10);
+const LAG_TIMEOUT: Duration = Duration::from_secs(10);
 const LAG_SAMPLE: Duration = Duration::from_millis(250);
 
 /// Whether the state follows the chain. It looks only at heights, so it sees every cause alike.
@@ -21,7 +21,7 @@ pub struct Lag(Arc<Mutex<Option<Instant>>>);
 impl Lag {
     /// For how long the state has been too old to answer from, once that is more than a delay.
     pub fn lasted(&self) -> Option<Duration> {
-        self.0.lock().map(|since| since.elapsed()).filter(|lasted| *lasted >= LAG_PATIENCE)
+        self.0.lock().map(|since| since.elapsed()).filter(|lasted| *lasted >= LAG_TIMEOUT)
     }
 
     /// Keeps asking whether the state `is_behind`, and never returns.
@@ -33,7 +33,7 @@ impl Lag {
             let is_lasting = self.lasted().is_some();
             match (std::mem::replace(&mut was_reported, is_lasting), is_lasting) {
                 (false, true) => warn!(
-                    "the state has not kept up with the chain for {LAG_PATIENCE:?}, so this node \
+                    "the state has not kept up with the chain for {LAG_TIMEOUT:?}, so this node \
                      is off duty: check its disk, its processor and its peers"
                 ),
                 (true, false) => info!(after = ?since.elapsed(), "the state has caught up"),
@@ -48,14 +48,14 @@ impl Lag {
 pub async fn report(mut tip: watch::Receiver<Option<Tip>>) -> Result<(), watch::error::RecvError> {
     loop {
         let since = Instant::now();
-        if let Ok(changed) = timeout(PATIENCE, tip.changed()).await {
+        if let Ok(changed) = timeout(TIMEOUT, tip.changed()).await {
             changed?;
             continue;
         }
         let height = tip.borrow().as_ref().map(Tip::height);
         warn!(
             height,
-            "no new block for {PATIENCE:?}: the chain has halted, or this node is cut off"
+            "no new block for {TIMEOUT:?}: the chain has halted, or this node is cut off"
         );
         tip.changed().await?;
         info!(after = ?since.elapsed(), "blocks are coming again");

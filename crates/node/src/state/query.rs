@@ -13,9 +13,8 @@ use tokio::time::{Instant, timeout_at};
 
 use super::State;
 use super::params::MAX_LAG;
+use crate::params::ANSWER_DEADLINE;
 
-/// A client is promised an answer or a refusal within a second.
-const DEADLINE: Duration = Duration::from_millis(900);
 /// Each that waits for the head holds a connection, and its client opens another for the next. In
 /// a flood that costs more than answering, so the rest are refused at once.
 pub(super) const MAX_WAITING: usize = 256;
@@ -67,7 +66,7 @@ impl State {
         // A node that is nearly there waits, which saves the client a retry.
         let (now, place) = (Instant::now(), self.waiting_queries.try_acquire());
         let (deadline, patience) =
-            (now + DEADLINE, if place.is_ok() { DEADLINE } else { Duration::ZERO });
+            (now + ANSWER_DEADLINE, if place.is_ok() { ANSWER_DEADLINE } else { Duration::ZERO });
         let head = async {
             let head = self.reach(min_height).await;
             if stale { head } else { self.ready().await }
@@ -85,7 +84,8 @@ impl State {
     /// As much of the proof of `keys` at the head as can be had in a query's time.
     pub async fn read_some(&self, keys: &[Key]) -> Option<(u64, Fragment)> {
         let head = self.head()?;
-        match self.syncer.load(&head, keys, Priority::Query, Instant::now() + DEADLINE).await {
+        match self.syncer.load(&head, keys, Priority::Query, Instant::now() + ANSWER_DEADLINE).await
+        {
             Ok(partial) | Err(Unavailable::Late { partial, .. }) => {
                 Some((head.height(), Arc::unwrap_or_clone(partial)))
             }

@@ -1,0 +1,44 @@
+//! The times and bounds that several parts of a node share, and how they follow from the block time.
+//!
+//! Those of executing and catching up are in `state/params.rs`, and those on clients in `http/limits.rs`.
+
+use std::time::Duration;
+
+/// The mean time between blocks. All validators must agree on it.
+pub const BLOCK_TIME: Duration = Duration::from_secs(1);
+
+/// A vote is on time within this, from the first sight of its proposal.
+pub const VOTE_DEADLINE: Duration = BLOCK_TIME;
+/// A client is promised an answer or a refusal within a second. The rest is for the way back.
+pub const ANSWER_DEADLINE: Duration = Duration::from_millis(900);
+/// Queries are refused once the state after a final block has been lacking for about so long.
+pub const BLOCK_DEADLINE: Duration = percent_of_a_block(200);
+/// The longest that a healthy vote waits for one thing that is not its own work: the block's
+/// pieces, or a sync of the disk.
+pub const USUAL_WAIT: Duration = percent_of_a_block(30);
+/// A disk that keeps up has the state of one block waiting, or two. With so many, it does not.
+pub const MANY_UNWRITTEN: usize = 4;
+
+/// The longest time between two polls of the mempool, while a leader reads ahead.
+pub const POLL_INTERVAL: Duration = percent_of_a_block(25);
+/// How long before the cut the last poll is, at least and at most.
+pub const LEAST_LEAD: Duration = Duration::from_millis(15);
+pub const MOST_LEAD: Duration = percent_of_a_block(15);
+/// Loads that share the cores all end late. So the next begins only when the one before has ended,
+/// or has lasted so long that it is probably waiting for a disk or a peer.
+pub const OVERLAP_AFTER: Duration = percent_of_a_block(12);
+/// How long the loads that are under way may hold up the cut. A slow leader's block is then a
+/// little late. Otherwise it would be small, and the next ones would have to make up for it.
+pub const CUT_GRACE: Duration = percent_of_a_block(15);
+
+const fn percent_of_a_block(percent: u64) -> Duration {
+    Duration::from_millis(BLOCK_TIME.as_millis() as u64 * percent / 100)
+}
+
+const _: () = {
+    assert!(2 * USUAL_WAIT.as_millis() < VOTE_DEADLINE.as_millis());
+    assert!(LEAST_LEAD.as_millis() <= MOST_LEAD.as_millis());
+    // The last poll comes after the one before, and a load that follows it can end before the cut.
+    assert!(MOST_LEAD.as_millis() < POLL_INTERVAL.as_millis());
+    assert!(OVERLAP_AFTER.as_millis() <= MOST_LEAD.as_millis() + CUT_GRACE.as_millis());
+};
