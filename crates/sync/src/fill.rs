@@ -282,7 +282,7 @@ impl Fill {
         match failure {
             Failure::Unreachable => peers.unreachable(now, peer),
             Failure::Refused(Refusal::Busy { retry_after }) => {
-                self.sources.rest(peer, now + peers.rest(retry_after));
+                self.sources.rest(now, peer, peers.rest(retry_after));
             }
             Failure::Refused(_) | Failure::Mismatch => {
                 self.sources.failed(now, peer, LONGEST_REST_AFTER_REFUSING);

@@ -25,6 +25,9 @@ const RESTS: u32 = 8;
 const LONGEST_REST: Duration = Duration::from_secs(2);
 /// How much a probe may raise its peer's best.
 const CREEP: Duration = Duration::from_millis(1);
+/// A peer that has been busy so many times in a row comes after those that have not, and no longer
+/// keeps a chunk from being tried elsewhere. Otherwise it could hold the fill up for ever by saying so.
+const BUSY_IN_A_ROW: u32 = 8;
 const FIRST_REST: Duration = Duration::from_millis(100);
 /// How much farther a peer may be for each megabyte a second less that it serves.
 const A_MEGABYTE: Duration = Duration::from_millis(150);
@@ -43,6 +46,8 @@ struct Source {
     next_probe: Option<Instant>,
     /// In a row.
     failures: u32,
+    /// The rests that it has asked for since it last delivered.
+    rests: u32,
     /// How often it was late, fading.
     lateness: f64,
     resting_until: Option<Instant>,
@@ -73,10 +78,12 @@ impl Sources {
                 && (source.latency.is_some() || choice.delivers)
         };
         let best = choices.iter().filter(|choice| sound(choice)).map(|choice| choice.rank).min();
+        let stalls = |choice: &Choice| self.0[&choice.peer].rests / BUSY_IN_A_ROW;
+        let has_sound = choices.iter().any(|it| sound(it) && it.rank == 0 && stalls(it) == 0);
         let free = choices.iter().filter(|choice| {
             let source = &self.0[&choice.peer];
             let room =
-                if sound(choice) { MAX_IN_FLIGHT } else { usize::from(may_try || best != Some(0)) };
+                if sound(choice) { MAX_IN_FLIGHT } else { usize::from(may_try || !has_sound) };
             source.in_flight < room
                 && source.resting_until.max(source.spared_until) <= Some(now)
                 && best.is_none_or(|best| choice.rank <= best)
@@ -93,6 +100,7 @@ impl Sources {
             let is_tried = source.latency.is_some() || source.in_flight > 0 || choice.spared;
             (
                 choice.rank,
+                stalls(choice),
                 is_tried || source.failures > 0,
                 wait + A_MEGABYTE.mul_f64(crowding) + sparing,
             )
@@ -150,7 +158,7 @@ impl Sources {
 
     pub fn succeeded(&mut self, peer: PeerId, was_late: bool) {
         let source = self.0.entry(peer).or_default();
-        source.failures = 0;
+        (source.failures, source.rests) = (0, 0);
         source.lateness *= if was_late { 1.0 } else { FORGIVEN };
     }
 
@@ -168,8 +176,11 @@ impl Sources {
         }
     }
 
-    pub fn rest(&mut self, peer: PeerId, until: Instant) {
-        self.0.entry(peer).or_default().resting_until = Some(until);
+    /// The peer has said that it is busy. The chunks that it refuses together count once.
+    pub fn rest(&mut self, now: Instant, peer: PeerId, time: Duration) {
+        let source = self.0.entry(peer).or_default();
+        source.rests = source.rests.saturating_add((source.resting_until <= Some(now)).into());
+        source.resting_until = Some(now + time);
     }
 
     /// Forgets idle peers that are gone or down, so one that comes back starts afresh. A latency

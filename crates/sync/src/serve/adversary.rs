@@ -33,6 +33,8 @@ pub enum Spoil {
     /// The reply is true. It claims that the server is idle, to draw requests, and a witness is
     /// kept back until just before its asker would turn to another peer.
     Lure,
+    /// Paths and the top of the trie are served truly. For any leaves it is busy, for a moment each time.
+    Busy,
 }
 
 impl Spoil {
@@ -82,6 +84,12 @@ impl Adversary {
     ) -> Body {
         match spoil {
             Spoil::Missing => Body::Refused(Refusal::Pruned { oldest: u64::MAX, newest: u64::MAX }),
+            Spoil::Busy => match &request {
+                Request::Subtree { shape, .. } if !matches!(shape, Shape::Levels(_)) => {
+                    Body::Refused(Refusal::Busy { retry_after: Duration::ZERO })
+                }
+                _ => honest(request).await,
+            },
             Spoil::Stall => std::future::pending().await,
             Spoil::Junk => Body::Fragments(self.junk(&request).into()),
             Spoil::Omit => {

@@ -340,3 +340,19 @@ fn so_does_one_whose_peers_each_executed_half_of_the_blocks() {
         node.audit();
     });
 }
+
+#[test]
+fn one_honest_peer_is_enough_among_nearer_ones_that_are_always_busy() {
+    for liars in [1, 3, 14] {
+        simulate(async {
+            let world = world(100_000, 0);
+            (0..liars).for_each(|_| _ = world.liar(millis(20), &[Spoil::Busy], 1.0));
+            let joiner = join(&world, 25_000_000);
+            sleep(3 * SECOND).await;
+            world.honest(millis(150));
+            let completed = timeout(30 * SECOND, joiner.syncer.completed()).await;
+            assert!(completed.is_ok(), "beside {liars}: {}", joiner.store.progress());
+            joiner.audit();
+        });
+    }
+}
