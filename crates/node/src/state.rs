@@ -83,7 +83,7 @@ impl State {
         let head = watch::Sender::new(store.head());
         Arc::new(Self {
             queries: Queries::spawn(syncer.clone(), pools.answering.handle()),
-            waiting_queries: Semaphore::new(query::MAX_WAITING),
+            waiting_queries: Semaphore::new(params::MAX_WAITING),
             storing: pools.storing.handle().clone(),
             backlog: Backlog::new(store.clone(), backlog_bytes),
             store,

@@ -1,15 +1,11 @@
 //! What a syncer's handles ask of its driver, and what they get back.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use kestrel_trie::Fragment;
 use tokio::sync::oneshot;
 
 use crate::lookup::Load;
-
-/// How long after its deadline a waiter is still listening for what has come by then.
-pub(crate) const LAST_CALL: Duration = Duration::from_millis(20);
 
 pub(crate) enum Command {
     Load(Load<Waiter>),

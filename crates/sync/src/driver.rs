@@ -6,7 +6,7 @@ mod tasks;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use kestrel_trie::{Key, Position};
 use rand::{RngExt, SeedableRng};
@@ -20,21 +20,17 @@ use crate::command::{Command, Delivery, Waiter};
 use crate::fill::{self, Arrival, Fill, Scan, Stored};
 use crate::load::Load;
 use crate::lookup::{self, CallId, Lookups};
+use crate::params::driver::{
+    COMPLETE_TICK, INCOMPLETE_TICK, REFRESH_PEERS, SIZE_DEADLINE, SIZE_SAMPLE,
+};
 use crate::peers::{PeerId, Peers, Probe};
 use crate::priority::Priority;
 use crate::shared::Shared;
 use crate::wire::Purpose;
 use crate::{Config, Contact, Transport};
 
-/// The longest sleeps. Whatever must happen sooner has a time of its own, or follows an event.
-const INCOMPLETE_TICK: Duration = Duration::from_millis(50);
-const COMPLETE_TICK: Duration = Duration::from_millis(500);
 /// A scan is short, and behind the chunks that wait to be stored it would leave the link idle.
 const SCANS: Purpose = Purpose::Query;
-const REFRESH_PEERS: Duration = Duration::from_millis(100);
-/// The paths of so many random keys give the size of the state to within about 15%.
-const SIZE_SAMPLE: usize = 64;
-const SIZE_DEADLINE: Duration = Duration::from_secs(1);
 
 enum Event {
     Probed(PeerId, Option<Probe>),

@@ -15,7 +15,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use kestrel_trie::{Key, Position};
 use kestrel_work::Job;
@@ -28,32 +28,13 @@ pub(crate) use self::plan::{Pass, estimate_size};
 use self::plan::{Plan, guess_size};
 use self::sources::Sources;
 use crate::check::Failure;
+use crate::params::fill::{
+    ALLOWANCE, FIRST_VOTE, LARGEST_CHUNK, LOG_EVERY, LONGEST_REST_AFTER_CHEATING,
+    LONGEST_REST_AFTER_REFUSING, MAX_FOLLOW_UPS, MAX_MISMATCHES, MAX_QUEUED, NEARLY_DONE, PAUSE,
+    PAUSE_FOR_DISK, STALE,
+};
 use crate::peers::{Fault, PeerId, Peers, Probe};
 use crate::wire::{HeldMap, MAX_LEAVES, MAX_LEVELS, Refusal};
-
-/// All that the fill takes before it is released, less what may then be on its way.
-const ALLOWANCE: u64 = 40_000_000;
-/// Unless it is released sooner, it does not begin for so long. Receiving it would take the core
-/// from the first vote, which gains nothing by it.
-const FIRST_VOTE: Duration = Duration::from_secs(3);
-/// No chunk of random keys is longer.
-const LARGEST_CHUNK: u64 = 512 << 10;
-/// A chunk scanned longer ago is scanned again, now or on the next sweep, before peers prune its root.
-const STALE: Duration = Duration::from_secs(3);
-/// The pause after the store or the network has nothing to offer.
-const PAUSE: Duration = Duration::from_millis(250);
-const PAUSE_FOR_DISK: Duration = Duration::from_secs(5);
-/// Chunks that have been listed and wait to be asked for.
-const MAX_QUEUED: f64 = 1024.0;
-/// A reply that leaves more holes than this is not worth following up piece by piece.
-const MAX_FOLLOW_UPS: usize = 64;
-const LOG_EVERY: Duration = Duration::from_secs(1);
-/// The fill is nearly done when this share of the state is missing, or so many chunks.
-const NEARLY_DONE: (f64, f64) = (0.05, 4.0);
-/// After so many rebuilds that do not match, a chunk is asked for plainly.
-const MAX_MISMATCHES: u32 = 2;
-const LONGEST_REST_AFTER_REFUSING: Duration = Duration::from_secs(2);
-const LONGEST_REST_AFTER_CHEATING: Duration = Duration::from_secs(30);
 
 /// What is known of the size of the state, which only decides how large the chunks are.
 #[derive(Clone, Copy)]

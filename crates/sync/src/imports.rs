@@ -4,18 +4,13 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use kestrel_store::{Error, Store};
 use kestrel_trie::Fragment;
 use parking_lot::Mutex;
 
-/// Beyond this, no more is fetched for queries.
-const FULL_BYTES: usize = 64 << 20;
-/// Several batches share one write.
-const EVERY: Duration = Duration::from_millis(200);
-/// A block waits for the write that is under way, so writes are kept short.
-const BYTES_A_WRITE: usize = 512 << 10;
+use crate::params::queries::{BYTES_A_WRITE, MAX_UNSTORED_BYTES, STORE_EVERY};
 
 type Batch = Arc<Vec<Fragment>>;
 
@@ -44,7 +39,7 @@ impl Imports {
     }
 
     pub fn is_full(&self) -> bool {
-        self.queue.lock().bytes > FULL_BYTES
+        self.queue.lock().bytes > MAX_UNSTORED_BYTES
     }
 
     /// Whether to call [`Self::write`] now.
@@ -53,7 +48,7 @@ impl Imports {
         let due = !queue.waiting.is_empty()
             && (queue.next_write <= Some(now) || queue.bytes >= BYTES_A_WRITE);
         if due {
-            queue.next_write = Some(now + EVERY);
+            queue.next_write = Some(now + STORE_EVERY);
         }
         due
     }

@@ -52,6 +52,7 @@ mod imports;
 mod load;
 mod local;
 mod lookup;
+mod params;
 mod peers;
 mod priority;
 mod queries;

@@ -10,7 +10,6 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use kestrel_store::Version;
@@ -18,20 +17,17 @@ use kestrel_trie::{Fragment, Hole, Key, NodeId};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::command::{Command, Delivery, LAST_CALL};
+use crate::command::{Command, Delivery};
 use crate::local::Needs;
 use crate::local::prefixes::Prefixes;
 use crate::local::reading::{Read, Reading, Run};
-use crate::local::source::{Outcome, PEERS_PATIENCE, Plan, WATCH};
+use crate::local::source::{Outcome, Plan};
 use crate::lookup;
+use crate::params::load::{AHEAD_IN_TIME, FEW_KEYS, PEERS_PATIENCE, WATCH};
+use crate::params::lookup::LAST_CALL;
 use crate::priority::Priority;
 use crate::shared::Shared;
 use crate::wire::Target;
-
-/// Paths that are read ahead and take longer than this keep their block waiting.
-const AHEAD_IN_TIME: Duration = Duration::from_millis(750);
-/// Work on so few keys takes less than handing it to a thread.
-const FEW_KEYS: usize = 8;
 
 /// What a load is waiting for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

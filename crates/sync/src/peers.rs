@@ -14,26 +14,11 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::Contact;
+use crate::params::peers::{
+    DOUBT_LASTS, ENOUGH_PEERS, FIRST_BACKOFF, MAX_PROBES, MAX_REST, MAX_REST_FOR_FILL, MAX_STRIKES,
+    MAX_WARMED, PROBE_EVERY, STRIKE_LASTS, UNKNOWN_ROUND_TRIP, UPSTREAM_DELAY,
+};
 use crate::wire::{Demand, HeldMap};
-
-/// Includes the time to connect.
-pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
-const PROBE_EVERY: Duration = Duration::from_secs(3);
-const MAX_PROBES: usize = 32;
-/// With fewer good peers than this, lost ones are probed eagerly and useless ones are exchanged.
-const ENOUGH_PEERS: usize = 8;
-/// As many as a witness has stripes.
-const MAX_WARMED: usize = 12;
-const UNKNOWN_ROUND_TRIP: Duration = Duration::from_millis(100);
-const FIRST_SHUN: Duration = Duration::from_millis(250);
-const MAX_STRIKES: u32 = 8;
-const STRIKE_LASTS: Duration = Duration::from_secs(20);
-const DOUBT_LASTS: Duration = Duration::from_secs(2);
-/// An upstream peer sends all of the witness, to several, while it stores the same block.
-const UPSTREAM_DELAY: Duration = Duration::from_millis(200);
-/// The longest that a busy peer is believed.
-const MAX_REST: Duration = Duration::from_secs(1);
-const MAX_REST_FOR_FILL: Duration = Duration::from_secs(4);
 
 /// The driver's short name for a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -194,7 +179,7 @@ impl Peers {
             peer.probing = false;
             let Some(Probe { round_trip: sample, partial, demand }) = answer else {
                 peer.link = Link::Down;
-                peer.next_probe = Some(now + if short_of_peers { FIRST_SHUN } else { routine });
+                peer.next_probe = Some(now + if short_of_peers { FIRST_BACKOFF } else { routine });
                 return;
             };
             // The first answer paid for the connection, so a second is taken at once.
@@ -351,7 +336,7 @@ impl Peers {
             }
             peer.strikes = (peer.strikes + weight(fault)).min(MAX_STRIKES);
             peer.struck = Some(now);
-            peer.next_trial = Some(now + FIRST_SHUN * (1 << peer.strikes));
+            peer.next_trial = Some(now + FIRST_BACKOFF * (1 << peer.strikes));
         });
     }
 
@@ -376,7 +361,7 @@ impl Peers {
     pub fn unreachable(&mut self, now: Instant, id: PeerId) {
         self.edit(id, |peer| {
             if peer.link != Link::Down {
-                (peer.link, peer.next_probe) = (Link::Down, Some(now + FIRST_SHUN));
+                (peer.link, peer.next_probe) = (Link::Down, Some(now + FIRST_BACKOFF));
             }
         });
     }

@@ -6,7 +6,6 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use kestrel_store::Version;
 use kestrel_trie::{Fragment, Key, Lookup, NodeId};
@@ -14,21 +13,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
-use crate::command::LAST_CALL;
 use crate::load::Pieces;
 use crate::local::reading::Read;
+use crate::params::lookup::LAST_CALL;
+use crate::params::queries::{
+    FULL_BATCH, GATHER_A_KEY, LONGEST_GATHER, MAX_BATCH, MAX_FETCHES, MAX_WAITING,
+};
 use crate::{Priority, Syncer, Unavailable};
-
-/// More would only be answered late.
-const MAX_WAITING: usize = 4096;
-const MAX_BATCH: usize = 1024;
-/// Gathering more would save nothing, and their callers would all wake at once.
-const ENOUGH: usize = 128;
-/// Batches that wait for peers.
-const MAX_FETCHES: usize = 256;
-/// The next batch is gathered for so long for each key that this one asked of peers.
-const GATHER_A_KEY: Duration = Duration::from_millis(5);
-const LONGEST_GATHER: Duration = Duration::from_millis(20);
 
 /// Answers clients. It stops with its last clone.
 #[derive(Clone)]
@@ -80,8 +71,8 @@ impl Batches {
         while inbox.recv_many(&mut waiting, MAX_BATCH).await > 0 {
             if due > Instant::now() {
                 let fill_up = async {
-                    while waiting.len() < ENOUGH {
-                        if inbox.recv_many(&mut waiting, ENOUGH).await == 0 {
+                    while waiting.len() < FULL_BATCH {
+                        if inbox.recv_many(&mut waiting, FULL_BATCH).await == 0 {
                             break;
                         }
                     }

@@ -31,21 +31,15 @@ use self::cache::{Cache, Question};
 use self::meter::Meter;
 use crate::Syncer;
 use crate::local::Local;
+use crate::params::serve::{
+    A_SLOW_READ, PARK_BLOCKS, PARK_FOR, PARK_POLL, STEP, STRANGERS_DISK_SHARE,
+};
 use crate::stats::ServerStats;
 use crate::wire::{Body, HeldMap, Purpose, Refusal, Reply, Request, Target};
 use crate::workers::{Threads, Workers};
 
-/// A caller can be this many blocks ahead of this node's final height and still be waited for.
-const PARK_BLOCKS: u64 = 4;
-const PARK_FOR: Duration = Duration::from_millis(300);
-const PARK_POLL: Duration = Duration::from_millis(4);
 /// What it costs to wake and look for a version again.
 const A_POLL: Cost = Cost { bytes: 0, cpu: Duration::from_micros(10) };
-/// The part of each second's budget that one read of a slow disk takes.
-const A_SLOW_READ: Duration = Duration::from_millis(4);
-/// The part of the time for which the disk may be reading paths for strangers. Random reads cost
-/// little CPU time and few bytes, and a vote's writes wait behind them.
-const STRANGERS_DISK_SHARE: f64 = 0.25;
 /// The deposits. The real cost is charged as it arises.
 const A_KEY: Cost = Cost { bytes: 400, cpu: Duration::from_micros(10) };
 const A_CHUNK: Cost = Cost { bytes: 200_000, cpu: Duration::from_millis(2) };
@@ -193,7 +187,7 @@ impl Inner {
             A_KEY
         };
         let items = request.items().max(1);
-        let least = if matches!(request, Request::Nodes { .. }) { answer::STEP } else { unit.cpu };
+        let least = if matches!(request, Request::Nodes { .. }) { STEP } else { unit.cpu };
         let estimate = Cost { bytes: unit.bytes * items, cpu: least.max(unit.cpu * items as u32) };
         let admitted = self.budget.lock().admit(now(), payer, estimate);
         let bill = match admitted {

@@ -14,13 +14,11 @@ use crate::config::Config;
 use crate::imports::Imports;
 use crate::local::Local;
 use crate::local::reading::Reader;
+use crate::params::queries::COLD_BURST;
 use crate::priority::Priority;
 use crate::stats::Stats;
 use crate::wire::Purpose;
 use crate::workers::{Pool, Workers};
-
-/// So much of the rate of cold queries may come at once.
-const COLD_BURST: Duration = Duration::from_millis(500);
 
 pub(crate) struct Shared {
     pub store: Store,

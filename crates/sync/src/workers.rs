@@ -9,6 +9,7 @@ use std::{io, thread};
 use kestrel_work::Urgency;
 use tokio::sync::oneshot;
 
+use crate::params::driver::MOST_FILL_THREADS;
 use crate::wire::Purpose;
 
 /// Where blocking work runs.
@@ -30,9 +31,6 @@ impl Threads {
         }
     }
 }
-
-/// Enough to verify and store several gigabits a second.
-const MOST_FILL_THREADS: usize = 8;
 
 type Task = Box<dyn FnOnce() + Send>;
 

@@ -3,7 +3,6 @@
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::Duration;
 
 use kestrel_ledger::Block;
 use kestrel_store::Version;
@@ -14,17 +13,13 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
 
 use super::catch_up::{Situation, Step};
-use super::params::{MAX_LAG, PATIENCE, REPLAY_TIME, RETRY};
+use super::params::{
+    AWAIT_SOURCE, AWAIT_WHEN_BEHIND, MAX_LAG, NODES_A_KEY, PATIENCE, REPLAY_TIME, RETRY,
+};
 use super::resume::keys_of;
 use super::{Failure, State};
 use crate::Error;
 use crate::upstream::Source;
-
-/// How long a follower waits for a neighbour with a block's witness, before it asks validators.
-const AWAIT_SOURCE: Duration = Duration::from_millis(1200);
-const AWAIT_WHEN_BEHIND: Duration = Duration::from_millis(300);
-/// What a key adds to a block's proof among billions of accounts.
-const NODES_A_KEY: usize = 33;
 
 /// Why the head did not move.
 #[derive(Debug, thiserror::Error)]

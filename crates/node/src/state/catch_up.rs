@@ -8,22 +8,11 @@
 //! replays any gap unless f + 1 others hold the whole state, which `apply` asks them.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
-use super::params::{BARE_GAP, BEYOND_A_CRASH, REPLAY_TIME};
-
-/// What fetching and executing a transfer takes on one core that is also opening the store: 0.3 s
-/// for 3,000. Four cores need a quarter of that, but to jump needlessly costs only some mending.
-const A_TRANSFER: Duration = Duration::from_micros(100);
-/// The longest gaps to replay, however small the blocks are.
-const COMPLETE_GAP: u64 = 24;
-const PARTIAL_GAP: u64 = 16;
-/// With next to nothing held there is nothing to lose.
-const BARE_SHARE: f64 = 0.01;
-/// Blocks whose witnesses are fetched as one.
-const BATCH: u64 = 6;
-/// Failed replays before a jump is the lesser evil.
-const TRIES: u32 = 3;
+use super::params::{
+    A_TRANSFER, BARE_GAP, BARE_SHARE, BEYOND_A_CRASH, COMPLETE_GAP, PARTIAL_GAP, REPLAY_BATCH,
+    REPLAY_TIME, REPLAY_TRIES,
+};
 
 /// What the decision rests on.
 #[derive(Clone, Copy, Debug)]
@@ -65,7 +54,7 @@ impl Situation {
             Self { complete: true, has_next_block: true, .. } => {
                 return Step::Replay(self.head + 1..=self.head + 1);
             }
-            Self { failures: TRIES.., .. } => 0,
+            Self { failures: REPLAY_TRIES.., .. } => 0,
             Self { failures: 0, complete: true, .. } => COMPLETE_GAP.min(self.affordable()),
             Self { failures: 0, held, .. } if *held >= BARE_SHARE => {
                 // The witnesses hang from the head's root, which peers must not have pruned.
@@ -78,7 +67,7 @@ impl Situation {
 
     /// The next few blocks, however long the gap.
     pub fn replay(&self) -> Step {
-        Step::Replay(self.head + 1..=self.tip.min(self.head + BATCH))
+        Step::Replay(self.head + 1..=self.tip.min(self.head + REPLAY_BATCH))
     }
 
     /// How many blocks can be replayed in good time. A node that has the next one, and not just
@@ -158,7 +147,7 @@ mod tests {
     fn no_gap_is_tried_for_ever() {
         for held in [0.0, 0.5, 1.0] {
             assert_eq!(Situation { failures: 1, ..behind(4, held) }.step(), Step::Jump);
-            assert_eq!(Situation { failures: TRIES, ..behind(1, held) }.step(), Step::Jump);
+            assert_eq!(Situation { failures: REPLAY_TRIES, ..behind(1, held) }.step(), Step::Jump);
         }
     }
 }

@@ -18,11 +18,8 @@ use kestrel_work::blocking;
 use tokio::time::{Instant, timeout};
 
 use super::State;
-use super::params::PATIENCE;
+use super::params::{MAX_RUNS, PATIENCE};
 use crate::stages::round_of;
-
-/// Each holds a witness and its successor. Forgetting one only means executing it again.
-const MAX_RUNS: usize = 16;
 
 /// Why there is no state after a block.
 #[derive(Clone, Debug, thiserror::Error)]

@@ -8,7 +8,7 @@ use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use kestrel_chain::Chain;
 use kestrel_consensus::Invalid;
@@ -24,12 +24,9 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tracing::info;
 
-use super::params::BEYOND_A_CRASH;
+use super::params::{BEYOND_A_CRASH, QUICK_OPEN};
 use crate::pools::Pools;
 use crate::{Error, home};
-
-/// A small store opens within this time, and the node then has no need of witnesses.
-const PATIENCE: Duration = Duration::from_millis(250);
 
 /// [`Store::begin_open`] for the home at `home`, which the caller has open.
 pub fn open_store(home: &Path, config: Config) -> Result<(Store, kestrel_store::Opening), Error> {
@@ -65,14 +62,14 @@ impl Opening {
             let opened = rest.finish_with(|parent| {
                 lost.next().map_or(Ok(None), |block| execute(parent, &block, fees))
             });
-            if began.elapsed() > PATIENCE {
+            if began.elapsed() > QUICK_OPEN {
                 info!(after = ?began.elapsed(), "the state has been read");
             }
             drop(done.send(opened));
         };
         thread::Builder::new().name("open".into()).spawn(finish).map_err(Error::Thread)?;
         let mut opening = Self(Some(result));
-        timeout(PATIENCE, opening.finished()).await.unwrap_or(Ok(()))?;
+        timeout(QUICK_OPEN, opening.finished()).await.unwrap_or(Ok(()))?;
         Ok((store, opening))
     }
 

@@ -1,4 +1,4 @@
-//! The limits that several parts of the state's handling share.
+//! The constants that tune the node's handling of its state.
 
 use std::time::Duration;
 
@@ -16,6 +16,51 @@ pub const MOST_UNWRITTEN: usize = 16;
 /// More blocks than a crash can set back the state of a node that was voting.
 pub const BEYOND_A_CRASH: u64 = 64;
 
-const _: () = assert!(BEYOND_A_CRASH > MOST_UNWRITTEN as u64 + BARE_GAP);
+// Replaying, jumping and resuming
+
+/// How long a follower waits for a neighbour with a block's witness, before it asks validators.
+pub const AWAIT_SOURCE: Duration = Duration::from_millis(1200);
+pub const AWAIT_WHEN_BEHIND: Duration = Duration::from_millis(300);
+/// What a key adds to a block's proof among billions of accounts.
+pub const NODES_A_KEY: usize = 33;
+/// What fetching and executing a transfer takes on one core that is also opening the store: 0.3 s
+/// for 3,000. Four cores need a quarter of that, but to jump needlessly costs only some repair.
+pub const A_TRANSFER: Duration = Duration::from_micros(100);
+/// The longest gaps to replay, however small the blocks are.
+pub const COMPLETE_GAP: u64 = 24;
+pub const PARTIAL_GAP: u64 = 16;
+/// With next to nothing held there is nothing to lose.
+pub const BARE_SHARE: f64 = 0.01;
+/// Blocks whose witnesses are fetched as one.
+pub const REPLAY_BATCH: u64 = 6;
+/// Failed replays before a jump is the lesser evil.
+pub const REPLAY_TRIES: u32 = 3;
+/// The paths of so many keys are up to 5 MB, and come in this time on a link of 10 Mbit/s.
+pub const KEYS_A_LOAD: usize = 16_384;
+pub const LOAD_TIME: Duration = Duration::from_secs(5);
+
+// Executing and answering
+
+/// How many executed blocks are remembered. Each holds a witness and its successor.
+/// Forgetting one only means executing it again.
+pub const MAX_RUNS: usize = 16;
 /// How far the head may be behind the tip: the blocks that are being executed.
-pub(super) const MAX_LAG: u64 = 2;
+pub const MAX_LAG: u64 = 2;
+/// How many queries may wait for the head. Each holds a connection, and its client opens another for
+/// the next. In a flood that costs more than answering, so the rest are refused at once.
+pub const MAX_WAITING: usize = 256;
+
+// Opening and upkeep
+
+/// A small store opens within this time, and the node then has no need of witnesses.
+pub const QUICK_OPEN: Duration = Duration::from_millis(250);
+/// The pause when the store has nothing to do, and when its disk is full.
+pub const UPKEEP_REST: Duration = Duration::from_millis(100);
+pub const UPKEEP_REST_FULL_DISK: Duration = Duration::from_secs(5);
+/// The patrol reads all of the state twice a day. At 1.5 billion accounts that takes 1% of a core.
+pub const PATROL_LAP: Duration = Duration::from_secs(12 * 3600);
+pub const PATROL_REST: Duration = Duration::from_secs(4);
+/// So a small state is read more often.
+pub const LEAST_PATROL_BYTES: u64 = 256 << 10;
+
+const _: () = assert!(BEYOND_A_CRASH > MOST_UNWRITTEN as u64 + BARE_GAP);

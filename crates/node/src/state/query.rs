@@ -15,10 +15,6 @@ use super::State;
 use super::params::MAX_LAG;
 use crate::params::ANSWER_DEADLINE;
 
-/// Each that waits for the head holds a connection, and its client opens another for the next. In
-/// a flood that costs more than answering, so the rest are refused at once.
-pub(super) const MAX_WAITING: usize = 256;
-
 /// Why a query is refused. It may be answered later.
 #[derive(Debug, thiserror::Error)]
 pub enum Refusal {

@@ -9,7 +9,6 @@
 //! node has been away like any other, and duty comes first.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use kestrel_ledger::Block;
 use kestrel_store::Error;
@@ -20,11 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
 
 use super::State;
-use super::params::{BARE_GAP, BEYOND_A_CRASH, REPLAY_TIME, RETRY};
-
-/// The paths of so many keys are up to 5 MB, and come in this time on a link of 10 Mbit/s.
-const KEYS_A_LOAD: usize = 16_384;
-const LOAD_TIME: Duration = Duration::from_secs(5);
+use super::params::{BARE_GAP, BEYOND_A_CRASH, KEYS_A_LOAD, LOAD_TIME, REPLAY_TIME, RETRY};
 
 impl State {
     /// Returns once the head has reached the tip, or the tip is beyond what the node had before it

@@ -1,7 +1,6 @@
 //! Gives the store the time to sync, merge and look for rot, as background work.
 
 use std::convert::Infallible;
-use std::time::Duration;
 
 use kestrel_store::Store;
 use kestrel_trie::Key;
@@ -10,16 +9,11 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tracing::warn;
 
+use super::params::{
+    LEAST_PATROL_BYTES, PATROL_LAP, PATROL_REST, UPKEEP_REST, UPKEEP_REST_FULL_DISK,
+};
 use crate::Error;
 use crate::pools::Pools;
-
-const REST: Duration = Duration::from_millis(100);
-const REST_FULL_DISK: Duration = Duration::from_secs(5);
-/// The patrol reads all of the state twice a day. At 1.5 billion accounts that takes 1% of a core.
-const PATROL_LAP: Duration = Duration::from_secs(12 * 3600);
-const PATROL_REST: Duration = Duration::from_secs(4);
-/// So a small state is read more often.
-const LEAST_PATROL_BYTES: u64 = 256 << 10;
 
 /// Runs until it is dropped, or the store fails for good.
 pub async fn upkeep(store: Store, pools: &Pools) -> Result<Infallible, Error> {
@@ -34,11 +28,11 @@ async fn maintain(store: Store, job: Job) -> Result<Infallible, Error> {
         let store = store.clone();
         match job.run(move || store.maintain()).await {
             Ok(true) => {}
-            Ok(false) => sleep(REST).await,
+            Ok(false) => sleep(UPKEEP_REST).await,
             // It is this job that frees room. The next block that finds none ends the node.
             Err(error @ kestrel_store::Error::DiskFull) => {
                 warn!("{error}");
-                sleep(REST_FULL_DISK).await;
+                sleep(UPKEEP_REST_FULL_DISK).await;
             }
             Err(error) => return Err(error.into()),
         }

@@ -17,15 +17,11 @@ use super::tasks::Remote;
 use crate::Transport;
 use crate::check::{self, Failure, Old};
 use crate::fill::{Arrival, Fetch, Stored, Want};
+use crate::params::fill::{LEAST_FOR_A_DIGEST, LEAST_TO_COMPARE};
 use crate::wire::{
     Body, Digest, Fingerprints, MAX_LEAVES, MAX_LEVELS, Parts, Purpose, Reply, Request, Shape,
     Target,
 };
-
-/// With fewer whole cells to compare, a round trip costs more than it could save.
-const LEAST_TO_COMPARE: usize = 8;
-/// A digest of fewer leaves saves less than a mismatch would cost.
-const LEAST_FOR_A_DIGEST: usize = 16;
 
 /// One chunk on its way.
 struct Job<T: Transport> {

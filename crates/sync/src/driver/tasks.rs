@@ -11,14 +11,13 @@ use super::Event;
 use crate::check::{self, Failure};
 use crate::fill::{Pass, Scan};
 use crate::lookup::Call;
-use crate::peers::{PROBE_TIMEOUT, PeerId, Probe};
+use crate::params::fill::OFFER_LAG;
+use crate::params::peers::PROBE_TIMEOUT;
+use crate::peers::{PeerId, Probe};
 use crate::priority::Priority;
 use crate::shared::Shared;
 use crate::wire::{Body, HeldMap, Purpose, Reply, Request, Target};
 use crate::{Lane, Transport};
-
-/// Peers that are filling get their blocks at different times, and may be this far behind.
-const OFFER_LAG: u64 = 2;
 
 /// All that a task needs to talk to one peer.
 pub(super) struct Remote<T: Transport> {

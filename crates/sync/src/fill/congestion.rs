@@ -17,32 +17,11 @@ use std::time::{Duration, Instant};
 
 use kestrel_work::Job;
 
-const TARGET_QUEUE: Duration = Duration::from_millis(15);
-/// In bytes. The least is 26 ms of a link of 10 Mbit/s. The most fills a gigabit link to peers that
-/// answer in 300 ms.
-const MIN_WINDOW: f64 = 32e3;
-const FIRST_WINDOW: f64 = 150e3;
-const MAX_WINDOW: f64 = 40e6;
-/// Until it first meets a queue, the window grows by at least this share in each round trip. It then
-/// overshoots once, by about 60 ms with peers that are 150 ms away.
-const SLOW_START: f64 = 0.3;
-/// However small the chunks are.
-const MAX_IN_FLIGHT: usize = 256;
-/// A chunk is split into at most two to this power parts at a time.
-const MAX_SPLIT_LEVELS: usize = 4;
-const FIRST_LATENCY: Duration = Duration::from_millis(100);
-/// The median of so many delays is used, so a few peers cannot move the window.
-const SAMPLES: usize = 7;
-const PROBE_EVERY: Duration = Duration::from_millis(10);
-/// How long a change of the queue takes to show in that median. A window that moved faster would
-/// overshoot, since near peers answer many times meanwhile.
-const FEEDBACK: Duration = PROBE_EVERY.saturating_mul(SAMPLES as u32);
-const LATELY: Duration = Duration::from_millis(600);
-/// Time lost between two polls may be made up to this much.
-const SLACK: Duration = Duration::from_millis(5);
-/// Chunks that may wait for each thread, so that the link keeps running while a block is executed
-/// and then stored, which together can take over half a second.
-const BACKLOG_A_THREAD: usize = 128;
+use crate::params::congestion::{
+    BACKLOG_A_THREAD, FEEDBACK, FIRST_LATENCY, FIRST_WINDOW, LATELY, MAX_IN_FLIGHT,
+    MAX_SPLIT_LEVELS, MAX_WINDOW, MIN_WINDOW, PROBE_EVERY, SAMPLES, SLACK, SLOW_START,
+    TARGET_QUEUE,
+};
 
 /// The chunks that have been asked for and are not yet stored.
 #[derive(Clone, Copy, Debug, Default)]

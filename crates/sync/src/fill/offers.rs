@@ -5,15 +5,13 @@
 //! so spreads from neighbour to neighbour, and a herd needs few copies from outside.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use kestrel_trie::{Key, Position};
 
 use super::{Action, Chunk, PAUSE};
+use crate::params::fill::LOOK_FOR;
 use crate::wire::HeldMap;
-
-/// It looks for more so long after the sweep last had to wait for a peer.
-const LOOK_FOR: Duration = Duration::from_secs(1);
 
 pub(super) struct Offers {
     pub queue: VecDeque<Chunk>,

@@ -3,23 +3,11 @@
 
 use kestrel_trie::{Fragment, Key, Position, Side, View};
 
+use crate::params::fill::{
+    CHUNK_LEVELS, FIRST_REPAIR_SHARE, HASH_BYTES, LEAF_BYTES, MAX_CHUNK_DEPTH, MOST_LEVELS_HIGHER,
+    TOP_BELOW_CHUNKS,
+};
 use crate::wire::MAX_LEVELS;
-
-/// A chunk has about two to this power leaves: 150 KB, or 6 ms of a 200 Mbit/s link.
-const CHUNK_LEVELS: f64 = 12.0;
-/// The top is fetched so many levels further than the chunks need, since every path that is asked for
-/// later is shorter by those. They are 0.2% of the state.
-const TOP_BELOW_CHUNKS: usize = 4;
-/// Where few cells have changed, a chunk to repair lies up to so many levels higher. Its cells are then
-/// still within the levels that one request can compare.
-const MOST_LEVELS_HIGHER: usize = 4;
-/// What a leaf and a hash take in a reply, roughly.
-const LEAF_BYTES: f64 = 40.0;
-const HASH_BYTES: f64 = 33.0;
-/// Until it has been measured, a repair is expected to take this share of a chunk's bytes.
-const FIRST_REPAIR_SHARE: f64 = 0.0625;
-/// Keys that are all alike make a deep trie of few leaves.
-const MAX_CHUNK_DEPTH: usize = 32;
 
 /// The size to plan for until it is known, which it may never be if no peer is complete. For a blank
 /// store it is low, since chunks that turn out too large merely come in several replies. But those

@@ -7,32 +7,11 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use super::Arrival;
+use crate::params::sources::{
+    A_MEGABYTE, BUSY_IN_A_ROW, CREEP, FIRST_REST, FORGIVEN, LONGEST_REST, MAX_IN_FLIGHT,
+    MOST_LATENESS, PEERS_QUEUE, PROBE_EVERY, RESTS, SOUND_LATENESS, SPARING,
+};
 use crate::peers::{Choice, PeerId, Probe};
-
-/// No more than a server lets one caller have.
-const MAX_IN_FLIGHT: usize = 32;
-/// Each chunk that a peer delivers in time leaves this share of its lateness. After one late chunk it
-/// is so on trial for the next eleven, and for good if more than about one in thirty is late.
-const FORGIVEN: f64 = 15.0 / 16.0;
-const SOUND_LATENESS: f64 = 0.5;
-const MOST_LATENESS: f64 = 4.0;
-/// If a peer serves others too, and its probe waited longer than this, it is left alone for
-/// [`RESTS`] times the excess. The window cannot protect its link: each of a crowd would
-/// still have a chunk in flight there.
-const PEERS_QUEUE: Duration = Duration::from_millis(80);
-const PROBE_EVERY: Duration = Duration::from_millis(100);
-const RESTS: u32 = 8;
-const LONGEST_REST: Duration = Duration::from_secs(2);
-/// How much a probe may raise its peer's best.
-const CREEP: Duration = Duration::from_millis(1);
-/// A peer that has been busy so many times in a row comes after those that have not, and no longer
-/// keeps a chunk from being tried elsewhere. Otherwise it could hold the fill up for ever by saying so.
-const BUSY_IN_A_ROW: u32 = 8;
-const FIRST_REST: Duration = Duration::from_millis(100);
-/// How much farther a peer may be for each megabyte a second less that it serves.
-const A_MEGABYTE: Duration = Duration::from_millis(150);
-/// How much longer another peer may take before one that is spared is asked.
-const SPARING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Source {

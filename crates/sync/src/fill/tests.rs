@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use kestrel_trie::{Hash, NodeId};
 use kestrel_work::Background;
 

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use kestrel_trie::Key;
 
-/// One key in sixteen that is not in a set passes its filter.
-const FILTER_BITS_A_KEY: usize = 16;
+use crate::params::load::FILTER_BITS_A_KEY;
 
 /// Every load tries its keys on a few dozen sets, and nearly all of them are in none. So a filter
 /// of one bit comes before the search. Cloning is cheap.

@@ -5,7 +5,6 @@
 
 use std::io;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -17,15 +16,11 @@ use tokio::sync::MutexGuard;
 use tokio::time::{Instant, timeout};
 
 use super::prefixes::Prefixes;
-use super::source::{KEYS_A_SHORT_RUN, Progress, Spent};
+use super::source::{Progress, Spent};
 use crate::Config;
+use crate::params::load::{KEYS_A_RUN, KEYS_A_SHORT_RUN, LONGEST_IN_LINE};
 use crate::priority::Priority;
 use crate::workers::Pool;
-
-/// Enough to keep a disk's queue full, and read in about 4 ms.
-const KEYS_A_RUN: usize = 256;
-/// The load in front may be waiting for a disk that hangs.
-const LONGEST_IN_LINE: Duration = Duration::from_millis(600);
 
 pub(crate) type Read<T> = Result<T, Arc<Error>>;
 

@@ -13,17 +13,8 @@ use std::sync::Arc;
 use kestrel_trie::{Fragment, Hash, Key, Position, Update};
 
 use super::prefixes::Prefixes;
+use crate::params::load::{AHEAD_HEIGHTS, KEPT_HEIGHTS, RARELY_NEEDED, REPLACED_HEIGHTS};
 use crate::wire::Target;
-
-/// For how many blocks a path is kept. That is enough for a node that replays six at once.
-const KEPT_HEIGHTS: u64 = 5;
-/// A path is loaded ahead for a block that is up to so many heights after the version.
-const AHEAD_HEIGHTS: u64 = 3;
-/// For how many blocks a peer that is behind can be served the paths that a block replaced.
-const REPLACED_HEIGHTS: u64 = 2;
-
-/// A fragment is needed by few keys if that is under one in so many.
-const FEW: usize = 16;
 
 /// The paths of some keys under one version.
 #[derive(Clone)]
@@ -174,7 +165,7 @@ impl<'a> Cover<'a> {
             let (count, (_, paths)) = (keys.clone().count(), self.side_of(entry)?);
             match count {
                 0 => None,
-                _ if count * FEW >= self.wanted => Some(paths.clone()),
+                _ if count * RARELY_NEEDED >= self.wanted => Some(paths.clone()),
                 _ => paths.prove(Position::ROOT, &keys.copied().collect::<Vec<_>>()).map(Arc::new),
             }
         };

@@ -9,29 +9,11 @@
 
 use std::time::{Duration, Instant};
 
+use crate::params::load::{
+    FIRST_TERM, IN_TIME, KEYS_A_SHORT_RUN, LONGEST_FOR_DISK, LONGEST_FOR_PEERS, QUEUED_A_KEY,
+    REMEMBERED, STEPS_ON_TRIAL,
+};
 use crate::priority::Priority;
-
-/// For a disk that has lately been too slow, and may do only a hundred reads a second.
-pub(super) const KEYS_A_SHORT_RUN: usize = 32;
-/// How long a disk is watched before it is judged, and how often after that.
-pub(crate) const WATCH: Duration = Duration::from_millis(200);
-/// What a vote's second, or an answer's, leaves for reading.
-const IN_TIME: Duration = Duration::from_millis(600);
-/// How long peers that won the last race may take, before the disk is read as well.
-pub(crate) const PEERS_PATIENCE: Duration = Duration::from_millis(400);
-
-/// A disk that keeps a step waiting longer for each key does under 5,000 reads a second for it.
-const QUEUED_A_KEY: Duration = Duration::from_micros(200);
-/// A capped disk that has been idle allows a burst, so its first steps prove little.
-const STEPS_ON_TRIAL: u32 = 16;
-
-const FIRST_TERM: Duration = Duration::from_secs(2);
-/// Each new try of a slow disk puts one vote at risk, so those become rare.
-const LONGEST_FOR_PEERS: Duration = Duration::from_secs(128);
-/// A try of peers costs only them, and a disk that is late needs them soon.
-const LONGEST_FOR_DISK: Duration = Duration::from_secs(8);
-/// A win that comes later than this after the last term has ended starts from the first again.
-const REMEMBERED: Duration = Duration::from_secs(10);
 
 /// How a load starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -216,6 +198,7 @@ impl Sources {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::params::load::WATCH;
 
     #[test]
     fn a_reading_is_late_only_if_it_waits_for_the_disk() {

@@ -10,27 +10,13 @@ use kestrel_trie::{Fragment, Hole};
 
 use super::{Action, Call, CallId, Load, stripe};
 use crate::check::{Failure, Found};
+use crate::params::lookup::{
+    GIVE_UP, LOOK_AGAIN, MANY_KEYS, MAX_CALLS_A_STRIPE, PATIENCE, PATIENCE_A_KEY, RACE_AFTER,
+    RACE_EVERY, RETRY_SAME_PEER,
+};
 use crate::peers::{Choice, Fault, PeerId, Peers};
 use crate::priority::Priority;
 use crate::wire::{Refusal, Target};
-
-/// A call is late after two round trips, this, and [`PATIENCE_A_KEY`] for the whole job, since all
-/// its stripes share our link and our cores.
-const PATIENCE: Duration = Duration::from_millis(50);
-const PATIENCE_A_KEY: Duration = Duration::from_micros(30);
-/// For a witness of many keys that patience is more than a vote can spare, but to hedge every stripe
-/// sooner would choke a slow link. So after this long, and then at intervals, one stripe is raced
-/// against a fresh peer. If that takes less than the other's head start, the link is not to blame,
-/// and all calls as old are late.
-const RACE_AFTER: Duration = Duration::from_millis(250);
-const RACE_EVERY: Duration = Duration::from_millis(125);
-const MAX_CALLS_A_STRIPE: usize = 3;
-/// A call that takes this much longer than it should is given up, to make room for another.
-const GIVE_UP: Duration = Duration::from_secs(1);
-/// The pause before a peer is asked again for a stripe that it failed. It doubles.
-const RETRY_SAME_PEER: Duration = Duration::from_millis(50);
-/// How often a stripe that has nobody to ask looks again.
-const LOOK_AGAIN: Duration = Duration::from_millis(10);
 
 pub(super) struct Job<W> {
     pub priority: Priority,
@@ -118,7 +104,7 @@ impl<W> Job<W> {
     fn new(id: u64, now: Instant, load: Load<Option<W>>, holes: &[Hole]) -> Self {
         let sample = |hole: &Hole| Hole { id: hole.id, keys: hole.keys[..1].to_vec() };
         let keys = stripe::count_keys(holes);
-        let is_raced = load.priority == Priority::Witness && keys > stripe::MANY_KEYS;
+        let is_raced = load.priority == Priority::Witness && keys > MANY_KEYS;
         Self {
             priority: load.priority,
             started: now,

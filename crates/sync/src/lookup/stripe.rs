@@ -4,28 +4,13 @@ use std::time::Duration;
 
 use kestrel_trie::Hole;
 
+use crate::params::lookup::{
+    A_MEGABYTE, KEYS_A_REQUEST, MANY_KEYS, MAX_REQUESTS_A_PEER, MAX_STRIPES, MIN_KEYS,
+    MIN_KEYS_AHEAD, MIN_STRIPES_FOR_MANY, SERVER_SECONDS_A_KEY,
+};
 use crate::peers::Choice;
 use crate::priority::Priority;
 use crate::wire::MAX_KEYS;
-
-const MAX_STRIPES: usize = 12;
-/// The wait for a batch with more keys is long enough to cost a vote.
-pub(super) const MANY_KEYS: usize = 8192;
-/// No peer gets over a third of such a batch, so the others show how long its part should take.
-const MIN_STRIPES_FOR_MANY: usize = 3;
-/// Less than this is not worth a message of its own.
-const MIN_KEYS: usize = 128;
-/// The same for paths that are fetched ahead, several times for each block.
-const MIN_KEYS_AHEAD: usize = 512;
-/// What a key costs a server that is reading the same block.
-const SERVER_SECONDS_A_KEY: f64 = 30e-6;
-/// A peer's part is asked for in requests of about so many keys. It reads those side by side, and
-/// the first is on the link, and then verified, while it reads the last.
-const KEYS_A_REQUEST: usize = 1024;
-/// Unless more are needed to fit [`MAX_KEYS`]. A server limits what one caller may have open.
-const MAX_REQUESTS_A_PEER: usize = 4;
-/// In a herd, a peer counts as so much farther for each megabyte a second that it serves.
-const A_MEGABYTE: Duration = Duration::from_millis(20);
 
 pub(super) fn count_keys(holes: &[Hole]) -> usize {
     holes.iter().map(|hole| hole.keys.len()).sum()

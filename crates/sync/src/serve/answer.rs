@@ -1,7 +1,7 @@
 //! Builds the answer to one request from the store, in short steps. Each step blocks.
 
 use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use kestrel_store::{Error, Limit, Search, Store, Version};
@@ -9,27 +9,13 @@ use kestrel_trie::{Fragment, Key, NodeId};
 
 use crate::local::Local;
 use crate::local::source::Lend;
-use crate::wire::{
-    Asked, Body, MAX_LEAVES, MAX_PADDING, MAX_REPLY_BYTES, NOT_HELD, Refusal, Request, Shape,
-    encode_leaves,
+use crate::params::serve::{
+    CHUNK, DISK_IS_SLOW, HEADER_BYTES, LEVELS_BY_HASH, PADDING_A_KEY, PATHS_A_SHORT_STEP,
+    RECENT_BLOCKS, STEP, UNTIL_WRITTEN,
 };
-
-/// What a node asked for by hash comes with: as much as a 16-way node holds.
-const LEVELS_BY_HASH: usize = 4;
-/// The store may overshoot a limit by the rest of a cell.
-const CHUNK: usize = MAX_LEAVES - 512;
-/// A version is compared once it is written, which is a moment after it is final.
-const UNTIL_WRITTEN: Duration = Duration::from_millis(50);
-/// A path from the root has about 500 bytes, and a witness comes in up to 12 stripes.
-const PADDING_A_KEY: usize = 40;
-const HEADER_BYTES: usize = 64;
-/// When to ask again a node whose disk is slow. By then it may have the paths from its own peers.
-const DISK_IS_SLOW: Duration = Duration::from_millis(200);
-/// How long a step goes on to further versions and nodes.
-pub(super) const STEP: Duration = Duration::from_millis(1);
-/// A path under a version that is more blocks old than this costs several times as much.
-const RECENT_BLOCKS: u64 = 4;
-const PATHS_A_SHORT_STEP: usize = 256;
+use crate::wire::{
+    Asked, Body, MAX_PADDING, MAX_REPLY_BYTES, NOT_HELD, Refusal, Request, Shape, encode_leaves,
+};
 
 /// An answer that is being built.
 ///

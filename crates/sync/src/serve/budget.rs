@@ -16,24 +16,10 @@ use std::time::{Duration, Instant};
 use kestrel_limit::{ConcurrencyLimiter, FairShare, LeakyBucket, Permit, Quota, Ties};
 use kestrel_work::Throttle;
 
+use crate::params::serve::{
+    BURST, CEILING, LEAST_SHARE, LEAST_WAIT, MAX_OPEN, MAX_OPEN_A_CALLER, MOST_PASSED_ON,
+};
 use crate::wire::Purpose;
-
-/// How many seconds of the budget anyone may spend at once: all of a block's witnesses come together,
-/// and the fill can always wait.
-const BURST: [Duration; 3] =
-    [Duration::from_secs(1), Duration::from_millis(500), Duration::from_millis(300)];
-/// Modest callers are served until so many times that has been spent.
-const CEILING: u32 = 4;
-/// The least share of each budget that is left while this node's own votes are late. Witnesses keep
-/// most of theirs, since other validators' votes wait for them.
-const LEAST_SHARE: [f64; 3] = [0.5, 0.125, 0.0625];
-/// The most of an account's rate that more urgent ones can take, and for how long in advance: a
-/// block's witnesses come together.
-const MOST_PASSED_ON: (f64, Duration) = (0.75, Duration::from_secs(1));
-/// Requests being served or parked, for each account.
-const MAX_OPEN: usize = 512;
-const MAX_OPEN_A_CALLER: usize = 32;
-const LEAST_WAIT: Duration = Duration::from_millis(20);
 
 /// Whether a caller has shown who it is. Anyone can be many strangers at once.
 #[derive(Clone, Copy, Debug)]

@@ -2,20 +2,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use kestrel_trie::NodeId;
 use tokio::sync::OnceCell;
 
+use crate::params::serve::{CACHE_BYTES, CACHE_ENTRY_BYTES, CACHE_FOR};
 use crate::wire::{Body, Request, Shape};
-
-/// Every block changes what is asked, so an older reply is of no use.
-const KEEP: Duration = Duration::from_secs(1);
-/// By estimates. A reply over four times its estimate is not kept.
-const MAX_BYTES: usize = 16 << 20;
-/// What an entry takes besides its request and its reply.
-const OVERHEAD: usize = 256;
 
 /// All that decides a reply.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,8 +46,9 @@ pub(super) struct Cache {
 
 impl Cache {
     pub fn slot(&mut self, now: Instant, question: Question, reply_bytes: usize) -> Slot {
-        while let Some((_, old, bytes)) =
-            self.order.pop_front_if(|(made, ..)| now > *made + KEEP || self.bytes > MAX_BYTES)
+        while let Some((_, old, bytes)) = self
+            .order
+            .pop_front_if(|(made, ..)| now > *made + CACHE_FOR || self.bytes > CACHE_BYTES)
         {
             self.slots.remove(&old);
             self.bytes -= bytes;
@@ -62,7 +57,7 @@ impl Cache {
             return slot.clone();
         }
         let asked = if let Question::Other(raw) = &question { raw.len() } else { 0 };
-        let bytes = asked + reply_bytes + OVERHEAD;
+        let bytes = asked + reply_bytes + CACHE_ENTRY_BYTES;
         self.order.push_back((now, question.clone(), bytes));
         self.bytes += bytes;
         self.slots.entry(question).or_default().clone()
