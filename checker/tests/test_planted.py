@@ -742,6 +742,19 @@ def test_a_newcomer_that_leads_in_a_large_set(monkeypatch, small_set, founders_s
     assert story.broken() == broken
 
 
+@pytest.mark.parametrize(("filling", "broken"), [({3}, True), ({1, 2, 3}, False), (set(), False)])
+def test_a_filling_validator_leads_only_if_under_2f_are_complete(monkeypatch, filling, broken):
+    monkeypatch.setattr(recovery, "SMALL_SET", 3)
+    story = Story()
+    story.start([JOINER])
+    age(story, until=85)
+    story.blocks(4)
+    for line in story.lines:
+        if line["kind"] == "status" and line["node"] in filling:
+            line["status"] |= {"complete": False, "fill": 0.5}
+    assert ("settles" in story.broken()) == broken
+
+
 @pytest.mark.parametrize(("seconds", "broken"), [(-1, {"settles"}), (-3, set())])
 def test_a_validator_whose_clock_was_set_back_is_new_again(monkeypatch, seconds, broken):
     monkeypatch.setattr(recovery, "SMALL_SET", 3)

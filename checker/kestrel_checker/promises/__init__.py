@@ -30,5 +30,6 @@ TIMED_JUDGES = [
     recovery.nodes_return_to_duty,
     recovery.returns_are_timed,
     recovery.newcomers_do_not_lead,
+    recovery.filling_nodes_do_not_lead,
     reports.margin_is_true,
 ]

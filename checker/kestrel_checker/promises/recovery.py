@@ -23,6 +23,8 @@ MAX_LAG = 3
 GOOD_SHARE = 0.99
 #: In a larger set a validator does not lead for this long after its start (docs/consensus.md).
 SMALL_SET, NEWCOMER_S = 20, 60.0
+#: In this time every validator learns whether another is there, and whether it is complete.
+KNOWN_S = 20.0
 #: The fill of a huge state may outlast a run, if its pace in the last seconds would end it in time.
 PACE_S, LONGEST_FILL_S = 180.0, 2 * 3600.0
 #: How a node ends when its disk is full (docs/runbook.md).
@@ -125,6 +127,28 @@ def newcomers_do_not_lead(evidence: Evidence, verdict: Verdict) -> None:
         if (leader := signers.leader(header.epoch, header.view).vote_key) in resting:
             how = f"block {header.height} has a leader {ages[leader]:.1f} s old"
             verdict.breaks("settles", how)
+
+
+def filling_nodes_do_not_lead(evidence: Evidence, verdict: Verdict) -> None:
+    """Judged once every node has had time to learn who is there, and who is complete."""
+    for header in evidence.chain.headers[1:]:
+        signers, now = evidence.chain.set_of(header.epoch), evidence.seen_at(header)
+        period, since = evidence.timeline.at(now), now - KNOWN_S
+        if len(signers.members) <= SMALL_SET or period.start > since or period.troubled:
+            continue
+        complete, filling = set(), set()
+        for node, condition in enumerate(period.nodes):
+            key, said = evidence.vote_key(node, now), evidence.completeness(node, since, now + 1)
+            if key not in signers.vote_keys or not (condition.active and condition.honest):
+                continue
+            if said == {False}:
+                filling.add(key)
+            elif said == {True} and max(condition.started, condition.set_back) < since - NEWCOMER_S:
+                complete.add(key)
+        if filling and len(complete) >= 2 * signers.faulty:
+            verdict.count("blocks while filling validators rested")
+            if signers.leader(header.epoch, header.view).vote_key in filling:
+                verdict.breaks("settles", f"block {header.height} has a leader that is filling")
 
 
 def _projected_fill_s(statuses: list[dict], end: float) -> float:
