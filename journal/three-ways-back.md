@@ -35,12 +35,22 @@ our paths began at once and at full speed. On one core, where time is CPU time, 
 votes on time. Paths needed more CPU time at every gap, and up to 3.5 times the bytes. They also need the skipped
 blocks, and a record of which remain if the node restarts meanwhile. So they were not kept for outages.
 
-On 60 separate machines of one core with 20 million accounts (`rough`, at `00ce4f1`), five validators both joined blank
-and came back with an old state in one run. Blank they took 26 to 56 s to be complete, and coming back 10 to 16 s.
-Those gaps were short. In the simulation, with 18% of the keys changed, which is ten minutes there, the repair takes
-2.5 s of CPU time for 4 million leaves and a blank fill 2.1 s, for a sixth of the bytes. Its profile is flat. So a node
-whose core is the only limit may still be slower after ten minutes than a blank one. We have not run that case, nor ten
-minutes at 250 million accounts.
+## Is it sooner than starting blank?
+
+Each row is one run on 60 separate machines of one core, with 20 million accounts and about 3,000 transfers a second.
+
+| Run | Away | Complete after coming back | The same validators, blank |
+|---|---|---|---|
+| `rough` at `00ce4f1`, five validators | under 90 s | 10 to 16 s | 26 to 56 s |
+| `one-core/return` at `d9ba2e9`, eight validators | 120 s | 10 to 44 s | 15 to 50 s |
+
+In the second, seven were sooner, and took 0.50 to 0.90 of their blank time. **One took 33.5 s against 33.4 s, which misses
+the aim.** They fetched 25 MB in place of 737, but their cores were the limit. A repair hashes every leaf of each changed
+cell, as a blank fill does, and also reads and compares it. On a real node, repairing after such a gap took 6.6 s of CPU
+time, of which no function took over 15%, and opening the store comes on top. In the simulation, with 18% of the keys
+changed, which is ten minutes there, the repair takes 1.2 times the CPU time of a blank fill. So on one core we expect
+a node that was away for ten minutes to be slower than a blank one. We have not run that, nor ten minutes at 250
+million accounts.
 
 ## Blocks that a crash lost
 

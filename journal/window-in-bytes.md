@@ -63,7 +63,16 @@ All are from one machine at a load of 15 to 130, with the seed `5b1fe07a`, and e
 
 The 9.3 s are close to the limit of 10, and are not the fill's doing, which had stopped by then. Behind the backlog two
 blocks had 8,400 and 11,800 transfers, which with their witnesses is more than a second of that link. In that run the
-complete node also replayed in place of jumping, so its times are not comparable.
+complete node also replayed in place of jumping, so its times are not comparable. With the growth of blocks
+bounded (`491ee17`), the same run had every node on duty within 2.0 s.
 
 On an emulated link of 500 Mbit/s to peers 50 to 150 ms away, the fill reached 43 MB a second within 4 s, beside the
 witnesses of 5,000 transfers a second.
+
+On 16 separate machines at 1.5 billion accounts and 15,000 transfers a second, five joiners ran once before the change
+(`00ce4f1`) and once after (`d9ba2e9`). Other things changed between the two as well.
+
+| | The fill, MB a second | Cold query p99, joiner by joiner |
+|---|---|---|
+| In chunks | 35 to 73, and 55 on average | 207, 189, 219, 318 and 312 ms |
+| In bytes | 41 to 68, and 51 on average | 112, 155, 196, 298 and 272 ms |
