@@ -66,7 +66,9 @@ been compared, so the node's `fill` fell from 5.9% to 0, at a height that it had
 | **Fetch the paths of their keys under the tip, and store those with the jump** | Chosen (`2b185ca`). Nobody has pruned the tip, nothing is executed, and the paths name the hash of everything that did not change |
 
 The node does this while the tip is within three blocks of what it had before. It keeps asking for as long as that
-holds, since on a halted chain a plain jump would break the promise. Once the chain has moved on, the node has been
+holds, since on a halted chain a plain jump would break the promise. Our first version only asked for the paths. A review found that if no
+node is complete and all lose the same block, nobody has those, although together they hold enough to execute it. So it
+now tries the two in turn. Once the chain has moved on, the node has been
 away like any other, and duty comes first. The run now passes, and its log shows the same 15 blocks.
 
 While checking this we found that a clean stop could lose a block from the archive. A block is shown as final before

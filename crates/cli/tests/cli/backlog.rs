@@ -80,3 +80,37 @@ fn a_joiner_that_crashes_with_a_full_backlog_still_holds_as_much_on_a_halted_cha
         now["height"].as_u64() > before["height"].as_u64() && now["ready"] == true
     });
 }
+
+#[test]
+fn joiners_that_all_lost_the_same_block_execute_it_again_with_no_complete_node() {
+    let mut shell = Shell::new();
+    let port = shell.base_port;
+    shell.ok(&format!("testnet net --validators 4 --blank 3 --accounts 50000 --base-port {port}"));
+    let complete = shell.start_node("net/node0", "");
+    let homes = ["net/node1", "net/node2", HOME];
+    let joiners = homes.map(|home| start_gated(&mut shell, home, "--fill off"));
+    let friend = shell.ok("keygen friend.key");
+    let pay = format!("send --home {HOME} --key net/spenders/0.key --to {friend} --amount 7");
+    let await_joiners = |unwritten: fn(u64) -> bool| {
+        let height = status(&shell)["height"].as_u64();
+        for home in homes {
+            shell.await_status(home, |now| {
+                now["height"].as_u64() > height
+                    && now["unwritten_blocks"].as_u64().is_some_and(unwritten)
+            });
+        }
+    };
+    shell.await_status(HOME, |status| status["voting"] == true && status["ready"] == true);
+    shell.ok(&pay);
+    await_joiners(|unwritten| unwritten == 0);
+    let gate = Gate::on_writes(&shell);
+    shell.ok(&pay);
+    await_joiners(|unwritten| unwritten > 0);
+    complete.stop(Signal::KILL);
+    joiners.into_iter().for_each(|joiner| _ = joiner.stop(Signal::KILL));
+    drop(gate);
+
+    let _joiners = homes.map(|home| shell.start_node(home, "--fill off"));
+    shell.await_status(HOME, |status| status["ready"] == true);
+    assert!(shell.ok(&format!("balance {friend} --home {HOME}")).contains("balance  14\n"));
+}

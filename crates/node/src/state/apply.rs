@@ -7,7 +7,7 @@ use std::sync::Arc;
 use kestrel_ledger::Block;
 use kestrel_store::Version;
 use kestrel_sync::Priority;
-use kestrel_trie::Fragment;
+use kestrel_trie::{Fragment, Key};
 use kestrel_work::blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
@@ -16,14 +16,13 @@ use super::catch_up::{Situation, Step};
 use super::params::{
     AWAIT_SOURCE, AWAIT_WHEN_BEHIND, MAX_LAG, NODES_A_KEY, PATIENCE, REPLAY_TIME, RETRY,
 };
-use super::resume::keys_of;
 use super::{Failure, State};
 use crate::Error;
 use crate::upstream::Source;
 
 /// Why the head did not move.
 #[derive(Debug, thiserror::Error)]
-enum Stuck {
+pub(super) enum Stuck {
     #[error("no peer delivered the skipped blocks")]
     NoBlocks,
     #[error(transparent)]
@@ -162,7 +161,7 @@ impl State {
         Ok(())
     }
 
-    async fn replay(
+    pub(super) async fn replay(
         self: &Arc<Self>,
         mut head: Version,
         heights: RangeInclusive<u64>,
@@ -221,4 +220,12 @@ impl State {
         self.runs.lock().forget_below(head.height());
         self.head.send_replace(Some(head));
     }
+}
+
+/// Sorted, and each once.
+pub(super) fn keys_of(blocks: &[Arc<Block>]) -> Vec<Key> {
+    let mut keys: Vec<_> = blocks.iter().flat_map(|block| block.keys()).collect();
+    keys.sort_unstable();
+    keys.dedup();
+    keys
 }

@@ -5,86 +5,78 @@
 //! fetches the paths of their keys, and jumps with those. They lead from the new root to everything
 //! that the blocks did not touch.
 //!
-//! The paths are asked for under the tip, which no peer has pruned. Once the chain has moved on, the
-//! node has been away like any other, and duty comes first.
+//! The paths are asked for under the tip, which no peer has pruned. If nobody has them, since all who
+//! executed those blocks lost them together, it executes the blocks again. Once the chain has moved
+//! on, the node has been away like any other, and duty comes first.
 
 use std::sync::Arc;
 
 use kestrel_ledger::Block;
-use kestrel_store::Error;
 use kestrel_sync::Priority;
-use kestrel_trie::{Fragment, Key};
+use kestrel_trie::Fragment;
 use kestrel_work::blocking;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
 
-use super::State;
-use super::params::{BARE_GAP, BEYOND_A_CRASH, KEYS_A_LOAD, LOAD_TIME, REPLAY_TIME, RETRY};
+use super::apply::{Stuck, keys_of};
+use super::params::{
+    BARE_GAP, BEYOND_A_CRASH, KEYS_A_LOAD, LOAD_TIME, REPLAY_BATCH, REPLAY_TIME, RETRY,
+};
+use super::{Failure, State};
+use crate::Error;
 
 impl State {
     /// Returns once the head has reached the tip, or the tip is beyond what the node had before it
     /// started. With no blocks lost, it returns at once.
-    pub(super) async fn resume(&self, on_final: &impl Fn(&Block)) -> Result<(), Error> {
-        let Some(from) = self.head().map(|head| head.height() + 1) else { return Ok(()) };
-        if self.store.saved().complete || self.chain.block(from).await.is_err() {
+    pub(super) async fn resume(self: &Arc<Self>, on_final: &impl Fn(&Block)) -> Result<(), Error> {
+        let Some(stored) = self.head().map(|head| head.height()) else { return Ok(()) };
+        if self.store.saved().complete || self.chain.block(stored + 1).await.is_err() {
             return Ok(());
         }
         // A power cut can take the newest blocks from the archive too.
-        let last = (self.tip_height() + BARE_GAP).min(from + BEYOND_A_CRASH);
+        let last = (self.tip_height() + BARE_GAP).min(stored + BEYOND_A_CRASH);
         let mut tips = self.chain.tip();
         loop {
             let tip = tips.borrow_and_update().as_ref().map(|tip| tip.block.clone());
-            let Some(tip) = tip.filter(|tip| (from..=last).contains(&tip.height())) else {
+            let Some((head, tip)) = self.head().zip(tip) else { return Ok(()) };
+            let (from, to) = (head.height() + 1, tip.height());
+            if !(from..=last).contains(&to) {
                 return Ok(());
-            };
+            }
             let paths = async {
                 // A node that has been away learns of that first, and asks for nothing.
                 let _ = timeout(REPLAY_TIME, self.chain.caught_up()).await;
                 self.paths_since(from, &tip).await
             };
-            tokio::select! {
+            let paths = tokio::select! {
                 biased;
-                _ = tips.changed() => {}
-                paths = paths => {
-                    info!(from, to = tip.height(), "fetched the paths of blocks that a crash lost");
-                    return self.jump(&tip, paths, on_final).await;
-                }
+                _ = tips.changed() => continue,
+                paths = paths => paths,
+            };
+            if let Ok(paths) = paths {
+                info!(from, to, "fetched the paths of blocks that a crash lost");
+                return Ok(self.jump(&tip, paths, on_final).await?);
             }
+            match self.replay(head, from..=to.min(from + REPLAY_BATCH - 1), on_final).await {
+                Ok(()) => {}
+                Err(Stuck::Fatal(error)) => return Err(error),
+                Err(reason) => debug!(%reason, "cannot recover what a crash lost yet"),
+            }
+            sleep(RETRY).await;
         }
     }
 
-    /// The paths under `tip` of all keys that the blocks `from` that height on have changed. It keeps
-    /// asking until they come.
-    async fn paths_since(&self, from: u64, tip: &Block) -> Vec<Arc<Fragment>> {
-        let blocks = until_ok(|| self.chain.fetch(from..=tip.height())).await;
+    /// The paths under `tip` of all keys that the blocks `from` that height on have changed.
+    async fn paths_since(&self, from: u64, tip: &Block) -> Result<Vec<Arc<Fragment>>, Stuck> {
+        let blocks = self.chain.fetch(from..=tip.height()).await.map_err(|_| Stuck::NoBlocks)?;
         let keys = blocking(move || keys_of(&blocks)).await;
         let version = self.store.bare(tip.height(), tip.header().state_root);
         let mut paths = Vec::new();
         for keys in keys.chunks(KEYS_A_LOAD) {
             let load =
-                || self.syncer.load(&version, keys, Priority::Witness, Instant::now() + LOAD_TIME);
-            paths.push(until_ok(load).await);
+                self.syncer.load(&version, keys, Priority::Witness, Instant::now() + LOAD_TIME);
+            paths.push(load.await.map_err(Failure::from)?);
         }
-        paths
-    }
-}
-
-pub(super) fn keys_of(blocks: &[Arc<Block>]) -> Vec<Key> {
-    let mut keys: Vec<_> = blocks.iter().flat_map(|block| block.keys()).collect();
-    keys.sort_unstable();
-    keys.dedup();
-    keys
-}
-
-pub(super) async fn until_ok<T, E: std::fmt::Display, F>(attempt: impl Fn() -> F) -> T
-where
-    F: Future<Output = Result<T, E>>,
-{
-    loop {
-        match attempt().await {
-            Ok(value) => return value,
-            Err(reason) => debug!(%reason, "cannot fetch what a crash lost yet"),
-        }
-        sleep(RETRY).await;
+        Ok(paths)
     }
 }
