@@ -1,6 +1,9 @@
 //! Networks with Byzantine validators.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    sync::atomic::Ordering::SeqCst,
+    time::{Duration, SystemTime},
+};
 
 use clap::ValueEnum;
 use kestrel_consensus::adversary::{Behaviour, Plan};
@@ -135,4 +138,30 @@ async fn two_of_seven_that_do_everything_neither_fork_nor_halt_the_chain() {
     network.start([6]);
     network.blocks(15).await;
     network.all_vote(2..7).await;
+}
+
+#[tokio::test]
+async fn a_validator_that_skips_to_a_tip_first_hands_over_the_blocks_that_it_voted_for() {
+    let mut network = Network::new(4, 0, 1000);
+    let mut nodes = [0, 1, 2, 3];
+    nodes.sort_by_key(|&node| network.address(node).port());
+    let [voter, other_voter, absent, liar] = nodes;
+    network.corrupt(liar, &Plan::fixed(0, vec![Behaviour::HideFinality], 1.0));
+    network.start(0..4);
+    network.all_vote([voter, other_voter]).await;
+    for node in [voter, other_voter] {
+        network.behaviour(node).is_uninformed.store(true, SeqCst);
+    }
+    network.kill([absent]).await;
+    network.blocks(2).await;
+    let from = network.height() + 1;
+    network.blocks(5).await;
+    network.kill(0..4).await;
+
+    // Only the liar has seen those blocks become final, and it shows the last of them.
+    let hidden = from..network.height();
+    network.behaviour(voter).is_uninformed.store(false, SeqCst);
+    network.start([voter]);
+    let has_all = |log: &Log| hidden.clone().all(|height| log.given.contains(&(voter, height)));
+    network.until("the blocks below the tip", has_all).await;
 }

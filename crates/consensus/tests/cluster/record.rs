@@ -22,6 +22,8 @@ pub struct Log {
     pub finals: BTreeMap<u64, (Arc<Block>, Instant)>,
     /// The highest block that consensus gave each node.
     pub delivered: HashMap<usize, u64>,
+    /// Every block that consensus gave a node, by node and height.
+    pub given: HashSet<(usize, u64)>,
     /// When each block was first heard of.
     pub proposed: HashMap<Digest, Instant>,
     /// For each node and block, the time from then until it was final there.
@@ -61,6 +63,7 @@ impl Record {
             tip: None,
             finals: BTreeMap::new(),
             delivered: HashMap::new(),
+            given: HashSet::new(),
             proposed: HashMap::new(),
             times_to_final: Vec::new(),
             hinted: HashMap::new(),
@@ -131,6 +134,7 @@ impl Record {
             log.broken.push(format!("a second or a wrong block is final at height {height}"));
         }
         log.delivered.insert(node, height);
+        log.given.insert((node, height));
         let took = log.proposed.get(&block.digest()).map(Instant::elapsed);
         log.times_to_final.extend(took);
         let certificate = certificate?;
