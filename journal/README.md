@@ -157,4 +157,5 @@ In this order, they explain how a node can vote with an empty disk, and why that
 | [Attacking freshness](attacking-freshness.md) | *Partly replaced.* One old disk could give stale answers, and one unit of money could fill a leader's mempool |
 | [Attacking the pipeline](attacking-the-pipeline.md) | Eight ways to take capacity from the chain or a joiner. In the worst, only 28% of payments became final |
 | [Attacking the store](attacking-the-store.md) | Thirteen defects of the new store, most of them in recovery |
+| [Attacking upgrades and recovery](attacking-upgrades-and-recovery.md) | A lost state, a lost block, a retired set that stayed current, and a peer that held up a fill |
 | [A second reading](second-reading.md) | One validator could halt the chain through the relays, and a leader could have an invented chain executed |
