@@ -4,7 +4,7 @@
   of the state port. It shares capacity by source address. The API's CPU time is measured, and not estimated.
 - **Main figure.** Sixteen addresses that asked for the newest block, or for blocks as JSON, left an honest client 0
   answers of 11. It now gets 11 of 11.
-- **Status.** Current. [SECURITY.md](../SECURITY.md#the-dearest-requests) has the table of attacks.
+- **Status.** Current. [SECURITY.md](../SECURITY.md#the-most-expensive-requests) has the table of attacks.
 
 ## How it came about
 
