@@ -6,7 +6,8 @@
 - **Main figure.** Hints cut the time from sending to final by about 300 ms. They cost a validator on one core 7 to 19%
   more CPU, and about 140 MB more heap. The change to votes took the late votes of two starved nodes from 33 of 49 in
   one run to 4 of 109 in another.
-- **Status.** Current.
+- **Status.** Current. The failure under a flood of queries at the end of this entry was [explained
+  later](query-floods.md).
 
 Code: `work::runtime`, `trie::HashingBuilder`, `store/tree/cursor.rs` and `sync/load.rs`.
 
@@ -102,5 +103,5 @@ votes, over 99.95% of its answers were good, and it used 0.36 of its core.
 7 s, the queries timed out or their connections were reset, and the first vote came after 12.5 s. From 22 s on, 71% of
 the queries were answered within a second. The lab itself asked unevenly, between 550 and 3,200 times a second, so its
 own machine may have been overloaded too. The beginning looks like the [storm of connections](one-core.md#what-failed)
-that we had seen before, but we did not find the cause.
-[A later entry](query-floods.md) found the cause in the number of packets.
+that we had seen before, but we did not find the cause then. [It was the number of packets](query-floods.md). [A later
+entry](query-floods.md) found the cause in the number of packets.
