@@ -5,7 +5,8 @@
   No attack gave a wrong answer or lost data.
 - **Main figure.** In the worst attack, four addresses that paid nothing left only 1,385 of 5,000 transfers a second
   final. Now 4,961 are.
-- **Status.** Current. [Some weaknesses remain](#what-remains).
+- **Status.** Current. [Some weaknesses remain](#what-remains). A stranger's requests to slow disks, which did no harm
+  here, [did harm later](paying-for-the-disk.md).
 
 Each run was made once, on one shared machine of 32 cores at a load average of 35 to 160, with nodes not pinned to
 cores. A leader keeps one queue, or *line*, for each peer that forwards transfers to it, and picks a list of

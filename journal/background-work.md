@@ -6,7 +6,7 @@
 - **Main figure.** A joiner downloaded 250 million accounts at 91 to 100 MB a second with every vote on time. At 1.5
   billion accounts it missed the target of 100 MB a second, with a median of 71. Under lasting pressure, each job keeps
   a sixteenth of its threads' time.
-- **Status.** Current.
+- **Status.** Current. [A later entry](query-lane.md#the-time-left) returns to the estimate of the time left.
 
 ## The problem
 

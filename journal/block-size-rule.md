@@ -6,7 +6,7 @@
 - **Main figure.** On 16 machines at 15,000 transfers a second, a new chain carries its whole load from the first block,
   at 1.00 blocks a second. Before, it carried 9,560 transfers a second.
 - **Status.** Current. It replaced [the earlier rules](block-size.md). A new or halted chain started at the full size
-  until [a limit on growth](slow-start.md) was added.
+  until [a limit on growth](slow-start.md) was added, which is now [flow control](flow-control.md).
 
 Code: `crates/consensus/src/pacing/block_size.rs`.
 

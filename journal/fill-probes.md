@@ -5,7 +5,8 @@
   of its own large replies (*chunks*).
 - **Main figure.** On an emulated gigabit link with an MTU of 1,500, the fill went from about 95 to **120 MB a second**,
   which is all of the link. With 0.1% of packets lost it went from 33 to **92**.
-- **Status.** Current, but the window now [counts bytes](window-in-bytes.md). It replaced the ceiling on the rate and the followers' fixed rate of [the earlier
+- **Status.** Current, but the window now [counts bytes](window-in-bytes.md), and probes have [a connection of their own
+  with queries](query-lane.md). It replaced the ceiling on the rate and the followers' fixed rate of [the earlier
   pace](fill-pace.md).
 
 *The lab* is one busy machine. It had four servers 50 to 150 ms from one joiner, 40 million accounts and 400 transfers a

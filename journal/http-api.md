@@ -3,7 +3,8 @@
 - **Decision.** The API runs its own accept loop around the `hyper` library, and limits clients by the bytes that they
   hold, and not by their number of requests.
 - **Main figure.** Encoding a block of 20,000 transfers as JSON takes 8 ms, so no cache is needed.
-- **Status.** Current. CPU time is [now shared by address](dearest-requests.md) too.
+- **Status.** Current. CPU time is [now shared by address](dearest-requests.md) too, and queries [can go over
+  HTTP/2](query-floods.md).
 
 ## The problem
 

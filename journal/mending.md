@@ -6,7 +6,8 @@
 - **Main figure.** After a minute away, that costs an eighteenth of the CPU time of downloading the state anew, and an
   85th of the bytes. With 250 million accounts a node was complete again after 25.0 s.
 - **Status.** Current, but the choice between replaying and jumping [has changed](returning.md). It builds on [the
-  digest of leaves](refill.md), which is now sent only for the cells that differ.
+  digest of leaves](refill.md), which is now sent only for the cells that differ. [A comparison on real
+  processes](three-ways-back.md) later confirmed the choice. The code now calls this *repair*.
 
 ## The problem
 

@@ -5,7 +5,8 @@
 - **Main figure.** With 2,000 queries a second for accounts that it lacks, and half of its one core taken, a joiner cast
   100% of its votes on time and refused no query. Before, it cast as few as 78% on time and lost about 90% of the
   queries.
-- **Status.** Current, except that [every fetched path is now stored](keeping-verified-state.md).
+- **Status.** Current, except that [every fetched path is now stored](keeping-verified-state.md). The shorter queue of
+  connections, which failed here, [was adopted later](query-floods.md).
 
 Code: `crates/work`, `node/pools.rs`, `sync/queries.rs`, `node/http/{server,seats}.rs`.
 

@@ -5,7 +5,9 @@
   enough. The price is that a chain without a quorum answers only queries with `?stale=true`.
 - **Main figure.** One liar among four validators made another answer from an old chain 934 times in a minute. Now that
   never happens, even with two liars of seven.
-- **Status.** Current.
+- **Status.** Current. What remains at the end of this entry [proved worse than we
+  thought](attacking-upgrades-and-recovery.md#a-set-that-had-ended-stayed-current) when the set changes, and that case
+  is fixed.
 
 Code: `crates/safety/src/tally.rs`.
 

@@ -6,7 +6,8 @@
 - **Main figure.** The only complete node of a network, away for 30 blocks, used to fetch 7 to 22 MB, and was complete
   after 16 to 37 s. It now fetches 0.4 MB, and is complete after 6 s.
 - **Status.** Current. It builds on [mending](mending.md), and replaces the limits in [when to
-  jump](executing-and-catching-up.md).
+  jump](executing-and-catching-up.md). A complete validator [now jumps only if f + 1 others are
+  complete](attacking-upgrades-and-recovery.md#the-last-whole-state-was-given-up).
 
 A node *jumps* when it takes a newer root without executing the blocks in between. It then *mends* its old state from
 peers. Meanwhile it votes on *witnesses*, the paths that it fetches for each block.

@@ -5,7 +5,7 @@
   evidence.
 - **Main figure.** A planted bug that made a joiner vote for an uncomputed root had passed all 520 tests and 42 fault
   runs. That bug no longer compiles.
-- **Status.** Current.
+- **Status.** Current. The guard's rule [has moved](consensus-layout.md#the-signing-rule) to the crate `safety`.
 
 Code: `crates/safety/src/guard.rs`, `crates/consensus/src/signing/`, `voting/review.rs`, `proposing/proposer.rs`.
 

@@ -5,7 +5,7 @@
 - **Main figure.** A reply of 0.6 MB once a second takes 187 ms with BBR, against 403 ms with Cubic, at a round trip of
   100 ms and an MTU of 1,500.
 - **Status.** Current. New connections [are now warmed](paths-in-memory.md#warm-connections) before the first large
-  reply.
+  reply, and queries [have a third connection](query-lane.md).
 
 ## The problem
 

@@ -48,7 +48,7 @@ also kept old heads after a *jump*, which is taking a newer root without executi
 store, any node may be *masked*: it carries a hash that is not the hash of what is stored below it. That one idea covers
 the siblings in a witness, a jump, and damage.
 
-A jump writes one record of 34 bytes. What was held stays where it is, and one walk (`draft/graft.rs`) unmasks whatever
+A jump writes one record of 34 bytes. What was held stays where it is, and one walk (`draft/walk.rs`) unmasks whatever
 matches a verified hash. So a node can jump any number of times, with no list of earlier heads and no more disk space.
 The price is that an outdated trie node is dropped once a later verified one takes its position. A value that comes back
 after a second jump is therefore fetched again.
