@@ -22,6 +22,8 @@ pub(crate) struct Status {
     pub peers_filling: Mutex<Vec<PublicKey>>,
     pub peers_signing: Mutex<Option<Vec<(MeshKey, bool)>>>,
     pub block_limit: AtomicUsize,
+    /// The transfers that wait in the whole network, as this node last heard.
+    pub waiting: AtomicUsize,
     pub turn: watch::Sender<Option<Turn>>,
     /// The epochs and views of the last few proposals. A faulty leader's may be ahead of its time.
     pub proposed: Mutex<[(u64, u64); 3]>,

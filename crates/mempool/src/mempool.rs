@@ -34,6 +34,9 @@ pub trait Host: Send + Sync + 'static {
     /// The most transfers that the node would now put in a block.
     fn block_limit(&self) -> usize;
 
+    /// Hears, as its turn to lead comes near, how many transfers wait here and at the peers.
+    fn on_waiting(&self, _transfers: usize) {}
+
     /// A final height that [`Mempool::on_final`] has been told of, the newer the better, and a
     /// proof of as many of these accounts there as can be had without costing a vote.
     fn accounts<'a>(&'a self, addresses: &'a [Address]) -> BoxFuture<'a, Option<(u64, Fragment)>>;

@@ -138,6 +138,11 @@ impl Handle {
         self.status.peers_signing.lock().clone()
     }
 
+    /// Says how many transfers are waiting in the whole network. A backlog allows larger blocks.
+    pub fn set_waiting(&self, transfers: usize) {
+        self.status.waiting.store(transfers, Relaxed);
+    }
+
     /// The most transfers that this node would now put in a block.
     pub fn block_limit(&self) -> usize {
         self.status.block_limit.load(Relaxed)

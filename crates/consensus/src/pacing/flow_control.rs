@@ -5,10 +5,9 @@
 //! late. So, as a receiver does in TCP, each validator measures its [`Window`]: the transfers a block
 //! time that it can vote on with time to spare. It tells the coming leaders, who keep to the least.
 //!
-//! A window may be a lie, so it cannot take a block below the *floor*, which is a fifth above the
-//! usual [`Load`]. Full blocks raise that by a fifth every 20 blocks. Liars can therefore slow the
-//! draining of a backlog and the rise of the load, but not shrink blocks. If they also waste their
-//! turns, fewer blocks of that size carry less, until the floor has risen.
+//! A window may be a lie, and among hundreds of validators one is always slow. So no window takes a
+//! block below the *floor*, which is a fifth above the usual [`Load`], and rises with the backlog.
+//! The slowest validators are spared a short burst, and give way to payers in a long one.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -36,6 +35,13 @@ const RECENT: usize = 4;
 const HISTORY: usize = 60;
 /// The floor, as a multiple of the usual load.
 const HEADROOM: f64 = 1.2;
+/// The transfers of so many blocks are always on their way, and are no backlog.
+const IN_FLIGHT: f64 = 3.0;
+/// The floor rises by what would drain the backlog in so many blocks. The usual load alone cannot
+/// raise it, since many blocks behind a backlog are not full.
+const DRAIN_BLOCKS: f64 = 30.0;
+/// The most that the floor can be, as a multiple of the usual load. Peers may lie about their backlogs.
+const MOST_HEADROOM: f64 = 3.0;
 /// What any block may hold. With the paths of its keys, such a block is a quarter of a second of a 50 Mbit/s link.
 const LEAST_LIMIT: usize = 2000;
 /// A new chain counts as having had so many full blocks, which set the floor for twice as many real ones.
@@ -146,10 +152,12 @@ impl FlowControl {
         self.peers.insert(peer, (window, self.load.height));
     }
 
-    /// The most transfers for a block, while blocks come `spacing` block times apart. A leader that has
-    /// not heard from a `quorum`, as at the start of an epoch, does not know who is slow and keeps to the floor.
-    pub fn limit(&self, quorum: usize, spacing: f64) -> usize {
-        let floor = HEADROOM * self.load.usual() as f64;
+    /// The most transfers for a block, while blocks come `spacing` block times apart and so many
+    /// transfers are `waiting`. A leader that has not heard from a `quorum`, as at the start of an epoch, does not know who is slow and keeps to the floor.
+    pub fn limit(&self, quorum: usize, spacing: f64, waiting: usize) -> usize {
+        let usual = self.load.usual().max(LEAST_LIMIT / 2) as f64;
+        let backlog = (waiting as f64 - IN_FLIGHT * usual).max(0.0);
+        let floor = (HEADROOM * usual + backlog / DRAIN_BLOCKS).min(MOST_HEADROOM * usual);
         let least = self.peers.values().map(|(window, _)| *window).fold(self.window(), usize::min);
         let trusted = f64::min(least as f64, GROWTH * self.load.recent() as f64);
         let rate = if self.peers.len() + 1 >= quorum { floor.max(trusted) } else { floor };
@@ -201,7 +209,7 @@ mod tests {
         fn run(&mut self, load: usize, blocks: usize) -> Vec<usize> {
             let block = |_| {
                 self.backlog += load;
-                let size = self.leader.limit(2, 1.0).min(self.backlog);
+                let size = self.leader.limit(2, 1.0, self.backlog).min(self.backlog);
                 self.propose(size);
                 size
             };
@@ -211,7 +219,7 @@ mod tests {
 
     #[test]
     fn blocks_grow_step_by_step_while_every_validator_is_quick() {
-        let mut chain = Chain { backlog: 100_000, ..Chain::carrying(3000, 5) };
+        let mut chain = Chain { backlog: 20_000, ..Chain::carrying(3000, 5) };
         assert_eq!(chain.run(3000, 4), [4500, 5062, 5835, 6898]);
         chain.run(3000, 8);
         assert_eq!(chain.backlog, 0);
@@ -235,6 +243,23 @@ mod tests {
     #[test]
     fn a_liar_delays_twice_the_load_by_a_minute() {
         assert!(Chain::carrying(3000, LIAR).run(6000, 61)[60] >= 6000);
+    }
+
+    #[test]
+    fn twice_the_load_is_carried_though_a_window_is_zero_and_no_block_is_full() {
+        let mut chain = Chain::carrying(3000, LIAR);
+        for block in 0..120 {
+            chain.backlog += if block < 60 { 6000 } else { 3000 };
+            let limit = chain.leader.limit(2, 1.0, chain.backlog);
+            let size = if block % 5 == 0 { 100 } else { limit * 4 / 5 };
+            chain.propose(size.min(chain.backlog));
+        }
+        assert!(chain.backlog < 10_000, "{}", chain.backlog);
+    }
+
+    #[test]
+    fn a_false_backlog_at_most_triples_a_block() {
+        assert_eq!(Chain::carrying(3000, LIAR).leader.limit(2, 1.0, usize::MAX), 9000);
     }
 
     #[test]
@@ -262,17 +287,17 @@ mod tests {
     #[test]
     fn a_leader_that_has_not_heard_from_a_quorum_lately_keeps_to_the_floor() {
         let Chain { mut leader, height, .. } = Chain::carrying(3000, 5);
-        assert!(leader.limit(2, 1.0) == 4500 && leader.limit(3, 1.0) == 3600);
+        assert!(leader.limit(2, 1.0, 0) == 4500 && leader.limit(3, 1.0, 0) == 3600);
         leader.carried(round(2, 1), height + WINDOW_LIFETIME + 1, 3000, 1.0);
-        assert_eq!(leader.limit(2, 1.0), 3600);
+        assert_eq!(leader.limit(2, 1.0, 0), 3600);
     }
 
     #[test]
     fn blocks_that_come_early_hold_fewer_and_count_for_as_much() {
         let Chain { mut leader, height, .. } = Chain::carrying(10_000, LIAR);
-        assert_eq!(leader.limit(2, 0.5), 6000);
+        assert_eq!(leader.limit(2, 0.5, 0), 6000);
         (height..height + 60).for_each(|at| leader.carried(round(2, at), at + 1, 5000, 0.5));
-        assert_eq!(leader.limit(2, 1.0), 12_000);
+        assert_eq!(leader.limit(2, 1.0, 0), 12_000);
     }
 
     #[test]
@@ -280,7 +305,7 @@ mod tests {
         let limit_after = |heights: &[u64]| {
             let mut flow = FlowControl::new(SECOND);
             heights.iter().for_each(|&height| flow.carried(round(0, height), height, 0, 1.0));
-            flow.limit(2, 1.0)
+            flow.limit(2, 1.0, 0)
         };
         assert!(limit_after(&Vec::from_iter(1..20)) >= MAX_TRANSFERS);
         assert_eq!([&[19][..], &[5, 19]].map(limit_after), [LEAST_LIMIT; 2]);

@@ -215,7 +215,8 @@ impl Reviews {
     }
 
     fn limit_at(&self, roster: &Roster, spacing: f64) -> usize {
-        let for_everyone = self.windows.flow.lock().limit(roster.set.quorum(), spacing);
+        let waiting = self.status.waiting.load(Relaxed);
+        let for_everyone = self.windows.flow.lock().limit(roster.set.quorum(), spacing, waiting);
         self.block_size.lock().limit().min(for_everyone)
     }
 

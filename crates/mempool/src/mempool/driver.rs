@@ -75,6 +75,7 @@ impl Mempool {
                     let (origin, backlog) = (address_block(caller.ip), forwarded.backlog);
                     let taken = self.relay(caller, forwarded).await;
                     let pool = self.0.pool.lock();
+                    host.on_waiting(pool.waiting());
                     let (demand, pause) = (pool.demand(origin, backlog), pause_for(pool.origins()));
                     Ack { status: TurnStatus::Coming, taken, demand, pause }
                 };

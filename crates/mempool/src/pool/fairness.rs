@@ -124,6 +124,12 @@ impl Pool {
         }
     }
 
+    /// Our own clients' transfers, and the backlogs that the peers say they have.
+    pub fn waiting(&self) -> usize {
+        let backlogs = self.entries.origins.values().map(|peer| peer.backlog);
+        backlogs.fold(self.entries.outbox.len(), usize::saturating_add)
+    }
+
     /// What the peers' parts are parts of.
     fn relay_capacity(&self) -> usize {
         (BLOCKS_IN_FLIGHT * self.block_limit).max(MIN_RELAY_CAPACITY).min(self.config.capacity / 2)
