@@ -12,7 +12,7 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use tokio::time::Instant;
 
-use crate::params::{AGGREGATORS, CROWDED, REDRAW, TERM};
+use crate::params::{AGGREGATORS, CROWDED, PATIENCE, REDRAW, TERM};
 
 /// The outcome of one draw.
 #[derive(Clone, Copy)]
@@ -38,11 +38,14 @@ impl Draw {
         &self,
         others: usize,
         stalled: Option<Duration>,
+        has_lease: bool,
         now: Instant,
     ) -> bool {
         let mut term = if others > 2 * AGGREGATORS { self.term / CROWDED } else { self.term };
         if !self.has_won && (stalled.is_some() || others < AGGREGATORS / 2) {
-            term = term.min((stalled.unwrap_or_default() / 2).clamp(REDRAW.start, REDRAW.end));
+            // A draw may have no winner at all, and then the next must come before the leases end.
+            let least = if has_lease && stalled.is_some() { PATIENCE } else { REDRAW.start };
+            term = term.min((stalled.unwrap_or_default() / 2).clamp(least, REDRAW.end));
         }
         now >= self.drawn + term
     }

@@ -113,7 +113,10 @@ impl<P: Clone + Ord, R: Rng> Schedule<P, R> {
         let trying_since = *self.trying_since.get_or_insert(now);
         let late_from = self.late_from(trying_since);
         let stalled = now.checked_duration_since(late_from + STEP);
-        if self.draw.is_some_and(|draw| draw.has_expired(aggregators, stalled, now)) {
+        if self
+            .draw
+            .is_some_and(|draw| draw.has_expired(aggregators, stalled, now < self.expires, now))
+        {
             self.draw = Some(Draw::new(self.members, now, &mut self.rng));
         }
         let is_late = now >= late_from;
