@@ -67,8 +67,9 @@ table counts blocks by their leader and by the time since the join. A vote is la
 
 The counts are small, and the runs are of builds from before [flow control](flow-control.md). They all point the same
 way, and one late vote restarts a joiner's count towards duty. An absent leader costs almost nothing, so we kept the rest.
+It has since been [extended to the whole fill](resting-while-filling.md).
 
-**One rule of the polls went, and one stayed.** [That entry](polls-without-seats.md#aggregators-came-in-waves) has the figures.
+**Two rules of the polls looked needless, and are not.** [That entry](polls-without-seats.md#aggregators-came-in-waves) has the figures.
 
 We did not try to remove the rules for dialing, relaying and collecting. Each was added for a fault among 100 to 300
 machines, and no smaller run can show that it is needless.
@@ -84,7 +85,7 @@ We meant to shrink these crates, and did not. These are lines without tests, of 
 | The guard in `safety`, and typed reasons | +77 |
 | `params.rs`, with its assertions | +69 |
 | One trait for the application in place of two, and one wrapper for a handshake in place of two | -99 |
-| One loop for every channel, less state in a review, and the changes to the polls | -19 |
+| One loop for every channel, less state in a review, and the first change to the polls | -19 |
 
 At `487d791` they had 8,951 lines. What came since is features and defences: hints, flow control, the index of transfers,
 polls that no third can deny, the trusting period, and more kinds of Byzantine behaviour. We found none of them needless.

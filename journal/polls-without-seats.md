@@ -4,8 +4,8 @@
   There are no fixed roles for an attacker to take. A node whose evidence is running out asks more peers, but never the
   whole set.
 - **Main figure.** Three attacks made honest nodes refuse 3%, 63% and 18% of queries on real processes, and now they
-  refuse none. In a simulation of 1,000 nodes, 7,998 of 8,000 runs met the limits, and the other two missed one by at
-  most 0.04 s.
+  refuse none. In a simulation of 1,000 nodes, 7,998 of 8,000 runs met the limits. [The cause of the other two](#aggregators-came-in-waves)
+  has since been removed.
 - **Status.** Current. It replaced the 16 fixed aggregators of [the first design](current-without-a-clock.md).
 
 Code: `crates/chain/src/poll/`. The protocol is in [network.md](../docs/network.md#being-current).
@@ -144,6 +144,33 @@ of queries were refused across gaps between blocks of 3.3 s (16 validators, `b68
 
 A node that cannot *fetch* a block that the validators call final still refuses after 2 to 3.5 s, as the promise of
 fresh answers requires.
+
+## Aggregators came in waves
+
+The two seeds that missed a limit had one cause. A validator drew again only when its own lease ran short. All leases
+come from the same few polls, so all validators drew within half a second. The hunt hung that wave a second later, and then
+nobody drew for over 2 s, although every validator's calls were going unanswered. In both seeds the wiped validator started
+just as a wave ended. The slowest tenth of all seeds took 2.7 s or more, so those two were no freak.
+
+Now a validator also draws again when its polls have had no success for 1.5 s, whatever its lease.
+
+| A validator draws again | First lease under the hunt, s: median, worst | Calls a second when round trips take 10 times as long, median |
+|---|--:|--:|
+| when its lease is short (before; 180 and 12 seeds) | 0.54, 2.95 | 18,700 |
+| also when any call has been open for 1.5 s (the same seeds) | 0.59, 2.13 | 27,100 |
+| the same after 1 s | 0.64, 1.90 | 33,700 |
+| **also when no call has succeeded for 1.5 s** (1,000 and 100 seeds) | 0.62, 2.18 | 21,700 |
+
+On a slow network every call is late but calls keep succeeding, so only the last rule leaves it alone.
+
+**That was not enough.** Seed 717 then refused 0.29% of queries, because one draw had no winner at all, and the next came 2 s
+later. That happens about once in 8,000 draws. A loser whose polls stall now draws again after 1 s while it still has a lease. It
+keeps to 2 s once the lease has ended, as at a start, when more aggregators would only add to the load. With that, none of seeds 0 to 999
+misses a limit under the hunt. The worst refuses 0.021% of queries, and the worst first lease takes 2.10 s.
+
+**A rule that we removed and put back.** A loser also draws sooner when it knows of fewer than 6 aggregators. With 120 seeds, refusals
+and first leases were the same without that rule. With 1,000, the busiest aggregator sent up to 6.4 MB a second in place of 3.8. The hunt at 200 ms
+also missed a limit in 21 seeds of 100 in place of 12. Shorter terms in a crowd are needed too: without them a halted network made 24,900 calls a second in place of 16,700.
 
 ## What remains
 
