@@ -83,6 +83,7 @@ trusting period. So did a follower that was wiped and joined them.
 We nearly built the first. The last was built, with a small file that makes it outlast a restart. Relays do not pass on
 provisional attestations, so at first a restarted validator could vote only once it had been drawn as an aggregator. Of 90
 in one process, the last could not vote after three minutes. They now ask directly, and all could after 3.6 s.
+On real processes, 22 validators lost power after 14 had voted for their last block, and all were on duty again after 3.1 s.
 
 ## A busy peer held up the fill
 
@@ -152,4 +153,4 @@ We read these for an attack and found none.
 - **A switch needs only a quorum to be ready.** If f of those lie, and f honest validators are left behind, the liars can halt the chain until one of those upgrades.
 - **A candidate proves that it holds its vote key, but not its mesh key.** It can name another node's. The seat is then useless, and counts as a fault.
 
-Nothing here was run with more than eight processes, or two million accounts.
+No attack was run with more than eight processes, and nothing with more than two million accounts.
