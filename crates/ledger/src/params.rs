@@ -16,7 +16,7 @@ pub const MAX_VALIDATORS: usize = 1024;
 pub const MAX_GOVERNORS: usize = 16;
 /// The most changes in one epoch.
 pub const MAX_CHANGES: usize = 32;
-/// The most headers in a [`FinalProof`].
+/// The most headers in a [`FinalProof`](crate::FinalProof).
 pub const MAX_PROOF_HEADERS: usize = 1024;
 
 // A list's length is encoded in 16 bits, and a governor's index in 8.
