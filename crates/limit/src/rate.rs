@@ -2,7 +2,8 @@
 //!
 //! A task waits first behind the other tasks of its own caller, so a caller gains nothing by having
 //! many connections. It then waits for that caller's backlog, and last, if the total is still too
-//! high, in one queue with everybody.
+//! high, in a queue with other callers. Those that came with no backlog have a queue of their own,
+//! as sparse flows do in `fq_codel`.
 //!
 //! Work is charged when it is done, so a caller's next piece is taken to cost what its last did.
 //! It could also begin much long work before the first charge, and [`RateLimiter::acquire`] bounds
@@ -48,7 +49,9 @@ struct State<K> {
     callers: BTreeMap<K, Caller>,
     /// How many there may be before the idle ones are swept out.
     sweep_at: usize,
-    queue: Queue,
+    /// For callers that came with no backlog, and for the others.
+    sparse_queue: Queue,
+    busy_queue: Queue,
     /// What the log calls this rate, and when it may next say that callers wait for it.
     warning: Option<(&'static str, Instant)>,
 }
@@ -69,7 +72,8 @@ impl<K: Ord + Copy + Display + Send + 'static> RateLimiter<K> {
             share: FairShare::new(QUOTA),
             callers: BTreeMap::new(),
             sweep_at: 0,
-            queue: Queue::default(),
+            sparse_queue: Queue::default(),
+            busy_queue: Queue::default(),
             warning: None,
         })))
     }
@@ -137,12 +141,16 @@ impl<K: Ord + Copy + Display + Send + 'static> RateLimiter<K> {
 
     async fn wait(self, key: K, own_queue: Queue) {
         let _first_of_its_caller = own_queue.lock().await;
-        let pause = self.0.lock().share.pause(Instant::now().into_std(), key);
+        let (pause, queue) = {
+            let (state, now) = (&mut *self.0.lock(), Instant::now().into_std());
+            let is_sparse = state.share.drain_time(now, key).is_zero();
+            let queue = if is_sparse { &state.sparse_queue } else { &state.busy_queue };
+            (state.share.pause(now, key), queue.clone())
+        };
         sleep_unless_zero(pause).await;
         let Err(estimate) = self.0.lock().try_admit(key) else { return };
 
-        let queue = self.0.lock().queue.clone();
-        let _first_of_all = queue.lock().await;
+        let _first_of_its_kind = queue.lock().await;
         let pause = self.0.lock().share.time_to_fit(Instant::now().into_std(), estimate);
         sleep_unless_zero(pause).await;
         self.0.lock().caller(key, Instant::now()).estimate = Duration::ZERO;

@@ -75,6 +75,14 @@ async fn small_work_does_not_queue_behind_many_callers_whose_work_is_large() {
         limiter.charge(0, 1);
         sleep(SECOND * 3 / 7).await;
     }
+    // Rare work of their size waits for one or two of theirs, and not for a round of all.
+    for _ in 0..10 {
+        let began = Instant::now();
+        let _in_flight = limiter.acquire(0, 1.0).await;
+        assert!(began.elapsed() <= SECOND / 2, "{:?}", began.elapsed());
+        limiter.charge(0, 250);
+        sleep(7 * SECOND).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
