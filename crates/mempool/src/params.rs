@@ -61,6 +61,8 @@ pub(crate) const WINDOW: usize = 2;
 /// How many leaders beyond those are greeted, so that their connections are open and the dead
 /// among them known when their time comes.
 pub(crate) const PRECONNECTED: usize = 2;
+/// For so many blocks a leader counts the backlog of a validator that has only greeted it.
+pub(crate) const ANNOUNCED_BLOCKS: u64 = PRECONNECTED as u64 + 2;
 /// With a third of the leaders down, a run this long without a live one does not happen.
 pub(crate) const VIEWS_AHEAD: u64 = 32;
 /// How often the router is asked while anything waits.

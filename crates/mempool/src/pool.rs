@@ -24,7 +24,7 @@ pub(crate) use self::{
 };
 use crate::{
     Config, Counts, Dropped, Fate, Full, Rejection,
-    params::{PAID_BLOCKS, RELAYED_BLOCKS},
+    params::{ANNOUNCED_BLOCKS, PAID_BLOCKS, RELAYED_BLOCKS},
     recent::Recent,
     select::Accounts,
 };
@@ -51,6 +51,8 @@ pub(crate) struct Pool {
     block_limit: usize,
     /// Set while junk is about.
     reputation: Option<fairness::Reputation>,
+    /// The backlogs that validators have lately said they have, with the clock at that time.
+    announced: HashMap<Origin, (usize, u64)>,
     recheck: recheck::Progress,
 }
 
@@ -67,6 +69,7 @@ impl Pool {
             clock: 0,
             block_limit: MAX_TRANSFERS,
             reputation: None,
+            announced: HashMap::new(),
             recheck: recheck::Progress::default(),
             config,
         }
@@ -212,6 +215,7 @@ impl Pool {
         {
             self.entries.take_at(subpool, position);
         }
+        self.announced.retain(|_, (_, at)| self.clock < *at + ANNOUNCED_BLOCKS);
         self.expire_parked();
         self.recheck.on_final(self.clock, self.entries.outbox.len());
     }

@@ -84,6 +84,9 @@ struct Delivery {
     /// `None` until the leader answers.
     status: Option<TurnStatus>,
     is_in_window: bool,
+    /// Whether its turn is the next to enter the window, or has been.
+    is_near: bool,
+    needs_greeting: bool,
     /// The position in the outbox up to which the leader has everything.
     cursor: u64,
     delivered: usize,
@@ -142,9 +145,13 @@ impl Router {
                     let is_burst = pool.counts().outbox > FIRST_BATCH;
                     delivery.later_not_before = is_burst.then_some(now + AFTER_THE_BLOCK);
                 }
+                // When we first greeted it, the leader had heard only some of the others' backlogs.
+                if live == WINDOW && !std::mem::replace(&mut delivery.is_near, true) {
+                    delivery.needs_greeting = pool.counts().outbox > MIN_BATCH;
+                }
                 if delivery.is_free(now, live == 0) {
-                    let load = (live < WINDOW).then_some((pool, revision));
-                    batches.extend(delivery.next(now, turn, load));
+                    let load = (live < WINDOW).then_some(revision);
+                    batches.extend(delivery.next(now, turn, pool, load));
                 }
                 live += usize::from(delivery.counts(now));
             }
@@ -218,11 +225,11 @@ impl Delivery {
         binding.map_or(most, |it| it.share.saturating_sub(self.delivered).max(it.lacking).min(most))
     }
 
-    /// Begins a call if there is anything to tell or to learn. `load` is the pool and the revision
-    /// of the changes; without it the leader is only greeted.
-    fn next(&mut self, now: Instant, turn: &Turn, load: Option<(&Pool, u64)>) -> Option<Batch> {
+    /// Begins a call if there is anything to tell or to learn. `load` is the revision of the changes.
+    /// Without it the leader is only greeted, and told our backlog.
+    fn next(&mut self, now: Instant, turn: &Turn, pool: &Pool, load: Option<u64>) -> Option<Batch> {
         let (mut positions, mut transfers, mut revision) = (Vec::new(), Vec::new(), self.revision);
-        if let Some((pool, newest)) = load
+        if let Some(newest) = load
             && self.status != Some(TurnStatus::Absent)
         {
             let room =
@@ -233,11 +240,16 @@ impl Delivery {
             revision = newest;
         }
         let with_changes = revision != self.revision;
-        if transfers.is_empty() && !with_changes && self.status == Some(TurnStatus::Coming) {
+        let greets = std::mem::take(&mut self.needs_greeting);
+        if transfers.is_empty()
+            && !with_changes
+            && !greets
+            && self.status == Some(TurnStatus::Coming)
+        {
             return None;
         }
         self.call = Some(Call { began: now, positions, revision });
-        let backlog = load.map_or(0, |(pool, _)| pool.counts().outbox);
+        let backlog = pool.counts().outbox;
         Some(Batch { turn: turn.clone(), transfers, backlog, with_changes })
     }
 }

@@ -73,6 +73,8 @@ struct Figures {
     /// The median wait of the busiest sender, who sends a tenth of all.
     busiest_p50_ms: u64,
     copies: f64,
+    /// The transfers that were sent for one turn, at the 75th percentile.
+    sent_for_a_turn: usize,
     calls_a_second: u64,
     busiest_leader_calls_a_second: u64,
 }
@@ -107,6 +109,7 @@ fn run(case: Case) -> Figures {
     let (mut nonces, mut sent, mut waits) = (vec![0; SENDERS as usize], HashMap::new(), Vec::new());
     let (mut dialled, mut calls, mut copies) = (HashSet::new(), HashMap::<_, u64>::new(), 0);
 
+    let mut offered = HashMap::<Round, usize>::new();
     let (busiest, mut busiest_waits) = (address(0), Vec::new());
 
     for ms in 0..1000 * (seconds + 8 + 2 * halt) {
@@ -165,6 +168,10 @@ fn run(case: Case) -> Figures {
                     *calls.entry((to, ms / 1000)).or_default() += 1;
                     let (pool, origin) = (&mut nodes[to].pool, (from as u32).to_be_bytes().into());
                     let batch: Vec<_> = transfers.iter().map(|it| (it.id(), *it)).collect();
+                    if from < validators {
+                        pool.announce(origin, backlog);
+                    }
+                    *offered.entry(turn.round).or_default() += batch.len();
                     let (status, taken) = match round > turn.round {
                         true => (TurnStatus::Over, 0),
                         false => (TurnStatus::Coming, pool.add_relayed(origin, backlog, &batch)),
@@ -218,6 +225,8 @@ fn run(case: Case) -> Figures {
 
     assert!(sent.is_empty(), "{} transfers never became final in {case:?}", sent.len());
     assert!(nodes.iter().all(|node| node.pool.counts().outbox == 0));
+    let mut offered = Vec::from_iter(offered.into_values());
+    offered.sort_unstable();
     waits.sort_unstable();
     busiest_waits.sort_unstable();
     let figures = Figures {
@@ -226,6 +235,7 @@ fn run(case: Case) -> Figures {
         worst_ms: waits[waits.len() - 1],
         busiest_p50_ms: busiest_waits[busiest_waits.len() / 2],
         copies: (100 * copies / waits.len()) as f64 / 100.0,
+        sent_for_a_turn: offered[offered.len() * 3 / 4],
         calls_a_second: calls.values().sum::<u64>() / seconds,
         busiest_leader_calls_a_second: calls.into_values().max().unwrap_or(0),
     };
@@ -288,4 +298,11 @@ fn behind_a_backlog_no_transfer_loses_its_place_for_a_nonce_that_waits_at_anothe
 fn every_transfer_is_soon_final_at_full_size() {
     check_cases(7, 3000, 120);
     check_cases(300, 3000, 120);
+}
+
+#[test]
+fn behind_a_backlog_hundreds_of_nodes_do_not_each_send_a_leader_all_that_they_have() {
+    let figures = run(Case { block_limit: 4000, halt: 15, ..plain(300, 6000, 16) });
+    // The backlog reaches 96,000, and a leader has room for 12,000.
+    assert!(figures.sent_for_a_turn < 30_000, "{figures:?}");
 }

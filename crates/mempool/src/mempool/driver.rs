@@ -73,6 +73,10 @@ impl Mempool {
                 let relay = async move {
                     self.0.pool.lock().set_block_limit(host.block_limit());
                     let (origin, backlog) = (address_block(caller.ip), forwarded.backlog);
+                    // A stranger must first show funds, or empty calls could shrink every part.
+                    if caller.validator.is_some() {
+                        self.0.pool.lock().announce(origin, backlog);
+                    }
                     let taken = self.relay(caller, forwarded).await;
                     let pool = self.0.pool.lock();
                     host.on_waiting(pool.waiting());

@@ -12,11 +12,11 @@
 use std::{cmp::Reverse, collections::BinaryHeap};
 
 use foldhash::{HashMap, HashSet};
-use kestrel_ledger::{Address, Transfer};
+use kestrel_ledger::{Address, MAX_VALIDATORS, Transfer};
 
 use super::{Entry, Origin, Pool, Subpool};
 use crate::params::{
-    BLOCKS_IN_FLIGHT, JUNK_PENALTY_BLOCKS, JUNK_PENALTY_DIVISOR, MIN_RELAY_CAPACITY,
+    BLOCKS_IN_FLIGHT, JUNK_PENALTY_BLOCKS, JUNK_PENALTY_DIVISOR, MIN_BATCH, MIN_RELAY_CAPACITY,
 };
 
 /// For each sender in the blocks that are not final yet, its next nonce after them.
@@ -104,19 +104,37 @@ impl Pool {
             .max(self.earned(Some(origin), self.relay_capacity()))
     }
 
+    /// Notes a validator's backlog, which it tells us some turns before it sends any of it. Otherwise
+    /// each of hundreds would be told that it is alone, and would send all that it has.
+    ///
+    /// A small one may be final before our turn, and must not shrink the others' parts.
+    pub fn announce(&mut self, origin: Origin, backlog: usize) {
+        self.announced.remove(&origin);
+        if backlog > MIN_BATCH && self.announced.len() < MAX_VALIDATORS {
+            self.announced.insert(origin, (backlog, self.clock));
+        }
+    }
+
+    /// Those of all peers but one, whether they have sent transfers yet or not.
+    fn other_backlogs(&self, origin: Origin) -> impl Iterator<Item = usize> {
+        let origins = &self.entries.origins;
+        let sending = origins.iter().map(|(at, peer)| (at, peer.backlog));
+        let coming = self.announced.iter().filter(|(at, _)| !origins.contains_key(at));
+        let all = sending.chain(coming.map(|(at, (backlog, _))| (at, *backlog)));
+        all.filter(move |(at, _)| **at != origin).map(|(_, backlog)| backlog)
+    }
+
     /// How many more transfers a peer may have here, if it says that it has this `backlog`.
     pub fn relay_room(&self, origin: Origin, backlog: usize) -> usize {
-        let others = self.entries.origins.iter().filter(|(other, _)| **other != origin);
-        let backlogs = Backlogs::of(others.map(|(_, other)| other.backlog).chain([backlog]));
+        let backlogs = Backlogs::of(self.other_backlogs(origin).chain([backlog]));
         let held = self.entries.origins.get(&origin).map_or(0, |it| it.queue.len());
         self.capacity_of(origin, backlog, &backlogs).saturating_sub(held)
     }
 
     /// How much a peer with this `backlog` should send for our turn. Our own clients count as a peer.
     pub fn demand(&self, origin: Origin, backlog: usize) -> Demand {
-        let others = self.entries.origins.iter().filter(|(other, _)| **other != origin);
         let own = self.entries.outbox.len();
-        let backlogs = Backlogs::of(others.map(|(_, other)| other.backlog).chain([backlog, own]));
+        let backlogs = Backlogs::of(self.other_backlogs(origin).chain([backlog, own]));
         let lacking = self.relay_capacity().saturating_sub(self.entries.queued());
         Demand {
             share: self.capacity_of(origin, backlog, &backlogs),
