@@ -33,7 +33,7 @@ pub(crate) struct Shared {
     pub stats: Mutex<Stats>,
     /// For keys that [`Queries`](crate::Queries) must ask of peers.
     pub cold_queries: Mutex<LeakyBucket>,
-    /// For keys that are loaded as [`Priority::Query`](crate::Priority::Query). A limit of its own,
+    /// For keys that are loaded as [`Priority::Query`]. A limit of its own,
     /// so that neither kind of query can use up the other's.
     pub cold_loads: Mutex<LeakyBucket>,
     /// What one key adds to either.

@@ -1,7 +1,7 @@
 //! Whether to replay the blocks between the store's head and the tip, or to jump over them.
 //!
 //! A jump puts the node back on duty at once, whatever the gap. But the node is then incomplete
-//! until the fill has compared the hash of every cell with a peer's and mended those that differ.
+//! until the fill has compared the hash of every cell with a peer's and repaired those that differ.
 //! A replay keeps the node complete, and off duty meanwhile. So a gap is replayed if that is quick.
 //!
 //! After a jump only peers can supply what the skipped blocks changed. So a complete validator also

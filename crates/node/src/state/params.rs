@@ -57,10 +57,10 @@ pub const QUICK_OPEN: Duration = Duration::from_millis(250);
 /// The pause when the store has nothing to do, and when its disk is full.
 pub const UPKEEP_REST: Duration = Duration::from_millis(100);
 pub const UPKEEP_REST_FULL_DISK: Duration = Duration::from_secs(5);
-/// The patrol reads all of the state twice a day. At 1.5 billion accounts that takes 1% of a core.
-pub const PATROL_LAP: Duration = Duration::from_secs(12 * 3600);
-pub const PATROL_REST: Duration = Duration::from_secs(4);
+/// Scrubbing reads all of the state twice a day. At 1.5 billion accounts that takes 1% of a core.
+pub const SCRUB_PERIOD: Duration = Duration::from_secs(12 * 3600);
+pub const SCRUB_REST: Duration = Duration::from_secs(4);
 /// So a small state is read more often.
-pub const LEAST_PATROL_BYTES: u64 = 256 << 10;
+pub const LEAST_SCRUB_BYTES: u64 = 256 << 10;
 
 const _: () = assert!(BEYOND_A_CRASH > MOST_UNWRITTEN as u64 + BARE_GAP);

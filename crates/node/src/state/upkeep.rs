@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use tracing::warn;
 
 use super::params::{
-    LEAST_PATROL_BYTES, PATROL_LAP, PATROL_REST, UPKEEP_REST, UPKEEP_REST_FULL_DISK,
+    LEAST_SCRUB_BYTES, SCRUB_PERIOD, SCRUB_REST, UPKEEP_REST, UPKEEP_REST_FULL_DISK,
 };
 use crate::Error;
 use crate::pools::Pools;
@@ -19,7 +19,7 @@ use crate::pools::Pools;
 pub async fn upkeep(store: Store, pools: &Pools) -> Result<Infallible, Error> {
     let mut jobs = JoinSet::new();
     jobs.spawn_on(maintain(store.clone(), pools.background.job(1)), pools.upkeep.handle());
-    jobs.spawn_on(patrol(store, pools.background.job(1)), pools.upkeep.handle());
+    jobs.spawn_on(scrub(store, pools.background.job(1)), pools.upkeep.handle());
     jobs.join_next().await.expect("two were started").expect("the store's upkeep panicked")
 }
 
@@ -40,14 +40,14 @@ async fn maintain(store: Store, job: Job) -> Result<Infallible, Error> {
 }
 
 /// From a random place, or a node that is often restarted would never reach the end.
-async fn patrol(store: Store, job: Job) -> Result<Infallible, Error> {
+async fn scrub(store: Store, job: Job) -> Result<Infallible, Error> {
     let mut from = Key(rand::random());
     loop {
-        sleep(PATROL_REST).await;
+        sleep(SCRUB_REST).await;
         let store = store.clone();
         let read = move || {
-            let share = store.stats().head_bytes * PATROL_REST.as_secs() / PATROL_LAP.as_secs();
-            store.scrub(from, share.max(LEAST_PATROL_BYTES) as usize)
+            let share = store.stats().head_bytes * SCRUB_REST.as_secs() / SCRUB_PERIOD.as_secs();
+            store.scrub(from, share.max(LEAST_SCRUB_BYTES) as usize)
         };
         match job.run(read).await {
             Ok(next) => from = next,
