@@ -129,6 +129,7 @@ In this order, they explain how a node can vote with an empty disk, and why that
 | [Checking transfers](signatures.md) | Signatures are checked in batches, and a failed batch is searched in groups of 24 |
 | [Getting transfers to the leaders](mempool-forwarding.md) | The node that accepts a transfer sends it to the next two live leaders, until it is final |
 | [A fair backlog](mempool-backlog.md) | A block is shared among forwarding nodes in proportion to their backlogs |
+| [Announcing backlogs](announcing-backlogs.md) | A leader learns every backlog before it is sent any. Before, 300 nodes each sent it all that they had |
 | [Transfers that never apply](mempool-junk.md) | Each batch of transfers is judged by a sample of four, which nobody without funds can pass |
 | [A transfer keeps its place](keeping-a-place.md) | Sending a transfer again does not move it to the back of the queue |
 | [Paid once](paid-once.md) | Each payment has its own signature, and a receipt requires those very bytes in a final block |

@@ -33,7 +33,7 @@ everything that is not yet final.
 
 `crates/mempool/src/simulation.rs` runs the real mempool, router and schedule on a modelled chain. Its sites are 50 to
 150 ms apart, and a block is final 550 ms after its leader picks the transfers (the *cut*). It sends 3,000 transfers a
-second for 120 s, each to a random node. Dead leaders never answer. Each variant is one changed line of `route/mod.rs`
+second for 120 s, each to a random node. Dead leaders never answer. Each variant is one changed line of `route.rs`
 at 0f04719, run once with `cargo test -p kestrel-mempool --lib -- --ignored --nocapture`. Each cell has the p99 from
 sending to final in ms, and the copies sent of each transfer.
 
