@@ -16,10 +16,10 @@ what the first runs found, and why the checker is built as it is.
 |---|---|---|---|
 | `skew` | Two clocks of seven were wrong by two hours, and then put right. Those two never timed out again, a third had just been set back by 30 s, and the chain stood for the four minutes that we waited. The engine's timers run on the wall clock | Consensus restarts in place when that clock goes back by over 2 s | `clock.rs`, and the scenario |
 | `third` | A validator came back to a halted chain and answered from height 12, although 14 had been final for 6 s. A state may trail its tip by two blocks, which is harmless only if those blocks are new | No answer until the state has reached the tip that made the node current | `the_floor_is_where_the_node_came_back_in_touch` |
-| `flipped-state` | With 40 bytes flipped, a node found one damaged page at a time, and said `complete` in between. Cut off, it could not have answered | The first damage sets off a read of the whole head, and the node is not `complete` until a lap is clean | `one_damaged_page_sets_off_a_search_for_the_others` |
+| `flipped-state` | With 40 bytes flipped, a node found one damaged page at a time, and said `complete` in between. Cut off, it could not have answered | The first damage sets off a read of the whole head, and the node is not `complete` until a lap is clean | `one_damaged_cell_sets_off_a_search_for_the_others` |
 | `flipped-blocks` | With bytes flipped in its consensus files, a validator exited at every start | It sets them aside, and counts as wiped | `a_validator_whose_files_are_damaged_starts_afresh` |
-| `power-loss`, on separate machines | After everyone lost power behind a backlog, no leader finished a block for 70 s | Blocks shrink from the start: [block-size.md](block-size.md) | `blocks_shrink_also_if_none_was_seen_since_the_start` |
-| `power-loss`, on separate machines | A joiner went back from 46% of the state to 39%. The store synced every two blocks, and `kill -9` drops no write | An import syncs once the fill has gained a hundredth | `a_power_cut_undoes_only_the_last_of_a_fill` |
+| `power-loss`, on separate machines | After everyone lost power behind a backlog, no leader finished a block for 70 s | Blocks shrink from the start: [block-size.md](block-size.md) | `blocks_shrink_also_if_none_was_seen_since_the_start`, removed with that rule |
+| `power-loss`, on separate machines | A joiner went back from 46% of the state to 39%. The store synced every two blocks, and `kill -9` drops no write | An import syncs once the fill has gained a hundredth | now `a_power_cut_keeps_all_that_was_reported_as_saved`, which [allows no loss](keeping-verified-state.md) |
 | `partition-one-way` | One status gave the height from before a jump with the fill from after it, so a node seemed to lose its state for no reason | The status takes a jump's height from the store | none but the scenario: the window is a few milliseconds |
 
 For the clock bug, we could have given the consensus engine a monotonic clock instead. That needs a wrapper around a

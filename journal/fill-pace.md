@@ -33,7 +33,7 @@ Those rules had been made for one core and 20 million accounts, where a usual vo
 Everything that has a deadline or a limit reports *pressure*, which is the fraction of it that was used. A vote has 1 s.
 A final block has the 2 s after which queries are refused. Reading paths ahead has 750 ms, and the writer may be 4
 blocks behind. Above a pressure of 0.7, the fill's share of the cores is cut. Below that it grows, the faster the lower
-the pressure is (`sync/throttle.rs`). A server's budget for serving follows the same rule, in place of a halving rule of
+the pressure is (`work/throttle.rs`). A server's budget for serving follows the same rule, in place of a halving rule of
 its own.
 
 In the lab, with 150 million accounts, 15,000 transfers a second and nothing else changed (`c304117`), one run each:
@@ -55,7 +55,7 @@ What went wrong on the way:
   several in a row reach the minimum.
 - **Trusting thread priorities.** The machines' four cores are really two cores with hyperthreads. Even with the fill at
   a low priority, a block was hashed two to three times more slowly beside it. So no chunk is begun while a block is
-  executed or built (`sync/pause.rs`). Meanwhile, chunks that arrive wait in memory.
+  executed or built (now in `work/background.rs`). Meanwhile, chunks that arrive wait in memory.
 - **Starting at full speed.** Reading ahead went from 200 to 620 ms just as the fill reached the link's rate, and the
   next vote was late. The fill now starts with an eighth of the cores, and those reads report pressure.
 
@@ -65,8 +65,8 @@ The fill limits its requests in flight so that the link's median queue stays at 
 queries. It does not protect their p99. Of the seconds in which the fill ran at over 100 MB a second, two in three had a
 delay spike of over 150 ms. At 20 to 40 MB a second, one in six did. The spikes were longer than all requests in flight
 take on the link, so we took them for lost packets, though we saw no losses. We made each spike of over 60 ms lower a
-ceiling on the rate by 12% (`sync/fill/headroom.rs`). [That explanation was wrong](fill-probes.md), and the ceiling is
-gone.
+ceiling on the rate by 12% (`sync/fill/headroom.rs`, removed in `21743df`). [That explanation was
+wrong](fill-probes.md), and the ceiling is gone.
 
 | On the machines | Fill, MB a second | Cold query p50, p99 (the round trip is 50 ms) | Votes on time |
 |---|---|---|---|

@@ -108,5 +108,6 @@ took 51 s. Those runs showed three faults:
   small, and mending takes 2.6 s (`0109e9a`).
 
 With all three fixed, the node with 250 million accounts was on duty after 2.2 s and **complete after 25.0 s**, for
-71 MB (`0abb99d`, one run). We had not run ten minutes away at that size. Paths were later [built into the node and
+71 MB (`0abb99d`, one run). Ten minutes away at that size [took
+232 s](three-ways-back.md#is-it-sooner-than-starting-blank) in a later run. Paths were later [built into the node and
 compared again](three-ways-back.md).

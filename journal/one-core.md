@@ -8,7 +8,7 @@
 - **Status.** Current, except that [every fetched path is now stored](keeping-verified-state.md). The shorter queue of
   connections, which failed here, [was adopted later](query-floods.md).
 
-Code: `crates/work`, `node/pools.rs`, `sync/queries.rs`, `node/http/{server,seats}.rs`.
+Code: `crates/work`, `node/pools.rs`, `sync/queries.rs`, `node/http/{server,limits}.rs`.
 
 ## The problem
 

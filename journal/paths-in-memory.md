@@ -6,7 +6,7 @@
   cutting the proof out took 100 ms, and reading the paths again took 480 ms.
 - **Status.** Current. It replaced [requests for a witness by its block's name](witness-by-name.md).
 
-Code: `crates/trie/src/gather.rs` and `crates/sync/src/load/`.
+Code: `crates/trie/src/gather.rs` and `crates/sync/src/local/`.
 
 ## The problem
 
@@ -29,7 +29,7 @@ of the trie a *fragment*. Three things then stood in the way.
 fragment that has a node with the hash that the parent names. It hashes nothing, and does not need to know which
 fragment belongs to which version. Once a key is alone in its subtree, the rest of its path is one `memcpy`.
 
-`load/recent.rs` chooses the fragments. It takes those that hold wanted keys, and the paths of the blocks between their
+`local/recent.rs` chooses the fragments. It takes those that hold wanted keys, and the paths of the blocks between their
 version and the wanted one. A wrong choice only leaves gaps, which a second pass reads or fetches. So no promise depends
 on that module.
 

@@ -44,13 +44,17 @@ Each row is one run on 60 separate machines of one core, with 20 million account
 | `rough` at `00ce4f1`, five validators | under 90 s | 10 to 16 s | 26 to 56 s |
 | `one-core/return` at `d9ba2e9`, eight validators | 120 s | 10 to 44 s | 15 to 50 s |
 
-In the second, seven were sooner, and took 0.50 to 0.90 of their blank time. **One took 33.5 s against 33.4 s, which misses
-the aim.** They fetched 25 MB in place of 737, but their cores were the limit. A repair hashes every leaf of each changed
-cell, as a blank fill does, and also reads and compares it. On a real node, repairing after such a gap took 6.6 s of CPU
-time, of which no function took over 15%, and opening the store comes on top. In the simulation, with 18% of the keys
-changed, which is ten minutes there, the repair takes 1.2 times the CPU time of a blank fill. So on one core we expect
-a node that was away for ten minutes to be slower than a blank one. We have not run that, nor ten minutes at 250
-million accounts.
+In the second, seven were sooner, and took 0.50 to 0.90 of their blank time. **One took 33.5 s against 33.4 s, which
+misses the aim.** They fetched 25 MB in place of 737, but their cores were the limit. A repair hashes every leaf of each
+changed cell, as a blank fill does, and also reads and compares it. On a real node, repairing after such a gap took
+6.6 s of CPU time, of which no function took over 15%, and opening the store comes on top. In the simulation, with 18%
+of the keys changed, which is ten minutes there, the repair takes 1.2 times the CPU time of a blank fill. So on one core
+we expect a node that was away for ten minutes to be slower than a blank one. We have not run that.
+
+With 250 million accounts on four hyperthreads, at 15,000 transfers a second, a validator that was away for ten minutes
+was on duty after 2.8 s and complete after 232 s. One that was away for a minute took 1.6 and 19.8 s (`b784b26`, one
+run). The aims are 240 and 30 s. A blank validator had taken 105 s at that size in an earlier run, so after ten minutes
+repairing is the slower way, though it fetches only about 300 MB.
 
 ## Blocks that a crash lost
 

@@ -53,12 +53,12 @@ The other conditions are those of the first row above.
 |---|---|---|---|
 | Votes on time; p50 | 63%; 796 ms | **6%**; 1,500 ms | 51%; 876 ms |
 
-So we kept both ways (`269ecba`, `foresight.rs`). A key range was requested by name only while under 90% of it was held.
-And only as many ranges went by name as the link had lately carried in 150 ms, or more for a larger block. That is about
-how long the link would otherwise be idle (reasoned, not fitted). Time that a server reported as its own did not count,
-or slow servers would have been taken for a slow link. At first one slow block was enough to lower that limit, and the
-new connections at a start then lowered it for the very block of the first vote. So we required three. No design makes
-40 Mbit/s enough for 3,000 transfers a second.
+So we kept both ways (`foresight.rs` in `269ecba`). A key range was requested by name only while under 90% of it was
+held. And only as many ranges went by name as the link had lately carried in 150 ms, or more for a larger block. That is
+about how long the link would otherwise be idle (reasoned, not fitted). Time that a server reported as its own did not
+count, or slow servers would have been taken for a slow link. At first one slow block was enough to lower that limit,
+and the new connections at a start then lowered it for the very block of the first vote. So we required three. No design
+makes 40 Mbit/s enough for 3,000 transfers a second.
 
 With one near peer frozen twice and then killed, all 48 votes were on time. The worst witness took 456 ms, against 161 at the median.
 
