@@ -96,7 +96,7 @@ The heap peaked at 962 MB and 1,008 MB. **Two rows are worse.** After the second
 
 `junk-api-share`, `junk-dearest`, `junk-funded`, `junk-joiner` and `polls-one-peer` passed both before and after. `cold-paths` failed on both, for [another reason](paying-for-the-disk.md). So did `by-hash-validator`,
 at a load average of 220, with duty after 37 s before and 12 s after: the full validators' own votes were late for lack of cores. A later run at a load average of 70 had duty after 1.95 s.
-The attacks from inside the mesh were not repeated, since its rate is the same arithmetic as before.
+From inside the mesh, `votes`, `fetches` and `traitor` with seven keys were run only afterwards, at `5addfbf`. They raised the victim from 8% of a core to 11, 13 and 13%, and every vote was on time.
 
 ## What we got wrong
 
