@@ -59,3 +59,26 @@ gather and the end of its update, for two seeds.
 
 So the cost is up to 0.7 GB more memory while the heap grows. The same pages are still mapped by the same machine, only
 not while a vote waits.
+
+## On separate machines
+
+Each column is one run of `herd-300-real-size`, cut down to a few validators. The times are in ms, as the median and the
+99th percentile over the 182 s after the join.
+
+| | Before (`d9ba2e9`): 5 blank of 16 | After (`e20df2d`): 6 blank of 21 |
+|---|--:|--:|
+| The slowest time to duty | 9.7 s | 2.2 s |
+| Joiners: gathering | 116; 342 | 90; 212 |
+| Joiners: hashing | 97; 282 | 75; 221 |
+| Joiners: the whole vote | 441; 862 | 420; 723 |
+| Full nodes: gathering | 63; 263 | 58; 151 |
+| Full nodes: hashing | 68; 276 | 59; 198 |
+| Late votes, of all nodes | 5 | 0 |
+| The slowest download, MB a second | 41 | 54 |
+| Peak heap of the joiners, GB | 4.1 to 5.0 | 5.4 to 5.7 |
+| Peak heap of the full nodes, GB | 8.3 to 8.7 | 8.9 to 9.1, on six that were sampled |
+
+The later run met every limit. **It does not measure this change alone.** The machines were others, and between the two
+commits the rule for a block's size changed, and validators in a large set stopped leading while they download. Both
+bear on the large blocks that were late. The joiners also downloaded more, which accounts for a part of their heap. The
+slowest hundredth of the full nodes' hashing still takes over three times the median, and we have not found out why.
