@@ -162,8 +162,8 @@ fn meets_the_limits(outcome: &Outcome) -> bool {
 
 #[test]
 fn honest_nodes_answer_and_a_wiped_validator_joins_under_every_attack() {
-    // With these two seeds the validator once started just as the last aggregator was hung.
-    let worst = [571, 753].map(|seed| (Attack::Hunt(SECOND), seed));
+    // These once missed a limit: by a start just as the last aggregator was hung, or by an empty draw.
+    let worst = [571, 753, 717].map(|seed| (Attack::Hunt(SECOND), seed));
     for (attack, seed) in SURVIVED.into_iter().flat_map(|it| [(it, 0), (it, 1)]).chain(worst) {
         let outcome = run(attack, seed);
         assert!(meets_the_limits(&outcome), "{attack:?}, seed {seed}: {outcome:?}");
