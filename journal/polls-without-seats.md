@@ -165,8 +165,9 @@ On a slow network every call is late but calls keep succeeding, so only the last
 
 **That was not enough.** Seed 717 then refused 0.29% of queries, because one draw had no winner at all, and the next came 2 s
 later. That happens about once in 8,000 draws. A loser whose polls stall now draws again after 1 s while it still has a lease. It
-keeps to 2 s once the lease has ended, as at a start, when more aggregators would only add to the load. With that, none of seeds 0 to 999
-misses a limit under the hunt. The worst refuses 0.021% of queries, and the worst first lease takes 2.10 s.
+keeps to 2 s once the lease has ended, as at a start, when more aggregators would only add to the load. With that, none of seeds 0 to 1,999
+misses a limit under the hunt. The worst refuses 0.021% of queries, and the worst first lease takes 2.14 s.
+The other seven attacks missed no limit with 1,000 seeds before this last change, and with 200 to 400 after it.
 
 **A rule that we removed and put back.** A loser also draws sooner when it knows of fewer than 6 aggregators. With 120 seeds, refusals
 and first leases were the same without that rule. With 1,000, the busiest aggregator sent up to 6.4 MB a second in place of 3.8. The hunt at 200 ms
