@@ -2,8 +2,8 @@
 
 - **Decision.** In a set of over 20, a validator gives up its turns to lead for as long as its state is incomplete, if 2f
   others are there and complete. Before, it did so only for its first minute.
-- **Main figure.** With 5 joiners of 16 leading at the real size, the p99 time from sending to final rose from 2.4 to 3.7 s.
-  The gain from the rest has not been measured at that size.
+- **Main figure.** With 6 joiners of 21 at the real size, the p99 time from sending to final was 2.20 s before the join and
+  2.16 s during it. With 5 of 16, who led, it had risen from 2.4 to 3.7 s.
 - **Status.** Current. It extends [the rest for newcomers](collectors.md#newcomers).
 
 Code: `crates/consensus/src/transport/{newcomers,routes,keepalive}.rs`.
@@ -50,6 +50,10 @@ rest needs 2f, of which half are honest. With fewer, joiners lead as before. A v
 One local run had 22 validators, of which 7 never filled, and 500 transfers a second. No joiner led in its first 90 s, and
 blocks came 0.9 to 1.0 s apart. When three complete validators were killed, joiners led 7 of the next 20 blocks. They
 rested again once those three were back.
+
+One run at `e20df2d` had 21 validators on separate machines, at the real size and 15,000 transfers a second. Six joined at once.
+The slowest was on duty after 2.2 s, every vote was on time, and the p99 did not rise. It is not a comparison of this change alone.
+The earlier runs had 16 validators, so their joiners did not rest even in the first minute, and the fill and the rule for a block's size changed in between.
 
 ## What remains
 
