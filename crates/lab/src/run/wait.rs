@@ -102,7 +102,12 @@ async fn history(lab: &Lab, node: Node, deadline: Time) -> Result<()> {
 
 fn has_reached(facts: &Facts, uptimes: &[Uptime], node: Node, wait: &Wait) -> bool {
     let open = uptimes.iter().rfind(|uptime| uptime.node == node && uptime.until.is_none());
-    let Some(progress) = open.map(|uptime| Progress::of(facts, uptime)) else { return false };
+    let Some(progress) = open.map(|uptime| Progress::of(facts, uptime)) else {
+        // A node that has run since the chain began has no uptime period, and only says if it is complete.
+        let said =
+            facts.nodes[node].statuses.last().filter(|_| wait.until == Some(Milestone::Complete));
+        return uptimes.iter().all(|it| it.node != node) && said.is_some_and(|(_, it)| it.complete);
+    };
     wait.fill.is_none_or(|share| progress.fill() >= share)
         && wait.until.is_none_or(|milestone| match milestone {
             Milestone::Working => progress.is_working(),
