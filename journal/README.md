@@ -86,7 +86,7 @@ In this order, they explain how a node can vote with an empty disk, and why that
 |---|---|
 | [One rule for a block's size](block-size-rule.md) | The best of the last four proposals sets a block's size, so a stalling leader cannot shrink the others' blocks |
 | [Draining a backlog at the slowest validator's pace](slow-start.md) | A block holds up to three times the recent mean, and more only while every vote is early |
-| [Flow control for blocks](flow-control.md) | Each validator tells the coming leaders how many transfers it can vote on in time. They keep to the least, but never go under 1.2 times the usual load |
+| [Flow control for blocks](flow-control.md) | Each validator tells the coming leaders how many transfers it can vote on in time. They keep to the least, above a floor that rises with the backlog |
 | [A flood of queries costs packets](query-floods.md) | Queries can go over HTTP/2, which takes a quarter of the packets, and few new connections may wait |
 | [How large a block to propose](block-size.md) | *Replaced.* The first rules for a block's size. Two of four fixes made things worse |
 | [The leader reads ahead](reading-ahead.md) | A leader reads accounts from two turns before its own, and proposes what is in memory |

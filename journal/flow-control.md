@@ -1,10 +1,10 @@
 # Flow control for blocks
 
-- **Decision.** Each validator tells the coming leaders how many transfers it can vote on in half a second, and they keep to the least. No validator can push a block below 1.2 times the usual one.
-- **Main figure.** On 60 one-core machines under overlapping outages, the slowest return to duty fell from 33.5 s to 9.8 s with the same seed, one run each. The limit is 10 s.
+- **Decision.** Each validator tells the coming leaders how many transfers it can vote on in half a second, and they keep to the least. No validator can push a block below a floor, which is 1.2 times the usual block and rises with the backlog.
+- **Main figure.** On 60 one-core machines under overlapping outages, the slowest return to duty fell from 33.5 s to 9.8 s with one seed. **With five other seeds it was 25 to 92 s or more, against a limit of 10 s.** Short bursts are handled, and [long backlogs are not](#long-backlogs-still-keep-joiners-off-duty).
 - **Status.** Current. It replaces the rule for growth in [the slow start](slow-start.md). [The rule for a block's size](block-size-rule.md) still caps every block at what the quorum can carry.
 
-Code: `crates/consensus/src/pacing/flow_control.rs` and `voting/windows.rs`. Commits `fb5219a` and `491ee17`.
+Code: `crates/consensus/src/pacing/flow_control.rs` and `voting/windows.rs`. Commits `fb5219a`, `491ee17` and `e20df2d`.
 
 ## The problem
 
@@ -59,10 +59,45 @@ One validator voted in 0.5 s, 0.7 s and then 1.35 s, and that was the 9.8 s. A w
 **Flow control cannot help a machine that is too slow for the load itself.** The same validator was later wiped, and stayed behind for over 30 s at an ordinary 4,000 transfers a second. On one shared machine,
 a joiner that was left 28% of a busy core did worse with windows than without: it was late in both, and the gentler drain lasted twice as long.
 
+## The first floor collapsed at 300 validators
+
+At first the floor rose only with the usual load, by a fifth every 20 full blocks. On 300 one-core machines (`d9ba2e9`), twice the load made 2,792 transfers a second final, and the usual load afterwards only 1,564. The backlog never drained.
+
+Among 300 validators some window is always under the floor, so the floor was the limit of every block. Behind the backlog about one leader in four made a block of under half the limit, and the largest blocks shrank from about 4,000 to 2,600.
+A floor of 1.2 times the usual block falls whenever the better blocks are under 83% full. **Our wrong guess was that a leader with a backlog fills its block.** The unit tests assumed it, and so did every local run, where blocks were 90 to 100% full.
+The record does not show the leaders' limits, so the spiral is inferred. Leaders were also sent far more than their share, which was mended in `5addfbf` and may be why their blocks were short.
+
+The floor now adds a thirtieth of the backlog that the leader's peers report, up to three times the usual load. It no longer depends on full blocks.
+
+| Ten validators on one machine, one with a window of zero, at twice the load for 50 s. One run each, side by side | Final, a second | p99 in the 20 s afterwards |
+|---|--:|--:|
+| The floor from the usual load alone | 4,450 | 14.6 s |
+| With the backlog (`e20df2d`) | 5,678 | 1.9 s |
+
+## Long backlogs still keep joiners off duty
+
+Five more seeds of `rough.toml` ran on 60 machines each at `e1c66a1`, before the floor rose with the backlog. All five failed. One run lacked two machines, which made its halts and its backlog longer.
+We listed every return that took over 10 s, with the votes that it missed and the load in the 4 s before each.
+
+| Returns over 10 s | Of 20, leaving out the two lost machines | What the record shows |
+|---|--:|---|
+| A validator that has lately returned, and in most cases is still filling or mending, misses votes while the chain carries 4,200 to 7,100 transfers a second | 18 | The two that we followed had full cores: the process took 0.6 to 0.75, and the network shares that core. The longest stages are `reads`, `hints` and `parent` |
+| A complete validator stays two to four blocks behind for 45 s | 1 | Its store took 44 s to open, against under 2 s on an idle core. It executed every block from witnesses meanwhile, which left the opening little of the core |
+| The first vote comes 9.8 s after a partition has healed | 1 | Not followed |
+
+**The main cause is that one core cannot both fill and follow much over 4,500 cold transfers a second.** The scenario's own load reaches 4,500, and a backlog must be drained on top of that. These were not only the slow machines:
+in quiet times they executed blocks in 0.8 to 1.7 times the median's time. Once such a validator is late it tends to stay late. It no longer finishes reading a block ahead, so the vote reads for itself while the next block's hints take their share of the same core.
+
+No rule for the size of blocks can mend that without making payers wait for minutes, and the floor that rises with the backlog will make it somewhat worse. We changed nothing for it. Three things are worth trying, and none was measured:
+
+- Let a validator whose last vote was late read no hints, so that each path is loaded and gathered once, at a vote's priority.
+- Give the opening of the store more of the core while the validator is not voting anyway. Since `388a2c4` new blocks no longer wait for the last step of the opening, which may prolong it on a full core.
+- Make a partial store's writes cheaper. On a slowed core they took 200 to 400 ms a block just after a jump, and under 100 ms once the state was complete.
+
 ## The costs
 
-- **One liar can slow any rise of the load over a fifth.** Before, it could only slow a load that more than tripled. The floor then grows by a fifth every 20 blocks: a minute for twice the load, and about 220 blocks from a quiet chain to 15,000 a second.
-  An honest validator that is hopelessly slow does the same.
-- **Liars that also waste their turns delay payers for about two minutes**, because fewer blocks must then carry the same load. With two of seven doing both at 6,000 transfers a second, the median from sending to final was 10.3 s, against 1.8 s without the lie (`attacks/leaders-throttle`).
+- **One liar, or one validator that is hopelessly slow, delays a rise of the load.** Twice the load is carried after up to 30 blocks. Before, only a load that more than tripled could be delayed.
+- **Liars that also waste their turns delay payers**, because fewer blocks must then carry the same load. With two of seven doing both at 6,000 transfers a second, the median from sending to final was 6.4 s, against 1.8 s without the lie (`attacks/leaders-throttle`).
+  It was 10.3 s before the floor rose with the backlog.
+- **A peer that lies about its backlog can raise the floor to three times the usual load.** Blocks grow only if real transfers are waiting too. The slowest validators then have no more protection than under the slow start.
 - **A small block is made up for over two or three blocks, and not in one.** At 1.5 billion accounts and 15,000 transfers a second, with five joiners of 16 that also led, the p99 from sending to final rose from 2.4 to 3.7 s while they filled.
-- A backlog of 135,000 on seven quick one-core validators drains in 18 s. Without the limit of 1.5 times it took 12 s.

@@ -241,8 +241,8 @@ mod tests {
     }
 
     #[test]
-    fn a_liar_delays_twice_the_load_by_a_minute() {
-        assert!(Chain::carrying(3000, LIAR).run(6000, 61)[60] >= 6000);
+    fn a_liar_delays_twice_the_load_by_half_a_minute() {
+        assert!(Chain::carrying(3000, LIAR).run(6000, 30)[29] >= 6000);
     }
 
     #[test]
@@ -266,9 +266,10 @@ mod tests {
     fn liars_that_also_lead_with_tiny_blocks_do_not_starve_the_chain() {
         let mut chain = Chain::carrying(10_000, LIAR);
         for _ in 0..100 {
-            chain.backlog += 10_000;
+            chain.backlog += 30_000;
             chain.propose(1);
-            chain.run(10_000, 2);
+            // With no word of the backlog, so that the usual load alone must hold.
+            (0..2).for_each(|_| chain.propose(chain.leader.limit(2, 1.0, 0).min(chain.backlog)));
         }
         assert_eq!(chain.backlog, 0);
     }
