@@ -5,8 +5,8 @@
   separate machines.
 - **Main figure.** The first such run of [`rough.toml`](../scenarios/rough.toml) missed its limit of 10 s to duty by
   52 s. It showed two causes that no hand-written scenario had shown.
-- **Status.** Current. [Flow control](flow-control.md) later brought the slowest node to 9.8 s. [The
-  benchmarks](../docs/benchmarks.md#large-networks-while-things-go-wrong) have the latest runs.
+- **Status.** Current. `rough` still fails: with [flow control](flow-control.md), one seed gave 9.8 s, but five new ones
+  gave 25 s and more. [The benchmarks](../docs/benchmarks.md#large-networks-while-things-go-wrong) have the latest runs.
 
 Code: `crates/lab/src/run/{plan,outages}.rs` and `load/traffic.rs`. [docs/lab.md](../docs/lab.md#drawn-outages) is the manual.
 

@@ -67,7 +67,10 @@ Among 300 validators some window is always under the floor, so the floor was the
 A floor of 1.2 times the usual block falls whenever the better blocks are under 83% full. **Our wrong guess was that a leader with a backlog fills its block.** The unit tests assumed it, and so did every local run, where blocks were 90 to 100% full.
 The record does not show the leaders' limits, so the spiral is inferred. Leaders were also sent far more than their share, which was mended in `5addfbf` and may be why their blocks were short.
 
-The floor now adds a thirtieth of the backlog that the leader's peers report, up to three times the usual load. It no longer depends on full blocks.
+The floor now adds a thirtieth of the backlog that the leader's peers report, up to three times the usual load. It no
+longer depends on full blocks. **That was not enough.** With both fixes, a repeat on 298 machines (`56d1162`) made 0.82
+blocks and 3,460 transfers a second at twice the load, and only 2,432 a second afterwards. The local runs below had not
+shown this.
 
 | Ten validators on one machine, one with a window of zero, at twice the load for 50 s. One run each, side by side | Final, a second | p99 in the 20 s afterwards |
 |---|--:|--:|
