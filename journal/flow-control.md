@@ -91,9 +91,13 @@ We listed every return that took over 10 s, with the votes that it missed and th
 **The main cause is that one core cannot both fill and follow much over 4,500 cold transfers a second.** The scenario's own load reaches 4,500, and a backlog must be drained on top of that. These were not only the slow machines:
 in quiet times they executed blocks in 0.8 to 1.7 times the median's time. Once such a validator is late it tends to stay late. It no longer finishes reading a block ahead, so the vote reads for itself while the next block's hints take their share of the same core.
 
-No rule for the size of blocks can mend that without making payers wait for minutes, and the floor that rises with the backlog will make it somewhat worse. We changed nothing for it. Three things are worth trying, and none was measured:
+No rule for the size of blocks can mend that without making payers wait for minutes, and the floor that rises with the backlog will make it somewhat worse. We changed nothing for it.
 
-- Let a validator whose last vote was late read no hints, so that each path is loaded and gathered once, at a vote's priority.
+**One remedy was tried, and was worse.** A validator whose last vote had taken over 0.9 s read no hints, so that each path was loaded once, at a vote's priority. Two joiners of seven had a third of a core each, at 5,500 transfers a second.
+In two runs of each kind on one shared machine, they cast 54 to 84% of their votes on time, against 81 to 100% with hints. The change was not kept.
+
+Two things remain to be tried:
+
 - Give the opening of the store more of the core while the validator is not voting anyway. Since `388a2c4` new blocks no longer wait for the last step of the opening, which may prolong it on a full core.
 - Make a partial store's writes cheaper. On a slowed core they took 200 to 400 ms a block just after a jump, and under 100 ms once the state was complete.
 
