@@ -1,7 +1,7 @@
 # Flow control for blocks
 
 - **Decision.** Each validator tells the coming leaders how many transfers it can vote on in half a second, and they keep to the least. No validator can push a block below a floor, which is 1.2 times the usual block and rises with the backlog.
-- **Main figure.** On 60 one-core machines under overlapping outages, the slowest return to duty fell from 33.5 s to 9.8 s with one seed. **With five other seeds it was 25 to 92 s or more, against a limit of 10 s.** Short bursts are handled, and [long backlogs are not](#long-backlogs-still-keep-joiners-off-duty).
+- **Main figure.** On 60 one-core machines under overlapping outages, the slowest return to duty fell from 33.5 s to 9.8 s with one seed. **With five other seeds it was 25 to 92 s or more, against a limit of 10 s.** Short bursts are handled, and [long backlogs are not](#long-backlogs-still-keep-joiners-off-duty). [300 one-core validators still do not carry twice the load](#the-first-floor-collapsed-at-300-validators).
 - **Status.** Current. It replaces the rule for growth in [the slow start](slow-start.md). [The rule for a block's size](block-size-rule.md) still caps every block at what the quorum can carry.
 
 Code: `crates/consensus/src/pacing/flow_control.rs` and `voting/windows.rs`. Commits `fb5219a`, `491ee17` and `e20df2d`.
@@ -76,6 +76,11 @@ shown this.
 |---|--:|--:|
 | The floor from the usual load alone | 4,450 | 14.6 s |
 | With the backlog (`e20df2d`) | 5,678 | 1.9 s |
+
+**That did not mend it at 300.** With both changes (`56d1162`), 298 one-core validators made 0.82 blocks and 3,460 transfers a second final at twice the load, and 2,432 afterwards. The floor no longer held them back: blocks reached 13,500.
+But about one leader in four still made a block of under 1,000, many came 1.2 to 1.7 s after their parents, and about one view in twelve failed. The median vote took 0.27 s, so the limit is now the leader.
+We suspect its intake, and have not measured it. In a large set a leader begins its turn with an empty mempool, and is sent three times the limit in about 2 s. It must check all of those signatures on the core that also executes
+two blocks and reads ahead for its own. A higher limit asks for more of that, so the next step is to size the intake by the blocks really in flight.
 
 ## Long backlogs still keep joiners off duty
 
