@@ -13,8 +13,8 @@ before, but not which ones. Suppose that the governors approve "add A" as change
 "add C" becomes change 0 instead. Anyone who has seen the second approval could still have B removed, although its
 replacement never came. Approvals do not expire.
 
-The tests changed the action, the number and the chain under an approval, one at a time, but always along one history. The new test
-forks a chain in two. At `487d791` the approval from one side passes on the other.
+The tests changed the action, the number and the chain under an approval, one at a time, but always along one history.
+The new test forks a chain in two. At `487d791` the approval from one side passes on the other.
 
 ## Options, only reasoned
 
@@ -24,8 +24,8 @@ forks a chain in two. At `487d791` the approval from one side passes on the othe
 | The hash of the previous change | It binds the whole history. But every set would have to carry that hash, so checkpoints, set digests and both other implementations would change |
 | **The digest of the members after all earlier changes** | Anyone can compute it from a checkpoint or `/v1/validators`, and a governor can compare it with `validator list`. Sets stay as they are |
 
-Two histories of equal length that end in the same validators, with the same keys and addresses, accept the same approvals. The change
-then does exactly what was approved, so nothing is lost.
+Two histories of equal length that end in the same validators, with the same keys and addresses, accept the same
+approvals. The change then does exactly what was approved, so nothing is lost.
 
 ## Consequences
 

@@ -71,7 +71,8 @@ block all the others behind the same proxy.
 
 ### Text with one control character became a genesis
 
-A line of CSV that ended in Ctrl-Z, as old Windows tools write, was read as two binary accounts. Only a zero byte now marks mostly printable input as binary.
+A line of CSV that ended in Ctrl-Z, as old Windows tools write, was read as two binary accounts. Only a zero byte now
+marks mostly printable input as binary.
 
 ## What held
 

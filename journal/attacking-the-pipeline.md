@@ -117,10 +117,13 @@ times and 137 ms.
 
 Three attacks were run and did no harm.
 
-- **A flood of hints**, by two leaders of seven, left every vote of a joiner with no state on time (385 ms at the 99th percentile, with 50 ms between the nodes; 695 ms with 150).
-  With forged blocks as well its votes from duty on were still on time, but only just (970 ms). The chain then made 0.63 blocks a second, and 94.9% of the window's transfers became final within it, against a limit of 95%.
-- **A stranger's requests for random paths**, to disks that do 6,000 operations a second (`attacks/cold-paths`), raised the 99th percentile of finality from 1.2 to 1.5 s.
-  Serving is charged CPU time and not reads, and the lab's slow disk has no deep queue, so a real one may fare worse.
+- **A flood of hints**, by two leaders of seven, left every vote of a joiner with no state on time (385 ms at the 99th
+  percentile, with 50 ms between the nodes; 695 ms with 150). With forged blocks as well its votes from duty on were
+  still on time, but only just (970 ms). The chain then made 0.63 blocks a second, and 94.9% of the window's transfers
+  became final within it, against a limit of 95%.
+- **A stranger's requests for random paths**, to disks that do 6,000 operations a second (`attacks/cold-paths`), raised
+  the 99th percentile of finality from 1.2 to 1.5 s. Serving is charged CPU time and not reads, and the lab's slow disk
+  has no deep queue, so a real one may fare worse.
 - **All at once.** Two colluding validators of seven sent wrong roots, two blocks in one view, late and forged blocks,
   false hints and false state. Meanwhile, nodes whose newest state was not yet written lost power or stopped cleanly,
   and one was paused until its peers had pruned its state. At last all five honest validators lost power. The checker
@@ -130,14 +133,18 @@ Three attacks were run and did no harm.
 
 We also read these parts for an attack, and found none:
 
-- **Paths in memory.** Entries are chosen by height and by 8 bytes of a key, and either can be made to collide. But `Fragment::gather` takes a node only by its hash, so a wrong choice costs a second load.
-- **The backlog and jumps.** Versions are equal by height and root, so a block that was executed twice, or on a parent that was later jumped to, can still be stored. A clean stop and the writer share one lock.
+- **Paths in memory.** Entries are chosen by height and by 8 bytes of a key, and either can be made to collide. But
+  `Fragment::gather` takes a node only by its hash, so a wrong choice costs a second load.
+- **The backlog and jumps.** Versions are equal by height and root, so a block that was executed twice, or on a parent
+  that was later jumped to, can still be stored. A clean stop and the writer share one lock.
 - **The log and the cache of cells.** A payer cannot forge a header in the store's log. A payment controls at most 48
   consecutive bytes there, and a header has 117. A cached cell is hashed like any other.
 - **Mending.** A rebuilt subtree must have its trusted hash. After two lies about a subtree it is fetched whole, which
   is the most that lies can cost.
-- **The cache of signatures** is keyed by a salted hash of all of a transfer's bytes, and remembers only whole batches that held.
-- **Fees, governors and the switch of protocol.** The leader's choice and the execution share one function for fees. A validator's readiness is signed for one change on one chain, apart from its votes.
+- **The cache of signatures** is keyed by a salted hash of all of a transfer's bytes, and remembers only whole batches
+  that held.
+- **Fees, governors and the switch of protocol.** The leader's choice and the execution share one function for fees. A
+  validator's readiness is signed for one change on one chain, apart from its votes.
 - **The trusting period.** Only the newest set's blocks renew it, and a faulty leader's timestamp adds an hour at most.
 - **The stream of payments.** It never steps over a block, and the verifying client checks whole blocks. We did find
   that one node could hold a client back with old or slow answers, which `9796b5f` and `c8a8cd1` fix.
@@ -146,10 +153,13 @@ We also read these parts for an attack, and found none:
 
 ## What remains
 
-- The order of leaders follows from the keys and the epoch's number, so colluders can choose their places in one epoch. Four late blocks in a row still lower the limit.
-- A leader that withholds its block from the next leader alone makes that one fetch it. We estimate that the child is then up to 0.3 s late, and did not measure it.
+- The order of leaders follows from the keys and the epoch's number, so colluders can choose their places in one epoch.
+  Four late blocks in a row still lower the limit.
+- A leader that withholds its block from the next leader alone makes that one fetch it. We estimate that the child is
+  then up to 0.3 s late, and did not measure it.
 - Junk that stays under a quarter of a leader's candidates is not noticed, and counts against its limit.
-- After all validators have restarted, one that votes late on purpose holds the growth of blocks to about 4% a block (computed).
+- After all validators have restarted, one that votes late on purpose holds the growth of blocks to about 4% a block
+  (computed).
 - A joiner that has yet to see a notarized block fetches for a proposal of any size.
 - An attacker who has 16,384 old transfers of one sender can use up that sender's limit at a leader that has not seen it
   pay lately.

@@ -49,12 +49,14 @@ may cost. Only the tests in `tests/store` do.
 
 ## Options that lost
 
-- **Recover twice, the second time with all runs.** It needs the first attempt to notice its loss. It may not: frames carry the hashes of their cells,
-  so the root can match although a file is gone. Not built.
-- **Write an empty frame at each sync**, with the share that is held. An import starts again under the writer's lock if any frame comes between,
-  so a fill would often be written twice. Not built.
-- **Mark a cell whose heap is gone** with an edit that never decodes. It was built, and missed the lost run. Hashing covers both.
-- **Have each merge keep the files that it replaces.** It was built, and missed seed 3141, where no merge but the division of a range let go of a file.
+- **Recover twice, the second time with all runs.** It needs the first attempt to notice its loss. It may not: frames
+  carry the hashes of their cells, so the root can match although a file is gone. Not built.
+- **Write an empty frame at each sync**, with the share that is held. An import starts again under the writer's lock if
+  any frame comes between, so a fill would often be written twice. Not built.
+- **Mark a cell whose heap is gone** with an edit that never decodes. It was built, and missed the lost run. Hashing
+  covers both.
+- **Have each merge keep the files that it replaces.** It was built, and missed seed 3141, where no merge but the
+  division of a range let go of a file.
 
 Two failures were bugs in the new model itself. It expected outdated nodes that a change during opening had rightly
 replaced, and it did not sync a file that it had damaged.
@@ -69,13 +71,14 @@ replaced, and it did not sync a file that it had damaged.
   had every fix, and used two of the mixes with corruption.
 - **Keys that share every length of prefix**, up to 255 bits, through a load, blocks, jumps, a fill and merges.
 - **A failed sync** of a heap, a segment or the folder stops all writing, and nothing more is reported as saved.
-- **Growth.** With 20,000 leaves, the disk and the number of files were level over 500 restarts of a halted chain, over 2,000 blocks with `retain = 0`,
-  and over 4,000 blocks on a joiner without a fill.
+- **Growth.** With 20,000 leaves, the disk and the number of files were level over 500 restarts of a halted chain, over
+  2,000 blocks with `retain = 0`, and over 4,000 blocks on a joiner without a fill.
 
 ## What is left
 
-- A stored branch is never undone. After a jump to a state with fewer keys, the fill cannot finish until blocks have added them. Kestrel removes no account,
-  so only a node that lost its log and jumps to a lagging tip meets that, and briefly. `Store::jump` says so.
+- A stored branch is never undone. After a jump to a state with fewer keys, the fill cannot finish until blocks have
+  added them. Kestrel removes no account, so only a node that lost its log and jumps to a lagging tip meets that, and
+  briefly. `Store::jump` says so.
 - No frame lists the files that it needs, and such a list would need a new format. So a deleted heap, or a deleted run
   that leaves the root right, is found only as corruption is: by a read or by the background scan. Until then the node
   says that it is complete. In the case of seed 7050 it may also send wrong bytes, which the peer rejects.

@@ -2,7 +2,7 @@
 
 - **Decision.** A hostile review broke a promise in four ways, and found three smaller defects. All seven are
   fixed. In each of the four, an honest node acted as if others knew or held what only a faulty or lost validator did.
-- **Main figure.** After a power cut and the loss of one disk in four, the accounts of one block were lost for good, and
+- **Main figure.** After a power cut and the loss of one disk in four, the accounts of one block were lost for ever, and
   81% of queries were refused. The same network is now complete again within 6 s.
 - **Status.** Current. [Some weaknesses remain](#what-remains).
 
@@ -27,9 +27,9 @@ blocks. The other three then lost power, and the second complete one lost its di
 promises allow.
 
 The joiners had every block, but the power cut had taken the state of the last one. They could not execute it again
-without paths from a peer. The validator that came back had a whole state, 31 blocks old, and could have executed them all.
-It jumped within 0.2 s of its start, because that is quicker, and the joiners then gave up and jumped too. Nobody could ever
-compute the missing accounts again. The chain went on making blocks, and after 90 s no node was complete.
+without paths from a peer. The validator that came back had a whole state, 31 blocks old, and could have executed them
+all. It jumped within 0.2 s of its start, because that is quicker, and the joiners then gave up and jumped too. Nobody
+could ever compute the missing accounts again. The chain went on making blocks, and after 90 s no node was complete.
 
 An [earlier rule](returning.md) keeps a complete node from jumping over blocks that it has. Nothing covered blocks that it
 had yet to fetch. Only the last option was built.
@@ -58,9 +58,9 @@ A validator now walks back from a new tip through the blocks that consensus hold
 does so only if its archive has a gap there, so an ordinary restart reads nothing more.
 
 Our first scenario did no harm, because a liar that answers at once gives its victims each block in turn. In the second,
-the ten blocks that we meant to lose survived: one victim skipped them, but the other got the certificate through consensus
-and delivered them. The block that was lost was a later one. So the scenario depends on timing, and the planted bug is
-caught by a test of consensus that does not.
+the ten blocks that we meant to lose survived: one victim skipped them, but the other got the certificate through
+consensus and delivered them. The block that was lost was a later one. So the scenario depends on timing, and the
+planted bug is caught by a test of consensus that does not.
 
 ## A set that had ended stayed current
 
@@ -68,10 +68,10 @@ A node answers only while a quorum attests that nothing newer is final. [It was 
 miss a block whose certificate few have seen, and the checker excused that. It seemed harmless, since the chain cannot go
 far without those validators. But it can once the set has changed.
 
-Four validators were to become seven. A liar hid the certificate of the old set's last block from two honest members that
-had voted for it, and a partition cut them off from the rest. The new set needed neither. The two and the liar were still a
-quorum of the old set, so they answered as current for as long as the partition lasted, and would have renewed their
-trusting period. So did a follower that was wiped and joined them.
+Four validators were to become seven. A liar hid the certificate of the old set's last block from two honest members
+that had voted for it, and a partition cut them off from the rest. The new set needed neither. The two and the liar were
+still a quorum of the old set, so they answered as current for as long as the partition lasted, and would have renewed
+their trusting period. So did a follower that was wiped and joined them.
 
 | Option | |
 |---|---|
@@ -81,27 +81,28 @@ trusting period. So did a follower that was wiped and joined them.
 | **A provisional attestation, from before the vote for a set's last block until that height is final** | It lets a restarted validator vote, and makes nobody current. No message changes, and a chain whose set never changes never uses it |
 
 We nearly built the first. The last was built, with a small file that makes it outlast a restart. Relays do not pass on
-provisional attestations, so at first a restarted validator could vote only once it had been drawn as an aggregator. Of 90
-in one process, the last could not vote after three minutes. They now ask directly, and all could after 3.6 s.
-On real processes, 22 validators lost power after 14 had voted for their last block, and all were on duty again after 3.1 s.
+provisional attestations, so at first a restarted validator could vote only once it had been drawn as an aggregator. Of
+90 in one process, the last could not vote after three minutes. They now ask directly, and all could after 3.6 s. On
+real processes, 22 validators lost power after 14 had voted for their last block, and all were on duty again after
+3.1 s.
 
 ## A busy peer held up the fill
 
-We met this by accident. A node with 20,000 accounts took 105 s to repair its state beside a complete peer. It had sent 2 MB
-of requests and received 16 KB. From the code and those sizes we infer that two honest peers kept saying "busy", for a version that they had
-executed and never wrote.
+We met this by accident. A node with 20,000 accounts took 105 s to repair its state beside a complete peer. It had sent
+2 MB of requests and received 16 KB. From the code and those sizes we infer that two honest peers kept saying "busy",
+for a version that they had executed and never wrote.
 
-A peer that had once delivered stayed in good standing however often it said that. And a chunk that has been refused is not
-risked on a peer that has yet to prove itself, as long as one is in good standing. In the simulation, 1, 3 and 14 such peers left a fill at 38%,
-20% and 0.1% after a minute. None of the existing liars ever said "busy".
+A peer that had once delivered stayed in good standing however often it said that. And a chunk that has been refused is
+not risked on a peer that has yet to prove itself, as long as one is in good standing. In the simulation, 1, 3 and 14
+such peers left a fill at 38%, 20% and 0.1% after a minute. None of the existing liars ever said "busy".
 
 After eight such replies in a row, a peer now comes last and keeps no chunk from others. A simulated herd of validators
 behaved exactly as before on three seeds. A crowd of followers took 42 to 50 s, where it had taken 45 to 46.
 
 ## Governors
 
-`kestrel validator remove` took the node's word that the change was final. That node may belong to the validator that is being
-removed. The command now verifies the block.
+`kestrel validator remove` took the node's word that the change was final. That node may belong to the validator that is
+being removed. The command now verifies the block.
 
 The mempool checked a change against one set, and then stored it under whichever set was newest. Old governors who kept
 sending a change got it in at the moment of their replacement, at our first try. By the code, every leader would then have
@@ -109,11 +110,12 @@ refused all of that node's calls, with their transfers.
 
 ## Leaders that waste their turns
 
-[Five leaders of 16](early-hints.md#faulty-leaders) that flooded hints and proposed forged blocks had kept joiners off duty
-for 48 s and more, at 1.5 billion accounts. We went through a minute of that run view by view. The cause is the wasted turns
-more than the hints. Each cost about 1.5 s: the forged block was refused 0.4 s after it was due, and the next leader then needed 1 s
-to build. So the chain carried 14,500 of 15,000 transfers a second, and the backlog never ended. Blocks swung
-between 4,000 and 39,700 transfers. The joiners' late votes for honest leaders' blocks were all for blocks of over 28,000.
+[Five leaders of 16](early-hints.md#faulty-leaders) that flooded hints and proposed forged blocks had kept joiners off
+duty for 48 s and more, at 1.5 billion accounts. We went through a minute of that run view by view. The cause is the
+wasted turns more than the hints. Each cost about 1.5 s: the forged block was refused 0.4 s after it was due, and the
+next leader then needed 1 s to build. So the chain carried 14,500 of 15,000 transfers a second, and the backlog never
+ended. Blocks swung between 4,000 and 39,700 transfers. The joiners' late votes for honest leaders' blocks were all for
+blocks of over 28,000.
 
 We built no defence of our own, and these were only reasoned.
 
@@ -123,34 +125,44 @@ We built no defence of our own, and these were only reasoned.
 | Skip leaders whose last turn failed | A skip needs the timeouts of a quorum, so of every honest validator, and a joiner has seen no earlier turn |
 | Leave them out of the order of leaders | It would work, but changes the header, the clients and the checker |
 
-Flow control (`fb5219a`) now keeps blocks to what the slowest validator can follow, or to a fifth above their usual size.
-**It was not measured against this attack at that size.** At 0.6 blocks a second that floor is about 30,000, so it may not be enough.
+Flow control (`fb5219a`) now keeps blocks to what the slowest validator can follow, or to a fifth above their usual
+size. **It was not measured against this attack at that size.** At 0.6 blocks a second that floor is about 30,000, so it
+may not be enough.
 
-Flow control also gives the same validators a new lever (`attacks/leaders-throttle`). Two of seven began to let their turns time out, at
-6,000 transfers a second, and 99% of the next 70 s became final, in 1.8 s at the median. When they also claimed to be
-able to vote on nothing, 85% did, in 10.3 s. Blocks had grown enough after about 70 s. A floor that went by time would prevent that, and bring back the large blocks.
+Flow control also gives the same validators a new lever (`attacks/leaders-throttle`). Two of seven began to let their
+turns time out, at 6,000 transfers a second, and 99% of the next 70 s became final, in 1.8 s at the median. When they
+also claimed to be able to vote on nothing, 85% did, in 10.3 s. Blocks had grown enough after about 70 s. A floor that
+went by time would prevent that, and bring back the large blocks.
 
 ## What held
 
 We read these for an attack and found none.
 
-- **The switch of protocol.** It cannot be scheduled into the past, or skip a protocol. Readiness is bound to one change of
-  one set, and a record is stored in the protocol of its own epoch, also when a switch was called off.
-- **Keys.** Two validators can choose vote keys that cancel, but every sum that is checked includes honest ones, and polls use the other key. A new key needs nothing reset.
+- **The switch of protocol.** It cannot be scheduled into the past, or skip a protocol. Readiness is bound to one change
+  of one set, and a record is stored in the protocol of its own epoch, also when a switch was called off.
+- **Keys.** Two validators can choose vote keys that cancel, but every sum that is checked includes honest ones, and
+  polls use the other key. A new key needs nothing reset.
 - **Fees.** No sum can overflow, and a payment to oneself cannot make an account.
 - **The trusting period**, with lost handovers, an own checkpoint that is ahead of them, and a clock that is set back.
-- **The store's commits and recovery, and the write backlog.** Both losses above were in what a node asks of the store. We did not read the code of merges.
+- **The store's commits and recovery, and the write backlog.** Both losses above were in what a node asks of the store.
+  We did not read the code of merges.
 - **Hints.** Their quota, their signatures and their relays hold across the end of an epoch.
-- **The refactorings since `c2969bb`** of the signing rule, the encodings, the small durable files and the limiter. We found no dropped check.
+- **The refactorings since `c2969bb`** of the signing rule, the encodings, the small durable files and the limiter. We
+  found no dropped check.
 
 ## What remains
 
-- **Liars can hide finality until the end of an epoch**, if the f other honest validators are down or cut off. Their victims then answer from
-  up to an epoch ago, and the chain halts. In the scenario that gave 92 answers, up to 7.4 s old.
-- **A validator archives only an unbroken run of blocks below the tip.** If every voter of a block also missed a later one, or
-  was away until later ones were final, and only liars saw it become final, the block can still be lost. This is reasoned.
-- **An incomplete validator jumps without asking**, even if it lacks a single cell. If no honest validator is complete, state can still be lost.
-- **A switch needs only a quorum to be ready.** If f of those lie, and f honest validators are left behind, the liars can halt the chain until one of those upgrades.
-- **A candidate proves that it holds its vote key, but not its mesh key.** It can name another node's. The seat is then useless, and counts as a fault.
+- **Liars can hide finality until the end of an epoch**, if the f other honest validators are down or cut off. Their
+  victims then answer from up to an epoch ago, and the chain halts. In the scenario that gave 92 answers, up to 7.4 s
+  old.
+- **A validator archives only an unbroken run of blocks below the tip.** If every voter of a block also missed a later
+  one, or was away until later ones were final, and only liars saw it become final, the block can still be lost. This is
+  reasoned.
+- **An incomplete validator jumps without asking**, even if it lacks a single cell. If no honest validator is complete,
+  state can still be lost.
+- **A switch needs only a quorum to be ready.** If f of those lie, and f honest validators are left behind, the liars
+  can halt the chain until one of those upgrades.
+- **A candidate proves that it holds its vote key, but not its mesh key.** It can name another node's. The seat is then
+  useless, and counts as a fault.
 
 No attack was run with more than eight processes, and nothing with more than two million accounts.

@@ -29,9 +29,11 @@ These were reasoned, and only the last was built.
 | Charge wall time | [Tried earlier](fill-pace.md#one-throttle): a chunk that waits for the store's lock looks a hundred times as costly as it is |
 | **One share, an account for each job, and time on a core or asleep** | No job can starve another. The time without a core, which Linux reports for each thread, is left out. Storing a chunk is charged its CPU time alone, since it sleeps for a lock and not for the disk |
 
-No rest is longer than a second, so a store whose syncs are slow still merges one run after another. The fill no longer spaces its requests by cost. It stops asking when too many chunks wait for their turn.
+No rest is longer than a second, so a store whose syncs are slow still merges one run after another. The fill no longer
+spaces its requests by cost. It stops asking when too many chunks wait for their turn.
 
-Two things stay apart. Old blocks keep their limit of 4 MB a second, which is for the link. A server's budget follows the same law with a share of its own, since it divides that among callers.
+Two things stay apart. Old blocks keep their limit of 4 MB a second, which is for the link. A server's budget follows
+the same law with a share of its own, since it divides that among callers.
 
 ## On separate machines
 

@@ -31,7 +31,8 @@ The last two rows each came with other changes, so they do not measure one chang
 
 A leader began to build only once the parent block was notarized. So the slowest voter's execution, the delivery of its
 vote and the building all happened one after another. We were sure that this was the cause, and wrote so. But building
-as soon as the leader has executed the parent itself (`consensus/proposing/builder.rs`) **changed nothing** in the run above.
+as soon as the leader has executed the parent itself (`consensus/proposing/builder.rs`) **changed nothing** in the run
+above.
 
 A trace of each view showed why. Most nodes voted 320 ms after the proposal, but one or two took 1,200 to 1,700 ms, and
 they were different nodes each time. They were the next leaders. Each was being sent the whole backlog of up to 100,000

@@ -42,8 +42,9 @@ size that one proposal suggests.
 
 ## Four versions
 
-All were run on 16 machines of 4 cores, 50 to 150 ms apart, with 1.5 billion computed accounts and 15,000 transfers a second offered from the first block. Four of the machines were twice as fast as the
-rest. Each row is one run, and reading ahead and hints arrived over the same commits, so the rows do not measure the rule alone.
+All were run on 16 machines of 4 cores, 50 to 150 ms apart, with 1.5 billion computed accounts and 15,000 transfers a
+second offered from the first block. Four of the machines were twice as fast as the rest. Each row is one run, and
+reading ahead and hints arrived over the same commits, so the rows do not measure the rule alone.
 
 | Commit | The rule | What happened |
 |---|---|---|
@@ -78,7 +79,9 @@ rest. Each row is one run, and reading ahead and hints arrived over the same com
   24,375 and 39,562 transfers. An idle chain takes a full block at once.
 - A faulty leader that sends late blocks holds growth to a tenth for each block. Four such leaders in a row make the
   next blocks small, and it takes up to ten blocks to get back to 40,000.
-- A faulty leader could make the next block late as well as its own, until [a child was no longer charged for that](attacking-the-pipeline.md#a-late-block-made-its-child-late).
-- A faulty leader can also send blocks that are unusually cheap, and so keep the limit too high for slow validators. Four timeouts in a row then halve it. This was only reasoned.
+- A faulty leader could make the next block late as well as its own, until [a child was no longer charged for
+  that](attacking-the-pipeline.md#a-late-block-made-its-child-late).
+- A faulty leader can also send blocks that are unusually cheap, and so keep the limit too high for slow validators.
+  Four timeouts in a row then halve it. This was only reasoned.
 - If an empty block takes 1.1 s to notarize, blocks settle near 4,300 transfers, though larger ones would carry more.
 - The rule protects the quorum, and not a joiner that the quorum does not need.

@@ -16,11 +16,12 @@ message, to everyone, on time.
 
 ## Options
 
-1. **Branches in the honest code**, as `bad_root` had. Each behaviour is easy, but thirteen of them would be spread over the very
-   files that a reader must be able to trust.
-2. **A second implementation** that speaks the protocol. It could do anything, but must follow the chain, execute blocks and
-   serve state, and would fall behind every change.
-3. **One key in two honest processes.** A test does this, and gets two blocks in a view. It cannot choose timestamps or timing.
+1. **Branches in the honest code**, as `bad_root` had. Each behaviour is easy, but thirteen of them would be spread over
+   the very files that a reader must be able to trust.
+2. **A second implementation** that speaks the protocol. It could do anything, but must follow the chain, execute blocks
+   and serve state, and would fall behind every change.
+3. **One key in two honest processes.** A test does this, and gets two blocks in a view. It cannot choose timestamps or
+   timing.
 4. **A filter around the honest node.** Chosen; the others were reasoned only.
 
 The filter sits in two places. Between consensus and the network, it sees each message with its recipients. Between
@@ -76,7 +77,8 @@ to itself for 2 s. It then gave the certificate to a few validators, who each pa
 honest validator got it and moved on without voting, since the engine does not vote in a view that is over. The gossip
 missed the next leader. That leader had four of the five votes that it needed, and never learnt that its turn had begun.
 
-In `views_lost_to_hidden_timeouts`, 2 of 7 validators try for this in every turn. One run each, at load averages of 30 to 45:
+In `views_lost_to_hidden_timeouts`, 2 of 7 validators try for this in every turn. One run each, at load averages of 30
+to 45:
 
 | | Honest turns lost |
 |---|--:|

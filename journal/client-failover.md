@@ -11,18 +11,18 @@ Code: `crates/client/src/nodes.rs` and `clients/typescript/src/nodes.ts`. Commit
 
 ## The problem
 
-The Rust client knew one node. The TypeScript client moved on after a refusal, but gave up at the first lie. It also threw `VerificationError` for a
-mistyped key, and passed on a node's `bad_signature` as fact.
+The Rust client knew one node. The TypeScript client moved on after a refusal, but gave up at the first lie. It also
+threw `VerificationError` for a mistyped key, and passed on a node's `bad_signature` as fact.
 
 ## Ranking
 
 The options were reasoned, and only the last was built.
 
-- **The next in the list after any failure.** A client at the head of the chain is refused several times for each block, so it would go round all the time,
-  and wait 10 s at a hung node in every round.
+- **The next in the list after any failure.** A client at the head of the chain is refused several times for each block,
+  so it would go round all the time, and wait 10 s at a hung node in every round.
 - **A ban after a failure.** A node that says "not yet" for ever is never banned, and the honest one that blinked once is.
-- **A penalty that only orders.** No node is ever excluded. A refused connection wastes no time and costs nothing. A hung node is tried once in 90 s.
-  The Rust client asks every node before it gives up, however long the others took.
+- **A penalty that only orders.** No node is ever excluded. A refused connection wastes no time and costs nothing. A
+  hung node is tried once in 90 s. The Rust client asks every node before it gives up, however long the others took.
 
 Ranking alone had a fault, which we noticed because a [planted bug](planted-bugs.md) was not caught. An honest node may
 wait up to 900 ms for the next block, which earned it 7 s of penalty. Meanwhile a dead node that refused at once was
@@ -45,8 +45,8 @@ The first version missed the last two attacks. It left a node only for answers s
 second. It can also show a true balance that is 30 s old, or up to an hour older if a faulty leader has dated a block in
 the future.
 
-With the wrong genesis file, every honest answer fails to verify. So after a failed proof the client asks for the node's chain id. A liar can claim another chain
-too, so that error counts as the node's word, and not as the caller's mistake.
+With the wrong genesis file, every honest answer fails to verify. So after a failed proof the client asks for the node's
+chain id. A liar can claim another chain too, so that error counts as the node's word, and not as the caller's mistake.
 
 ## HTTPS
 

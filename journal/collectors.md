@@ -7,7 +7,8 @@
 - **Status.** Current. A large block [now goes through more relays](three-hundred-at-full-load.md), and a new validator
   [now rests until it is complete](resting-while-filling.md).
 
-Code: `crates/consensus/src/voting/outbox.rs`, `transport/routes.rs`, `voting/liveness.rs`, and `blocks/{pieces,relay,assembly}.rs`.
+Code: `crates/consensus/src/voting/outbox.rs`, `transport/routes.rs`, `voting/liveness.rs`, and
+`blocks/{pieces,relay,assembly}.rs`.
 
 ## The problem
 

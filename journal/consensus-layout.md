@@ -42,8 +42,8 @@ bugs. One rule remains outside the crate: `chain/undecided.rs` decides when an a
 
 ## Timing
 
-There were 70 named durations, of which 64 were literals. Now there are 53, and 29 are literals. The others follow from the block
-time, the lease, or a round trip of 150 ms. Constants that meant the same became one, and their relations are
+There were 70 named durations, of which 64 were literals. Now there are 53, and 29 are literals. The others follow from
+the block time, the lease, or a round trip of 150 ms. Constants that meant the same became one, and their relations are
 asserted at compile time. No duration changed but for two housekeeping ticks, which went from 250 to 200 ms.
 
 **The round trip is a stated bound, and is not measured.** A view's timeouts must be the same on every validator. The
@@ -54,8 +54,9 @@ this, and did not build it.
 ## Which heuristics are still needed
 
 **A new validator's minute without leading stays.** We read the records of earlier runs on separate machines in which
-joiners did lead. A set of 16 has no such rest, and in the run with 60 the chain was too young for it to apply at first. The
-table counts blocks by their leader and by the time since the join. A vote is late 1 s after the leader sent the block.
+joiners did lead. A set of 16 has no such rest, and in the run with 60 the chain was too young for it to apply at first.
+The table counts blocks by their leader and by the time since the join. A vote is late 1 s after the leader sent the
+block.
 
 | Runs | Time since the join | Led by a joiner | Led by an older validator |
 |---|---|---|---|
@@ -69,7 +70,8 @@ The counts are small, and the runs are of builds from before [flow control](flow
 way, and one late vote restarts a joiner's count towards duty. An absent leader costs almost nothing, so we kept the rest.
 It has since been [extended to the whole fill](resting-while-filling.md).
 
-**Two rules of the polls looked needless, and are not.** [That entry](polls-without-seats.md#aggregators-came-in-waves) has the figures.
+**Two rules of the polls looked needless, and are not.** [That entry](polls-without-seats.md#aggregators-came-in-waves)
+has the figures.
 
 We did not try to remove the rules for dialing, relaying and collecting. Each was added for a fault among 100 to 300
 machines, and no smaller run can show that it is needless.

@@ -78,9 +78,9 @@ network.
 | Halted, before | ran out of open files | | |
 | Halted, now | 4.9 | 12.6; 76.0 | 0 |
 
-With `cargo xtask faults --seed 168afb1e fast-clock`, the seed of the run that forked, every promise holds. So it does in `skew`, `founders`,
-`founders-alone`, `wiped-disk`, `wiped-leader`, `old-disk`, `everyone`, `one-peer`, `liars`, `liars-forge_head` and `crowd`, all unchanged.
-[The model check](model-check.md) finds the defect in the old rule.
+With `cargo xtask faults --seed 168afb1e fast-clock`, the seed of the run that forked, every promise holds. So it does
+in `skew`, `founders`, `founders-alone`, `wiped-disk`, `wiped-leader`, `old-disk`, `everyone`, `one-peer`, `liars`,
+`liars-forge_head` and `crowd`, all unchanged. [The model check](model-check.md) finds the defect in the old rule.
 
 We also ran a join on real processes: four of 36 validators and four followers started with empty disks. It had 50,000
 accounts, 100 transfers a second, and round trips of 1 to 150 ms. Each row is one run, on one machine with a load

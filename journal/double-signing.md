@@ -7,7 +7,8 @@
   150 ms apart. With 3 of 9 wiped and the chain halted, the slowest took 1.67 s at the median.
 - **Status.** Current. [A model check](model-check.md#what-it-found) later added to the rule in five places.
 
-Code: `crates/safety/src/fence.rs` is the rule. `guard.rs` beside it applies it, and `crates/consensus/src/signing/` feeds both.
+Code: `crates/safety/src/fence.rs` is the rule. `guard.rs` beside it applies it, and `crates/consensus/src/signing/`
+feeds both.
 
 ## The problem
 

@@ -8,7 +8,8 @@
 - **Status.** Current. `rough` still fails: with [flow control](flow-control.md), one seed gave 9.8 s, but five new ones
   gave 25 s and more. [The benchmarks](../docs/benchmarks.md#large-networks-while-things-go-wrong) have the latest runs.
 
-Code: `crates/lab/src/run/{plan,outages}.rs` and `load/traffic.rs`. [docs/lab.md](../docs/lab.md#drawn-outages) is the manual.
+Code: `crates/lab/src/run/{plan,outages}.rs` and `load/traffic.rs`. [docs/lab.md](../docs/lab.md#drawn-outages) is the
+manual.
 
 ## The problem
 
@@ -45,7 +46,8 @@ Traffic needs no plan. The lab sends it itself, and its eight senders draw the s
 
 ## What the first runs showed
 
-Sixty separate machines of one core, 20 million accounts, 50 to 150 ms between sites, and one run each, unless a row says otherwise.
+Sixty separate machines of one core, 20 million accounts, 50 to 150 ms between sites, and one run each, unless a row
+says otherwise.
 
 | Run | Result | Cause |
 |---|---|---|

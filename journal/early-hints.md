@@ -7,7 +7,8 @@
   98%.
 - **Status.** Current. Leaders that also waste their turns [can still keep joiners off duty](#faulty-leaders).
 
-Code: `crates/node/src/read_ahead.rs` and `crates/consensus/src/hints/`. This extends [hints](hints.md) and [reading ahead](reading-ahead.md).
+Code: `crates/node/src/read_ahead.rs` and `crates/consensus/src/hints/`. This extends [hints](hints.md) and [reading
+ahead](reading-ahead.md).
 
 ## The problem
 
@@ -70,8 +71,9 @@ that margin.
 
 ## The runs
 
-Each row is one run with four joiners, under the conditions above, and each commit has other changes too. The machines differ by a factor of three in speed, and were not the same in all runs.
-The figures are of 115 to 220 s with the joiners, but those of the two runs with a halt are of about 30 s before it.
+Each row is one run with four joiners, under the conditions above, and each commit has other changes too. The machines
+differ by a factor of three in speed, and were not the same in all runs. The figures are of 115 to 220 s with the
+joiners, but those of the two runs with a halt are of about 30 s before it.
 
 | Commit | What it has | Sending to final, p50; p99 | Vote p99: full nodes; joiners | Behind a backlog |
 |---|---|---|---|---|

@@ -30,7 +30,8 @@ A joiner therefore fetches nothing more. One function, `Fees::apply`, serves bot
 execution, so the two cannot disagree. The lab's replay and the Python checker each have their own implementation of the
 rule.
 
-The chain id covers the fees by a tagged suffix that is left out when both are zero. Existing genesis files and the test vectors stay valid.
+The chain id covers the fees by a tagged suffix that is left out when both are zero. Existing genesis files and the test
+vectors stay valid.
 
 ## The mempool
 
@@ -52,11 +53,13 @@ to senders, kept up for every final block. Sending it again wakes it, and both c
 
 ## What is left
 
-A transfer that never applies still pays nothing, so fees do not end [junk in the mempool](mempool-junk.md). And a block does not say which
-of its transfers made an account, so the fees that a wallet paid follow from its balance and not from its payments.
+A transfer that never applies still pays nothing, so fees do not end [junk in the mempool](mempool-junk.md). And a block
+does not say which of its transfers made an account, so the fees that a wallet paid follow from its balance and not from
+its payments.
 
 ## Measured
 
-`cargo run --release -p kestrel-ledger --features testing --example costs vote`, at `56fd6ab` and at its parent, four times each in turn, on a
-machine with a load average of 40 to 55 on 32 cores. Each figure is the best of seven: 23.7, 21.3, 20.6 and 22.6 ms before; 21.3, 20.4, 26.2 and 19.2 ms after.
-With fees of 1 and 20, four validators on that machine finalized 15,264 transfers a second for 44 s, and the lab found no difference from its replay.
+`cargo run --release -p kestrel-ledger --features testing --example costs vote`, at `56fd6ab` and at its parent, four
+times each in turn, on a machine with a load average of 40 to 55 on 32 cores. Each figure is the best of seven: 23.7,
+21.3, 20.6 and 22.6 ms before; 21.3, 20.4, 26.2 and 19.2 ms after. With fees of 1 and 20, four validators on that
+machine finalized 15,264 transfers a second for 44 s, and the lab found no difference from its replay.

@@ -48,4 +48,5 @@ build on a link of 1 Gbit/s. It was on duty after 1.9 s, and cast all 49 votes o
 complete after 51 s, and passed the audit. We did not look for merges in that run. Networks with 1.5 billion accounts
 [came later](../docs/benchmarks.md#at-the-real-size).
 
-`crates/filler/tests` compares a computed store with one that really holds the same leaves: the same roots, proofs and exported bytes through 30 blocks, merges and restarts.
+`crates/filler/tests` compares a computed store with one that really holds the same leaves: the same roots, proofs and
+exported bytes through 30 blocks, merges and restarts.

@@ -32,7 +32,8 @@ Three new nodes gave their first answers after 0.55 s, and no answer was stale (
 
 ## Knowing that it is current
 
-This is the first design. Its use of timestamps could fork the chain, and [polls alone have replaced it](current-without-a-clock.md).
+This is the first design. Its use of timestamps could fork the chain, and [polls alone have replaced
+it](current-without-a-clock.md).
 
 | Evidence | Fails when |
 |---|---|

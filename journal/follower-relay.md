@@ -44,7 +44,8 @@ before it has that block. That costs one copy for each joiner, once.
 
 ## Real processes
 
-`scenarios/followers.toml`: 4 validators, 50,000 accounts, all on one shared machine of which the run had only a few cores.
+`scenarios/followers.toml`: 4 validators, 50,000 accounts, all on one shared machine of which the run had only a few
+cores.
 
 With 30 followers, 1,000 transfers a second and round trips of 50 to 150 ms, the slowest was answering queries after
 1.9 s. From then on, a block was final on a follower 157 ms after it was first seen anywhere (p99 270 ms). Each follower

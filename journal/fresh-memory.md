@@ -24,8 +24,9 @@ same cause.
 
 ## What was tried
 
-Four validators on one busy machine, with 31 million accounts and 10,000 transfers a second, and two surges of three times that for 2 s. Each validator ran another variant, so all saw the same blocks.
-The figure is the CPU time that the threads which gather and hash spent clearing pages. Each row is one run.
+Four validators on one busy machine, with 31 million accounts and 10,000 transfers a second, and two surges of three
+times that for 2 s. Each validator ran another variant, so all saw the same blocks. The figure is the CPU time that the
+threads which gather and hash spent clearing pages. Each row is one run.
 
 | Variant | Clearing pages, ms | Peak heap, MB |
 |---|--:|--:|

@@ -37,7 +37,8 @@ includes witnesses, so the fill goes to the servers that send few of those. A jo
 say that they are serving others, so a lone joiner behaves as before. A liar can attract requests, and is then judged by
 what it delivers.
 
-Simulated: 33 joiners on links of 7 MB a second, each knowing 11 of 67 servers and 5 other joiners; 4 million leaves; three seeds.
+Simulated: 33 joiners on links of 7 MB a second, each knowing 11 of 67 servers and 5 other joiners; 4 million leaves;
+three seeds.
 
 | | The busiest server, over the mean | Slowest complete | Taken from other joiners |
 |---|---|---|---|

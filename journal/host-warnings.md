@@ -38,9 +38,10 @@ warning, and it does have a problem.
 
 ## Containers
 
-The state's share of memory was taken from `/proc/meminfo`, which in a container shows the host. A node limited to 4 GiB on a large host would have planned for 7 GB.
-It now takes the least limit of its control groups.
+The state's share of memory was taken from `/proc/meminfo`, which in a container shows the host. A node limited to 4 GiB
+on a large host would have planned for 7 GB. It now takes the least limit of its control groups.
 
-A test runs the compose file's script, the image's command and its health check as plain processes, with other paths and ports. It shows nothing about the
-build, the volume's owner or the names of the services. The kernel settings in `deploy/90-kestrel.conf` were not loaded either, since the machine was shared.
-The tests refuse BBR and large buffers, and bend the clock and the disk, through a preloaded library.
+A test runs the compose file's script, the image's command and its health check as plain processes, with other paths and
+ports. It shows nothing about the build, the volume's owner or the names of the services. The kernel settings in
+`deploy/90-kestrel.conf` were not loaded either, since the machine was shared. The tests refuse BBR and large buffers,
+and bend the clock and the disk, through a preloaded library.

@@ -8,8 +8,9 @@
 
 ## How the defects came about
 
-Each parser accepted whatever it could read, and each test gave it either right input or input that could not be read. Nobody had
-tried input that is well formed and wrong. Six tests in `crates/cli/tests/cli/mistakes.rs` now do, and all fail at `487d791`.
+Each parser accepted whatever it could read, and each test gave it either right input or input that could not be read.
+Nobody had tried input that is well formed and wrong. Six tests in `crates/cli/tests/cli/mistakes.rs` now do, and all
+fail at `487d791`.
 
 | At `487d791` | Cause | Now |
 |---|---|---|

@@ -16,8 +16,8 @@ But the same queue decides what goes into a block. The transfers that are sent a
 and forwarding nodes repeat whatever is late. So behind a backlog, the oldest transfers were sent to the back again and
 again.
 
-The tests checked that a second copy takes no room, and the simulation that every transfer soon becomes final. Its load always fitted
-in a block, and then the order does not matter.
+The tests checked that a second copy takes no room, and the simulation that every transfer soon becomes final. Its load
+always fitted in a block, and then the order does not matter.
 
 ## What changed
 

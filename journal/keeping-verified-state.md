@@ -40,14 +40,16 @@ right after a jump. The test of a power cut allowed a loss of 15%.
 | Sync before each import returns | One sync for each chunk of 150 KB, on the path of the fill |
 | **Report the share at the last sync, and let maintenance sync whenever the fill is ahead of it** | `fill` lags by one round of maintenance, which is 100 ms and a sync |
 
-A store that was opened after `kill -9` syncs once before it reports anything, since what it found may have been in the kernel's cache alone.
+A store that was opened after `kill -9` syncs once before it reports anything, since what it found may have been in the
+kernel's cache alone.
 
 ## Tests
 
 Each test fails on `487d791`. To run there, it uses `progress` in place of `saved`, and a wait of 5 s in place of
 `Syncer::flush`.
 
-- `any_number_of_restarts_and_jumps_keep_all_that_was_verified`: eight restarts and jumps, and then only the changed leaves may be fetched.
+- `any_number_of_restarts_and_jumps_keep_all_that_was_verified`: eight restarts and jumps, and then only the changed
+  leaves may be fetched.
 - `a_power_cut_keeps_all_that_was_reported_as_saved`, `a_flush_keeps_the_witness_of_a_block_that_is_not_final` and
   `every_path_that_a_flood_of_queries_fetched_survives_a_clean_stop`.
 - The store's model test now requires all that was held before any jump to survive. Its seed 3 failed on the old code.

@@ -149,8 +149,9 @@ smaller blocks, it ran at 22 MB a second, which would take about 40 minutes.
 
 ## 100 million accounts, all on disk
 
-`scenarios/join-100m.toml`: default builds and settings, three full nodes of 4.7 GB each, 3,000 transfers a second, and a joiner on 4 shared cores and 1 Gbit/s. One run, before (a) to (e), at a load average of 39 to 65.
-The state fitted in the operating system's cache. More accounts might have fitted on the disk, and were not tried.
+`scenarios/join-100m.toml`: default builds and settings, three full nodes of 4.7 GB each, 3,000 transfers a second, and
+a joiner on 4 shared cores and 1 Gbit/s. One run, before (a) to (e), at a load average of 39 to 65. The state fitted in
+the operating system's cache. More accounts might have fitted on the disk, and were not tried.
 
 | Duty | Votes on time | Vote p50, p99 | Cold query p99 | Fill | Complete |
 |---|---|---|---|---|---|

@@ -44,10 +44,10 @@ next large array comes from the fresh end of the heap.
 
 ## Measurements
 
-A small program gathered and updated 30 blocks on four threads, with the node's allocator and its settings. Most had 27,000
-to 33,000 keys, and every seventh 40,000 to 48,000, with paths as long as at the real size. It kept the last six blocks.
-After each it could also keep 80 MB in small pieces. The figure is the growth of resident memory between the start of a
-gather and the end of its update, for two seeds.
+A small program gathered and updated 30 blocks on four threads, with the node's allocator and its settings. Most had
+27,000 to 33,000 keys, and every seventh 40,000 to 48,000, with paths as long as at the real size. It kept the last six
+blocks. After each it could also keep 80 MB in small pieces. The figure is the growth of resident memory between the
+start of a gather and the end of its update, for two seeds.
 
 | | Before | After |
 |---|--:|--:|

@@ -53,7 +53,8 @@ median of 30 s, where others waited 6 s.
 | Count a node's claim only as far as its transfers have become final | A leader hears from a node for two views, so the evidence comes after its block is cut |
 | **In proportion to each node's backlog, but never less than an equal part** | Chosen. It takes one number in each call. Queues that are served in proportion to their lengths have equal waits |
 
-The first two were only reasoned. The simulation (`behind_a_backlog_a_busy_sender…` in `simulation.rs`) has 50 validators, 300 transfers a second, blocks of 400 and a halt of 10 s. One sender sends a tenth of all, through one node.
+The first two were only reasoned. The simulation (`behind_a_backlog_a_busy_sender…` in `simulation.rs`) has 50
+validators, 300 transfers a second, blocks of 400 and a halt of 10 s. One sender sends a tenth of all, through one node.
 
 | Waits in seconds | Median | The busy sender's median | p99 | Worst |
 |---|--:|--:|--:|--:|

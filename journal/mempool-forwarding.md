@@ -69,8 +69,8 @@ model, with one run each:
 | Both leaders alike | 153; 1,724 | 2,324; 1,894 | 2,076; 1,807 | 99; 1,687 |
 | **The second seldom** | 114; 1,690 | 1,787; 1,863 | 1,470; 1,763 | 74; 1,689 |
 
-The busiest leader of 300 still gets 981 calls in a second when clients use every node. Most calls to the first leader come
-too early or after its cut. Only the leader knows when that is, and it does not say.
+The busiest leader of 300 still gets 981 calls in a second when clients use every node. Most calls to the first leader
+come too early or after its cut. Only the leader knows when that is, and it does not say.
 
 ## Real processes
 

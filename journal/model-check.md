@@ -90,8 +90,10 @@ Within the assumptions, the high-water mark is no higher than before, so a join 
 
 ## Figures
 
-`cargo test -p kestrel-safety` has the first five rows. `cargo test --release -p kestrel-safety --test model -- --ignored --nocapture` has the others. Each visits every state within its bounds, on 8 threads
-of a machine with a load average of 12 to 60 on 32 cores. Nodes 0 to 3 are the founders. The search begins with block 1 final, unless it says "from genesis".
+`cargo test -p kestrel-safety` has the first five rows.
+`cargo test --release -p kestrel-safety --test model -- --ignored --nocapture` has the others. Each visits every state
+within its bounds, on 8 threads of a machine with a load average of 12 to 60 on 32 cores. Nodes 0 to 3 are the founders.
+The search begins with block 1 final, unless it says "from genesis".
 
 | Liar | Who restarts, how often in all | Disks | Last view of each epoch | States | Seconds |
 |---|---|---|---|---|---|
@@ -109,8 +111,9 @@ of a machine with a load average of 12 to 60 on 32 cores. Nodes 0 to 3 are the f
 | 3 | 0, 1; twice | empty, old | 4, 2 | 10,946,115 | 56 |
 | none | 0, 1, 2; three times | empty | 3, 1 | 17,379,233 | 151 |
 
-With the five mends, these fault scenarios kept every promise, in one run each with `--seed 168afb1e`: `fast-clock`, `skew`, `founders`, `founders-alone`, `wiped-disk`,
-`wiped-leader`, `old-disk`, `everyone`, `set-changes`, `saved` and `flipped-blocks`.
+With the five mends, these fault scenarios kept every promise, in one run each with `--seed 168afb1e`: `fast-clock`,
+`skew`, `founders`, `founders-alone`, `wiped-disk`, `wiped-leader`, `old-disk`, `everyone`, `set-changes`, `saved` and
+`flipped-blocks`.
 
 ## What it does not show
 

@@ -25,7 +25,8 @@ other kinds of request also exceeded their stated bounds.
 
 ## The options
 
-Only the last was built. The figures of the others are arithmetic, for 1.5 billion accounts, 30,000 changes a block and 120 versions.
+Only the last was built. The figures of the others are arithmetic, for 1.5 billion accounts, 30,000 changes a block and
+120 versions.
 
 | | Memory | Worst cost of an old node | Why not |
 |---|--:|---|---|
@@ -70,7 +71,8 @@ old hashes, while scattered paths each compute their own. The 143 ms are seven t
 more at the real size, where each path has a range to itself. So for a version that is over four blocks old, the server
 now reads 256 keys at a time (`c36f650`), and other requests get their turn in between.
 
-`attacks/by-hash-crowded.toml` ran once on each build, with four validators, 20 million accounts and 3,000 transfers a second. The nodes were not pinned to cores.
+`attacks/by-hash-crowded.toml` ran once on each build, with four validators, 20 million accounts and 3,000 transfers a
+second. The nodes were not pinned to cores.
 
 | | Time to duty | Votes on time | Slowest 1% of votes |
 |---|--:|--:|--:|

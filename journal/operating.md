@@ -115,10 +115,12 @@ does not vote. The status, a panel and an alert now show it.
 
 ## Not done
 
-- **The dashboard has never been seen in Grafana**, which Debian does not package. Every one of its queries has given a series
-  from a real Prometheus.
-- Six alerts have fired on real nodes: down, halted, not voting, restarting, below a quorum and disk low. The other six have fired
-  only in `promtool`'s tests.
-- The unit has not changed, and was not run under systemd again. Its filter of system calls lists the one that is new, `statfs`.
-- The only real file system that we filled is tmpfs. Quotas are untried, and the free bytes do not show them, so they give no warning.
+- **The dashboard has never been seen in Grafana**, which Debian does not package. Every one of its queries has given a
+  series from a real Prometheus.
+- Six alerts have fired on real nodes: down, halted, not voting, restarting, below a quorum and disk low. The other six
+  have fired only in `promtool`'s tests.
+- The unit has not changed, and was not run under systemd again. Its filter of system calls lists the one that is new,
+  `statfs`.
+- The only real file system that we filled is tmpfs. Quotas are untried, and the free bytes do not show them, so they
+  give no warning.
 - We did not follow the runbook's last resort, removing `data/chain/blank`, this time.

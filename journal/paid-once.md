@@ -30,11 +30,11 @@ The transfer's format is fixed, so it cannot gain a memo or a random field. All 
 | **A signature of its own for each payment** | The id leaves the signature out, but the block does not. It holds exactly one, so the proof of finality also proves whose payment it was. It needs no coordination and no change to the node |
 | **One recorded payment for each key file, under a lock** | `--no-wait` returns before there is any block to look at, so it needs this as well |
 
-The signature is hedged Ed25519: 32 random bytes are hashed into the secret prefix from which RFC 8032 derives the nonce. With
-broken randomness it falls back to a deterministic signature, and never to a leaked key. Rust uses `ed25519-dalek`'s `hazmat`
-module. `@noble/curves` has no such option, so the TypeScript client assembles it from that library's curve arithmetic in a few
-lines, which the tests check against real nodes. Nobody without the key can make a second valid signature from a first, so a
-relay cannot turn a paid payment into a reported conflict.
+The signature is hedged Ed25519: 32 random bytes are hashed into the secret prefix from which RFC 8032 derives the
+nonce. With broken randomness it falls back to a deterministic signature, and never to a leaked key. Rust uses
+`ed25519-dalek`'s `hazmat` module. `@noble/curves` has no such option, so the TypeScript client assembles it from that
+library's curve arithmetic in a few lines, which the tests check against real nodes. Nobody without the key can make a
+second valid signature from a first, so a relay cannot turn a paid payment into a reported conflict.
 
 A prepared payment carries a height at which its nonce was proven unused. A client that loads it later reads the blocks
 from that height on, and so does not need any node to remember the id.
@@ -53,10 +53,11 @@ the caller name it.
 ## The price, and what remains
 
 - One key file makes at most one payment a block. Programs that need more number their own transfers.
-- `--nonce` is now only a guard. It used to send future nonces, which reported success for a transfer that might never apply.
+- `--nonce` is now only a guard. It used to send future nonces, which reported success for a transfer that might never
+  apply.
 - `send` downloads the block that it is in, up to 7 MB of JSON, where it used to take the node's word for the height.
-- Two *copies* of a key that both pass `--no-wait` can still both exit with 0 for one nonce. Without waiting for a block nobody
-  can know. The loser's next `send` fails and says so.
+- Two *copies* of a key that both pass `--no-wait` can still both exit with 0 for one nonce. Without waiting for a block
+  nobody can know. The loser's next `send` fails and says so.
 
-The regression tests are in `crates/cli/tests/cli/payments.rs` and the TypeScript client's network tests. At `487d791` the latter got
-three receipts for one payment.
+The regression tests are in `crates/cli/tests/cli/payments.rs` and the TypeScript client's network tests. At `487d791`
+the latter got three receipts for one payment.

@@ -48,7 +48,8 @@ takes 45 MB of memory. Each figure is the least of seven, in ms, on a shared mac
 | Cut and encode all of it for a peer that holds the top 20 levels | 44 to 58 | |
 | `available_parallelism` | 0.03 | |
 
-A fragment keeps its leaves in key order, so a key that is present is found there without touching its path. That removed two of the four walks of a vote.
+A fragment keeps its leaves in key order, so a key that is present is found there without touching its path. That
+removed two of the four walks of a vote.
 
 **Four cores give less than a factor of two.** A fragment is one array, so the threads' parts are copied together
 afterwards, which takes about 10 ms. We tried threads that take 32 small parts as they become free (`e8dd96e`). That
@@ -120,4 +121,5 @@ start had hints for its first block.
 
 ## The price
 
-The kept paths take about 850 MB at 15,000 transfers a second among 1.5 billion accounts (reasoned from their sizes). They are bounded by a quarter of `memory_mb`, on top of it, and the oldest go first.
+The kept paths take about 850 MB at 15,000 transfers a second among 1.5 billion accounts (reasoned from their sizes).
+They are bounded by a quarter of `memory_mb`, on top of it, and the oldest go first.

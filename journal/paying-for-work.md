@@ -5,8 +5,9 @@
   cache, apart from those of validators.
 - **Main figure.** One anonymous request of 156 KB used to cost a server 16 s of CPU. One such request to each of three
   servers delayed a joiner's duty to 50 s. Under a lasting attack, a joiner is now on duty in 1.94 s.
-- **Status.** Current. It replaced the sharing and billing of [the first design](serving.md). Its own rule for
-  sharing is now that of [the common rate limiter](two-limiters.md), and [a stranger also pays for the disk](paying-for-the-disk.md).
+- **Status.** Current. It replaced the sharing and billing of [the first design](serving.md). Its own rule for sharing
+  is now that of [the common rate limiter](two-limiters.md), and [a stranger also pays for the
+  disk](paying-for-the-disk.md).
 
 ## How it came about
 
@@ -74,8 +75,9 @@ second in advance is enough for a block's witnesses.
 
 ## On real processes
 
-Four validators, 5 million accounts, 121 versions and 3,000 transfers a second. Each of the three servers is attacked from 16 addresses on 64 connections, from 5 s before
-the join until 100 s after it. One run each, on a shared machine of 32 cores.
+Four validators, 5 million accounts, 121 versions and 3,000 transfers a second. Each of the three servers is attacked
+from 16 addresses on 64 connections, from 5 s before the join until 100 s after it. One run each, on a shared machine of
+32 cores.
 
     target/release/kestrel-lab run scenarios/attacks/by-hash.toml --out out/by-hash
 

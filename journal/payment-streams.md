@@ -7,7 +7,8 @@
   131 ms in Node.js.
 - **Status.** Current.
 
-Code: `crates/node/src/http/payments.rs`, `crates/client/src/watch.rs` and `clients/typescript/src/watch.ts`. Commit `310f444`.
+Code: `crates/node/src/http/payments.rs`, `crates/client/src/watch.rs` and `clients/typescript/src/watch.ts`. Commit
+`310f444`.
 
 ## No gap and no repeat
 
@@ -59,8 +60,9 @@ caller nothing, and makes the node read its whole history. So all searching runs
 and counts against the caller's share of the API. Reading old blocks is also limited to 450,000 transfers a second (the
 *ration* in the table), which is 65 MB from the disk. A large event counts against the budget for unread downloads.
 
-Two rivals were built in a scratch copy. The victim was one of four validators, held to one core, at 5,000 transfers a second, with its blocks in memory. Each attacking address
-read old blocks in a loop. Each row is one run of 30 s, while other work kept the machine's load at 35 to 46.
+Two rivals were built in a scratch copy. The victim was one of four validators, held to one core, at 5,000 transfers a
+second, with its blocks in memory. Each attacking address read old blocks in a loop. Each row is one run of 30 s, while
+other work kept the machine's load at 35 to 46.
 
 | | Addresses | Old blocks a second | The victim's cores | Its votes, p50 and worst | An honest stream, p50 and worst after the timestamp |
 |---|---|---|---|---|---|

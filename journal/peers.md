@@ -11,14 +11,16 @@ QMDB and nomt are two other Merkle stores for blockchains. All figures are from 
 with nomt 1.0.5 and commonware's QMDB 2026.10.0. Values have 6 bytes. A block changes 6,000 keys, 90% of them among 5%
 of the accounts. The hash is SHA-256, 60 versions are kept, and every store syncs after every block.
 
-The machines were virtual, each with 4 cores of an AMD EPYC, 16 GB of memory and 25.7 GB of free disk, and nothing else of ours on it. **They differ**: one core
-hashed between 1,030 and 1,590 MiB a second, and the same run of Kestrel took 1.6 times as long on one as on another. A range is the lowest and the highest of
-the machines, and each run was made once. Their disks are virtual too: a read that misses every cache in the machine may still be answered from its host's memory.
+The machines were virtual, each with 4 cores of an AMD EPYC, 16 GB of memory and 25.7 GB of free disk, and nothing else
+of ours on it. **They differ**: one core hashed between 1,030 and 1,590 MiB a second, and the same run of Kestrel took
+1.6 times as long on one as on another. A range is the lowest and the highest of the machines, and each run was made
+once. Their disks are virtual too: a read that misses every cache in the machine may still be answered from its host's
+memory.
 
 ## A state that is larger than the memory
 
-Each store had machines to itself, with four cores and 6 GiB for its heap and the operating system's page cache together. The benchmark holds all the rest
-of the memory, from before the load until after the reopening.
+Each store had machines to itself, with four cores and 6 GiB for its heap and the operating system's page cache
+together. The benchmark holds all the rest of the memory, from before the load until after the reopening.
 
     P="kestrel-peers --parts commit --accounts 160000000 --cap-mb 6144 --cores 0,1,2,3 --retain 60 --seed 11"
     $P --stores kestrel --turns 1
@@ -88,7 +90,8 @@ Kestrel's files were all in the page cache here, which its 0.4 GB leaves out.
 
 ## Copying 20 million accounts while they change
 
-The method and QMDB's tuning are those of [the first run](#a-full-copy-of-a-moving-state). Both stores ran twice on each of three machines, and every copy passed its check.
+The method and QMDB's tuning are those of [the first run](#a-full-copy-of-a-moving-state). Both stores ran twice on each
+of three machines, and every copy passed its check.
 
     kestrel-peers --parts copy --retain 60 --seed 11 --aging 100 --rounds 2 --cores 3 --server-cores 1,2
 
@@ -106,25 +109,35 @@ The new store did not make the copy faster. It was 8.6 to 8.9 s and 33.7 to 34.6
 
 ## Where a rival wins
 
-- **QMDB commits about four times as fast at 160 million accounts, with a quarter of the CPU and under a third of the writes.** At 100 million, where its cache is larger, it is about ten
-  times as fast to the root. It appends to a log and hashes only the log's end, while a trie hashes a path for each key. Updated keys also gather at the end of its log, where its cache holds
-  them, so it grows faster as it ages. Even newly loaded, it beats us.
-- **With four cores nomt is level with us from keys to root**, within the spread of the machines. It spends about five times our CPU on a block, and writes twenty times as much.
+- **QMDB commits about four times as fast at 160 million accounts, with a quarter of the CPU and under a third of the
+  writes.** At 100 million, where its cache is larger, it is about ten times as fast to the root. It appends to a log
+  and hashes only the log's end, while a trie hashes a path for each key. Updated keys also gather at the end of its
+  log, where its cache holds them, so it grows faster as it ages. Even newly loaded, it beats us.
+- **With four cores nomt is level with us from keys to root**, within the spread of the machines. It spends about five
+  times our CPU on a block, and writes twenty times as much.
 - **nomt's witness would be 0.4 to 0.5% smaller than ours** with a good encoding, which it does not have.
 - Serving a slow joiner still costs us about 40% more CPU than it costs QMDB, and our joiner sends five times as much.
 
 ## What is not comparable
 
-- **QMDB's root promises less.** This is its cheapest variant, `any` and unordered. It proves that a key once had a value, but not that the value is current or that a key is absent. So a node
-  that lacks the state can neither check a block nor answer a query, which is Kestrel's purpose. Its `current` variant proves more and does more work, and was not measured.
-- **QMDB is not in a steady state.** Its log had 179 million live entries for 160 million keys, and was still growing. More age would cost it disk and reopening time, and might make its blocks faster still.
-- **Much of the rivals' memory is cache that we gave them**: 3.5 GB of nomt's and 1.6 GB of QMDB's at 160 million. They would run in less, more slowly. Kestrel reads past the page cache at
-  these sizes and keeps no cache of values, so it left most of the cap unused.
+- **QMDB's root promises less.** This is its cheapest variant, `any` and unordered. It proves that a key once had a
+  value, but not that the value is current or that a key is absent. So a node that lacks the state can neither check a
+  block nor answer a query, which is Kestrel's purpose. Its `current` variant proves more and does more work, and was
+  not measured.
+- **QMDB is not in a steady state.** Its log had 179 million live entries for 160 million keys, and was still growing.
+  More age would cost it disk and reopening time, and might make its blocks faster still.
+- **Much of the rivals' memory is cache that we gave them**: 3.5 GB of nomt's and 1.6 GB of QMDB's at 160 million. They
+  would run in less, more slowly. Kestrel reads past the page cache at these sizes and keeps no cache of values, so it
+  left most of the cap unused.
 - Kestrel can read and prove all 60 versions. nomt can only roll back to them, and QMDB keeps their log.
-- Kestrel's time to the root includes gathering the block's proof. nomt's timed blocks make none; its witness comes from five further blocks.
-- Kestrel's merging runs between blocks here, and beside them in a node. It counts in the CPU and in the synced commit, and not in the time to the root.
-- Every reopening follows a clean close, and nomt's includes reading its pinned pages. With 100 blocks, a p99 is the second slowest block.
-- nomt suits these sizes. It stores a page only when 20 keys lie under it, so up to about 200 million keys nearly all of its pages fit in 1.1 GB. Nothing here says how either rival does at 1.5 billion.
+- Kestrel's time to the root includes gathering the block's proof. nomt's timed blocks make none; its witness comes from
+  five further blocks.
+- Kestrel's merging runs between blocks here, and beside them in a node. It counts in the CPU and in the synced commit,
+  and not in the time to the root.
+- Every reopening follows a clean close, and nomt's includes reading its pinned pages. With 100 blocks, a p99 is the
+  second slowest block.
+- nomt suits these sizes. It stores a page only when 20 keys lie under it, so up to about 200 million keys nearly all of
+  its pages fit in 1.1 GB. Nothing here says how either rival does at 1.5 billion.
 
 ## How the rivals were tuned
 
@@ -166,15 +179,17 @@ All is from one run of [`benches/peers`](../benches/peers) at `e712067`:
 
     kestrel-peers --retain 60 --aging 100 --blocks 60 --seed 11 --cores 31 --server-cores 29,30
 
-20 million keys with values of 6 bytes; 6,000 picks a second, 90% of them on 5% of the keys; SHA-256 throughout. The window is 60
-versions and not 120, to fit the disk; each store had 100 blocks first. **The machine was not idle**: other work kept its load between 19 and
-121 on 32 cores. Ours were idle at the start but not reserved, and all ran at nice 19, which also levels our threads' priorities.
+20 million keys with values of 6 bytes; 6,000 picks a second, 90% of them on 5% of the keys; SHA-256 throughout. The
+window is 60 versions and not 120, to fit the disk; each store had 100 blocks first. **The machine was not idle**: other
+work kept its load between 19 and 121 on 32 cores. Ours were idle at the start but not reserved, and all ran at nice 19,
+which also levels our threads' priorities.
 
 ### A full copy of a moving state
 
-One server with two cores commits a block a second. A joiner with one core and an empty folder copies it. Both stores use the same
-HTTP/2 sockets and the same disk, and the link is the lab's, with an MTU of 60,000. Three turns each, alternately, with new blocks for each
-round. The servers' files were newly written, so these are not cold disks. Our server had all of its two cores, as QMDB's had; a node's keeps to 40%.
+One server with two cores commits a block a second. A joiner with one core and an empty folder copies it. Both stores
+use the same HTTP/2 sockets and the same disk, and the link is the lab's, with an MTU of 60,000. Three turns each,
+alternately, with new blocks for each round. The servers' files were newly written, so these are not cold disks. Our
+server had all of its two cores, as QMDB's had; a node's keeps to 40%.
 
 | | Kestrel, loopback | QMDB, loopback | Kestrel, 200 Mbit/s and 50 ms | QMDB, the same |
 |---|---|---|---|---|
@@ -187,8 +202,8 @@ round. The servers' files were newly written, so these are not cold disks. Our s
 | The server's CPU meanwhile, with its own commits, s | 4.8, 4.9, 5.1 | 6.2, 5.5, 5.1 | 11.5, 11.9, 10.5 | **7.8, 8.3, 7.8** |
 | The joiner's peak memory; disk, GB | 0.34; 0.86 | 3.9; 2.2 | 0.38; 1.0 | 3.9; 2.2 |
 
-Our first root includes the wait for the next block, and our joiner executes every block while it copies. QMDB's follows the moving
-target, and replays the blocks that it missed afterwards, which is not in its time to be whole.
+Our first root includes the wait for the next block, and our joiner executes every block while it copies. QMDB's follows
+the moving target, and replays the blocks that it missed afterwards, which is not in its time to be whole.
 
 **How the copies were checked.** Each copy computed the server's root for every block that it applied. It also gave the
 right value for about 675,000 keys: one key in a hundred, and all that the last 100 blocks had changed. The expected
@@ -217,8 +232,9 @@ on a very busy machine:
 | Hashed, 256 partitions; the whole log; none | 10.9, 10.0 |
 | One hash table; the whole log; none | 11.6, 9.7 |
 
-**A small page cache, which we had at first, would have made it three times too slow.** It hardly showed after five blocks: the rebuild reads the log again for each key
-that has changed. The other differences are near the noise, as were the sizes of its batches, and we took the best of each. Less cache would save it up to 1 GB of memory.
+**A small page cache, which we had at first, would have made it three times too slow.** It hardly showed after five
+blocks: the rebuild reads the log again for each key that has changed. The other differences are near the noise, as were
+the sizes of its batches, and we took the best of each. Less cache would save it up to 1 GB of memory.
 
 ### Commits and witnesses
 

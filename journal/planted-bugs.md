@@ -47,7 +47,8 @@ test went on passing. Only running the planted bugs shows that, so they must be 
 
 ## Mechanical mutants
 
-`cargo-mutants` 27.1 ran on `52f6a3d`, with [these commands](../mutants/README.md#mechanical-mutants). An *unviable* mutant does not compile.
+`cargo-mutants` 27.1 ran on `52f6a3d`, with [these commands](../mutants/README.md#mechanical-mutants). An *unviable*
+mutant does not compile.
 
 | Code | Mutants | Unviable | Caught | Survived | Of those, now caught by a new test |
 |---|--:|--:|--:|--:|--:|

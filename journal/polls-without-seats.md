@@ -4,8 +4,8 @@
   There are no fixed roles for an attacker to take. A node whose evidence is running out asks more peers, but never the
   whole set.
 - **Main figure.** Three attacks made honest nodes refuse 3%, 63% and 18% of queries on real processes, and now they
-  refuse none. In a simulation of 1,000 nodes, 7,998 of 8,000 runs met the limits. [The cause of the other two](#aggregators-came-in-waves)
-  has since been removed.
+  refuse none. In a simulation of 1,000 nodes, 7,998 of 8,000 runs met the limits. [The cause of the other
+  two](#aggregators-came-in-waves) has since been removed.
 - **Status.** Current. It replaced the 16 fixed aggregators of [the first design](current-without-a-clock.md).
 
 Code: `crates/chain/src/poll/`. The protocol is in [network.md](../docs/network.md#being-current).
@@ -55,7 +55,8 @@ The colluding attackers are the 99 validators that were asked most, including ev
 each quorum needs every honest validator. The figures cover 20 s, starting 5 s after the attack begins. Halfway through,
 an honest validator is wiped. A query counts as refused if the node has no lease within 750 ms.
 
-These are the figures of `b68a02a`, each as median and worst. The last four rows are beyond what is promised, and have 100 seeds each. The others have 1,000.
+These are the figures of `b68a02a`, each as median and worst. The last four rows are beyond what is promised, and have
+100 seeds each. The others have 1,000.
 
 | Attack | Seeds that miss a limit | Refused, % | First lease of the wiped validator, s | Calls a second |
 |---|--:|--:|--:|--:|
@@ -91,7 +92,8 @@ the lab could find its aggregators. It used the seed `audit`, which gives the li
 With the old build, the slowest nodes were followers. Its wiped validator reached duty in 3.0 to 3.2 s in these runs,
 although it never did in the audit's runs of the first attack.
 
-**A joiner's first poll.** `time_for_a_herd_to_be_current` has 100 validators in one process. These are the slowest times until current in three runs each, at a load average of 70 to 80:
+**A joiner's first poll.** `time_for_a_herd_to_be_current` has 100 validators in one process. These are the slowest
+times until current in three runs each, at a load average of 70 to 80:
 
 | | `db2b322` | Now |
 |---|---|---|
@@ -102,7 +104,9 @@ A joiner knows no aggregator, so its first poll passes through two relays, and e
 In the simulation, asking 4 peers took 0.60 s at the median. Asking all 16 peers that it dials anyway takes 0.3 s.
 Followers are probably about 0.1 s slower than before.
 
-**At full size, polls alone.** We ran 300 validators and some followers on real sockets, 16 to 50 nodes to a process, with no consensus. The machine's load average was 60 to 250, so these runs show behaviour under overload more than cost. Each was made once.
+**At full size, polls alone.** We ran 300 validators and some followers on real sockets, 16 to 50 nodes to a process,
+with no consensus. The machine's load average was 60 to 250, so these runs show behaviour under overload more than cost.
+Each was made once.
 
 | | Share of the time that nodes were not current, in the last 15 s |
 |---|---|
@@ -148,9 +152,9 @@ fresh answers requires.
 ## Aggregators came in waves
 
 The two seeds that missed a limit had one cause. A validator drew again only when its own lease ran short. All leases
-come from the same few polls, so all validators drew within half a second. The hunt hung that wave a second later, and then
-nobody drew for over 2 s, although every validator's calls were going unanswered. In both seeds the wiped validator started
-just as a wave ended. The slowest tenth of all seeds took 2.7 s or more, so those two were no freak.
+come from the same few polls, so all validators drew within half a second. The hunt hung that wave a second later, and
+then nobody drew for over 2 s, although every validator's calls were going unanswered. In both seeds the wiped validator
+started just as a wave ended. The slowest tenth of all seeds took 2.7 s or more, so those two were no freak.
 
 Now a validator also draws again when its polls have had no success for 1.5 s, whatever its lease.
 
@@ -163,15 +167,17 @@ Now a validator also draws again when its polls have had no success for 1.5 s, w
 
 On a slow network every call is late but calls keep succeeding, so only the last rule leaves it alone.
 
-**That was not enough.** Seed 717 then refused 0.29% of queries, because one draw had no winner at all, and the next came 2 s
-later. That happens about once in 8,000 draws. A loser whose polls stall now draws again after 1 s while it still has a lease. It
-keeps to 2 s once the lease has ended, as at a start, when more aggregators would only add to the load. With that, none of seeds 0 to 1,999
-misses a limit under the hunt. The worst refuses 0.021% of queries, and the worst first lease takes 2.14 s.
-The other seven attacks missed no limit with 1,000 seeds before this last change, and with 200 to 400 after it.
+**That was not enough.** Seed 717 then refused 0.29% of queries, because one draw had no winner at all, and the next
+came 2 s later. That happens about once in 8,000 draws. A loser whose polls stall now draws again after 1 s while it
+still has a lease. It keeps to 2 s once the lease has ended, as at a start, when more aggregators would only add to the
+load. With that, none of seeds 0 to 1,999 misses a limit under the hunt. The worst refuses 0.021% of queries, and the
+worst first lease takes 2.14 s. The other seven attacks missed no limit with 1,000 seeds before this last change, and
+with 200 to 400 after it.
 
-**A rule that we removed and put back.** A loser also draws sooner when it knows of fewer than 6 aggregators. With 120 seeds, refusals
-and first leases were the same without that rule. With 1,000, the busiest aggregator sent up to 6.4 MB a second in place of 3.8. The hunt at 200 ms
-also missed a limit in 21 seeds of 100 in place of 12. Shorter terms in a crowd are needed too: without them a halted network made 24,900 calls a second in place of 16,700.
+**A rule that we removed and put back.** A loser also draws sooner when it knows of fewer than 6 aggregators. With 120
+seeds, refusals and first leases were the same without that rule. With 1,000, the busiest aggregator sent up to 6.4 MB a
+second in place of 3.8. The hunt at 200 ms also missed a limit in 21 seeds of 100 in place of 12. Shorter terms in a
+crowd are needed too: without them a halted network made 24,900 calls a second in place of 16,700.
 
 ## What remains
 

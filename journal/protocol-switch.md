@@ -80,7 +80,8 @@ including its decoder. `scenarios/upgrade.toml` uses two real builds.
 
 ## Figures
 
-`kestrel-lab run scenarios/upgrade.toml`, one run at about `cee79a1`. It had 1 million accounts, emulated round trips of 50 to 150 ms, and a shared machine at a load average of 70 on 32 cores.
+`kestrel-lab run scenarios/upgrade.toml`, one run at about `cee79a1`. It had 1 million accounts, emulated round trips of
+50 to 150 ms, and a shared machine at a load average of 70 on 32 cores.
 
 | Window | Blocks a second | Longest gap | Finality, p50 and p99 |
 |---|---|---|---|

@@ -16,7 +16,7 @@ not for the witness that is ahead of them on the same connection. On separate ma
 a second, in step with the blocks.
 
 We ran two joiners side by side in one network, one with the third connection and one without: 20 million accounts,
-5,000 transfers a second, 500 Mbit/s and an MTU of 1,500. It is one run, on a machine at a load of 100.
+5,000 transfers a second, 500 Mbit/s and an MTU of 1,500. It is one run, on a machine at a load average of 100.
 
 | Cold queries: p50; p99; p99.9 | Behind witnesses | On their own connection |
 |---|---|---|
@@ -41,5 +41,5 @@ one-core machines under changing load and faults, through 25 estimators. Each fi
 | The best of all, which assumes that the fill ends 50% faster than it began | 37% | 67% | 19% |
 
 The 274% was a fault: a quick fill passed from 5 to 10% between three statuses, and was then judged by its slow start.
-That is mended. The rest is no fault of the formula. On one core the fill gets what the blocks leave, and that changed
+That is fixed. The rest is no fault of the formula. On one core the fill gets what the blocks leave, and that changed
 by half within a run. An estimator that is tuned to those runs gains one point, and loses twelve at the real size.

@@ -40,8 +40,9 @@ is that recent cells stay. 256 MB holds five blocks of 30,000 keys.
 
     kestrel-lab bench state --only full --turns 0.1 --blocks 100 --page-cache-mb 0 --cores 1 --json
 
-20 million accounts on a virtual disk, 6,000 keys a block, 90% of them among a million accounts. One run each, on a shared machine with a load average of 70 to 140, so only the reads are exact.
-The first two ran side by side, and the first had the cache switched off in the source.
+20 million accounts on a virtual disk, 6,000 keys a block, 90% of them among a million accounts. One run each, on a
+shared machine with a load average of 70 to 140, so only the reads are exact. The first two ran side by side, and the
+first had the cache switched off in the source.
 
 | | Reads a key | CPU a block, ms | Keys to root, p50, ms |
 |---|--:|--:|--:|

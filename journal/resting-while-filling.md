@@ -2,8 +2,8 @@
 
 - **Decision.** In a set of over 20, a validator gives up its turns to lead for as long as its state is incomplete, if 2f
   others are there and complete. Before, it did so only for its first minute.
-- **Main figure.** With 6 joiners of 21 at the real size, the p99 time from sending to final was 2.20 s before the join and
-  2.16 s during it. With 5 of 16, who led, it had risen from 2.4 to 3.7 s.
+- **Main figure.** With 6 joiners of 21 at the real size, the p99 time from sending to final was 2.20 s before the join
+  and 2.16 s during it. With 5 of 16, who led, it had risen from 2.4 to 3.7 s.
 - **Status.** Current. It extends [the rest for newcomers](collectors.md#newcomers).
 
 Code: `crates/consensus/src/transport/{newcomers,routes,keepalive}.rs`.
@@ -25,8 +25,8 @@ A leader proposes only transfers whose accounts it has read. A joiner reads from
 second later. So its block lacks half a second of transfers, and the next complete leader is left with up to twice the
 usual number. In those runs it took them all, and the p99 during the join was 2.8 and 3.1 s.
 
-Since then [flow control](flow-control.md) keeps blocks near 1.2 times the usual load while joiners are slow. We reason that the
-surplus now waits for one more block, which would explain 3.7 s.
+Since then [flow control](flow-control.md) keeps blocks near 1.2 times the usual load while joiners are slow. We reason
+that the surplus now waits for one more block, which would explain 3.7 s.
 
 ## Options
 
@@ -42,8 +42,9 @@ A validator says in its keepalives whether it is filling, which costs no new mes
 in its last second of rest, so the rules for its return are the same. They also pass it over as a collector and a relay.
 That replaces a fixed 150 s in which a newcomer was no relay.
 
-A fill can take hours, where the first rule held for a minute. With only f + 1 leaders, all but one might be faulty. So this
-rest needs 2f, of which half are honest. With fewer, joiners lead as before. A validator that lies about filling only shirks.
+A fill can take hours, where the first rule held for a minute. With only f + 1 leaders, all but one might be faulty. So
+this rest needs 2f, of which half are honest. With fewer, joiners lead as before. A validator that lies about filling
+only shirks.
 
 ## What we saw
 
@@ -51,9 +52,10 @@ One local run had 22 validators, of which 7 never filled, and 500 transfers a se
 blocks came 0.9 to 1.0 s apart. When three complete validators were killed, joiners led 7 of the next 20 blocks. They
 rested again once those three were back.
 
-One run at `e20df2d` had 21 validators on separate machines, at the real size and 15,000 transfers a second. Six joined at once.
-The slowest was on duty after 2.2 s, every vote was on time, and the p99 did not rise. It is not a comparison of this change alone.
-The earlier runs had 16 validators, so their joiners did not rest even in the first minute, and the fill and the rule for a block's size changed in between.
+One run at `e20df2d` had 21 validators on separate machines, at the real size and 15,000 transfers a second. Six joined
+at once. The slowest was on duty after 2.2 s, every vote was on time, and the p99 did not rise. It is not a comparison
+of this change alone. The earlier runs had 16 validators, so their joiners did not rest even in the first minute, and
+the fill and the rule for a block's size changed in between.
 
 ## What remains
 

@@ -63,4 +63,5 @@ Mending 5 million leaves in the simulation of [a short outage](mending.md), one 
 | Cells written anew: MB; CPU | 4.3; 0.19 s | 37.9; 0.64 s | 141.7; 2.06 s |
 | **Edits** (`809c764`) | **0.6**; 0.19 s | **4.7**; 0.66 s | **21.9**; 2.11 s |
 
-The price is memory: about 45 bytes for each changed account until its range is merged. Past the budget for edits, mending waits for merging.
+The price is memory: about 45 bytes for each changed account until its range is merged. Past the budget for edits,
+mending waits for merging.

@@ -62,6 +62,9 @@ the store needs no way to notify it.
 
 ## Known weaknesses
 
-- Callers are not authenticated, and say for themselves what a request is for. One address gets at most eight shares, but many addresses can crowd out honest joiners. They cannot take more than the budget from the validator.
-- A request by hash makes the store look under every kept version. It is billed afterwards, so one of 4,096 unknown nodes can overdraw the budget once. This proved far worse than it sounds, and [has been mended](paying-for-work.md).
-- The `drip` mode of the test adversary delays a whole reply; it does not trickle bytes on the socket. The asker's timers cover whole calls, so it cannot tell the difference.
+- Callers are not authenticated, and say for themselves what a request is for. One address gets at most eight shares,
+  but many addresses can crowd out honest joiners. They cannot take more than the budget from the validator.
+- A request by hash makes the store look under every kept version. It is billed afterwards, so one of 4,096 unknown
+  nodes can overdraw the budget once. This proved far worse than it sounds, and [has been mended](paying-for-work.md).
+- The `drip` mode of the test adversary delays a whole reply; it does not trickle bytes on the socket. The asker's
+  timers cover whole calls, so it cannot tell the difference.

@@ -63,7 +63,8 @@ fields are private to `kestrel-ledger`.
 | A hash that only the trie's update can make | An update with no changes to a subtree that is only a hash returns that hash, and it can be any hash |
 | **The root before, the digest of the transfers, and the root after** | Chosen. The guard compares all three with the two headers |
 
-It costs one more hash of the block's transfers. The planted bug no longer compiles. A Byzantine validator needs `Transition::forged`, which exists only with the feature `adversary`.
+It costs one more hash of the block's transfers. The planted bug no longer compiles. A Byzantine validator needs
+`Transition::forged`, which exists only with the feature `adversary`.
 
 ## What the guard takes on trust
 

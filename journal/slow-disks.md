@@ -20,7 +20,9 @@ to ask peers *as well*. Reads that keep the disk's queue full make the sync late
 ## Options
 
 1. **Always ask both.** Every full node would fetch 6 MB or more for each block. Not built.
-2. **Estimate the disk's rate, and split each load between disk and peers.** That uses all of the disk, which is just what the sync cannot afford. And a capped disk allows a burst after it has been idle, so a small probe shows a fast disk. Not built.
+2. **Estimate the disk's rate, and split each load between disk and peers.** That uses all of the disk, which is just
+   what the sync cannot afford. And a capped disk allows a burst after it has been idle, so a small probe shows a fast
+   disk. Not built.
 3. **Race when late, and remember the winner.** Chosen. It needs no model of the disk.
 
 ## The rule
@@ -64,10 +66,13 @@ a load average of 70 to 110. Each row is one run.
 | `db2b322`, 59 blocks | 0% | | 94, 229 | 1% |
 | `7dc085b`, 299 blocks | 100% | 127 and 129, 274 and 294 | 105, 196 | 100% |
 
-In an earlier run of 299 blocks, with a healthy peer at the same site and no flood of queries, the figures were the same. The load average was then up to 140, and no healthy node took its state from peers.
-The simulation (`sync/tests/sim/slow_disks.rs`) also has disks that are just in time, a disk that recovers, peers that vanish, and a network in which every disk is slow.
+In an earlier run of 299 blocks, with a healthy peer at the same site and no flood of queries, the figures were the
+same. The load average was then up to 140, and no healthy node took its state from peers. The simulation
+(`sync/tests/sim/slow_disks.rs`) also has disks that are just in time, a disk that recovers, peers that vanish, and a
+network in which every disk is slow.
 
-A later run on `8fd42d3`, at a load average of 80, again had 100% of 299 votes on time and 100% good answers on both nodes. Their votes took 149 and 154 ms at the median and 337 and 323 at p99, against 117 and 216 for the healthy nodes.
+A later run on `8fd42d3`, at a load average of 80, again had 100% of 299 votes on time and 100% good answers on both
+nodes. Their votes took 149 and 154 ms at the median and 337 and 323 at p99, against 117 and 216 for the healthy nodes.
 
 ## Reads that never return
 
@@ -103,6 +108,7 @@ must read too. So the edits in memory reach their limit in the end, and the node
 
 ## What remains
 
-- The first time that a disk turns slow, up to one run for each reading thread is already in its queue: 1,024 reads on four cores. One vote can be late for that.
+- The first time that a disk turns slow, up to one run for each reading thread is already in its queue: 1,024 reads on
+  four cores. One vote can be late for that.
 - A disk that has recovered is noticed after up to 128 s.
 - Peers stand in for reads only. A disk that cannot keep up with the writes still takes the node off duty.

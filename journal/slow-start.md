@@ -30,7 +30,8 @@ was being drained. The recorded traffic showed two causes.
 
 ## What was tried
 
-`starved-joiner` with the failing seed, on one shared machine at a load average of 40 to 100. Each row adds to the one before, and is one run unless it says otherwise. The limit is 15 s.
+`starved-joiner` with the failing seed, on one shared machine at a load average of 40 to 100. Each row adds to the one
+before, and is one run unless it says otherwise. The limit is 15 s.
 
 | Design | Largest block | The slow validator's return to duty |
 |---|--:|---|
@@ -72,8 +73,11 @@ steady chain the limit is three times the load, whatever anyone does. A higher l
 
 ## The costs
 
-- A backlog of 115,000 took 22 to 26 s to drain, where three full blocks took 4. The chain's other validators could have carried those.
-- A load that jumps from a trickle to 15,000 a second is carried after about twelve blocks if all votes come within 0.27 s, and after 60 if some validator always takes over 0.4 s. A chain that has had under eight blocks with transfers carries it at once.
+- A backlog of 115,000 took 22 to 26 s to drain, where three full blocks took 4. The chain's other validators could have
+  carried those.
+- A load that jumps from a trickle to 15,000 a second is carried after about twelve blocks if all votes come within
+  0.27 s, and after 60 if some validator always takes over 0.4 s. A chain that has had under eight blocks with transfers
+  carries it at once.
 - After every validator has restarted, blocks begin at the size of the last one.
 - In a set of over 20, a validator sees only a few votes besides the certificate, so it mostly does not see the slowest.
   The slowest validator is then protected only by the rule that a block grows by at most a half.

@@ -36,7 +36,8 @@ leaves by the length of their values before it hashes them.
 ## Measurements
 
 Both kernels ran in turn in one small program, on one core of a busy AMD EPYC with AVX-512. Each figure is the least
-thread CPU time of 15 rounds. The first of three passes was disturbed for both and is left out. The other two agreed within 2%, but for the library with 24 branches, which once took 89 ns.
+thread CPU time of 15 rounds. The first of three passes was disturbed for both and is left out. The other two agreed
+within 2%, but for the library with 24 branches, which once took 89 ns.
 
 | | The library | Ours |
 |---|--:|--:|

@@ -5,7 +5,8 @@
   deltas.
 - **Main figure.** A block of 6,000 keys took a median of 113 ms of CPU, down from 172 ms. One run of three was just
   over the target of 120 ms, and our hope of 60 to 70 ms was missed.
-- **Status.** Replaced by [a store of cells](store-cells.md). Only the hashing in waves remains, now with [a kernel of our own](standalone-state.md).
+- **Status.** Replaced by [a store of cells](store-cells.md). Only the hashing in waves remains, now with [a kernel of
+  our own](standalone-state.md).
 
 ## The problem
 
@@ -74,7 +75,8 @@ format could still be read.
 
 ## Before and after, on Zen 3
 
-`601724a` against `03b0aea`, alternately, three runs each, in the order run. **This is before the fix in the next section**, which was not timed on Zen 3.
+`601724a` against `03b0aea`, alternately, three runs each, in the order run. **This is before the fix in the next
+section**, which was not timed on Zen 3.
 
 | `taskset -c 4 kestrel-lab bench state --json` | Before | After |
 |---|---|---|
@@ -104,7 +106,8 @@ Using several cores makes a large block almost three times as quick, and uses up
 
 ## And on Zen 5
 
-`601724a` against `9345a53`, side by side on two cores and then on the same two swapped, at a load average of about 20. `--blocks 100 --retain 30`, with the store in memory.
+`601724a` against `9345a53`, side by side on two cores and then on the same two swapped, at a load average of about 20.
+`--blocks 100 --retain 30`, with the store in memory.
 
 | | Before | After |
 |---|---|---|
@@ -114,7 +117,8 @@ Using several cores makes a large block almost three times as quick, and uses up
 | Serving a fill, million accounts a CPU second | 1.9, 1.6 | 4.4, 3.9 |
 | Verifying and importing it, the same | 2.6, 2.3 | 3.8, 3.3 |
 
-The gains of the single changes, which came from a smaller program, add up to more than this. We did not find out why. The profile is flat again: hashing is 13%, and nothing else is over 5%.
+The gains of the single changes, which came from a smaller program, add up to more than this. We did not find out why.
+The profile is flat again: hashing is 13%, and nothing else is over 5%.
 
 ## Wrong guesses
 

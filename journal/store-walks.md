@@ -1,7 +1,8 @@
 # Making the store readable, and two faults that this turned up
 
 - **Decision.** The store's walks got plain names, worked examples with pictures, and assertions where they rely on an
-  invariant. A test forbids import cycles in every crate. Running the store's race test on many more seeds found a deadlock.
+  invariant. A test forbids import cycles in every crate. Running the store's race test on many more seeds found a
+  deadlock.
 - **Main figure.** A block takes the same CPU time as before: 82 to 90 ms, against 84 to 96 ms. The race test hung on 3 of
   its first 87 seeds before the fix, and passed on all of 300 after it.
 - **Status.** Current.
@@ -27,8 +28,8 @@ such as *graft*, *patrol*, *salvage* and *place* had to be learnt from the code.
 This added lines. We kept the algorithm, since [its design was measured](store-cells.md) and a model test holds it.
 
 `kestrel-lab bench state --accounts 5000000 --blocks 150 --cores 1 --turns 1` ran the builds of `c2969bb` and `aac77af`
-side by side, with their files in memory, for the seeds 1, 2 and 3. The machine had a load of about 90 on 32 cores, so
-only CPU time is given. The later build also has [a new hashing kernel](standalone-state.md).
+side by side, with their files in memory, for the seeds 1, 2 and 3. The machine had a load average of about 90 on 32
+cores, so only CPU time is given. The later build also has [a new hashing kernel](standalone-state.md).
 
 | | Before | After |
 |---|---|---|
@@ -56,16 +57,17 @@ as saved. A power cut between the two could leave less than had just been report
 counts again after a fill has compared it. We could have widened the test's excuse for jumps, but the report is a promise,
 so the share is now lowered before the frame is written (`aac77af`). A test without threads asks for it during that write.
 
-**Two threads could deadlock over a damaged cell.** To see how rare the first fault was, we ran 120 seeds on two cores, and
-the seeds 2, 35 and 86 never ended. One statement took a copy of the list of damaged cells and then the writer's lock:
+**Two threads could deadlock over a damaged cell.** To see how rare the first fault was, we ran 120 seeds on two cores,
+and the seeds 2, 35 and 86 never ended. One statement took a copy of the list of damaged cells and then the writer's
+lock:
 
     let (damaged, watch) = (cells.damaged.lock().clone(), self.0.writer.lock().watch());
 
-Rust keeps both guards until the end of the statement. So this thread held the list while it waited for the writer's lock,
-and another held that lock while it waited for the list. Every later block would then have waited for ever, on a node whose
-only fault was one bad sector. The documented order of the locks was right, and the line did not look as if it broke it.
-It is now two statements (`f238263`), and a test starts the second thread while the first is writing its frame. We searched
-the store for other lines that take two locks, and found one, which keeps the order.
+Rust keeps both guards until the end of the statement. So this thread held the list while it waited for the writer's
+lock, and another held that lock while it waited for the list. Every later block would then have waited for ever, on a
+node whose only fault was one bad sector. The documented order of the locks was right, and the line did not look as if
+it broke it. It is now two statements (`f238263`), and a test starts the second thread while the first is writing its
+frame. We searched the store for other lines that take two locks, and found one, which keeps the order.
 
 **What we got wrong** was to take four passing seeds of a threaded test for evidence. Only one of the four flips bits, and
 the deadlock needs two threads to repair damage at the same moment. That became likely when three runs shared two cores.

@@ -108,9 +108,11 @@ followers of 6 validators on four cores, with 600,000 accounts (22 MB) and 200 t
 | A block applied on a follower after its first sight as final | mostly 0.3 to 0.7 s at the median, and at worst 1.6 s in the blocks that we looked at |
 | A validator sent, from 20 s to 40 s | 184 KB a second to followers, of 200 allowed |
 
-It ran under the limits of `followers-1000.toml` and missed one: p99 finality rose by 12%, with all 42 processes on those four cores. It was too short for a figure of upload.
+It ran under the limits of `followers-1000.toml` and missed one: p99 finality rose by 12%, with all 42 processes on
+those four cores. It was too short for a figure of upload.
 
-Two runs with 116 processes overloaded the machine and stalled, so they show nothing. In the first 15 s of the second, with 80 followers on 4 slots, blocks were applied after 1.1 s at the median and 2.0 s at worst.
+Two runs with 116 processes overloaded the machine and stalled, so they show nothing. In the first 15 s of the second,
+with 80 followers on 4 slots, blocks were applied after 1.1 s at the median and 2.0 s at worst.
 
 ## 240 on separate machines, and a lap that crept
 

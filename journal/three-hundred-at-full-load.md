@@ -63,6 +63,7 @@ either, and the relays send the same total in both cases.
 
 ## The rehearsal
 
-Sixty machines, of which 18 joined blank with the fill on, for 115 s (`12bd006`, one run). The chain made 0.998 blocks a second, and a payment was final after 1.67 s at the median and 2.98 s at p99.
-Two of the joiners' 2,121 votes were late, and two of the full validators'. Pieces took 131 ms at the median and 414 at p99, where among 16 they take about 80 and 210. Before the join, with 42 validators for a quorum of 41,
-blocks behind a backlog held 22,500 transfers.
+Sixty machines, of which 18 joined blank with the fill on, for 115 s (`12bd006`, one run). The chain made 0.998 blocks a
+second, and a payment was final after 1.67 s at the median and 2.98 s at p99. Two of the joiners' 2,121 votes were late,
+and two of the full validators'. Pieces took 131 ms at the median and 414 at p99, where among 16 they take about 80
+and 210. Before the join, with 42 validators for a quorum of 41, blocks behind a backlog held 22,500 transfers.

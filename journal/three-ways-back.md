@@ -12,7 +12,7 @@
 Paths had been tried only in a simulation. So we built both rivals into the node (`e0dcee7`, since removed), and
 stopped three of ten validators together, one for each way (`scenarios/outage-ways.toml` in that commit). The state had
 10 million accounts, and 1,500 transfers a second went mostly to cold keys. The links carried 200 Mbit/s. It is one run
-on one busy machine, at a load of about 50 for the first two gaps and 130 for the last.
+on one busy machine, at a load average of about 50 for the first two gaps and 130 for the last.
 
 The CPU time and the bytes cover the same period for all three nodes, until the last was complete. So they include
 the work of voting meanwhile.
@@ -70,10 +70,10 @@ been compared, so the node's `fill` fell from 5.9% to 0, at a height that it had
 | **Fetch the paths of their keys under the tip, and store those with the jump** | Chosen (`2b185ca`). Nobody has pruned the tip, nothing is executed, and the paths name the hash of everything that did not change |
 
 The node does this while the tip is within three blocks of what it had before. It keeps asking for as long as that
-holds, since on a halted chain a plain jump would break the promise. Our first version only asked for the paths. A review found that if no
-node is complete and all lose the same block, nobody has those, although together they hold enough to execute it. So it
-now tries the two in turn. Once the chain has moved on, the node has been
-away like any other, and duty comes first. The run now passes, and its log shows the same 15 blocks.
+holds, since on a halted chain a plain jump would break the promise. Our first version only asked for the paths. A
+review found that if no node is complete and all lose the same block, nobody has those, although together they hold
+enough to execute it. So it now tries the two in turn. Once the chain has moved on, the node has been away like any
+other, and duty comes first. The run now passes, and its log shows the same 15 blocks.
 
 While checking this we found that a clean stop could lose a block from the archive. A block is shown as final before
 its write begins, and the stop cancelled the task in between. One run of `joiner-jumps` broke `fates` for that. A

@@ -66,16 +66,16 @@ see whether a notarization guarantees that the wait ends. We had not seen any of
 
 ## Figures
 
-`--misbehave edge_stamp` makes [the attack](byzantine.md) in every turn of one validator. Real processes, emulated links with
-round trips of 10 and 50 ms, one run each, on a shared machine of 32 cores at a load average of 10 to 40:
+`--misbehave edge_stamp` makes [the attack](byzantine.md) in every turn of one validator. Real processes, emulated links
+with round trips of 10 and 50 ms, one run each, on a shared machine of 32 cores at a load average of 10 to 40:
 
 | Validators | Transfers a second | The attacker's views lost | Other views lost |
 |--:|--:|--:|--:|
 | 4 | 1,000 | 0 of 36 | 0 of 107 |
 | 22 | 500 | 0 of 6 | 0 of 137 |
 
-`views_lost_to_edge_stamps` in the consensus crate's `tests/cluster/byzantine.rs` repeats that in one process, and lost 0 of
-119 and 0 of 125 views. With the old review and the old rule, the regression test beside it made no block in 90 s.
+`views_lost_to_edge_stamps` in the consensus crate's `tests/cluster/byzantine.rs` repeats that in one process, and lost
+0 of 119 and 0 of 125 views. With the old review and the old rule, the regression test beside it made no block in 90 s.
 
 ## A wrong guess
 
@@ -85,9 +85,9 @@ victims. It now also abstains, and hides such a block from its own node until th
 
 ## What else read a timestamp
 
-The status field `block_age_ms` and the metric `last_block_timestamp_seconds` came from the newest block's timestamp. So a last
-block that was dated ahead hid a halt from the status and the alerts for up to an hour. One that was dated far back
-would have paged the operator of a healthy chain. Both now count from the moment when the node got the block. The
+The status field `block_age_ms` and the metric `last_block_timestamp_seconds` came from the newest block's timestamp. So
+a last block that was dated ahead hid a halt from the status and the alerts for up to an hour. One that was dated far
+back would have paged the operator of a healthy chain. Both now count from the moment when the node got the block. The
 timestamp's age is added only for the first block after a start, since a restart would otherwise make a halted chain
 look healthy. Before the fix, the test twice saw an age of 0 ms.
 

@@ -19,9 +19,9 @@ this question.
 
 ## Options
 
-An hour at 15,000 transfers a second is 54 million ids. The two libraries were given 256 blocks of 15,000 random 8-byte keys, sorted within
-each block, with default settings and no deletions. All figures are from a memory-backed disk on a shared 32-core machine with a load
-average of 17 to 35.
+An hour at 15,000 transfers a second is 54 million ids. The two libraries were given 256 blocks of 15,000 random 8-byte
+keys, sorted within each block, with default settings and no deletions. All figures are from a memory-backed disk on a
+shared 32-core machine with a load average of 17 to 35.
 
 | | CPU a block | Written a block | |
 |---|---|---|---|
@@ -72,9 +72,10 @@ gets the retryable 503. Both replies carry `searched`. The index also overrules 
 
 ## Under load
 
-Four validators on loopback carried 14,900 transfers a second for 170 s, among 30,000 accounts (`fa54e46`, release build, the machine as
-above). One validator was stopped once and killed three times, and a blank follower joined after 90 s. Both were asked about random final
-transfers and made-up ids, and each reply was compared with the blocks of a third node.
+Four validators on loopback carried 14,900 transfers a second for 170 s, among 30,000 accounts (`fa54e46`, release
+build, the machine as above). One validator was stopped once and killed three times, and a blank follower joined after
+90 s. Both were asked about random final transfers and made-up ids, and each reply was compared with the blocks of a
+third node.
 
 | Measure | Result |
 |---|---|
@@ -87,7 +88,9 @@ transfers and made-up ids, and each reply was compared with the blocks of a thir
 
 ## What remains
 
-- The run filled two files. A full window of 57, and a day's 1,350, were not measured. A miss grows in step with the number of files, and
-  searches take turns on one thread, so a flood of them delays other searches.
-- A joiner fetches the history only once its state is complete. Until then, and for a whole window with the fill off, its misses are 503s.
-- Sending an old final transfer again can still give `stale_nonce`, because a batch of 4,096 should not cost 4,096 searches. Its id tells.
+- The run filled two files. A full window of 57, and a day's 1,350, were not measured. A miss grows in step with the
+  number of files, and searches take turns on one thread, so a flood of them delays other searches.
+- A joiner fetches the history only once its state is complete. Until then, and for a whole window with the fill off,
+  its misses are 503s.
+- Sending an old final transfer again can still give `stale_nonce`, because a batch of 4,096 should not cost 4,096
+  searches. Its id tells.

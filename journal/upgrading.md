@@ -27,7 +27,8 @@ This build cannot verify an old history that contains a change of the validators
 it. They recognise it by the file of set changes, which is written once a change takes effect. **They do not notice a
 change that is final but not yet in effect**, and we did not try what the node does with that block.
 
-The trial had four validators of `487d791` on loopback, 20,000 accounts, epochs of 8 blocks and one payment. Each in turn was stopped, reset and started with the new build.
+The trial had four validators of `487d791` on loopback, 20,000 accounts, epochs of 8 blocks and one payment. Each in
+turn was stopped, reset and started with the new build.
 
 | Upgraded | What happened |
 |---|---|

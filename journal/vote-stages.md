@@ -7,7 +7,8 @@
   kernel to map memory](fresh-memory.md). We had not suspected that.
 - **Status.** Current.
 
-Code: `crates/node/src/stages.rs` and `crates/lab/src/judge/votes.rs`. [The runbook](../docs/runbook.md#why-a-vote-was-late) lists the stages.
+Code: `crates/node/src/stages.rs` and `crates/lab/src/judge/votes.rs`. [The
+runbook](../docs/runbook.md#why-a-vote-was-late) lists the stages.
 
 ## The problem
 
@@ -32,7 +33,8 @@ node's own first sight as the stage `announcement`.
 
 ## What it showed
 
-Sixteen validators on separate machines of 4 cores, 1.5 billion computed accounts and 15,000 transfers a second, behind a backlog (`cbc83d3`). These are the full validators' 1,037 votes, in ms.
+Sixteen validators on separate machines of 4 cores, 1.5 billion computed accounts and 15,000 transfers a second, behind
+a backlog (`cbc83d3`). These are the full validators' 1,037 votes, in ms.
 
 | | Pieces | Parent | Reads | Hints | Gathering | Hashing | Signatures | Disk | Signing |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|

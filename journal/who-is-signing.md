@@ -15,8 +15,9 @@ warning. No node knew how near to a halt it was.
 
 ## Certificates do not say
 
-A certificate is made as soon as a quorum has voted, so it leaves out the slowest third, and mostly the same ones. Two recorded runs on separate machines, in which every validator was up and voting, were
-replayed to count the validators that were in none of the last few certificates:
+A certificate is made as soon as a quorum has voted, so it leaves out the slowest third, and mostly the same ones. Two
+recorded runs on separate machines, in which every validator was up and voting, were replayed to count the validators
+that were in none of the last few certificates:
 
 | Window, in blocks | 60 validators: median, worst | 16 validators: median, worst |
 |---|---|---|
@@ -25,7 +26,8 @@ replayed to count the validators that were in none of the last few certificates:
 | 30 | 0, 15 | 1, 1 |
 | 120 | 0, 0 | 0, 1 |
 
-The true figure is 0 throughout, apart from one joiner in the smaller run. A window that is long enough to be right takes minutes to notice a crash, and no window is sure to be long enough.
+The true figure is 0 throughout, apart from one joiner in the smaller run. A window that is long enough to be right
+takes minutes to notice a crash, and no window is sure to be long enough.
 
 ## The other options, reasoned
 
@@ -60,7 +62,8 @@ record about itself.
 
 ## Figures
 
-One run: 31 validators, so with collectors, and 2 followers. They were at three sites with round trips of 50 and 150 ms, on a shared machine at a load average of 70 on 32 cores. Statuses were read about once a second.
+One run: 31 validators, so with collectors, and 2 followers. They were at three sites with round trips of 50 and 150 ms,
+on a shared machine at a load average of 70 on 32 cores. Statuses were read about once a second.
 
 | Step | True margin | All validators show it after | Both followers after |
 |---|---|---|---|
@@ -71,8 +74,9 @@ One run: 31 validators, so with collectors, and 2 followers. They were at three 
 | 1 more killed, which halts the chain | -1 | 3 s | 7 s |
 | All 11 back | 10 | 7 s | 8 s |
 
-Once a node showed the true value, it kept it until the next step. On 60 separate machines (`42e196f`, 3,000 transfers a second), 17 validators were killed twice. Each time the margin went from 19 to 2 within
-5 s, and was 19 again within 7 s of their start. The times for 300 validators in the runbook are worked out from the mesh's timers, and not measured.
+Once a node showed the true value, it kept it until the next step. On 60 separate machines (`42e196f`, 3,000 transfers a
+second), 17 validators were killed twice. Each time the margin went from 19 to 2 within 5 s, and was 19 again within 7 s
+of their start. The times for 300 validators in the runbook are worked out from the mesh's timers, and not measured.
 
 ## Before a change of the set
 

@@ -53,7 +53,7 @@ one contended core the window stayed at 2 to 17 MB, so we added no rule for that
 
 ## Figures
 
-All are from one machine at a load of 15 to 130, with the seed `5b1fe07a`, and each is one run.
+All are from one machine at a load average of 15 to 130, with the seed `5b1fe07a`, and each is one run.
 
 | The joiner | Before | In bytes (`219c1a9`, and its drafts) | And with [a connection for queries](query-lane.md) |
 |---|---|---|---|

@@ -31,8 +31,10 @@ calls of an ordinary fetch. So retrying, blaming a peer, and asking again by key
 
 ## Measured
 
-The lab with emulated links, 7 validators on one core each, 10 million accounts, 3,000 transfers a second, the fill off, 200 Mbit/s, peers at 50, 100 and 150 ms. The machine was busy (load 50 to 80 on 32 cores),
-so **the two ways took turns by view within one run** of a minute, and share its noise. One run a row. From the proposal to the joiner's vote, in ms, leaving out its own blocks:
+The lab with emulated links, 7 validators on one core each, 10 million accounts, 3,000 transfers a second, the fill off,
+200 Mbit/s, peers at 50, 100 and 150 ms. The machine was busy (load 50 to 80 on 32 cores), so **the two ways took turns
+by view within one run** of a minute, and share its noise. One run a row. From the proposal to the joiner's vote, in ms,
+leaving out its own blocks:
 
 | | By key: p50, p90, worst | By name | Full nodes | Blocks, each way |
 |---|---|---|---|---|
@@ -60,7 +62,8 @@ count, or slow servers would have been taken for a slow link. At first one slow 
 and the new connections at a start then lowered it for the very block of the first vote. So we required three. No design
 makes 40 Mbit/s enough for 3,000 transfers a second.
 
-With one near peer frozen twice and then killed, all 48 votes were on time. The worst witness took 456 ms, against 161 at the median.
+With one near peer frozen twice and then killed, all 48 votes were on time. The worst witness took 456 ms, against 161
+at the median.
 
 ## Considered, and not built
 

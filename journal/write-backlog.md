@@ -34,7 +34,8 @@ memory, and the same state can answer a query as soon as its block is final.
 
 ## What stays true
 
-- **A block is synced before any vote for it.** Only the state waits, and that follows from the blocks. After a crash it is [computed again](returning.md#blocks-that-a-crash-lost).
+- **A block is synced before any vote for it.** Only the state waits, and that follows from the blocks. After a crash it
+  is [computed again](returning.md#blocks-that-a-crash-lost).
 - **`fill` and `complete` count only what is synced**, and never the backlog.
 - **A clean stop writes the backlog.** So does a jump, before it changes the root.
 - **A slow writer slows the fill first.** The number of waiting states is one of the pressures on background work.
@@ -45,7 +46,8 @@ since each further waiting state makes the next vote's reads slower.
 
 ## Measured
 
-16 machines of 4 cores, 50 to 150 ms apart, 1.5 billion computed accounts, 15,000 transfers a second. One run each. The writer and the reading ahead changed between the two commits too, so the rows do not measure the backlog alone.
+16 machines of 4 cores, 50 to 150 ms apart, 1.5 billion computed accounts, 15,000 transfers a second. One run each. The
+writer and the reading ahead changed between the two commits too, so the rows do not measure the backlog alone.
 
 | | Good answers of filling joiners | Of a filling follower | Jumps after the start | Fill, MB a second |
 |---|--:|--:|--:|--:|
