@@ -91,16 +91,14 @@ that a leader with a backlog fills its block.** The unit tests assumed it, and s
 more than their share, which was fixed in `5addfbf` and may be why their blocks were short.
 
 The floor now adds a thirtieth of the backlog that the leader's peers report, up to three times the usual load. It no
-longer depends on full blocks. **That was not enough.** With both fixes, a repeat on 298 machines (`56d1162`) made 0.82
-blocks and 3,460 transfers a second at twice the load, and only 2,432 a second afterwards. The local runs below had not
-shown this.
+longer depends on full blocks.
 
 | Ten validators on one machine, one with a window of zero, at twice the load for 50 s. One run each, side by side | Final, a second | p99 in the 20 s afterwards |
 |---|--:|--:|
 | The floor from the usual load alone | 4,450 | 14.6 s |
 | With the backlog (`e20df2d`) | 5,678 | 1.9 s |
 
-**That did not mend it at 300.** With both changes (`56d1162`), 298 one-core validators made 0.82 blocks and 3,460
+**That did not fix it at 300.** With both changes (`56d1162`), 298 one-core validators made 0.82 blocks and 3,460
 transfers a second final at twice the load, and 2,432 afterwards. The floor no longer held them back: blocks reached
 13,500. But about one leader in four still made a block of under 1,000, many came 1.2 to 1.7 s after their parents, and
 about one view in twelve failed. The median vote took 0.27 s, so the limit is now the leader. We suspect its intake, and
