@@ -80,7 +80,7 @@ pub(crate) const LONGEST_GATHER: Duration = Duration::from_secs(1);
 /// so long, so that it does not share the leader's link with that block.
 pub(crate) const AFTER_THE_BLOCK: Duration = Duration::from_millis(300);
 /// The transfers in a turn's first call. Batches double for as long as the leader takes them whole,
-/// and shrink when it has no room.
+/// and shrink when it has no room. A leader that has not heard of a backlog gets the least.
 pub(crate) const FIRST_BATCH: usize = 4096;
 pub(crate) const MIN_BATCH: usize = 64;
 pub(crate) const MAX_BATCH: usize = 16_384;

@@ -226,6 +226,11 @@ impl Pool {
         rest.map(|(position, entry)| (*position, &entry.transfer))
     }
 
+    /// How many of the outbox's entries stand at or before a position.
+    pub fn outbox_up_to(&self, position: u64) -> usize {
+        self.entries.outbox.range(..=position).count()
+    }
+
     pub fn fate(&self, id: &TransferId) -> Option<Fate> {
         match (self.finals.get(id), self.entries.subpool_of(id)) {
             (Some(height), _) => Some(Fate::Final { height }),

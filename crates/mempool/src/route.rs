@@ -92,6 +92,8 @@ struct Delivery {
     delivered: usize,
     /// As in the latest ack.
     demand: Option<Demand>,
+    /// The backlog that we told the leader in the latest call.
+    told: usize,
     /// The next batch's size, once the leader has taken a whole one or left part of one.
     batch_size: Option<usize>,
     /// The revision of the pending changes that the leader has.
@@ -218,11 +220,16 @@ impl Delivery {
             && self.call.as_ref().is_none_or(|call| now < call.began + SLOW_CALL)
     }
 
-    /// How many more the leader may be sent, if so many are in the outbox.
-    fn remaining(&self, backlog: usize) -> usize {
-        let most = TRANSFERS_IN_FLIGHT.saturating_sub(self.delivered);
-        let binding = self.demand.filter(|demand| backlog > demand.share);
-        binding.map_or(most, |it| it.share.saturating_sub(self.delivered).max(it.lacking).min(most))
+    /// How many more the leader may be sent now. It would refuse the rest, after paying to receive it.
+    fn remaining(&self, pool: &Pool) -> usize {
+        // Its demand is for the backlog that it knows of, so it hears of a much larger one first.
+        let expected = MIN_BATCH.max(2 * self.told);
+        let most = TRANSFERS_IN_FLIGHT.saturating_sub(self.delivered).min(expected);
+        let binding = self.demand.filter(|demand| pool.counts().outbox > demand.share);
+        let Some(Demand { share, lacking }) = binding else { return most };
+        // Even a leader that is short has room for only our share at a time.
+        let room = share.saturating_sub(pool.outbox_up_to(self.cursor));
+        share.saturating_sub(self.delivered).max(lacking.min(room)).min(most)
     }
 
     /// Begins a call if there is anything to tell or to learn. `load` is the revision of the changes.
@@ -232,8 +239,7 @@ impl Delivery {
         if let Some(newest) = load
             && self.status != Some(TurnStatus::Absent)
         {
-            let room =
-                self.batch_size.unwrap_or(FIRST_BATCH).min(self.remaining(pool.counts().outbox));
+            let room = self.batch_size.unwrap_or(FIRST_BATCH).min(self.remaining(pool));
             let waiting = pool.outbox_after(self.cursor).take(room);
             (positions, transfers) =
                 waiting.map(|(position, transfer)| (position, *transfer)).unzip();
@@ -249,8 +255,8 @@ impl Delivery {
             return None;
         }
         self.call = Some(Call { began: now, positions, revision });
-        let backlog = pool.counts().outbox;
-        Some(Batch { turn: turn.clone(), transfers, backlog, with_changes })
+        self.told = pool.counts().outbox;
+        Some(Batch { turn: turn.clone(), transfers, backlog: self.told, with_changes })
     }
 }
 

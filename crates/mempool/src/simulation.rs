@@ -5,7 +5,7 @@
 //! sender's nonces arrive at different nodes. `--nocapture` shows the figures.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -26,7 +26,8 @@ use crate::{
     testing::{address, pay, state},
 };
 
-const SENDERS: u64 = 2000;
+const CLIENTS: usize = 8;
+const PATIENCE_BLOCKS: u64 = 5;
 const TICK_MS: u64 = 20;
 
 #[derive(Clone, Copy, Debug)]
@@ -44,6 +45,13 @@ struct Case {
     halt: u64,
     /// The busiest sender keeps to so many nodes.
     busiest_entries: usize,
+    /// So many blocks at the start hold a tenth of the limit.
+    small_blocks: u64,
+    /// Whether clients keep to one node, and move to the next with what is not final after five blocks.
+    resends: bool,
+    senders: u64,
+    /// The share of transfers whose sender is drawn uniformly.
+    cold: f64,
     rate: u64,
     seconds: u64,
 }
@@ -54,6 +62,36 @@ struct Node {
     router: Router,
     head: Block,
     schedules: Vec<Vec<Turn>>,
+}
+
+/// A client that sends ten times a second, as the lab's do.
+#[derive(Default)]
+struct Client {
+    /// How often it has moved on to the next node.
+    moves: usize,
+    unsent: Vec<Identified>,
+    /// What it has sent, with the final height at the time.
+    accepted: VecDeque<(u64, Vec<Identified>)>,
+}
+
+impl Client {
+    /// What is new, and what is overdue and still `pending`.
+    fn next_batch(
+        &mut self,
+        height: u64,
+        pending: impl Fn(&Identified) -> bool,
+    ) -> Vec<Identified> {
+        let mut batch = Vec::new();
+        while let Some((_, old)) =
+            self.accepted.pop_front_if(|(at, _)| *at + PATIENCE_BLOCKS <= height)
+        {
+            batch.extend(old.into_iter().filter(&pending));
+        }
+        self.moves += usize::from(!batch.is_empty());
+        batch.append(&mut self.unsent);
+        self.accepted.push_back((height, batch.clone()));
+        batch
+    }
 }
 
 enum Happening {
@@ -85,8 +123,8 @@ fn one_way_ms(from: usize, to: usize) -> u64 {
 
 fn run(case: Case) -> Figures {
     let Case { validators, down, followers, censor_every, block_limit, halt, .. } = case;
-    let Case { busiest_entries, rate, seconds, .. } = case;
-    let mut accounts: Fragment = state((0..SENDERS).map(|index| (index, 1 << 40, 0)));
+    let Case { busiest_entries, small_blocks, resends, senders, cold, rate, seconds, .. } = case;
+    let mut accounts: Fragment = state((0..senders).map(|index| (index, 1 << 40, 0)));
     let mut chain = Committee::new(validators, 20, accounts.id().hash);
     let (genesis, set) = (chain.genesis().clone(), chain.set().clone());
     let members: Vec<_> = (0..validators + followers).map(|i| candidate(i).validator).collect();
@@ -106,9 +144,10 @@ fn run(case: Case) -> Figures {
     let mut agenda = BTreeMap::<u64, Vec<Happening>>::new();
     agenda.insert(0, vec![Happening::Enter(round)]);
     let (mut random, start) = (ChaCha8Rng::seed_from_u64(1), Instant::now());
-    let (mut nonces, mut sent, mut waits) = (vec![0; SENDERS as usize], HashMap::new(), Vec::new());
+    let (mut nonces, mut sent, mut waits) = (vec![0; senders as usize], HashMap::new(), Vec::new());
     let (mut dialled, mut calls, mut copies) = (HashSet::new(), HashMap::<_, u64>::new(), 0);
 
+    let mut clients: [Client; CLIENTS] = Default::default();
     let mut offered = HashMap::<Round, usize>::new();
     let (busiest, mut busiest_waits) = (address(0), Vec::new());
 
@@ -133,6 +172,7 @@ fn run(case: Case) -> Figures {
                 Happening::Cut => {
                     let height = chain.head().height() + 1;
                     let limit = if height.is_multiple_of(censor_every) { 0 } else { block_limit };
+                    let limit = if height <= small_blocks { limit / 10 } else { limit };
                     let pool = &nodes[leader(round)].pool;
                     let chosen =
                         select(&pool.candidates(&Pending::default(), limit), &accounts, Fees::ZERO);
@@ -168,6 +208,7 @@ fn run(case: Case) -> Figures {
                     *calls.entry((to, ms / 1000)).or_default() += 1;
                     let (pool, origin) = (&mut nodes[to].pool, (from as u32).to_be_bytes().into());
                     let batch: Vec<_> = transfers.iter().map(|it| (it.id(), *it)).collect();
+                    pool.set_block_limit(block_limit);
                     if from < validators {
                         pool.announce(origin, backlog);
                     }
@@ -176,7 +217,6 @@ fn run(case: Case) -> Figures {
                         true => (TurnStatus::Over, 0),
                         false => (TurnStatus::Coming, pool.add_relayed(origin, backlog, &batch)),
                     };
-                    pool.set_block_limit(block_limit);
                     let (demand, pause) = (pool.demand(origin, backlog), pause_for(pool.origins()));
                     let ack = Some(Ack { status, taken, demand, pause });
                     after(one_way_ms(from, to), Happening::Reply { to: from, turn, ack });
@@ -190,13 +230,23 @@ fn run(case: Case) -> Figures {
             if ms < 1000 * seconds { rate * (ms + 1) / 1000 - rate * ms / 1000 } else { 0 };
         for _ in 0..arrivals {
             // Uniform in the logarithm, which is Zipf's law: the first sender sends a tenth of all.
-            let sender = (SENDERS as f64).powf(random.random()) as u64 - 1;
-            let transfer = pay(sender, random.random_range(0..SENDERS), 1, nonces[sender as usize]);
+            let sender = (senders as f64).powf(random.random()) as u64 - 1;
+            let is_cold = cold > 0.0 && random.random_bool(cold);
+            let sender = if is_cold { random.random_range(0..senders) } else { sender };
+            let transfer = pay(sender, random.random_range(0..senders), 1, nonces[sender as usize]);
             nonces[sender as usize] += 1;
             let drawn = random.random_range(0..entries.len());
             let entry = entries.start + if sender == 0 { drawn % busiest_entries } else { drawn };
-            nodes[entry].pool.submit(&[transfer]).unwrap();
+            match resends {
+                true => clients[sender as usize % CLIENTS].unsent.push(transfer),
+                false => nodes[entry].pool.submit(&[transfer]).unwrap(),
+            }
             sent.insert(transfer.0, ms);
+        }
+        for (index, client) in clients.iter_mut().enumerate().filter(|_| ms.is_multiple_of(100)) {
+            let batch = client.next_batch(nodes[0].head.height(), |(id, _)| sent.contains_key(id));
+            let (first, moves) = (index * entries.len() / CLIENTS, client.moves);
+            nodes[entries.start + (first + moves) % entries.len()].pool.submit(&batch).unwrap();
         }
         for from in entries.clone() {
             let node = &mut nodes[from];
@@ -253,6 +303,10 @@ fn plain(validators: usize, rate: u64, seconds: u64) -> Case {
         block_limit,
         halt: 0,
         busiest_entries: usize::MAX,
+        small_blocks: 0,
+        resends: false,
+        senders: 2000,
+        cold: 0.0,
         rate,
         seconds,
     }
@@ -305,4 +359,23 @@ fn behind_a_backlog_hundreds_of_nodes_do_not_each_send_a_leader_all_that_they_ha
     let figures = run(Case { block_limit: 4000, halt: 15, ..plain(300, 6000, 16) });
     // The backlog reaches 96,000, and a leader has room for 12,000.
     assert!(figures.sent_for_a_turn < 30_000, "{figures:?}");
+}
+
+/// A backlog builds up for 25 blocks, while clients send it to more and more nodes.
+fn resent_backlog(validators: usize, rate: u64, block_limit: usize) -> Figures {
+    let (senders, plain) = (60 * rate, plain(validators, rate, 40));
+    run(Case { block_limit, small_blocks: 25, resends: true, senders, cold: 0.8, ..plain })
+}
+
+#[test]
+fn a_backlog_that_clients_resend_does_not_flood_a_leader() {
+    let figures = resent_backlog(100, 800, 2000);
+    // Senders that go by `lacking` alone, and send a new backlog unannounced, make 19 copies.
+    assert!(figures.copies < 15.0, "{figures:?}");
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_backlog_that_clients_resend_at_full_size() {
+    assert!(resent_backlog(300, 5000, 12_000).copies < 16.0);
 }

@@ -30,7 +30,8 @@ pub(crate) type Pending = HashMap<Address, u64>;
 pub(crate) struct Demand {
     /// So many in all.
     pub share: usize,
-    /// And so many more now in any case, because it is short, as when many were copies of each other.
+    /// It is short by so many, as when many were copies of each other. They may take the places of
+    /// those of the share that have become final.
     pub lacking: usize,
 }
 

@@ -132,21 +132,33 @@ fn a_backlog_goes_in_bounded_batches_and_a_bounded_number_a_turn() {
 }
 
 #[test]
-fn a_leader_is_sent_its_share_of_a_backlog_and_more_only_while_it_is_short() {
-    let sent = |lacking| {
-        let mut bench = Bench { demand: Demand { share: 5000, lacking }, ..Bench::new(5200) };
+fn a_leader_is_sent_its_share_of_a_backlog_and_more_only_while_it_is_short_and_has_room() {
+    let sent_once_final = |lacking| {
+        let mut bench = Bench { demand: Demand { share: 5000, lacking }, ..Bench::new(6000) };
         bench.turns.truncate(1);
+        assert_eq!(bench.run(2000, COMING), [(1, MIN_BATCH), (1, FIRST_BATCH), (1, 840)]);
+        bench.pool.on_final(1, &Vec::from_iter((0..200).map(|from| pay(from, 0, 1, 0))));
         bench.run(2000, COMING)
     };
-    assert_eq!(sent(0), [(1, FIRST_BATCH), (1, 904)]);
-    assert_eq!(sent(150)[2..], [(1, 150), (1, 50)]);
+    assert_eq!(sent_once_final(0), []);
+    assert_eq!(sent_once_final(150), [(1, 150), (1, 50)]);
+}
+
+#[test]
+fn a_leader_hears_of_a_sudden_backlog_before_it_is_sent_much_of_it() {
+    let mut bench = Bench::new(1);
+    bench.turns.truncate(1);
+    assert_eq!(bench.run(1000, COMING), [(1, 1)]);
+    bench.pool.submit(&Vec::from_iter((1..3000).map(|from| pay(from, 0, 1, 0)))).unwrap();
+    bench.demand = Demand { share: 101, lacking: 0 };
+    assert_eq!(bench.run(1000, COMING), [(1, MIN_BATCH), (1, 100 - MIN_BATCH)]);
 }
 
 #[test]
 fn a_backlog_for_the_second_leader_waits_until_the_block_has_passed() {
-    let mut bench = Bench::new(FIRST_BATCH as u64 + 1);
-    assert_eq!(bench.run(200, COMING), [(1, FIRST_BATCH), (1, 1)]);
-    assert_eq!(bench.run(200, COMING), [(2, FIRST_BATCH), (2, 1)]);
+    let mut bench = Bench::new((MIN_BATCH + FIRST_BATCH) as u64);
+    assert_eq!(bench.run(200, COMING), [(1, MIN_BATCH), (1, FIRST_BATCH)]);
+    assert_eq!(bench.run(400, COMING), [(2, MIN_BATCH), (2, FIRST_BATCH)]);
 }
 
 #[test]
