@@ -130,6 +130,7 @@ In this order, they explain how a node can vote with an empty disk, and why that
 | [Getting transfers to the leaders](mempool-forwarding.md) | The node that accepts a transfer sends it to the next two live leaders, until it is final |
 | [A fair backlog](mempool-backlog.md) | A block is shared among forwarding nodes in proportion to their backlogs |
 | [Announcing backlogs](announcing-backlogs.md) | A leader learns every backlog before it is sent any. Before, 300 nodes each sent it all that they had |
+| [Slow leaders behind a backlog](slow-leaders.md) | Why 300 one-core validators do not drain a backlog. Leaders are sent half as much, but slow ones still make small blocks |
 | [Transfers that never apply](mempool-junk.md) | Each batch of transfers is judged by a sample of four, which nobody without funds can pass |
 | [A transfer keeps its place](keeping-a-place.md) | Sending a transfer again does not move it to the back of the queue |
 | [Paid once](paid-once.md) | Each payment has its own signature, and a receipt requires those very bytes in a final block |

@@ -47,6 +47,7 @@ small sets, where nothing was wrong.
 
 ## What remains
 
+- Clients that resend [still caused a flood](slow-leaders.md#the-flood), which this simulation did not model.
 - Only validators' backlogs are remembered, since a stranger could announce one from each of many addresses for nothing.
   Hundreds of followers with backlogs could still flood a leader.
 - The figures here are simulated. That the flood caused the small blocks is inferred from the logs. [The

@@ -105,6 +105,7 @@ about one view in twelve failed. The median vote took 0.27 s, so the limit is no
 have not measured it. In a large set a leader begins its turn with an empty mempool, and is sent three times the limit
 in about 2 s. It must check all of those signatures on the core that also executes two blocks and reads ahead for its
 own. A higher limit asks for more of that, so the next step is to size the intake by the blocks really in flight.
+[A later entry](slow-leaders.md) has what the record and two reproductions show.
 
 ## Long backlogs still keep joiners off duty
 
