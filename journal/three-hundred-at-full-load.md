@@ -4,7 +4,9 @@
   [relays](collectors.md#blocks), which pass pieces of the block on, did not fit. A large block now goes through 150
   relays in place of 60.
 - **Main figure.** Each relay sent 13.7 MB for one block, which takes 110 ms of its link. It now sends 5.5 MB.
-- **Status.** Current. [The benchmarks](../docs/benchmarks.md#at-the-real-size) have the runs.
+- **Status.** Current. **[The one run of that size](#the-run) missed its aims**: 41 of 99 joiners were on duty within 5
+  s, and the chain made 0.86 to 0.94 blocks a second. [The
+  benchmarks](../docs/benchmarks.md#300-validators-at-the-real-size) have its figures.
 
 We wrote this before any run of that size, for 201 full validators and 99 joiners with 4 cores and 1 Gbit/s each. The
 costs of a key are from 16 machines with the same ratio of joiners to servers.
@@ -67,3 +69,39 @@ Sixty machines, of which 18 joined blank with the fill on, for 115 s (`12bd006`,
 second, and a payment was final after 1.67 s at the median and 2.98 s at p99. Two of the joiners' 2,121 votes were late,
 and two of the full validators'. Pieces took 131 ms at the median and 414 at p99, where among 16 they take about 80
 and 210. Before the join, with 42 validators for a quorum of 41, blocks behind a backlog held 22,500 transfers.
+
+## The run
+
+We ran `scenarios/herd-300-real-size.toml` once, at `56d1162`, just after a rehearsal with 6 joiners of 21 had met every
+limit. The table lists its blocks by the time of their proposal. The joiners started at 127 s. A quorum's time runs from
+the first sight of a proposal to the 199th vote.
+
+| Seconds | Blocks a second | Transfers in a block: median, largest | A quorum's time, median | Votes on time: full nodes, joiners |
+|---|--:|--:|--:|--:|
+| 30 to 127 | 0.89 | 18,063; 29,893 | 0.65 s | 99.2% (from the first block) |
+| 127 to 160 | 0.86 | 18,225; 30,133 | 0.53 s | 95.8%, 90.8% (these three rows together) |
+| 160 to 200 | 0.83 | 21,927; 29,278 | 0.69 s | |
+| 200 to 235 | 0.78 | 25,378; 32,280 | 0.71 s | |
+| 235 to 270 | 1.11 | 13,220; 27,238 | 0.34 s | 99.1%, 98.2% (these two rows together) |
+| 270 to 310 | 1.09 | 13,875; 20,107 | 0.37 s | |
+
+- **The chain was behind before anyone joined.** Payments waited 8.3 s at the median. We had feared this above: with no
+  vote to spare, each block waits for the slowest of 201 machines. The rehearsals had a vote to spare, or at most 15 machines to wait for.
+- **The joiners came in behind that backlog, and it took 108 s to clear.** Blocks held up to twice the load meanwhile,
+  so one vote in eleven was late, and each late vote started a joiner's count again. That is why the times to duty fall
+  into two groups: 41 within 5 s, and a quarter over 92 s. [The floor that rises with the backlog](flow-control.md),
+  which we had added just before for another failure, overrides the joiners' windows in exactly this case. That it
+  made the blocks so large is inferred, since the record does not show the leaders' limits.
+- **A wrong guess: that the joiners' votes would end the backlog at once.** With 99 votes to spare, a quorum voted in
+  0.5 to 0.7 s, and the chain became slower still. Blocks of 7,000 stood beside blocks of 30,000, and some proposals
+  came 2 s after their parent. So leaders seem to be the limit behind a backlog, as they were [among 300 validators on
+  one core](slow-leaders.md). We have not measured a leader's time here.
+- **Once the backlog was gone, the design nearly held.** The chain made up lost time at 1.09 blocks a second, with 99
+  joiners filling. Late votes then came from 26 joiners and 24 full nodes.
+- **The three joiners that never came on duty had busy cores.** Their processes took 2.5 to 3.0 of four hyperthreads,
+  which they shared with the network's tunnel, and their fills had slowed to 3 to 8 MB a second. Four hyperthreads of
+  the slowest machines are not enough.
+
+What we would try next: make a leader's work independent of the backlog, and give validators more than four
+hyperthreads. A rehearsal should include a backlog and a quorum with no vote to spare, at the largest size that can be
+afforded.
