@@ -79,6 +79,7 @@ impl Transport for Feed {
     ) -> Result<Bytes, Unreachable> {
         let lane = match lane {
             Lane::Urgent => kestrel_net::Lane::Urgent,
+            Lane::Short => kestrel_net::Lane::Short,
             Lane::Bulk => kestrel_net::Lane::Bulk,
         };
         let reply = self.network.call(&self.server, STATE.max_reply(most), lane, request);
