@@ -36,7 +36,9 @@ row is one run of about 45 s. So small differences mean nothing.
 costs one packet. [An earlier try](one-core.md#what-failed) had found no gain, in a test where packets cost nothing. It
 cannot give back the half of a core that the packets of a healthy flood take.
 
-**HTTP/2** removes the cause. All queries share a connection, and the answers to a batch leave together.
+**HTTP/2** removes the cause. All queries share a connection, and the answers to a batch leave together. On 16
+separate one-core machines, `queries-http2.toml` then passed in its one run (`2335ff0`): 117 of 117 votes were on time,
+and over 99.9% of the answers were good.
 
 | Also considered | Why not |
 |---|---|

@@ -49,7 +49,8 @@ misses the aim.** They fetched 25 MB in place of 737, but their cores were the l
 changed cell, as a blank fill does, and also reads and compares it. On a real node, repairing after such a gap took
 6.6 s of CPU time, of which no function took over 15%, and opening the store comes on top. In the simulation, with 18%
 of the keys changed, which is ten minutes there, the repair takes 1.2 times the CPU time of a blank fill. So on one core
-we expect a node that was away for ten minutes to be slower than a blank one. We have not run that.
+a node that was away for ten minutes is slower than a blank one: in one run on separate machines it was complete after
+56.1 s, against 27.4 s when blank (`2335ff0`). Nothing yet makes such a node discard its state.
 
 With 250 million accounts on four hyperthreads, at 15,000 transfers a second, a validator that was away for ten minutes
 was on duty after 2.8 s and complete after 232 s. One that was away for a minute took 1.6 and 19.8 s (`b784b26`, one
