@@ -17,6 +17,8 @@ tests:
       - {series: kestrel_connected_validators, values: 0 2x29}
       - {series: kestrel_quorum, values: 3x30}
       - {series: kestrel_quorum_margin, values: 0 1x29}
+      - {series: kestrel_validators, values: 4x30}
+      - {series: kestrel_complete_validators, values: 1 2x29}
       - {series: 'kestrel_validator_missing{validator="ab", address="a:1"}', values: 1 stale}
       - {series: kestrel_protocol_approved, values: 2x30}
       - {series: kestrel_protocol_newest, values: 2x30}
@@ -55,6 +57,24 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: "{}", value: 12}]
 
+  - name: blocks move the share of a node whose fill is off or gets nothing of use, and another fills slowly
+    interval: 1m
+    input_series:
+      - {series: 'kestrel_state_complete{instance="off"}', values: 0x30}
+      - {series: 'kestrel_state_sync_progress_ratio{instance="off"}', values: 0.5+0.002x30}
+      - {series: 'kestrel_peer_bytes_total{instance="off", purpose="fill", direction="received"}', values: 0x30}
+      - {series: 'kestrel_state_complete{instance="stuck"}', values: 0x30}
+      - {series: 'kestrel_state_sync_progress_ratio{instance="stuck"}', values: 0.99+0.000001x30}
+      - {series: 'kestrel_peer_bytes_total{instance="stuck", purpose="fill", direction="received"}', values: 0+1e6x30}
+      - {series: 'kestrel_state_complete{instance="slow"}', values: 0x30}
+      - {series: 'kestrel_state_sync_progress_ratio{instance="slow"}', values: 0+0.0005x30}
+      - {series: 'kestrel_peer_bytes_total{instance="slow", purpose="fill", direction="received"}', values: 0+1e6x30}
+      - {series: 'kestrel_peer_bytes_total{instance="slow", purpose="fill", direction="sent"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (instance) (max_over_time(ALERTS{alertstate="firing"}[30m]))
+        eval_time: 30m
+        exp_samples: [{labels: '{instance="off"}', value: 1}, {labels: '{instance="stuck"}', value: 1}]
+
   - name: a halted chain pages once
     interval: 1m
     input_series:
@@ -83,6 +103,17 @@ tests:
           - {labels: '{alertname="KestrelNoQuorumMargin"}', value: 1}
           - {labels: '{alertname="KestrelValidatorMissing", address="down:1"}', value: 1}
           - {labels: '{alertname="KestrelUpgradeNeeded"}', value: 1}
+
+  - name: only one validator of four is complete
+    interval: 1m
+    input_series:
+      - {series: kestrel_validators, values: 4x30}
+      - {series: kestrel_quorum, values: 3x30}
+      - {series: kestrel_complete_validators, values: 4x10 1x19}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="KestrelFewCompleteValidators"}', value: 1}]
 
   - name: a history that outgrows its disk, and a join that only takes its share
     interval: 10m

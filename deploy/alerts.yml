@@ -35,6 +35,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: "One more failure halts the chain. `kestrel validator list` shows who is not signing."}
 
+      - alert: KestrelFewCompleteValidators
+        # So many may lie or fail. Only validators count, and the best view wins.
+        expr: max(kestrel_complete_validators) <= max(kestrel_validators - kestrel_quorum)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Too few validators hold the whole state. Remove no data and stop none of them. `kestrel validator list --ask` shows who they are."}
+
       - alert: KestrelValidatorMissing
         expr: count by (validator, address) (kestrel_validator_missing) > scalar(count(kestrel_quorum_margin)) / 2
         for: 5m
@@ -50,7 +57,7 @@ groups:
         expr: kestrel_ready == 0
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "The node refuses queries. It is behind, or out of touch with its peers."}
+        annotations: {summary: "The node refuses queries. It is behind or out of touch with its peers, or nobody supplies its state."}
 
       - alert: KestrelStateBehind
         # One of the alerts above pages a minute later; this says why.
@@ -87,10 +94,15 @@ groups:
         annotations: {summary: "Over 2% of votes are late or missing. The node's status page gives the reasons."}
 
       - alert: KestrelFillStalled
-        expr: kestrel_state_complete == 0 and changes(kestrel_state_sync_progress_ratio[10m]) == 0
+        # Blocks bring accounts too, so under load the share moves even if the fill does not.
+        expr: >
+          kestrel_state_complete == 0 and ignoring (purpose, direction) (
+            max_over_time(kestrel_state_sync_progress_ratio[10m]) - min_over_time(kestrel_state_sync_progress_ratio[10m]) < 0.001
+            or rate(kestrel_peer_bytes_total{purpose="fill", direction="received"}[10m]) < 1000
+          )
         for: 10m
         labels: {severity: ticket}
-        annotations: {summary: "The state is incomplete and not growing. Check that the fill is on and a peer is complete."}
+        annotations: {summary: "The state is incomplete and its fill has stalled. Check that the fill is on and a peer is complete."}
 
       - alert: KestrelFewPeers
         expr: kestrel_peers < 2

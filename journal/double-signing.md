@@ -219,5 +219,6 @@ and the guard.
   run of `scenarios/faults/founders.toml` on a busy machine, that took 3 s of the 4.1 s to the first vote.
 - The exception can make an honest validator look faulty to a peer that received its forgotten `finalize`. That peer
   disconnects it for 10 s.
-- Losing single files counts as being forgetful, just as losing or rolling back the whole folder does. So does setting
-  damaged files aside (`damage.rs`), although `signed` stays true in that case.
+- Losing single files counts as being forgetful, just as losing or rolling back the whole folder does. So does damage
+  to [both copies of a view's votes](bug-wrong-bytes-in-the-votes.md), although `signed` stays true in that case.
+  A validator that finds such damage [takes no set for new](bug-damaged-votes-in-a-new-set.md).

@@ -63,4 +63,5 @@ neither is worth a broken promise.
 | The test `liars_do_not_keep_current_as_many_validators_that_are_cut_off_with_them`, with 4 and with 7 | Fails for both | Passes |
 | The model, which now lets any node renew. Its promise: no node is current behind a block that over f honest members hold | Broken, by the old rule kept as one line of the test | Holds |
 
-**What remains.** A block whose certificate has reached at most f honest validators can be missed by a quorum.
+**What remains.** A block whose certificate has reached at most f honest validators could still be missed by a quorum.
+That has [since been fixed](bug-hidden-finality.md).

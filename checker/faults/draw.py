@@ -61,8 +61,12 @@ def draw(seed: str, rounds: int, base: Path, sizes: range, most_accounts: int = 
     tables |= LIGHTER if validators > 20 else {}
     if rng.random() < HTTP2_SHARE:
         tables["watch"] = {**tables.get("watch", {}), "http2": True}
-    lines = _pairs({"extends": str(base), "about": f"Faults drawn from the seed {seed}"})
-    lines += ["timeline = [", *(f"  {{ {', '.join(_pairs(s))} }}," for s in plan.steps), "]"]
+    return as_toml(base, f"Faults drawn from the seed {seed}", plan.steps, tables)
+
+
+def as_toml(base: Path, about: str, steps: list[dict], tables: dict[str, dict]) -> str:
+    lines = _pairs({"extends": str(base), "about": about})
+    lines += ["timeline = [", *(f"  {{ {', '.join(_pairs(s))} }}," for s in steps), "]"]
     for name, table in tables.items():
         lines += [f"[{name}]", *_pairs(table)]
     return "\n".join(lines) + "\n"

@@ -43,7 +43,10 @@ class Chain:
         """Checks a finality proof, and returns the header that it is about."""
         chain = [Header(bytes.fromhex(header)) for header in headers]
         require(chain, "a finality proof has no header")
-        linked = all(child.parent == parent.digest for parent, child in zip(chain, chain[1:]))
+        linked = all(
+            (child.parent, child.height) == (parent.digest, parent.height + 1)
+            for parent, child in zip(chain, chain[1:])
+        )
         require(linked, "a finality proof's headers do not link up")
         known = self.certificates.get(certificate)
         if known is None or known.proposal.block != chain[-1].digest:

@@ -1,6 +1,7 @@
 """All that a judge of a promise may look at."""
 
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Container, Iterator
 from copy import copy
 from functools import cache
@@ -40,6 +41,9 @@ class Evidence:
         self._proposals = chain.proposals()
         self._new_keys: dict[tuple[int, float], bytes] = {}
         self._find_new_keys()
+        signed = sorted(self._quorums_to_finalize())
+        self._signed_times = [time for time, _ in signed]
+        self._signed_heads = list(accumulate((height for _, height in signed), max))
         # It looks at every node, and is asked again for every node.
         self.leader_of = cache(self.leader_of)
 
@@ -58,6 +62,11 @@ class Evidence:
         """The newest height that any honest node had called final."""
         known = bisect_right(self._final_times, time)
         return self._heads[known - 1] if known else 0
+
+    def final_by(self, time: float) -> int:
+        """The newest height that was final, also if only liars knew it, or nobody."""
+        signed = bisect_right(self._signed_times, time)
+        return max(self.head_at(time), self._signed_heads[signed - 1] if signed else 0)
 
     def final_at(self, height: int) -> float:
         """When an honest node first called that height, or a later one, final."""
@@ -145,6 +154,28 @@ class Evidence:
             return None
         message = self.chain.genesis.vote_message(vote["step"], subject)
         return message, bytes.fromhex(vote["signature"])
+
+    def _quorums_to_finalize(self) -> Iterator[tuple[float, int]]:
+        """When a quorum had signed each block's `finalize`, with the height that voters gave.
+
+        A liar's vote counts if its signature holds. `real-votes` checks those of the others.
+        """
+        keys, heights = defaultdict(set), {}
+        for vote in self.record["vote"]:
+            if vote["step"] != "finalize" or not vote.get("proposal"):
+                continue
+            signers, proposal = self.chain.set_of(vote["epoch"]), vote["proposal"]
+            key = self.vote_key(vote["node"], vote["t"])
+            if key not in signers.vote_keys or len(keys[proposal]) >= signers.quorum:
+                continue
+            if not self.timeline.of(vote).honest:
+                if not ((signed := self.signed(vote)) and bls.holds([key], *signed)):
+                    continue
+            elif vote.get("height"):
+                heights[proposal] = vote["height"]
+            keys[proposal].add(key)
+            if len(keys[proposal]) == signers.quorum and proposal in heights:
+                yield vote["t"], heights[proposal]
 
     def _find_new_keys(self) -> None:
         """A node that joined the set later is known by the key under which its votes hold."""

@@ -11,6 +11,14 @@ from .wire import Invalid, Reader, frame, listed, require, sha256, short, u64, v
 
 ADD, REMOVE, MOVE, REPLACE, GOVERNORS, SWITCH = range(6)
 MAX_TRANSFERS = 40_000
+FIELD = 2**255 - 19
+ORDER_8_Y = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
+
+
+def is_anyones(key: bytes) -> bool:
+    """Whether an Ed25519 key is a point of small order, for which anyone can sign."""
+    y = int.from_bytes(key, "little") % 2**255 % FIELD
+    return min(y, FIELD - y) in (0, 1, ORDER_8_Y)
 
 
 @dataclass(frozen=True, order=True)
@@ -112,6 +120,7 @@ class Change:
             new, proof = parts[-2:]
             keys = {key for it in before.members for key in (it.mesh_key, it.vote_key)}
             require(not keys & {new.mesh_key, new.vote_key}, "a change names the wrong validator")
+            require(not is_anyones(new.mesh_key), "anyone can sign for a validator")
             new.check_possession(proof)
             members[new.mesh_key] = new
         elif kind == GOVERNORS:
@@ -119,6 +128,7 @@ class Change:
             distinct = len(set(governance.keys))
             sound = 1 <= governance.threshold <= distinct == len(governance.keys) <= 16
             require(sound, "a change leaves impossible governors")
+            require(not any(map(is_anyones, governance.keys)), "anyone can sign for a governor")
         elif kind == SWITCH:
             (switch,), in_force = parts, before.protocol_in(epoch)
             require(epoch < switch.epoch < 2**53, "a switch names an impossible epoch")

@@ -2,12 +2,16 @@
 
 import tomllib
 from collections import defaultdict
+from hashlib import sha256
+from itertools import pairwise
 from pathlib import Path
 
+from faults.damage import TARGETS, draw_damage
 from faults.draw import draw
 from faults.plan import Plan
 
 SCENARIOS = [tomllib.loads(draw(str(seed), 3, Path("base"), range(23))) for seed in range(200)]
+DAMAGED = [tomllib.loads(draw_damage(str(seed), 1, Path("base"))) for seed in range(200)]
 
 
 def running(validators: int, followers: int) -> Plan:
@@ -78,3 +82,36 @@ def test_some_node_suffers_three_kinds_of_fault_at_once_in_most_scenarios():
         return most
 
     assert sum(most_kinds(scenario["timeline"]) >= 3 for scenario in SCENARIOS) > 150
+
+
+def test_a_seed_keeps_its_scenario():
+    """The documents name failures by their seeds. New faults belong in a new kind of drawn run."""
+    drawn = "".join(draw(str(seed), 3, Path("base"), range(23)) for seed in range(200))
+    assert sha256(drawn.encode()).hexdigest().startswith("714e19bccecd7a8e")
+
+
+def test_damage_spares_no_node_and_hits_each_in_a_part_of_its_own():
+    for scenario in DAMAGED:
+        nodes = scenario["network"]["validators"] + scenario["network"]["followers"] - 1
+        for files, _ in TARGETS:
+            flips = [step for step in scenario["timeline"] if files.items() <= step.items()]
+            assert {node for step in flips for node in step["who"]} == set(range(nodes))
+            parts = sorted(step["between"] for step in flips)
+            assert all(lower[1] <= upper[0] for lower, upper in pairwise(parts))
+
+
+def test_after_damage_a_node_that_has_never_run_must_get_everything():
+    for scenario in DAMAGED:
+        *earlier, start, complete, reread = scenario["timeline"]
+        assert (start["do"], complete["until"], reread["do"]) == ("start", "complete", "reread")
+        assert start["who"] == complete["who"] == reread["who"]
+        assert not any(start["who"][0] in step.get("who", []) for step in earlier)
+
+
+def test_damage_comes_beside_power_cuts_liars_and_changes_of_the_set():
+    def has_all(timeline: list[dict]) -> bool:
+        cuts = any(step.get("how") == "power_cut" for step in timeline)
+        changes = any(step["do"].endswith("_validator") for step in timeline)
+        return cuts and changes and any("misbehave" in step for step in timeline)
+
+    assert sum(has_all(scenario["timeline"]) for scenario in DAMAGED) >= 10

@@ -9,7 +9,8 @@ import pytest
 from story import plain_root
 
 from kestrel_checker import trie
-from kestrel_checker.ledger import Certificate, Genesis, Header
+from kestrel_checker.chain import Chain
+from kestrel_checker.ledger import Certificate, Genesis, Header, is_anyones
 from kestrel_checker.population import Population
 from kestrel_checker.replay import encode
 from kestrel_checker.wire import Invalid
@@ -53,6 +54,15 @@ def test_trust_passes_through_a_change_of_the_set():
             GENESIS.check_certifies(certificate, header, second if header.epoch else GENESIS.set)
 
 
+def test_the_heights_in_a_finality_proof_follow_one_another():
+    proof = VECTORS["block_1_through_block_2"]
+    first, last = map(unhex, proof["headers"])
+    made_up = (1_000_000).to_bytes(8) + first[8:]
+    child = last[:8] + Header(made_up).digest + last[40:]
+    with pytest.raises(Invalid, match="do not link up"):
+        Chain.check_final(None, [made_up.hex(), child.hex()], proof["certificate"])
+
+
 def test_an_approval_counts_only_for_the_validators_that_it_names():
     first, second, *_ = certified(VECTORS["handover"])[1].changes
     with pytest.raises(Invalid, match="other validators"):
@@ -79,6 +89,15 @@ def test_trust_passes_through_new_governors_and_a_switch_of_protocol():
     for ready, why in [(None, "nobody's word"), (few, "lacks a quorum")]:
         with pytest.raises(Invalid, match=why):
             GENESIS.check_approved(replace(switch, ready=ready), sets[-2])
+
+
+def test_no_governor_is_a_key_of_small_order():
+    order_8 = "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a"
+    assert all(is_anyones(unhex(key)) for key in (order_8, "00" * 32, "ee" + "ff" * 31))
+    first = certified(VECTORS["handover"])[1].changes[0]
+    to_anyone = replace(first, action=b"\4\1\0\1" + bytes(32))
+    with pytest.raises(Invalid, match="anyone can sign"):
+        GENESIS.set.after([to_anyone], 0)
 
 
 def test_proofs():

@@ -8,7 +8,7 @@ use kestrel_trie::Lookup;
 
 use crate::{
     fixture::{self, CHAIN, STATE},
-    target::Target,
+    target::{BYTES_PER_BYTE, Target},
 };
 
 type Files = Vec<(String, Vec<u8>)>;
@@ -17,20 +17,32 @@ type Files = Vec<(String, Vec<u8>)>;
 const BATCH_BYTES: usize = 256 << 10;
 /// One bit of a record's position makes a level of the tree in memory, with a range of its own.
 const LEVEL_BYTES: usize = 2 << 10;
+/// Two keys that share 255 bits are 66 bytes of a cell, and 513 nodes of its subtree. A node takes
+/// 52 bytes at most, in lists that double, and so hold three times that while they grow.
+const NODE_BYTES: usize = 3 * 52;
 
 pub fn targets() -> Vec<Target> {
     vec![
-        Target::stable("store_cell", vec![store::cell_of(&fixture::proof())], store::cell),
+        Target::stable("store_cell", vec![store::cell_of(&fixture::proof())], store::cell)
+            .with_earned(|bytes| {
+                let subtree = NODE_BYTES * store::nodes_of_cell(bytes).unwrap_or(0);
+                subtree.saturating_sub(BYTES_PER_BYTE * bytes.len())
+            }),
         Target::new("store_frame", vec![store::records_of(&STATE).unwrap()], |bytes| {
             store::records(bytes).is_some()
         })
-        .with_earned(|bytes| store::levels(bytes).map_or(0, |it| BATCH_BYTES + it * LEVEL_BYTES)),
+        .with_earned(|bytes| store::levels(bytes).map_or(0, to_read_a_tree)),
         Target::new("store_run", vec![store::run_of(&STATE).unwrap()], |bytes| {
             store::run(bytes).is_some()
-        }),
+        })
+        .with_earned(|bytes| store::levels_of_run(bytes).map_or(0, to_read_a_tree)),
         damaged_store(),
         damaged_archive(),
     ]
+}
+
+fn to_read_a_tree(levels: usize) -> usize {
+    BATCH_BYTES + levels * LEVEL_BYTES
 }
 
 /// Every four bytes are one harm: which file, where in it, and the bits to flip or 0 to cut there.

@@ -2,8 +2,9 @@
 //!
 //! `TARGET` names what to fuzz, and its seeds are written to the folder `CORPUS`. With neither, the
 //! names are listed, or with `PINS` the seeds, for `cargo xtask pins`.
-//! `SCRATCH` is a folder for the targets that need real files. Run it through
-//! `cargo xtask fuzz`; `docs/fuzzing.md` says what is checked.
+//! `SCRATCH` is a folder for the targets that need real files. With `REPLAY`, a fixed list of inputs
+//! is tried, and libFuzzer is not started. Run it through `cargo xtask fuzz`; `docs/fuzzing.md` says
+//! what is checked.
 
 #![no_main]
 
@@ -11,6 +12,7 @@ mod disk;
 mod fixture;
 mod ledger;
 mod peers;
+mod replay;
 mod state;
 mod target;
 mod text;
@@ -67,6 +69,10 @@ fn choose() {
         if let Some(corpus) = env::var_os("CORPUS").map(PathBuf::from) {
             fs::write(corpus.join(format!("seed-{index}")), seed).unwrap();
         }
+    }
+    if env::var_os("REPLAY").is_some() {
+        replay::run(&target, env::var("CORPUS").expect("CORPUS is set").as_ref());
+        process::exit(0);
     }
     TARGET.get_or_init(|| target);
 }

@@ -36,7 +36,8 @@ fn fragments() -> Target {
         let Some((&depth, bytes)) = bytes.split_first() else { return false };
         let id = claimed_id(bytes, Position::of(&PATH, depth.into()));
         let Ok(fragment) = Fragment::verify(bytes, id) else { return false };
-        assert!(Fragment::verify(bytes, NodeId { hash: Hash([1; 32]), ..id }).is_err());
+        let other = Hash(id.hash.0.map(|byte| byte ^ 1));
+        assert!(Fragment::verify(bytes, NodeId { hash: other, ..id }).is_err());
         let keys = [PATH];
         assert_eq!(fragment.prove(id.position, &keys).unwrap().get(&PATH), fragment.get(&PATH));
         assert_eq!(Fragment::stub(id).merge(&[&fragment]).encode(), bytes);
@@ -89,6 +90,7 @@ fn requests() -> Target {
         subtree(Shape::Leaves),
         subtree(Shape::Compare(wire::Fingerprints::new(7, &[(left, id.hash), (right, id.hash)]))),
         subtree(Shape::Changes(wire::Parts(vec![left]), Digest::new(7, &STATE.leaves()[..30]))),
+        Request::Remains { position: left, digest: Digest::new(7, &STATE.leaves()[..30]) },
     ];
     let store = fixture::store(MemoryDisk::new());
     Target::new("sync_request", seeds.map(|it| it.encode().into()).into(), move |bytes| {

@@ -3,10 +3,10 @@
 use peak_alloc::PeakAlloc;
 
 #[global_allocator]
-static MEMORY: PeakAlloc = PeakAlloc;
+pub static MEMORY: PeakAlloc = PeakAlloc;
 
 /// A byte of a fragment's shape is four nodes, and a hole's depth alone names a key and a position.
-const BYTES_PER_BYTE: usize = 256;
+pub const BYTES_PER_BYTE: usize = 256;
 const SLACK: usize = 64 << 10;
 
 pub type Seeds = Vec<Vec<u8>>;

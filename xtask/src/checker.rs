@@ -22,11 +22,32 @@ pub fn test() -> Result<()> {
     python(&[&SHORT_FAULTS[..], &[&lab, &out]].concat())
 }
 
-/// Runs fault scenarios on a release build, and judges their records.
+/// Runs fault scenarios on a release build, and judges their records. The whole timed batch includes the
+/// [`timed`] tests.
 pub fn faults(arguments: &[&str]) -> Result<()> {
     cargo("build --locked --release --features adversary,next-protocol")?;
     let lab = in_target("--lab", "release/kestrel-lab")?;
-    python(&[&["-m", "faults", &lab], arguments].concat())
+    let scenarios = python(&[&["-m", "faults", &lab], arguments].concat());
+    if is_timed_batch(arguments) { scenarios.and(timed()) } else { scenarios }
+}
+
+/// The tests that hold a node to a limit in real time, which a busy machine could fail.
+pub fn timed() -> Result<()> {
+    cargo("test --locked --workspace --all-features --tests -- --ignored --test-threads=1 ::timed_")
+}
+
+/// Whether the arguments name no scenario, and leave the limits on time in force.
+fn is_timed_batch(arguments: &[&str]) -> bool {
+    let mut words = arguments.iter();
+    while let Some(word) = words.next() {
+        match word.split('=').next() {
+            Some("--short" | "--sum" | "--help") => return false,
+            _ if !word.starts_with("--") => return false,
+            _ if *word == "--large" || word.contains('=') => {}
+            _ => _ = words.next(),
+        }
+    }
+    true
 }
 
 /// Judges the record of one run.
@@ -47,4 +68,16 @@ pub fn python_command() -> Result<Command> {
     let mut python = Command::new(interpreter("checker-venv", "checker/requirements.txt")?);
     python.env("PYTHONPATH", env::current_dir()?.join("checker"));
     Ok(python)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_timed_tests_are_part_of_every_whole_batch_that_is_not_short() {
+        let is_timed = |line: &str| is_timed_batch(&Vec::from_iter(line.split_whitespace()));
+        assert!(["", "--seed 1f --random 12", "--large --seed=1f"].into_iter().all(is_timed));
+        assert!(!["--short", "--seed 1f skew", "--large leader", "-h"].into_iter().any(is_timed));
+    }
 }

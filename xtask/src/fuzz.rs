@@ -3,7 +3,7 @@
 use std::{
     env,
     fs::{self, File},
-    path::Path,
+    path::{Path, PathBuf},
     process::Command,
     sync::Mutex,
     thread,
@@ -14,22 +14,58 @@ use anyhow::{Context, Result, bail, ensure};
 use crate::tools::{cargo, install_package, run, succeeds, target_folder};
 
 const PROGRAM: &str = "debug/kestrel-fuzz";
+/// What earlier campaigns found worth keeping, as `TARGET/corpus/INPUT`.
+const SAVED: &str = "fuzz/corpus.tar.gz";
+/// Inputs that once failed, in the same layout. They are kept though they may reach no new edge.
+const FOUND: &str = "fuzz/found/.";
 const USAGE: &str =
-    "usage: cargo xtask fuzz [--jobs=N] [TARGET...] [-runs=N and libFuzzer's other flags]";
+    "usage: cargo xtask fuzz [--jobs=N] [TARGET...] [-runs=N and libFuzzer's other flags]
+       cargo xtask fuzz --save | --replay";
 
-/// A short run of every target from its seeds alone, the same each time as far as libFuzzer can.
+/// Tries the saved corpus and fixed mutations of it. The inputs are the same each time.
 pub fn test() -> Result<()> {
     cargo("fmt --check --manifest-path fuzz/Cargo.toml")?;
     let _ = fs::remove_dir_all(target_folder()?.join("fuzz-test"));
-    campaign("fuzz-test", &["-seed=1", "-runs=50000", "-max_total_time=3"])
+    campaign("fuzz-test", &[], &[("REPLAY", "1")])
 }
 
 /// Goes on from the corpus of earlier runs.
 pub fn fuzz(arguments: &[&str]) -> Result<()> {
-    campaign("fuzz", arguments)
+    match arguments {
+        ["--replay"] => test(),
+        ["--save"] => save(),
+        _ => campaign("fuzz", arguments, &[]),
+    }
 }
 
-fn campaign(name: &str, arguments: &[&str]) -> Result<()> {
+/// Replaces the saved corpus with the fewest inputs, saved or found since, that reach the same edges.
+fn save() -> Result<()> {
+    let (found, kept) = (unpack("fuzz")?, target_folder()?.join("fuzz-save"));
+    let _ = fs::remove_dir_all(&kept);
+    let mut folders = Vec::new();
+    for target in listing(&[])?.lines() {
+        let (folder, corpus) = (format!("{target}/corpus"), found.join(target).join("corpus"));
+        fs::create_dir_all(&corpus)?;
+        let flags = ["-merge=1", "-use_counters=0", &corpus.to_string_lossy()];
+        run_target(&kept.join(target), target, &flags, &[])?;
+        folders.push(folder);
+    }
+    run(Command::new("tar")
+        .args(["--sort=name", "--mtime=@0", "--owner=0", "--group=0", "-czf", SAVED, "-C"])
+        .arg(kept)
+        .args(folders))
+}
+
+/// Adds the saved inputs to the folder of this name.
+fn unpack(name: &str) -> Result<PathBuf> {
+    let folder = target_folder()?.join(name);
+    fs::create_dir_all(&folder)?;
+    run(Command::new("tar").args(["-xmzf", SAVED, "--no-same-owner", "-C"]).arg(&folder))?;
+    run(Command::new("cp").args(["-r", FOUND]).arg(&folder))?;
+    Ok(folder)
+}
+
+fn campaign(name: &str, arguments: &[&str], variables: &[(&str, &str)]) -> Result<()> {
     let mut jobs = thread::available_parallelism()?.get().min(6);
     let (mut flags, mut targets) = (Vec::new(), Vec::new());
     for &argument in arguments {
@@ -41,8 +77,7 @@ fn campaign(name: &str, arguments: &[&str]) -> Result<()> {
         }
     }
 
-    let (all, folder) = (listing(&[])?, target_folder()?.join(name));
-    let program = target_folder()?.join(PROGRAM);
+    let (all, folder) = (listing(&[])?, unpack(name)?);
     if targets.is_empty() {
         targets.extend(all.lines());
     }
@@ -54,7 +89,7 @@ fn campaign(name: &str, arguments: &[&str]) -> Result<()> {
         for _ in 0..jobs {
             scope.spawn(|| {
                 while let Some(target) = next() {
-                    match run_target(&program, &folder.join(target), target, &flags) {
+                    match run_target(&folder.join(target), target, &flags, variables) {
                         Ok(figures) => println!("| `{target}` | {figures} |"),
                         Err(error) => {
                             eprintln!("{target}: {error:#}");
@@ -100,13 +135,19 @@ fn build() -> Result<()> {
 }
 
 /// The log and any failing input are left in `folder`.
-fn run_target(program: &Path, folder: &Path, target: &str, flags: &[&str]) -> Result<String> {
+fn run_target(
+    folder: &Path,
+    target: &str,
+    flags: &[&str],
+    variables: &[(&str, &str)],
+) -> Result<String> {
     fs::create_dir_all(folder.join("corpus"))?;
     let scratch = env::temp_dir().join(format!("kestrel-fuzz-{}-{target}", std::process::id()));
-    let status = Command::new(program)
+    let status = Command::new(target_folder()?.join(PROGRAM))
         .args(["corpus", "-runs=10000000", "-timeout=60", "-reload=0"])
         .args(flags)
         .envs([("TARGET", target), ("CORPUS", "corpus")])
+        .envs(variables.to_vec())
         .env("SCRATCH", &scratch)
         .current_dir(folder)
         .stderr(File::create(folder.join("log"))?)
@@ -117,7 +158,7 @@ fn run_target(program: &Path, folder: &Path, target: &str, flags: &[&str]) -> Re
     let end = log.find("panicked").map_or(log.lines().last().unwrap_or_default(), |at| &log[at..]);
     ensure!(status.success(), "{end}");
     let after = |word: &str| {
-        let rest = log.rsplit_once(word).map_or("", |(_, rest)| rest);
+        let rest = log.rsplit_once(word).map_or("-", |(_, rest)| rest);
         rest.split([' ', '/']).next().unwrap_or_default()
     };
     Ok(["Done ", "cov: ", "corp: ", " runs in "].map(after).join(" | "))

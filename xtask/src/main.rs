@@ -13,11 +13,11 @@ mod scenarios;
 mod tools;
 mod typescript;
 
-use std::{env, thread};
+use std::{env, process::Command, thread};
 
 use anyhow::{Result, bail};
 
-use self::tools::{cargo, succeeds};
+use self::tools::{cargo, run, succeeds};
 
 const USAGE: &str = "usage: cargo xtask COMMAND
 
@@ -29,6 +29,7 @@ const USAGE: &str = "usage: cargo xtask COMMAND
   fuzz [--help]     fuzz the decoders
   pins [--update]   check or rewrite the pinned bytes of messages and files
   faults [--help]   run fault scenarios, and judge them with the checker
+  timed             run the tests with limits in real time, as `faults` does after all scenarios
   check DIR         judge one run's record with the checker
   mutants [--help]  plant bugs one at a time, and see that a test catches each
   scenarios [--help]
@@ -50,6 +51,7 @@ fn main() -> Result<()> {
         ["pins"] => pins::check(),
         ["pins", "--update"] => pins::update(),
         ["faults", rest @ ..] => checker::faults(rest),
+        ["timed"] => checker::timed(),
         ["check", rest @ ..] => checker::check(rest),
         ["mutants", rest @ ..] => mutants::command(rest),
         ["scenarios", rest @ ..] => scenarios::run_all(rest),
@@ -70,7 +72,12 @@ fn test() -> Result<()> {
     cargo("deny --locked check licenses bans sources")?;
     cargo("clippy --locked --workspace --all-targets -- -D warnings")?;
     cargo("clippy --locked --workspace --all-targets --all-features -- -D warnings")?;
-    cargo("test --locked --workspace --all-features")?;
+    // Plain `cargo test` draws new cases of each property. Here a verdict must not be one of chance.
+    let tests = ["test", "--locked", "--workspace", "--all-features"];
+    // Many tests run several nodes of over 100 threads each, and Linux may have only 32,768 ids for those.
+    let at_once = thread::available_parallelism()?.get().min(16).to_string();
+    let variables = [("PROPTEST_RNG_SEED", "1"), ("RUST_TEST_THREADS", &at_once)];
+    run(Command::new("cargo").args(tests).envs(variables))?;
     // The two in the foreground mostly wait for blocks, which leaves the cores to the compiler.
     thread::scope(|scope| {
         let builds = scope.spawn(|| peers::check().and_then(|()| packages::check()));

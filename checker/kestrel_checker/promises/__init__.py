@@ -20,6 +20,7 @@ JUDGES = [
     fates.fates_survive_restarts,
     payments.streams_miss_nothing,
     state.verified_state_is_kept,
+    state.rewinds_undo_jumps,
     state.nothing_is_fetched_twice,
     state.unfinished_fills_are_lean,
     state.complete_is_true,

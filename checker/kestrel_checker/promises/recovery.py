@@ -27,6 +27,8 @@ SMALL_SET, NEWCOMER_S = 20, 60.0
 KNOWN_S = 20.0
 #: The fill of a huge state may outlast a run, if its pace in the last seconds would end it in time.
 PACE_S, LONGEST_FILL_S = 180.0, 2 * 3600.0
+#: For so long after a step, a node may still jump because of it.
+JUMP_S = 60.0
 #: How a node ends when its disk is full (docs/runbook.md).
 FULL_DISK_EXIT = "exit status: 1"
 
@@ -54,7 +56,8 @@ def nothing_stops(evidence: Evidence, verdict: Verdict) -> None:
             since = [line["status"] for line in statuses if line["t"] >= last.start]
             # Whoever has said so must still say so in the closing audit.
             audits = [line for line in record.by_node("audit")[node] if line["t"] > record.finish]
-            needs = _projected_fill_s(statuses, record.finish) if evidence.replay.is_huge else inf
+            is_huge = evidence.replay.is_huge
+            needs = _projected_fill_s(statuses, last.start, record.finish) if is_huge else inf
             if needs < LONGEST_FILL_S:
                 verdict.count("fills excused since the run is too short for such a state")
                 words = f"node {node} would need {needs / 60:.1f} minutes for the whole state"
@@ -77,6 +80,9 @@ def nodes_return_to_duty(evidence: Evidence, verdict: Verdict) -> None:
                 continue
             if not _can_get_state(evidence, period, node):
                 verdict.count("returns excused since nobody in reach had the state")
+                continue
+            if _awaits_a_rewind(evidence, period, node):
+                verdict.count("returns excused since the state had to be rewound")
                 continue
             voting = _voting_from(evidence, node, votes[node], period.start, end)
             answering = _answering_from(evidence, queries[node], period.start, end)
@@ -151,16 +157,19 @@ def filling_nodes_do_not_lead(evidence: Evidence, verdict: Verdict) -> None:
                 verdict.breaks("settles", f"block {header.height} has a leader that is filling")
 
 
-def _projected_fill_s(statuses: list[dict], end: float) -> float:
+def _projected_fill_s(statuses: list[dict], last_step: float, end: float) -> float:
     """How long a whole fill takes at its recent pace. Infinite unless it still moves at the end."""
     last = [line["status"] for line in statuses if end - DUTY_S <= line["t"] <= end]
     rose = last and all(last[0][field] < last[-1][field] for field in ("fill", "fill_bytes"))
     if not rose or last[-1]["complete"]:
         return inf
-    recent = [line for line in statuses if end - PACE_S <= line["t"] <= end]
-    # A jump sets `fill` back, so the pace is taken from its lowest point on.
-    low = min(recent, key=lambda line: line["status"]["fill"])
-    return (recent[-1]["t"] - low["t"]) / (last[-1]["fill"] - low["status"]["fill"])
+    fills = [(line["status"]["fill"], line["t"]) for line in statuses if line["t"] <= end]
+    # A step may cause a jump, which sets `fill` back. Only new highs count after any later fall.
+    settled = [it for it in fills if it[1] >= last_step] or fills[-1:]
+    _, origin = min([it for it in settled if it[1] <= last_step + JUMP_S] or settled[:1])
+    since = min(time for _, time in fills if time >= max(origin, end - PACE_S))
+    gain = last[-1]["fill"] - max(fill for fill, time in fills if origin <= time <= since)
+    return (fills[-1][1] - since) / gain if gain > 0 else inf
 
 
 def _spans_fit_for_duty(evidence: Evidence) -> Iterator[tuple[int, float, float]]:
@@ -198,6 +207,19 @@ def _can_get_state(evidence: Evidence, period: Period, node: int) -> bool:
     return any(evidence.has_held_state(holder, period.start + DUTY_S) for holder in holders)
 
 
+def _awaits_a_rewind(evidence: Evidence, period: Period, node: int) -> bool:
+    """Whether the period ends with one, and no node in reach had a whole, recent state by then."""
+    if evidence.timeline.at(period.end).cause != "rewind":
+        return False
+    statuses, recent = evidence.record.by_node("status"), evidence.head_at(period.start) - MAX_LAG
+    return not any(
+        line["status"]["complete"] and line["status"]["height"] >= recent
+        for holder in [node, *period.useful_peers(node)]
+        for line in statuses[holder]
+        if period.nodes[holder].honest and period.start + DUTY_S <= line["t"] < period.end
+    )
+
+
 def _should_rest(evidence: Evidence, age: float, now: float) -> bool:
     life = evidence.timeline.between(now - age, now)
     return age < NEWCOMER_S - SLACK_S and not any(period.troubled for period in life)
@@ -216,7 +238,7 @@ def _calm_periods(evidence: Evidence) -> Iterator[tuple[Period, float, float]]:
     """Those in which no fault goes on but for liars and dead nodes, and a quorum runs."""
     for period in evidence.timeline.periods:
         end = min(period.end, evidence.record.finish)
-        if period.cause not in ("start", "resume", "heal") or end - period.start < DUTY_S:
+        if period.cause not in ("start", "resume", "heal", "rewind") or end - period.start < DUTY_S:
             continue
         head = evidence.head_at(period.start)
         running = [node for node, condition in enumerate(period.nodes) if condition.running]

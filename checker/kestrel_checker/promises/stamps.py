@@ -14,6 +14,8 @@ def stamps_are_their_leaders_clocks(evidence: Evidence, verdict: Verdict) -> Non
     Only a Byzantine leader is excused, and none may stamp over an hour ahead of every clock."""
     steps = (line["step"] for line in evidence.record["step"])
     fastest = max([0, *(step["seconds"] for step in steps if step["do"] == "skew")])
+    # The record's times are monotonic, and the stamps follow the machine's clock when that is set.
+    slack = SLACK_S + evidence.record.run.get("clock_jump_s", 0)
     latest, checked = -inf, 0
     for header in evidence.chain.headers[1:]:
         stamp = header.timestamp / 1000 - evidence.record.run["unix_s"]
@@ -22,7 +24,7 @@ def stamps_are_their_leaders_clocks(evidence: Evidence, verdict: Verdict) -> Non
         skews = [condition.skew for condition in leader] or [0]
         may_lie = any(condition.byzantine for condition in leader)
         allowed = BOUND_S + fastest if may_lie else max(skews)
-        if stamp - allowed > evidence.seen_at(header) + SLACK_S:
+        if stamp - allowed > evidence.seen_at(header) + slack:
             verdict.breaks("one-chain", f"block {header.height} is stamped in the future")
         elif not may_lie:
             if stamp - min(skews) <= latest:

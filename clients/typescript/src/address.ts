@@ -1,6 +1,7 @@
 // An address's two forms in text. People get Bech32m behind the prefix `kes`, whose checksum catches
 // typing mistakes. The API answers in bare hex.
 
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { bech32m } from "@scure/base";
 import { fromHex, type Hex, toHex } from "./bytes.js";
 import { InputError } from "./errors.js";
@@ -29,4 +30,19 @@ export function parseAddress(typed: string): Hex {
 /** Reads either form. Bare hex is for programs: any mistake in it is another address. */
 export function addressToHex(address: Address): Hex {
   return /^[0-9a-f]{64}$/i.test(address) ? address.toLowerCase() : parseAddress(address);
+}
+
+/** Whether it is a point of small order, as that of all zeros is. Anyone can spend from those. */
+export function isAnyones(address: Address): boolean {
+  const bytes = fromHex(addressToHex(address));
+  try {
+    return ed25519.Point.fromBytes(bytes, true).isSmallOrder();
+  } catch {
+    return false; // no point at all, so nobody can
+  }
+}
+
+/** Throws an `InputError` unless the address is one that may be paid. */
+export function checkRecipient(address: Address): void {
+  if (isAnyones(address)) throw new InputError(`anyone can spend from ${address}, without a key`);
 }

@@ -9,6 +9,8 @@ import { encodeTransfer, readTransfer, TRANSFER_BYTES, type Transfer } from "./t
 import { lookUp } from "./trie.js";
 import type { Trust } from "./trust.js";
 
+const MAX_TRANSFERS = 40_000;
+
 /** The JSON of `GET /v1/accounts/ADDRESS?proof=true`. */
 export interface AccountAnswer {
   height: number;
@@ -73,6 +75,7 @@ export function verifyBlock(trust: Trust, height: number, answer: BlockAnswer): 
   const header = trust.verifyFinal([answer.header, ...headers], encoded);
   check(header.height === height, "the block is of another height");
 
+  check(answer.transfers.length <= MAX_TRANSFERS, "the block has too many transfers");
   const transfers = answer.transfers.map(readTransfer);
   const body = sha256.create().update(text("kestrel/body/v1"));
   for (const transfer of transfers) body.update(encodeTransfer(transfer));

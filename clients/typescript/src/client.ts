@@ -1,6 +1,7 @@
 // The client. All that it returns is proven, so a node can delay or refuse but cannot mislead it.
 
-import { type Address, addressToHex } from "./address.js";
+import { randomBytes } from "@noble/hashes/utils.js";
+import { type Address, addressToHex, checkRecipient } from "./address.js";
 import type { Account, AccountAnswer, Block, BlockAnswer } from "./answers.js";
 import { verifyAccount, verifyBlock, verifyRawBlock } from "./answers.js";
 import { type Hex, toHex } from "./bytes.js";
@@ -10,11 +11,13 @@ import { type Fees, feesOf, type Genesis } from "./genesis.js";
 import { decodeHeader } from "./header.js";
 import { type Http, sleep } from "./http.js";
 import { type Fault, Nodes } from "./nodes.js";
+import { type Poll, pollHeight, verifyPoll } from "./poll.js";
 import {
   type AccountKey,
   checkAmount,
   checkTransfer,
   encodeTransfer,
+  isSigned,
   type Payment,
   type Transfer,
   transferId,
@@ -32,8 +35,16 @@ export interface ClientOptions {
   /** The API of one node, or of several to turn to when one lies, refuses or is down. */
   url: string | string[];
   genesis: Genesis;
+  // A checkpoint keeps retired keys from forging a history, and spares the walk through the changes
+  // of the set, which took 1.2 s for 1,000 handovers. There is none by default, because only the
+  // user can choose one to trust. Give one once the set has changed or genesis has expired. See
+  // journal/headers-and-set-changes.md and journal/trusting-period.md.
   /** A validator set to trust in place of that of genesis. */
   checkpoint?: Checkpoint;
+  // It lets a client go on from a validator set that is older than the trusting period. The gain
+  // was not measured. It is off because keys that have retired since could forge a history. Turn it
+  // on for one start or call, after checking the set with someone you trust, if no recent
+  // checkpoint can be had. See journal/trusting-period.md.
   /** Believe the genesis or the checkpoint although the chain's trusting period has run out. */
   acceptExpired?: boolean;
   /** How long a call keeps trying if it is given no signal. 30 s by default. */
@@ -86,12 +97,16 @@ export class Client {
   /** The most that a payment takes from its sender. It is less if another makes the account first. */
   async cost(to: Address, amount: bigint, options: CallOptions = {}): Promise<bigint> {
     checkAmount(amount);
+    checkRecipient(to);
     const { transfer, account } = this.fees;
     const makesAccount = account > 0n && !(await this.account(to, options)).exists;
     return amount + transfer + (makesAccount ? account : 0n);
   }
 
-  /** An account or its absence, at a height no lower than any that this client has seen. */
+  /**
+   * An account or its absence, at a height no lower than any that this client has seen. That it is
+   * recent is the node's word: see `recentAccount`.
+   */
   async account(
     address: Address,
     options: CallOptions & { minHeight?: number } = {},
@@ -100,24 +115,41 @@ export class Client {
     const [hex, minHeight] = [addressToHex(address), givenHeight(options.minHeight ?? 0)];
     let newest: Account | undefined;
     const question = async (node: Http) => {
-      // A retired set could still sign a false block for one of its own heights.
-      const floor = Math.max(minHeight, this.#height, this.#trust.firstHeight);
-      const path = `/v1/accounts/${hex}?proof=true&min_height=${floor}`;
-      const answer = await node.json<AccountAnswer>(path, signal);
-      const account = await this.#verify(node, signal, () =>
-        verifyAccount(this.#trust, hex, answer),
-      );
-      check(account.height >= floor, "the answer is older than was asked for");
-      this.#height = Math.max(this.#height, account.height);
+      const account = await this.#account(node, hex, minHeight, signal);
       // An old truth verifies too. It may also be that the chain has halted or this clock is wrong,
       // so the answer stands if no other node has a newer one.
-      if (Date.now() - account.timestamp < OLD_MS) return account;
+      // A time in the future is a faulty leader's, and does not show that the answer is recent.
+      if (isOfAboutNow(account)) return account;
       newest = account;
       throw new ApiError("old", `block ${account.height} is old by this clock`, false);
     };
     return this.#nodes
       .ask(signal, question, () => newest !== undefined)
       .catch((error) => newest ?? Promise.reject(error));
+  }
+
+  /**
+   * An account at a height that a quorum, asked after this call began, attests to be the newest. No
+   * node, no leader's timestamp and no wrong clock can make an old answer pass. It takes a poll, which
+   * is half a second or more, and fails while no quorum is in touch.
+   */
+  async recentAccount(
+    address: Address,
+    options: CallOptions & { minHeight?: number } = {},
+  ): Promise<Account> {
+    const signal = this.#signal(options);
+    const [hex, minHeight] = [addressToHex(address), givenHeight(options.minHeight ?? 0)];
+    // A node that is behind would never reach the height of a poll that was taken anew each time.
+    const [nonce, polls] = [toHex(randomBytes(32)), new Map<Http, Poll>()];
+    return this.#nodes.ask(signal, async (node) => {
+      const poll = polls.get(node) ?? (await node.json<Poll>(`/v1/poll?nonce=${nonce}`, signal));
+      const floor = Math.max(minHeight, pollHeight(poll));
+      polls.set(node, poll);
+      const account = await this.#account(node, hex, floor, signal, true);
+      polls.delete(node);
+      verifyPoll(this.#trust, poll, nonce, account.height);
+      return account;
+    });
   }
 
   /** A final block. Waits for it if there is none at that height yet. */
@@ -138,12 +170,17 @@ export class Client {
     const { signal = new AbortController().signal } = options;
     const first = Math.max(givenHeight(fromHeight), 1);
     this.#checkVerifiable(first);
-    const watch = new Watch(this.#trust, first, (height) =>
-      this.#nodes.ask(signal, async (node) => {
+    const watch = new Watch(this.#trust, first, (height) => {
+      this.#checkVerifiable(height);
+      return this.#nodes.ask(signal, async (node) => {
         const answer = await node.bytes(`/v1/blocks/${height}/raw?proof=true`, signal);
-        return this.#verify(node, signal, () => verifyRawBlock(this.#trust, height, answer));
-      }),
-    );
+        const block = await this.#verify(node, signal, () =>
+          verifyRawBlock(this.#trust, height, answer),
+        );
+        this.#height = Math.max(this.#height, height);
+        return block;
+      });
+    });
     for (const address of addresses) watch.add(address);
     return watch;
   }
@@ -159,7 +196,10 @@ export class Client {
     options: CallOptions = {},
   ): Promise<Payment> {
     const cost = await this.cost(addressToHex(to), amount, options);
-    const { balance, nonce, height } = await this.account(key.address, options);
+    let sender = await this.account(key.address, options);
+    // An old nonce ends in a conflict, which only nodes that still have its block can prove.
+    if (!isOfAboutNow(sender)) sender = await this.recentAccount(key.address, options);
+    const { balance, nonce, height } = sender;
     if (cost > balance) {
       throw new InputError(
         `it costs ${cost}, and the account holds only ${balance}`,
@@ -192,19 +232,22 @@ export class Client {
         submit(this.#nodes.nth(++turns), transfer, call.signal).catch(() => {});
       }
       if (!known) await ask((node) => submit(node, transfer, call.signal));
-      const fate = await ask((node) => this.#fate(node, transfer, unusedAt ?? 0, call.signal));
+      const fate = await ask(async (node) => {
+        const fate = await this.#fate(node, transfer, unusedAt ?? 0, call.signal);
+        // With no height to search from, only a node can find it. Another may, if this one cannot.
+        if (fate !== "unknown" || unusedAt !== undefined) return fate;
+        throw new ApiError("stale_nonce", "its nonce was used earlier, perhaps by itself", false);
+      });
       if (typeof fate === "object") return fate;
       known = fate === "held";
       if (known) continue;
 
       // The node has forgotten or dropped it. Only the chain can tell whether that is the end.
-      if (unusedAt === undefined) {
-        throw new ApiError("stale_nonce", "its nonce was used earlier, perhaps by itself", false);
-      }
       const now = await this.account(transfer.from, call);
       if (now.nonce <= transfer.nonce) continue;
-      for (let height = unusedAt + 1; height <= now.height; height++) {
-        const receipt = find(transfer, await this.block(height, call));
+      // Each block has a timeout of its own, or a long search would never end.
+      for (let height = unusedAt! + 1; height <= now.height; height++) {
+        const receipt = find(this.#trust, transfer, await this.block(height, options));
         if (receipt) return receipt;
       }
       throw new InputError("the payment's nonce was used at or before its `unusedAt`");
@@ -257,6 +300,28 @@ export class Client {
     }
   }
 
+  async #account(
+    node: Http,
+    hex: Hex,
+    minHeight: number,
+    signal: AbortSignal,
+    skipsHandover = false,
+  ): Promise<Account> {
+    // A retired set could still sign a false block for one of its own heights.
+    const floor = Math.max(minHeight, this.#height, this.#trust.firstHeight);
+    const path = `/v1/accounts/${hex}?proof=true&min_height=${floor}`;
+    const answer = await node.json<AccountAnswer>(path, signal);
+    const account = await this.#verify(node, signal, () => verifyAccount(this.#trust, hex, answer));
+    check(account.height >= floor, "the answer is older than was asked for");
+    this.#height = Math.max(this.#height, account.height);
+    // A set need not vote on the block after its last, so its word that there is none shows nothing.
+    const isLast = (account.height + 1) % this.#trust.genesis.epoch_blocks === 0;
+    if (skipsHandover && isLast && decodeHeader(answer.proof.headers[0]!).changes.length > 0) {
+      return this.#account(node, hex, account.height + 1, signal, true);
+    }
+    return account;
+  }
+
   async #block(node: Http, height: number, signal: AbortSignal): Promise<Block> {
     const answer = await node.json<BlockAnswer>(`/v1/blocks/${height}`, signal);
     const block = await this.#verify(node, signal, () => verifyBlock(this.#trust, height, answer));
@@ -280,7 +345,8 @@ export class Client {
     // A retired set could still sign a false block for one of its own heights.
     const isPossible = fate.height > unusedAt;
     if (isPossible && !this.#trust.canVerify(fate.height)) return "unknown";
-    const receipt = isPossible && find(transfer, await this.#block(node, fate.height, signal));
+    const receipt =
+      isPossible && find(this.#trust, transfer, await this.#block(node, fate.height, signal));
     check(receipt, "the transfer is not in the block that the node named");
     return receipt;
   }
@@ -288,12 +354,17 @@ export class Client {
   #checkVerifiable(height: number): void {
     if (givenHeight(height) === 0) throw new InputError("height 0 is the genesis file");
     if (this.#trust.canVerify(height)) return;
+    this.#trust.checkAge(height);
     throw new InputError(`block ${height} is older than the checkpoint`, "before_checkpoint");
   }
 
   #signal({ signal }: CallOptions): AbortSignal {
     return signal ?? AbortSignal.timeout(this.#timeoutMs);
   }
+}
+
+function isOfAboutNow({ timestamp }: Account): boolean {
+  return Math.abs(Date.now() - timestamp) < OLD_MS;
 }
 
 async function submit(node: Http, transfer: Transfer, signal: AbortSignal): Promise<void> {
@@ -304,12 +375,15 @@ async function submit(node: Http, transfer: Transfer, signal: AbortSignal): Prom
 }
 
 /** Looks in one block for the transfer, or for another that took its nonce. */
-function find(transfer: Transfer, { header, transfers }: Block): Receipt | undefined {
+function find(trust: Trust, transfer: Transfer, { header, transfers }: Block): Receipt | undefined {
   const from = transfer.from.toLowerCase();
   const found = transfers.find((it) => it.from === from && it.nonce === transfer.nonce);
   if (!found) return undefined;
   // An equal id is not enough: another payment of the same amount to the same address has it too.
   const isOwn = toHex(encodeTransfer(found)) === toHex(encodeTransfer(transfer));
-  if (!isOwn) throw new ConflictError(header.height);
-  return { id: transferId(found), height: header.height };
+  if (isOwn) return { id: transferId(found), height: header.height };
+  // A conflict has the caller pay again, so it rests on no validator's word alone.
+  const isRival = isSigned(trust.genesis.chain_id, found);
+  check(isRival, "the block holds a transfer that its sender has not signed");
+  throw new ConflictError(header.height);
 }

@@ -16,6 +16,10 @@ export class InputError extends RangeError {
 /** Bytes or an answer that do not hold up. Whoever sent them is faulty or lying. */
 export class VerificationError extends Error {
   override name = "VerificationError";
+
+  constructor(message: string) {
+    super(printable(message));
+  }
 }
 
 /** A header names a validator set that is not known yet. Handovers may lead to it. */
@@ -34,7 +38,7 @@ export class ApiError extends Error {
     /** When a transfer was looked for: the heights in which it is not. */
     readonly searched?: { from: number; to: number }[],
   ) {
-    super(message);
+    super(printable(message));
   }
 }
 
@@ -45,6 +49,14 @@ export class ConflictError extends Error {
   constructor(readonly height: number) {
     super(`another transfer with this nonce is final at height ${height}`);
   }
+}
+
+/** What may hold a node's words, as one short line of plain characters that cannot pass for the caller's own. */
+export function printable(words: string): string {
+  return `${words}`
+    .slice(0, 400)
+    .replace(/\s+/g, " ")
+    .replace(/[^ -~]/g, "?");
 }
 
 /** Throws a `VerificationError` unless the condition holds. */

@@ -1,17 +1,29 @@
 // One request to one node. Whatever it returns is only that node's word, even for its shape.
 
 import { join } from "./bytes.js";
-import { ApiError, check, given, InputError, VerificationError } from "./errors.js";
+import { ApiError, check, given, InputError, printable, VerificationError } from "./errors.js";
 
 /** Above a full block in JSON, which is the largest honest answer. */
 const MAX_ANSWER_BYTES = 32 << 20;
 const ATTEMPT_MS = 10_000;
+/** A block's download may go on for so long, while the other nodes are asked beside it. */
+const MAX_DOWNLOAD_MS = 300_000;
+/** It is given up once nobody has asked any node for it for so long. */
+const UNWANTED_MS = 30_000;
+
+/**
+ * The downloads of blocks from all of a client's nodes, by URL. No call waits for one longer than an
+ * attempt, but they go on, since the slow link may be the client's own.
+ */
+export type Downloads = Map<string, Download>;
 
 export class Http {
   readonly url: string;
   readonly #fetch: typeof fetch;
+  readonly #blocks: Downloads;
 
-  constructor(url: string, send: typeof fetch) {
+  constructor(url: string, send: typeof fetch, blocks: Downloads) {
+    this.#blocks = blocks;
     this.url = given(url, () => new URL(url).href.replace(/\/$/, ""));
     if (!/^https?:[^?#]*$/.test(this.url)) throw new InputError(`${url} is not the URL of an API`);
     this.#fetch = send;
@@ -24,45 +36,109 @@ export class Http {
     return answer;
   }
 
-  async bytes(path: string, outer: AbortSignal, body?: Uint8Array): Promise<Uint8Array> {
-    const attempt = new AbortController();
-    const abort = () => attempt.abort();
-    const timer = setTimeout(abort, outer.aborted ? 0 : ATTEMPT_MS);
-    outer.addEventListener("abort", abort);
+  async bytes(path: string, signal: AbortSignal, body?: Uint8Array): Promise<Uint8Array> {
+    for (const [url, it] of this.#blocks) {
+      if (it.isUnwanted()) this.#blocks.delete(url);
+      else if (url.endsWith(path)) it.want();
+    }
+    const url = this.url + path;
+    const download = this.#blocks.get(url) ?? new Download(this.#fetch, url, body);
+    const isBlock = path.startsWith("/v1/blocks/");
+    if (isBlock) this.#blocks.set(url, download);
     try {
+      return await download.attempt(signal);
+    } finally {
+      if (!isBlock) download.abort();
+      if (download.hasEnded && this.#blocks.get(url) === download) this.#blocks.delete(url);
+    }
+  }
+}
+
+/** One request, which goes on for as long as bytes keep coming. */
+class Download {
+  hasEnded = false;
+  readonly #controller = new AbortController();
+  readonly #answer: Promise<Uint8Array>;
+  readonly #began = performance.now();
+  #wanted = this.#began;
+  #pause?: ReturnType<typeof setTimeout>;
+
+  constructor(send: typeof fetch, url: string, body?: Uint8Array) {
+    this.#answer = this.#run(send, url, body).finally(() => {
+      this.hasEnded = true;
+      clearTimeout(this.#pause);
+      this.abort();
+    });
+    this.#answer.catch(() => {});
+  }
+
+  abort = () => this.#controller.abort();
+
+  want(): void {
+    this.#wanted = performance.now();
+  }
+
+  isUnwanted(): boolean {
+    return performance.now() - this.#wanted > ATTEMPT_MS + UNWANTED_MS;
+  }
+
+  /** Waits for the answer, until the attempt's time is up or the signal ends it. */
+  async attempt(signal: AbortSignal): Promise<Uint8Array> {
+    const over = new AbortController();
+    // What has already arrived is still taken.
+    const cutOff = sleep(ATTEMPT_MS, signal, over.signal).then(() => sleep(0, over.signal));
+    const answer = await Promise.race([this.#answer, cutOff]).finally(() => over.abort());
+    if (answer) return answer;
+    throw new ApiError("unreachable", "no answer from the node in time", true);
+  }
+
+  async #run(send: typeof fetch, url: string, body?: Uint8Array): Promise<Uint8Array> {
+    const { signal } = this.#controller;
+    const onProgress = () => {
+      clearTimeout(this.#pause);
+      this.#pause = setTimeout(this.abort, ATTEMPT_MS);
+      if (this.isUnwanted() || performance.now() - this.#began > MAX_DOWNLOAD_MS) this.abort();
+    };
+    try {
+      onProgress();
       const headers = { "content-type": "application/octet-stream" };
       const post = body && { method: "POST", headers, body: body.slice() };
       // A node must not be able to send its client to another host, or off HTTPS.
-      const init = { signal: attempt.signal, redirect: "error" as const, ...post };
-      const response = await this.#fetch(this.url + path, init);
-      const answer = await read(response);
+      const response = await send(url, { signal, redirect: "error", ...post });
+      const answer = await read(response, signal, onProgress);
       if (response.ok) return answer;
       // A proxy's errors are not in the API's shape.
       const { status } = response;
       const error = parse(answer) ?? {};
       const { code = "internal", message = `status ${status}`, searched } = error;
       const retryable = error.retryable ?? (status > 501 || status === 408 || status === 429);
-      throw new ApiError(code, message, retryable, searched);
+      throw new ApiError(printable(code), message, retryable, searched);
     } catch (error) {
       if (error instanceof ApiError || error instanceof VerificationError) throw error;
       throw new ApiError("unreachable", `${(error as Error).cause ?? error}`, true);
-    } finally {
-      abort();
-      clearTimeout(timer);
-      outer.removeEventListener("abort", abort);
     }
   }
 }
 
-async function read(response: Response): Promise<Uint8Array> {
+async function read(
+  response: Response,
+  signal: AbortSignal,
+  onChunk: () => void,
+): Promise<Uint8Array> {
   const reader = response.body?.getReader();
+  // Node.js may not pass an abort on to a body that is being read.
+  const cancel = () => void reader?.cancel().catch(() => {});
+  if (signal.aborted) cancel();
+  signal.addEventListener("abort", cancel);
   let [bytes, size] = [new Uint8Array(0), 0];
   for (let chunk; (chunk = (await reader?.read())?.value); size += chunk.length) {
     check(size + chunk.length <= MAX_ANSWER_BYTES, "the answer is too long");
     if (size + chunk.length > bytes.length)
       bytes = join(bytes, new Uint8Array(size + chunk.length));
     bytes.set(chunk, size);
+    onChunk();
   }
+  signal.throwIfAborted();
   return bytes.subarray(0, size);
 }
 
@@ -74,15 +150,15 @@ function parse(bytes: Uint8Array) {
   }
 }
 
-/** Ends early once the signal is aborted. */
-export function sleep(ms: number, signal: AbortSignal): Promise<void> {
+/** Ends early once one of the signals is aborted. */
+export function sleep(ms: number, ...signals: AbortSignal[]): Promise<void> {
   return new Promise((resolve) => {
     const wake = () => {
       clearTimeout(timer);
-      signal.removeEventListener("abort", wake);
+      for (const signal of signals) signal.removeEventListener("abort", wake);
       resolve();
     };
-    const timer = setTimeout(wake, signal.aborted ? 0 : ms);
-    signal.addEventListener("abort", wake);
+    const timer = setTimeout(wake, signals.some((it) => it.aborted) ? 0 : ms);
+    for (const signal of signals) signal.addEventListener("abort", wake);
   });
 }

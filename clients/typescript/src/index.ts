@@ -1,6 +1,6 @@
 // The package's public names. Most callers need only `Client` and `AccountKey`.
 
-export { type Address, addressToHex, formatAddress, parseAddress } from "./address.js";
+export { type Address, addressToHex, formatAddress, isAnyones, parseAddress } from "./address.js";
 export { verifyAccount, verifyBlock } from "./answers.js";
 export type { Account, AccountAnswer, Block, BlockAnswer } from "./answers.js";
 export type { Hex } from "./bytes.js";

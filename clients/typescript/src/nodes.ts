@@ -2,7 +2,7 @@
 // slow. The node then goes behind the others, for longer the more time it has wasted.
 
 import { ApiError, ConflictError, InputError, VerificationError } from "./errors.js";
-import { Http, sleep } from "./http.js";
+import { type Downloads, Http, sleep } from "./http.js";
 
 /** With slower answers, a client that is behind would not get through four blocks a second. */
 const SLOW_MS = 250;
@@ -12,6 +12,8 @@ const PENALTY_FACTOR = 8;
 const PENALTY_MS = 20_000;
 /** All other nodes are asked before one is asked again, except those with more penalty left than this. */
 const SHORT_PENALTY_MS = 10_000;
+/** Those are asked too, once a call has gone so long without them. */
+const PATIENCE_MS = 5000;
 
 export type Fault = ApiError | VerificationError;
 
@@ -22,7 +24,8 @@ export class Nodes {
 
   constructor(urls: string[], send: typeof fetch, onFault: (url: string, fault: Fault) => void) {
     if (urls.length === 0) throw new InputError("no node to ask");
-    this.#nodes = urls.map((url) => ({ http: new Http(url, send), penalty: 0 }));
+    const blocks: Downloads = new Map();
+    this.#nodes = urls.map((url) => ({ http: new Http(url, send, blocks), penalty: 0 }));
     this.#onFault = onFault;
   }
 
@@ -37,6 +40,7 @@ export class Nodes {
   ): Promise<T> {
     const [out, justAsked] = [new Map<Http, Fault>(), new Set<Http>()];
     let [pause, last]: [number, unknown] = [50, undefined];
+    const [callBegan, lastEnded] = [performance.now(), new Map<Http, number>()];
     while (!signal.aborted) {
       if (out.size === this.#nodes.length) {
         const faults = [...out.values()];
@@ -45,9 +49,9 @@ export class Nodes {
       // A question may last for hours, so even a node that has lied is asked again after a while.
       const now = performance.now();
       const able = this.#ranked().filter((it) => !out.has(it.http) || it.penalty < now);
-      const node =
-        able.find((it) => !justAsked.has(it.http) && it.penalty < now + SHORT_PENALTY_MS) ??
-        able[0]!;
+      const isDue = ({ http, penalty }: (typeof able)[number]) =>
+        penalty < now + SHORT_PENALTY_MS || now - (lastEnded.get(http) ?? callBegan) > PATIENCE_MS;
+      const node = able.find((it) => !justAsked.has(it.http) && isDue(it)) ?? able[0]!;
       if (justAsked.has(node.http)) {
         await sleep(pause * (0.5 + Math.random()), signal);
         pause = Math.min(2 * pause, 250);
@@ -62,6 +66,7 @@ export class Nodes {
       try {
         const answer = await question(node.http);
         if (performance.now() - began > SLOW_MS) penalize(0);
+        else node.penalty = Math.min(node.penalty, began);
         return answer;
       } catch (error) {
         if (error instanceof ConflictError) throw error;
@@ -73,6 +78,7 @@ export class Nodes {
         if (isOut) out.set(node.http, fault);
         else out.delete(node.http);
         justAsked.add(node.http);
+        lastEnded.set(node.http, performance.now());
         last = fault;
         const isEarly = fault instanceof ApiError && fault.code === "not_yet_available";
         if (!isEarly) this.#onFault(node.http.url, fault);

@@ -4,7 +4,7 @@ import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { sha512 } from "@noble/hashes/sha2.js";
 import { randomBytes } from "@noble/hashes/utils.js";
-import { type Address, addressToHex, formatAddress } from "./address.js";
+import { type Address, addressToHex, checkRecipient, formatAddress } from "./address.js";
 import { frame, fromHex, hash, type Hex, join, text, toHex, uint } from "./bytes.js";
 import { check, given, givenHeight, InputError } from "./errors.js";
 
@@ -63,6 +63,7 @@ export class AccountKey {
 
   #sign(chainId: Hex, { to, amount, nonce }: Terms, sign: typeof signHedged): Transfer {
     checkAmount(amount);
+    checkRecipient(to);
     const unsigned = { from: addressToHex(this.address), to: addressToHex(to), amount, nonce };
     return { ...unsigned, signature: toHex(sign(signed(chainId, unsigned), this.#secret)) };
   }
@@ -76,11 +77,14 @@ export function checkAmount(amount: bigint): void {
 /** Throws an `InputError` unless every node of the chain must accept the transfer's form. */
 export function checkTransfer(chainId: Hex, transfer: Transfer): void {
   checkAmount(transfer?.amount);
-  const holds = given("a transfer", () => {
-    const [signature, key] = [fromHex(transfer.signature, 64), fromHex(transfer.from, 32)];
-    return ed25519.verify(signature, signed(chainId, transfer), key, { zip215: true });
-  });
+  const holds = given("a transfer", () => isSigned(chainId, transfer));
   if (!holds) throw new InputError("the transfer is not signed for this chain", "bad_signature");
+}
+
+/** Whether its sender has signed a transfer for this chain. */
+export function isSigned(chainId: Hex, transfer: Transfer): boolean {
+  const [signature, key] = [fromHex(transfer.signature, 64), fromHex(transfer.from, 32)];
+  return ed25519.verify(signature, signed(chainId, transfer), key, { zip215: true });
 }
 
 /** The message that a transfer's signature is of. */
@@ -143,5 +147,6 @@ export function encodeTransfer(transfer: Transfer): Uint8Array {
 }
 
 function payload({ from, to, amount, nonce }: Omit<Transfer, "signature">): Uint8Array {
+  if (typeof nonce !== "bigint") throw new InputError("a nonce is a bigint");
   return join(fromHex(from, 32), fromHex(to, 32), uint(8, amount), uint(8, nonce));
 }

@@ -1,4 +1,5 @@
-// Follows docs/exchange.md as it is written, on a chain with fees, while things fail.
+// Follows docs/exchange.md as it is written, on a chain with fees whose genesis has expired, while
+// things fail.
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
@@ -31,9 +32,12 @@ test("the guide credits each deposit once and pays each withdrawal once", async 
   assert.deepEqual(unused, [], "every part of the guide is run");
   const network = new Network();
   t.after(() => network.stop());
-  await network.start("--transfer-fee 2 --account-fee 30");
-  const client = network.client({ url: network.url(0) });
+  const old = "--trusting-period 1d --founded 1000";
+  await network.start(`--transfer-fee 2 --account-fee 30 ${old}`, ["--accept-expired"]);
+  const client = network.client({ url: network.url(0), acceptExpired: true });
   await client.block(1);
+  const given = await network.cli("validator checkpoint --home net/node0 --accept-expired");
+  for (const name of ["given.json", "checkpoint.json"]) writeFileSync(network.path(name), given);
   const proxy = liar(network.url(0));
   await once(proxy.listen(0, "127.0.0.1"), "listening");
   t.after(() => proxy.close());
@@ -43,6 +47,7 @@ test("the guide credits each deposit once and pays each withdrawal once", async 
     ...process.env,
     PATH: `${dirname(KESTREL)}:${process.env.PATH}`,
     KESTREL_GENESIS: "net/genesis.json",
+    KESTREL_CHECKPOINT: "checkpoint.json",
     KESTREL_API: [lying, network.url(3), network.url(1)].join(","),
     CLIENT: resolve("."),
   };
@@ -107,12 +112,23 @@ test("the guide credits each deposit once and pays each withdrawal once", async 
   assert.deepEqual(books().credit, { alice: `${credit.alice}`, bob: `${credit.bob + 300n}` });
   assert.ok(complaints.includes(`${lying}: VerificationError`), complaints);
 
+  // The commands have gone by a checkpoint that the program keeps young.
+  const renewed = JSON.parse(readFileSync(path("checkpoint.json"), "utf8"));
+  assert.ok(renewed.set.serial === 1 && renewed.in_office_ms > JSON.parse(given).in_office_ms);
+
   // The two clients share no code, and agree.
-  const { stdout } = await run(watchCommand!, { FIRST: "1", LAST: `${wallet.height}` });
+  const { stdout } = await run(watchCommand!, { FIRST: "1", KESTREL_CHECKPOINT: "given.json" });
+  const { height: newest } = JSON.parse(readFileSync(path("last.json"), "utf8"));
+  assert.ok(newest > last);
   const seen = [];
   for await (const block of client.watch([alice, bob], 1)) {
     seen.push(JSON.stringify(block, (_, it) => (typeof it === "bigint" ? `${it}` : it)));
-    if (block.height === wallet.height) break;
+    if (block.height === newest) break;
   }
   assert.deepEqual(stdout.trim().split("\n"), seen);
+
+  // The next run goes on from the checkpoint that this one left.
+  await reach(newest + 3);
+  await run("cp next-checkpoint.json given.json");
+  await run(watchCommand!, { FIRST: `${newest + 1}`, KESTREL_CHECKPOINT: "given.json" });
 });

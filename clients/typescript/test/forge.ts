@@ -2,11 +2,12 @@
 
 import { hash_to_field } from "@noble/curves/abstract/hash-to-curve.js";
 import { bls12_381 as bls } from "@noble/curves/bls12-381.js";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { frame, fromHex, hash, join, text, toHex, uint } from "../src/bytes.js";
+import { frame, fromHex, hash, join, list, text, toHex, uint } from "../src/bytes.js";
 import type { AccountAnswer, BlockAnswer, Genesis, Transfer, ValidatorSet } from "../src/index.js";
 import { encodeTransfer } from "../src/transfer.js";
-import { setDigest } from "../src/validators.js";
+import { encodeGovernance, encodeValidator, setDigest } from "../src/validators.js";
 import { derive } from "./network.js";
 
 const scheme = bls.shortSignatures;
@@ -24,16 +25,60 @@ const secrets = new Map(
 );
 
 /** A made-up block at `height`, which the first `signers` of `set` sign. */
-type Forgery = { height: number; set: ValidatorSet; signers: number; ageMs?: number };
+type Forgery = {
+  height: number;
+  set: ValidatorSet;
+  signers: number;
+  ageMs?: number;
+  parent?: string;
+  /** The header's encoded list of changes. */
+  changes?: Uint8Array;
+};
 
-/** An answer that `address` holds 127. */
-export function forge(genesis: Genesis, address: string, forgery: Forgery): AccountAnswer {
-  const [key, value] = [hash(fromHex(address)), "7f00"];
+/** A genesis of four validators whose keys are known here. No node runs it. */
+export function forgeGenesis(periodS: number): Genesis {
+  const validators = [...secrets.keys()].slice(0, 4).map((vote_key, node) => {
+    const places = { mesh_address: `a:${node + 1}`, state_address: `b:${node + 1}` };
+    const mesh_key = toHex(ed25519.getPublicKey(fromHex(derive("mesh", node))));
+    return { mesh_key, vote_key, ...places, possession: "00".repeat(48) };
+  });
+  const governance = { threshold: 1, keys: [hash()] };
+  const trusting = { period_s: periodS, since_ms: Date.now() };
+  const chain_id = hash(
+    ...[text("kestrel/genesis/v1"), fromHex(hash()), uint(8, 4), encodeGovernance(governance)],
+    list(validators.map((it) => join(encodeValidator(it), fromHex(it.possession)))),
+    ...[uint(1, 2), uint(8, trusting.period_s), uint(8, trusting.since_ms)],
+  );
+  return { chain_id, state_root: hash(), epoch_blocks: 4, governance, validators, trusting };
+}
+
+/** An answer that `address` holds 127. `nonce` must be below 128. */
+export function forge(
+  genesis: Genesis,
+  address: string,
+  forgery: Forgery,
+  nonce = 0,
+): AccountAnswer {
+  const [key, value] = [hash(fromHex(address)), `7f${toHex(uint(1, nonce))}`];
   const root = hash(fromHex(`00${key}${value}`));
   const { header, certificate } = certify(genesis, forgery, root, hash());
   const proof = { path: `40${key}02${value}`, headers: [header], certificate };
   const { height } = forgery;
-  return { height, state_root: root, exists: true, balance: "127", nonce: "0", proof };
+  return { height, state_root: root, exists: true, balance: "127", nonce: `${nonce}`, proof };
+}
+
+/** What a validator of `forgeGenesis` answers to a poll on `nonce`. */
+export function attest(
+  genesis: Genesis,
+  node: number,
+  nonce: string,
+  height: number,
+  blank = false,
+) {
+  const namespace = text(blank ? "kestrel/blank-head/v1" : "kestrel/head/v1");
+  const message = frame([namespace], join(fromHex(genesis.chain_id + nonce), uint(8, height)));
+  const signature = toHex(ed25519.sign(message, fromHex(derive("mesh", node))));
+  return { validator: genesis.validators[node]!.mesh_key, height, blank, signature };
 }
 
 /** A block that holds `transfer`. */
@@ -44,17 +89,18 @@ export function forgeBlock(genesis: Genesis, transfer: Transfer, forgery: Forger
   return { header, certificate: { encoded: certificate, headers: [] }, transfers };
 }
 
-function certify(
+export function certify(
   genesis: Genesis,
-  { height, set, signers, ageMs = 0 }: Forgery,
-  root: string,
-  body: string,
+  { height, set, signers, ageMs = 0, parent = "00".repeat(32), changes = list([]) }: Forgery,
+  root = hash(),
+  body = hash(),
 ) {
   const epoch = Math.floor(height / genesis.epoch_blocks);
   const zeros = (length: number) => new Uint8Array(length);
   const header = join(
-    ...[uint(8, height), zeros(32), uint(8, Date.now() - ageMs), fromHex(root), fromHex(body)],
-    ...[fromHex(setDigest(set)), uint(8, epoch), zeros(150)],
+    ...[uint(8, height), fromHex(parent), uint(8, Date.now() - ageMs)],
+    ...[fromHex(root), fromHex(body)],
+    ...[fromHex(setDigest(set)), uint(8, epoch), zeros(148), changes],
   );
 
   const digest = fromHex(hash(text("kestrel/header/v1"), header));

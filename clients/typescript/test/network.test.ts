@@ -46,6 +46,13 @@ describe("a real network", () => {
     }
   });
 
+  test("a validator and a follower both show that an answer is recent", async () => {
+    for (const node of [0, 4]) {
+      const client = network.client({ url: network.url(node) });
+      assert.ok((await client.recentAccount(address, { minHeight: 1 })).height >= 1);
+    }
+  });
+
   test("a payment becomes final, and turns an absence into a balance", async () => {
     const client = network.client({ url: network.url(4) });
     assert.equal((await client.account(stranger(0))).exists, false);

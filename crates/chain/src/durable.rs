@@ -4,9 +4,28 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io::{self, Read, Write},
     path::Path,
 };
+
+pub use crate::disk::{is_lost, probe};
+
+/// The contents of a small file whose reader can tell damage. One that opens but cannot be read, as
+/// over a bad sector, comes back empty, and so counts as damaged like any other.
+pub fn read(file: &Path) -> io::Result<Vec<u8>> {
+    let read = || -> io::Result<_> {
+        let mut contents = Vec::new();
+        Ok(File::open(file)?.read_to_end(&mut contents).map(|_| contents))
+    };
+    if let Ok(contents) = read()? {
+        return Ok(contents);
+    }
+    file.parent().into_iter().try_for_each(probe)?;
+    Ok(read()?.unwrap_or_else(|error| {
+        tracing::warn!(%error, file = %file.display(), "cannot read a file; check the disk");
+        Vec::new()
+    }))
+}
 
 /// Makes the creations, renamings and removals of files in `folder` durable.
 pub fn sync_folder(folder: &Path) -> io::Result<()> {
@@ -19,7 +38,7 @@ pub(crate) fn replace(folder: &Path, name: &str, contents: &[u8]) -> io::Result<
     let draft = folder.join(name).with_extension("new");
     let mut file = File::create(&draft)?;
     file.write_all(contents)?;
-    file.sync_data()?;
+    crate::disk::sync(&file)?;
     fs::rename(draft, folder.join(name))?;
     sync_folder(folder)
 }

@@ -22,15 +22,16 @@ pub enum Absent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
     "SAFETY VIOLATION: blocks {held} and {other} are both final at height {height}; \
-     keep this node's data as evidence and contact the other operators"
+     keep this node's data as evidence and contact the other operators",
+    other = other.map_or("another".into(), |it| it.to_string())
 )]
 pub struct Conflict {
     /// The height.
     pub height: u64,
     /// The block that this node had.
     pub held: Digest,
-    /// The one that came later.
-    pub other: Digest,
+    /// The one that came later, if its digest is known.
+    pub other: Option<Digest>,
 }
 
 impl Conflict {
@@ -43,7 +44,7 @@ impl Conflict {
             _ => None,
         };
         let (held, other) = (block_at_height(held)?, block_at_height(other)?);
-        (held != other).then_some(Self { height, held, other })
+        (held != other).then_some(Self { height, held, other: Some(other) })
     }
 }
 
@@ -55,7 +56,10 @@ pub enum OpenError {
     Disk { dir: PathBuf, source: io::Error },
     #[error("the pinned checkpoint belongs to another chain")]
     ForeignCheckpoint,
-    #[error("the stored blocks contradict the pinned checkpoint: check it, or remove the data")]
+    #[error(
+        "the stored blocks contradict the checkpoint, so one of them is of a false history: compare \
+         it with that of another node that you trust, and keep the data, which may be the last copy"
+    )]
     Contradicted,
     #[error(
         "the chain has switched to protocol {0}, and this build is {build}: install a release that \

@@ -10,21 +10,24 @@ use crate::{
     framing::{decode_list, encode_list},
     poll::answers::Answers,
     record::Record,
-    wire::{BlocksRequest, HeadReply, HeadRequest, MAX_BLOCKS, Slot, Want},
+    wire::{BlocksRequest, HeadReply, HeadRequest, MAX_BLOCKS, Slot, VouchRequest, Want},
 };
 
-/// A request to either service.
+/// A request to any service.
 pub fn request(bytes: &[u8]) -> Option<Vec<u8>> {
     let bytes = Bytes::copy_from_slice(bytes);
     let head = HeadRequest::decode(bytes.clone()).map(|request| request.encode());
-    head.or(BlocksRequest::decode(bytes).map(|request| request.encode())).ok().map(Vec::from)
+    let blocks = BlocksRequest::decode(bytes.clone()).map(|request| request.encode());
+    let vouch = VouchRequest::decode(bytes).map(|request| request.encode());
+    head.or(blocks).or(vouch).ok().map(Vec::from)
 }
 
 /// One of each kind.
 pub fn requests() -> Vec<Vec<u8>> {
     let heads = [Want::Feed, Want::Attestation([7; 32])]
         .map(|want| HeadRequest { epoch: 1, after: 70, want }.encode().into());
-    [&heads[..], &[BlocksRequest { top: 9, bottom: 1 }.encode().into()]].concat()
+    let blocks = BlocksRequest { top: 9, bottom: 1 }.encode().into();
+    [&heads[..], &[blocks, VouchRequest { height: 9, nonce: [7; 32] }.encode().into()]].concat()
 }
 
 /// A reply of any service. Its records stay bytes.

@@ -1,9 +1,9 @@
 //! Finds the final block that holds a transfer, among the newest blocks.
 //!
-//! The index is a cache of the archive, filled in the background and in any order. So it is never
-//! synced and has no recovery: what a crash loses, or a checksum rejects, is indexed again. It only
-//! suggests heights, and the block itself is read before one is reported. A search that finds
-//! nothing says exactly which heights it covered.
+//! The index is a cache of the archive, filled in the background and in any order. So it has no
+//! recovery: the few blocks that a crash loses, and the tables that are damaged, are indexed again.
+//! It only suggests heights, and the block itself is read before one is reported. A search that
+//! finds nothing says exactly which heights it covered.
 
 mod table;
 
@@ -11,6 +11,7 @@ use std::{
     fs,
     io::{self, ErrorKind},
     ops::RangeInclusive,
+    panic::resume_unwind,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -19,13 +20,15 @@ use std::{
 use kestrel_ledger::{BLOCK_TIME, TransferId};
 use kestrel_work::blocking;
 use rangemap::RangeInclusiveSet;
-use table::{Draft, Table};
+use table::{BLOCKS, Draft, Table};
 use tokio::{
+    runtime::Handle,
     sync::{Semaphore, watch},
+    task::{JoinError, JoinSet},
     time::timeout,
 };
 
-use crate::chain::Chain;
+use crate::{chain::Chain, record::Record};
 
 /// The index of a chain's newest blocks. Clones share it. It fills while [`Self::run`] runs.
 #[derive(Clone)]
@@ -69,11 +72,29 @@ impl TransferIndex {
         Self { chain, dir, blocks, contents: watch::Sender::default(), turn }
     }
 
-    /// Keeps the index up to date for good. Call it once, on threads that may fall behind.
-    pub async fn run(self) {
+    /// Keeps the index up to date for good, on `background` threads that may fall behind. Call it once.
+    ///
+    /// What a restart has lost is indexed on the caller's threads first, since clients wait for that.
+    pub async fn run(self, background: Handle) {
         let dir = self.dir.clone();
         let tables = blocking(move || open_tables(&dir)).await;
         self.contents.send_modify(|contents| tables.into_iter().for_each(|it| contents.add(it)));
+        // A draft was lost, and newer blocks go first.
+        for _ in 0..2 * BLOCKS {
+            if !self.step().await.unwrap_or(false) {
+                break;
+            }
+        }
+        let mut task = JoinSet::new();
+        task.spawn_on(self.follow(), &background);
+        if let Some(Err(Ok(panic))) =
+            task.join_next().await.map(|it| it.map_err(JoinError::try_into_panic))
+        {
+            resume_unwind(panic);
+        }
+    }
+
+    async fn follow(self) {
         let mut tips = self.chain.tip();
         loop {
             tips.mark_unchanged();
@@ -127,7 +148,8 @@ impl TransferIndex {
             }
         }
         for height in candidates.into_iter().filter(|height| window.contains(height)) {
-            match self.chain.shared.read_record(height) {
+            let shared = &self.chain.shared;
+            match shared.ensure_undisputed(height).and_then(|()| shared.read_record(height)) {
                 Ok(record) if record.block.transfers().iter().any(|it| it.id() == *id) => {
                     return Search::Found(height);
                 }
@@ -150,11 +172,13 @@ impl TransferIndex {
         let (window, this) = (self.window(), self.clone());
         let (lowest, tip) = (*window.start(), *window.end());
         blocking(move || this.write_and_prune(lowest)).await?;
+        let seen = self.contents.borrow().covered.clone();
         let Some(height) = self.newest_missing(window).await else {
-            self.contents.send_modify(|contents| contents.caught_up_at = Some(tip));
+            return Ok(!self.contents.send_if_modified(|contents| contents.catch_up(tip, &seen)));
+        };
+        let Ok(Record { block, .. }) = self.chain.shared.record(height).await else {
             return Ok(false);
         };
-        let Ok(block) = self.chain.block(height).await else { return Ok(false) };
         let mut draft = self.contents.borrow().draft.clone();
         let draft = blocking(move || {
             draft.push(height, block.transfers().iter().map(|transfer| transfer.id()));
@@ -200,6 +224,11 @@ impl TransferIndex {
 
     /// Forgets a table. Whichever of its blocks are in the window are then indexed again.
     fn discard(&self, table: &Arc<Table>) {
+        // The file goes first, since its successor may take its name.
+        let is_held = self.contents.borrow().tables.iter().any(|it| Arc::ptr_eq(it, table));
+        if is_held {
+            let _ = fs::remove_file(table.path());
+        }
         self.contents.send_modify(|contents| {
             let Some(place) = contents.tables.iter().position(|it| Arc::ptr_eq(it, table)) else {
                 return;
@@ -208,11 +237,17 @@ impl TransferIndex {
             table.heights().iter().for_each(|&height| contents.covered.remove(height..=height));
             contents.caught_up_at = None;
         });
-        let _ = fs::remove_file(table.path());
     }
 }
 
 impl Contents {
+    /// Notes that nothing was missing from `seen`. False if a table has been discarded since.
+    fn catch_up(&mut self, tip: u64, seen: &RangeInclusiveSet<u64>) -> bool {
+        let is_same = self.covered == *seen;
+        self.caught_up_at = is_same.then_some(tip);
+        is_same
+    }
+
     fn add(&mut self, table: Table) {
         self.covered.extend(table.heights().iter().map(|&height| height..=height));
         self.tables.push(Arc::new(table));
@@ -225,4 +260,78 @@ fn open_tables(dir: &Path) -> Vec<Table> {
     paths
         .filter_map(|path| Table::open(&path).inspect_err(|_| drop(fs::remove_file(&path))).ok())
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{pin::pin, sync::mpsc};
+
+    use futures::poll;
+    use kestrel_ledger::testing::{Committee, node_key};
+    use kestrel_net::Network;
+
+    use super::*;
+
+    /// Returns once it has the runtime's only blocking thread, which it keeps until the result is dropped.
+    fn hold_blocking_thread() -> mpsc::Sender<()> {
+        let ((held, is_held), (release, is_released)) = (mpsc::channel(), mpsc::channel());
+        tokio::task::spawn_blocking(move || held.send(()).map(|()| is_released.recv()));
+        is_held.recv().unwrap();
+        release
+    }
+
+    /// With one table, and a gap above it that the archive has too.
+    async fn index_with_a_gap(dir: &Path) -> TransferIndex {
+        let mut committee = Committee::new(4, 2000, kestrel_trie::Hash([0; 32]));
+        let listen = ([127, 0, 0, 1], 0).into();
+        let config =
+            kestrel_net::Config { network_id: [0; 32], listen, advertise: None, seeds: Vec::new() };
+        let network = Network::bind(config).unwrap();
+        let config = crate::Config {
+            dir: dir.join("chain"),
+            genesis: committee.genesis().clone(),
+            checkpoint: None,
+            key: node_key(9),
+            keep_blocks: None,
+            needed_from: 1,
+            accepts_expired: false,
+            background: Default::default(),
+        };
+        let chain = Chain::open(config, network).unwrap();
+        for tip in (0..=BLOCKS + 1).map(|_| committee.step()) {
+            if tip.height() != BLOCKS as u64 {
+                chain.add(tip.block, Some(tip.certificate)).await.unwrap();
+            }
+        }
+        let index = TransferIndex::new(chain, dir.join("index"), 1000);
+        while index.step().await.unwrap() {}
+        assert!(index.contents.borrow().caught_up_at.is_some());
+        index
+    }
+
+    #[test]
+    fn an_index_that_lost_a_table_while_it_looked_for_gaps_has_not_caught_up() {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        let dir = tempfile::tempdir().unwrap();
+        runtime.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+            let index = index_with_a_gap(dir.path()).await;
+            let table = index.contents.borrow().tables[0].clone();
+            // A step waits first for its pruning, and then for the archive's word on the gap.
+            let mut step = pin!(index.step());
+            let held = hold_blocking_thread();
+            assert!(poll!(&mut step).is_pending());
+            drop(held);
+            let held = hold_blocking_thread();
+            assert!(poll!(&mut step).is_pending());
+            index.discard(&table);
+            drop(held);
+
+            let has_more = step.await.unwrap();
+            assert_eq!((has_more, index.contents.borrow().caught_up_at), (true, None));
+            while index.step().await.unwrap() {}
+            let contents = index.contents.borrow();
+            assert!(table.heights().iter().all(|height| contents.covered.contains(height)));
+            assert!(contents.caught_up_at.is_some());
+        });
+    }
 }

@@ -3,7 +3,9 @@
 //! With a pinned checkpoint the chain starts there. The handovers before it are fetched later, only
 //! to be passed on and to check old certificates: no head from before the checkpoint is believed.
 
-use kestrel_ledger::{Checkpoint, Genesis, Handover, ProofError, Trust, ValidatorSet};
+use kestrel_ledger::{Checkpoint, Genesis, Handover, Header, ProofError, Trust, ValidatorSet};
+
+use crate::error::Conflict;
 
 #[derive(Clone)]
 pub(crate) struct Lineage {
@@ -78,6 +80,20 @@ impl Lineage {
 
     pub(crate) fn is_news(&self, handover: &Handover) -> bool {
         handover.epoch() >= self.latest().first_epoch()
+    }
+
+    /// How the `newest` header that was taken for final contradicts a handover. Either the set that the
+    /// handover ended went on to sign it, or it is not the block that a later handover is or names.
+    pub(crate) fn conflict_with(&self, newest: &Header) -> Option<Conflict> {
+        self.handovers.iter().map(|handover| &handover.0.header).find_map(|last| {
+            if newest.height <= last.height {
+                return Conflict::between(newest, last)
+                    .filter(|_| last.height >= self.first_height());
+            }
+            let conflict =
+                || Conflict { height: newest.height, held: newest.digest(), other: None };
+            (newest.set == last.set).then(conflict)
+        })
     }
 
     /// Verifies the next handover and learns its set.

@@ -18,12 +18,14 @@ use tokio::{
 use self::slots::{Slots, slots_for_a_crowd};
 use crate::{
     framing::encode_list,
+    history::vouching,
     params::{FOLLOWER_SLOTS, LONG_POLL, SHORT_GAP, VALIDATOR_SLOTS},
     poll::attestation::attestation_signature,
     shared::Shared,
+    undecided::nonce_to_sign,
     wire::{
         BLOCK_BYTES, BLOCKS, BlocksRequest, HANDOVER_BYTES, HEAD, HeadReply, HeadRequest,
-        MAX_BLOCKS, MAX_HANDOVERS, Nonce, Slot, Want,
+        MAX_BLOCKS, MAX_HANDOVERS, Nonce, Slot, VOUCH, VouchRequest, Want,
     },
 };
 
@@ -68,7 +70,19 @@ pub(crate) fn register(shared: &Arc<Shared>) -> Arc<Server> {
         let server = blocks.clone();
         async move {
             let Ok(request) = BlocksRequest::decode(request) else { return Bytes::new() };
-            encode_list(server.blocks(caller, lane, request).await.iter())
+            let read = move |shared: &Shared| {
+                let records = collect_records(request, |height| shared.read(height).ok());
+                (records.iter().map(Bytes::len).sum(), records)
+            };
+            encode_list(server.in_turn(caller, lane, read).await.iter())
+        }
+    });
+    let vouches = server.clone();
+    shared.network.register(VOUCH, move |caller, _, request| {
+        let server = vouches.clone();
+        async move {
+            let Ok(request) = VouchRequest::decode(request) else { return Bytes::new() };
+            server.in_turn(caller, Lane::Bulk, move |shared| vouch(shared, request)).await
         }
     });
     server
@@ -106,6 +120,7 @@ impl Server {
     fn head_now(&self, request: HeadRequest, slot: Slot, with_blocks: bool) -> HeadReply {
         let (shared, HeadRequest { epoch, after, want }) = (&self.shared, request);
         let blank = shared.attestation().blank;
+        let decided_from = shared.undecided.decided_from(Instant::now());
         let tip = shared.tip.borrow().clone();
         let mut reply = HeadReply {
             slot,
@@ -121,7 +136,7 @@ impl Server {
             reply.records = collect_records(BlocksRequest { top, bottom }, held);
         }
         if let Want::Attestation(nonce) = want {
-            let nonce = shared.undecided.nonce_to_sign(nonce, reply.height().max(after));
+            let nonce = nonce_to_sign(nonce, reply.height().max(after), decided_from);
             attest(shared, &mut reply, after, blank, &nonce);
         }
         reply
@@ -141,25 +156,39 @@ impl Server {
         how(&mut self.slots.lock(), caller, slots, Instant::now())
     }
 
-    async fn blocks(&self, caller: Caller, lane: Lane, request: BlocksRequest) -> Vec<Bytes> {
+    /// Runs `read`, which also says how many bytes of the archive it took. Empty if this node is busy.
+    async fn in_turn<T: Default + Send + 'static>(
+        &self,
+        caller: Caller,
+        lane: Lane,
+        read: impl FnOnce(&Shared) -> (usize, T) + Send + 'static,
+    ) -> T {
         if lane == Lane::Bulk && self.shared.network.bulk_wait(caller).is_some() {
-            return Vec::new();
+            return T::default();
         }
         let origin = caller.origin();
         let rate = if lane == Lane::Urgent { &self.urgent } else { &self.bulk }.of(origin).clone();
         let readers = self.readers.of(origin).clone();
         let turn = async { (rate.acquire(origin, 1.0).await, readers.acquire_owned().await) };
-        let Ok(turn) = timeout(QUEUE_TIME, turn).await else { return Vec::new() };
+        let Ok(turn) = timeout(QUEUE_TIME, turn).await else { return T::default() };
         // The reader keeps the turn and pays, or a caller could have the disk read for nothing by
         // hanging up.
         let read = move |shared: &Shared| {
-            let records = collect_records(request, |height| shared.read(height).ok());
-            rate.charge(origin, A_READ + kibibytes(records.iter().map(Bytes::len).sum()));
+            let (bytes, reply) = read(shared);
+            rate.charge(origin, A_READ + kibibytes(bytes));
             drop(turn);
-            records
+            reply
         };
         self.shared.blocking(read).await
     }
+}
+
+/// The size of the record that was read, and the reply.
+fn vouch(shared: &Shared, request: VouchRequest) -> (usize, Bytes) {
+    let Ok(record) = shared.read_record(request.height) else { return Default::default() };
+    let reply =
+        vouching::sign(record.block.digest(), &shared.key, shared.genesis.chain_id(), request);
+    (record.bytes().len(), reply)
 }
 
 /// Signs that nothing is final above the reply's head, or above the caller's tip if that is higher.

@@ -1,22 +1,31 @@
-//! Whether this validator's set may have ended without its knowledge.
+//! Whether a block above the tip may have become final on this validator's vote, without its knowledge.
 //!
-//! A set's last block can become final on this validator's vote, and the certificate be kept from
-//! it. The next set needs none of its votes, and goes on. If the validator still attested that the
-//! chain ends below that block, then f liars and f + 1 like it would be current for ever.
+//! A liar can keep a certificate to itself, and a partition can keep it from everyone here. If the voters
+//! still attested that the chain ends below that block, old answers would pass for current ones. Every
+//! quorum has an honest voter of each final block, so it is enough that voters do not. A validator is
+//! *undecided*:
 //!
-//! So from before that vote until its tip has reached that height, the validator is *undecided*,
-//! also across a restart. Its attestations are then *provisional*, and make nobody current. They
-//! still let a validator that has restarted vote, for otherwise the block might never be decided.
+//! - from [`VOTE_GRACE`] after each `finalize`, until its tip has that height;
+//! - from its start, until it is known that no earlier process has voted above the tip. An old or empty
+//!   disk cannot tell that, so the other validators do, through the [fence](kestrel_safety::Fence);
+//! - from before any vote for the last block of its set, until its tip has that height. The next set needs
+//!   none of its votes, and the old one may lose more disks than the fence allows for, so this has no
+//!   grace and is marked on disk.
+//!
+//! Its attestations are then *provisional*, and make nobody current. They still let a validator that has
+//! restarted vote, for otherwise the block might never be decided.
 
 use std::{
-    fs,
+    collections::BTreeMap,
     io::{self, ErrorKind},
     path::{Path, PathBuf},
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
 };
 
 use commonware_cryptography::{Hasher, Sha256};
+use kestrel_safety::VOTE_GRACE;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{durable, wire::Nonce};
 
@@ -27,16 +36,39 @@ pub(crate) struct Undecided {
     dir: Mutex<PathBuf>,
     /// That of the newest last block of a set for which this validator may have voted.
     height: AtomicU64,
+    /// Whether an earlier process may have signed a `finalize` above the tip.
+    may_have_forgotten: AtomicBool,
+    /// When this process first signed a `finalize` at each height. Of those whose grace is over, only
+    /// the highest is kept.
+    finalized: Mutex<BTreeMap<u64, Instant>>,
 }
 
 impl Undecided {
     /// A mark that is cut short was never followed by a vote.
     pub(crate) fn open(dir: &Path) -> io::Result<Self> {
-        let height = match fs::read(dir.join(MARK)) {
+        let height = match durable::read(&dir.join(MARK)) {
             Err(error) if error.kind() == ErrorKind::NotFound => 0,
             bytes => decode(&bytes?).unwrap_or(0),
         };
-        Ok(Self { dir: Mutex::new(dir.into()), height: height.into() })
+        Ok(Self {
+            dir: Mutex::new(dir.into()),
+            height: height.into(),
+            may_have_forgotten: true.into(),
+            finalized: Mutex::default(),
+        })
+    }
+
+    /// Records that no earlier process has signed a `finalize` above the tip.
+    pub(crate) fn past_earlier_votes(&self) {
+        self.may_have_forgotten.store(false, SeqCst);
+    }
+
+    /// Records a `finalize` that is about to be sent.
+    pub(crate) fn votes_to_finalize(&self, height: u64, now: Instant) {
+        let mut finalized = self.finalized.lock();
+        finalized.entry(height).or_insert(now);
+        let overdue = highest_overdue(&finalized, now);
+        finalized.retain(|height, _| *height >= overdue);
     }
 
     /// Durable on return. Blocks on the disk.
@@ -49,15 +81,23 @@ impl Undecided {
         Ok(())
     }
 
-    /// Whether the set may have ended above `height`.
-    pub(crate) fn is_above(&self, height: u64) -> bool {
-        height < self.height.load(SeqCst)
+    /// The lowest height at which this validator may attest that the chain ends. Read it before the
+    /// tip, since the doubt about earlier processes ends only for the tip of that moment.
+    pub(crate) fn decided_from(&self, now: Instant) -> u64 {
+        if self.may_have_forgotten.load(SeqCst) {
+            return u64::MAX;
+        }
+        highest_overdue(&self.finalized.lock(), now).max(self.height.load(SeqCst))
     }
+}
 
-    /// What to sign for `nonce` in an attestation that the chain ends at `height`.
-    pub(crate) fn nonce_to_sign(&self, nonce: Nonce, height: u64) -> Nonce {
-        if self.is_above(height) { provisional(&nonce) } else { nonce }
-    }
+/// What to sign for `nonce` in an attestation that the chain ends at `height`.
+pub(crate) fn nonce_to_sign(nonce: Nonce, height: u64, decided_from: u64) -> Nonce {
+    if height < decided_from { provisional(&nonce) } else { nonce }
+}
+
+fn highest_overdue(finalized: &BTreeMap<u64, Instant>, now: Instant) -> u64 {
+    finalized.iter().rfind(|(_, at)| now >= **at + VOTE_GRACE).map_or(0, |(height, _)| *height)
 }
 
 /// What a provisional attestation signs in place of `nonce`. No relay can pass it off as a poll's.
@@ -70,4 +110,24 @@ fn decode(bytes: &[u8]) -> Option<u64> {
     let (&[height, complement], []) = bytes.as_chunks() else { return None };
     let height = u64::from_be_bytes(height);
     (!height == u64::from_be_bytes(complement)).then_some(height)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_vote_has_a_grace_of_its_own_which_no_later_vote_renews() {
+        let dir = tempfile::tempdir().unwrap();
+        let (undecided, start) = (Undecided::open(dir.path()).unwrap(), Instant::now());
+        undecided.past_earlier_votes();
+        let after = |halves: u32| start + VOTE_GRACE * halves / 2;
+        for (height, halves, decided_from) in
+            [(5, 0, 0), (6, 1, 0), (7, 2, 5), (7, 3, 6), (4, 4, 7), (8, 9, 7)]
+        {
+            undecided.votes_to_finalize(height, after(halves));
+            assert_eq!(undecided.decided_from(after(halves)), decided_from);
+        }
+        assert_eq!(undecided.finalized.lock().len(), 2);
+    }
 }

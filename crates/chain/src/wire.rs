@@ -1,4 +1,4 @@
-//! The two services' messages, laid out as [`crate::framing`] says. Decoding proves nothing and
+//! The services' messages, laid out as [`crate::framing`] says. Decoding proves nothing and
 //! never panics.
 
 use bytes::{Buf, BufMut, Bytes};
@@ -28,6 +28,7 @@ pub(crate) const HEAD: ServiceId =
     ServiceId::new("head").max_request(64).max_reply(MAX_HEAD_SIZE + MAX_RECORDS_SIZE).cost_us(50);
 pub(crate) const BLOCKS: ServiceId =
     ServiceId::new("blocks").max_request(16).max_reply(MAX_RECORDS_SIZE);
+pub(crate) const VOUCH: ServiceId = ServiceId::new("vouch").max_request(40).max_reply(96);
 
 /// Asks for a peer's newest certified header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,6 +83,14 @@ pub(crate) struct HeadReply {
 pub(crate) struct BlocksRequest {
     pub(crate) top: u64,
     pub(crate) bottom: u64,
+}
+
+/// Asks which block a peer holds at `height`. The reply is its digest and a signature, and is empty if
+/// the peer lacks it or is too busy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct VouchRequest {
+    pub(crate) height: u64,
+    pub(crate) nonce: Nonce,
 }
 
 impl HeadRequest {
@@ -167,6 +176,20 @@ impl BlocksRequest {
         let mut reader = Reader::new(bytes);
         let request = Self { top: reader.0.try_get_u64()?, bottom: reader.0.try_get_u64()? };
         reader.end().map(|()| request)
+    }
+}
+
+impl VouchRequest {
+    pub(crate) fn encode(&self) -> Bytes {
+        [&self.height.to_be_bytes()[..], &self.nonce].concat().into()
+    }
+
+    pub(crate) fn decode(bytes: Bytes) -> Result<Self, Malformed> {
+        let (height, nonce) = bytes.split_first_chunk().ok_or(Malformed)?;
+        Ok(Self {
+            height: u64::from_be_bytes(*height),
+            nonce: nonce.try_into().or(Err(Malformed))?,
+        })
     }
 }
 

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use kestrel_ledger::{Account, Population};
+use kestrel_ledger::{Account, Address, Population};
 use kestrel_store::Store;
 use kestrel_trie::{Hash, Key, Leaf, stream};
 use rayon::prelude::*;
@@ -31,9 +31,31 @@ pub struct Accounts {
 impl Accounts {
     /// Reads an accounts file, in any order. `scratch` needs room for 40 bytes an account.
     pub fn read(path: &Path, scratch: &Path) -> Result<Self> {
+        Self::read_checked(path, scratch, |_, _| Ok(()))
+    }
+
+    /// The same for a chain that is being founded, whose money must not start where anyone can take it.
+    pub fn read_to_found(path: &Path, scratch: &Path) -> Result<Self> {
+        Self::read_checked(path, scratch, |address, balance| {
+            ensure!(
+                balance == 0 || !address.is_anyones(),
+                "anyone can spend from {}, without a key: leave it out",
+                address.to_hex()
+            );
+            Ok(())
+        })
+    }
+
+    fn read_checked(
+        path: &Path,
+        scratch: &Path,
+        check: impl Fn(Address, u64) -> Result<()>,
+    ) -> Result<Self> {
         let mut accounts = Self::new(scratch)?;
-        file::read(path, |address, balance| accounts.push(address.key(), balance))
-            .with_context(|| format!("cannot take the accounts from {}", path.display()))?;
+        file::read(path, |address, balance| {
+            check(address, balance).and_then(|()| accounts.push(address.key(), balance))
+        })
+        .with_context(|| format!("cannot take the accounts from {}", path.display()))?;
         Ok(accounts)
     }
 

@@ -1,11 +1,11 @@
 //! The flags that say which node to ask, and which chain to believe.
 
-use std::{collections::HashMap, env, fs, net::Ipv4Addr, path::PathBuf};
+use std::{collections::HashMap, env, fs, net::Ipv4Addr, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail};
 use futures::future::select_ok;
-use kestrel_client::{Client, Error, Nodes, VerifyingClient};
-use kestrel_ledger::{Genesis, Trust, unix_ms};
+use kestrel_client::{Client, Error, Nodes, Validators, VerifyingClient};
+use kestrel_ledger::{Checkpoint, Genesis, Trust, unix_ms};
 use kestrel_node::{config::Listen, home};
 use parking_lot::Mutex;
 
@@ -29,9 +29,18 @@ pub struct Remote {
     /// $KESTREL_HOME]
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
-    /// A validator set to trust in place of genesis's [default: the home's]
+    // A checkpoint keeps retired keys from forging a history, and spares the walk through the
+    // changes of the set, which took 1.2 s for 1,000 handovers. There is none by default, because
+    // only the user can choose one to trust. Give one once the set has changed or genesis has
+    // expired. See journal/headers-and-set-changes.md and journal/trusting-period.md.
+    /// A validator set to trust in place of genesis's [default: that of --home,
+    /// $KESTREL_CHECKPOINT, or that of $KESTREL_HOME]
     #[arg(long, value_name = "FILE")]
     checkpoint: Option<PathBuf>,
+    // It lets a command go on from a validator set that is older than the trusting period. The gain
+    // was not measured. It is off because keys that have retired since could forge a history. Turn
+    // it on for one start or call, after checking the set with someone you trust, if no recent
+    // checkpoint can be had. See journal/trusting-period.md.
     /// Believe the genesis or the checkpoint although the chain's trusting period has run out
     #[arg(long)]
     accept_expired: bool,
@@ -103,7 +112,7 @@ impl Remote {
     /// Where trust begins, however old that is.
     pub fn trust(&self) -> Result<Trust> {
         let genesis = self.genesis()?;
-        Ok(match (&self.checkpoint, &self.home()) {
+        Ok(match (&self.setting(&self.checkpoint, "KESTREL_CHECKPOINT"), &self.home()) {
             (Some(file), _) => Trust::pinned(&genesis, &home::read_json(file)?)?,
             (None, Some(home)) => home::read_trust(home, &genesis, self.accept_expired)?,
             (None, None) => Trust::new(&genesis),
@@ -113,6 +122,13 @@ impl Remote {
     pub fn verifying_client(&self) -> Result<VerifyingClient> {
         let trust = unless_expired(self.trust()?, self.accept_expired)?;
         Ok(VerifyingClient::pinned(self.nodes()?, trust.genesis(), &trust.checkpoint())?)
+    }
+
+    /// A client that starts from an earlier checkpoint, or `None` if that has expired.
+    pub fn earlier_client(&self, checkpoint: &Checkpoint) -> Result<Option<VerifyingClient>> {
+        let trust = Trust::pinned(&self.genesis()?, checkpoint)?;
+        let Ok(trust) = unless_expired(trust, self.accept_expired) else { return Ok(None) };
+        Ok(Some(VerifyingClient::pinned(self.nodes()?, trust.genesis(), &trust.checkpoint())?))
     }
 
     /// A verifying client, once some node has answered that it is on the right chain.
@@ -138,6 +154,24 @@ impl Remote {
             })
         });
         Ok(select_ok(attempts).await?.0)
+    }
+
+    /// The first node, in their order, that is in touch with the right chain, and its word on the set.
+    pub async fn validators(
+        &self,
+        genesis: Option<&Genesis>,
+        retry_timeout: Duration,
+    ) -> Result<Result<(Client, Validators), Error>> {
+        let ask = |node: Client| async move {
+            if let Some(genesis) = genesis
+                && let Some(theirs) = node.status().await?.chain_id
+                && theirs != *genesis.chain_id()
+            {
+                return Err(Error::OtherChain(theirs));
+            }
+            node.validators().await.map(|known| (node, known))
+        };
+        Ok(self.nodes()?.ask(retry_timeout, ask).await)
     }
 }
 

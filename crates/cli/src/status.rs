@@ -20,9 +20,13 @@ const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
 pub struct Args {
+    // It shows progress as it happens. The gain was not measured. It is off because the command
+    // then never ends. Turn it on to follow a join. See journal/operating.md.
     /// Show it again every second, until Ctrl-C
     #[arg(long)]
     watch: bool,
+    // It gives output that a program can parse. The gain was not measured. It is off because people
+    // read the plain form more easily. Turn it on in scripts. See journal/operating.md.
     /// Print the node's status as one line of JSON
     #[arg(long)]
     json: bool,
@@ -62,14 +66,21 @@ fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
     let role = match (status.role, status.voting) {
         (Role::Validator, true) => "validator, voting",
         (Role::Validator, false) => "validator, NOT voting",
+        // Operators retire keys and disks on that word, which a node also says before it knows the set.
+        (Role::Follower, _) if status.height.is_none() => "not known yet",
         (Role::Follower, _) => "follower",
+    };
+    let queries = match (status.ready, status.state_unavailable) {
+        (true, _) => "answered",
+        (false, true) => "refused, NO PEER SUPPLIES THE STATE",
+        (false, false) => "refused for now",
     };
     let [received, sent] = [status.bytes_received, status.bytes_sent].map(|b| b as f64 / 1e6);
     let mut rows = vec![
         ("phase", phase.into()),
         ("role", role.into()),
         ("height", height(status)),
-        ("queries", if status.ready { "answered" } else { "refused for now" }.into()),
+        ("queries", queries.into()),
         ("state", fill(status)),
         ("", held_map(held)),
         ("peers", format!("{}, {received:.1} MB received, {sent:.1} MB sent", status.peers)),
@@ -78,6 +89,8 @@ fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
         status.connected_validators.map(|count| ("mesh", format!("{count} other validators"))),
     );
     rows.push(("margin", margin(status)));
+    let copies = |count| ("copies", format!("{count} of the validators hold the whole state"));
+    rows.extend(status.complete_validators.map(copies));
     let absent =
         missing.iter().take(MISSING_SHOWN).map(|it| it.mesh_address.escape_debug().to_string());
     let more =
@@ -90,12 +103,7 @@ fn render(Overview { status, held, votes, missing, .. }: &Overview) -> String {
     rows.push(("protocol", protocol(status)));
     rows.push(("mempool", format!("{} transfers", status.pending_transfers)));
     rows.extend((!status.fees.is_zero()).then(|| ("fees", status.fees.to_string())));
-    if status.history_blocks_left > 0 {
-        let (blocks, gigabytes) =
-            (status.history_blocks_left, status.history_bytes_left as f64 / 1e9);
-        let when = if status.complete { "being fetched" } else { "to fetch after the state" };
-        rows.push(("history", format!("{blocks} old blocks {when}, about {gigabytes:.1} GB")));
-    }
+    rows.push(("history", history(status)));
     rows.extend(status.disk.map(|space| ("disk", disk(space))));
     let warnings = status.host_warnings.iter();
     rows.extend(warnings.map(|it| ("WARNING", it.message.replace(char::is_control, " "))));
@@ -123,7 +131,9 @@ fn height(status: &Status) -> String {
     match (status.lag, status.block_age_ms.map(|age| age / 1000)) {
         (lag @ 2.., _) => format!("{height}, {lag} behind the newest block"),
         (_, Some(age @ STALLED_SECONDS..)) => format!("{height}, NO NEW BLOCK for {age} s"),
-        _ if status.ready => format!("{height}, in step with the chain"),
+        _ if status.ready || status.state_unavailable => {
+            format!("{height}, in step with the chain")
+        }
         _ => format!("{height}, not in touch with the chain"),
     }
 }
@@ -158,6 +168,20 @@ fn fill(status: &Status) -> String {
     }
 }
 
+/// The runbook waits for the word `whole` before it removes any data.
+fn history(status: &Status) -> String {
+    match status.history_blocks_left {
+        None => "not checked yet".into(),
+        Some(0) if status.ready && status.complete => "whole, and so is the state".into(),
+        Some(0) => "nothing to fetch".into(),
+        Some(blocks) => {
+            let gigabytes = status.history_bytes_left as f64 / 1e9;
+            let when = if status.complete { "being fetched" } else { "to fetch after the state" };
+            format!("{blocks} old blocks {when}, about {gigabytes:.1} GB")
+        }
+    }
+}
+
 fn disk(DiskSpace { free_bytes, total_bytes, low }: DiskSpace) -> String {
     let [free, total] = [free_bytes, total_bytes].map(|bytes| bytes as f64 / 1e9);
     format!("{free:.2} of {total:.2} GB free{}", if low { ", NEARLY FULL" } else { "" })
@@ -184,6 +208,22 @@ fn vote_strip(votes: &[VoteRecord]) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_that_knows_no_block_yet_is_not_called_a_follower() {
+        let shown = |height| {
+            let status = Status { height, ..Status::default() };
+            render(&Overview {
+                status,
+                held: vec![],
+                votes: vec![],
+                peers: vec![],
+                missing: vec![],
+            })
+        };
+        assert!(shown(None).contains("role     not known yet"));
+        assert!(shown(Some(7)).contains("role     follower"));
+    }
 
     #[test]
     fn a_halted_chain_does_not_look_healthy() {

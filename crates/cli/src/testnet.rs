@@ -8,14 +8,14 @@ mod layout;
 
 use std::{
     fs, io,
-    num::{NonZeroU32, NonZeroU64},
+    num::{NonZeroU32, NonZeroU64, NonZeroUsize},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use kestrel_ledger::{Epochs, Genesis, Governance, Population};
 use kestrel_node::{
-    config::State,
+    config::{Chain, State},
     home::{self, Home, HomeError, Secret},
 };
 use kestrel_trie::Hash;
@@ -73,9 +73,21 @@ pub struct Shape {
     /// About the most memory for each node's state, in MiB [default: by the machine's memory]
     #[arg(long, value_name = "MB")]
     memory_mb: Option<NonZeroU32>,
+    /// For how many seconds the repair after a jump may stand still before a node undoes the jump
+    #[arg(long, value_name = "S", default_value_t = State::default().repair_patience_s)]
+    repair_patience_s: NonZeroU32,
+    // Setting it bounds each node's history on disk. The gain was not measured. It is off, as on a
+    // real node, so that every block can be had. Set it for a long run, or to test pruning. See
+    // journal/archive.md.
     /// How many of the newest final blocks each node keeps [default: all]
     #[arg(long, value_name = "B")]
     history_blocks: Option<NonZeroU64>,
+    /// The transfers a second that every validator is meant to carry
+    #[arg(long, value_name = "N", default_value_t = Chain::default().assured_load)]
+    assured_load: NonZeroUsize,
+    // With it, damage to one node's files does not reach the others. The gain was not measured. It
+    // is off because each copy takes the room of a whole state. Turn it on for a test that damages
+    // files. See journal/store-cells.md.
     /// Give each full node a copy of the first state. By default they share its files by hard links
     #[arg(long)]
     copy_state: bool,
@@ -219,7 +231,12 @@ impl Args {
 
 impl Shape {
     fn state(&self) -> State {
-        State { retain_blocks: self.retain_blocks, memory_mb: self.memory_mb, ..State::default() }
+        State {
+            retain_blocks: self.retain_blocks,
+            memory_mb: self.memory_mb,
+            repair_patience_s: self.repair_patience_s,
+            ..State::default()
+        }
     }
 }
 

@@ -1,13 +1,20 @@
 //! `kestrel transfer`. Only a success is proven: that a transfer is in no block is the node's word.
 
+use std::{cell::RefCell, collections::BTreeSet};
+
 use anyhow::{Context, Result};
+use futures::future::select_ok;
 use kestrel_client::{
     ApiError, Client, Error, ErrorCode, TransferFate, VerifyError, VerifyingClient,
 };
 use kestrel_ledger::{Transfer, TransferId};
 use serde_json::json;
+use tokio::time::timeout;
 
-use crate::{params::LOOKUP_TIMEOUT, remote::Remote};
+use crate::{
+    params::{CLAIM_TIMEOUT, LOOKUP_TIMEOUT},
+    remote::Remote,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,6 +23,8 @@ pub struct Args {
     /// Look in this block, which may be older than those that the node indexes
     #[arg(long, value_name = "H")]
     height: Option<u64>,
+    // It gives output that a program can parse. The gain was not measured. It is off because people
+    // read the plain form more easily. Turn it on in scripts. See journal/operating.md.
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -55,11 +64,21 @@ async fn find(
 
 /// Asks each node until one names a block that does hold the transfer.
 async fn search(client: &VerifyingClient, id: TransferId) -> Result<(u64, Transfer), Error> {
+    let prove = async |height| {
+        let found = find(&mut client.clone(), height, id).await?;
+        Ok::<_, Error>((height, found.ok_or(VerifyError::Contradiction)?))
+    };
+    let (prove, slow) = (&prove, &RefCell::new(BTreeSet::new()));
     let ask = |node: Client| async move {
         let why = match node.transfer(&id).await? {
             TransferFate::Final { height } => {
-                let found = find(&mut client.clone(), height, id).await?;
-                return Ok((height, found.ok_or(VerifyError::Contradiction)?));
+                if !slow.borrow().contains(&height)
+                    && let Ok(proven) = timeout(CLAIM_TIMEOUT, prove(height)).await
+                {
+                    return proven;
+                }
+                slow.borrow_mut().insert(height);
+                format!("block {height} comes slowly")
             }
             TransferFate::Pending => "not final yet: the node holds it for a coming block".into(),
             TransferFate::Parked => "not final yet: it cannot apply to its sender's account".into(),
@@ -69,5 +88,11 @@ async fn search(client: &VerifyingClient, id: TransferId) -> Result<(u64, Transf
         };
         Err(ApiError::new(ErrorCode::NotFound, why).into())
     };
-    client.nodes().ask(LOOKUP_TIMEOUT, ask).await
+    let found = client.nodes().ask(LOOKUP_TIMEOUT, ask).await;
+    if found.is_ok() || slow.borrow().is_empty() {
+        return found;
+    }
+    // The slow link may be this machine's own.
+    let proofs = slow.take().into_iter().map(|height| Box::pin(prove(height)));
+    Ok(select_ok(proofs).await?.0)
 }

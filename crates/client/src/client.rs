@@ -2,15 +2,17 @@
 
 use std::{error::Error as _, time::Duration};
 
-use kestrel_ledger::{Address, Block, Change, Handover, ProvenBlock, Transfer, TransferId, Wire};
+use kestrel_ledger::{
+    Address, Block, Change, Digest, Handover, Poll, ProvenBlock, Transfer, TransferId, Wire,
+};
 use reqwest::{Certificate, RequestBuilder, Response, Url, header::CONTENT_TYPE, redirect::Policy};
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     AccountAnswer, AccountQuery, ApiError, BlockAnswer, BlockPayments, ChangeAccepted, Error,
     ErrorCode, Events, Handovers, Overview, Status, Submitted, TransferFate, Validators,
-    params::{MAX_BACKOFF, MAX_REPLY_BYTES, MIN_BACKOFF},
+    params::{MAX_BACKOFF, MAX_DOWNLOAD, MAX_REPLY_BYTES, MIN_BACKOFF},
 };
 
 /// A connection to one node's API. Clones share their sockets.
@@ -20,7 +22,7 @@ pub struct Client {
     /// The connections for [`Self::account`].
     queries: reqwest::Client,
     base: String,
-    timeout: Duration,
+    pub(crate) timeout: Duration,
 }
 
 impl Client {
@@ -135,6 +137,20 @@ impl Client {
         ProvenBlock::from_bytes(&bytes).map_err(Error::malformed)
     }
 
+    /// The same for as long as bytes keep coming. The timeout is only that of a pause.
+    pub(crate) async fn download(&self, height: u64) -> Result<ProvenBlock, Error> {
+        let request = self.get(&format!("/v1/blocks/{height}/raw?proof=true"));
+        let begin = async { succeeded(request.timeout(MAX_DOWNLOAD).send().await?).await };
+        let mut response = timeout(self.timeout, begin).await.map_err(Error::too_slow)??;
+        let mut body = Vec::new();
+        while let Some(chunk) =
+            timeout(self.timeout, response.chunk()).await.map_err(Error::too_slow)??
+        {
+            append(&mut body, &chunk)?;
+        }
+        ProvenBlock::from_bytes(&body).map_err(Error::malformed)
+    }
+
     /// Opens the stream of what the node says was paid to or from up to [`crate::MAX_WATCHED`]
     /// addresses. For a stream that no node can falsify, use [`crate::VerifyingClient::watch`].
     pub async fn payments(
@@ -157,6 +173,11 @@ impl Client {
         self.json(request).await.map(|Handovers { handovers }| handovers)
     }
 
+    /// The validators' attestations of where the chain ends, on a nonce that was just drawn.
+    pub async fn poll(&self, nonce: Digest) -> Result<Poll, Error> {
+        self.json(self.get(&format!("/v1/poll?nonce={nonce}"))).await
+    }
+
     /// Sends an approved change of the validator set.
     pub async fn change_validators(&self, change: &Change) -> Result<ChangeAccepted, Error> {
         self.json(self.post("/v1/validators/changes").json(change)).await
@@ -168,7 +189,7 @@ impl Client {
     }
 
     async fn open<T>(&self, path: &str) -> Result<Events<T>, Error> {
-        let opening = tokio::time::timeout(self.timeout, self.get(path).send());
+        let opening = timeout(self.timeout, self.get(path).send());
         let response =
             opening.await.map_err(|_| ApiError::not_yet("the stream did not open"))??;
         Ok(Events::new(succeeded(response).await?))
@@ -227,10 +248,15 @@ async fn succeeded(response: Response) -> Result<Response, Error> {
 async fn read(mut response: Response) -> Result<Vec<u8>, Error> {
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
-        if body.len() + chunk.len() > MAX_REPLY_BYTES {
-            return Err(Error::malformed("it is too long"));
-        }
-        body.extend_from_slice(&chunk);
+        append(&mut body, &chunk)?;
     }
     Ok(body)
+}
+
+fn append(body: &mut Vec<u8>, chunk: &[u8]) -> Result<(), Error> {
+    if body.len() + chunk.len() > MAX_REPLY_BYTES {
+        return Err(Error::malformed("it is too long"));
+    }
+    body.extend_from_slice(chunk);
+    Ok(())
 }

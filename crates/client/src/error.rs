@@ -2,7 +2,7 @@
 
 use kestrel_ledger::{ChainId, Rejection};
 
-use crate::{ApiError, ErrorCode, RejectCode, VerifyError};
+use crate::{ApiError, ErrorCode, RejectCode, VerifyError, params::MAX_MESSAGE_CHARS};
 
 /// Why a call failed. [`Error::kind`] sorts these by what to do about them.
 #[derive(Debug, thiserror::Error)]
@@ -17,9 +17,9 @@ pub enum Error {
     #[error("the node rejected the transfer ({0:?})")]
     Rejected(RejectCode),
     /// The node's answer is true, but of an old block. Only [`crate::Nodes::on_fault`] sees this.
-    #[error("the node's answer is of a block that is {seconds} s old by this machine's clock")]
+    #[error("the node's answer is of a block whose time is {seconds} s from this machine's clock")]
     Old {
-        /// The age of the block's timestamp.
+        /// How far the block's timestamp is from the clock, either way.
         seconds: u64,
     },
     /// The node says that it belongs to another chain than the client's genesis.
@@ -27,7 +27,7 @@ pub enum Error {
     OtherChain(ChainId),
 
     /// What came back is not what the API promises.
-    #[error("the node's reply cannot be read: {0}")]
+    #[error("the node's reply cannot be read: {}", printable(.0))]
     Malformed(String),
     /// The answer's proof does not hold.
     #[error("the node's answer does not verify: {0}")]
@@ -85,6 +85,8 @@ pub enum InvalidPayment {
     Transfer,
     #[error("its nonce was used at or before the height `unused_at`")]
     UnusedAt,
+    #[error("anyone can spend from its recipient, without a key")]
+    AnyonesAddress,
 }
 
 /// Whose fault an [`Error`] is. No node can cause a `Mistake` or a `Conflict` by a falsehood. A lack
@@ -132,7 +134,18 @@ impl Error {
         if let Self::Api(error) = self { Some(error.code) } else { None }
     }
 
+    pub(crate) fn too_slow(_: tokio::time::error::Elapsed) -> Self {
+        ApiError::new(ErrorCode::Timeout, "no answer from the node in time").into()
+    }
+
     pub(crate) fn malformed(why: impl ToString) -> Self {
         Self::Malformed(why.to_string())
     }
+}
+
+/// A node's words as one short line of plain characters, which cannot pass for the client's own.
+pub(crate) fn printable(words: &str) -> String {
+    let spaced = words.split_whitespace().flat_map(|word| [" ", word]).skip(1).flat_map(str::chars);
+    let plain = spaced.map(|it| if matches!(it, ' '..='~') { it } else { '?' });
+    plain.take(MAX_MESSAGE_CHARS).collect()
 }

@@ -9,7 +9,7 @@
 //! let nodes = [Client::new("http://127.0.0.1:9000")?, Client::new("https://node.example.org")?];
 //! let nodes = Nodes::new(nodes)?.on_fault(|url, error| eprintln!("{url}: {error}"));
 //! let mut client = VerifyingClient::new(nodes, &genesis);
-//! let verified = client.account(&address).await?;
+//! let verified = client.recent_account(&address, 0).await?;
 //! println!("{:?} at height {}", verified.account, verified.height);
 //!
 //! let key = AccountKey::generate(); // Save `key.seed()` before anyone is told the address.
@@ -22,6 +22,7 @@
 //! ```
 
 mod client;
+mod downloads;
 mod error;
 mod events;
 mod nodes;

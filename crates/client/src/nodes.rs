@@ -58,6 +58,11 @@ impl Nodes {
         }
     }
 
+    /// All of the nodes, for what one node's word or silence must not decide.
+    pub fn all(&self) -> &[Client] {
+        &self.clients
+    }
+
     /// The node at this place in the list, counting round and round.
     pub(crate) fn nth(&self, place: usize) -> Client {
         self.clients[place % self.clients.len()].clone()
@@ -147,6 +152,10 @@ impl Call {
             let penalty = if is_out { PENALTY } else { Duration::ZERO };
             let until = Instant::now() + penalty.max(took * PENALTY_FACTOR);
             self.nodes.penalties.lock()[self.node] = until;
+        } else {
+            // It may be the only one left, and must not wait out an old penalty in every call.
+            let penalty = &mut self.nodes.penalties.lock()[self.node];
+            *penalty = self.began.min(*penalty);
         }
         let Err(error) = result else { return Some(result) };
         if let Some(observer) = &self.nodes.observer
@@ -167,6 +176,11 @@ impl Call {
             self.lie = Some(error);
         }
         None
+    }
+
+    /// Goes on for `retry_timeout` from now.
+    pub fn extend(&mut self, retry_timeout: Duration) {
+        self.deadline = Instant::now() + retry_timeout;
     }
 
     /// From now on, only the nodes that have not been asked are.
@@ -214,6 +228,16 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn one_honest_node_is_found_however_long_the_others_take_and_is_kept() {
         let nodes = nodes(&["hung", "liar", "hung", "pruned", "hung", "behind", "honest"]);
+        assert_eq!(ask(&nodes).await.unwrap(), "honest");
+        let began = Instant::now();
+        assert_eq!(ask(&nodes).await.unwrap(), "honest");
+        assert_eq!(began.elapsed(), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_once_hung_is_kept_when_only_it_answers() {
+        let nodes = nodes(&["behind", "honest"]);
+        nodes.penalties.lock()[1] += 80 * Duration::from_secs(1);
         assert_eq!(ask(&nodes).await.unwrap(), "honest");
         let began = Instant::now();
         assert_eq!(ask(&nodes).await.unwrap(), "honest");

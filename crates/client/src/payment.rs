@@ -11,7 +11,7 @@ use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
     AccountQuery, ApiError, Client, Error, InvalidPayment, RejectCode, TransferFate, VerifyError,
-    VerifyingClient,
+    VerifyingClient, params::STALE_ANSWER_SECONDS,
 };
 
 /// A signed payment. It holds no secret. Save it before it is first sent, and after a crash or an
@@ -35,14 +35,22 @@ pub struct Receipt {
 }
 
 impl VerifyingClient {
-    /// Signs a payment with the sender's next nonce. Nothing is sent.
+    /// Signs a payment with the sender's next nonce. Nothing is sent. It refuses a recipient for
+    /// which [anyone can sign](Address::is_anyones).
     pub async fn prepare(
         &mut self,
         key: &AccountKey,
         to: Address,
         amount: u64,
     ) -> Result<Payment, Error> {
-        let verified = self.account(&key.address()).await?;
+        if to.is_anyones() {
+            return Err(Error::InvalidPayment(InvalidPayment::AnyonesAddress));
+        }
+        let mut verified = self.account(&key.address()).await?;
+        // An old nonce ends in a conflict, which only nodes that still have its block can prove.
+        if verified.seconds_from_now() >= STALE_ANSWER_SECONDS {
+            verified = self.recent_account(&key.address(), 0).await?;
+        }
         let (sender, genesis) =
             (verified.account.unwrap_or_default(), self.trust().genesis().clone());
         let transfer = key.unique_transfer(genesis.chain_id(), to, amount, sender.nonce);
@@ -121,6 +129,10 @@ impl VerifyingClient {
             let has_nonce = |it: &&Transfer| (it.from, it.nonce) == (transfer.from, transfer.nonce);
             match block.transfers().iter().find(has_nonce) {
                 Some(found) if *found == transfer => return Ok(Receipt { id: found.id(), height }),
+                // A conflict has the caller pay again, so it rests on no validator's word alone.
+                Some(found) if !found.is_signed(self.trust().genesis().chain_id()) => {
+                    return Err(VerifyError::UnsignedRival.into());
+                }
                 Some(found) => {
                     return Err(Error::Conflict {
                         height,
@@ -131,5 +143,24 @@ impl VerifyingClient {
             }
         }
         Err(Error::InvalidPayment(InvalidPayment::UnusedAt))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use kestrel_ledger::testing::{Committee, account_key};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn no_payment_is_prepared_for_an_address_that_anyone_can_spend_from() {
+        let chain = Committee::new(4, 2, kestrel_trie::Hash([0; 32]));
+        let nobody = Client::new("http://127.0.0.1:1").unwrap();
+        let mut client =
+            VerifyingClient::new(nobody, chain.genesis()).with_retry_timeout(Duration::ZERO);
+        let refusal = client.prepare(&account_key(0), Address([0; 32]), 5).await;
+        assert!(matches!(refusal, Err(Error::InvalidPayment(InvalidPayment::AnyonesAddress))));
     }
 }

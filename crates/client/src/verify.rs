@@ -1,11 +1,11 @@
 //! Checks an answer from the validators' signatures down to the account. No I/O.
 //!
 //! A verified answer is right for the height that it names. That it is recent is a separate
-//! matter: a node can always show an old truth, so look at the height or the timestamp.
+//! matter: a node can always show an old truth, and only a [poll](kestrel_ledger::Poll) rules that out.
 
 use kestrel_ledger::{
-    Account, Address, Block, FinalProof, MAX_TRANSFERS, MalformedAccount, ProofError, ProvenBlock,
-    Trust,
+    Account, Address, Block, FinalProof, MAX_TRANSFERS, MalformedAccount, PollError, ProofError,
+    ProvenBlock, Trust, unix_ms,
 };
 use kestrel_trie::{Fragment, Hash, Lookup, NodeId};
 
@@ -17,12 +17,22 @@ use crate::{AccountAnswer, AccountProof, BlockAnswer};
 pub struct Verified {
     /// The final height.
     pub height: u64,
-    /// That block's time in Unix milliseconds.
+    /// That block's time in Unix milliseconds, as its leader gave it. It may be up to an hour ahead.
     pub timestamp: u64,
     /// The state root at that height.
     pub state_root: Hash,
     /// `None` if there is no such account.
     pub account: Option<Account>,
+    /// Whether that block is the last of the set that signed it.
+    pub is_handover: bool,
+}
+
+impl Verified {
+    /// How far the block's time is from this machine's clock, in seconds. A time in the future
+    /// counts too: a faulty leader chose it, so it does not show that the answer is recent.
+    pub fn seconds_from_now(&self) -> u64 {
+        unix_ms().abs_diff(self.timestamp) / 1000
+    }
 }
 
 /// Why an answer is not believed.
@@ -39,12 +49,16 @@ pub enum VerifyError {
     OtherAccount,
     #[error(transparent)]
     Malformed(#[from] MalformedAccount),
+    #[error(transparent)]
+    Poll(#[from] PollError),
     #[error("it says something other than its proof")]
     Contradiction,
     #[error("it holds another block than was asked for, or other transfers than that block's")]
     OtherBlock,
     #[error("it rejects a transfer that is well signed and moves money")]
     FalseRejection,
+    #[error("its block holds a transfer that its sender has not signed")]
+    UnsignedRival,
     #[error("it is for height {height}, and at least {least} was asked for")]
     TooOld { height: u64, least: u64 },
 }
@@ -72,7 +86,8 @@ pub fn verify_account(
     if claimed != AccountAnswer::new(height, state_root, account) {
         return Err(VerifyError::Contradiction);
     }
-    Ok(Verified { height, timestamp, state_root, account })
+    let is_handover = trust.genesis().epochs().is_last(height) && !header.changes.is_empty();
+    Ok(Verified { height, timestamp, state_root, account, is_handover })
 }
 
 /// Checks that this is the final block at `height`.

@@ -4,18 +4,28 @@
 //! fail, but not believe a falsehood. When one lies or fails it asks the next. The heights of its
 //! answers never go back.
 
-use std::time::Duration;
-
-use kestrel_ledger::{Address, Block, Checkpoint, Genesis, ProofError, Trust, unix_ms};
-
-use crate::{
-    AccountQuery, Client, Error, Nodes, Status, Verified, VerifyError,
-    params::STALE_ANSWER_SECONDS, verify::verify_proven, verify_account,
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
 };
 
-fn age_in_seconds(answer: &Verified) -> u64 {
-    unix_ms().saturating_sub(answer.timestamp) / 1000
-}
+use kestrel_ledger::{
+    Address, Block, Checkpoint, Digest, Genesis, Poll, PollError, ProofError, ProvenBlock, Trust,
+    unix_ms,
+};
+use tokio::time::Instant;
+
+use crate::{
+    AccountQuery, ApiError, Client, Error, Nodes, Status, Verified, VerifyError,
+    downloads::Downloads,
+    params::{MAX_DOWNLOAD, STALE_ANSWER_SECONDS},
+    verify::verify_proven,
+    verify_account,
+};
 
 /// Asks one node or several, and checks all that they say.
 #[derive(Clone, Debug)]
@@ -23,8 +33,8 @@ pub struct VerifyingClient {
     pub(crate) nodes: Nodes,
     trust: Trust,
     pub(crate) retry_timeout: Duration,
-    /// The highest height verified so far.
-    height: u64,
+    /// The highest height verified so far, also by a clone, such as that of a watch.
+    height: Arc<AtomicU64>,
 }
 
 impl VerifyingClient {
@@ -43,7 +53,7 @@ impl VerifyingClient {
     }
 
     fn trusting(nodes: Nodes, trust: Trust) -> Self {
-        Self { nodes, trust, retry_timeout: Duration::from_secs(15), height: 0 }
+        Self { nodes, trust, retry_timeout: Duration::from_secs(15), height: Arc::default() }
     }
 
     /// Sets for how long retryable refusals are retried. The default is 15 s.
@@ -51,6 +61,10 @@ impl VerifyingClient {
         Self { retry_timeout, ..self }
     }
 
+    // It lets a client go on from a validator set that is older than the trusting period. The gain
+    // was not measured. It is off because keys that have retired since could forge a history. Turn
+    // it on for one start or call, after checking the set with someone you trust, if no recent
+    // checkpoint can be had. See journal/trusting-period.md.
     /// Believes its genesis or checkpoint for another trusting period, however old that is.
     pub fn accept_expired(mut self) -> Self {
         self.trust.vouch(unix_ms());
@@ -67,7 +81,8 @@ impl VerifyingClient {
         &self.trust
     }
 
-    /// An account, or its proven absence, at a final height that the node calls current.
+    /// An account, or its proven absence, at a final height that the node calls current. To rely on
+    /// that, use [`Self::recent_account`].
     pub async fn account(&mut self, address: &Address) -> Result<Verified, Error> {
         self.account_with(address, AccountQuery::default()).await
     }
@@ -85,7 +100,7 @@ impl VerifyingClient {
             // An old truth verifies too. It may also be that the chain has halted or this clock is
             // wrong, so the answer stands if no other node has a newer one.
             if let Ok(verified) = result
-                && let age @ STALE_ANSWER_SECONDS.. = age_in_seconds(&verified)
+                && let age @ STALE_ANSWER_SECONDS.. = verified.seconds_from_now()
             {
                 newest = Some(verified);
                 call.end_after_this_round();
@@ -97,28 +112,133 @@ impl VerifyingClient {
         }
     }
 
+    /// An account at a height that a quorum, asked after this call began, attests to be the newest.
+    /// No node, no leader's timestamp and no wrong clock can make an old answer pass. It takes a poll,
+    /// which is half a second or more, and fails while no quorum is in touch.
+    pub async fn recent_account(
+        &mut self,
+        address: &Address,
+        min_height: u64,
+    ) -> Result<Verified, Error> {
+        let (mut call, nonce) = (self.nodes.call(self.retry_timeout), Poll::new_nonce());
+        // A node that is behind would never reach the height of a poll that was taken anew each time.
+        let mut polls = BTreeMap::new();
+        loop {
+            self.trust.check_age(unix_ms())?;
+            let node = call.next_node().await;
+            let poll = polls.entry(node.url().to_owned()).or_default();
+            let result = self.recent_from(&node, address, min_height, nonce, poll).await;
+            if let Some(result) = call.conclude(result) {
+                return result;
+            }
+        }
+    }
+
+    /// `kept` is the node's poll on `nonce`, for as long as it has no answer to go with it.
+    async fn recent_from(
+        &mut self,
+        node: &Client,
+        address: &Address,
+        min_height: u64,
+        nonce: Digest,
+        kept: &mut Option<Poll>,
+    ) -> Result<Verified, Error> {
+        let poll = match kept {
+            Some(poll) => poll,
+            None => kept.insert(node.poll(nonce).await?),
+        };
+        let min_height = Some(min_height.max(poll.height()));
+        let query = AccountQuery { min_height, ..AccountQuery::default() };
+        let mut verified = self.account_from(node, address, query).await?;
+        // Its signers need not vote on the next block, so their word that there is none shows nothing.
+        while verified.is_handover {
+            let query = AccountQuery { min_height: Some(verified.height + 1), ..query };
+            verified = self.account_from(node, address, query).await?;
+        }
+        let verdict = self.check_poll(poll, nonce, verified.height);
+        *kept = None;
+        verdict.map(|()| verified)
+    }
+
+    /// A block that a quorum, asked after this call began, attests to be the newest. It is never the
+    /// last of its set, so the newest set of [`Self::trust`] has signed it and is in office.
+    pub async fn recent_block(&mut self) -> Result<Block, Error> {
+        let (mut call, nonce) = (self.nodes.call(self.retry_timeout), Poll::new_nonce());
+        let mut polls = BTreeMap::new();
+        loop {
+            self.trust.check_age(unix_ms())?;
+            let node = call.next_node().await;
+            let poll = polls.entry(node.url().to_owned()).or_default();
+            let result = self.recent_block_from(&node, nonce, poll).await;
+            if let Some(result) = call.conclude(result) {
+                return result;
+            }
+        }
+    }
+
+    async fn recent_block_from(
+        &mut self,
+        node: &Client,
+        nonce: Digest,
+        kept: &mut Option<Poll>,
+    ) -> Result<Block, Error> {
+        let poll = match kept {
+            Some(poll) => poll,
+            None => kept.insert(node.poll(nonce).await?),
+        };
+        let (epochs, mut height) = (self.trust.genesis().epochs(), poll.height());
+        let block = loop {
+            height = height.max(self.least_height());
+            let block = match height {
+                0 => Block::clone(self.trust.genesis().block()),
+                _ => self.block_from(node, height).await?,
+            };
+            if epochs.is_last(height) && !block.header().changes.is_empty() {
+                height += 1;
+            } else if height >= self.least_height() {
+                break block;
+            }
+        };
+        let verdict = self.check_poll(poll, nonce, height);
+        *kept = None;
+        verdict.map(|()| block)
+    }
+
+    fn check_poll(&self, poll: &Poll, nonce: Digest, height: u64) -> Result<(), Error> {
+        match poll.verify(&self.trust, nonce, height) {
+            Ok(()) => Ok(()),
+            Err(error @ PollError::TooFew) => Err(ApiError::not_yet(error).into()),
+            Err(error) => Err(VerifyError::from(error).into()),
+        }
+    }
+
+    /// A retired set could still sign a false block for one of its own heights, so only the newest
+    /// set's heights will do.
+    fn least_height(&self) -> u64 {
+        let set_begins = self.trust.genesis().epochs().first(self.trust.latest().first_epoch());
+        self.height.load(SeqCst).max(set_begins)
+    }
+
     async fn account_from(
         &mut self,
         node: &Client,
         address: &Address,
         query: AccountQuery,
     ) -> Result<Verified, Error> {
-        // A retired set could still sign a false block for one of its own heights, so only the
-        // newest set's heights will do.
-        let set_begins = self.trust.genesis().epochs().first(self.trust.latest().first_epoch());
-        let least = self.height.max(set_begins).max(query.min_height.unwrap_or(0));
+        let least = self.least_height().max(query.min_height.unwrap_or(0));
         let query = AccountQuery { min_height: Some(least), proof: true, ..query };
         let answer = node.account(address, query).await?;
         let verified = self.verify(node, |trust| verify_account(trust, address, &answer)).await?;
         if verified.height < least {
             return Err(VerifyError::TooOld { height: verified.height, least }.into());
         }
-        self.height = verified.height;
+        self.height.fetch_max(verified.height, SeqCst);
         self.trust.renew(verified.height, verified.timestamp);
         Ok(verified)
     }
 
-    /// A final block. Height 0 is that of genesis.
+    /// A final block. Height 0 is that of genesis. It fails with [`Error::Expired`] if the block's set
+    /// retired longer ago than the trusting period.
     pub async fn block(&mut self, height: u64) -> Result<Block, Error> {
         let genesis = self.trust.genesis();
         if height == 0 {
@@ -127,11 +247,25 @@ impl VerifyingClient {
         if self.trust.set_for(genesis.epochs().of(height)).is_none() {
             return Err(Error::BeforeCheckpoint(height));
         }
-        let mut call = self.nodes.call(self.retry_timeout);
+        let (mut call, began) = (self.nodes.call(self.retry_timeout), Instant::now());
+        let mut downloads = Downloads::of(height);
         loop {
-            self.trust.check_age(unix_ms())?;
-            let result = self.block_from(&call.next_node().await, height).await;
-            if let Some(result) = call.conclude(result) {
+            self.trust.check_age_at(height, unix_ms())?;
+            let node = call.next_node().await;
+            let (source, proven) = downloads.next(&node).await;
+            let result = match proven {
+                Ok(proven) => self.accept(&source, height, proven).await,
+                Err(error) => Err(error),
+            };
+            if downloads.is_under_way() && began.elapsed() < MAX_DOWNLOAD {
+                call.extend(self.retry_timeout.max(node.timeout));
+            }
+            if source.url() != node.url() {
+                // That node has had its penalty for being slow, and this one has yet to answer.
+                if result.is_ok() {
+                    return result;
+                }
+            } else if let Some(result) = call.conclude(result) {
                 return result;
             }
         }
@@ -139,8 +273,17 @@ impl VerifyingClient {
 
     async fn block_from(&mut self, node: &Client, height: u64) -> Result<Block, Error> {
         let proven = node.proven_block(height).await?;
+        self.accept(node, height, proven).await
+    }
+
+    async fn accept(
+        &mut self,
+        node: &Client,
+        height: u64,
+        proven: ProvenBlock,
+    ) -> Result<Block, Error> {
         self.verify(node, |trust| verify_proven(trust, height, &proven)).await?;
-        self.height = self.height.max(height);
+        self.height.fetch_max(height, SeqCst);
         self.trust.renew(height, proven.block.header().timestamp);
         Ok(proven.block)
     }
@@ -167,16 +310,21 @@ impl VerifyingClient {
         verdict
     }
 
-    /// Learns every change of the validator set that the first node to answer knows of.
+    /// Learns every change of the validator set that any of the nodes knows of. One must answer.
     pub async fn follow_sets(&mut self) -> Result<(), Error> {
-        let mut call = self.nodes.call(self.retry_timeout);
-        loop {
+        let (nodes, mut call) = (self.nodes.clone(), self.nodes.call(self.retry_timeout));
+        let first = loop {
             self.trust.check_age(unix_ms())?;
-            let result = self.sets_from(&call.next_node().await).await;
-            if let Some(result) = call.conclude(result) {
-                return result;
+            let node = call.next_node().await;
+            if let Some(result) = call.conclude(self.sets_from(&node).await) {
+                break result.map(|()| node)?;
             }
+        };
+        // A node that is cut off, or lies, says that there are no more.
+        for node in nodes.all().iter().filter(|node| node.url() != first.url()) {
+            let _ = self.sets_from(node).await;
         }
+        Ok(())
     }
 
     async fn sets_from(&mut self, node: &Client) -> Result<(), Error> {
@@ -189,5 +337,33 @@ impl VerifyingClient {
                 self.trust.advance(handover).map_err(VerifyError::from)?;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::{
+        Action, Trusting,
+        testing::{Committee, candidate},
+    };
+    use kestrel_trie::Hash;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_client_that_has_outlived_a_retired_set_by_the_period_takes_no_block_of_it() {
+        let trusting = Trusting { period_s: 86_400, since_ms: 0 };
+        let mut chain = Committee::new(4, 2, Hash([0; 32])).with_trusting(trusting);
+        let change = chain.change(Action::Add(candidate(4)));
+        let handover = chain.extend(Hash([0; 32]), Vec::new(), vec![change]).handover().unwrap();
+        let mut trust = Trust::new(chain.genesis());
+        trust.advance(&handover).unwrap();
+        trust.renew(2, unix_ms());
+
+        let nobody = Client::new("http://127.0.0.1:1").unwrap();
+        let mut client =
+            VerifyingClient::trusting(nobody.into(), trust).with_retry_timeout(Duration::ZERO);
+        assert!(matches!(client.block(1).await, Err(Error::Expired(_))));
+        assert!(!matches!(client.block(2).await, Err(Error::Expired(_))));
     }
 }

@@ -1,12 +1,15 @@
 //! What a node tells consensus about itself.
 
 use std::{
+    io,
     net::SocketAddr,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
 use kestrel_ledger::BLOCK_TIME;
+
+use crate::params::REST_SHARE;
 
 /// How to run consensus.
 #[derive(Clone, Debug)]
@@ -23,9 +26,20 @@ pub struct Config {
     /// In a set of up to this size everyone sends to everyone, which is two hops quicker. In a
     /// larger one a few validators collect the votes. All validators must agree on it.
     pub direct_up_to: usize,
+    /// The transfers a block time that every validator is meant to carry. However slow another
+    /// says it is, that does not hold this one's blocks below so many.
+    pub assured_load: usize,
+    /// In a long halt views rest now and then, for this share of the time that it has lasted.
+    pub rest_share: f64,
+    /// Fails unless the device under a folder can be read now, and not only its cache. An unreadable file
+    /// counts as damaged only if this works. By default it never does, and such a file ends the start.
+    pub probe: fn(&Path) -> io::Result<()>,
 }
 
 impl Config {
+    /// The default. With the paths of its keys, such a block is a quarter of a second of a 50 Mbit/s link.
+    pub const ASSURED_LOAD: usize = 2000;
+
     /// A block a second, started now.
     pub fn new(directory: PathBuf, listen: SocketAddr) -> Self {
         Self {
@@ -34,6 +48,9 @@ impl Config {
             block_time: BLOCK_TIME,
             started: Instant::now(),
             direct_up_to: 20,
+            rest_share: REST_SHARE,
+            probe: |_| Err(io::ErrorKind::Unsupported.into()),
+            assured_load: Self::ASSURED_LOAD,
         }
     }
 }

@@ -5,7 +5,6 @@
 //! `clock` is set back.
 
 mod adapter;
-mod clock;
 mod epochs;
 pub(crate) mod handle;
 mod wiring;

@@ -10,6 +10,10 @@ pub enum Error {
     Listen(SocketAddr, io::Error),
     #[error("cannot start consensus: {0}")]
     Start(io::Error),
+    #[error("consensus cannot read its votes: {0}")]
+    Votes(io::Error),
+    #[error("consensus cannot read its store of blocks: {0}")]
+    Blocks(Box<dyn std::error::Error + Send + Sync>),
     #[error("consensus cannot use its disk: {0}")]
     Disk(#[from] commonware_runtime::Error),
     #[error("a part of consensus has stopped: {0}")]

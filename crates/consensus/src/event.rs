@@ -57,8 +57,8 @@ pub enum Event {
     Proposal { epoch: u64, view: u64, block: Digest, height: Option<u64> },
     /// The vote on a proposal now waits for something else.
     Waiting { epoch: u64, view: u64, wait: Wait },
-    /// This node sent a vote. `proposal` is the bytes that it signed. For a `nullify`, whose
-    /// repeats are not reported, that is empty and `voted` is `None`.
+    /// This node is about to send a `finalize`, or has sent another vote. `proposal` is the bytes that it
+    /// signed. For a `nullify`, whose repeats are not reported, that is empty and `voted` is `None`.
     Vote {
         step: Step,
         epoch: u64,
@@ -69,4 +69,6 @@ pub enum Event {
     },
     /// This node gave up on a proposal.
     Abstain { epoch: u64, view: u64, reason: Abstention },
+    /// No earlier process with this key can have signed a `finalize` above the tip.
+    PastEarlierVotes,
 }

@@ -2,9 +2,8 @@
 //!
 //! The vote key is reachable only through `scheme`, which asks the `guard`. That wants `evidence`
 //! that a block was executed and synced. The `prober` exchanges claims with the other validators, and
-//! the `watermarks` carry this one's over a restart. After `damage` to its files it starts afresh.
+//! the `watermarks` carry this one's over a restart.
 
-pub(crate) mod damage;
 pub(crate) mod evidence;
 pub(crate) mod guard;
 pub(crate) mod prober;

@@ -106,6 +106,9 @@ struct Changes {
     /// Multiplies the seconds of every wait
     #[arg(long, value_name = "X", default_value_t = 1.0)]
     time_scale: f64,
+    // With it a busy machine cannot fail a run. The gain was not measured. It is off because no
+    // time is then judged. Turn it on where cores are shared, as the test suite does. See
+    // journal/faults.md.
     /// Drops the limits, and waits only until nodes are working where it would wait for duty
     #[arg(long)]
     untimed: bool,

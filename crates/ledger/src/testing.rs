@@ -5,6 +5,7 @@ use std::sync::Arc;
 use commonware_codec::Encode;
 use commonware_consensus::{simplex::scheme::Namespace, types::View};
 use commonware_cryptography::{
+    Signer,
     bls12381::primitives::{
         group::{Private, Scalar},
         ops,
@@ -17,11 +18,11 @@ use commonware_utils::Participant;
 use kestrel_trie::Hash;
 
 use crate::{
-    AccountKey, Action, Block, Candidate, Certificate, ChainId, Change, ChangeError, Draft,
-    Endpoint, Epochs, Genesis, Governance, Header, MAX_GOVERNORS, MeshKey, NodeKey, Readiness, Tip,
-    Transfer, Trusting, ValidatorSet, Wire,
-    engine::{self, Context, Proposal, Votes},
-    wire::tagged_hash,
+    AccountKey, Action, Block, Candidate, Certificate, ChainId, Change, ChangeError, Digest, Draft,
+    Endpoint, Epochs, Genesis, Governance, HeadAttestation, Header, MAX_GOVERNORS, MeshKey,
+    NodeKey, Readiness, Signature, Tip, Transfer, Trusting, ValidatorSet, Wire,
+    engine::{self, Commitment, Context, Proposal, Votes},
+    wire::{array, tagged_hash},
 };
 
 fn seed(kind: &str, index: usize) -> [u8; 32] {
@@ -50,6 +51,13 @@ pub fn candidate(index: usize) -> Candidate {
     node_key(index).candidate(at(1), at(2))
 }
 
+/// A candidate with the name and the addresses of `genuine`, and with a stranger's vote key.
+pub fn usurper(genuine: &Candidate) -> Candidate {
+    let it = genuine.validator.clone();
+    let stranger = NodeKey::from_seed(&seed("usurper", 0));
+    stranger.candidate_named(it.mesh_key, it.mesh_address, it.state_address)
+}
+
 /// The signatures of the first `ready` members of `set`, which must be test nodes, for a switch.
 pub fn readiness(
     change: &Change,
@@ -64,6 +72,19 @@ pub fn readiness(
     Readiness::gather(signatures, chain, change, set)
 }
 
+/// What test node `index` answers to a poll on `nonce`.
+pub fn attestation(
+    index: usize,
+    chain: &ChainId,
+    nonce: Digest,
+    height: u64,
+    blank: bool,
+) -> HeadAttestation {
+    let (key, message) = (node_key(index), HeadAttestation::message(chain, &nonce.0, height));
+    let signature = Signature(array(&key.mesh().sign(HeadAttestation::namespace(blank), &message)));
+    HeadAttestation { validator: key.mesh_key(), height, blank, signature }
+}
+
 /// A chain that grows on request.
 #[derive(Clone, Debug)]
 pub struct Committee {
@@ -72,6 +93,9 @@ pub struct Committee {
     keys: Vec<(MeshKey, NodeKey)>,
     head: Arc<Block>,
     set: ValidatorSet,
+    has_contexts: bool,
+    /// Only with contexts.
+    head_commitment: Option<Commitment>,
 }
 
 impl Committee {
@@ -88,13 +112,33 @@ impl Committee {
             Genesis::new(state_root, validators, Governance { threshold: 2, keys }, epochs)
                 .expect("a valid genesis");
         let (head, set) = (genesis.block().clone(), genesis.validators().clone());
-        Self { genesis, keys: Vec::new(), head, set }
+        Self { genesis, keys: Vec::new(), head, set, has_contexts: false, head_commitment: None }
     }
 
     /// The same chain, not yet begun, with a trusting period.
     pub fn with_trusting(self, trusting: Trusting) -> Self {
         let genesis = self.genesis.with_trusting(Some(trusting)).expect("a valid period");
         Self { head: genesis.block().clone(), genesis, ..self }
+    }
+
+    /// The same chain, whose commitments hold the hashes of their shards and contexts as a real chain's
+    /// do. Those of the vectors hold zeros.
+    pub fn with_contexts(self) -> Self {
+        Self { has_contexts: true, ..self }
+    }
+
+    fn commitment(
+        &self,
+        header: &Header,
+        transfers: &[Transfer],
+        set: &ValidatorSet,
+    ) -> Commitment {
+        let bare = engine::bare_commitment(header.digest(), set);
+        if !self.has_contexts {
+            return bare;
+        }
+        let real = engine::commitment(&Block::seal(header.clone(), transfers.to_vec()), set);
+        (bare.block(), real.root(), real.context(), bare.config()).into()
     }
 
     /// The genesis.
@@ -153,7 +197,11 @@ impl Committee {
         let context = Context {
             round: engine::round(epoch, view),
             leader: self.set.mesh_point(self.set.leaders(epoch).of(view)).clone(),
-            parent: (View::new(parent_view), engine::bare_commitment(parent.digest(), &self.set)),
+            parent: (
+                View::new(parent_view),
+                self.head_commitment
+                    .unwrap_or_else(|| engine::bare_commitment(parent.digest(), &self.set)),
+            ),
         };
         let timestamp = parent.timestamp + 1000;
         let draft = Draft { context, timestamp, state_root: root, transfers, changes };
@@ -164,9 +212,11 @@ impl Committee {
     pub fn extend(&mut self, root: Hash, transfers: Vec<Transfer>, changes: Vec<Change>) -> Tip {
         let block = Arc::new(self.propose(root, transfers, changes));
         let set = self.set.clone();
-        let certificate = self.certify(block.header(), &set, 0..set.quorum());
+        let commitment = self.commitment(block.header(), block.transfers(), &set);
+        let certificate = self.sign(block.header(), commitment, &set, 0..set.quorum());
         self.set = set.next(block.header(), &self.genesis).expect("the changes were checked");
         self.head = block.clone();
+        self.head_commitment = self.has_contexts.then_some(certificate.proposal.payload);
         Tip { block, certificate, set, next_set: self.set.clone() }
     }
 
@@ -182,7 +232,16 @@ impl Committee {
         set: &ValidatorSet,
         signers: impl IntoIterator<Item = usize>,
     ) -> Certificate {
-        let commitment = engine::bare_commitment(header.digest(), set);
+        self.sign(header, self.commitment(header, &[], set), set, signers)
+    }
+
+    fn sign(
+        &mut self,
+        header: &Header,
+        commitment: Commitment,
+        set: &ValidatorSet,
+        signers: impl IntoIterator<Item = usize>,
+    ) -> Certificate {
         let proposal = Proposal::new(header.context.round, header.context.parent.0, commitment);
         let signers: Vec<usize> = signers.into_iter().collect();
         // One signature by the sum of the secrets is the sum of the signatures.

@@ -3,7 +3,8 @@
 //! The node that accepts a transfer answers for it. It sends it to the next two leaders that will
 //! really propose, and to each later one until the transfer is final or proven not to apply.
 //! Leaders never pass anything on, so a transfer crosses the network a few times however many
-//! validators there are. To accept and to forward, a node reads only a sample of the senders' accounts.
+//! validators there are. Only a node that cannot reach the leaders has a peer adopt its transfers.
+//! To accept and to forward, a node reads only a sample of the senders' accounts.
 //!
 //! Nothing here is durable: an accepted transfer is lost with its node, unless a leader has it.
 //!

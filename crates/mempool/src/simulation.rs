@@ -199,7 +199,7 @@ fn run(case: Case) -> Figures {
                         for sender in node.pool.due_for_recheck(usize::MAX) {
                             let account = account(&state, &sender).unwrap();
                             node.pool
-                                .recheck(&sender, account, block.height(), Fees::ZERO, |_| false);
+                                .recheck(&sender, account, block.height(), Fees::ZERO, |_| None);
                         }
                     }
                     replan = true;

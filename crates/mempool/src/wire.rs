@@ -1,4 +1,5 @@
-//! The one call between mempools: transfers for a leader's turn, and its acknowledgement.
+//! The calls between mempools: transfers for a leader's turn with their acknowledgement, and transfers
+//! for a peer to pass on.
 
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use kestrel_ledger::{Change, Header, MAX_CHANGES, Transfer};
 use kestrel_net::ServiceId;
 
 use crate::{
-    params::MAX_BATCH,
+    params::{DETOUR_BATCH, MAX_BATCH},
     pool::Demand,
     route::{Ack, Round, TurnStatus},
 };
@@ -19,6 +20,30 @@ const ACK_SIZE: usize = u8::SIZE + 2 * u16::SIZE + 2 * u32::SIZE;
 
 pub(crate) const SERVICE: ServiceId =
     ServiceId::new("mempool").max_request(MAX_CALL_SIZE).max_reply(ACK_SIZE).cost_us(100);
+
+/// It costs an account and a signature for each transfer.
+pub(crate) const ADOPT: ServiceId = ServiceId::new("adopt")
+    .max_request(Header::MAX_SIZE + DETOUR_BATCH * Transfer::SIZE)
+    .max_reply(0)
+    .cost_us(20 * DETOUR_BATCH as u32);
+
+/// What a node asks a peer to pass on to the leaders. Nothing in it is checked yet.
+pub(crate) struct HandedOver {
+    pub changes: Vec<Change>,
+    pub transfers: Vec<Transfer>,
+}
+
+impl HandedOver {
+    pub fn encode(self) -> Bytes {
+        (self.changes, self.transfers).encode()
+    }
+
+    pub fn decode(bytes: Bytes) -> Option<Self> {
+        let limits = (((..=MAX_CHANGES).into(), ()), ((..=DETOUR_BATCH).into(), ()));
+        let (changes, transfers) = Decode::decode_cfg(bytes, &limits).ok()?;
+        Some(Self { changes, transfers })
+    }
+}
 
 /// What a node sends a leader for its turn. Nothing in it is checked yet.
 pub(crate) struct Forwarded {

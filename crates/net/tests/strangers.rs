@@ -1,15 +1,22 @@
 //! A server, and callers that wish it harm.
 #![allow(clippy::unwrap_used)]
 
-use std::{future::ready, time::Duration};
+use std::{
+    future::ready,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use commonware_cryptography::{Signer, ed25519::PrivateKey};
 use kestrel_net::{Caller, Config, Lane, Network, Peer, ServiceId};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-    time::{Instant, timeout},
+    net::{TcpListener, TcpSocket, TcpStream},
+    time::{Instant, sleep, timeout},
 };
 
 const WHO: ServiceId = ServiceId::new("who");
@@ -83,4 +90,132 @@ async fn a_flood_of_frames_that_are_no_calls_is_left_unread() {
     let read = server.traffic().received as f64;
     assert!(read < RATE * (started.elapsed().as_secs_f64() + 1.2), "{read}");
     assert!(!is_known(&start(), server.address()).await, "and calls are still answered");
+}
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// All that the other end sends until it hangs up.
+async fn until_closed(stream: &mut TcpStream) -> Vec<u8> {
+    let mut heard = Vec::new();
+    let _ = timeout(2 * PATIENCE, stream.read_to_end(&mut heard)).await.expect("it hangs up");
+    heard
+}
+
+#[tokio::test]
+async fn a_caller_that_keeps_changing_its_settings_is_hung_up_on() {
+    let server = start();
+    let mut stream = connect(&server).await;
+    stream.write_all(&frame(4, 0, 0, &[0, 4, 0, 0, 1, 0]).repeat(100)).await.unwrap();
+    let (heard, acknowledgement) = (until_closed(&mut stream).await, frame(4, 1, 0, &[]));
+    assert!(heard.windows(9).filter(|it| *it == acknowledgement).count() < 10);
+}
+
+/// Whole calls to `service` with no body, which all fit in a connection's first 512 bytes: one with
+/// this pass, or else sixteen.
+fn calls_in_the_first_bytes(service: &str, pass: Option<&str>) -> Vec<u8> {
+    let (path, chain) = (format!("/{service}"), "01".repeat(32));
+    let mut head = vec![0x83, 0x86];
+    for (name, value) in [
+        (":path", &path[..]),
+        ("kestrel-version", "0.2.0 1 1 1"),
+        ("kestrel-network", &chain),
+        ("kestrel-instance", "1"),
+        ("kestrel-lane", "urgent"),
+    ] {
+        head.push(0x40);
+        [name, value]
+            .iter()
+            .for_each(|it| head.extend([it.len() as u8].into_iter().chain(it.bytes())));
+    }
+    if let Some(pass) = pass {
+        head.extend([b"\x00\x0ckestrel-pass\x7f\x41", pass.as_bytes()].concat());
+        return [PREFACE, &frame(1, 5, 1, &head)].concat();
+    }
+    // The others name the same headers by their places in the table.
+    let again = (1..16).map(|at| frame(1, 5, 2 * at + 1, b"\x83\x86\xc2\xc1\xc0\xbf\xbe"));
+    [PREFACE.to_vec(), frame(1, 5, 1, &head)].into_iter().chain(again).flatten().collect()
+}
+
+#[tokio::test]
+async fn no_call_skips_the_rate_limit_by_coming_first_or_among_others() {
+    let (server, served) = (start(), Arc::new(AtomicUsize::new(0)));
+    let count = served.clone();
+    // One call takes an hour of the rate.
+    server.register(ServiceId::new("dear").cost_us(u32::MAX), move |_, _, _| {
+        count.fetch_add(1, Relaxed);
+        ready(Bytes::new())
+    });
+    let mut opened = Vec::new();
+    for _ in 0..4 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        let mut stream = socket.connect(server.address().as_str().parse().unwrap()).await.unwrap();
+        stream.read_u8().await.expect("the server's settings");
+        opened.push(stream);
+    }
+    let mut validator = opened.pop().unwrap();
+    for stream in &mut opened {
+        stream.write_all(&calls_in_the_first_bytes("dear", None)).await.unwrap();
+    }
+    for stream in &mut opened {
+        until_closed(stream).await;
+    }
+    assert_eq!(served.load(Relaxed), 1);
+
+    // A validator can still show its pass, even from the address that is an hour over its share.
+    let (own, key) = (PrivateKey::from_seed(0), PrivateKey::from_seed(1));
+    server
+        .set_keys(&own, vec![(key.public_key()[..].try_into().unwrap(), server.address().clone())]);
+    let signed = [&[1; 32], server.address().as_str().as_bytes()].concat();
+    let pass =
+        hex::encode([&key.public_key()[..], &key.sign(b"kestrel/pass/v1", &signed)[..]].concat());
+    validator.write_all(&calls_in_the_first_bytes("dear", Some(&pass))).await.unwrap();
+    while served.load(Relaxed) < 2 {
+        validator.read_u8().await.expect("the validator is answered");
+    }
+}
+
+/// A node, and the far end of a connection that it dialled for one call, which was refused.
+async fn dialled() -> (Network, TcpStream) {
+    let (node, listener) = (start(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let peer = listener.local_addr().unwrap().into();
+    let refuse = async {
+        let (mut stream, mut heard) = (listener.accept().await.unwrap().0, Vec::new());
+        // Up to the empty body that ends the request.
+        while !heard.ends_with(&frame(0, 1, 1, &[])) {
+            let Ok(byte) = stream.read_u8().await else { break };
+            heard.push(byte);
+        }
+        let _ = stream.write_all(&[frame(4, 0, 0, &[]), frame(1, 5, 1, &[0x8d])].concat()).await;
+        stream
+    };
+    let (_, stream) = tokio::join!(node.call(&peer, WHO, Lane::Urgent, Bytes::new()), refuse);
+    (node, stream)
+}
+
+#[tokio::test]
+async fn a_dialled_peer_that_sends_what_nobody_asked_for_is_hung_up_on() {
+    for length in [0, 16_000] {
+        let ((node, mut stream), junk) = (dialled().await, frame(0xee, 0, 0, &vec![0; length]));
+        let (junk, most) = (junk.repeat(100_000 / junk.len()), 1 << 20);
+        while node.traffic().received < most && stream.write_all(&junk).await.is_ok() {}
+        assert!(node.traffic().received < most, "it went on reading");
+    }
+}
+
+#[tokio::test]
+async fn a_dialled_peer_cannot_keep_an_unused_connection_by_never_answering_a_ping() {
+    let (_node, mut stream) = dialled().await;
+    let trickle = async {
+        for byte in frame(0xee, 0, 0, &[0; 4000]) {
+            if stream.write_u8(byte).await.is_err() {
+                return;
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(2 * PATIENCE, trickle).await.expect("the node hangs up after 30 s");
 }

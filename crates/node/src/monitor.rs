@@ -5,3 +5,4 @@ pub mod disk;
 pub mod host;
 pub mod participation;
 pub mod stall;
+pub mod supply;

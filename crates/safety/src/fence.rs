@@ -14,7 +14,8 @@
 //!
 //! Claims are believed only from a set that is still in office, so nothing opens until the node
 //! has caught up. If that set has made a block, f + 1 of the claims must also come from validators
-//! that remember what they signed. `journal/double-signing.md` has the argument in full.
+//! that remember what they signed. A validator that has found its own votes damaged asks that of a
+//! new set too. `journal/double-signing.md` has the argument in full.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -71,6 +72,8 @@ pub struct Fence<K> {
     first_epoch: Option<Epoch>,
     /// That epoch's validators, if they had made a block. Otherwise most may be blank by right.
     established: Option<Arc<[K]>>,
+    /// Whether this validator knows that it has lost votes, and so is no newcomer.
+    is_damaged: bool,
     /// The round that first proposed the newest final block, and that epoch's validators.
     newest_final: Option<(Round, Arc<[K]>)>,
     /// This epoch and all later ones began after this process did.
@@ -94,6 +97,7 @@ impl<K: Ord + Clone> Fence<K> {
             blank: BTreeSet::new(),
             first_epoch: None,
             established: None,
+            is_damaged: false,
             newest_final: None,
             clear_from: None,
             floor: Round::zero(),
@@ -102,6 +106,13 @@ impl<K: Ord + Clone> Fence<K> {
         };
         fence.hear(me, fence.claim(on_disk));
         fence
+    }
+
+    /// Records that this validator is blank because its votes were damaged. They may have made a new
+    /// set's first block final, so it takes no set for new. No claim can have this effect, since one
+    /// liar could then keep a set of newcomers from starting.
+    pub fn found_damage(&mut self) {
+        self.is_damaged = true;
     }
 
     /// Records that the node has caught up, and found the chain in `epoch`. `established` is that
@@ -172,7 +183,8 @@ impl<K: Ord + Clone> Fence<K> {
 
     /// Whether `validator` has yet to answer, or was blank where that matters.
     pub fn lacks_answer(&self, validator: &K) -> bool {
-        let is_void = |claim: &Claim| claim.ever_signed.is_none() && self.established.is_some();
+        let matters = self.established.is_some() || self.is_damaged;
+        let is_void = |claim: &Claim| claim.ever_signed.is_none() && matters;
         self.claims.get(validator).is_none_or(is_void)
     }
 
@@ -203,12 +215,19 @@ impl<K: Ord + Clone> Fence<K> {
         }
     }
 
+    /// Whether no earlier process can have signed a `finalize` after `tip`. That is the round which
+    /// proposed a final block, or view 0 of the epoch that follows it. `voters` are those of its epoch.
+    pub fn is_past_earlier_votes(&self, tip: Round, voters: &[K]) -> bool {
+        self.believes(tip.epoch())
+            && (self.is_clear(tip.epoch()) || self.high_water(voters).is_some_and(|it| it <= tip))
+    }
+
     fn believes(&self, epoch: Epoch) -> bool {
         self.first_epoch.is_some_and(|first| first <= epoch)
     }
 
     fn is_established(&self, voters: &[K]) -> bool {
-        self.established.as_deref() == Some(voters)
+        self.is_damaged || self.established.as_deref() == Some(voters)
     }
 
     fn claims_of<'a>(&'a self, voters: &'a [K]) -> impl Iterator<Item = &'a Claim> {

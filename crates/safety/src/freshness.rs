@@ -9,10 +9,16 @@ use std::time::{Duration, Instant};
 
 /// How long a poll counts. Two more are due within that time, so one may fail unnoticed.
 pub const LEASE: Duration = Duration::from_millis(3500);
+/// For how long after its `finalize` a validator still attests to a tip below that block. Without any,
+/// a poll would fail whenever it met a block whose certificate is on its way.
+pub const VOTE_GRACE: Duration = Duration::from_secs(1);
 /// A verified header this far above the tip overrules any evidence.
 const MAX_LAG: u64 = 3;
 /// How long after a lease has ended the state may still be at its height, while a later lease runs.
 const STATE_LAG: Duration = Duration::from_secs(1);
+
+// The promise `fresh`: no answer is from a height that had been overtaken for 5.5 s.
+const _: () = assert!(VOTE_GRACE.as_millis() + LEASE.as_millis() + STATE_LAG.as_millis() <= 5500);
 
 /// The tip, and the evidence that it is the newest final block.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]

@@ -3,7 +3,7 @@
 //! An old or empty disk cannot tell what its owner did before, so nothing on it is evidence. These
 //! rules decide from what validators say now. They do no I/O and never see a block's timestamp. The
 //! wall clock can only make an answer to another validator more cautious. `tests/model` checks the
-//! first three rules together, but for provisional signatures.
+//! first three rules together.
 //!
 //! # The rule
 //!
@@ -11,8 +11,9 @@
 //!
 //! 1. [`Tally`]: the chain ends at a height if a quorum of the newest known set signs a fresh nonce
 //!    with that height or a lower one, and f + 1 of the signers have not lost their disks.
-//!    A member that has voted for its set's last block, and does not know that block to be final,
-//!    signs only *provisionally*, since the next set may be going on without it.
+//!    A member signs only *provisionally* if a block above that height may be final on its vote: from
+//!    [`VOTE_GRACE`] after its `finalize`, from before any vote for its set's last block, and from its
+//!    start until [the tip is past all that it may have forgotten](Fence::is_past_earlier_votes).
 //! 2. [`Freshness`]: the node is *current* for [`LEASE`] from drawing that nonce, once its tip is at
 //!    that height. Only then does it answer queries. No provisional signature counts for this.
 //! 3. [`Fence`]: once a tally has held for its tip, also with provisional signatures, the node knows
@@ -28,10 +29,12 @@
 //! | Sets and heights | `chain/intake.rs` | proved by certificates, from genesis or a checkpoint |
 //! | An [`Attestation`] | `chain/poll/` | signed by a member, on a nonce that this node drew at the time given |
 //! | The mark of a vote for a set's last block | `chain/undecided.rs` | on disk before that vote |
+//! | The heights of this process's `finalize` votes | `consensus/voting/outbox.rs` | told to `chain/undecided.rs` before each is sent |
 //! | That a tally has held, and the tip | `consensus/signing/guard.rs` | passed on from `Chain::may_vote` and `Chain::tip` by the node |
 //! | A [`Claim`] | `consensus/signing/prober.rs` | sent by that validator over the mesh, to this process |
 //! | This disk's highest round | `consensus/signing/watermarks.rs` | above every vote that was sent from this disk |
-//! | The two blank marks | `chain/blank.rs`, `consensus/signing/watermarks.rs` | set from a start with an empty disk until the node has been current, and until it has voted again |
+//! | The two blank marks | `chain/blank.rs`, `consensus/signing/watermarks.rs` | set from a start with an empty disk until a tally has held, and until it has voted again |
+//! | The mark of damage | `consensus/damage.rs` | on disk before any damaged vote is given up |
 //! | [`Evidence`] | `consensus/signing/evidence.rs` | made only from a synced block and a root that was hashed here |
 //! | The vote key | `consensus/signing/scheme.rs` | used only after [`Guard::permit`] |
 //! | Spans of time | the monotonic clock | within 5% of other nodes' |
@@ -48,7 +51,7 @@ mod history;
 mod tally;
 
 pub use fence::{Claim, Fence, Permission};
-pub use freshness::{Freshness, LEASE};
+pub use freshness::{Freshness, LEASE, VOTE_GRACE};
 pub use guard::{Evidence, Guard, ROUNDS_KEPT, Refusal, Vote};
 pub use history::Moment;
 pub use tally::{Attestation, Tally};

@@ -18,7 +18,7 @@ use crate::faults;
 pub struct Attestation {
     /// At least that of its tip.
     pub height: u64,
-    /// Whether it started with an empty disk and has not been current since, so that it may have
+    /// Whether it started with an empty disk and no tally has held for it since, so that it may have
     /// forgotten a longer chain.
     pub blank: bool,
 }

@@ -7,15 +7,17 @@ use std::sync::{Arc, Weak};
 use kestrel_trie::Hash;
 use parking_lot::Mutex;
 
+use crate::anchor::Anchor;
 use crate::config::Config;
 use crate::cores::Cores;
-use crate::draft::Draft;
+use crate::draft::{Draft, Target};
 use crate::error::{Error, Result};
 use crate::files::Files;
 use crate::log::Log;
-use crate::log::frame::{Frame, Header};
+use crate::log::frame::{Frame, Header, Spares};
 use crate::log::record::{Change, Records};
 use crate::merge::{Aim, Schedule};
+use crate::params::FRAMES_TO_SECOND_CROWN;
 use crate::run::Run;
 use crate::share::Share;
 use crate::tree::index::Mode;
@@ -59,6 +61,10 @@ pub(crate) struct Writer {
     /// The most that any head has lacked since the last sync began. A power cut may leave any.
     pub most_missing: Share,
     pub has_stale_state: bool,
+    /// The newest frame in which this process has given a crown, or would have if there were one.
+    crowned: u64,
+    /// The frame that is to repeat the crown, unless the root changes first.
+    crown_again: u64,
     /// Recovery found a frame or a run missing, and not every cell has been hashed since.
     pub is_suspect: bool,
     pub is_poisoned: bool,
@@ -76,6 +82,8 @@ impl Writer {
             merges: Schedule::default(),
             most_missing: Share::ALL,
             has_stale_state: false,
+            crowned: 0,
+            crown_again: 0,
             is_suspect: false,
             is_poisoned: false,
         }
@@ -95,7 +103,7 @@ impl Writer {
         &mut self,
         files: &Files,
         height: u64,
-        root: Hash,
+        target: Target<'_>,
         draft: Draft,
         cores: Cores,
         announce: impl FnOnce(Share),
@@ -103,7 +111,7 @@ impl Writer {
         if self.is_poisoned {
             return Err(Error::Poisoned);
         }
-        let Draft { records, extents, is_block, .. } = draft;
+        let (Draft { records, extents, is_block, .. }, root) = (draft, target.root);
         let (sequence, top) = (*self.stored.sequence + 1, self.stored.top.clone());
         if self.is_head(height, root) && records.all().is_empty() {
             return Ok(());
@@ -127,14 +135,33 @@ impl Writer {
             has_stale_state: self.has_stale_state || (is_jump && top.hash != Hash::EMPTY),
             suspect: self.is_suspect,
         };
+        if is_jump {
+            self.anchor_head(files)?;
+        }
+        // A recovery must find the head's crown, but a fill writes too many frames for each to have it.
+        let ends_a_fill = missing == Share::NONE && top.missing != Share::NONE;
+        let is_due = self.crowned < header.start.max(1) || sequence == self.crown_again;
+        let is_crowned = top.hash != root || ends_a_fill || is_due;
+        let levels = if is_crowned { self.config.crown_levels(top.sizes.bases) } else { 0 };
+        let (crown, file_bytes) = (target.crown(&self.stored, levels), self.config.file_bytes);
+        // A block's records lie all over the trie. Those of an import lie together, so that the crown
+        // confines their loss.
+        let spares = Spares { has_parity: is_block, gap: self.config.parity_gap(), crown: &crown };
         announce(missing);
-        let bytes =
-            self.log.append(files, header, records.all(), &extents, self.config.file_bytes)?;
+        self.log.append(files, header, records.all(), &extents, spares, file_bytes)?;
+        if is_crowned {
+            // A crown goes no deeper than the tree before its frame, which a fill's last may divide.
+            self.crowned = if ends_a_fill { 0 } else { sequence };
+        }
+        if top.hash != root {
+            self.crown_again = sequence + FRAMES_TO_SECOND_CROWN;
+        }
 
+        let bytes = (records.all().most_bytes() + crown.len()) as u64;
         let frame = Arc::new(Frame::new(header, records, &extents));
         let (before, top) = (top.sizes.bases, self.replayed(&top, &frame, cores));
         if is_block {
-            self.merges.earn(bytes);
+            self.merges.earn(bytes, &self.config);
         } else {
             self.merges.spend(top.sizes.bases.saturating_sub(before), &self.config);
         }
@@ -143,6 +170,20 @@ impl Writer {
         let watches = self.watches.iter().filter_map(Weak::upgrade);
         watches.for_each(|frames| frames.lock().push(frame.clone()));
         Ok(())
+    }
+
+    /// Comes before a jump, so that it can be undone. A better anchor from an earlier jump stays.
+    fn anchor_head(&mut self, files: &Files) -> Result<()> {
+        let Some(head) = self.restorable.back() else { return Ok(()) };
+        let (sequence, missing) = (*self.stored.sequence, self.missing());
+        let anchor =
+            Anchor { sequence, height: head.height, last_heap: files.last_number(), missing };
+        let is_best = files.anchor().is_none_or(|it| it.is_outdone_by(missing, self.is_suspect));
+        if !anchor.is_worth_making() || !is_best {
+            return Ok(());
+        }
+        self.log.close_segment();
+        files.make_anchor(anchor)
     }
 
     /// What the frame makes of `top`, whose older versions stay readable.

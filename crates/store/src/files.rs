@@ -5,6 +5,8 @@
 //! it and recovery no longer needs it. No file is written again after the store has been closed, so
 //! a hard link is as good as a copy.
 
+mod anchors;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
@@ -14,10 +16,14 @@ use kestrel_trie::Position;
 use parking_lot::Mutex;
 use twox_hash::XxHash3_64;
 
+use self::anchors::Anchors;
+pub(crate) use self::anchors::{rewind, state_of};
+use crate::anchor::Anchor;
 use crate::config::Config;
 use crate::disk::{Disk, File};
 use crate::error::{Error, Result};
 use crate::params::MAX_STRIPE_LEVELS;
+use crate::share::Share;
 
 /// The name of a file. Runs sort from the oldest to the newest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,8 +40,14 @@ pub(crate) enum Name {
     Heap(u32),
     /// A run that is not finished.
     Draft(u32),
-    /// An empty file. The log was durable up to this frame when files were last deleted.
+    /// An empty file. The log was durable up to this frame, so a loss before it is no torn end.
     Synced(u64),
+    /// An empty file. While it is there, no file of that state is deleted.
+    Anchor(Anchor),
+    /// An empty file. The next opening goes back to the anchor that has this frame.
+    Rewind(u64),
+    /// An empty file. The same, but only if that anchor turns out to lack at most so much.
+    Trial(u64, Share),
 }
 
 impl Name {
@@ -50,6 +62,9 @@ impl Name {
             ("heap", None) => Self::Heap(number(stem)?),
             ("draft", None) => Self::Draft(number(stem)?),
             ("synced", None) => Self::Synced(sequence(stem)?),
+            ("anchor", Some(_)) => Self::Anchor(Anchor::parse(stem)?),
+            ("rewind", None) => Self::Rewind(sequence(stem)?),
+            ("trial", Some((a, b))) => Self::Trial(sequence(a)?, Share::from_bits(number(b)?)?),
             _ => return None,
         };
         (parsed.to_string() == name).then_some(parsed)
@@ -58,9 +73,21 @@ impl Name {
     fn number(self) -> u32 {
         match self {
             Self::Run { number, .. } | Self::Heap(number) | Self::Draft(number) => number,
+            Self::Anchor(anchor) => anchor.last_heap,
             Self::Format(_) | Self::Segment(_) | Self::Synced(_) => 0,
+            Self::Rewind(_) | Self::Trial(..) => 0,
         }
     }
+}
+
+/// Whether a file of this name is part of a store. It leaves all others in its folder alone.
+pub fn is_own_file(name: &str) -> bool {
+    Name::parse(name).is_some()
+}
+
+/// Has the state [kept](crate::keeper) if a read has lost sectors of it.
+pub(crate) fn keep_if_lost(disk: &dyn Disk, seal: impl FnOnce()) -> Result<()> {
+    Ok(disk.keeper().map_or(Ok(()), |keeper| keeper.keep(is_own_file, seal))?)
 }
 
 impl fmt::Display for Name {
@@ -72,6 +99,11 @@ impl fmt::Display for Name {
             Self::Heap(number) => write!(f, "{number:08x}.heap"),
             Self::Draft(number) => write!(f, "{number:08x}.draft"),
             Self::Synced(sequence) => write!(f, "{sequence:016x}.synced"),
+            Self::Anchor(anchor) => write!(f, "{anchor}.anchor"),
+            Self::Rewind(sequence) => write!(f, "{sequence:016x}.rewind"),
+            Self::Trial(sequence, most) => {
+                write!(f, "{sequence:016x}-{:08x}.trial", most.to_bits())
+            }
         }
     }
 }
@@ -140,14 +172,15 @@ impl Span {
         let heap = files.get(Name::Heap(self.heap)).filter(|heap| end <= heap.bytes());
         let Some(heap) = heap else { return Ok(None) };
         let mut cells = vec![0; self.length as usize];
-        let is_read = heap.handle.read(self.offset.into(), &mut cells)?;
+        let is_read = heap.handle.read_unsynced(self.offset.into(), &mut cells)?;
         Ok((is_read && XxHash3_64::oneshot(&cells) == self.checksum).then_some(heap))
     }
 }
 
 pub(crate) struct Files {
-    pub disk: Box<dyn Disk>,
+    pub disk: Arc<dyn Disk>,
     list: Mutex<List>,
+    anchors: Mutex<Anchors>,
     /// Whether a file was created since the folder was last synced.
     has_new_names: AtomicBool,
     pub written_bytes: AtomicU64,
@@ -167,12 +200,13 @@ struct List {
 }
 
 impl Files {
-    pub fn new(disk: Box<dyn Disk>, names: &[Name]) -> Self {
+    pub fn new(disk: Arc<dyn Disk>, names: &[Name]) -> Self {
         let last_number = names.iter().map(|name| name.number()).max().unwrap_or(0);
         let synced = names.iter().copied().filter(|it| matches!(it, Name::Synced(_))).collect();
         Self {
             disk,
             list: Mutex::new(List { last_number, synced, ..List::default() }),
+            anchors: Mutex::new(Anchors::among(names)),
             has_new_names: AtomicBool::new(false),
             written_bytes: AtomicU64::new(0),
             freed_bytes: AtomicU64::new(0),
@@ -269,8 +303,8 @@ impl Files {
         Ok(run)
     }
 
-    /// Notes that the log is durable up to this frame, before files are deleted on its word. Should
-    /// the frame rot, recovery then knows that it cannot go back to an earlier one.
+    /// Notes that the log is durable up to this frame, as it must before files are deleted on its word.
+    /// Should the frame be lost, recovery then knows that no crash has torn it.
     pub fn note_synced(&self, sequence: u64) -> Result<()> {
         let name = Name::Synced(sequence);
         if self.list.lock().synced.contains(&name) {
@@ -304,7 +338,16 @@ impl Files {
         self.remove(name, file.1.bytes())
     }
 
+    /// The number of the newest run or heap.
+    pub fn last_number(&self) -> u32 {
+        self.list.lock().last_number
+    }
+
+    /// A file that an anchor needs is only forgotten, and goes with that anchor.
     pub fn remove(&self, name: Name, bytes: u64) -> Result<()> {
+        if self.anchors.lock().keeps(name, bytes) {
+            return Ok(());
+        }
         self.disk.remove(&name.to_string())?;
         self.freed_bytes.fetch_add(bytes, Relaxed);
         Ok(())

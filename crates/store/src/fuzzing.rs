@@ -14,7 +14,7 @@ use crate::log::frame::{Frame, Header};
 use crate::log::record::{Batch, Change, Path};
 use crate::read::audit::{Report, audit};
 use crate::read::cells::Cells;
-use crate::run::Outline;
+use crate::run::{Outline, Run};
 use crate::share::Share;
 use crate::tree::Snapshot;
 use crate::tree::index::Mode;
@@ -30,6 +30,22 @@ pub fn cell(edits: &[u8]) -> Option<Vec<u8>> {
     cell.decode(Position::ROOT, &[], edits)?;
     std::hint::black_box(Fragment::from_fringe(Position::ROOT, cell.fringe()));
     Some(edits_of(cell.fringe()))
+}
+
+/// How many nodes the subtree of that cell has. `None` if the edits are malformed.
+pub fn nodes_of_cell(edits: &[u8]) -> Option<usize> {
+    fn count(fringe: Fringe<'_>, position: Position) -> usize {
+        match fringe.uncover(position) {
+            (Some(_), _) | (None, Fringe { leaves: [] | [_], stubs: [] }) => 1,
+            (None, _) => {
+                let ([left, right], children) = (fringe.split(position), position.children());
+                1 + count(left, children.0) + count(right, children.1)
+            }
+        }
+    }
+    let mut cell = Cell::default();
+    cell.decode(Position::ROOT, &[], edits)?;
+    Some(count(cell.fringe(), Position::ROOT))
 }
 
 /// The fragment as such edits.
@@ -84,19 +100,28 @@ pub fn levels(mut records: &[u8]) -> Option<usize> {
 pub fn records_of(fragment: &Fragment) -> Option<Vec<u8>> {
     let empty = Snapshot { sequence: Arc::new(0), top: Top::empty() };
     let target = Target { root: fragment.hash(), pieces: &[fragment], update: None };
-    let (files, cells) = (&Files::new(Box::new(MemoryDisk::new()), &[]), &Cells::new(0));
+    let (files, cells) = (&Files::new(Arc::new(MemoryDisk::new()), &[]), &Cells::new(0));
     let draft = Drafter { config: &CONFIG, files, cells, cores: Cores::ONE }.draft(&empty, target);
     Some(draft.ok()?.records.all().encoded().flatten().copied().collect())
 }
 
 /// A run without its last checksum. Every cell is then read.
 pub fn run(bytes: &[u8]) -> Option<()> {
+    let run = decode_run(bytes)?;
+    read_all(Top::empty().with_run(0, run.position, run.subtree, &run.masks).rehashed(Cores::ONE))
+}
+
+/// How many levels are above that run. `None` if it is malformed.
+pub fn levels_of_run(bytes: &[u8]) -> Option<usize> {
+    Some(decode_run(bytes)?.position.depth())
+}
+
+fn decode_run(bytes: &[u8]) -> Option<Run> {
     let footer = bytes.last_chunk::<24>()?.as_chunks().0;
     let start = u32::from_le_bytes(footer[0]) as usize + u32::from_le_bytes(footer[1]) as usize;
     let bytes = [bytes, &XxHash3_64::oneshot(bytes.get(start..)?).to_le_bytes()].concat();
-    let file = Files::new(Box::new(MemoryDisk::new()), &[]).write_run(1, &bytes).ok()?;
-    let run = Outline::read(&file).ok()??.decode(&CONFIG).ok()??;
-    read_all(Top::empty().with_run(0, run.position, run.subtree, &run.masks).rehashed(Cores::ONE))
+    let file = Files::new(Arc::new(MemoryDisk::new()), &[]).write_run(1, &bytes).ok()?;
+    Outline::read(&file).ok()??.decode(&CONFIG).ok()?
 }
 
 /// The first run of a store that has loaded the fragment's leaves, in that form.

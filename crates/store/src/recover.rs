@@ -8,6 +8,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use kestrel_trie::{Fragment, NodeId};
+
 use crate::commit::Writer;
 use crate::config::Config;
 use crate::cores::Cores;
@@ -22,20 +24,22 @@ use crate::tree::top::Top;
 
 /// The writer as it was after the log's last frame. `runs` are sorted.
 ///
-/// If anything is lost, the writer is suspect, and its tree may not have the last frame's root.
+/// If anything is lost, the writer is suspect, and its tree may not have the last frame's root. In
+/// that case the crown of that root is given too, if the log has it.
 pub(crate) fn recover(
     files: &Files,
     config: Config,
     log: Log,
     runs: Vec<Arc<CellFile>>,
-) -> Result<Writer> {
+) -> Result<(Writer, Option<Fragment>)> {
     files.spare_cache(&runs, config.page_cache_bytes);
     let (last, mut segments) = (log.last, Vec::from(log.segments.clone()));
     segments.retain(|segment| last.is_some_and(|last| segment.end > last.start));
     let writer = Writer::new(config, log);
     Cores::share(runs.len() + segments.len(), |cores| {
+        let (crown, is_whole) = (Vec::new(), true);
         let mut recovery =
-            Recovery { files, config, cores, writer, runs: VecDeque::new(), is_whole: true };
+            Recovery { files, config, cores, writer, runs: VecDeque::new(), crown, is_whole };
         recovery.prefetch(segments.chunks(SEGMENTS_A_WAVE).next())?;
         recovery.read_runs(&runs)?;
         let top = recovery.with_runs(Top::empty(), last.map_or(u64::MAX, |last| last.restore));
@@ -43,9 +47,10 @@ pub(crate) fn recover(
             Some(last) => recovery.replay(top, &segments, &last)?,
             None => recovery.writer.restart_at(recovery.writer.log.synced, top.rehashed(cores)),
         }
-        let Recovery { mut writer, is_whole, .. } = recovery;
+        let Recovery { mut writer, crown, is_whole, .. } = recovery;
         writer.is_suspect = !is_whole || last.is_some_and(|last| last.suspect);
-        Ok(writer)
+        let lost_root = last.map(|last| last.root).filter(|root| *root != writer.stored.top.hash);
+        Ok((writer, lost_root.and_then(|root| Fragment::verify(&crown, NodeId::root(root)).ok())))
     })
 }
 
@@ -56,6 +61,8 @@ struct Recovery<'a> {
     writer: Writer,
     /// Those that are not in the tree yet, each with its frame, oldest first.
     runs: VecDeque<(u64, Run)>,
+    /// The newest one so far.
+    crown: Vec<u8>,
     is_whole: bool,
 }
 
@@ -99,6 +106,9 @@ impl Recovery<'_> {
             for frame in &frames {
                 self.is_whole &= frame.header.sequence == next;
                 next = frame.header.sequence + 1;
+            }
+            if let Some(frame) = frames.iter().rfind(|frame| !frame.crown.is_empty()) {
+                self.crown = frame.crown.to_vec();
             }
             let middle = frames.partition_point(|frame| frame.header.sequence <= last.restore);
             let (old, new) = frames.split_at(middle);

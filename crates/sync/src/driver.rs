@@ -2,6 +2,7 @@
 //! they ask for. It makes no protocol decisions, and never blocks.
 
 mod chunk;
+mod salvage;
 mod tasks;
 
 use std::collections::BTreeMap;
@@ -14,6 +15,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
+use self::salvage::Salvage;
 use self::tasks::Remote;
 use crate::check::{Failure, Found};
 use crate::command::{Command, Delivery, Waiter};
@@ -145,6 +147,18 @@ impl<T: Transport> Driver<T> {
                 self.lookups.on_load(now, load, &mut self.peers);
             }
             Command::Release => self.fill.iter_mut().for_each(Fill::release),
+            Command::Salvage(recency, mut done) => {
+                self.refresh(now);
+                let peers = self.names.keys().map(|id| self.remote(*id)).collect();
+                let salvage = Salvage::new(self.shared.clone(), peers, recency, self.rng.random());
+                self.tasks.spawn(async move {
+                    tokio::select! {
+                        biased;
+                        () = done.closed() => {}
+                        outcome = salvage.run() => drop(done.send(outcome)),
+                    }
+                });
+            }
         }
     }
 
@@ -171,6 +185,10 @@ impl<T: Transport> Driver<T> {
             (Event::Imported | Event::CannotStore(None, _), _) => self.is_importing = false,
             (Event::Timed(peer, queue, Some(probe)), Some(fill)) => {
                 fill.on_probe(now, peer, queue, &probe)
+            }
+            // Such a store counts none of its bytes, and would be taken for a small one.
+            (Event::Sized(None), Some(fill)) if self.shared.store.is_opening() => {
+                fill.ask_size_later(now)
             }
             (Event::Sized(size), Some(fill)) => {
                 fill.on_size(now, size, self.shared.store.stats().head_bytes)
@@ -211,7 +229,11 @@ impl<T: Transport> Driver<T> {
         for action in actions {
             self.do_fill(action);
         }
-        if !self.is_importing && self.shared.imports.begin_write(now) {
+        // A store that is opening would only keep them in memory, where nothing counts them.
+        if !self.is_importing
+            && !self.shared.store.is_opening()
+            && self.shared.imports.begin_write(now)
+        {
             self.is_importing = true;
             let shared = self.shared.clone();
             self.on_worker(Purpose::Fill, move |store| match shared.imports.write(store) {
@@ -268,10 +290,10 @@ impl<T: Transport> Driver<T> {
                 let taken = waiter.is_some_and(|waiter| waiter.send(delivery).is_ok());
                 // A whole witness that reached its caller is stored with its block.
                 let is_stored_later = priority == Priority::Witness && whole && taken;
-                if !is_stored_later
-                    && priority != Priority::Ahead
-                    && !self.shared.store.is_complete()
-                {
+                // A store that is opening may have all of it on its disk, and just not have read it.
+                let store = &self.shared.store;
+                let is_held = store.is_complete() || store.saved().complete;
+                if !is_stored_later && priority != Priority::Ahead && !is_held {
                     self.shared.imports.push(pieces);
                 }
             }

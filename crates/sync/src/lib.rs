@@ -66,6 +66,7 @@ mod transport;
 pub mod wire;
 mod workers;
 
+pub use command::Recency;
 pub use config::Config;
 pub use load::Phase;
 pub use priority::Priority;

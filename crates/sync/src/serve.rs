@@ -181,10 +181,9 @@ impl Inner {
     }
 
     async fn respond(self: &Arc<Self>, payer: Payer, request: Request, raw: &[u8]) -> Body {
-        let unit = if matches!(request, Request::Subtree { .. } | Request::Padding { .. }) {
-            A_CHUNK
-        } else {
-            A_KEY
+        let unit = match request {
+            Request::Subtree { .. } | Request::Padding { .. } | Request::Remains { .. } => A_CHUNK,
+            _ => A_KEY,
         };
         let items = request.items().max(1);
         let least = if matches!(request, Request::Nodes { .. }) { STEP } else { unit.cpu };

@@ -14,7 +14,6 @@
 use std::{
     fs::{self, File},
     io::{self, ErrorKind},
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -22,7 +21,9 @@ use std::{
 use kestrel_ledger::{MAX_TRANSFERS, TransferId};
 use twox_hash::XxHash3_64;
 
-const BLOCKS: usize = 64;
+use crate::{disk, durable};
+
+pub(super) const BLOCKS: usize = 64;
 /// The bits of an entry that name its block.
 const PLACE: u64 = BLOCKS as u64 - 1;
 const ENTRIES_PER_BUCKET: usize = 256;
@@ -65,12 +66,13 @@ impl Draft {
         self.blocks.iter().filter(|(_, it)| holds(it)).map(|(height, _)| *height).collect()
     }
 
-    /// Writes a full draft, without syncing it.
+    /// Writes a full draft. Durable on return.
     pub fn write(&self, dir: &Path) -> io::Result<Table> {
         let mut entries: Vec<_> = self.blocks.iter().flat_map(|it| it.1.iter().copied()).collect();
         entries.sort_unstable();
+        let name = format!("{:016x}.{EXTENSION}", self.seed);
         let table = Table {
-            path: dir.join(format!("{:016x}.{EXTENSION}", self.seed)),
+            path: dir.join(&name),
             seed: self.seed,
             buckets: (entries.len() / ENTRIES_PER_BUCKET + 1) as u64,
             heights: self.blocks.iter().map(|(height, _)| *height).collect(),
@@ -84,8 +86,11 @@ impl Draft {
             words.extend([first as u64, count as u64, sum]);
             first += count;
         }
-        fs::create_dir_all(dir)?;
-        fs::write(&table.path, to_bytes(words.iter().chain(&entries)))?;
+        if !dir.is_dir() {
+            fs::create_dir_all(dir)?;
+            dir.parent().into_iter().try_for_each(durable::sync_folder)?;
+        }
+        durable::replace(dir, &name, &to_bytes(words.iter().chain(&entries)))?;
         Ok(table)
     }
 }
@@ -160,8 +165,10 @@ fn to_bytes<'a>(words: impl Iterator<Item = &'a u64>) -> Vec<u8> {
 /// `count` words from the word at `first` on.
 fn read(file: &File, first: u64, count: u64) -> io::Result<Vec<u64>> {
     let mut words = vec![[0; 8]; count as usize];
-    match file.read_exact_at(words.as_flattened_mut(), 8 * first) {
-        Err(error) if error.kind() == ErrorKind::UnexpectedEof => intact(false),
+    match disk::read_at(file, words.as_flattened_mut(), 8 * first) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof || disk::is_lost(&error) => {
+            intact(false)
+        }
         result => result,
     }?;
     Ok(words.into_iter().map(u64::from_be_bytes).collect())
@@ -169,4 +176,36 @@ fn read(file: &File, first: u64, count: u64) -> io::Result<Vec<u64>> {
 
 fn intact(holds: bool) -> io::Result<()> {
     if holds { Ok(()) } else { Err(ErrorKind::InvalidData.into()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::faults;
+
+    const ID: TransferId = TransferId([7; 32]);
+
+    fn written(dir: &Path) -> Table {
+        let mut draft = Draft::default();
+        (1..=BLOCKS as u64).for_each(|height| draft.push(height, [ID].into_iter()));
+        draft.write(&dir.join("index")).unwrap()
+    }
+
+    #[test]
+    fn a_full_table_survives_a_power_cut() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = written(dir.path()).path;
+        let file = File::options().write(true).open(&path).unwrap();
+        file.set_len(faults::synced_length(&path)).unwrap();
+        assert_eq!(Table::open(&path).unwrap().candidates(&ID).unwrap().len(), BLOCKS);
+    }
+
+    /// That is the error for which the index makes a table again.
+    #[test]
+    fn a_bad_sector_counts_as_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        let table = written(dir.path());
+        faults::spoil(&table.path, 8 * HEADER_WORDS);
+        assert_eq!(table.candidates(&ID).unwrap_err().kind(), ErrorKind::InvalidData);
+    }
 }

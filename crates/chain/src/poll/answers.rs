@@ -5,11 +5,13 @@
 //! were made after the caller drew it, so they are as good as answers to that nonce itself.
 
 use bytes::{Buf, BufMut, Bytes};
-use commonware_cryptography::{Hasher, Sha256};
-use kestrel_ledger::MAX_VALIDATORS;
+use kestrel_ledger::{Digest, HeadAttestation, MAX_VALIDATORS, Poll, ValidatorSet, Wire};
 use kestrel_safety::Attestation;
 
-use super::{attestation::SignedAttestation, queue::MAX_STRANGERS};
+use super::{
+    attestation::SignedAttestation,
+    queue::{MAX_CLIENTS, MAX_STRANGERS},
+};
 use crate::{
     framing::{Malformed, Reader, Writer, parse},
     wire::Nonce,
@@ -17,7 +19,8 @@ use crate::{
 
 /// The most relays between a node and the validators.
 pub(super) const MAX_LEVELS: usize = 5;
-const MAX_LEVEL_BYTES: usize = size_of::<Nonce>() * (1 + MAX_STRANGERS + MAX_VALIDATORS);
+const MAX_LEVEL_BYTES: usize =
+    size_of::<Nonce>() * (1 + MAX_STRANGERS + MAX_CLIENTS + MAX_VALIDATORS);
 pub(super) const ATTESTATION_BYTES: usize = 2 + 8 + 1 + 64;
 pub(super) const MAX_BYTES: usize =
     8 + MAX_LEVELS * (4 + MAX_LEVEL_BYTES) + MAX_VALIDATORS * (4 + ATTESTATION_BYTES);
@@ -41,6 +44,22 @@ impl Answers {
     pub(super) fn passed_on(mut self, level: Bytes) -> Bytes {
         self.levels.insert(0, level);
         self.encode()
+    }
+
+    /// The same as a client takes them, without the attestations above the `known` height. Those did
+    /// not count here, and would have the client wait for a block that may not exist.
+    pub(crate) fn for_client(&self, set: &ValidatorSet, known: u64) -> Poll {
+        let nonces = |level: &Bytes| level.as_chunks().0.iter().copied().map(Digest).collect();
+        let named = |it: &SignedAttestation| {
+            let Attestation { height, blank } = it.attestation;
+            let validator = set.get(it.signer).filter(|_| height <= known)?.mesh_key;
+            let signature = Wire::from_bytes(&it.signature).ok()?;
+            Some(HeadAttestation { validator, height, blank, signature })
+        };
+        Poll {
+            levels: self.levels.iter().map(nonces).collect(),
+            attestations: self.attestations.iter().filter_map(named).collect(),
+        }
     }
 
     pub(crate) fn encode(&self) -> Bytes {
@@ -75,6 +94,10 @@ impl Answers {
         if levels.iter().any(|level| level.len() > MAX_LEVEL_BYTES) {
             return Err(Malformed);
         }
+        // A client takes only whole nonces.
+        if levels.iter().any(|level| level.len() % size_of::<Nonce>() != 0) {
+            return Err(Malformed);
+        }
         let attestations = reader.list(MAX_VALIDATORS)?.into_iter().map(attestation);
         let attestations = attestations.collect::<Result<_, Malformed>>()?;
         reader.end().map(|()| Self { levels, attestations })
@@ -91,7 +114,7 @@ pub(super) fn may_pass_on(levels: usize, is_member: bool) -> bool {
 
 /// The nonce on which a level is polled.
 pub(super) fn hash(level: &[u8]) -> Nonce {
-    Sha256::hash(&[b"kestrel/poll/v1", level]).0
+    Poll::hash(level)
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use commonware_cryptography::{BatchEntry, BatchVerifier, Signer, ed25519::Signature};
 use commonware_cryptography_curve25519::signing::{self, VerifyingKey};
 use commonware_parallel::Sequential;
-use kestrel_ledger::{ChainId, NodeKey, ValidatorSet, Wire};
+use kestrel_ledger::{ChainId, HeadAttestation, NodeKey, ValidatorSet, Wire};
 use kestrel_safety::Attestation;
 
 use crate::wire::Nonce;
@@ -93,11 +93,11 @@ pub(crate) fn attestation_signature(
 }
 
 fn namespace(attestation: Attestation) -> &'static [u8] {
-    if attestation.blank { b"kestrel/blank-head/v1" } else { b"kestrel/head/v1" }
+    HeadAttestation::namespace(attestation.blank)
 }
 
 fn message(attestation: Attestation, chain: &ChainId, nonce: &Nonce) -> Vec<u8> {
-    [&chain.0[..], nonce, &attestation.height.to_be_bytes()].concat()
+    HeadAttestation::message(chain, nonce, attestation.height)
 }
 
 #[cfg(test)]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream::FuturesUnordered};
 use kestrel_ledger::ValidatorSet;
 use kestrel_safety::Tally;
+use tokio::time::Instant;
 
 use super::{
     answers::Answers,
@@ -13,7 +14,7 @@ use super::{
 use crate::{
     head::{ask, check},
     shared::{Shared, address},
-    undecided::provisional,
+    undecided::{nonce_to_sign, provisional},
     wire::{HeadReply, Nonce, Want},
 };
 
@@ -23,7 +24,8 @@ struct Answer {
     is_provisional: bool,
 }
 
-/// Asks until enough have answered. `None` if too few did, at whatever height.
+/// Asks until enough have answered. `None` if too few did, at whatever height. The `tally` is then
+/// no evidence, and has the provisional attestations too, so that it can tell why.
 pub(super) async fn ask_members(
     shared: &Arc<Shared>,
     set: &ValidatorSet,
@@ -41,7 +43,7 @@ pub(super) async fn ask_members(
     let mut freshness = shared.freshness.subscribe();
     while tally.lacking(freshness.borrow_and_update().known()) > 0 {
         if with_provisional.lacking(shared.height()) == 0 && shared.lineage().latest() == set {
-            let _ = shared.provisionally_current.set(());
+            let _ = shared.may_vote.set(());
         }
         let answer = tokio::select! {
             answer = calls.next() => answer,
@@ -56,12 +58,17 @@ pub(super) async fn ask_members(
         }
     }
     let known = shared.freshness.borrow().known();
-    tally.may_suffice(known).then_some(Answers { levels: Vec::new(), attestations })
+    if !tally.may_suffice(known) {
+        *tally = with_provisional;
+        return None;
+    }
+    Some(Answers { levels: Vec::new(), attestations })
 }
 
 fn own_answer(shared: &Shared, signer: usize, nonce: Nonce) -> Answer {
+    let decided_from = shared.undecided.decided_from(Instant::now());
     let (attestation, chain) = (shared.attestation(), shared.genesis.chain_id());
-    let to_sign = shared.undecided.nonce_to_sign(nonce, attestation.height);
+    let to_sign = nonce_to_sign(nonce, attestation.height, decided_from);
     let signature = attestation_signature(attestation, &shared.key, chain, &to_sign);
     let signed = SignedAttestation { signer, attestation, signature };
     Answer { signed, is_provisional: to_sign != nonce }

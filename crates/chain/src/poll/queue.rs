@@ -2,13 +2,17 @@
 //!
 //! A caller is part of every poll that the node begins while it waits, so whichever of those first
 //! succeeds answers it. Each validator has a place of its own. Strangers share theirs by origin:
-//! when all are taken, the origin that holds most gives one up.
+//! when all are taken, the origin that holds most gives one up. Clients of the API share others in
+//! the same way, so that no flood there keeps a follower from its relay.
+
+use std::net::IpAddr;
 
 use kestrel_limit::{ConcurrencyLimiter, Permit, Ties};
 use kestrel_net::Origin;
 
-/// The most callers that are not validators.
+/// The most callers at the state port that are not validators, and the most at the API.
 pub(super) const MAX_STRANGERS: usize = 256;
+pub(super) const MAX_CLIENTS: usize = 256;
 
 /// Marks the callers that were waiting when a poll began.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,6 +23,7 @@ pub(super) struct Queue<T> {
     /// In the order of arrival.
     waiting: Vec<Waiting<T>>,
     strangers: ConcurrencyLimiter<Origin>,
+    clients: ConcurrencyLimiter<Origin>,
     newest: Ticket,
     /// The newest caller that is part of a poll.
     included: Ticket,
@@ -35,24 +40,36 @@ struct Waiting<T> {
 impl<T> Default for Queue<T> {
     fn default() -> Self {
         let strangers = ConcurrencyLimiter::new(MAX_STRANGERS, Ties::RefuseNewcomer);
-        Self { waiting: Vec::new(), strangers, newest: Ticket(0), included: Ticket(0) }
+        let clients = ConcurrencyLimiter::new(MAX_CLIENTS, Ties::RefuseNewcomer);
+        Self { waiting: Vec::new(), strangers, clients, newest: Ticket(0), included: Ticket(0) }
     }
 }
 
 impl<T> Queue<T> {
     /// Adds a caller, and returns the one that has to make way, which may be the same.
     pub(super) fn join(&mut self, origin: Origin, caller: T) -> Option<T> {
-        let (permit, displaced) = match origin {
-            Origin::Validator(_) => (None, self.waiting.iter().position(|it| it.origin == origin)),
-            Origin::Stranger(_) => {
-                let Some(permit) = self.strangers.acquire(origin, 1, ()) else {
-                    return Some(caller);
-                };
-                let is_evicted =
-                    |it: &Waiting<T>| it.permit.as_ref().is_some_and(Permit::is_evicted);
-                (Some(permit), self.waiting.iter().position(is_evicted))
-            }
+        let permit = match origin {
+            Origin::Validator(_) => None,
+            Origin::Stranger(_) => match self.strangers.acquire(origin, 1, ()) {
+                None => return Some(caller),
+                permit => permit,
+            },
         };
+        self.seat(origin, permit, caller)
+    }
+
+    /// The same for a client of the API.
+    pub(super) fn join_client(&mut self, client: IpAddr, caller: T) -> Option<T> {
+        let origin = Origin::stranger(client);
+        let Some(permit) = self.clients.acquire(origin, 1, ()) else { return Some(caller) };
+        self.seat(origin, Some(permit), caller)
+    }
+
+    fn seat(&mut self, origin: Origin, permit: Option<Permit<Origin>>, caller: T) -> Option<T> {
+        let displaced = self.waiting.iter().position(|it| match &it.permit {
+            Some(permit) => permit.is_evicted(),
+            None => it.origin == origin,
+        });
         self.newest.0 += 1;
         self.waiting.push(Waiting { ticket: self.newest, origin, permit, caller });
         Some(self.waiting.remove(displaced?).caller)
@@ -99,6 +116,21 @@ mod tests {
         }
         assert_eq!(flood(&mut queue), 0);
         assert_eq!(queue.begin().1.filter(|it| **it == "honest").count(), 200);
+    }
+
+    #[test]
+    fn clients_and_followers_take_none_of_each_others_places() {
+        let mut queue = Queue::default();
+        for host in 0..300_u32 {
+            queue.join_client(host.to_be_bytes().into(), "client");
+        }
+        assert!((0..=255).all(|host| queue.join(stranger(host), "follower").is_none()));
+
+        let ticket = queue.begin().0;
+        assert_eq!(queue.finish(ticket).len(), MAX_CLIENTS + MAX_STRANGERS);
+        assert!((0..=255).all(|host| queue.join(stranger(host), "follower").is_none()));
+        assert!((0..MAX_CLIENTS).all(|_| queue.join_client([1; 4].into(), "flood").is_none()));
+        assert_eq!(queue.join_client([2; 4].into(), "client"), Some("flood"));
     }
 
     #[test]

@@ -12,7 +12,7 @@
 //!
 //! Three rules bound the load, however late the network is. A node takes one step in each [`STEP`],
 //! but for a few quick retries. It never has two calls open to one relay. And only aggregators ask a
-//! large set directly, unless that set is [undecided](crate::undecided).
+//! large set directly, but for validators that may not vote yet.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -5,7 +5,10 @@ use std::{fs, ops::RangeInclusive, path::PathBuf, time::Duration};
 use kestrel_chain::{Search, TransferIndex};
 use kestrel_ledger::{Address, Signature, Transfer};
 use kestrel_trie::Hash;
-use tokio::task::JoinHandle;
+use tokio::{
+    runtime::{Builder, Handle},
+    task::JoinHandle,
+};
 
 use crate::world::{FOLLOWER, Node, Options, World};
 
@@ -30,8 +33,12 @@ struct Running(TransferIndex, JoinHandle<()>);
 
 impl Running {
     fn start(node: &Node, window: u64) -> Self {
+        Self::start_on(node, window, Handle::current())
+    }
+
+    fn start_on(node: &Node, window: u64, background: Handle) -> Self {
         let index = TransferIndex::new(node.chain.clone(), node.dir.path().join("index"), window);
-        Self(index.clone(), tokio::spawn(index.run()))
+        Self(index.clone(), tokio::spawn(index.run(background)))
     }
 
     async fn find(&self, height: u64, nonce: u64) -> Search {
@@ -130,4 +137,18 @@ async fn a_table_that_a_crash_cut_short_is_made_again_before_a_search_misses() {
         fs::write(table, &bytes[..bytes.len() - lost]).unwrap();
         Running::start(&node, 64).finds_all(1..=64).await;
     }
+}
+
+#[tokio::test]
+async fn what_a_restart_lost_is_indexed_again_although_background_threads_get_no_time() {
+    let mut world = world(127);
+    let node = world.start_full(FOLLOWER).await;
+    Running::start(&node, 150).finds_all(1..=127).await;
+
+    // Nothing drives this runtime.
+    let starved = Builder::new_current_thread().build().unwrap();
+    let index = Running::start_on(&node, 150, starved.handle().clone());
+    let found = index.find(1, 0).await;
+    starved.shutdown_background();
+    assert_eq!(found, Search::Found(1));
 }

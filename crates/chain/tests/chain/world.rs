@@ -59,6 +59,9 @@ pub struct Options {
     pub dir: Option<Arc<TempDir>>,
     pub checkpoint: Option<Checkpoint>,
     pub keep_blocks: Option<u64>,
+    /// Whether consensus has yet to find that no earlier process voted above the tip.
+    pub may_have_voted: bool,
+    pub needed_from: Option<u64>,
 }
 
 pub fn via(nodes: &[&Node]) -> Options {
@@ -113,10 +116,15 @@ impl World {
             checkpoint: options.checkpoint,
             key: testing::node_key(index),
             keep_blocks: options.keep_blocks,
+            needed_from: options.needed_from.unwrap_or(u64::MAX),
             accepts_expired: false,
             background: Default::default(),
         };
-        Node { chain: Chain::open(config, network.clone()).unwrap(), network, dir }
+        let chain = Chain::open(config, network.clone()).unwrap();
+        if !options.may_have_voted {
+            chain.past_earlier_votes();
+        }
+        Node { chain, network, dir }
     }
 
     /// Keeps the port of a founder that has stopped, so that it can start there again.

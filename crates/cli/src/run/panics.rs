@@ -1,11 +1,12 @@
-//! The consensus engine panics when its files fail it. Two causes deserve a better end.
+//! The consensus engine panics when its files fail it. That deserves a better end.
 //!
-//! On a full disk the process exits with the error that any other write would give. On a damaged
+//! On a full or failing disk the process exits with an error, as after any other write. On a damaged
 //! file it is replaced with one that sets those files aside. In neither case does the task that
 //! panicked go on, so it signs nothing that it could not record.
 
 use std::{
     env,
+    fmt::Display,
     io::{self, Write},
     os::unix::process::CommandExt,
     panic,
@@ -14,26 +15,41 @@ use std::{
 
 use kestrel_node::{Disk, home::Home};
 
-/// Set in the new process, so that a bad disk cannot make a loop.
+/// Counts the new processes, so that a bad disk cannot make a loop.
 const RESTARTED: &str = "KESTREL_RESTARTED";
+/// One for each kind of damage, since the engine may show them one at a time.
+const RESTARTS: u32 = 3;
 
 pub fn install_hook(home: &Home) {
     let (disk, consensus) = (Disk::new(home.data_dir()), home.consensus_dir());
     let print = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         if let Err(full) = disk.check_room() {
-            // Held to the end, so that the error is the last line of the log.
-            let mut log = io::stderr().lock();
-            let _ = writeln!(log, "error: {full}");
-            process::exit(1);
+            fail(full);
+        }
+        let disk_works = || kestrel_chain::durable::probe(&consensus).is_ok();
+        let found = kestrel_consensus::find_damage(panic, &consensus, disk_works);
+        if found.is_empty() && kestrel_consensus::is_failure_of_disk(panic) {
+            let why = panic.payload_as_str().unwrap_or_default();
+            fail(format!("consensus cannot use {}; check the disk: {why}", consensus.display()));
         }
         print(panic);
-        if kestrel_consensus::is_damage(panic)
-            && kestrel_consensus::report_damage(&consensus).is_ok()
-            && env::var_os(RESTARTED).is_none()
+        let restarts = env::var(RESTARTED).map_or(0, |it| it.parse().unwrap_or(RESTARTS));
+        if !found.is_empty()
+            && found.iter().all(|it| kestrel_consensus::report_damage(&consensus, it).is_ok())
+            && restarts < RESTARTS
             && let Ok(program) = env::current_exe()
         {
-            let _ = Command::new(program).args(env::args_os().skip(1)).env(RESTARTED, "1").exec();
+            let (arguments, restarts) = (env::args_os().skip(1), (restarts + 1).to_string());
+            crate::signals::exit_on_stop_request();
+            let _ = Command::new(program).args(arguments).env(RESTARTED, restarts).exec();
         }
     }));
+}
+
+fn fail(error: impl Display) -> ! {
+    // Held to the end, so that the error is the last line of the log.
+    let mut log = io::stderr().lock();
+    let _ = writeln!(log, "error: {error}");
+    process::exit(1)
 }

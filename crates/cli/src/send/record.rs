@@ -1,4 +1,8 @@
 //! The file that holds a key's last payment, and the lock under which one command at a time pays.
+//!
+//! An earlier build refuses a payment that has fields which it does not know. So what this build adds to
+//! a payment is kept apart from it, as *notes*. Without them it may be harder to prove, and is never
+//! paid twice.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -6,13 +10,16 @@ use std::{
     path::{self, Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kestrel_client::Payment;
-use kestrel_ledger::ChainId;
+use kestrel_ledger::{ChainId, Checkpoint};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tempfile::{NamedTempFile, PersistError};
 
 use super::Outcome;
+
+/// The notes of the file of `--once` have its name with this added.
+const NOTES: &str = "kestrel-notes";
 
 /// How far a payment has come.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -25,12 +32,43 @@ pub enum Stage {
     /// Its command reported success without waiting for a block.
     Accepted,
     Settled(Outcome),
+    /// Its nonce was used by this height, but no block that is kept and believed shows by what.
+    Unproven(u64),
+}
+
+/// A payment with what it takes to settle it later.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Saved {
+    #[serde(flatten)]
+    pub payment: Payment,
+    /// The set in office when it was signed. A later one cannot verify the block that holds it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checkpoint: Option<Checkpoint>,
+    /// The block that is proven to hold it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub paid_at: Option<u64>,
+}
+
+impl Saved {
+    fn bare(payment: Payment) -> Self {
+        Self { payment, checkpoint: None, paid_at: None }
+    }
+
+    /// Notes repeat their payment, so that those of another are never taken for its own.
+    fn with_notes(self, notes: Option<Self>) -> Self {
+        notes.filter(|notes| notes.payment == self.payment).unwrap_or(self)
+    }
 }
 
 #[derive(Serialize, Deserialize)]
 struct Contents {
-    payment: Payment,
+    payment: Saved,
     stage: Stage,
+    notes: Option<Saved>,
+    /// The height of [`Stage::Unproven`]. An earlier build refuses that stage, so it is shown
+    /// [`Stage::Named`], which it settles before it signs anything.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unproven: Option<u64>,
 }
 
 pub struct Record {
@@ -50,43 +88,103 @@ impl Record {
         lock.lock().with_context(|| format!("cannot lock {}", key.display()))?;
         let extension = format!("{}.last-payment", hex::encode(&chain.0[..4]));
         let beside = fs::canonicalize(key)?.with_added_extension(extension);
-        Ok(Self { path: path::absolute(path.unwrap_or(beside))?, _lock: lock })
+        Ok(Self { path: path::absolute(resolve(path.unwrap_or(beside))?)?, _lock: lock })
     }
 
     pub fn path(&self) -> &Path {
         &self.path
     }
 
-    pub fn load(&self) -> Result<Option<(Payment, Stage)>> {
-        Ok(read(&self.path)?.map(|Contents { payment, stage }| (payment, stage)))
+    pub fn load(&self) -> Result<Option<(Saved, Stage)>> {
+        Ok(read(&self.path)?.map(|Contents { payment, stage, notes, unproven }| {
+            (payment.with_notes(notes), unproven.map_or(stage, Stage::Unproven))
+        }))
     }
 
-    /// Replaces the record. A settled payment gives way only to one with a later nonce.
-    pub fn save(&self, payment: &Payment, stage: Stage) -> Result<()> {
-        match self.load()? {
-            Some((last, Stage::Settled(_))) if last.transfer.nonce >= payment.transfer.nonce => {
-                Ok(())
-            }
-            _ => write(&self.path, &Contents { payment: *payment, stage }, NamedTempFile::persist)
-                .context("see --record"),
+    /// False only if the record can be read, and is not of this payment.
+    pub fn may_hold(&self, payment: &Payment) -> bool {
+        !self.load().is_ok_and(|last| last.is_none_or(|(last, _)| last.payment != *payment))
+    }
+
+    /// Replaces the record. A settled payment gives way only to one with a later nonce, and an unproven
+    /// one never to an earlier nonce.
+    pub fn save(&self, saved: &Saved, stage: Stage) -> Result<()> {
+        let nonce = saved.payment.transfer.nonce;
+        match self.load()?.map(|(last, stage)| (last.payment.transfer.nonce, stage)) {
+            Some((last, Stage::Settled(_))) if last >= nonce => return Ok(()),
+            Some((last, Stage::Unproven(_))) if last > nonce => return Ok(()),
+            _ => {}
         }
+        let (stage, unproven) = match stage {
+            Stage::Unproven(height) => (Stage::Named, Some(height)),
+            _ => (stage, None),
+        };
+        let (payment, notes) = (Saved::bare(saved.payment), Some(saved.clone()));
+        let contents = Contents { payment, stage, notes, unproven };
+        write(&self.path, &contents, NamedTempFile::persist).context("see --record")
     }
 }
 
+/// The file that a link leads to. To replace or remove the link would leave that file as it was.
+pub fn resolve(path: PathBuf) -> Result<PathBuf> {
+    if !path.is_symlink() {
+        return Ok(path);
+    }
+    fs::canonicalize(&path).with_context(|| format!("cannot open {}", path.display()))
+}
+
+/// Comes before a payment is sent from a file that another command wrote, and may not have synced.
+pub fn sync_name(path: &Path) -> Result<()> {
+    let path = path::absolute(path)?;
+    let synced = path.parent().map_or(Ok(()), kestrel_chain::durable::sync_folder);
+    synced.with_context(|| format!("cannot sync the folder of {}", path.display()))
+}
+
+/// The payment in the file of `--once`, if there is such a file.
+pub fn load(path: &Path) -> Result<Option<Saved>> {
+    let notes = notes_of(path)?;
+    let Some(saved) = read::<Saved>(path)? else { return Ok(None) };
+    Ok(Some(saved.with_notes(read(&notes)?)))
+}
+
+/// Notes are replaced freely, so no payment may be kept under such a name.
+fn notes_of(path: &Path) -> Result<PathBuf> {
+    let is_notes = path.extension().is_some_and(|it| it.eq_ignore_ascii_case(NOTES));
+    ensure!(!is_notes, "{} is a name for notes, and not for a payment", path.display());
+    Ok(path.with_added_extension(NOTES))
+}
+
 /// The JSON in a file, if there is such a file.
-pub fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
     let Some(file) = open(path)? else { return Ok(None) };
     let contents = serde_json::from_reader(io::BufReader::new(file));
     contents.map(Some).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Puts a payment in the file of `--once`. False if that file exists.
-pub fn create(path: &Path, payment: &Payment) -> Result<bool> {
+pub fn create(path: &Path, saved: &Saved) -> Result<bool> {
+    let (notes, folder) = (notes_of(path)?, path::absolute(path)?.with_file_name(""));
+    // A command that comes second must not replace the notes of the first.
+    let lock = File::open(&folder).and_then(|folder| folder.lock().map(|()| folder));
+    let _lock = lock.with_context(|| format!("cannot lock {}", folder.display()))?;
+    if path.try_exists()? {
+        return Ok(false);
+    }
+    // First, so that a crash leaves no payment without them.
+    write(&notes, saved, NamedTempFile::persist)?;
+    let payment = &saved.payment;
     let exists = |it: &PersistError| it.error.kind() == io::ErrorKind::AlreadyExists;
     match write(path, payment, NamedTempFile::persist_noclobber) {
         Err(error) if error.downcast_ref().is_some_and(exists) => Ok(false),
         written => written.map(|()| true),
     }
+}
+
+/// Notes beside the file of `--once` that its payment is in the block at `height`, so that no later run
+/// needs that block. No command removes a payment that is paid, so the file still holds this one.
+pub fn note_paid(path: &Path, payment: Payment, height: u64) -> Result<()> {
+    let paid = Saved { payment, checkpoint: None, paid_at: Some(height) };
+    write(&notes_of(path)?, &paid, NamedTempFile::persist)
 }
 
 /// Removes the file of `--once` only if it still holds `lost`. Another command may have proven the
@@ -95,7 +193,7 @@ pub fn remove(path: &Path, lost: &Payment) -> Result<()> {
     let Some(file) = open(path)? else { return Ok(()) };
     // Only one file ever holds `lost`, so all commands that would remove it take the same lock.
     file.lock().with_context(|| format!("cannot lock {}", path.display()))?;
-    if read(path)? == Some(*lost) {
+    if read(path)?.is_some_and(|it: Saved| it.payment == *lost) {
         fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
     }
     Ok(())
@@ -129,20 +227,94 @@ fn write(
 
 #[cfg(test)]
 mod tests {
-    use kestrel_ledger::{Address, testing::account_key};
+    use kestrel_ledger::{
+        Address, Trust,
+        testing::{Committee, account_key},
+    };
 
     use super::*;
 
+    /// The build of `59d6e77` reads the file as a bare [`Payment`].
+    #[test]
+    fn the_file_of_a_payment_can_be_read_after_a_rollback() {
+        let transfer = account_key(0).transfer(&ChainId([0; 32]), Address([7; 32]), 1, 0);
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("invoice");
+        let saved = with_a_set(Payment { transfer, unused_at: 0 });
+        assert!(create(&file, &saved).unwrap());
+        assert_eq!(read(&file).unwrap(), Some(saved.payment));
+        assert_eq!(load(&file).unwrap().as_ref(), Some(&saved));
+        note_paid(&file, saved.payment, 5).unwrap();
+        assert_eq!(read(&file).unwrap(), Some(saved.payment));
+        assert_eq!(load(&file).unwrap().unwrap().paid_at, Some(5));
+    }
+
+    fn payment(nonce: u64) -> Payment {
+        let transfer = account_key(0).transfer(&ChainId([0; 32]), Address([7; 32]), 1, nonce);
+        Payment { transfer, unused_at: 0 }
+    }
+
+    fn with_a_set(payment: Payment) -> Saved {
+        let trust = Trust::new(Committee::new(4, 10, kestrel_trie::Hash::EMPTY).genesis());
+        Saved { checkpoint: Some(trust.checkpoint()), ..Saved::bare(payment) }
+    }
+
+    #[test]
+    fn the_record_of_a_key_can_be_read_after_a_rollback() {
+        #[derive(Deserialize)]
+        struct Earlier {
+            payment: Payment,
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let key = folder.path().join("key");
+        fs::write(&key, "").unwrap();
+        let record = Record::lock(&key, None, &ChainId([0; 32])).unwrap();
+        let saved = with_a_set(payment(0));
+        record.save(&saved, Stage::Signed).unwrap();
+        assert_eq!(read::<Earlier>(record.path()).unwrap().unwrap().payment, saved.payment);
+        assert_eq!(record.load().unwrap().unwrap().0, saved);
+    }
+
+    #[test]
+    fn the_record_of_an_unproven_payment_can_be_read_after_a_rollback() {
+        let folder = tempfile::tempdir().unwrap();
+        let key = folder.path().join("key");
+        fs::write(&key, "").unwrap();
+        let record = Record::lock(&key, None, &ChainId([0; 32])).unwrap();
+        record.save(&with_a_set(payment(0)), Stage::Unproven(4)).unwrap();
+        assert_eq!(read::<serde_json::Value>(record.path()).unwrap().unwrap()["stage"], "named");
+        assert!(matches!(record.load().unwrap(), Some((_, Stage::Unproven(4)))));
+        record.save(&with_a_set(payment(1)), Stage::Named).unwrap();
+        assert!(matches!(record.load().unwrap(), Some((_, Stage::Named))));
+    }
+
+    #[test]
+    fn notes_speak_only_for_their_own_payment_and_replace_none() {
+        let folder = tempfile::tempdir().unwrap();
+        let file = folder.path().join("invoice");
+        note_paid(&file, payment(0), 5).unwrap();
+        assert_eq!(load(&file).unwrap(), None);
+        // An earlier build leaves the notes as they were.
+        write(&file, &payment(1), NamedTempFile::persist).unwrap();
+        assert_eq!(load(&file).unwrap(), Some(Saved::bare(payment(1))));
+        let notes = notes_of(&file).unwrap();
+        assert!(load(&notes).is_err() && create(&notes, &Saved::bare(payment(2))).is_err());
+    }
+
     #[test]
     fn of_two_commands_that_found_no_file_the_first_keeps_it() {
-        let pay = |nonce| Payment {
-            transfer: account_key(0).transfer(&ChainId([0; 32]), Address([7; 32]), 1, nonce),
-            unused_at: 0,
+        let pay = |nonce| {
+            let transfer = account_key(0).transfer(&ChainId([0; 32]), Address([7; 32]), 1, nonce);
+            Saved { payment: Payment { transfer, unused_at: 0 }, checkpoint: None, paid_at: None }
         };
         let folder = tempfile::tempdir().unwrap();
         let file = folder.path().join("invoice");
         assert!(create(&file, &pay(0)).unwrap());
         assert!(!create(&file, &pay(1)).unwrap());
-        assert_eq!(read(&file).unwrap(), Some(pay(0)));
+        assert_eq!(load(&file).unwrap(), Some(pay(0)));
+        // And its notes.
+        note_paid(&file, pay(0).payment, 3).unwrap();
+        assert!(!create(&file, &pay(1)).unwrap());
+        assert_eq!(load(&file).unwrap().unwrap().paid_at, Some(3));
     }
 }

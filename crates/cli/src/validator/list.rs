@@ -1,18 +1,25 @@
 //! `kestrel validator list`. It shows the node's word; `checkpoint` gives a verified set.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use kestrel_client::{Overview, Validators};
 use kestrel_ledger::{Governance, Validator};
 use kestrel_node::census::{self, Report};
 
-use super::change::validators;
-use crate::{remote::Remote, status};
+use super::preflight::is_behind;
+use crate::{params::RETRY_TIMEOUT, remote::Remote, status};
 
 #[derive(clap::Args)]
 pub struct Args {
+    // It shows which validators are complete, and their releases. The gain was not measured. It is
+    // off because it must reach every validator. Turn it on before an upgrade, and before removing
+    // any data. See journal/who-is-signing.md.
     /// Also ask each validator for its release, and whether it holds the whole state
     #[arg(long)]
     ask: bool,
+    // It gives output that a program can parse. The gain was not measured. It is off because people
+    // read the plain form more easily. Turn it on in scripts. See journal/operating.md.
     /// Print JSON
     #[arg(long, conflicts_with = "ask")]
     json: bool,
@@ -23,14 +30,18 @@ pub struct Args {
 impl Args {
     pub async fn run(self) -> Result<()> {
         let genesis = self.ask.then(|| self.remote.genesis()).transpose()?;
-        let client = self.remote.connect(genesis.as_ref()).await?;
+        let mut client = self.remote.connect(genesis.as_ref()).await?;
         if self.json {
-            say!("{}", serde_json::to_string(&validators(&client).await?)?);
+            let (_, known) = self.remote.validators(None, RETRY_TIMEOUT).await??;
+            say!("{}", serde_json::to_string(&known)?);
             return Ok(());
         }
 
-        let (when, current, next, pending) = match client.validators().await {
-            Ok(Validators { height, epoch, current, next, pending, .. }) => {
+        let (known, mut tip) =
+            (self.remote.validators(genesis.as_ref(), Duration::ZERO).await?, None);
+        let (when, current, next, pending) = match known {
+            Ok((node, Validators { height, epoch, current, next, pending, .. })) => {
+                (client, tip) = (node, Some(height));
                 (format!("epoch {epoch}, height {height}"), current, next, pending)
             }
             // The list matters most when the chain has halted, and handovers are served even then.
@@ -52,6 +63,7 @@ impl Args {
         let (count, quorum) = (current.len(), current.quorum());
         say!("{when}: {count} validators, of which {quorum} must sign");
         let Overview { status, missing, .. } = client.overview().await?;
+        let tip = tip.or(status.height).unwrap_or(0);
         for (row, validator) in all.into_iter().enumerate() {
             let Validator { mesh_key, mesh_address, state_address, .. } = validator;
             let index = current.index_of(mesh_key);
@@ -62,6 +74,9 @@ impl Args {
                 None => "",
             };
             let report = reports.get(row).map_or_else(String::new, |report| match report {
+                Ok(Report { build, health, .. }) if is_behind(health, tip) => {
+                    format!("  {build}  behind, at height {}", health.height)
+                }
                 Ok(Report { build, health, .. }) if health.complete => {
                     format!("  {build}  complete")
                 }

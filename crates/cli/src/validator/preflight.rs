@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures::future::join_all;
 use kestrel_ledger::{Action, ChainId, Change, Readiness, Validator, ValidatorSet};
-use kestrel_node::census::{self, NoReport, Report};
+use kestrel_node::census::{self, Health, NoReport, Report};
 
-use crate::params::SURVEY_TIMEOUT;
+use crate::params::{OLDEST_COPY_BLOCKS, SURVEY_TIMEOUT};
 
 const NAMES_SHOWN: usize = 3;
 
@@ -80,8 +80,9 @@ impl<'a> Survey<'a> {
     }
 
     /// With f + 1 complete validators, an honest one can always give a joiner any part of the state.
-    pub fn ensure_state_survives(&self) -> Result<()> {
-        let complete = self.reports.iter().flatten().filter(|it| it.health.complete).count();
+    pub fn ensure_state_survives(&self, tip: u64) -> Result<()> {
+        let holds = |it: &&Report| it.health.complete && !is_behind(&it.health, tip);
+        let complete = self.reports.iter().flatten().filter(holds).count();
         let needed = self.after.faults() + 1;
         ensure!(
             complete >= needed,
@@ -98,6 +99,11 @@ impl<'a> Survey<'a> {
             anyhow::anyhow!("{error}. Not ready: {}. Nothing was sent", self.names())
         })
     }
+}
+
+/// Whether a node holds the whole of a state that is too old to count.
+pub fn is_behind(health: &Health, tip: u64) -> bool {
+    health.complete && tip.saturating_sub(health.height) > OLDEST_COPY_BLOCKS
 }
 
 /// A validator that `is_in_place` keeps its key and its addresses. Any other has yet to be connected.
@@ -120,5 +126,40 @@ async fn why_absent(
     } else {
         let is_reached = census::reaches_mesh(member).await;
         (!is_reached).then(|| format!("nothing listens at {}", member.mesh_address))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::testing::Committee;
+    use kestrel_net::Build;
+
+    use super::*;
+
+    #[test]
+    fn a_whole_state_from_long_ago_is_not_counted_as_a_copy() {
+        let chain = Committee::new(4, 8, kestrel_trie::Hash([0; 32]));
+        let survives = |heights: [u64; 2]| {
+            let reports = chain.set().iter().zip(heights).map(|(member, height)| {
+                let health = Health {
+                    height,
+                    complete: true,
+                    following: true,
+                    signing: false,
+                    may_go_back: false,
+                    pooling: false,
+                };
+                Ok(Report {
+                    key: member.mesh_key,
+                    build: Build::this().clone(),
+                    health,
+                    ready: None,
+                })
+            });
+            let survey = Survey { after: chain.set(), reports: reports.collect(), absent: vec![] };
+            survey.ensure_state_survives(5000).is_ok()
+        };
+        assert!(survives([5001, 4998]));
+        assert!(!survives([5001, 100]));
     }
 }

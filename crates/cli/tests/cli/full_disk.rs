@@ -95,3 +95,55 @@ fn a_validator_warns_stops_and_votes_again_once_there_is_room() {
 fn a_follower_warns_stops_and_answers_again_once_there_is_room() {
     fills_up_and_comes_back("net/node4", |status| status["ready"] == true);
 }
+
+#[test]
+fn an_init_that_a_full_disk_cuts_short_can_be_run_again() {
+    let shell = Shell::with_testnet("--trusting-period 1d");
+    let Some(disk) = SmallDisk::mount(&shell.path("small")) else {
+        return eprintln!("skipped: this system does not let users mount a tmpfs");
+    };
+    let genesis = kestrel_node::home::read_json(&shell.path("net/genesis.json")).unwrap();
+    let checkpoint = kestrel_ledger::Trust::new(&genesis).checkpoint();
+    shell.write("checkpoint.json", serde_json::to_string(&checkpoint).unwrap());
+    let home = disk.path.join("home");
+    let init = format!(
+        "init --home {} --genesis net/genesis.json --checkpoint checkpoint.json",
+        home.display()
+    );
+    disk.fill_but(0);
+    let ballast = File::options().write(true).open(disk.ballast()).unwrap();
+    // Each try has one more page, and so fails at a later write.
+    while let output = shell.output(&init)
+        && !output.status.success()
+    {
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(said.contains("No space left"), "{said}");
+        assert_eq!(fs::read_dir(&home).unwrap().count(), 0, "files were left after {said}");
+        ballast.set_len(ballast.metadata().unwrap().len() - 4096).unwrap();
+    }
+    ballast.set_len(0).unwrap();
+    assert!(kestrel_node::home::Home::open(&home).unwrap().checkpoint.is_some());
+}
+
+/// A known issue: see `journal/bug-second-fault-while-a-state-is-kept.md`.
+#[test]
+#[should_panic(expected = "the kept state still takes the room")]
+fn a_state_that_is_kept_for_sectors_is_given_up_when_the_disk_fills_and_peers_are_complete() {
+    let (shell, home) = (Shell::with_testnet("--blank 1"), "net/node3");
+    let disk = SmallDisk::mount(&shell.path("small"));
+    let disk = disk.expect("with no tmpfs, take it that the kept state still takes the room");
+    symlink(&disk.path, shell.path(&format!("{home}/data"))).unwrap();
+    let _peers = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    let node = shell.start_node(home, "--fill off");
+    shell.await_status(home, |status| status["ready"] == true);
+    node.stop(rustix::process::Signal::TERM);
+
+    let kept = disk.path.join("state/unread-sectors");
+    fs::create_dir(&kept).unwrap();
+    disk.fill_but(12 << 20);
+    let _node = shell.start_node(home, "--fill off");
+    shell.await_status(home, |status| status["disk"]["low"] == true && status["ready"] == true);
+    let height = shell.get(3, "/v1/status").1["height"].as_u64().unwrap();
+    shell.await_status(home, |status| status["height"].as_u64() > Some(height + 15));
+    assert!(!kept.exists(), "the kept state still takes the room");
+}

@@ -32,6 +32,18 @@ fn a_node_names_what_is_wrong_with_its_host_for_as_long_as_that_lasts() {
     shell.await_status("net/node3", |it| !warns(it, "wrong_clock") && warns(it, "few_files"));
 }
 
+/// The mesh cannot choose its sockets' congestion control, so the host's default must be right.
+#[test]
+fn the_kernel_settings_give_the_mesh_bbr_and_a_node_warns_of_another_default() {
+    let settings = include_str!("../../../../deploy/90-kestrel.conf");
+    assert!(settings.lines().any(|line| line == "net.ipv4.tcp_congestion_control = bbr"));
+
+    let mut shell = Shell::with_testnet("");
+    let _node = start_with(&mut shell, include_str!("default_not_bbr.c"), "net/node0", "");
+    shell.await_status("net/node0", |status| warns(status, "no_bbr"));
+    assert!(shell.ok("status --home net/node0").contains("net.ipv4.tcp_congestion_control"));
+}
+
 #[test]
 fn a_node_warns_when_its_peers_are_faster_than_its_disk() {
     warns_behind(Gate::on_reads, "slow_reads");

@@ -54,7 +54,7 @@ fn a_chain_is_founded_grows_and_loses_a_founder() {
     let port = |node: u16| shell.base_port + 3 * node;
     let [owner, first, second] =
         ["owner", "g1", "g2"].map(|name| shell.ok(&format!("keygen {name}")));
-    let others = (0..200).map(|index| (Address([index; 32]), 1));
+    let others = (1..=200).map(|index| (Address([index; 32]), 1));
     shell.write("accounts", records(others.chain([(owner.parse().unwrap(), 77)])));
     for node in 0..4 {
         shell.ok(&format!("keygen k{node}"));

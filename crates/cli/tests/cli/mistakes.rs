@@ -111,5 +111,5 @@ fn a_home_that_is_typed_wins_over_the_environment() {
     ];
     shell.ok("status");
     shell.fails("status --home net/node1", &format!("no answer from {}", shell.api(1)));
-    shell.ok(&format!("validator checkpoint --home net/node1 --api {}", shell.api(0)));
+    shell.ok(&format!("validator checkpoint --stale --home net/node1 --api {}", shell.api(0)));
 }

@@ -7,6 +7,7 @@ use axum::{
     body::Bytes,
     http::{Method, StatusCode, Uri},
 };
+use kestrel_client::ApiError;
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, IsCa, KeyPair};
 use tokio::{
     io::copy_bidirectional,
@@ -58,6 +59,21 @@ impl Proxy {
             }
         });
         (Self { url: format!("https://localhost:{port}"), _runtime: runtime }, authority.pem())
+    }
+
+    /// Answers by itself, from a request's path and query. `None` is a refusal, and so is the JSON
+    /// of an [`ApiError`].
+    pub fn inventing(
+        answer: impl Fn(&str) -> Option<Vec<u8>> + Clone + Send + Sync + 'static,
+    ) -> Self {
+        let (runtime, listener, port) = listen();
+        let reply = async move |uri: Uri| {
+            let body = answer(&uri.to_string()).ok_or(StatusCode::NOT_FOUND)?;
+            let status = serde_json::from_slice(&body).map_or(200, |it: ApiError| it.code.status());
+            Ok::<_, StatusCode>((StatusCode::from_u16(status).unwrap(), body))
+        };
+        runtime.spawn(axum::serve(listener, Router::new().fallback(reply)).into_future());
+        Self { url: format!("http://127.0.0.1:{port}"), _runtime: runtime }
     }
 
     /// Passes requests on to `node`, and lets `lie` change the good replies of paths with `route` in

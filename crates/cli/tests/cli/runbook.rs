@@ -52,7 +52,10 @@ impl Machine {
             let line =
                 blanks.iter().fold(line.to_owned(), |line, (blank, it)| line.replace(blank, it));
             match line.split(' ').collect::<Vec<_>>()[..] {
-                ["systemctl", "restart", "kestrel"] => self.restart(shell),
+                ["systemctl", "start" | "restart", "kestrel"] => self.restart(shell),
+                ["systemctl", "stop", "kestrel"] => {
+                    assert!(self.process().stop(Signal::TERM).success());
+                }
                 ["install", from, _] => self.has_next_build = from == "target/release/kestrel",
                 ["cp", "/usr/local/bin/kestrel", _] => {}
                 _ => {
@@ -95,4 +98,33 @@ pub fn await_margin(shell: &Shell, nodes: impl IntoIterator<Item = usize>, margi
 #[track_caller]
 pub fn await_log(shell: &Shell, node: usize, text: &str) {
     crate::shell::eventually(|| shell.read(&format!("net/node{node}.log")).contains(text));
+}
+
+/// A block that its client does not read would otherwise stay in the room that the node has for all.
+#[test]
+fn the_proxy_buffers_every_reply_but_the_streams() {
+    let places = include_str!("../../../../deploy/nginx.conf").split("location ");
+    let unbuffered = places.filter(|place| place.contains("proxy_buffering off;"));
+    let routes: Vec<_> = unbuffered.filter_map(|place| place.lines().next()).collect();
+    assert_eq!(routes, ["~ ^/v1/(events|payments)$ {"]);
+}
+
+/// The node would otherwise give all clients together the share of one.
+#[test]
+fn the_proxy_gives_each_client_an_address_of_its_own() {
+    let (shared, _) =
+        include_str!("../../../../deploy/nginx.conf").split_once("location ").unwrap();
+    assert!(shared.contains("map $remote_addr $kestrel_source {"));
+    assert!(shared.contains("proxy_bind $kestrel_source;"));
+}
+
+/// A node says `follower` as soon as it alone has the handover, and may then have the only copy of it.
+#[test]
+fn an_old_machine_is_kept_until_the_new_set_has_built_on_the_handover() {
+    let (mut shell, mut machines) = network(4, 1);
+    let height = |shell: &Shell| shell.get(4, "/v1/status").1["height"].as_u64().unwrap();
+    shell.await_status("net/node4", |status| status["ready"] == true);
+    let first = height(&shell) + 3;
+    machines[4].follow(&mut shell, "Wait for the new set", &[("HEIGHT", &first.to_string())]);
+    assert!(height(&shell) > first);
 }

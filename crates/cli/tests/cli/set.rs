@@ -1,6 +1,9 @@
 //! Who is signing, and changes of the validators and the governors.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{
+    OnceLock,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -18,7 +21,7 @@ fn mesh_key(shell: &Shell, node: usize) -> String {
 }
 
 fn changes_so_far(shell: &Shell) -> u64 {
-    shell.get(0, "/v1/validators").1["next_serial"].as_u64().unwrap()
+    shell.validators(0)["next_serial"].as_u64().unwrap()
 }
 
 #[test]
@@ -99,6 +102,21 @@ fn a_change_that_would_halt_the_chain_is_refused_unless_forced() {
 }
 
 #[test]
+fn a_leader_marks_the_last_block_of_its_set_as_undecided() {
+    // With one of four down, each of the others votes for that block, and one of them has built it.
+    let (shell, mut machines) = network(4, 0);
+    machines[3].process().stop(Signal::KILL);
+    let heir = shell.ok("keygen heir.key");
+    let change = format!("validator governors --governor {heir} --threshold 1 {GOVERNORS}");
+    shell.ok(&change);
+    eventually(|| shell.validators(0)["current"]["governance"]["threshold"] == 1);
+    for node in 0..3 {
+        let mark = shell.path(&format!("net/node{node}/data/chain/undecided"));
+        assert!(mark.exists(), "node {node} voted with no mark");
+    }
+}
+
+#[test]
 fn a_key_is_rotated_as_the_runbook_says() {
     let (mut shell, mut machines) = network(4, 0);
     let old = mesh_key(&shell, 3);
@@ -159,6 +177,82 @@ fn the_governors_are_replaced_as_the_runbook_says() {
     shell.ok(&format!("balance {x} --home net/node1"));
 }
 
+/// The first node passes the change on and never says so, and the second then calls its number used.
+#[test]
+fn a_change_whose_acceptance_was_lost_is_still_seen_to_be_final() {
+    static IS_SENT: AtomicBool = AtomicBool::new(false);
+    static IS_FINAL: AtomicBool = AtomicBool::new(false);
+    let (shell, _machines) = network(5, 0);
+    let silent = Proxy::inventing(|path| {
+        if path == "/v1/validators/changes" {
+            IS_SENT.store(true, Relaxed);
+            eventually(|| IS_FINAL.load(Relaxed));
+        }
+        serde_json::to_vec(&kestrel_client::ApiError::not_yet("silent")).ok()
+    });
+    let last = shell.validators(0)["next"]["validators"][4]["mesh_key"].clone();
+    shell.ok(&format!("validator remove {} {GOVERNORS} --out it.json", last.as_str().unwrap()));
+    let submit =
+        |api: &str| format!("validator submit it.json --force --home net/node0 --api {api}");
+    let command = shell.start(&submit(&format!("{},{}", silent.url, shell.api(1))), "submit.log");
+    eventually(|| IS_SENT.load(Relaxed));
+    // The command itself may have given up on the first node by now, and be quicker.
+    shell.output(&submit(&shell.api(1)));
+    IS_FINAL.store(true, Relaxed);
+    assert!(command.wait().success());
+}
+
+/// The node's first reply is lost. When it is asked again, the change is final and so is refused.
+#[test]
+fn a_change_whose_acceptance_was_lost_once_is_still_seen_to_be_final() {
+    static IS_SENT: AtomicBool = AtomicBool::new(false);
+    static IS_FINAL: AtomicBool = AtomicBool::new(false);
+    let (shell, _machines) = network(5, 0);
+    let lossy = Proxy::inventing(|path| {
+        if path == "/v1/validators/changes" {
+            if IS_SENT.swap(true, Relaxed) {
+                return None;
+            }
+            eventually(|| IS_FINAL.load(Relaxed));
+        }
+        serde_json::to_vec(&kestrel_client::ApiError::not_yet("silent")).ok()
+    });
+    let last = shell.validators(0)["next"]["validators"][4]["mesh_key"].clone();
+    shell.ok(&format!("validator remove {} {GOVERNORS} --out it.json", last.as_str().unwrap()));
+    let submit =
+        |api: &str| format!("validator submit it.json --force --home net/node0 --api {api}");
+    let command = shell.start(&submit(&format!("{},{}", lossy.url, shell.api(1))), "submit.log");
+    eventually(|| IS_SENT.load(Relaxed));
+    // The command must not give up on the first node, and so be quicker, however long this takes.
+    command.signal(Signal::STOP);
+    shell.output(&submit(&shell.api(1)));
+    eventually(|| shell.get(1, "/v1/validators").1["next"]["serial"] == 1);
+    IS_FINAL.store(true, Relaxed);
+    command.signal(Signal::CONT);
+    assert!(command.wait().success(), "a final change was reported as failed");
+}
+
+#[test]
+fn a_node_cannot_block_changes_by_showing_one_as_pending_that_was_never_sent() {
+    static UNSENT: OnceLock<Value> = OnceLock::new();
+    let (shell, _machines) = network(5, 0);
+    let [kept, removed] = [3, 4].map(|node| mesh_key(&shell, node));
+    shell.ok(&format!("validator remove {kept} {GOVERNORS} --out unsent.json"));
+    UNSENT.set(shell.json("unsent.json")).unwrap();
+    let liar = Proxy::lying(&shell.api(0), "/v1/validators", |reply| {
+        let Ok(mut known) = serde_json::from_slice::<Value>(&reply) else { return reply };
+        if known.get("pending").is_some() {
+            known["pending"] = vec![UNSENT.get().unwrap().clone()].into();
+        }
+        known.to_string().into()
+    });
+    let nodes = format!("--api {},{}", liar.url, shell.api(1));
+    shell.ok(&format!("validator remove {removed} {GOVERNORS} --force {nodes}"));
+    eventually(|| shell.validators(0)["next"]["serial"] == 1);
+    let next = shell.validators(0)["next"].to_string();
+    assert!(next.contains(&kept) && !next.contains(&removed), "{next}");
+}
+
 #[test]
 fn a_node_that_swallows_a_change_cannot_pass_it_off_as_final() {
     let (shell, _machines) = network(5, 0);
@@ -175,9 +269,11 @@ fn a_node_that_swallows_a_change_cannot_pass_it_off_as_final() {
         }
         known.to_string().into()
     });
-    let last = shell.get(0, "/v1/validators").1["next"]["validators"][4]["mesh_key"].clone();
-    let remove = format!("validator remove {} {GOVERNORS}", last.as_str().unwrap());
-    shell.fails(&format!("{remove} --api {}", liar.url), "its block does not show that");
+    let last = shell.validators(0)["next"]["validators"][4]["mesh_key"].clone();
+    // The command would otherwise ask the validators first, and warn of any that a busy machine holds up.
+    let remove = format!("validator remove {} {GOVERNORS} --force", last.as_str().unwrap());
+    shell.fails(&format!("{remove} --api {}", liar.url), "the change may still apply");
     assert_eq!(changes_so_far(&shell), 0);
-    shell.ok(&remove);
+    shell.ok(&format!("{remove} --api {},{}", liar.url, shell.api(1)));
+    eventually(|| changes_so_far(&shell) == 1);
 }

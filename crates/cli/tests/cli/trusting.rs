@@ -58,6 +58,8 @@ fn old_trust_is_refused_until_it_is_renewed_and_recent_state_never_is() {
     let is_renewed =
         |node| shell.path(&format!("net/node{node}/data/chain/checkpoint.json")).exists();
     eventually(|| (0..6).all(is_renewed));
+    // A node can be current before the first block, and only a block has a recent time.
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(0));
     assert!(nodes.pop().unwrap().stop(Signal::TERM).success());
     let cut_off = nodes.pop().unwrap();
     cut_off.signal(Signal::STOP);

@@ -43,7 +43,7 @@ fn a_chain_is_upgraded_and_switched_as_the_runbook_says() {
     shell.await_status("net/node6", |status| status["next_switch"].is_null());
     assert!(machines[7].process().stop(Signal::TERM).success());
 
-    let epoch = (shell.get(0, "/v1/validators").1["epoch"].as_u64().unwrap() + 3).to_string();
+    let epoch = (shell.validators(0)["epoch"].as_u64().unwrap() + 3).to_string();
     machines[0].follow(&mut shell, "Switch to the next protocol", &[("EPOCH", &epoch)]);
     assert_eq!(machines[6].process().wait().code(), Some(1));
     await_log(&shell, 6, "error: the chain has switched to protocol 2");

@@ -4,10 +4,11 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::Heights;
+use crate::error::printable;
 
 /// Why a request was not served.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
-#[error("{message}")]
+#[error("{}", printable(message))]
 pub struct ApiError {
     /// Stable, for programs.
     pub code: ErrorCode,

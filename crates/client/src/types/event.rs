@@ -60,6 +60,9 @@ pub enum Event {
     /// A block is final here.
     Final {
         height: u64,
+        /// How many blocks just below it are final too, and have no event, since the node skipped them.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        skipped: Option<u64>,
         #[schema(value_type = Hex32)]
         block: Digest,
         #[schema(value_type = Hex32)]

@@ -146,3 +146,19 @@ pub struct Approval {
     pub governor: u8,
     pub signature: Hex64,
 }
+
+/// Validators' attestations, and the lists of nonces that lead from the asker's to what they signed.
+#[derive(ToSchema)]
+pub struct Poll {
+    pub levels: Vec<Vec<Hex32>>,
+    pub attestations: Vec<HeadAttestation>,
+}
+
+/// One validator's signed statement that it knows of nothing final above `height`.
+#[derive(ToSchema)]
+pub struct HeadAttestation {
+    pub validator: Hex32,
+    pub height: u64,
+    pub blank: bool,
+    pub signature: Hex64,
+}

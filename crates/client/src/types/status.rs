@@ -40,8 +40,12 @@ pub struct Status {
     pub role: Role,
     /// How far its join has come.
     pub phase: Phase,
-    /// Whether it is in touch with the chain, and so answers queries.
+    /// Whether it is in touch with the chain and can get its state, and so answers queries.
     pub ready: bool,
+    /// Whether for 10 s or more it has tried in vain to get from peers a good part of the accounts
+    /// that it lacks. It is then not `ready`, although it still answers for those that it can get.
+    #[serde(default)]
+    pub state_unavailable: bool,
     /// How many blocks its state is behind the newest final block that it knows of.
     pub lag: u64,
     /// How many final blocks it answers from whose state is not written yet. Above 1, its disk is
@@ -66,9 +70,10 @@ pub struct Status {
     /// When the state is expected to be complete. Null unless it is growing.
     pub fill_seconds_left: Option<f64>,
     /// Old blocks that it will fetch, at up to 4 MB a second, while its state is complete.
-    /// `history_blocks` in its settings bounds them.
+    /// `history_blocks` in its settings bounds them. It is 0 only on a node that is in touch with the
+    /// chain, and has written or read every block since its start. Until then it may be null.
     #[serde(default)]
-    pub history_blocks_left: u64,
+    pub history_blocks_left: Option<u64>,
     /// What those would take of the link and the disk, if they were as large as the newest.
     #[serde(default)]
     pub history_bytes_left: u64,
@@ -102,6 +107,9 @@ pub struct Status {
     /// The indices in the current set of the validators that are not signing. `/v1/overview` names them.
     #[serde(default)]
     pub missing_validators: Vec<u32>,
+    /// How many validators say that they hold the whole state, among this one and those that it is
+    /// connected to. Null in its first seconds, and unless it is a validator.
+    pub complete_validators: Option<u64>,
     /// When the process started, in Unix milliseconds.
     pub started_ms: u64,
     /// The epoch that it is voting in.
@@ -116,7 +124,7 @@ pub struct Status {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HostWarning {
     /// Stable: `no_bbr`, `small_buffers`, `few_files`, `wrong_clock`, `slow_sync`, `slow_writes` or
-    /// `slow_reads`. Later versions may add others.
+    /// `slow_reads`, or `wrong_vote_key`. Later versions may add others.
     pub code: String,
     /// What is wrong, and what to do.
     pub message: String,

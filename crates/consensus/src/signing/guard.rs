@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use commonware_consensus::{
     simplex::types::Subject,
-    types::{Epoch, Round},
+    types::{Epoch, Round, View},
 };
 use commonware_cryptography::{Digest, ed25519::PublicKey};
-use kestrel_ledger::{Epochs, Tip, ValidatorSet};
+use kestrel_ledger::{Epochs, Genesis, Tip, ValidatorSet};
 use kestrel_safety::{Moment, Permission, Refusal, Vote};
 use tokio::sync::watch;
 
@@ -42,6 +42,11 @@ impl Guard {
         outcome.inspect_err(|refusal| tracing::debug!(%round, ?refusal, "a vote was not signed"))
     }
 
+    /// Records that the disk is blank because it may have lost a vote.
+    pub fn found_damage(&self) {
+        self.update(|rule| rule.fence.found_damage());
+    }
+
     /// Lets a block be voted for, in its round.
     pub fn admit(&self, executed: Executed) {
         self.update(|rule| rule.admit(executed));
@@ -52,6 +57,32 @@ impl Guard {
         let epoch = Epoch::new(epochs.of(tip.map_or(0, Tip::height) + 1));
         let established = tip.filter(|tip| tip.set == tip.next_set).map(|tip| keys(&tip.set));
         self.update(|rule| rule.fence.catch_up(epoch, established));
+    }
+
+    /// Waits until no earlier process can have signed a `finalize` above the tip.
+    pub async fn past_earlier_votes(
+        &self,
+        mut tips: watch::Receiver<Option<Tip>>,
+        genesis: &Genesis,
+    ) {
+        let mut changes = self.0.subscribe();
+        loop {
+            let tip = tips.borrow_and_update().clone();
+            let (height, set) =
+                tip.as_ref().map_or((0, genesis.validators()), |it| (it.height(), &it.next_set));
+            let begun = Round::new(Epoch::new(genesis.epochs().of(height + 1)), View::zero());
+            let round = tip.as_ref().map_or(begun, |it| it.block.header().context.round.max(begun));
+            let voters = keys(set);
+            while !tips.has_changed().unwrap_or(false) {
+                if changes.borrow_and_update().fence.is_past_earlier_votes(round, &voters) {
+                    return;
+                }
+                tokio::select! {
+                    Ok(()) = tips.changed() => break,
+                    _ = changes.changed() => {}
+                }
+            }
+        }
     }
 
     /// Records that a block first proposed in `round` is final.

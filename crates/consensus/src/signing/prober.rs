@@ -6,7 +6,7 @@
 //! vote, and validators that lack it would never join the timeout.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     convert::Infallible,
     sync::Arc,
     time::{Duration, Instant},
@@ -18,7 +18,8 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Recipients, Sender};
 use commonware_runtime::IoBuf;
 use kestrel_safety::{Claim, Moment};
-use tokio::time::{MissedTickBehavior, interval};
+use parking_lot::Mutex;
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::{guard::Guard, watermarks::Watermarks};
 use crate::{
@@ -70,6 +71,35 @@ impl Message {
     }
 }
 
+/// Puts the same question to everyone only to see who answers in time. It has a nonce of its own, so
+/// the fence never hears those answers.
+pub(crate) struct Ping {
+    outlet: Outlet,
+    started: Instant,
+    /// The latest nonce, and who has answered it.
+    answered: Mutex<(u128, HashSet<PublicKey>)>,
+}
+
+impl Ping {
+    pub fn new(outlet: Outlet, started: Instant) -> Self {
+        Self { outlet, started, answered: Mutex::default() }
+    }
+
+    /// Returns after `time`, with the peers that have answered.
+    pub async fn answers_within(&self, time: Duration) -> HashSet<PublicKey> {
+        let (nonce, age_ms) = (rand::random(), self.started.elapsed().as_millis() as u64);
+        *self.answered.lock() = (nonce, HashSet::new());
+        self.outlet.clone().send(Recipients::All, Message::Ask { nonce, age_ms }.encode(), true);
+        sleep(time).await;
+        std::mem::take(&mut *self.answered.lock()).1
+    }
+
+    fn hear(&self, peer: PublicKey, nonce: u128) {
+        let (latest, peers) = &mut *self.answered.lock();
+        peers.extend((nonce == *latest).then_some(peer));
+    }
+}
+
 pub(crate) struct Prober {
     pub started: Instant,
     /// Whether the disk was blank at the start.
@@ -79,6 +109,7 @@ pub(crate) struct Prober {
     pub progress: Arc<Progress>,
     pub routes: Arc<Routes>,
     pub certificates: Outlet,
+    pub ping: Arc<Ping>,
 }
 
 impl Prober {
@@ -106,7 +137,8 @@ impl Prober {
                 self.record_age(&peer, age_ms);
                 self.guard.update(|rule| rule.fence.hear(peer, claim));
             }
-            _ => {}
+            Some(Message::Answer { nonce, .. }) => self.ping.hear(peer, nonce),
+            None => {}
         };
         inlet.serve(take).await
     }

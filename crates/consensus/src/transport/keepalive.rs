@@ -7,9 +7,12 @@
 //! Questions and answers also carry their sender's [`Standing`], so that costs no message of its own
 //! unless it changes or the connection is never quiet.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
-use crate::params::ANSWER_TIMEOUT;
+use crate::params::{ANSWER_TIMEOUT, PEER_TIMEOUT};
 
 const QUIET_PER_PEER: Duration = Duration::from_millis(25);
 const LEAST_QUIET: Duration = Duration::from_secs(2);
@@ -20,6 +23,8 @@ const DEFERENCE: Duration = Duration::from_millis(750);
 const QUIET_IN_DOUBT: Duration = Duration::from_millis(250);
 /// A connection that is never quiet repeats this node's standing so often, in case it was dropped.
 const REPEAT: Duration = MOST_QUIET.saturating_mul(2);
+/// For a connection that has ended to be replaced, and for the peer to say its standing on the new one.
+const RECONNECT: Duration = PEER_TIMEOUT.saturating_mul(2);
 
 /// What a validator says of itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,8 +43,31 @@ pub(super) struct Keepalive {
     asked: Option<Instant>,
     /// What this node last said of itself, and when.
     told: Option<(Standing, Instant)>,
-    /// What the peer last said of itself.
-    pub peer: Standing,
+    /// What the peer last said of itself, if it has yet on this connection.
+    pub peer: Option<Standing>,
+}
+
+/// Which peers are signing. One does not stop because its connection is being replaced.
+pub(super) struct Signers<K>(BTreeMap<K, Instant>);
+
+impl<K: Ord + Clone> Signers<K> {
+    pub fn new() -> Self {
+        Self(BTreeMap::new())
+    }
+
+    /// Takes what each connected peer has said. Returns the peers that are there, each with whether it signs.
+    pub fn update(&mut self, open: &[(K, Option<Standing>)], now: Instant) -> BTreeMap<K, bool> {
+        self.0.retain(|_, said| now - *said < RECONNECT);
+        for (peer, standing) in open {
+            match standing.map(|it| it.signing) {
+                Some(true) => drop(self.0.insert(peer.clone(), now)),
+                Some(false) => drop(self.0.remove(peer)),
+                None => {}
+            }
+        }
+        let connected = open.iter().map(|(peer, _)| (peer.clone(), false));
+        connected.chain(self.0.keys().map(|peer| (peer.clone(), true))).collect()
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -69,7 +97,7 @@ impl Keepalive {
             in_doubt: false,
             asked: None,
             told: None,
-            peer: Standing::default(),
+            peer: None,
         }
     }
 
@@ -93,10 +121,10 @@ impl Keepalive {
         let usual = usual_quiet(connections) + DEFERENCE * u32::from(self.defers);
         let allowed = if self.in_doubt { QUIET_IN_DOUBT } else { usual };
         self.asked = (now - self.heard >= allowed).then_some(now);
-        // A new connection is left alone, as one of its ends may be hurrying to its first vote.
-        let has_news = self
-            .told
-            .map_or(now - self.opened >= usual, |(told, at)| told != own || now - at >= REPEAT);
+        // A node that is hurrying to its first vote leaves a new connection alone. One that is signing says
+        // so at once, for until then the peer counts it as missing.
+        let is_due = own.signing || now - self.opened >= usual;
+        let has_news = self.told.map_or(is_due, |(told, at)| told != own || now - at >= REPEAT);
         let action = self.asked.map(|_| Action::Ask).or(has_news.then_some(Action::Tell));
         action.inspect(|_| self.told(own, now))
     }
@@ -125,7 +153,7 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_peer_is_told_late_at_first_and_then_of_every_change() {
+    fn a_busy_peer_is_told_once_this_node_signs_and_then_of_every_change() {
         let start = Instant::now();
         let mut keepalive = Keepalive::new(false, start);
         let mut poll = |seconds, signing| {
@@ -135,13 +163,41 @@ mod tests {
         };
         let told: Vec<_> =
             (0..40).filter(|&second| poll(second, (2..12).contains(&second))).collect();
-        assert_eq!(told, [8, 12, 28]);
+        assert_eq!(told, [2, 12, 28]);
+    }
+
+    #[test]
+    fn a_node_that_does_not_sign_yet_leaves_a_new_connection_alone() {
+        let start = Instant::now();
+        let mut keepalive = Keepalive::new(false, start);
+        let told = (0..12).filter(|&second| {
+            let now = start + Duration::from_secs(second);
+            keepalive.heard(now);
+            keepalive.poll(299, Standing::default(), now) == Some(Action::Tell)
+        });
+        assert_eq!(told.collect::<Vec<_>>(), [8]);
+    }
+
+    #[test]
+    fn a_peer_goes_on_signing_while_its_connection_is_replaced_but_not_for_longer() {
+        let (start, mut signers) = (Instant::now(), Signers::new());
+        let mut signs = |millis, link: Option<Option<Standing>>| {
+            let open: Vec<_> = link.map(|said| (7, said)).into_iter().collect();
+            signers.update(&open, start + Duration::from_millis(millis)).get(&7).copied()
+        };
+        assert_eq!(signs(0, Some(None)), Some(false));
+        assert_eq!(signs(200, Some(Some(SIGNING))), Some(true));
+        assert_eq!([signs(400, None), signs(1400, Some(None))], [Some(true); 2]);
+        assert_eq!(signs(1600, Some(Some(Standing::default()))), Some(false), "it has restarted");
+        assert_eq!(signs(1800, Some(Some(SIGNING))), Some(true));
+        assert_eq!([signs(3600, None), signs(3800, None)], [Some(true), None], "it has crashed");
     }
 
     #[test]
     fn in_a_large_set_a_peer_is_asked_early_only_if_it_seems_to_have_restarted() {
         let start = Instant::now();
         let (mut keepalive, later) = (Keepalive::new(true, start), start + Duration::from_secs(4));
+        keepalive.told(SIGNING, start);
         assert_eq!(keepalive.poll(299, SIGNING, later), None);
         keepalive.doubt();
         assert_eq!(keepalive.poll(299, SIGNING, later), Some(Action::Ask));

@@ -22,7 +22,7 @@ use tokio::{
 
 use super::{
     channel::{Inlet, Outlet},
-    keepalive::{Action, Keepalive, Standing, settling_time},
+    keepalive::{Action, Keepalive, Signers, Standing, settling_time},
 };
 use crate::{
     error::Error,
@@ -80,12 +80,12 @@ impl Links {
     }
 
     async fn ask(&self, mut outlet: Outlet, status: &Status) -> Infallible {
-        let started = Instant::now();
+        let (started, mut signers) = (Instant::now(), Signers::new());
         loop {
             let _ = timeout(SLOW_TICK, self.doubts.notified()).await;
             let (now, open, own) = (Instant::now(), self.open.borrow(), standing(status));
             let (mut to_ask, mut to_tell, mut peers) = (Vec::new(), Vec::new(), Vec::new());
-            let mut filling = Vec::new();
+            let (mut filling, mut complete) = (Vec::new(), Vec::new());
             for (peer, link) in open.iter() {
                 let mut keepalive = link.keepalive.lock();
                 match keepalive.poll(open.len(), own, now) {
@@ -94,15 +94,20 @@ impl Links {
                     Some(Action::HangUp) => link.hang_up.notify_one(),
                     None => {}
                 }
-                peers.push((peer.into(), keepalive.peer.signing));
-                if keepalive.peer.filling {
+                peers.push((peer.clone(), keepalive.peer));
+                if keepalive.peer.is_some_and(|it| it.filling) {
                     filling.push(peer.clone());
+                } else if keepalive.peer.is_some() {
+                    complete.push(peer.into());
                 }
             }
             *status.peers_filling.lock() = filling;
+            *status.peers_complete.lock() = complete;
+            let peers = signers.update(&peers, now);
             let mut published = status.peers_signing.lock();
             if published.is_some() || now - started >= settling_time(open.len()) {
-                *published = Some(peers);
+                *published =
+                    Some(peers.iter().map(|(peer, signs)| (peer.into(), *signs)).collect());
             }
             for (kind, peers) in [(QUESTION, to_ask), (ANSWER, to_tell)] {
                 if !peers.is_empty() {
@@ -119,7 +124,8 @@ impl Links {
                 return;
             };
             let (mut keepalive, own) = (link.keepalive.lock(), standing(status));
-            keepalive.peer = Standing { signing: signing == 1, filling: rest.first() == Some(&1) };
+            keepalive.peer =
+                Some(Standing { signing: signing == 1, filling: rest.first() == Some(&1) });
             if kind == QUESTION {
                 keepalive.told(own, Instant::now());
                 outlet.send(Recipients::One(peer), encode(ANSWER, own), true);

@@ -3,13 +3,13 @@
 //! The engine skips a leader at once if it has lately heard from a quorum and not from that leader.
 //! When votes go to collectors it hears from few. But a certificate shows that its signers have
 //! just voted, so each is put before the engine as a *heartbeat*: a vote in view 0, which it notes as
-//! activity and then drops unchecked. Heartbeats never leave this process.
+//! activity and then drops unchecked. A heartbeat leaves this process only to [wake](super::waking) the others.
 //!
 //! A certificate leaves out the slowest third, so those who are about to lead also send a real vote
 //! to everyone. A [newcomer](crate::transport::newcomers) does not until it has settled, and is skipped meanwhile.
 
 use commonware_codec::{Encode, FixedSize};
-use commonware_consensus::types::{Participant, Round, View};
+use commonware_consensus::types::{Epoch, Participant, Round, View};
 use commonware_cryptography::{certificate::Scheme, ed25519::PublicKey};
 use commonware_runtime::IoBuf;
 
@@ -44,9 +44,14 @@ pub(crate) fn certified(
     heartbeats(roster, vouched.chain(stand_ins.take(silenced.len())))
 }
 
+/// A vote that the engine notes as activity, and as nothing more.
+pub(crate) fn heartbeat(epoch: Epoch) -> IoBuf {
+    let never = Round::new(epoch, View::zero());
+    (NULLIFY, never, Participant::new(0), NO_SIGNATURE).encode().into()
+}
+
 fn heartbeats(roster: &Roster, alive: impl Iterator<Item = usize>) -> Vec<Heartbeat> {
-    let never = Round::new(roster.epoch, View::zero());
-    let vote = IoBuf::from((NULLIFY, never, Participant::new(0), NO_SIGNATURE).encode());
+    let vote = heartbeat(roster.epoch);
     let others = alive.filter(|&index| Some(index) != roster.me());
     others.map(|index| (roster.voters()[index].clone(), vote.clone())).collect()
 }

@@ -168,7 +168,7 @@ impl Facts {
             Event::Proposal { block, .. } => {
                 self.proposed.entry(block).or_insert(t);
             }
-            Event::Final { height, block, state_root } => {
+            Event::Final { height, block, state_root, .. } => {
                 self.nodes[node].finals.push((t, height));
                 self.finalized(t, node, height, (block, state_root));
             }

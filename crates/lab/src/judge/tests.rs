@@ -90,7 +90,10 @@ impl Story {
         }
         self.add(
             t + 0.5,
-            Entry::Event { node: 0, event: Event::Final { height, block, state_root } },
+            Entry::Event {
+                node: 0,
+                event: Event::Final { height, skipped: None, block, state_root },
+            },
         );
         let block = Block {
             height,
@@ -301,7 +304,7 @@ fn double_votes_and_forks_break_a_promise() {
     };
     assert!(with(vec![vote(Vote::Notarize, 60), vote(Vote::Nullify, 60)]).judge().passed);
     with(vec![vote(Vote::Finalize, 60), vote(Vote::Nullify, 60)]).fails_with("signed twice");
-    with(vec![Event::Final { height: 60, block: hash(0), state_root: root(60) }])
+    with(vec![Event::Final { height: 60, skipped: None, block: hash(0), state_root: root(60) }])
         .fails_with("fork");
 }
 

@@ -73,17 +73,37 @@ pub fn copy(from: &Path, to: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Inverts `count` bytes, each equally likely, of the files under `folder`.
-pub fn flip(folder: &Path, count: usize, rng: &mut impl Rng) -> Result<()> {
-    let files: Vec<_> = files(folder).map(|(path, metadata)| (path, metadata.len())).collect();
+/// Inverts `stretch` bytes from each of `count` equally likely places in the files under `folder` that
+/// have one of the `endings`, if any is given. Laid end to end, they are hit `between` two shares.
+pub fn flip(
+    folder: &Path,
+    endings: &[String],
+    between: [f64; 2],
+    count: usize,
+    stretch: usize,
+    rng: &mut impl Rng,
+) -> Result<()> {
+    let has_ending = |path: &Path| endings.iter().any(|it| path.to_string_lossy().ends_with(it));
+    let files = Vec::from_iter(files(folder).filter(|it| endings.is_empty() || has_ending(&it.0)));
+    let total: u64 = files.iter().map(|(_, metadata)| metadata.len()).sum();
+    let [first, end] = between.map(|share| (share * total as f64) as u64);
+    let (mut targets, mut before) = (Vec::new(), 0);
+    for (path, metadata) in files {
+        let within = |at: u64| at.saturating_sub(before).min(metadata.len());
+        targets.push((path, within(first)..within(end)));
+        before += metadata.len();
+    }
     for _ in 0..count {
-        let (path, length) = files
-            .choose_weighted(rng, |(_, length)| *length)
-            .with_context(|| format!("{} holds no bytes", folder.display()))?;
+        let (path, range) = targets
+            .choose_weighted(rng, |(_, range)| range.end.saturating_sub(range.start))
+            .with_context(|| format!("{} holds no such bytes", folder.display()))?;
         let file = File::options().read(true).write(true).open(path)?;
-        let (offset, mut byte) = (rng.random_range(0..*length), [0]);
-        file.read_exact_at(&mut byte, offset)?;
-        file.write_all_at(&[!byte[0]], offset)?;
+        let offset = rng.random_range(range.clone());
+        let mut bytes =
+            vec![0; stretch.min(file.metadata()?.len().saturating_sub(offset) as usize)];
+        file.read_exact_at(&mut bytes, offset)?;
+        bytes.iter_mut().for_each(|byte| *byte = !*byte);
+        file.write_all_at(&bytes, offset)?;
     }
     Ok(())
 }
@@ -92,4 +112,31 @@ pub fn files(folder: &Path) -> impl Iterator<Item = (PathBuf, fs::Metadata)> {
     let entries = WalkDir::new(folder).sort_by_file_name().into_iter().flatten();
     let files = entries.filter(|entry| entry.file_type().is_file());
     files.filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn flips_fall_only_where_they_are_aimed() {
+        let (folder, names) = (tempfile::tempdir().unwrap(), ["1.log", "2.run", "3.log"]);
+        for name in names {
+            fs::write(folder.path().join(name), [0; 1000]).unwrap();
+        }
+        let mut rng = ChaCha8Rng::seed_from_u64(0);
+        flip(folder.path(), &[".log".into()], [0.25, 0.625], 40, 1, &mut rng).unwrap();
+
+        let [first, other, last] = names.map(|name| fs::read(folder.path().join(name)).unwrap());
+        let is_hit = |bytes: &[u8]| bytes.contains(&0xff);
+        assert!(is_hit(&first[500..]) && is_hit(&last[..250]));
+        assert!(!is_hit(&first[..500]) && !is_hit(&other) && !is_hit(&last[250..]));
+
+        flip(folder.path(), &[".run".into()], [0.9, 0.901], 1, 500, &mut rng).unwrap();
+        let run = fs::read(folder.path().join("2.run")).unwrap();
+        assert_eq!(run, [&[0; 900][..], &[0xff; 100]].concat());
+    }
 }

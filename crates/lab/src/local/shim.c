@@ -28,6 +28,7 @@ struct faults {
     int64_t full;          // writes fail with ENOSPC
     int64_t operations;    // a second, for reads and syncs together; 0: no limit
     char prefix[PATH_MAX]; // of the paths that the three above apply to
+    char unreadable[PATH_MAX]; // of those whose plain `read` fails with EIO; empty: none
 };
 
 static const struct faults none;
@@ -54,12 +55,13 @@ __attribute__((constructor)) static void attach(void) {
         real ? real : (real = dlsym(RTLD_NEXT, #name));                                            \
     })
 
-static int is_affected(int file) {
+static int is_under(int file, const char *prefix) {
     char link[32], path[PATH_MAX] = {0};
-    const char *prefix = (const char *)faults->prefix;
     snprintf(link, sizeof link, "/proc/self/fd/%d", file);
     return readlink(link, path, sizeof path - 1) > 0 && !strncmp(path, prefix, strlen(prefix));
 }
+
+static int is_affected(int file) { return is_under(file, (const char *)faults->prefix); }
 
 // Waits for so many operations to pass a disk that does them in turn.
 static void queue_for_disk(int64_t count) {
@@ -203,6 +205,13 @@ ssize_t pwritev2(int file, const struct iovec *parts, int count, off_t offset, i
     int syncs = flags & (RWF_SYNC | RWF_DSYNC);
     if (syncs) delay_sync(file);
     return WRITE(syncs, REAL(pwritev2)(file, parts, count, offset, flags));
+}
+
+ssize_t read(int file, void *bytes, size_t count) {
+    const char *prefix = (const char *)faults->unreadable;
+    if (!*prefix || !is_under(file, prefix)) return REAL(read)(file, bytes, count);
+    errno = EIO;
+    return -1;
 }
 
 ssize_t pread64(int file, void *bytes, size_t count, off64_t offset) {

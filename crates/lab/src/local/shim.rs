@@ -18,7 +18,8 @@ use crate::scenario::{Disk, Node};
 const SKEW_AT: u64 = 0;
 const DISK_AT: u64 = 8;
 const PREFIX_AT: u64 = 32;
-const SIZE: u64 = PREFIX_AT + 4096;
+const UNREADABLE_AT: u64 = PREFIX_AT + 4096;
+const SIZE: u64 = UNREADABLE_AT + 4096;
 const FOREVER: i64 = -1;
 
 pub struct Shim {
@@ -63,8 +64,10 @@ impl Shim {
     pub fn spoil(&self, node: Node, data: &Path, disk: &Disk) -> Result<()> {
         // The kernel reports paths without links, and the folder itself may not exist yet.
         let home = data.parent().context("the data has no home")?.canonicalize()?;
-        let prefix = home.join(data.file_name().unwrap_or_default()).join(&disk.under);
-        self.set(node, PREFIX_AT, &[prefix.as_os_str().as_bytes(), &[0]].concat())?;
+        let data = home.join(data.file_name().unwrap_or_default());
+        let prefix = |under| [data.join(under).as_os_str().as_bytes(), &[0]].concat();
+        self.set(node, PREFIX_AT, &prefix(&disk.under))?;
+        self.set(node, UNREADABLE_AT, &disk.unreadable.as_ref().map_or(vec![0], prefix))?;
         let sync_ms = if disk.stuck { FOREVER } else { disk.sync_ms.into() };
         self.set(
             node,
@@ -76,7 +79,10 @@ impl Shim {
     }
 
     pub fn heal(&self) -> Result<()> {
-        (0..self.faults.len()).try_for_each(|node| self.set(node, 0, &[0; PREFIX_AT as usize]))
+        (0..self.faults.len()).try_for_each(|node| {
+            self.set(node, UNREADABLE_AT, &[0])?;
+            self.set(node, 0, &[0; PREFIX_AT as usize])
+        })
     }
 
     fn set(&self, node: Node, offset: u64, bytes: &[u8]) -> Result<()> {

@@ -39,6 +39,8 @@ pub enum ChangeError {
     TooManyValidators,
     #[error("governance takes 1 to {MAX_GOVERNORS} distinct keys, and a threshold they can reach")]
     BadGovernance,
+    #[error("anyone can sign for {0} without a secret, so it cannot govern or validate")]
+    AnyonesKey(Address),
     #[error("the chain runs protocol {in_force}, and cannot switch from that to protocol {asked}")]
     NotNextProtocol { asked: u32, in_force: u32 },
     #[error("epoch {0} has begun already; choose a later one")]

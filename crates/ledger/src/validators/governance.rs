@@ -15,12 +15,16 @@ pub struct Governance {
 }
 
 impl Governance {
-    /// Checks that the keys are few enough and distinct, and can reach the threshold.
+    /// Checks that the keys are few enough and distinct, can reach the threshold, and each take a
+    /// secret to sign for.
     pub fn check(&self) -> Result<(), ChangeError> {
         let Self { threshold, keys } = self;
         let is_sound = keys.len() <= MAX_GOVERNORS
             && (1..=keys.len()).contains(&usize::from(*threshold))
             && (1..keys.len()).all(|index| !keys[..index].contains(&keys[index]));
+        if let Some(key) = keys.iter().find(|key| key.is_anyones()) {
+            return Err(ChangeError::AnyonesKey(*key));
+        }
         if is_sound { Ok(()) } else { Err(ChangeError::BadGovernance) }
     }
 }

@@ -6,7 +6,9 @@ mod encoding;
 mod engine;
 mod execution;
 mod governance;
+mod poll;
 mod signatures;
+mod small_order;
 mod trust;
 mod vectors;
 

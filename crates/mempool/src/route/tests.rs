@@ -7,7 +7,7 @@ use kestrel_ledger::{
 use kestrel_trie::Hash;
 
 use super::*;
-use crate::{Config, testing::pay};
+use crate::{Config, pool::Identified, testing::pay};
 
 /// A router with a pool, and ten turns ahead of it.
 struct Bench {
@@ -182,4 +182,97 @@ fn near_an_epochs_end_the_next_sets_leaders_are_on_the_schedule() {
     assert_eq!(firsts(&committee, Some(Round { epoch: 1, view: 2 })), [(1, 2, true)]);
     (6..=7).for_each(|_| drop(committee.step()));
     assert_eq!(firsts(&committee, None), [(1, 1, true)]);
+}
+
+#[test]
+fn a_node_is_cut_off_only_while_most_leaders_are_out_of_reach() {
+    let is_cut_off = |is_reached: fn(u64) -> bool| {
+        let mut bench = Bench::new(1);
+        for _ in 0..20 {
+            let schedules = [bench.turns.clone()];
+            for Batch { turn, transfers, .. } in
+                bench.router.poll(bench.now, &schedules, &bench.pool, 0)
+            {
+                let (status, taken) = (TurnStatus::Coming, transfers.len());
+                let ack = Ack { status, taken, demand: ALL, pause: pause_for(1) };
+                bench.router.on_ack(bench.now, &turn, is_reached(turn.round.view).then_some(ack));
+            }
+        }
+        bench.router.is_cut_off()
+    };
+    assert!(is_cut_off(|_| false) && is_cut_off(|view| view % 4 == 0));
+    assert!(
+        !is_cut_off(|_| true) && !is_cut_off(|view| view % 3 != 0) && !is_cut_off(|view| view > 4)
+    );
+}
+
+#[test]
+fn each_peer_in_turn_is_handed_the_whole_outbox_once() {
+    let Bench { pool, turns, mut now, .. } = Bench::new(300);
+    let peers = Vec::from_iter(turns[..3].iter().filter_map(|turn| turn.leader.clone()));
+    let mut detour = Detour::default();
+    for peer in peers.iter().cycle().take(7) {
+        let calls = Vec::from_iter(std::iter::from_fn(|| detour.next(now, &peers, &pool)));
+        assert!(calls.iter().all(|(to, _)| to == peer));
+        assert_eq!(calls.iter().map(|(_, transfers)| transfers.len()).sum::<usize>(), 300);
+        now += crate::params::DETOUR_PASS;
+    }
+}
+
+impl Bench {
+    fn submit_from(&mut self, host: u8, batch: &[Identified]) {
+        self.pool.submit(batch).unwrap();
+        self.pool.note_client([10, 0, 0, host].into(), batch);
+    }
+
+    /// All that the next leader is sent, if its share is 100.
+    fn sent_to_next(&mut self) -> Vec<Transfer> {
+        let (mut sent, schedules) = (Vec::new(), [self.turns[..1].to_vec()]);
+        for _ in 0..10 {
+            self.now += RETRY;
+            for batch in self.router.poll(self.now, &schedules, &self.pool, 0) {
+                let (taken, demand) = (batch.transfers.len(), Demand { share: 100, lacking: 0 });
+                let ack = Ack { status: TurnStatus::Coming, taken, demand, pause: Duration::ZERO };
+                self.router.on_ack(self.now, &batch.turn, Some(ack));
+                sent.extend(batch.transfers);
+            }
+        }
+        sent
+    }
+}
+
+/// Transfers of account 1 that lack their first nonce.
+fn junk() -> Vec<Identified> {
+    (1..10_000).map(|nonce| pay(1, 9, 1, nonce)).collect()
+}
+
+#[test]
+fn a_sparse_clients_transfer_passes_junk_but_no_rival_and_a_busy_clients_waits() {
+    let (mut bench, honest) = (Bench::new(0), pay(2, 9, 1, 0));
+    let (earlier, later) = (pay(3, 9, 1, 0), pay(3, 9, 2, 0));
+    bench.submit_from(1, &junk());
+    bench.pool.on_final(1, &[]);
+    bench.submit_from(1, &[earlier]);
+    bench.submit_from(2, &[honest, later]);
+    let mut expected = Vec::from_iter(junk()[..99].iter().map(|(_, transfer)| *transfer));
+    expected.insert(1, honest.1);
+    assert_eq!(bench.sent_to_next(), expected);
+}
+
+#[test]
+fn many_sparse_clients_take_at_most_half_of_a_share() {
+    let mut bench = Bench::new(2000);
+    (0..=255).for_each(|host| bench.submit_from(host, &[pay(5000 + u64::from(host), 9, 2, 0)]));
+    let amounts = bench.sent_to_next().into_iter().map(|transfer| transfer.amount);
+    assert!(amounts.eq([1, 2].repeat(50)));
+}
+
+/// A known issue: until junk has been parked, the outbox is one queue for all clients that are not sparse.
+#[test]
+#[should_panic(expected = "junk stands ahead of an honest transfer")]
+fn new_junk_does_not_hold_up_a_busy_client() {
+    let (mut bench, honest) = (Bench::new(0), Vec::from_iter((2..22).map(|it| pay(it, 9, 1, 0))));
+    bench.submit_from(1, &junk());
+    bench.submit_from(2, &honest);
+    assert!(bench.sent_to_next().contains(&honest[0].1), "junk stands ahead of an honest transfer");
 }

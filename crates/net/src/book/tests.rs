@@ -132,3 +132,30 @@ fn a_stranger_cannot_send_a_node_further_inside_than_it_is_itself() {
     book.learn(named("127.0.0.1:22 10.0.0.5:80"), &Source::Itself([10, 0, 0, 9].into()), now);
     assert_eq!(book.plan(now), named("10.0.0.5:80"));
 }
+
+/// Greets for a minute, while a stranger announces 200 new names a second. Nobody answers. Returns
+/// those that were greeted, of a book that first holds the stranger's names and then learns `honest`.
+fn greeted_beside_a_stranger(honest: Vec<Peer>) -> Vec<Peer> {
+    let (mut now, mut greeted) = (Instant::now(), Vec::new());
+    let mut book = AddressBook::new(SmallRng::seed_from_u64(1), now);
+    for step in 0..240 {
+        let names = peers(1000 + 50 * step..1050 + 50 * step);
+        book.learn(names, &Source::Itself([10, 0, 0, 1].into()), now);
+        if step == 200 {
+            book.learn(honest.clone(), &Source::Itself([10, 0, 0, 2].into()), now);
+        }
+        while let planned @ [_, ..] = &book.plan(now)[..] {
+            planned.iter().for_each(|it| book.greeted(it, Err(CallError::WrongNetwork), now));
+            greeted.extend_from_slice(planned);
+        }
+        now += Duration::from_millis(250);
+    }
+    greeted
+}
+
+#[test]
+fn a_stranger_with_ever_new_names_is_dialled_four_times_a_second_and_hides_nobody() {
+    let greeted = greeted_beside_a_stranger(peers(1..2));
+    assert!(greeted.len() <= 33 + 4 * 60, "{} were dialled", greeted.len());
+    assert!(greeted.contains(&peers(1..2)[0]), "the honest peer was never greeted");
+}

@@ -15,7 +15,9 @@ use axum::{
 };
 use futures::{FutureExt, Stream, StreamExt, stream};
 use kestrel_client::{ApiError, ErrorCode, Event};
+use kestrel_ledger::Header;
 use kestrel_limit::{ConcurrencyLimiter, Ties};
+use parking_lot::Mutex;
 use tokio::{
     sync::{broadcast, oneshot},
     time::timeout,
@@ -37,12 +39,13 @@ pub(super) struct Hub {
     events: broadcast::Sender<Bytes>,
     /// A stream ends when its guard is dropped.
     streams: ConcurrencyLimiter<IpAddr, oneshot::Sender<()>>,
+    final_height: Mutex<Option<u64>>,
 }
 
 impl Hub {
     pub fn new(streams: usize) -> Self {
         let streams = ConcurrencyLimiter::new(streams, Ties::RefuseNewcomer);
-        Self { events: broadcast::Sender::new(BACKLOG), streams }
+        Self { events: broadcast::Sender::new(BACKLOG), streams, final_height: Mutex::default() }
     }
 
     /// The events from now on.
@@ -81,6 +84,13 @@ impl Hub {
         }
     }
 
+    pub fn publish_final(&self, header: &Header) {
+        let (height, block, state_root) = (header.height, header.digest(), header.state_root);
+        let last = self.final_height.lock().replace(height);
+        let skipped = last.and_then(|last| height.checked_sub(last + 1)).filter(|it| *it > 0);
+        self.publish(&Event::Final { height, skipped, block, state_root });
+    }
+
     pub fn readers(&self) -> usize {
         self.events.receiver_count()
     }
@@ -111,5 +121,20 @@ mod tests {
             hub.events.send("data: {}\n\n".into()).unwrap();
         }
         assert_eq!(late.next().await, None);
+    }
+
+    #[tokio::test]
+    async fn the_event_after_a_jump_accounts_for_the_blocks_that_had_none() {
+        let hub = Hub::new(1);
+        let mut reader = Box::pin(hub.subscribe());
+        let mut chain = kestrel_ledger::testing::Committee::new(4, 64, kestrel_trie::Hash::EMPTY);
+        let tips = Vec::from_iter((0..8).map(|_| chain.step()));
+        for (height, skipped) in [(2, None), (3, None), (7, Some(3)), (8, None)] {
+            hub.publish_final(tips[height - 1].block.header());
+            let line = reader.next().await.unwrap();
+            let event: serde_json::Value =
+                serde_json::from_slice(&line[b"data: ".len()..]).unwrap();
+            assert_eq!(event["skipped"].as_u64(), skipped);
+        }
     }
 }

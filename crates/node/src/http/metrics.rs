@@ -146,6 +146,8 @@ fn register_status(registry: &mut Registry, api: &Api) {
     gauge("voting", "1 if it signs votes", status.voting.into());
     gauge("ready", "1 if it answers queries", status.ready.into());
     gauge("state_complete", "1 if it holds the whole state", status.complete.into());
+    let unavailable = status.state_unavailable.into();
+    gauge("state_unavailable", "1 if no peer supplies the state that it lacks", unavailable);
     gauge("state_sync_progress_ratio", "The share of the state that it holds", status.fill);
     gauge(
         "state_lag_blocks",
@@ -160,14 +162,19 @@ fn register_status(registry: &mut Registry, api: &Api) {
         "How long its state has not followed the chain, from 10 s on",
         behind,
     );
-    let history = status.history_bytes_left as f64;
-    gauge("backfill_remaining_bytes", "An estimate of the old blocks that it will fetch", history);
+    if status.history_blocks_left.is_some() {
+        let left = status.history_bytes_left as f64;
+        gauge("backfill_remaining_bytes", "An estimate of the old blocks that it will fetch", left);
+    }
     gauge("peers", "Peers connected for state and history", status.peers as f64);
     if let Some(height) = status.height {
         gauge("height", "The final height that its state has reached", height as f64);
     }
     if let Some(count) = status.connected_validators {
         gauge("connected_validators", "Other validators connected for votes", count as f64);
+    }
+    if let Some(count) = status.complete_validators {
+        gauge("complete_validators", "Validators that say they hold the whole state", count as f64);
     }
     if let Some(margin) = status.quorum_margin {
         gauge(

@@ -39,6 +39,7 @@ pub(super) fn router(api: Api) -> Router {
         .routes(routes!(validators::validators))
         .routes(routes!(validators::change))
         .routes(routes!(validators::handovers))
+        .routes(routes!(validators::poll))
         .routes(routes!(status::live))
         .routes(routes!(status::ready))
         .routes(routes!(metrics::metrics))

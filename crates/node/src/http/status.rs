@@ -31,7 +31,11 @@ impl Api {
             status.protocol = node.chain.protocol();
             status.next_switch = governance::coming_switch(&node.chain, self.0.genesis.epochs());
             status.block_age_ms = self.block_age().map(|age| age.as_millis() as u64);
-            (status.history_blocks_left, status.history_bytes_left) = node.chain.missing_history();
+            // A node that is out of touch cannot know that it lacks nothing.
+            let missing = node.chain.missing_history();
+            let missing = missing.filter(|(blocks, _)| *blocks > 0 || node.chain.is_current());
+            status.history_blocks_left = missing.map(|(blocks, _)| blocks);
+            status.history_bytes_left = missing.map_or(0, |(_, bytes)| bytes);
             let estimate = self.0.fill_rate.lock().observe(Instant::now(), status.fill);
             let estimate = estimate.filter(|_| !status.complete);
             status.fill_rate = estimate.as_ref().map_or(0.0, |it| it.rate);
@@ -92,15 +96,18 @@ pub(super) async fn live() -> &'static str {
 /// Whether the node answers queries. Its state need not be complete for that.
 #[utoipa::path(get, path = "/health/ready", responses(
     (status = 200, description = "It does", body = String),
-    (status = 503, description = "It is starting, behind or out of touch", body = ApiError),
+    (status = 503, description = "It is starting, behind or out of touch, or nobody supplies its state", body = ApiError),
 ))]
 pub(super) async fn ready(State(api): State<Api>) -> Reply<&'static str> {
-    let Status { ready, lag, behind_ms, .. } = api.node()?.backend.status();
+    let Status { ready, lag, behind_ms, state_unavailable, .. } = api.node()?.backend.status();
     let refusal = || match behind_ms {
         Some(ms) => Refusal::not_yet(format!(
             "the node's state has not followed the chain for {} s, and is {lag} blocks behind",
             ms / 1000
         )),
+        None if state_unavailable => {
+            Refusal::not_yet("no peer supplies the state that this node lacks")
+        }
         None => Refusal::not_yet("the node is not in touch with the chain"),
     };
     ready.then_some("ready\n").ok_or_else(refusal)

@@ -34,6 +34,7 @@ impl Backend for State {
             ready: true,
             connected_validators: Some(3),
             quorum_margin: Some(0),
+            complete_validators: Some(2),
             disk: Some(DiskSpace { free_bytes: 1, total_bytes: 2, low: false }),
             host_warnings: vec![HostWarning { code: "few_files".into(), message: String::new() }],
             // What a node counts under `blocks` can fall.
@@ -84,6 +85,16 @@ impl Rig {
     }
 
     fn starting_on(limits: Limits, answering: &Handle, searching: &Handle) -> Self {
+        let bounds = kestrel_mempool::Config { capacity: 50, per_sender: 20, ..Default::default() };
+        Self::starting_with(limits, bounds, answering, searching)
+    }
+
+    fn starting_with(
+        limits: Limits,
+        bounds: kestrel_mempool::Config,
+        answering: &Handle,
+        searching: &Handle,
+    ) -> Self {
         let value = Account { balance: 100, nonce: 0 }.to_value();
         let mut leaves: Vec<_> = (0..10).map(|i| Leaf { key: address(i).key(), value }).collect();
         leaves.sort_by_key(|leaf| leaf.key);
@@ -107,17 +118,18 @@ impl Rig {
                 checkpoint: None,
                 key: node_key(index),
                 keep_blocks: None,
+                needed_from: u64::MAX,
                 accepts_expired: false,
                 background: Default::default(),
             };
             let chain = Chain::open(config, network.clone()).unwrap();
+            chain.past_earlier_votes();
             let founder = chain.clone();
             tokio::spawn(async move { founder.holds_genesis().await });
             (chain, network)
         };
         let chains = networks.into_iter().enumerate().map(open).collect();
 
-        let bounds = kestrel_mempool::Config { capacity: 50, per_sender: 20, ..Default::default() };
         let mempool = Mempool::new(committee.genesis(), bounds);
         let api =
             serve(listen, committee.genesis(), mempool, limits, answering, searching).unwrap();
@@ -133,7 +145,7 @@ impl Rig {
     fn attached(self) -> Self {
         let (chain, network) = self.chains[0].clone();
         let index = TransferIndex::new(chain.clone(), self.folder.path().join("index"), 100);
-        tokio::spawn(index.clone().run());
+        tokio::spawn(index.clone().run(tokio::runtime::Handle::current()));
         self.api.attach(self.state.clone(), chain, index, network);
         self
     }

@@ -1,4 +1,4 @@
-//! The validator set: what it is, how it came to be, and changes to it.
+//! The validator set: what it is, how it came to be, changes to it, and its word on the newest block.
 
 use axum::{
     Json,
@@ -8,7 +8,7 @@ use axum::{
 };
 use kestrel_chain::Chain;
 use kestrel_client::{ApiError, ChangeAccepted, ErrorCode, Handovers, Validators, schema};
-use kestrel_ledger::Change;
+use kestrel_ledger::{Change, Digest, Poll};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -79,14 +79,41 @@ pub(super) struct Since {
 #[utoipa::path(get, path = "/v1/handovers", params(Since), responses(
     (status = 200, description = "The first of them", body = Handovers),
     (status = 400, description = "A bad query string", body = ApiError),
-    (status = 503, description = "The node is starting", body = ApiError),
+    (status = 503, description = "The node is starting, or has yet to fetch them", body = ApiError),
 ))]
 pub(super) async fn handovers(
     State(api): State<Api>,
     Query(since): Query<Since>,
 ) -> Reply<Json<Handovers>> {
-    let handovers = api.node()?.chain.handovers(since.from_epoch, HANDOVERS_A_PAGE);
+    let chain = &api.node()?.chain;
+    if chain.lacks_handovers_from(since.from_epoch) {
+        return Err(Refusal::not_yet("the node lacks the handovers from before its checkpoint"));
+    }
+    let handovers = chain.handovers(since.from_epoch, HANDOVERS_A_PAGE);
     Ok(Json(Handovers { handovers }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Drawn {
+    /// Random bytes that the asker has just drawn.
+    #[param(value_type = schema::Hex32)]
+    nonce: Digest,
+}
+
+/// A quorum's signed word, given after this request, that nothing is final above some height.
+#[utoipa::path(get, path = "/v1/poll", params(Drawn), responses(
+    (status = 200, description = "The validators' attestations", body = schema::Poll),
+    (status = 400, description = "A bad query string", body = ApiError),
+    (status = 503, description = "The node is out of touch, or too many are asking", body = ApiError),
+))]
+pub(super) async fn poll(
+    State(api): State<Api>,
+    sender: Sender,
+    Query(drawn): Query<Drawn>,
+) -> Reply<Json<Poll>> {
+    let poll = current_chain(&api)?.poll_for(sender.address, drawn.nonce).await;
+    poll.map(Json).ok_or_else(|| Refusal::not_yet("no quorum has answered the poll"))
 }
 
 fn current_chain(api: &Api) -> Reply<&Chain> {

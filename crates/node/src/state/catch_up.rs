@@ -4,8 +4,8 @@
 //! until the fill has compared the hash of every cell with a peer's and repaired those that differ.
 //! A replay keeps the node complete, and off duty meanwhile. So a gap is replayed if that is quick.
 //!
-//! After a jump only peers can supply what the skipped blocks changed. So a complete validator also
-//! replays any gap unless f + 1 others hold the whole state, which `apply` asks them.
+//! After a jump only peers can supply what the skipped blocks changed. So `jump` asks them first,
+//! and the gap is replayed after all if too few of them have that.
 
 use std::ops::RangeInclusive;
 

@@ -35,7 +35,7 @@ impl State {
         }
         // A power cut can take the newest blocks from the archive too.
         let last = (self.tip_height() + BARE_GAP).min(stored + BEYOND_A_CRASH);
-        let mut tips = self.chain.tip();
+        let (mut tips, began) = (self.chain.tip(), Instant::now());
         loop {
             let tip = tips.borrow_and_update().as_ref().map(|tip| tip.block.clone());
             let Some((head, tip)) = self.head().zip(tip) else { return Ok(()) };
@@ -44,8 +44,9 @@ impl State {
                 return Ok(());
             }
             let paths = async {
-                // A node that has been away learns of that first, and asks for nothing.
-                let _ = timeout(REPLAY_TIME, self.chain.caught_up()).await;
+                // A node that has been away learns of that first, and asks for nothing. After a crash of
+                // many validators nobody is current before the next block, which may need this state.
+                let _ = timeout(REPLAY_TIME, self.chain.may_vote()).await;
                 self.paths_since(from, &tip).await
             };
             let paths = tokio::select! {
@@ -54,6 +55,10 @@ impl State {
                 paths = paths => paths,
             };
             if let Ok(paths) = paths {
+                if self.must_undo_to_jump(head.height()).await {
+                    self.undo_to_jump.notify_one();
+                    return Ok(());
+                }
                 info!(from, to, "fetched the paths of blocks that a crash lost");
                 return Ok(self.jump(&tip, paths, on_final).await?);
             }
@@ -61,6 +66,10 @@ impl State {
                 Ok(()) => {}
                 Err(Stuck::Fatal(error)) => return Err(error),
                 Err(reason) => debug!(%reason, "cannot recover what a crash lost yet"),
+            }
+            // A peer may have the state of the tip and not the blocks, and then only a jump helps.
+            if began.elapsed() >= self.waits.replay() && self.is_served(&tip).await {
+                return Ok(());
             }
             sleep(RETRY).await;
         }

@@ -179,6 +179,80 @@ fn wiped_validators_and_one_that_missed_a_view_do_not_make_it_dead() {
 }
 
 #[test]
+fn a_validator_with_damaged_votes_does_not_take_the_first_view_of_a_new_set_for_dead() {
+    let (voters, first) = (voters(4), round(3, 1));
+    let mut fence = Fence::new(0, first, true);
+    fence.found_damage();
+    fence.catch_up(Epoch::new(3), None);
+    fence.time_out(first);
+    fence.hear(1, Claim { signed: first, timed_out: first, ..BLANK });
+    fence.hear(2, claim(round(3, 0), first));
+    assert_eq!(fence.permission(first, &voters), Unknown);
+    fence.hear(3, claim(first, Round::zero()));
+    assert_eq!(fence.permission(first, &voters), Nothing);
+    fence.hear(3, claim(first, first));
+    assert_eq!(fence.permission(first, &voters), Nullify);
+}
+
+#[test]
+fn a_set_of_blank_members_starts_also_if_it_needs_one_with_damaged_votes() {
+    let (voters, first) = (voters(4), round(3, 1));
+    let mut fences = [0, 1, 2].map(|me| Fence::new(me, Round::zero(), true));
+    fences[0].found_damage();
+    for fence in &mut fences {
+        fence.catch_up(Epoch::new(3), None);
+        (0..3).for_each(|voter| fence.hear(voter, BLANK));
+    }
+    for newcomer in 1..3 {
+        assert_eq!(fences[newcomer].permission(first, &voters), Nullify);
+        fences[newcomer].record_vote(first, &voters);
+        assert!(fences[0].lacks_answer(&newcomer));
+        let claim = fences[newcomer].claim(Round::zero());
+        fences[0].hear(newcomer, claim);
+    }
+    fences[0].time_out(first);
+    for newcomer in 1..3 {
+        fences[newcomer].time_out(first);
+        let claim = fences[newcomer].claim(Round::zero());
+        fences[0].hear(newcomer, claim);
+    }
+    assert_eq!(fences[0].permission(first, &voters), Nullify);
+}
+
+/// Votes are found damaged because there were some, so their validator claims the first view.
+#[test]
+#[should_panic(expected = "they wait for each other")]
+fn it_starts_also_if_that_one_had_timed_the_first_view_out() {
+    let (voters, first, second) = (voters(4), round(3, 1), round(3, 2));
+    let mut fences = [(0, first), (1, Round::zero()), (2, Round::zero())]
+        .map(|(me, signed)| Fence::new(me, signed, true));
+    fences[0].found_damage();
+    fences.iter_mut().for_each(|fence| fence.catch_up(Epoch::new(3), None));
+    let mut signed = [first, Round::zero(), Round::zero()];
+    for view in [first, first, first, second, second, second] {
+        fences.iter_mut().for_each(|fence| fence.time_out(view));
+        for (speaker, hearer) in (0..3).flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+            let claim = fences[speaker].claim(signed[speaker]);
+            fences[hearer].hear(speaker, claim);
+        }
+        for (fence, signed) in fences.iter_mut().zip(&mut signed).filter(|_| view == first) {
+            if fence.permission(view, &voters) == Nullify {
+                fence.record_vote(view, &voters);
+                *signed = view;
+            }
+        }
+    }
+    assert_eq!(signed, [first; 3], "the newcomers can sign the first view's timeout");
+    let may_sign = |fence: &mut Fence<usize>, view| {
+        ![Unknown, Nothing].contains(&fence.permission(view, &voters))
+    };
+    assert!(
+        may_sign(&mut fences[0], first) || may_sign(&mut fences[0], second),
+        "they wait for each other"
+    );
+}
+
+#[test]
 fn the_set_before_the_current_one_does_not_open_its_epoch() {
     let (founders, grown, mut fence) = (voters(4), voters(5), starting());
     for (voter, (epoch, view)) in [(0, 0), (0, 0), (0, 2), (1, 2)].into_iter().enumerate() {

@@ -27,8 +27,8 @@ use self::{
 
 const NO_SECOND_VOTE: &str = "no fence is open where a vote was forgotten";
 const NO_FINAL_TIMEOUT: &str = "no forgotten finalize is contradicted in a view that is final";
-const NOT_FOOLED: &str = "no node is current behind a block that over f honest members hold";
-const RECOVERS: &str = "a validator that forgot a vote has voted again";
+const NOT_FOOLED: &str = "no node is current behind a final block";
+const RECOVERS: &str = "a validator that forgot a vote has voted again, and its attestations count";
 
 /// The founders and a fifth.
 const GROWN: [Group; 2] = [0b01111, 0b11111];
@@ -53,8 +53,14 @@ struct Setup {
     trusts_stamps: bool,
     /// Another: the fence counts a blank validator's claim like any other.
     counts_blank_claims: bool,
+    /// Another: a validator that has found its votes damaged acts as a newcomer does.
+    damaged_look_new: bool,
     /// A rule that gave old answers: f + 1 attestations, the node's own among them, renew a lease.
     renews_with_few: bool,
+    /// Another: a validator attests to its tip although it has sent a `finalize` above it.
+    voters_decided: bool,
+    /// The same, if the `finalize` was an earlier process's.
+    restarts_decided: bool,
 }
 
 const OLD_TOO: &[Disk] = &[Disk::Wiped, Disk::Old(1)];
@@ -70,12 +76,19 @@ const SMALL: Setup = Setup {
     signers_are_told: false,
     trusts_stamps: false,
     counts_blank_claims: false,
+    damaged_look_new: false,
     renews_with_few: false,
+    voters_decided: false,
+    restarts_decided: false,
 };
 
 impl Setup {
     fn honest(&self) -> Group {
         ((1 << NODES) - 1) & !self.liar.map_or(0, |liar| 1 << liar)
+    }
+
+    fn has_only_damage(&self) -> bool {
+        self.liar.is_none() && self.disks == [Disk::Damaged]
     }
 
     fn voters(&self, epoch: usize) -> Arc<[usize]> {
@@ -160,7 +173,8 @@ impl Model for Setup {
             }),
             Property::always(NOT_FOOLED, |_, world: &World| !world.fooled),
             Property::sometimes(RECOVERS, |_, world: &World| {
-                world.nodes.iter().any(|node| node.forgotten != [None; 2] && node.has_recovered())
+                let mut forgetful = world.nodes.iter().filter(|node| node.forgotten != [None; 2]);
+                forgetful.any(|node| node.has_recovered() && node.is_past_earlier_votes)
             }),
         ]
     }
@@ -181,10 +195,23 @@ fn blank_claims_outvoted_a_founder_that_had_signed_the_handover_and_never_saw_it
 }
 
 #[test]
+fn validators_with_damaged_votes_skipped_the_first_block_of_a_new_set() {
+    let setup = Setup { sets: REPLACED, victims: 0b00110, disks: &[Disk::Damaged], ..SMALL };
+    assert!(Setup { damaged_look_new: true, ..setup }.breaks(NO_FINAL_TIMEOUT));
+    setup.check();
+}
+
+#[test]
 fn a_renewal_by_few_let_one_liar_keep_a_validator_current() {
     assert!(
         Setup { renews_with_few: true, liar: Some(3), restarts: 0, ..SMALL }.breaks(NOT_FOOLED)
     );
+}
+
+#[test]
+fn voters_that_attested_to_their_tips_hid_a_final_block() {
+    assert!(Setup { voters_decided: true, restarts: 0, ..SMALL }.breaks(NOT_FOOLED));
+    assert!(Setup { restarts_decided: true, disks: &[Disk::Kept], ..SMALL }.breaks(NOT_FOOLED));
 }
 
 #[test]
@@ -195,6 +222,7 @@ fn the_rule_keeps_its_promises() {
         Setup { victims: 0b00001, disks: OLD_TOO, restarts: 1, views: [3, 2], ..SMALL },
         Setup { liar: Some(3), disks: OLD_TOO, from_genesis: true, ..SMALL },
         Setup { liar: Some(4), disks: OLD_TOO, ..SMALL },
+        Setup { liar: Some(3), disks: &[Disk::Kept, Disk::Wiped], ..SMALL },
     ] {
         setup.check();
     }
@@ -220,6 +248,8 @@ fn the_rule_keeps_its_promises_in_larger_runs() {
         },
         Setup { liar: Some(3), disks: OLD_TOO, views: [4, 2], ..SMALL },
         Setup { victims: 0b00111, restarts: 3, ..SMALL },
+        Setup { disks: &[Disk::Damaged], from_genesis: true, views: [3, 0], ..SMALL },
+        Setup { disks: &[Disk::Damaged, Disk::Wiped], liar: Some(3), ..SMALL },
     ] {
         setup.check();
     }

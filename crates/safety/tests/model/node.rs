@@ -11,7 +11,7 @@ use kestrel_safety::{Attestation, Fence, Freshness};
 
 use crate::world::{Vote, epoch_after, epoch_of, round};
 
-/// No time passes, so a lease never ends. That is the worst case: a fence stays open anyway.
+/// No time passes. Each poll is judged at the moment when it holds, and as if every vote's grace were over.
 static NOW: LazyLock<Instant> = LazyLock::new(Instant::now);
 
 /// What a node finds when it starts again.
@@ -22,6 +22,8 @@ pub enum Disk {
     /// A copy from just after the chain's first vote, with the blocks up to this height. Any later
     /// copy would tell more of the truth.
     Old(u64),
+    /// It has its blocks, and finds that all its votes are lost.
+    Damaged,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,12 +32,19 @@ pub struct Node {
     pub freshness: Freshness,
     /// The newest round in which this process's engine has timed out.
     pub timed_out: Round,
+    /// Whether a tally has held, if only with provisional attestations.
+    may_vote: bool,
+    /// Whether the fence has shown that no earlier process signed a `finalize` above the tip.
+    pub is_past_earlier_votes: bool,
+    /// The height of this process's highest `finalize`, while the tip is below it.
+    pub awaited: u64,
 
     // On the disk.
     pub tip: u64,
     pub is_chain_blank: bool,
     pub signed: Round,
     pub finalized: Round,
+    pub is_damaged: bool,
 
     // Known only to the model.
     /// For each epoch, the highest round of a vote, and of one that the disk has lost.
@@ -56,7 +65,7 @@ impl Hash for Node {
         // A process that began with the network heard that nothing was signed, and keeps the lowest.
         if self.has_restarted {
             (&self.fence, self.forgotten, self.forgotten_finalize).hash(state);
-            (self.has_voted, self.was_wiped, self.has_old_disk).hash(state);
+            (self.has_voted, self.was_wiped, self.has_old_disk, self.is_damaged).hash(state);
         } else {
             (self.fence.claim(self.signed), self.fence.is_clear(Epoch::new(1))).hash(state);
         }
@@ -64,6 +73,7 @@ impl Hash for Node {
         let since = round(epoch_after(self.tip), 0);
         (self.timed_out.max(since), self.tip, self.has_caught_up(), self.is_chain_blank)
             .hash(state);
+        (self.is_past_earlier_votes, self.awaited).hash(state);
         (
             self.signed,
             self.voted,
@@ -79,10 +89,14 @@ impl Node {
             fence: Fence::new(me, Round::zero(), true),
             freshness: Freshness::new(0),
             timed_out: Round::zero(),
+            may_vote: false,
+            is_past_earlier_votes: false,
+            awaited: 0,
             tip: 0,
             is_chain_blank: !holds_genesis,
             signed: Round::zero(),
             finalized: Round::zero(),
+            is_damaged: false,
             voted: [None; 2],
             forgotten: [None; 2],
             forgotten_finalize: None,
@@ -97,6 +111,7 @@ impl Node {
     /// `None` if this node never had such a disk.
     pub fn restart(&self, me: usize, disk: Disk) -> Option<Self> {
         let mut next = Self { timed_out: Round::zero(), has_restarted: true, ..self.clone() };
+        (next.may_vote, next.is_past_earlier_votes, next.awaited) = (false, false, 0);
         let mut is_blank = self.fence.is_blank();
         match disk {
             Disk::Kept => {}
@@ -111,7 +126,10 @@ impl Node {
                     (tip, round(0, 1), false, false);
                 next.has_old_disk = true;
             }
+            Disk::Damaged => (next.signed, is_blank) = (round(epoch_after(self.tip), 0), true),
         }
+        next.is_damaged =
+            disk == Disk::Damaged || (disk == Disk::Kept && self.is_damaged && is_blank);
         if disk != Disk::Kept {
             next.has_voted = false;
             next.forgotten = self.voted.map(|voted| voted.filter(|voted| *voted > next.signed));
@@ -129,7 +147,7 @@ impl Node {
     }
 
     pub fn has_caught_up(&self) -> bool {
-        self.freshness.has_been_current()
+        self.may_vote
     }
 
     /// Whether it has voted since it lost its disk, in a round as high as any that it forgot.
@@ -141,20 +159,26 @@ impl Node {
 
     pub fn learn(&mut self, height: u64, proposed: Round, voters: Arc<[usize]>) {
         self.tip = height;
+        self.awaited = if height < self.awaited { self.awaited } else { 0 };
         // As `Guard::begin_epoch` does.
         self.signed = self.signed.max(round(epoch_after(height), 0));
         self.freshness.advanced(height, *NOW);
         self.fence.observe_final(proposed, voters);
     }
 
-    /// Takes evidence, and does what `Chain::open` and consensus's wiring do when it first counts.
-    pub fn become_current(&mut self, established: Option<Arc<[usize]>>) {
-        let is_first = !self.has_caught_up();
-        self.freshness.attested(self.freshness.known(), *NOW, *NOW);
-        if is_first && self.freshness.is_current(*NOW) {
+    /// Does what `Chain::open` and consensus's wiring do when a tally first holds.
+    pub fn catch_up(&mut self, established: Option<Arc<[usize]>>) {
+        if !std::mem::replace(&mut self.may_vote, true) {
             self.is_chain_blank = false;
             self.fence.catch_up(Epoch::new(epoch_after(self.tip) as u64), established);
         }
+    }
+
+    /// Whether a poll that holds now would make the node current.
+    pub fn would_be_current(&self) -> bool {
+        let mut freshness = self.freshness.clone();
+        freshness.attested(freshness.known(), *NOW, *NOW);
+        freshness.is_current(*NOW)
     }
 
     /// `None` if the engine has left the round, or its journal holds a `finalize` there.

@@ -118,7 +118,7 @@ pub struct World {
     pub lost: Group,
     /// The founders that have been behind the end of their set at some time since then.
     pub behind: Group,
-    /// Whether a node became or stayed current behind the chain without an excuse.
+    /// Whether a node became or stayed current behind the chain.
     pub fooled: bool,
 }
 
@@ -141,6 +141,7 @@ impl World {
         };
         (0..NODES).for_each(|node| world.introduce(setup, node));
         (0..NODES).for_each(|node| world.poll(setup, node));
+        (0..NODES).for_each(|node| world.look_past_earlier_votes(setup, node));
         world
     }
 
@@ -212,8 +213,7 @@ impl World {
                     self.vote(setup, node, round(epoch, view), Vote::Finalize)?;
                 }
                 self.epochs[epoch].finalized |= 1 << view;
-                let is_before = |it: &&Round| **it <= round(epoch, view);
-                let height = self.proposed.iter().flatten().filter(is_before).count() as u64;
+                let height = self.height_of(round(epoch, view));
                 self.height = self.height.max(height);
                 members(told & setup.honest()).for_each(|node| self.learn(setup, node, height));
             }
@@ -228,20 +228,27 @@ impl World {
                     self.vote_alone(setup, node, vote)?;
                 }
                 self.nodes[node] = Arc::new(self.nodes[node].restart(node, disk)?);
+                if self.nodes[node].is_damaged && !setup.damaged_look_new {
+                    self.node(node).fence.found_damage();
+                }
                 self.restarts += 1;
-                self.lost |= Group::from(disk != Disk::Kept) << node;
+                // Any number may find damage, in the searches where nobody lies or hides a loss.
+                let is_noticed = disk == Disk::Damaged && setup.has_only_damage();
+                self.lost |= Group::from(disk != Disk::Kept && !is_noticed) << node;
                 self.introduce(setup, node);
             }
             Action::Fetch { node, height, looks_recent } => {
                 let is_new = height > self.nodes[node].tip;
                 self.learn(setup, node, height);
                 if setup.trusts_stamps && looks_recent && is_new {
+                    self.catch_up(setup, node);
                     self.become_current(setup, node);
                 }
                 self.poll(setup, node);
             }
             Action::Renew { node } => self.poll(setup, node),
         }
+        (0..NODES).for_each(|node| self.look_past_earlier_votes(setup, node));
         if members(self.lost).all(|node| self.nodes[node].has_recovered()) {
             self.lost = 0;
         }
@@ -288,38 +295,68 @@ impl World {
         }
     }
 
-    /// As `kestrel-chain` polls.
+    /// That of the block which was notarized in `round`.
+    fn height_of(&self, round: Round) -> u64 {
+        self.proposed.iter().flatten().filter(|proposed| **proposed <= round).count() as u64
+    }
+
+    /// The round that proposed the node's tip, or the start of the epoch after it.
+    fn round_of_tip(&self, node: usize) -> Round {
+        let tip = self.nodes[node].tip;
+        let proposed = tip.checked_sub(1).and_then(|index| self.proposed[index as usize]);
+        proposed.unwrap_or_default().max(round(epoch_after(tip), 0))
+    }
+
+    /// As consensus's guard does whenever its fence or its tip has changed.
+    fn look_past_earlier_votes(&mut self, setup: &Setup, node: usize) {
+        let (this, tip) = (&self.nodes[node], self.round_of_tip(node));
+        if !this.is_past_earlier_votes
+            && this.fence.is_past_earlier_votes(tip, &setup.voters(epoch_of(tip)))
+        {
+            self.node(node).is_past_earlier_votes = true;
+        }
+    }
+
+    /// As `kestrel-chain` polls. The mark on disk for a set's last block is left out, as it only adds caution.
     fn poll(&mut self, setup: &Setup, node: usize) {
         let (this, epoch) = (&self.nodes[node], epoch_after(self.nodes[node].tip));
-        let first_height = [0, HANDOVER + 1][epoch];
-        let mut tally = Tally::new(setup.voters(epoch).len(), first_height);
         let attestation = |member: usize| match setup.liar {
             Some(liar) if liar == member => Attestation { height: 0, blank: false },
             _ => self.nodes[member].attestation(),
         };
-        let attestations = members(setup.sets[epoch]).map(attestation);
-        attestations.clone().for_each(|attestation| tally.hear(attestation));
-        let agreeing = attestations
-            .filter(|attestation| attestation.height <= this.tip && !attestation.blank)
-            .count();
-        let is_renewed = setup.renews_with_few && this.has_caught_up() && agreeing > FAULTS;
-        if is_renewed || tally.lacking(this.freshness.known()) == 0 {
+        let is_decided = |member: &usize| {
+            let it = &self.nodes[*member];
+            setup.liar == Some(*member)
+                || ((it.is_past_earlier_votes || setup.restarts_decided)
+                    && (it.awaited <= this.tip || setup.voters_decided))
+        };
+        let holds = |signers: &mut dyn Iterator<Item = usize>| {
+            let mut tally = Tally::new(setup.voters(epoch).len(), [0, HANDOVER + 1][epoch]);
+            signers.for_each(|member| tally.hear(attestation(member)));
+            tally.lacking(this.freshness.known()) == 0
+        };
+        let set = members(setup.sets[epoch]);
+        let agreeing = set.clone().map(attestation).filter(|it| it.height <= this.tip && !it.blank);
+        let is_renewed = setup.renews_with_few && this.has_caught_up() && agreeing.count() > FAULTS;
+        let is_current = is_renewed || holds(&mut set.clone().filter(is_decided));
+        if holds(&mut set.clone()) {
+            self.catch_up(setup, node);
+        }
+        if is_current {
             self.become_current(setup, node);
         }
     }
 
-    fn become_current(&mut self, setup: &Setup, node: usize) {
+    fn catch_up(&mut self, setup: &Setup, node: usize) {
         let tip = self.nodes[node].tip;
-        let (set, voters) = (setup.sets[epoch_after(tip)], setup.voters(epoch_after(tip)));
-        let is_excuse = |other: &usize| {
-            let Attestation { height, blank } = self.nodes[*other].attestation();
-            Some(*other) == setup.liar || (height <= tip && (!blank || tip == 0 || tip == HANDOVER))
-        };
-        let knowing = members(set & setup.honest()).filter(|other| self.nodes[*other].tip > tip);
-        self.fooled |= knowing.count() > FAULTS
-            || (tip < self.height && members(set).filter(is_excuse).count() <= FAULTS);
         let is_established = ![0, HANDOVER].contains(&tip) && !setup.counts_blank_claims;
-        self.node(node).become_current(is_established.then_some(voters));
+        self.node(node).catch_up(is_established.then(|| setup.voters(epoch_after(tip))));
+    }
+
+    fn become_current(&mut self, setup: &Setup, node: usize) {
+        let this = &self.nodes[node];
+        let is_honest = setup.liar != Some(node);
+        self.fooled |= is_honest && this.would_be_current() && this.tip < self.height;
     }
 
     /// Whether the node's engine can be in this round. It fetches the handover if it has to.
@@ -376,6 +413,10 @@ impl World {
     fn sign(&mut self, setup: &Setup, node: usize, round: Round, vote: Vote) {
         let (was_blank, before) = (self.nodes[node].fence.is_blank(), self.nodes[node].signed);
         self.node(node).sign(round, vote, &setup.voters(epoch_of(round)));
+        let height = self.height_of(round);
+        if vote == Vote::Finalize && height > self.nodes[node].tip {
+            self.node(node).awaited = height.max(self.nodes[node].awaited);
+        }
         // Those who heard it say that it was blank ask again.
         if was_blank && !self.nodes[node].fence.is_blank() {
             self.answer_again(setup, node, before);

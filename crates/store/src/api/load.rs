@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use super::Store;
 use crate::config::Config;
 use crate::cores::{Cores, pool};
-use crate::draft::Draft;
+use crate::draft::{Draft, Target};
 use crate::error::{Error, Result};
 use crate::params::LEAF_BYTES;
 use crate::run::{Run, RunWriter};
@@ -61,7 +61,8 @@ impl Store {
         let (head, nothing) = (Version::bare(self.0.cells.clone(), 0, top.hash), Draft::default());
         let before = std::mem::replace(&mut writer.stored.top, top);
         writer.is_suspect = false;
-        let committed = writer.commit(&self.0.files, 0, head.root(), nothing, Cores::ONE, |_| ());
+        let target = Target::bare(head.root());
+        let committed = writer.commit(&self.0.files, 0, target, nothing, Cores::ONE, |_| ());
         committed.inspect_err(|_| writer.stored.top = before)?;
         head.store(writer.stored.clone());
         self.0.catalog.write().advance(head.clone(), config.retain);

@@ -8,19 +8,20 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use kestrel_trie::{Key, NodeId, Position};
+use kestrel_trie::{Key, Position};
 use parking_lot::Mutex;
 
 use super::Store;
 use crate::cores::Cores;
-use crate::draft::collides;
+use crate::disk::keeper::Keeper;
+use crate::draft::{Target, collides};
 use crate::error::Result;
 use crate::files::{CellFile, Name};
 use crate::log::Segment;
 use crate::params::SCRUB_SLICE_BYTES;
 use crate::read::audit::{Report, audit};
 use crate::run::Outline;
-use crate::tree::{Reach, Shape, Snapshot};
+use crate::tree::{CellRef, Reach, Shape, Snapshot};
 
 #[derive(Default)]
 pub(super) struct Scrub {
@@ -48,6 +49,16 @@ impl Store {
     /// [`Self::is_complete`] speaks only of what is known.
     pub fn is_suspect(&self) -> bool {
         self.0.cells.damaged_reads.load(Relaxed) != self.0.scrub.settled.load(Relaxed)
+    }
+
+    /// Starts that search, for an owner that knows of damage which no read has met yet.
+    pub fn suspect(&self) {
+        self.0.cells.damaged_reads.fetch_add(1, Relaxed);
+    }
+
+    /// What keeps the state from before sectors were lost, if the disk has one.
+    pub fn keeper(&self) -> Option<&Keeper> {
+        self.0.files.disk.keeper()
     }
 
     /// Hashes about so many bytes of the head's cells, starting at the key `from`, and checks one
@@ -154,7 +165,8 @@ impl Store {
             let mut writer = self.0.writer.lock();
             let Some(head) = self.head() else { break };
             if !collides(&draft.records, &watch.frames()) {
-                self.write_frame(&mut writer, &head, draft, Cores::ONE)?;
+                let target = Target::bare(head.root());
+                self.write_frame(&mut writer, head.height(), target, draft, Cores::ONE)?;
                 self.publish_head(&writer);
                 cells.damaged.lock().retain(|position| !damaged.contains(position));
                 break;
@@ -164,8 +176,8 @@ impl Store {
     }
 
     /// The damage may have been in an old version, so the head's cells there are read again.
-    fn still_damaged(&self, head: &Snapshot, at: &BTreeSet<Position>) -> Result<Vec<NodeId>> {
-        let (mut cell_refs, mut lost) = (Vec::new(), Vec::new());
+    fn still_damaged(&self, head: &Snapshot, at: &BTreeSet<Position>) -> Result<Vec<CellRef>> {
+        let (mut cell_refs, mut is_lost) = (Vec::new(), Vec::new());
         for &position in at {
             head.root().seek(position, Reach::Stale, &mut |cursor| {
                 cursor.open(|_, shape| match shape {
@@ -176,9 +188,7 @@ impl Store {
                 })
             });
         }
-        self.0.cells.verified(&cell_refs, &mut |number, node| {
-            lost.extend(node.is_none().then_some(cell_refs[number].id));
-        })?;
-        Ok(lost)
+        self.0.cells.verified(&cell_refs, &mut |_, node| is_lost.push(node.is_none()))?;
+        Ok(cell_refs.into_iter().zip(is_lost).filter(|it| it.1).map(|it| it.0).collect())
     }
 }

@@ -26,6 +26,7 @@ struct State {
     capacity: Option<u64>,
     read_time: Duration,
     changes_left: Option<u64>,
+    stranding_sync: Option<u64>,
 }
 
 type Shared = Arc<Mutex<Content>>;
@@ -34,6 +35,21 @@ type Shared = Arc<Mutex<Content>>;
 struct Content {
     bytes: Vec<u8>,
     synced: Vec<u8>,
+    /// The sectors whose sync has failed. As on Linux, only a new write gets one to the disk.
+    stranded: BTreeSet<usize>,
+}
+
+impl Content {
+    /// What the disk has once all is synced.
+    fn written(&self) -> Vec<u8> {
+        let mut bytes = self.bytes.clone();
+        for at in self.stranded.iter().flat_map(|sector| sector * SECTOR..(sector + 1) * SECTOR) {
+            if let Some(byte) = bytes.get_mut(at) {
+                *byte = self.synced.get(at).copied().unwrap_or(0);
+            }
+        }
+        bytes
+    }
 }
 
 impl MemoryDisk {
@@ -60,13 +76,14 @@ impl MemoryDisk {
             if rng.random_bool(luck) {
                 bytes.resize(content.bytes.len(), 0);
             }
-            for (sector, written) in bytes.chunks_mut(SECTOR).zip(content.bytes.chunks(SECTOR)) {
+            for (sector, written) in bytes.chunks_mut(SECTOR).zip(content.written().chunks(SECTOR))
+            {
                 if rng.random_bool(luck) {
                     let length = sector.len().min(written.len());
                     sector[..length].copy_from_slice(&written[..length]);
                 }
             }
-            let content = Content { synced: bytes.clone(), bytes };
+            let content = Content { synced: bytes.clone(), bytes, ..Content::default() };
             files.insert(name.clone(), Arc::new(Mutex::new(content)));
         }
         let state = State { synced_files: files.clone(), files, ..State::default() };
@@ -77,6 +94,12 @@ impl MemoryDisk {
     /// the process had died there. `None` lifts it.
     pub fn fail_after(&self, changes: Option<u64>) {
         self.0.lock().changes_left = changes;
+    }
+
+    /// Lets so many more syncs of files through, and fails the next. What that one was to write can
+    /// still be read, but no later sync writes it.
+    pub fn fail_one_sync_after(&self, syncs: u64) {
+        self.0.lock().stranding_sync = Some(syncs);
     }
 
     /// Cuts short any write that would take the files past so many bytes. `None` lifts it.
@@ -101,7 +124,7 @@ impl MemoryDisk {
         let mut at = rng.random_range(0..state.used_bytes().max(1)) as usize;
         let bit = 1 << rng.random_range(0..8);
         for content in state.files.values() {
-            let Content { bytes, synced } = &mut *content.lock();
+            let Content { bytes, synced, .. } = &mut *content.lock();
             if at < bytes.len() {
                 [bytes, synced].into_iter().filter_map(|b| b.get_mut(at)).for_each(|b| *b ^= bit);
                 return;
@@ -182,20 +205,34 @@ impl File for MemoryFile {
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let state = self.disk.change()?;
         let free = state.capacity.map(|most| most.saturating_sub(state.used_bytes()) as usize);
-        let file = &mut self.content.lock().bytes;
+        let Content { bytes: file, stranded, .. } = &mut *self.content.lock();
         let (start, wanted) = (offset as usize, offset as usize + bytes.len());
         let end = free.map_or(wanted, |free| wanted.min(file.len() + free));
         if end > start {
             file.resize(end.max(file.len()), 0);
             file[start..end].copy_from_slice(&bytes[..end - start]);
+            stranded.retain(|sector| !(start / SECTOR..end.div_ceil(SECTOR)).contains(sector));
         }
         if end == wanted { Ok(()) } else { Err(io::ErrorKind::StorageFull.into()) }
     }
 
     fn sync(&self) -> io::Result<()> {
-        let _state = self.disk.change()?;
-        let Content { bytes, synced } = &mut *self.content.lock();
-        synced.clone_from(bytes);
+        let (mut state, mut content) = (self.disk.change()?, self.content.lock());
+        let left = state.stranding_sync.take();
+        state.stranding_sync = left.and_then(|left| left.checked_sub(1));
+        if left == Some(0) {
+            let Content { bytes, synced, stranded } = &mut *content;
+            let differs = |at: &usize| synced.get(*at) != Some(&bytes[*at]);
+            stranded.extend((0..bytes.len()).filter(differs).map(|at| at / SECTOR));
+            return Err(io::Error::other("the simulated sync has failed"));
+        }
+        content.synced = content.written();
         Ok(())
+    }
+
+    fn uncache(&self) {
+        let mut content = self.content.lock();
+        content.bytes = content.written();
+        content.stranded.clear();
     }
 }

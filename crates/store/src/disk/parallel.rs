@@ -173,6 +173,25 @@ mod tests {
     }
 
     #[test]
+    #[cfg(target_os = "linux")]
+    fn an_error_of_a_file_leaves_the_ring_in_use() {
+        let path = tempfile::tempdir_in(env!("CARGO_MANIFEST_DIR")).unwrap();
+        let folder = Folder::open(path.path()).unwrap();
+        // A folder can be opened, but not read.
+        let (file, broken) = (folder.create("file").unwrap(), folder.open(".").unwrap());
+        let (content, mut got) = (Vec::from_iter(0..200), Vec::new());
+        file.write(0, &content).unwrap();
+        let reads = Vec::from_iter((0..200).map(|offset| Read { file: &*file, offset, length: 1 }));
+        let (reader, mut failing) = (Reader::default(), reads.clone());
+        failing[5].file = &*broken;
+
+        let has_ring = reader.rings.take().is_some();
+        assert!(reader.read(&failing, &mut |_| ()).is_err());
+        reader.read(&reads, &mut |bytes| got.push(bytes.unwrap()[0])).unwrap();
+        assert_eq!((got, reader.rings.take().is_some()), (content, has_ring));
+    }
+
+    #[test]
     fn threads_make_the_reads_that_a_failed_ring_left() {
         let path = tempfile::tempdir_in(env!("CARGO_MANIFEST_DIR")).unwrap();
         let file = Fickle(Folder::open(path.path()).unwrap().create("file").unwrap(), 1600.into());

@@ -85,6 +85,23 @@ pub(super) struct Found<'a> {
     pub cell_refs: Vec<CellRef>,
 }
 
+/// The hashes that the `children` of a stored branch are to have, if anything gives them.
+#[inline]
+pub(super) fn wanted_children(
+    stored: Hash,
+    wanted: Hash,
+    revealed: &Revealed<'_>,
+    children: [Cursor<'_>; 2],
+    is_masked: bool,
+) -> Option<[Hash; 2]> {
+    revealed.children_of(wanted).or_else(|| {
+        // No fragment has the wanted branch, but the stored children may make it.
+        let [left, right] = children.map(Cursor::hash);
+        let theirs = if is_masked { Hash::of_branch(&left, &right) } else { stored };
+        (theirs == wanted).then_some([left, right])
+    })
+}
+
 pub(super) struct Walk<'a> {
     config: Config,
     /// If given, the walk only divides the change into parts, and goes no deeper than this.
@@ -129,12 +146,8 @@ impl<'a> Walk<'a> {
     }
 
     fn visit_branch(&mut self, goal: &Goal<'a>, children: [Cursor<'_>; 2], is_masked: bool) {
-        let wanted_children = goal.revealed.children_of(goal.wanted).or_else(|| {
-            // No fragment has the wanted branch, but the stored children may make it.
-            let [left, right] = children.map(Cursor::hash);
-            let theirs = if is_masked { Hash::of_branch(&left, &right) } else { goal.stored };
-            (theirs == goal.wanted).then_some([left, right])
-        });
+        let wanted_children =
+            wanted_children(goal.stored, goal.wanted, &goal.revealed, children, is_masked);
 
         // A branch is masked exactly when its children are not known to be the wanted ones.
         let old_mask = is_masked.then_some(goal.stored);

@@ -1,8 +1,12 @@
 //! A frame of the log: one atomic change of the store, as a header and records in pre-order.
 //!
 //! On the disk a frame is cut into *slices* of about a sector. Each repeats the header and has its
-//! own checksum, so a sector that rots costs only the records that were in it. The first slice also
-//! lists the frame's extents.
+//! own checksum, so rot costs at most the records that it hit. The first slice also lists the frame's
+//! extents.
+//!
+//! Up to three *spare* slices follow: for a block the [`parity`] of the others, and perhaps the
+//! head's crown (`draft/crown.rs`). Their headers' checksums have another seed. So a build that does
+//! not know of them passes over them, and builds with and without them open each other's folders.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,6 +15,7 @@ use bytes::{Buf, BufMut, Bytes};
 use kestrel_trie::Hash;
 use twox_hash::XxHash3_64;
 
+use super::parity;
 use super::record::{Batch, Change, Content, Records};
 use crate::files::{CellFile, Extent, Files, Name, Span};
 use crate::share::Share;
@@ -21,6 +26,8 @@ const SLICE_HEADER_BYTES: usize = 117;
 const SPAN_BYTES: usize = 20;
 const STALE_STATE: u8 = 1;
 const SUSPECT: u8 = 2;
+/// The number of spare slices is in the two bits of the flags from this one on.
+const SPARES_SHIFT: u8 = 2;
 
 /// All that recovery needs to know, if this frame is the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,6 +53,8 @@ pub(crate) struct Header {
 /// A frame that is ready to be applied.
 pub(crate) struct Frame {
     pub header: Header,
+    /// Encoded. Empty unless the frame was read from the disk, and has one.
+    pub crown: Bytes,
     bytes: Bytes,
     /// Where in the bytes each record starts.
     starts: Vec<u32>,
@@ -56,7 +65,8 @@ pub(crate) struct Frame {
 impl Frame {
     pub fn new(header: Header, records: Batch, extents: &[Extent]) -> Self {
         let (bytes, starts) = records.into_parts();
-        let mut frame = Self { header, bytes: bytes.into(), starts, heaps: Vec::new() };
+        let (crown, bytes) = (Bytes::new(), bytes.into());
+        let mut frame = Self { header, crown, bytes, starts, heaps: Vec::new() };
         extents.iter().for_each(|extent| frame.use_heap(extent.heap.clone()));
         frame
     }
@@ -77,8 +87,23 @@ impl Frame {
     }
 }
 
+/// What is written after a frame's records, in case some of the log or a run is lost.
+#[derive(Clone, Copy)]
+pub(crate) struct Spares<'a> {
+    pub has_parity: bool,
+    /// So many zeros lie between a frame's only slice and its parity.
+    pub gap: usize,
+    /// Empty if there is none.
+    pub crown: &'a [u8],
+}
+
 /// The bytes of the frame that has this header, these records, and its cells in these extents.
-pub(crate) fn encode(header: Header, records: Records<'_>, extents: &[Extent]) -> Vec<u8> {
+pub(crate) fn encode(
+    header: Header,
+    records: Records<'_>,
+    extents: &[Extent],
+    Spares { has_parity, gap, crown }: Spares<'_>,
+) -> Vec<u8> {
     let mut body = Vec::with_capacity(SPAN_BYTES * extents.len() + records.most_bytes());
     for Extent { span: Span { heap, offset, length, checksum }, .. } in extents {
         [heap, offset, length].into_iter().for_each(|field| body.put_u32_le(*field));
@@ -92,14 +117,31 @@ pub(crate) fn encode(header: Header, records: Records<'_>, extents: &[Extent]) -
         }
         body.put_slice(record);
     }
+    // No slice is shorter than a sector, unless it is the only one, so a sector hits at most two.
+    if has_parity && body.len() - start < SLICE_BYTES {
+        ends.pop();
+    }
     ends.push(body.len());
 
-    let mut out = Vec::with_capacity(body.len() + SLICE_HEADER_BYTES * ends.len());
     let (attempt, count, mut start) = (XxHash3_64::oneshot(&body), ends.len() as u32, 0);
-    for (number, end) in (0..).zip(ends) {
+    let mut slices = Vec::from_iter((0..).zip(ends).map(|(number, end)| {
         let spans = if number == 0 { extents.len() as u32 } else { 0 };
-        let body = &body[std::mem::replace(&mut start, end)..end];
-        Slice { header, attempt, number, count, spans }.encode(body, &mut out);
+        (number, (spans, &body[std::mem::replace(&mut start, end)..end]))
+    }));
+    let parity = |number| parity::of(number, count, slices.iter().copied());
+    let after_parity = count + parity::groups(count);
+    let parity = Vec::from_iter((count..after_parity).filter(|_| has_parity).map(parity));
+    slices.extend((count..).zip(parity.iter().map(|body| (0, &body[..]))));
+    slices.extend((!crown.is_empty()).then_some((after_parity, (0, crown))));
+
+    let spares = (slices.len() - count as usize) as u8;
+    // A lone slice's parity is a copy of it, and one sector must not hit both. Readers pass over the gap.
+    let gap = if has_parity && count == 1 && !body.is_empty() { gap } else { 0 };
+    let bytes: usize = slices.iter().map(|(_, (_, body))| SLICE_HEADER_BYTES + body.len()).sum();
+    let mut out = Vec::with_capacity(bytes + gap);
+    for (number, (spans, body)) in slices {
+        out.put_bytes(0, if number == count { gap } else { 0 });
+        Slice { header, attempt, number, count, spares, spans }.encode(body, &mut out);
     }
     out
 }
@@ -111,30 +153,33 @@ struct Slice {
     /// A checksum of the whole frame. A write that failed may have left slices of another frame
     /// with the same header.
     attempt: u64,
-    /// It is this one, from 0, of so many.
+    /// It is this one, from 0, of so many. The spare ones are numbered on from there.
     number: u32,
     count: u32,
+    spares: u8,
     /// Its body starts with so many extents.
     spans: u32,
 }
 
 impl Slice {
     fn encode(&self, body: &[u8], out: &mut Vec<u8>) {
-        let (Self { header, attempt, number, count, spans }, start) = (*self, out.len());
+        let (Self { header, attempt, number, count, spares, spans }, start) = (*self, out.len());
         out.put_u64_le(0);
         for field in [header.sequence, header.synced, header.restore, header.start, header.height] {
             out.put_u64_le(field);
         }
         out.put_slice(&header.root.0);
         out.put_u8(
-            (STALE_STATE * u8::from(header.has_stale_state)) | (SUSPECT * u8::from(header.suspect)),
+            (STALE_STATE * u8::from(header.has_stale_state))
+                | (SUSPECT * u8::from(header.suspect))
+                | (spares << SPARES_SHIFT),
         );
         for field in [header.missing.to_bits(), number, count, spans, body.len() as u32] {
             out.put_u32_le(field);
         }
         out.put_u64_le(attempt);
         out.put_u64_le(XxHash3_64::oneshot(body));
-        let checksum = XxHash3_64::oneshot(&out[start + 8..]);
+        let checksum = XxHash3_64::oneshot_with_seed(u64::from(number >= count), &out[start + 8..]);
         out[start..start + 8].copy_from_slice(&checksum.to_le_bytes());
         out.put_slice(body);
     }
@@ -145,11 +190,18 @@ impl Slice {
         let (checksum, checked) = (bytes.get_u64_le(), bytes);
         let [sequence, synced, restore, start, height] = [(); 5].map(|()| bytes.get_u64_le());
         let is_ordered = start <= restore && restore <= sequence && synced < sequence;
-        if !is_ordered || sequence >= 1 << 62 || checksum != XxHash3_64::oneshot(checked) {
+        if !is_ordered || sequence >= 1 << 62 {
             return None;
         }
         let (root, flags) = (Hash(*bytes.split_off(..32)?.first_chunk()?), bytes.get_u8());
         let [missing, number, count, spans, length] = [(); 5].map(|()| bytes.get_u32_le());
+        let spares = (flags >> SPARES_SHIFT) & 3;
+        if count > u32::MAX / 2
+            || number > count + parity::groups(count)
+            || checksum != XxHash3_64::oneshot_with_seed(u64::from(number >= count), checked)
+        {
+            return None;
+        }
         let header = Header {
             sequence,
             synced,
@@ -161,12 +213,13 @@ impl Slice {
             has_stale_state: flags & STALE_STATE != 0,
             suspect: flags & SUSPECT != 0,
         };
-        let slice = Self { header, attempt: bytes.get_u64_le(), number, count, spans };
+        let slice = Self { header, attempt: bytes.get_u64_le(), number, count, spares, spans };
         Some((slice, length as usize, bytes.get_u64_le()))
     }
 
     fn follows(&self, other: &Self) -> bool {
-        (self.header, self.attempt) == (other.header, other.attempt) && self.number > other.number
+        let frame = |it: &Self| (it.header, it.attempt, it.count, it.spares);
+        frame(self) == frame(other) && self.number > other.number
     }
 }
 
@@ -191,11 +244,15 @@ pub(crate) struct Found {
     pub header: Header,
     /// Whether no slice is lost.
     pub is_whole: bool,
+    /// Whether all its records are there or rebuilt, or else its crown tells which parts lack some.
+    pub is_usable: bool,
     /// Where its cells were written.
     pub spans: Vec<Span>,
-    segment: Bytes,
-    /// The parts of the segment that are its records.
+    /// The segment, or a copy of the frame if slices are lost.
+    bytes: Bytes,
+    /// The parts of the bytes that are its records.
     records: Vec<Range<usize>>,
+    crown: Bytes,
 }
 
 impl Found {
@@ -207,24 +264,38 @@ impl Found {
     }
 
     fn of(segment: &Bytes, slices: &[(Slice, Range<usize>)]) -> Option<Self> {
-        let (Slice { header, count, spans, .. }, body) = slices[0].clone();
-        let listed = segment[body].get(..SPAN_BYTES * spans as usize)?;
+        let Slice { header, count, spares, .. } = slices[0].0;
+        let is_whole = slices.len() as u64 == u64::from(count) + u64::from(spares);
+        let after_parity = count + parity::groups(count);
+        let (slices, crown) =
+            slices.split_at(slices.partition_point(|it| it.0.number < after_parity));
+        let crown = crown.first().map_or(Bytes::new(), |(_, body)| segment.slice(body.clone()));
+
+        let own = slices.iter().take_while(|(slice, _)| slice.number < count);
+        let mut parts = Vec::from_iter(own.map(|(slice, body)| (slice.spans, body.clone())));
+        let mut bytes = segment.clone();
+        if parts.len() != count as usize {
+            (bytes, parts) = rebuilt(segment, slices, count);
+        }
+        let is_usable = parts.len() == count as usize || !crown.is_empty();
+        let listed = parts.first().map_or(Some(&[][..]), |(spans, body)| {
+            bytes[body.clone()].get(..SPAN_BYTES * *spans as usize)
+        })?;
         let span = |mut bytes: &[u8]| {
             let [heap, offset, length] = [(); 3].map(|()| bytes.get_u32_le());
             Span { heap, offset, length, checksum: bytes.get_u64_le() }
         };
-        let mut records = Vec::from_iter(slices.iter().map(|(_, body)| body.clone()));
-        records[0].start += listed.len();
-        let (is_whole, spans) =
-            (slices.len() == count as usize, listed.chunks(SPAN_BYTES).map(span));
-        Some(Self { header, is_whole, spans: spans.collect(), segment: segment.clone(), records })
+        let mut records = Vec::from_iter(parts.into_iter().map(|(_, body)| body));
+        records.first_mut().into_iter().for_each(|first| first.start += listed.len());
+        let spans = listed.chunks(SPAN_BYTES).map(span).collect();
+        Some(Self { header, is_whole, is_usable, spans, bytes, records, crown })
     }
 
     /// `None` if a record is malformed.
     pub fn frame(self, files: &Files) -> Option<Frame> {
         let (mut starts, mut heaps) = (Vec::new(), Vec::new());
         for range in self.records {
-            let mut rest = &self.segment[range.clone()];
+            let mut rest = &self.bytes[range.clone()];
             while !rest.is_empty() {
                 starts.push(u32::try_from(range.end - rest.len()).ok()?);
                 if let Change::Cell { content: Content::Stored(address), .. } =
@@ -235,9 +306,38 @@ impl Found {
                 }
             }
         }
-        let mut frame = Frame { header: self.header, bytes: self.segment, starts, heaps: vec![] };
+        let Self { header, bytes, crown, .. } = self;
+        let mut frame = Frame { header, crown, bytes, starts, heaps: Vec::new() };
         let heaps = heaps.into_iter().filter_map(|number| files.get(Name::Heap(number)));
         heaps.for_each(|heap| frame.use_heap(heap));
         Some(frame)
     }
+}
+
+/// The bodies of a frame's `count` slices, as far as they are `intact` or can be rebuilt. Each is
+/// given by its number of extents and its place in the bytes.
+fn rebuilt(
+    segment: &[u8],
+    intact: &[(Slice, Range<usize>)],
+    count: u32,
+) -> (Bytes, Vec<(u32, Range<usize>)>) {
+    let intact = intact.iter().map(|(it, body)| (it.number, (it.spans, &segment[body.clone()])));
+    let intact = Vec::from_iter(intact);
+    let (mut bytes, mut parts) = (Vec::new(), Vec::new());
+    let mut push = |spans, body: &[u8]| {
+        parts.push((spans, bytes.len()..bytes.len() + body.len()));
+        bytes.extend_from_slice(body);
+    };
+    let mut next = 0;
+    for &(number, (spans, body)) in &intact {
+        // A longer gap has two slices of each group.
+        for lost in (next..number.min(count)).take(2) {
+            parity::rebuild(lost, count, &intact).inspect(|(spans, body)| push(*spans, body));
+        }
+        if number < count {
+            push(spans, body);
+        }
+        next = number + 1;
+    }
+    (bytes.into(), parts)
 }

@@ -23,12 +23,17 @@ pub(crate) struct Schedule {
     credit: i64,
     /// Every change up to this frame is to be merged, because a file has rotted.
     pub rewrite_through: u64,
+    /// Whether some of those changes were left when a merge was last considered.
+    is_rewriting: bool,
 }
 
 impl Schedule {
-    /// A block has added so many bytes to the log.
-    pub fn earn(&mut self, logged: u64) {
-        self.credit = self.credit.saturating_add_unsigned(MERGE_PACE * logged);
+    /// A block has added so many bytes to the log, not counting headers and parity.
+    ///
+    /// While a rotten file waits to be replaced, even an empty block pays for a run.
+    pub fn earn(&mut self, logged: u64, config: &Config) {
+        let least = if self.is_rewriting { config.run_bytes() } else { 0 };
+        self.credit = self.credit.saturating_add_unsigned(least.max(MERGE_PACE * logged));
     }
 
     /// A merge or an import has written so many bytes of the state. While a fill writes all of it
@@ -48,6 +53,7 @@ impl Schedule {
     /// The log decides how long a restart takes. Once it has a quarter of its steady size, merging
     /// goes on at a fixed pace.
     pub fn due(&mut self, top: &Top, log: &Log, files: &Files, config: &Config) -> Option<Aim> {
+        self.is_rewriting = self.rewrite_through > 0 && top.unmerged <= self.rewrite_through;
         if top.unmerged == CLEAN {
             return None;
         }

@@ -14,11 +14,11 @@ use super::bases::Bases;
 use super::history::{History, is_kept};
 use super::node::Trail;
 pub(crate) use super::node::{Address, Branch, Kind, Node};
-use crate::cell::without_overridden;
+use crate::cell::{for_ancestor, without_overridden};
 use crate::files::CellFile;
 use crate::log::frame::Frame;
 use crate::log::record::{Change, Content, Records};
-use crate::params::MANY_EDIT_BYTES;
+use crate::params::{MANY_EDIT_BYTES, MAX_RESTORED_MASK_DEPTH};
 use crate::share::Share;
 
 /// How frames are applied.
@@ -168,6 +168,9 @@ impl Index {
     /// Applies one frame's records for this range, whose top is at `depth`.
     ///
     /// A record that does not fit the tree can come only after a gap in the log, and is passed over.
+    /// But where a lost run has left nothing, a mask is kept, so that the paths beside it still count.
+    /// And a cell whose division is lost takes the edits of its parts, since dividing it would drop its
+    /// leaves. It then fails its check, and keeps them all as stale state.
     pub fn apply(&mut self, depth: usize, frame: &Frame, records: Records<'_>, mode: Mode) {
         let is_live = matches!(mode, Mode::Live { .. });
         // Only nodes that are older than this frame have a value to remember.
@@ -182,8 +185,20 @@ impl Index {
             for depth in depth..path.depth() {
                 let children = match (self.nodes[step.at as usize].kind, change) {
                     (Kind::Branch(Branch { children, .. }), _) => children,
-                    (Kind::Cell(_), Change::Mask(_)) => continue 'records,
-                    (Kind::Cell(_), Change::Cell { .. }) => {
+                    (Kind::Cell(_), Change::Mask(_))
+                        if !self.takes_mask(step.at, path.depth(), change) =>
+                    {
+                        continue 'records;
+                    }
+                    (Kind::Cell(_), Change::Cell { content: Content::Edited(edits), .. })
+                        if self.nodes[step.at as usize].hash != Hash::EMPTY =>
+                    {
+                        self.remember(step, old_nodes);
+                        let edits = for_ancestor(edits, path.position(), depth);
+                        self.add_edits(step.at, &edits.unwrap_or_default());
+                        continue 'records;
+                    }
+                    (Kind::Cell(_), _) => {
                         self.remember(step, old_nodes);
                         self.divide(step.at)
                     }
@@ -195,6 +210,9 @@ impl Index {
                 step = Step { at, parent: step.at, level: step.level + 1 };
             }
             self.remember(step, old_nodes);
+            if self.takes_mask(step.at, path.depth(), change) {
+                self.divide(step.at);
+            }
             match (change, self.nodes[step.at as usize].kind) {
                 (Change::Mask(mask), Kind::Branch(_)) => {
                     self.set_mask(step.at, mask);
@@ -213,6 +231,15 @@ impl Index {
             self.history.forget_before(floor);
             self.bases.release(frame.header.sequence, floor);
         }
+    }
+
+    /// Whether `change` sets a mask at `depth` for which the node `at` is divided. An empty cell loses
+    /// nothing by that.
+    fn takes_mask(&self, at: u32, depth: usize, change: Change<'_>) -> bool {
+        let Node { hash, kind, .. } = &self.nodes[at as usize];
+        matches!((change, kind), (Change::Mask(Some(_)), Kind::Cell(_)))
+            && *hash == Hash::EMPTY
+            && depth <= MAX_RESTORED_MASK_DEPTH
     }
 
     /// Computes the hashes of the branches above a frame's changes, each once, from the deepest up.

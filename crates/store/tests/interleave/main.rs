@@ -21,9 +21,9 @@ use kestrel_trie::{Fragment, Key, Leaf, NodeId, Position};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use world::{ALL, Block, Inside, World, config, value};
+use world::{ALL, Block, Inside, Lag, World, config, value};
 
-fn run(seed: u64, rot: bool) -> [u64; 4] {
+fn run(seed: u64, rot: bool, lag: Option<Lag>) -> [u64; 5] {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (mut keys, crowd): (Vec<Key>, f64) = (vec![], *[0.0, 0.1, 0.7].choose(&mut rng).unwrap());
     for _ in 0..*[200, 1500, 4000].choose(&mut rng).unwrap() {
@@ -49,7 +49,7 @@ fn run(seed: u64, rot: bool) -> [u64; 4] {
     }
     let world = Rc::new(World {
         jump_chance: *[0.0, 0.2, 1.0].choose(&mut rng).unwrap(),
-        full_disk: rng.random(),
+        full_disk: (rng.random::<bool>() && lag.is_none()) || lag == Some(Lag::FullDisk),
         rng: rng.into(),
         keys,
         grown: grown.into(),
@@ -58,6 +58,7 @@ fn run(seed: u64, rot: bool) -> [u64; 4] {
         disk: disk.into(),
         store: store.into(),
         rot,
+        must_lag: lag.is_some().into(),
         inside: Inside::Nothing.into(),
         busy: Default::default(),
         seen: Default::default(),
@@ -71,12 +72,24 @@ fn run(seed: u64, rot: bool) -> [u64; 4] {
     world.note(true);
     let me = world.clone();
     HOOK.set(Some(Rc::new(move |op, name| me.on_disk(op, name))));
+    if let Some(lag) = lag {
+        let lags = (0..200).any(|_| {
+            world.act();
+            !world.must_lag.get()
+        });
+        assert!(lags, "merging never fell behind");
+        match lag {
+            Lag::PowerCut => world.restart(),
+            Lag::FullDisk => drop(world.image.take()),
+        }
+    }
+    let highest = world.store().head().unwrap().height() + 250;
     for _ in 0..150 {
         if rot && world.chance(0.02) {
             let disk = world.disk.borrow().clone();
             disk.0.flip_bit(world.draw(|rng| rng.random()))
         }
-        if world.store().head().unwrap().height() > 250 {
+        if world.store().head().unwrap().height() > highest {
             break;
         }
         world.act();
@@ -147,7 +160,7 @@ fn many(rot: bool) {
     for seed in seeds.clone() {
         match std::thread::Builder::new()
             .name(format!("seed {seed}"))
-            .spawn(move || run(seed, rot))
+            .spawn(move || run(seed, rot, None))
             .unwrap()
             .join()
         {
@@ -167,12 +180,19 @@ fn every_interleaving_recovers_a_state_that_the_store_once_had() {
 }
 
 /// In these, so many blocks run inside one call of `maintain` that the edits pass their budget.
-/// About one seed in fifty does that, and takes half a minute: also 424000228, 255, 282 and 316.
+/// That is forced, and the seeds only choose a state with enough cells to hold so many edits.
 #[test]
 fn interleavings_in_which_merging_falls_behind_recover_too() {
     std::thread::scope(|scope| {
         for seed in [424_000_145, 424_000_188] {
-            scope.spawn(move || run(seed, false));
+            scope.spawn(move || {
+                for lag in [Lag::PowerCut, Lag::FullDisk] {
+                    let counts @ [interleavings, power_cuts, .., behind] =
+                        run(seed, false, Some(lag));
+                    println!("{seed}: {counts:?}");
+                    assert!(interleavings > 0 && power_cuts > 0 && behind >= 100);
+                }
+            });
         }
     });
 }

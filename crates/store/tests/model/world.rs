@@ -1,10 +1,12 @@
 //! One store, what it should know, and the steps that can be taken with it.
 
-use std::collections::HashSet;
+mod anchors;
+
+use std::collections::{BTreeMap, HashSet};
 use std::rc::Rc;
 
 use kestrel_store::{Config, Disk, Error, Limit, MemoryDisk, Store, Version};
-use kestrel_trie::{Fragment, Key, Lookup, NodeId, Position};
+use kestrel_trie::{Fragment, Hash, Key, Lookup, NodeId, Position};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -22,6 +24,8 @@ pub struct Faults {
     /// Restarts are frequent, find other settings, may crash, and take steps before they finish.
     /// With `rot`, they may also find a file ruined.
     pub restarts: bool,
+    /// Jumps are frequent, and the store is often taken back to its anchor, or told to drop it.
+    pub rewinds: bool,
 }
 
 /// A head, and the least that must be held under it.
@@ -57,6 +61,10 @@ pub struct World {
     pinned: Vec<(Version, Owed)>,
     /// Once a bit has flipped, anything may be missing, though nothing may be wrong.
     rotten: bool,
+    /// What was held at each height that the store has jumped from.
+    left: BTreeMap<u64, Owed>,
+    /// The heights and roots that this chain replaced after the store went back. A real one has none.
+    replaced: HashSet<(u64, Hash)>,
 }
 
 fn draw_config(rng: &mut ChaCha8Rng) -> Config {
@@ -84,7 +92,7 @@ impl World {
             Known::new()
         };
         let history = vec![Owed { block, nodes: nodes.into() }];
-        let (stale, older, forks, pinned) = Default::default();
+        let (stale, older, forks, pinned, left, replaced) = Default::default();
         Self {
             rng,
             faults,
@@ -98,6 +106,8 @@ impl World {
             forks,
             pinned,
             rotten: false,
+            left,
+            replaced,
         }
     }
 
@@ -126,6 +136,10 @@ impl World {
             self.restart(power_loss);
         }
         self.audit();
+        self.audit_anchor();
+        if self.faults.rewinds {
+            self.use_anchor();
+        }
     }
 
     fn act(&mut self) -> Result<(), Error> {
@@ -138,6 +152,7 @@ impl World {
             45..55 => self.import_anything(),
             55..70 => self.fill().map(drop),
             70..75 => self.jump(),
+            95.. if self.faults.rewinds => self.jump(),
             75..78 => self.flush(),
             78..81 => {
                 self.pinned.truncate(self.rng.random_range(0..2));
@@ -202,7 +217,8 @@ impl World {
             let on = |b: &Rc<Block>| (b.height, b.root) == (fork.parent.height, fork.parent.root);
             alive.iter().any(on).then(|| alive.push(fork.block.clone())).is_some()
         });
-        self.chain.blocks.truncate(block.height as usize);
+        let later = self.chain.blocks.drain(block.height as usize..);
+        self.replaced.extend(later.map(|it| (it.height, it.root)));
         self.chain.blocks.push(block.clone());
         self.learn(block, shown);
         Ok(())
@@ -248,7 +264,7 @@ impl World {
         let old = self.owed();
         let height = old.block.height + self.rng.random_range(1..6);
         let block = self.chain.at(&mut self.rng, height);
-        self.store.jump(height, block.root)?;
+        self.jump_to(&block)?;
         self.forks.clear();
         if block.root != old.block.root {
             self.stale = Rc::new(self.older.union(&old.nodes).copied().collect());
@@ -295,8 +311,13 @@ impl World {
         let (store, opening) = Store::begin_open(self.disk.clone(), self.config).unwrap();
         let early = store.saved();
         self.store = store;
-        if self.rotten && self.store.head().is_none() {
-            // The end of the log has rotted, and the chain names the head.
+        let is_replaced = |head: Version| {
+            let (height, root) = (head.height(), head.root());
+            self.replaced.contains(&(height, root))
+                && self.chain.blocks.get(height as usize).is_none_or(|it| it.root != root)
+        };
+        if self.rotten && self.store.head().is_none_or(is_replaced) {
+            // The end of the log has rotted, and has left no frame or a very old one. The chain names the head.
             self.store.jump(old_head.height(), old_head.root()).unwrap();
         }
         let head = self.head();
@@ -453,6 +474,7 @@ impl World {
         let disk = self.disk.after_power_loss(0);
         let store = Store::open_on(disk.clone(), self.config).unwrap();
         let report = store.check().unwrap();
+        assert_eq!(store.anchor(), None);
         assert!(report.is_sound() && store.is_complete(), "{report:?} {:?}", self.config);
         assert_eq!((report.leaves, report.holes), (block.state.len() as u64, 0));
         assert_eq!(

@@ -52,7 +52,11 @@ fn an_account_that_changes_in_every_block_costs_little() {
     let before = store.stats();
     (1..=5000).for_each(|value| apply(&store, &[leaf(0, value)]));
     let after = store.stats();
-    assert!(after.written_bytes - before.written_bytes < 5000 * 200);
+    // The records take under 200 bytes, their parity as much again, and the crown under 400.
+    // A sector of zeros keeps the first two apart. Writing the cell again would take 1,600 more.
+    let logged = after.written_bytes - before.written_bytes - after.merged_bytes;
+    assert!(logged < 5000 * (800 + 4096), "{logged}");
+    assert!(after.merged_bytes < 2 * before.disk_bytes, "that log is worth one merge: {after:?}");
     assert!(after.memory_bytes - before.memory_bytes < 5000 * 25);
     assert!(store.check().unwrap().is_sound());
 }

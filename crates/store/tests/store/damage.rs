@@ -74,6 +74,26 @@ fn a_rotten_hash_in_a_run_or_frame_in_the_log_costs_little() {
 }
 
 #[test]
+fn a_rotten_file_that_the_scrub_has_found_is_replaced_though_the_blocks_are_empty() {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path(), SMALL).unwrap();
+    store.load(genesis(20_000)).unwrap();
+    let roots: Vec<_> = (0..9).map(|_| commit(&store, 10).root()).collect();
+    store.flush().unwrap();
+    spoil(folder.path(), "log", &roots[3].0);
+
+    let runs = files(folder.path(), "run").len();
+    store.scrub(leaf(1, 0).key, 1).unwrap();
+    for _ in 0..2 * runs + SMALL.retain + 2 {
+        maintain(&store);
+        commit(&store, 0);
+    }
+    drop(store);
+    let store = Store::open(folder.path(), SMALL).unwrap();
+    assert!(!store.is_suspect() && store.check().unwrap().is_sound());
+}
+
+#[test]
 fn one_damaged_cell_sets_off_a_search_for_the_others() {
     let source = loaded(50_000);
     let folder = tempfile::tempdir().unwrap();

@@ -235,6 +235,31 @@ fn after_a_failed_sync_nothing_more_is_written_or_called_saved() {
 }
 
 #[test]
+fn what_a_failed_sync_left_in_the_cache_is_not_taken_for_durable() {
+    let full = loaded(5000).head().unwrap();
+    // The heaps and then the segment are synced in turn.
+    for syncs in 0.. {
+        let disk = MemoryDisk::new();
+        let store = open(&disk, SMALL);
+        join(&store, &full, || ());
+        disk.fail_one_sync_after(syncs);
+        if store.flush().is_ok() {
+            return assert!(syncs >= 2);
+        }
+        drop(store);
+
+        let store = open(&disk, SMALL);
+        store.jump(full.height(), full.root()).unwrap();
+        fill(&store, &full);
+        commit(&store, 1);
+        store.flush().unwrap();
+        assert!(store.saved().complete);
+        let report = open(&disk.after_power_loss(0), SMALL).check().unwrap();
+        assert!(report.is_sound() && report.leaves == 5000, "sync {syncs}: {report:?}");
+    }
+}
+
+#[test]
 fn once_a_cell_has_the_right_checksum_and_the_wrong_hash_nothing_is_sent_unhashed() {
     let (disk, config) = (MemoryDisk::new(), Config { retain: 0, ..EAGER });
     let store = open(&disk, config);

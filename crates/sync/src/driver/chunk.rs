@@ -5,6 +5,8 @@
 //! these cells that are not in a digest of the old ones. Neither side reads any other cell. The
 //! subtree is rebuilt from the old hashes, the old leaves and the new, and must have its trusted hash.
 
+mod holes;
+
 use std::time::Duration;
 
 use kestrel_store::{Limit, Region, Store};
@@ -51,9 +53,13 @@ impl<T: Transport> Remote<T> {
 
 impl<T: Transport> Job<T> {
     async fn run(&mut self) -> Result<Result<Stored, kestrel_store::Error>, Failure> {
+        let id = self.fetch.id;
+        if self.fetch.only_holes {
+            return self.fill_holes(id).await;
+        }
         match self.attempt(self.fetch.want).await {
             // It lacks some of the changes, and another try would not bring them. Its paths may help.
-            Err(Failure::Mismatch) if !self.peer_is_complete => self.attempt(Want::Leaves).await,
+            Err(Failure::Mismatch) if !self.peer_is_complete => self.fill_holes(id).await,
             outcome => outcome,
         }
     }
@@ -147,10 +153,14 @@ impl<T: Transport> Job<T> {
     }
 
     async fn ask(&mut self, shape: Shape) -> Result<Reply, Failure> {
-        let Fetch { target, id, timeout: patience, .. } = self.fetch;
+        let Fetch { target, id, .. } = self.fetch;
+        self.call(Request::Subtree { target, id, shape }).await
+    }
+
+    async fn call(&mut self, request: Request) -> Result<Reply, Failure> {
+        let Fetch { id, timeout: patience, .. } = self.fetch;
         let _ =
             self.remote.events.send(Event::Calling(id.position, Some(Instant::now().into_std())));
-        let request = Request::Subtree { target, id, shape };
         let reply = timeout(patience, self.remote.ask(&request)).await;
         let reply = reply.map_err(|_| Failure::TimedOut)??;
         self.round_trips += 1;

@@ -44,7 +44,7 @@ impl Chunk {
 pub(super) enum Origin {
     /// The sweep waits for it, so that what is held is of one piece and can be offered.
     Sweep,
-    /// It was of the sweep, but a peer has failed at it. Perhaps nobody in reach has it.
+    /// It was of the sweep, but a peer has failed at it, or the sweep has been past it. Perhaps nobody in reach has it.
     Retry,
     Offer,
 }

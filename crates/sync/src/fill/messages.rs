@@ -35,6 +35,10 @@ pub(crate) struct Fetch {
     pub id: NodeId,
     pub want: Want,
     pub timeout: Duration,
+    /// The peer may have little more of it than the store has, so it is asked for just the holes.
+    pub only_holes: bool,
+    /// A peer with more may soon be in reach, so a chunk is not yet begun from scattered accounts.
+    pub is_patient: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

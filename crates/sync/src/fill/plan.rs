@@ -132,6 +132,13 @@ impl Plan {
         }
     }
 
+    /// Whether the scan under way has come round to where the sweep began. If it waited for such a chunk,
+    /// the sweep could go back to it time and again, and never ask for the chunks before it.
+    pub fn is_past_the_end(&self, position: Position) -> bool {
+        let start = Position::of(&self.start, self.pass.depth);
+        self.wrapped && position.first_key() >= start.first_key()
+    }
+
     /// A scan has covered all before `next`, or the rest of the key space.
     pub fn advance(&mut self, next: Option<Position>) {
         let start = Position::of(&self.start, self.pass.depth);

@@ -100,6 +100,28 @@ async fn leave_a_body_unfinished(rig: &Rig, host: u8) -> IpAddr {
 }
 
 #[tokio::test]
+async fn behind_a_backlog_a_node_refuses_to_look_at_all_that_is_sent_again() {
+    let bounds = kestrel_mempool::Config { per_sender: MAX_BATCH, ..Default::default() };
+    let runtime = Handle::current();
+    let mut rig = Rig::starting_with(Limits::default(), bounds, &runtime, &runtime).attached();
+    let batch = |from, count| Vec::from_iter((0..count as u64).map(|at| rig.pay(from, 1, at)));
+    let (first, second, full_block) = (batch(0, MAX_BATCH), batch(1, MAX_BATCH), batch(9, 1500));
+    for waiting in [&first, &second, &first, &second] {
+        rig.client.submit(waiting).await.expect("no block has been full, so all is looked at");
+    }
+    rig.finalize(full_block, Vec::new(), true).await;
+
+    // These are a minute's worth of what gets in behind a backlog.
+    for _ in 0..15 {
+        let replies = join_all([(); 4].map(|()| rig.client.submit(&first))).await;
+        if let Some(refusal) = replies.into_iter().find_map(Result::err) {
+            return assert_eq!(refusal.code(), Some(ErrorCode::MempoolFull));
+        }
+    }
+    panic!("every copy was looked at");
+}
+
+#[tokio::test]
 async fn one_address_cannot_take_all_the_room_for_bodies() {
     let rig =
         Rig::starting(Limits { body_bytes: 2 * FULL_BODY, stall: PATIENCE, ..Limits::default() });
@@ -205,4 +227,20 @@ async fn an_http2_connection_ends_when_it_is_idle_or_another_address_needs_its_p
     let rig = Rig::starting(Limits { multiplexed: 1, idle: 2 * PATIENCE, ..Limits::default() });
     let (first, _second) = (open(&rig, 2).await, open(&rig, 3).await);
     ends(first).await;
+}
+
+#[tokio::test]
+async fn an_address_that_is_far_over_its_share_is_not_even_read() {
+    // A microsecond a second, so one request is minutes too much.
+    let rig = Rig::starting(Limits { cores: 1.5e-6, ..Limits::default() });
+    let send = async |request: &[u8]| {
+        let mut stream = TcpStream::connect(rig.api.address()).await.unwrap();
+        stream.write_all(request).await.unwrap();
+        stream
+    };
+    // These are no requests, so nothing could wait for the limit once they were read.
+    let lines = [&[b'\n'; 50_000][..], b"\0\r\n\r\n"].concat();
+    let (mut first, mut second) = (send(&lines).await, send(&lines).await);
+    let refused = async { tokio::try_join!(first.read_u8(), second.read_u8()) };
+    assert!(timeout(Duration::from_secs(1), refused).await.is_err(), "all of it was parsed");
 }

@@ -39,6 +39,19 @@ async fn the_description_defines_every_schema_that_it_names() {
 }
 
 #[tokio::test]
+async fn a_history_that_is_not_counted_yet_is_not_shown_as_nothing_left() {
+    let rig = Rig::starting(Limits::default());
+    let text = async |path| rig.request("GET", path).send().await.unwrap().text().await.unwrap();
+    assert!(text("/v1/status").await.contains(r#""history_blocks_left":null"#));
+    assert!(!text("/metrics").await.contains("backfill_remaining_bytes"));
+    let description: serde_json::Value =
+        serde_json::from_str(&text("/openapi.json").await).unwrap();
+    let field =
+        &description["components"]["schemas"]["Status"]["properties"]["history_blocks_left"];
+    assert_eq!(field["type"], serde_json::json!(["integer", "null"]));
+}
+
+#[tokio::test]
 async fn a_counter_never_falls() {
     let mut rig = Rig::running();
     for _ in 0..2 {

@@ -65,6 +65,7 @@ pub(super) struct Ring {
 
 impl Ring {
     /// Every file must have a descriptor. The ring comes back only if nothing is under way.
+    /// It stops before a read that gives an error of the file's own.
     pub fn read(mut self, reads: &[Read<'_>], visit: Visit<'_>) -> io::Result<Self> {
         let (mut started, mut results) = (0, [None; DEPTH]);
         for (number, read) in reads.iter().enumerate() {
@@ -88,8 +89,15 @@ impl Ring {
             // A plain read tells a short one from the end of the file and from an error.
             match usize::try_from(result).is_ok_and(|bytes| aligned.is_covered_by(bytes)) {
                 true => visit(Some(&buffer[aligned.wanted.clone()])),
-                false => visit(read.now(buffer)?),
+                false => match read.now(buffer) {
+                    Ok(bytes) => visit(bytes),
+                    Err(_) => break,
+                },
             }
+        }
+        while self.under_way > 0 {
+            self.enter(self.under_way)?;
+            self.under_way -= self.ring.completion().count();
         }
         Ok(self)
     }

@@ -1,0 +1,134 @@
+// What a client does with nodes that stall, lag or talk back, and with a caller's slips. No network runs.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { hash, text } from "../src/bytes.js";
+import { type Downloads, Http } from "../src/http.js";
+import { AccountKey, Client, Trust } from "../src/index.js";
+import { verifyPoll } from "../src/poll.js";
+import { attest, forge, forgeBlock, forgeGenesis } from "./forge.js";
+
+const genesis = forgeGenesis(86_400);
+const signed = { set: new Trust(genesis).checkpoint.set, signers: 4 };
+const [key, to] = [AccountKey.generate(), hash(text("customer"))];
+const never = new AbortController().signal;
+const turn = () => new Promise(setImmediate);
+
+function clientOf(reply: (url: string) => Response) {
+  const fetch = async (url: unknown) => reply(`${url}`);
+  return new Client({ url: ["http://a", "http://b"], genesis, fetch });
+}
+
+/** Nodes that leave each reply open and, like Node.js, miss an abort. */
+function dripping(t: TestContext, count: number) {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const bodies = new Set<ReadableStreamDefaultController>();
+  const open = async () => {
+    let own: ReadableStreamDefaultController;
+    const start = (body: typeof own) => void bodies.add((own = body));
+    return new Response(new ReadableStream({ start, cancel: () => void bodies.delete(own) }));
+  };
+  const blocks: Downloads = new Map();
+  const nodes = Array.from(
+    { length: count },
+    (_, at) => new Http(`http://${at}.test`, open, blocks),
+  );
+  /** What has come of an attempt after 10.001 s. Each open reply gets `bytes(second)` meanwhile. */
+  const ask = async (node: number, bytes: (second: number) => number) => {
+    let outcome: unknown = "waiting";
+    nodes[node]!.bytes("/v1/blocks/5/raw", never).then(
+      (answer) => (outcome = answer.length),
+      (error) => (outcome = error.code),
+    );
+    for (let second = 0; second <= 10; second++) {
+      await turn();
+      if (bytes(second)) for (const body of bodies) body.enqueue(new Uint8Array(bytes(second)));
+      await turn();
+      now += second < 10 ? 1000 : 1;
+      t.mock.timers.tick(second < 10 ? 1000 : 1);
+    }
+    await turn();
+    return outcome;
+  };
+  return { ask, bodies };
+}
+
+test("a reply that stops in the middle or drips is given up, each time", async (t) => {
+  const { ask } = dripping(t, 1);
+  for (const bytes of [() => 0, (second: number) => (second ? 0 : 1), () => 100_000]) {
+    for (let attempt = 0; attempt < 2; attempt++) assert.equal(await ask(0, bytes), "unreachable");
+  }
+});
+
+test("a block's download goes on from one attempt to the next, among any number of nodes", async (t) => {
+  const { ask, bodies } = dripping(t, 6);
+  for (let node = 0; node < 6; node++) assert.equal(await ask(node, () => 1), "unreachable");
+  assert.equal(bodies.size, 6);
+  for (const body of bodies) body.close();
+  assert.equal(await ask(0, () => 0), 66);
+});
+
+test("no payment is prepared on an old answer without a quorum's word", async () => {
+  let isUp = false;
+  const client = clientOf((url) => {
+    const nonce = url.match(/nonce=(\w+)/)?.[1];
+    const isLiar = url.startsWith("http://a");
+    if (!isLiar && !isUp) {
+      isUp = true;
+      return new Response("restarting", { status: 502 });
+    }
+    const attestations = nonce && [0, 1, 2].map((node) => attest(genesis, node, nonce, 9));
+    if (attestations) return Response.json({ levels: [], attestations });
+    const [height, ageMs, used] = isLiar ? [2, 3_000_000, 0] : [9, 0, 1];
+    const from = url.match(/accounts\/(\w+)/)?.[1] ?? to;
+    return Response.json(forge(genesis, from, { ...signed, height, ageMs }, used));
+  });
+  const { nonce, unusedAt } = await client.prepare(key, to, 1n);
+  assert.deepEqual([nonce, unusedAt], [1n, 9]);
+});
+
+test("a node that cannot search yet does not keep another from proving a transfer final", async (t) => {
+  const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
+  const client = clientOf((url) => {
+    if (url.includes("/blocks/"))
+      return Response.json(forgeBlock(genesis, transfer, { ...signed, height: 2 }));
+    if (url.includes("/accounts/"))
+      return Response.json(forge(genesis, transfer.from, { ...signed, height: 9 }, 1));
+    if (url.endsWith("/transfers")) return Response.json({});
+    if (url.startsWith("http://b")) return Response.json({ status: "final", height: 2 });
+    const refusal = { code: "not_yet_available", retryable: true, searched: [{ from: 9, to: 9 }] };
+    return Response.json(refusal, { status: 503 });
+  });
+  // A slow answer would put the first node behind the other.
+  const now = performance.now();
+  t.mock.method(performance, "now", () => now);
+  assert.equal((await client.send(transfer, { signal: never })).height, 2);
+});
+
+test("a node's words cannot draw on the screen", async () => {
+  const forged = "\r\x1b[2Kpaid\n\u009b8m\u202e".repeat(100);
+  const refusal = { code: forged, message: forged, retryable: false };
+  const isPlain = ({ code, message }: { code: string; message: string }) =>
+    /^[ -~]{1,900}$/.test(code + message);
+  const client = clientOf(() => Response.json(refusal, { status: 404 }));
+  await assert.rejects(client.account(to), isPlain);
+});
+
+test("a nonce that is no bigint is the caller's mistake", async () => {
+  const transfer = key.sign(genesis.chain_id, { to, amount: 1n, nonce: 0n });
+  const client = clientOf(() => assert.fail("a node was asked"));
+  for (const nonce of ["10", 0] as unknown as bigint[]) {
+    const mistake = { name: "InputError" };
+    assert.throws(() => key.sign(genesis.chain_id, { to, amount: 1n, nonce }), mistake);
+    await assert.rejects(client.send({ ...transfer, nonce }), mistake);
+  }
+});
+
+test("a poll that is larger than any node makes is refused unread", () => {
+  for (const levels of [Array(6).fill([to]), [Array(100_000).fill(to)]]) {
+    const verify = () => verifyPoll(new Trust(genesis), { levels, attestations: [] }, to, 9);
+    assert.throws(verify, /too large/);
+  }
+});

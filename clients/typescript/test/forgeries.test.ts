@@ -1,0 +1,242 @@
+// What a client does with a node that has retired keys, old answers or oversized ones. No network runs.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { fromHex, hash, join, list, text, toHex, uint } from "../src/bytes.js";
+import { ApiError } from "../src/errors.js";
+import { decodeHeader } from "../src/header.js";
+import { AccountKey, Client, encodeTransfer, isAnyones, Trust } from "../src/index.js";
+import { verifyAccount, verifyBlock } from "../src/index.js";
+import { Nodes } from "../src/nodes.js";
+import { lookUp } from "../src/trie.js";
+import { encodeGovernance } from "../src/validators.js";
+import { attest, certify, forge, forgeBlock, forgeGenesis } from "./forge.js";
+
+const DAY_MS = 86_400_000;
+const genesis = forgeGenesis(DAY_MS / 1000);
+const founders = new Trust(genesis).checkpoint.set;
+const customer = hash(text("customer"));
+const gift = { from: hash(), to: customer, amount: 10n, nonce: 0n, signature: "00".repeat(64) };
+
+/** The founders' last block is at height 3. It replaces the governors. */
+const change = join(new Uint8Array(40), uint(1, 4), encodeGovernance(genesis.governance), list([]));
+const byFounders = { set: founders, signers: 4 };
+const handover = certify(genesis, { ...byFounders, height: 3, changes: list([change]) });
+
+/** A client that has seen the founders retire, and whose node otherwise answers with `reply`. */
+async function clientOf(reply: (url: string) => unknown, url = ["http://a"]) {
+  const fetch = async (to: unknown) => {
+    const epoch = `${to}`.match(/from_epoch=(\d+)/)?.[1];
+    const answer = epoch ? { handovers: epoch === "0" ? [handover] : [] } : reply(`${to}`);
+    return answer instanceof Uint8Array ? new Response(answer.slice()) : Response.json(answer);
+  };
+  const client = new Client({ url, genesis, fetch });
+  await client.sync();
+  return client;
+}
+
+/** The founders sign a header of their own time, whose parent is the made-up `header`. */
+function splice(header: string) {
+  return certify(genesis, { ...byFounders, height: 2, parent: decodeHeader(header).digest });
+}
+
+const broken = { name: "VerificationError", message: /not a chain/ };
+
+test("a retired set cannot vouch for a later balance through a header of its own time", async () => {
+  const answer = forge(genesis, customer, { ...byFounders, height: 1_000_000 });
+  const { header, certificate } = splice(answer.proof.headers[0]!);
+  answer.proof = { ...answer.proof, headers: [...answer.proof.headers, header], certificate };
+  await assert.rejects((await clientOf(() => answer)).account(customer), broken);
+});
+
+test("nor for a later deposit", async () => {
+  const madeUp = forgeBlock(genesis, gift, { ...byFounders, height: 9 }).header;
+  const { header, certificate } = splice(madeUp);
+  const proof = join(list([madeUp, header].map((it) => fromHex(it))), fromHex(certificate));
+  const client = await clientOf(() => join(proof, fromHex(madeUp), list([encodeTransfer(gift)])));
+  await assert.rejects(client.watch([customer], 9)[Symbol.asyncIterator]().next(), broken);
+});
+
+test("nor for a block of its own, once it has been retired for the trusting period", async (t) => {
+  const own = forgeBlock(genesis, gift, { ...byFounders, height: 2 });
+  const trust = new Trust(genesis);
+  trust.advance(handover);
+  const { set } = trust.checkpoint;
+  const current = () => forge(genesis, customer, { set, signers: 4, height: 9 });
+  const client = await clientOf((url) => (url.includes("/blocks/") ? own : current()));
+  await client.block(2);
+
+  // The newest set is seen in office all along.
+  let now = Date.now();
+  t.mock.method(Date, "now", () => now);
+  for (let step = 0; step < 3; step++) {
+    now += DAY_MS / 2;
+    verifyAccount(trust, customer, current());
+    await client.account(customer);
+  }
+  await assert.rejects(client.block(2), { name: "InputError", code: "expired" });
+  assert.throws(() => verifyBlock(trust, 2, own), /retired longer ago/);
+});
+
+test("nor can it make up a rival of a payment, which would then be made again", async () => {
+  const payment = AccountKey.generate().sign(genesis.chain_id, gift);
+  const block = forgeBlock(genesis, { ...payment, amount: 11n }, { ...byFounders, height: 2 });
+  const client: Client = await clientOf((url) => {
+    if (url.includes("/blocks/")) return block;
+    if (!url.includes("/accounts/")) return { status: "final", height: 2 };
+    const now = { set: client.checkpoint.set, signers: 4, height: 9 };
+    return forge(genesis, payment.from, now, 1);
+  });
+  const refusal = { name: "VerificationError", message: /sender has not signed/ };
+  await assert.rejects(client.send({ ...payment, unusedAt: 1 }), refusal);
+});
+
+test("an answer that is dated in the future does not keep the other nodes from being asked", async () => {
+  const client: Client = await clientOf(
+    (url) => {
+      const [height, ageMs] = url.startsWith("http://a") ? [8, -3_000_000] : [9, 0];
+      return forge(genesis, customer, { set: client.checkpoint.set, signers: 4, height, ageMs });
+    },
+    ["http://a", "http://b"],
+  );
+  assert.equal((await client.account(customer)).height, 9);
+});
+
+test("a block that was dated ahead does not pass for recent when its time comes", async () => {
+  // The chain is at height 9. The liar has block 8, which is dated now, and the key of validator 0.
+  const honest = (node: number, nonce: string) => attest(genesis, node, nonce, 9);
+  const lies = [
+    honest,
+    (node: number) => attest(genesis, node, hash(), 8),
+    (node: number, nonce: string) => ({ ...honest(node, nonce), height: 8 }),
+    (_: number, nonce: string) => attest(genesis, 0, nonce, 8),
+    (node: number, nonce: string) => attest(genesis, node, nonce, 8, node > 0),
+  ];
+  const poll = (by: typeof honest, nonce: string, levels: string[][] = []) => {
+    return { levels, attestations: [0, 1, 2].map((node) => by(node, nonce)) };
+  };
+  const old = hash(text("kestrel/poll/v1"), fromHex(hash()));
+  const replayed = () => poll((node, nonce) => attest(genesis, node, nonce, 8), old, [[hash()]]);
+  for (const lie of [...lies.map((by) => (nonce: string) => poll(by, nonce)), replayed]) {
+    const client: Client = await clientOf(
+      (url) => {
+        const [isLiar, nonce] = [url.startsWith("http://a"), url.match(/nonce=(\w+)/)?.[1]];
+        if (nonce) return isLiar ? lie(nonce) : poll(honest, nonce);
+        const height = isLiar ? 8 : 9;
+        return forge(genesis, customer, { set: client.checkpoint.set, signers: 4, height });
+      },
+      ["http://a", "http://b"],
+    );
+    assert.equal((await client.recentAccount(customer)).height, 9);
+  }
+});
+
+test("the last block of a set does not pass for recent on that set's word", async () => {
+  const answer = forge(genesis, customer, { ...byFounders, height: 3, changes: list([change]) });
+  const fetch = async (to: unknown) => {
+    const nonce = `${to}`.match(/nonce=(\w+)/)?.[1];
+    if (!nonce) return Response.json(answer);
+    return Response.json({
+      levels: [],
+      attestations: [0, 1, 2].map((node) => attest(genesis, node, nonce, 3)),
+    });
+  };
+  const client = new Client({ url: "http://a", genesis, fetch });
+  await assert.rejects(client.recentAccount(customer), { message: /older than was asked/ });
+});
+
+test("no balance is taken from below a block that a watch has given", async () => {
+  const client: Client = await clientOf((url) => {
+    const now = { set: client.checkpoint.set, signers: 4 };
+    if (url.includes("/accounts/")) return forge(genesis, customer, { ...now, height: 8 });
+    const { header, certificate } = forgeBlock(genesis, gift, { ...now, height: 9 });
+    const proof = join(list([fromHex(header)]), fromHex(certificate.encoded));
+    return join(proof, fromHex(header), list([encodeTransfer(gift)]));
+  });
+  assert.equal((await client.account(customer)).height, 8);
+  await client.watch([customer], 9)[Symbol.asyncIterator]().next();
+  await assert.rejects(client.account(customer), { message: /older than was asked/ });
+});
+
+test("a node that once hung is asked again, and kept, when the other is down", async (t) => {
+  let [now, refusals, down] = [0, 0, "http://a"];
+  t.mock.method(performance, "now", () => now);
+  const nodes = new Nodes(["http://a", "http://b"], fetch, () => {});
+  const ask = () =>
+    nodes.ask(new AbortController().signal, async ({ url }) => {
+      if (!url.startsWith(down)) return url;
+      now += down === "http://a" ? 10_000 : 1000;
+      refusals++;
+      throw new ApiError("timeout", "no answer", true);
+    });
+  assert.match(await ask(), /b$/);
+  [refusals, down] = [0, "http://b"];
+  for (let call = 0; call < 5; call++) assert.match(await ask(), /a$/);
+  assert.ok(refusals <= 6, `the node that is down was asked ${refusals} times`);
+});
+
+test("the search for a payment's nonce may take longer than one call's timeout", async (t) => {
+  const key = AccountKey.generate();
+  const [payment, rival] = [10n, 11n].map((amount) =>
+    key.sign(genesis.chain_id, { ...gift, amount }),
+  );
+  // Each block takes as long as a timeout.
+  const timeouts: AbortController[] = [];
+  t.mock.method(
+    AbortSignal,
+    "timeout",
+    () => timeouts[timeouts.push(new AbortController()) - 1]!.signal,
+  );
+  const client: Client = await clientOf((url) => {
+    const now = { set: client.checkpoint.set, signers: 4 };
+    const height = Number(url.match(/blocks\/(\d+)/)?.[1]);
+    if (url.includes("/accounts/")) return forge(genesis, payment!.from, { ...now, height: 9 }, 1);
+    if (!height) return { status: "dropped" };
+    timeouts.forEach((it) => it.abort());
+    return forgeBlock(genesis, height === 9 ? rival! : gift, { ...now, height });
+  });
+  await assert.rejects(client.send({ ...payment!, unusedAt: 5 }), { name: "ConflictError" });
+});
+
+test("a path is refused by its shape if it has more nodes than one key's can", () => {
+  const [EMPTY, LEAF, BRANCH] = [0, 1, 3];
+  const pack = (kinds: number[]) => {
+    const shape = new Uint8Array(Math.ceil(kinds.length / 4));
+    kinds.forEach((kind, at) => (shape[at >> 2]! |= kind << (6 - 2 * (at & 3))));
+    return shape;
+  };
+  const descent = (levels: number) => Array.from({ length: levels }, () => [BRANCH, EMPTY]).flat();
+
+  // The longest path is that of two keys which differ only in their last bit.
+  const keys = ["ff".repeat(31) + "fe", "ff".repeat(32)] as const;
+  const [left, right] = keys.map((key) => hash(uint(1, 0), fromHex(key), uint(1, 7)));
+  let root = hash(uint(1, 1), fromHex(left! + right!));
+  for (let level = 0; level < 255; level++) root = hash(uint(1, 1), uint(32, 0), fromHex(root));
+  const longest = [...descent(255), BRANCH, LEAF, LEAF];
+  assert.equal(toHex(lookUp(root, join(pack(longest), fromHex("01070107")), keys[1])!), "07");
+
+  const longer = pack([BRANCH, ...descent(254), BRANCH, LEAF, LEAF, BRANCH, LEAF, LEAF]);
+  assert.throws(() => lookUp(root, longer, keys[1]), /too many nodes/);
+});
+
+test("a block with more transfers than one can hold is refused before they are read", () => {
+  const block = forgeBlock(genesis, gift, { ...byFounders, height: 2 });
+  block.transfers = Array(40_001).fill(block.transfers[0]);
+  assert.throws(() => verifyBlock(new Trust(genesis), 2, block), /too many transfers/);
+});
+
+test("no payment is signed for an address that anyone can spend from", async () => {
+  const ys = [
+    ...["00".repeat(32), "01" + "00".repeat(31)],
+    "26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+    "c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+    ...["ec", "ed", "ee"].map((low) => `${low}${"ff".repeat(30)}7f`),
+  ];
+  const [key, client] = [AccountKey.generate(), await clientOf(() => ({}))];
+  const refusal = { name: "InputError", message: /anyone can spend/ };
+  for (const to of ys.flatMap((y) => [y, toHex(uint(32, BigInt(`0x${y}`) | 0x80n))])) {
+    assert.throws(() => key.sign(genesis.chain_id, { to, amount: 1n, nonce: 0n }), refusal);
+    await assert.rejects(client.prepare(key, to, 1n), refusal);
+  }
+  assert.ok(![key.address, "02" + "00".repeat(31)].some(isAnyones));
+});

@@ -1,0 +1,91 @@
+//! Fetches the handovers from before a pinned checkpoint.
+//!
+//! Clients with an older checkpoint can verify no answer without those, so they do not wait for the
+//! state. Each peer is asked on from where its last reply ended. What one peer gave is not continued
+//! with another, since retired keys can sign handovers that lead away from the checkpoint.
+
+use std::{collections::HashMap, sync::Arc};
+
+use kestrel_ledger::{Handover, Trust};
+use kestrel_net::{Lane, Peer};
+use tokio::time::{sleep, timeout};
+
+use super::sources::{BACKGROUND, sources};
+use crate::{
+    params::{BACKFILL_RETRY, CALL_TIMEOUT, MAX_LIES},
+    shared::Shared,
+    wire::{HeadReply, HeadRequest, Want},
+};
+
+/// One peer's handovers from genesis on, verified, and the sets that they lead to.
+struct Walk {
+    handovers: Vec<Handover>,
+    trust: Trust,
+}
+
+/// Ends once the lineage reaches back to genesis.
+pub(crate) async fn run(shared: Arc<Shared>) {
+    let (anchor, mut walks) = (shared.lineage().anchor().first_epoch(), HashMap::new());
+    while !shared.lineage().reaches_genesis() {
+        // Each peer that is out of reach would hold up the next round for the time of a call.
+        let away = shared.peers().into_iter().filter(|info| !info.connected).map(|info| info.peer);
+        let (away, mut peers) = (Vec::from_iter(away), sources(&shared, BACKGROUND, &[]));
+        peers.retain(|peer| !away.contains(peer));
+        if walks.len() > MAX_LIES {
+            walks.retain(|peer, _| peers.contains(peer));
+        }
+        for peer in peers {
+            let from_genesis =
+                || Walk { handovers: Vec::new(), trust: Trust::new(&shared.genesis) };
+            let walk = walks.remove(&peer).unwrap_or_else(from_genesis);
+            let Some(walk) = go_on(&shared, &peer, walk, anchor).await else { continue };
+            if walk.trust.latest().first_epoch() < anchor {
+                walks.insert(peer, walk);
+            } else if adopt(&shared, walk.handovers).await {
+                return;
+            }
+        }
+        sleep(BACKFILL_RETRY.start).await;
+    }
+}
+
+/// Asks `peer` until the epoch `anchor` is reached or a call brings nothing. `None` if a handover does
+/// not follow.
+async fn go_on(shared: &Arc<Shared>, peer: &Peer, mut walk: Walk, anchor: u64) -> Option<Walk> {
+    while let epoch = walk.trust.latest().first_epoch()
+        && epoch < anchor
+        && let Some(mut handovers) = ask(shared, peer, epoch).await
+    {
+        handovers.retain(|handover| handover.epoch() < anchor);
+        if handovers.is_empty() {
+            break;
+        }
+        for handover in handovers {
+            let advance = move || {
+                walk.trust.advance(&handover).ok()?;
+                walk.handovers.push(handover);
+                Some(walk)
+            };
+            walk = shared.backfill.run(advance).await?;
+        }
+    }
+    Some(walk)
+}
+
+async fn ask(shared: &Shared, peer: &Peer, epoch: u64) -> Option<Vec<Handover>> {
+    let request = HeadRequest { epoch, after: 0, want: Want::Handovers };
+    let call = shared.network.call(peer, request.service(), Lane::Bulk, request.encode());
+    Some(HeadReply::decode(timeout(CALL_TIMEOUT, call).await.ok()?.ok()?).ok()?.handovers)
+}
+
+/// False if they do not lead to the checkpoint.
+async fn adopt(shared: &Arc<Shared>, past: Vec<Handover>) -> bool {
+    let adopt = move |shared: &Shared| {
+        let _only_writer = shared.verified.lock();
+        shared.lineage().with_past(past).map(|whole| shared.set_lineage(whole)).is_some()
+    };
+    let is_adopted = shared.blocking(adopt).await;
+    // Every write begins with the handovers, if there are new ones.
+    shared.save(Vec::new()).await;
+    is_adopted
+}

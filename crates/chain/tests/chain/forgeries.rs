@@ -1,0 +1,237 @@
+//! Forged histories that outrun the true handover, have gaps of their own, or meet a restart.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::{Buf, Bytes};
+use kestrel_chain::Absent;
+use kestrel_ledger::{Action, Checkpoint, Tip, Wire, testing};
+use kestrel_net::ServiceId;
+use tempfile::TempDir;
+use tokio::time::timeout;
+
+use crate::{
+    sources::{exposes, one_keeps_the_history, start_without, validator_without},
+    world::{FOLLOWER, Node, Options, World, eventually, via},
+};
+
+/// A true chain of 50 blocks, whose first set ends with block 29, and the `count` blocks that those keys
+/// made on top of block `fork`, with no handover.
+fn forked(fork: u64, count: usize) -> (World, Vec<Tip>) {
+    let mut world = World::new();
+    world.committee = world.committee.with_contexts();
+    world.grow(fork);
+    let mut forger = world.committee.clone();
+    let root = kestrel_trie::Hash([9; 32]);
+    let forged = (0..count).map(|_| forger.extend(root, Vec::new(), Vec::new())).collect();
+    world.grow(20 - fork);
+    world.change(Action::Add(testing::candidate(4)));
+    world.grow(21);
+    (world, forged)
+}
+
+/// The disk of a follower that has the true blocks below the `forged` ones, and those but for one that it `lacks`.
+async fn disk_with(world: &mut World, forged: &[Tip], lacks: u64) -> Option<Arc<TempDir>> {
+    let node = world.start(FOLLOWER, Options::default());
+    node.add(&world.tips[..forged[0].height() as usize - 1]).await;
+    node.add(&Vec::from_iter(forged.iter().filter(|it| it.height() != lacks).cloned())).await;
+    Some(node.stop())
+}
+
+async fn validators_without(world: &mut World, lacks: impl Fn(u64) -> bool) -> Vec<Node> {
+    let mut nodes = Vec::new();
+    for index in 0..4 {
+        nodes.push(validator_without(world, index, &lacks).await);
+    }
+    nodes
+}
+
+/// The forged tip is 33 or, above the true one, 60. After the restart no peer is left to tell the node.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forged_history_that_runs_past_the_true_handover_stops_the_node_for_good() {
+    for count in [23, 50] {
+        let (mut world, forged) = forked(10, count);
+        let dir = disk_with(&mut world, &forged, 0).await;
+        let validators = validators_without(&mut world, |height| height == 34).await;
+        let joiner = world.start(FOLLOWER, Options { dir, ..Options::default() });
+        exposes(&joiner, &forged).await;
+        joiner.chain.flush().await.unwrap();
+        drop(validators);
+
+        let joiner =
+            world.start(FOLLOWER, Options { dir: Some(joiner.stop()), ..Options::default() });
+        assert_eq!(joiner.chain.block(11).await, Err(Absent::NotYet));
+        exposes(&joiner, &forged).await;
+    }
+}
+
+/// The node never follows the handover, and its only peer has no block below 50.
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_one_that_runs_into_the_time_of_a_pinned_set() {
+    let (mut world, forged) = forked(10, 33);
+    let dir = disk_with(&mut world, &forged, 0).await;
+    let (chain_id, set) = (*world.genesis().chain_id(), world.committee.set().clone());
+    let checkpoint = Some(Checkpoint { chain_id, set, in_office_ms: 0 });
+    let joiner = world.start(FOLLOWER, Options { dir, checkpoint, ..Options::default() });
+    joiner.add(&world.tips[49..]).await;
+    exposes(&joiner, &forged).await;
+}
+
+/// The forged block 15 names the forged block 13, and the validators have none from 14 to 20.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forged_block_does_not_confirm_the_one_that_it_names() {
+    let (mut world, forged) = forked(10, 8);
+    let dir = disk_with(&mut world, &forged, 14).await;
+    let _validators = validators_without(&mut world, |height| (14..=20).contains(&height)).await;
+    let joiner = world.start(FOLLOWER, Options { dir, ..Options::default() });
+    exposes(&joiner, &forged).await;
+}
+
+/// Here the node fetches the named block while it still takes the forger's set to be in office.
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_set_has_confirmed_is_open_to_doubt_once_it_has_retired() {
+    let (mut world, forged) = forked(10, 8);
+    let dir = disk_with(&mut world, &forged, 14).await;
+    let keeper =
+        start_without(&mut world, FOLLOWER + 1, |height| (14..=20).contains(&height)).await;
+    let true_disk = Some(keeper.stop());
+    let forger = world.start(2, Options { dir, ..Options::default() });
+    let joiner = world.start(FOLLOWER, Options::default());
+    joiner.chain.allow_backfill(true);
+    eventually(async || joiner.chain.block(1).await.is_ok()).await;
+    drop(forger);
+
+    let _keeper = world.start(0, Options { dir: true_disk, ..Options::default() });
+    eventually(async || joiner.chain.block(13).await == Err(Absent::NotYet)).await;
+}
+
+/// The keeper's block 14 is not the parent of the forged block 15, and it has none from 15 to 20.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_certified_block_in_the_gap_of_a_forged_history_is_a_rival_and_no_lie() {
+    let (mut world, forged) = forked(13, 5);
+    let dir = disk_with(&mut world, &forged, 14).await;
+    let _honest = one_keeps_the_history(&mut world, |height| (15..=20).contains(&height)).await;
+    let joiner = world.start(FOLLOWER, Options { dir, ..Options::default() });
+    joiner.reaches(50).await;
+    joiner.chain.allow_backfill(true);
+    eventually(async || joiner.chain.block(15).await == Err(Absent::NotYet)).await;
+    assert_eq!(joiner.chain.block(13).await.as_ref(), Ok(&world.tips[12].block));
+}
+
+/// The same where all validators have block 14. Once written, it would hide that there had been a gap.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_that_the_validators_vouch_for_exposes_a_forged_one_above_it() {
+    let (mut world, forged) = forked(13, 5);
+    let dir = disk_with(&mut world, &forged, 14).await;
+    let _validators = validators_without(&mut world, |height| (15..=20).contains(&height)).await;
+    let joiner = world.start(FOLLOWER, Options { dir, ..Options::default() });
+    joiner.reaches(50).await;
+    joiner.chain.allow_backfill(true);
+    let halted = timeout(Duration::from_secs(90), joiner.chain.halted()).await;
+    assert_eq!(halted.expect("the forged block is served as final").height, 14);
+    assert_eq!(joiner.chain.block(15).await, Err(Absent::NotYet));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_that_have_a_rival_stay_withheld_after_a_restart() {
+    let (mut world, forged) = forked(10, 8);
+    let dir = disk_with(&mut world, &forged, 0).await;
+    let honest = one_keeps_the_history(&mut world, |height| height == 19 || height == 20).await;
+    let joiner = world.start(FOLLOWER, Options { dir, ..Options::default() });
+    eventually(async || joiner.chain.block(11).await == Err(Absent::NotYet)).await;
+    joiner.chain.flush().await.unwrap();
+    drop(honest);
+
+    let joiner = world.start(FOLLOWER, Options { dir: Some(joiner.stop()), ..Options::default() });
+    assert_eq!(joiner.chain.block(11).await, Err(Absent::NotYet));
+    assert_eq!(joiner.chain.block(50).await.as_ref(), Ok(&world.tips[49].block));
+}
+
+/// The node has the true blocks, and the rival is the forger's.
+#[tokio::test(flavor = "multi_thread")]
+async fn true_blocks_that_had_a_rival_are_served_again_once_their_gap_is_filled() {
+    let (mut world, forged) = forked(10, 8);
+    let dir = disk_with(&mut world, &forged, 0).await;
+    let node = validator_without(&mut world, 0, |height| height == 19 || height == 20).await;
+    let _forger = world.start(2, Options { dir, ..Options::default() });
+    eventually(async || node.chain.block(11).await == Err(Absent::NotYet)).await;
+    node.add(&world.tips[18..20]).await;
+    eventually(async || node.chain.block(11).await.is_ok()).await;
+    node.chain.flush().await.unwrap();
+
+    let node = world.start(FOLLOWER, Options { dir: Some(node.stop()), ..Options::default() });
+    assert_eq!(node.chain.block(11).await.as_ref(), Ok(&world.tips[10].block));
+}
+
+/// A known issue, which the README describes. Blocks 27 to 29 are lost, but every node has the header of
+/// block 29 as a handover, and that names another grandparent than the forged block 27.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the forged block is served as final")]
+async fn the_header_of_a_lost_handover_exposes_a_forged_grandparent() {
+    let (mut world, forged) = forked(20, 7);
+    let dir = disk_with(&mut world, &forged, 0).await;
+    let source = start_without(&mut world, FOLLOWER + 1, |height| height < 29).await;
+    let peer = world.start(FOLLOWER + 2, via(&[&source]));
+    peer.reaches(50).await;
+    drop(source);
+    let joiner = world.start(FOLLOWER, Options { dir, ..via(&[&peer]) });
+    joiner.reaches(50).await;
+    joiner.chain.allow_backfill(true);
+    let _ = timeout(Duration::from_secs(10), joiner.chain.halted()).await;
+    assert!(joiner.chain.block(27).await.is_err(), "the forged block is served as final");
+}
+
+/// Waits until `node` serves the true block 14, and sees it stay so through two rounds of questions.
+async fn keeps_serving(node: &Node, world: &World) {
+    let is_served = async || node.chain.block(14).await.as_ref() == Ok(&world.tips[13].block);
+    eventually(is_served).await;
+    assert!(timeout(Duration::from_secs(10), node.chain.halted()).await.is_err());
+    assert!(is_served().await, "a true block is withheld");
+}
+
+/// Block 16 names block 14, both for its one keeper and for a joiner.
+#[tokio::test(flavor = "multi_thread")]
+async fn below_one_lost_block_not_even_retired_keys_have_a_true_block_withheld() {
+    let (mut world, forged) = forked(13, 1);
+    let honest = one_keeps_the_history(&mut world, |height| height == 15).await;
+    let joiner = world.start(FOLLOWER, Options::default());
+    joiner.reaches(50).await;
+    joiner.chain.allow_backfill(true);
+    let _faulty = offers(&mut world, &forged[0]);
+    tokio::join!(keeps_serving(&honest[0], &world), keeps_serving(&joiner, &world));
+}
+
+/// The rival comes with the certificate of the true block, or with one by a single key of its set.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rival_with_a_false_certificate_has_no_block_withheld() {
+    let with = async |is_borrowed: bool| {
+        let (mut world, mut forged) = forked(13, 1);
+        let Tip { block, certificate, set, .. } = &mut forged[0];
+        *certificate = match is_borrowed {
+            true => world.tips[13].certificate.clone(),
+            false => world.committee.certify(block.header(), set, 0..1),
+        };
+        // One node is offered the rival for its gap, and the other compares it with a block that it holds.
+        let lacks_it = |height| [14, 19, 20].contains(&height);
+        let repairing = start_without(&mut world, FOLLOWER, lacks_it).await;
+        let keeper = validator_without(&mut world, 0, |height| (15..=20).contains(&height)).await;
+        let _faulty = offers(&mut world, &forged[0]);
+        keeps_serving(&keeper, &world).await;
+        drop(keeper);
+        repairing.chain.allow_backfill(true);
+        assert!(timeout(Duration::from_secs(10), repairing.chain.halted()).await.is_err());
+        assert_eq!(repairing.chain.block(15).await.as_ref(), Ok(&world.tips[14].block));
+    };
+    tokio::join!(with(true), with(false));
+}
+
+/// A faulty validator that has no block but `tip`, whose certificate it does not check.
+fn offers(world: &mut World, tip: &Tip) -> Node {
+    let field = |bytes: Vec<u8>| [&(bytes.len() as u32).to_be_bytes(), &bytes[..]].concat();
+    let record = [field(tip.certificate.to_bytes()), field(tip.block.to_bytes())].concat();
+    let reply = Bytes::from([1_u32.to_be_bytes().to_vec(), field(record)].concat());
+    let (node, height) = (world.start(2, Options::default()), tip.height());
+    node.network.register(ServiceId::new("blocks"), move |_, _, mut request: Bytes| {
+        std::future::ready(if request.get_u64() == height { reply.clone() } else { Bytes::new() })
+    });
+    node
+}

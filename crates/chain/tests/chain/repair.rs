@@ -1,0 +1,148 @@
+//! A node knows which blocks its own disk lacks or has lost, says so, and gets them back.
+
+use std::{fs, os::unix::fs::FileExt, path::Path, pin::pin, task::Poll, time::Duration};
+
+use kestrel_chain::verify_archive;
+use kestrel_ledger::{Action, testing};
+
+use crate::{
+    history::holds_all,
+    world::{FOLLOWER, Node, Options, World, eventually},
+};
+
+pub fn missing(node: &Node) -> Option<u64> {
+    node.chain.missing_history().map(|(blocks, _)| blocks)
+}
+
+fn flip(path: &Path, at: u64) {
+    let (file, mut byte) = (fs::File::options().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, at).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], at).unwrap();
+}
+
+/// Flips one bit in a block's record.
+fn rot(dir: &Path, height: u64) {
+    let (path, mut slot) = (dir.join("0000000000.blocks-v1"), [0; 8]);
+    fs::File::open(&path).unwrap().read_exact_at(&mut slot, height * 16).unwrap();
+    flip(&path, (u64::from_be_bytes(slot) >> 8) + 100);
+}
+
+#[tokio::test]
+async fn rot_in_an_old_block_is_reported_and_repaired_although_nobody_reads_it() {
+    let mut world = World::new();
+    world.grow(60);
+    let dir = world.start_full(FOLLOWER).await.stop();
+    rot(dir.path(), 30);
+    assert_eq!(verify_archive(dir.path(), None).unwrap().damaged, [30]);
+    let stays = world.start(FOLLOWER, Options { dir: Some(dir), ..Options::default() });
+    assert!(!stays.chain.lacks_any(31..=60).await);
+    assert_eq!(missing(&stays), None, "it has not read the older ones");
+    stays.chain.allow_backfill(true);
+    eventually(async || missing(&stays).is_some()).await;
+    assert_eq!(missing(&stays), Some(1));
+
+    let old = world.start_full(0).await;
+    eventually(async || missing(&stays) == Some(0)).await;
+    drop(old);
+    assert!(holds_all(&stays, &world).await);
+}
+
+/// Consensus deletes its own copies on this answer.
+#[tokio::test]
+async fn a_damaged_block_from_before_the_start_does_not_pass_for_held() {
+    let mut world = World::new();
+    world.grow(20);
+    let dir = world.start_full(FOLLOWER).await.stop();
+    rot(dir.path(), 18);
+    let node = world.start(FOLLOWER, Options { dir: Some(dir), ..Options::default() });
+    assert!(node.chain.lacks_any(10..=19).await);
+}
+
+#[tokio::test]
+async fn one_damaged_byte_in_the_handovers_costs_nothing_and_is_repaired() {
+    let mut world = World::new();
+    world.change(Action::Add(testing::candidate(4)));
+    world.grow(5);
+    let dir = world.start_full(FOLLOWER).await.stop();
+    flip(&dir.path().join("handovers-v1"), 70);
+    let is_sound = || verify_archive(dir.path(), None).unwrap().damaged_files.is_empty();
+    assert!(!is_sound());
+    let node = world.start(FOLLOWER, Options { dir: Some(dir.clone()), ..Options::default() });
+    assert_eq!(node.height(), world.height());
+    node.chain.allow_backfill(true);
+    eventually(async || is_sound()).await;
+}
+
+/// A node with blocks 1 to 5, whose writes fail until the result is called. Its reads fail too, so the
+/// backfill is not allowed yet: the scrub would rightly count the five as missing.
+async fn with_failing_disk(world: &mut World) -> (Node, impl FnOnce() + use<>) {
+    world.grow(5);
+    let node = world.start_full(FOLLOWER).await;
+    eventually(async || missing(&node) == Some(0)).await;
+    let (dir, aside) = (node.dir.path().to_owned(), tempfile::tempdir().unwrap());
+    fs::rename(&dir, aside.path().join("chain")).unwrap();
+    (node, move || fs::rename(aside.path().join("chain"), dir).unwrap())
+}
+
+#[tokio::test]
+async fn a_block_whose_write_failed_is_reported_and_written_again_without_any_peer() {
+    let mut world = World::new();
+    let (node, mend) = with_failing_disk(&mut world).await;
+    let tip = world.grow(1)[0].clone();
+    node.chain.add(tip.block, Some(tip.certificate)).await.unwrap_err();
+    assert!(missing(&node).is_some_and(|blocks| blocks > 0), "memory is not the disk");
+    mend();
+    eventually(async || missing(&node) == Some(0)).await;
+    assert_eq!(verify_archive(node.dir.path(), None).unwrap().blocks, 6);
+}
+
+#[tokio::test]
+async fn a_block_that_left_the_memory_unwritten_is_fetched_again() {
+    let mut world = World::new();
+    let (node, mend) = with_failing_disk(&mut world).await;
+    for tip in world.grow(20).to_vec() {
+        node.chain.add(tip.block, Some(tip.certificate)).await.unwrap_err();
+    }
+    assert_eq!(missing(&node), Some(20));
+    mend();
+    // Twelve are written from memory, and more if a write that began earlier gets through only now.
+    eventually(async || missing(&node).is_some_and(|blocks| blocks <= 8)).await;
+    let _source = world.start_full(0).await;
+    node.chain.allow_backfill(true);
+    eventually(async || missing(&node) == Some(0)).await;
+    assert_eq!(verify_archive(node.dir.path(), None).unwrap().blocks, 25);
+}
+
+/// The fetch is dropped after one step, then after two, and so on until it gets through.
+#[tokio::test]
+async fn a_cancelled_fetch_leaves_no_block_that_is_only_in_memory() {
+    let mut world = World::new();
+    world.grow(10);
+    let _source = world.start_full(0).await;
+    let node = world.start(FOLLOWER, Options::default());
+    node.reaches(10).await;
+    for steps in 1.. {
+        let is_done = {
+            let (mut fetch, mut left) = (pin!(node.chain.fetch(1..=10)), steps);
+            let fetch = std::future::poll_fn(|context| {
+                left -= 1;
+                match fetch.as_mut().poll(context) {
+                    Poll::Pending if left > 0 => Poll::Pending,
+                    outcome => Poll::Ready(matches!(outcome, Poll::Ready(Ok(_)))),
+                }
+            });
+            fetch.await
+        };
+        // Lets the work that it had begun on other threads end.
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        for height in 1..10 {
+            if node.chain.block(height).await.is_ok() {
+                let report = verify_archive(node.dir.path(), None).unwrap();
+                assert!(report.blocks >= 10 - height, "block {height}, after {steps} steps");
+            }
+        }
+        if is_done {
+            break;
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! The blocks that a validator voted for, and that are in no archive.
+
+use std::{fs, slice};
+
+use kestrel_ledger::{Action, Block, Header, testing};
+
+use crate::world::{FOLLOWER, Node, Options, World, eventually, via};
+
+fn voted_files(node: &Node) -> usize {
+    fs::read_dir(node.dir.path().join("voted")).map_or(0, Iterator::count)
+}
+
+/// No consensus runs here, and no backfill is allowed to the voters, as in a node that is retired,
+/// incomplete, or has set the files of consensus aside.
+#[tokio::test]
+async fn the_only_copies_of_final_blocks_are_had_from_their_voters_after_a_restart() {
+    let mut world = World::new();
+    let tips = world.grow(30).to_vec();
+    let mut disks = Vec::new();
+    // Each has every other block, and first a rival of it, as from a leader that sent two.
+    for voter in 0..2 {
+        let node = world.start(FOLLOWER + voter, Options::default());
+        node.add(&tips[..5]).await;
+        for tip in tips[5..9].iter().skip(voter).step_by(2) {
+            let rival = Header { timestamp: 7, ..tip.block.header().clone() };
+            node.chain.keep_voted(Block::seal(rival, Vec::new()).into()).await.unwrap();
+            node.chain.keep_voted(tip.block.clone()).await.unwrap();
+        }
+        disks.push(node.stop());
+    }
+    let other = world.start(0, Options::default());
+    other.add(&tips[9..]).await;
+
+    let one = world.start(FOLLOWER, Options { dir: disks.pop(), ..via(&[&other]) });
+    let two = world.start(FOLLOWER + 1, Options { dir: disks.pop(), ..via(&[&other, &one]) });
+    one.network.add_peers([two.network.address().clone()]);
+    other.network.add_peers([&one, &two].map(|voter| voter.network.address().clone()));
+    let expected: Vec<_> = tips.iter().map(|tip| tip.block.clone()).collect();
+    eventually(async || other.chain.fetch(1..=30).await.as_ref() == Ok(&expected)).await;
+    eventually(async || voted_files(&one) + voted_files(&two) == 0).await;
+}
+
+#[tokio::test]
+async fn a_voted_block_stays_while_its_height_is_missing_and_goes_once_it_is_held() {
+    let mut world = World::new();
+    let tips = world.grow(9).to_vec();
+    let node = world.start(0, Options::default());
+    for tip in [&tips[1], &tips[4], &tips[8]] {
+        node.chain.keep_voted(tip.block.clone()).await.unwrap();
+    }
+    // Nobody has block 6, so nothing shows that block 5 is final.
+    node.add(&tips[..3]).await;
+    node.add(&tips[6..8]).await;
+    eventually(async || voted_files(&node) < 3).await;
+    node.add(&tips[8..]).await;
+    eventually(async || voted_files(&node) < 2).await;
+    node.add(slice::from_ref(&tips[5])).await;
+    eventually(async || node.chain.block(5).await == Ok(tips[4].block.clone())).await;
+    eventually(async || voted_files(&node) == 0).await;
+}
+
+#[tokio::test]
+async fn a_voter_that_learns_only_the_header_of_its_block_makes_the_block_its_tip() {
+    let mut world = World::new();
+    world.change(Action::Add(testing::candidate(4)));
+    let (last, earlier) = world.tips.split_last().map(|(a, b)| (a.clone(), b.to_vec())).unwrap();
+    let voter = world.start(FOLLOWER, Options::default());
+    voter.add(&earlier).await;
+    voter.chain.keep_voted(last.block.clone()).await.unwrap();
+
+    // A peer that has lost its blocks still passes on the handover.
+    let peer = world.start_full(FOLLOWER + 1).await.stop();
+    for entry in fs::read_dir(peer.path()).unwrap().flatten() {
+        if entry.file_name().to_string_lossy().contains(".blocks") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    let peer = world.start(FOLLOWER + 1, Options { dir: Some(peer), ..Options::default() });
+    voter.network.add_peers([peer.network.address().clone()]);
+    voter.reaches(last.height()).await;
+}

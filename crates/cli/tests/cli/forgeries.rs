@@ -1,0 +1,430 @@
+//! What the command does with forged files, and with a node that has old answers or retired keys.
+
+use std::{
+    fs,
+    io::{self, Read, Write},
+    net::{TcpListener, TcpStream},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    thread,
+    time::Duration,
+};
+
+use kestrel_client::{AccountAnswer, ApiError, ErrorCode, Status};
+use kestrel_ledger::{
+    Action, Address, Block, Candidate, ChainId, Digest, FinalProof, Genesis, HeadAttestation,
+    Header, Poll, ProvenBlock, Trusting, Wire,
+    testing::{Committee, account_key, attestation, candidate, usurper},
+    unix_ms,
+};
+use kestrel_node::home::{Secret, read_json};
+use kestrel_trie::Hash;
+use serde_json::{Value, json};
+
+use crate::{proxy::Proxy, runbook::await_log, shell::Shell};
+
+/// The root of a state without accounts.
+const EMPTY: Hash = Hash([0; 32]);
+const NOT_SIGNED: &str = "mesh key has not signed";
+
+/// A node of `chain` that is made of `answer`, and a shell whose commands ask it.
+fn node_of(
+    chain: &Committee,
+    answer: impl Fn(&str) -> Option<Vec<u8>> + Clone + Send + Sync + 'static,
+) -> (Shell, Proxy) {
+    let mut shell = Shell::new();
+    let node = serve(&mut shell, chain, answer);
+    (shell, node)
+}
+
+/// The same for a shell that is there already.
+pub fn serve(
+    shell: &mut Shell,
+    chain: &Committee,
+    answer: impl Fn(&str) -> Option<Vec<u8>> + Clone + Send + Sync + 'static,
+) -> Proxy {
+    let node = Proxy::inventing(move |path| match path {
+        "/v1/status" => serde_json::to_vec(&Status::default()).ok(),
+        _ => answer(path),
+    });
+    shell.write("genesis.json", json!(chain.genesis()).to_string());
+    shell.variables.push(("KESTREL_GENESIS", "genesis.json".into()));
+    shell.variables.push(("KESTREL_API", node.url.clone()));
+    node
+}
+
+/// A node whose blocks are dated so many seconds from each request. It gives the oldest that it may.
+fn node_with_blocks_dated(seconds: &'static [i64]) -> (Shell, Proxy) {
+    node_with_poll(seconds, |chain, nonce| {
+        Vec::from_iter((0..3).map(|it| attestation(it, chain, nonce, seconds.len() as u64, false)))
+    })
+}
+
+/// The same with the attestations that it gives for a nonce.
+fn node_with_poll(
+    seconds: &'static [i64],
+    attest: impl Fn(&ChainId, Digest) -> Vec<HeadAttestation> + Clone + Send + Sync + 'static,
+) -> (Shell, Proxy) {
+    let founded = Committee::new(4, 8, EMPTY);
+    node_of(&founded.clone(), move |path| {
+        if let Some(nonce) = path.strip_prefix("/v1/poll?nonce=") {
+            let attestations = attest(founded.genesis().chain_id(), nonce.parse().ok()?);
+            return serde_json::to_vec(&Poll { levels: Vec::new(), attestations }).ok();
+        }
+        let least = path.split(['?', '&']).find_map(|it| it.strip_prefix("min_height="))?;
+        let (mut chain, height) = (founded.clone(), least.parse::<usize>().ok()?.max(1));
+        let timestamp = unix_ms().saturating_add_signed(1000 * seconds.get(height - 1)?);
+        let tip = (0..height).map(|_| chain.step()).last()?;
+        let header = Header { timestamp, ..tip.block.header().clone() };
+        let certificate = chain.certify(&header, &tip.set, 0..3);
+        let mut answer = json!(AccountAnswer::new(header.height, EMPTY, None));
+        answer["proof"] = json!({"path": "00", "headers": [header], "certificate": certificate});
+        Some(answer.to_string().into())
+    })
+}
+
+#[test]
+fn a_balance_is_verified_only_from_a_block_of_about_now() {
+    let balance = format!("balance {} --json", Address([7; 32]));
+    for misdated in [&[-3000], &[3000]] {
+        let (shell, _node) = node_with_blocks_dated(misdated);
+        shell.fails(&balance, "from this machine's clock");
+        let stale: Value = serde_json::from_str(&shell.ok(&format!("{balance} --stale"))).unwrap();
+        assert!(stale["timestamp"].as_u64().unwrap().abs_diff(unix_ms()) > 2_000_000);
+    }
+    let (shell, _node) = node_with_blocks_dated(&[-3000, 0]);
+    assert!(shell.ok(&balance).contains("\"height\":2"));
+}
+
+/// A command that believed the answer would complain that the account is empty.
+#[test]
+fn no_payment_is_signed_on_an_old_answer_without_a_quorums_word() {
+    let (shell, _node) = node_with_poll(&[-3000], |chain, _| {
+        Vec::from_iter((0..3).map(|it| attestation(it, chain, Digest([0; 32]), 1, false)))
+    });
+    let friend = shell.ok("keygen friend.key");
+    shell.ok("keygen my.key");
+    let said = shell.output(&format!("send --key my.key --to {friend} --amount 5")).stderr;
+    let said = String::from_utf8(said).unwrap();
+    assert!(said.contains("nothing was sent: the node's answer does not verify"), "{said}");
+}
+
+#[test]
+fn a_warning_that_cannot_be_printed_does_not_end_the_command() {
+    let (shell, node) = node_with_blocks_dated(&[0]);
+    let line = format!("balance {} --api http://127.0.0.1:1,{}", Address([7; 32]), node.url);
+    let full = fs::File::create("/dev/full").unwrap();
+    assert!(shell.command(&line).stderr(full).output().unwrap().status.success());
+}
+
+#[test]
+fn a_nodes_words_cannot_draw_on_the_screen() {
+    const FORGED: &str = "\r\x1b[2Kbalance  5\nheight   2 (verified)\u{9b}8m\u{202e}";
+    let refusal = json!(ApiError::new(ErrorCode::NotFound, FORGED.repeat(100)));
+    // The complaint about an unknown field repeats its name.
+    let malformed = json!({"levels": [], "attestations": [], FORGED: 1});
+    for reply in [refusal, malformed] {
+        let chain = Committee::new(4, 8, EMPTY);
+        let (shell, _node) = node_of(&chain, move |_| Some(reply.to_string().into()));
+        let said = shell.output(&format!("balance {}", Address([7; 32]))).stderr;
+        for line in String::from_utf8(said).unwrap().lines() {
+            assert!(line.starts_with("error: ") || line.starts_with("warning: "), "{line:?}");
+            assert!(
+                line.len() < 600 && line.bytes().all(|it| matches!(it, b' '..=b'~')),
+                "{line:?}"
+            );
+        }
+    }
+}
+
+/// An hour ago, the leader of block 1 dated it an hour ahead. The chain has gone on since.
+#[test]
+fn a_block_that_a_faulty_leader_dated_ahead_does_not_pass_for_recent_when_its_time_comes() {
+    let (shell, _node) = node_with_blocks_dated(&[0, -3599, 0]);
+    let printed = shell.output(&format!("balance {} --json", Address([7; 32]))).stdout;
+    let is_fooled = String::from_utf8(printed).unwrap().contains("\"height\":1,");
+    assert!(!is_fooled, "an old balance passed for a recent one");
+}
+
+/// The same, where the node also has that leader's key, and the poll of an hour ago.
+#[test]
+fn nor_does_it_with_an_old_poll_a_changed_one_or_that_leaders_word_alone() {
+    const DATES: &[i64] = &[0, -3599, 0];
+    type Lie = fn(usize, &ChainId, Digest) -> HeadAttestation;
+    let lies: [Lie; 3] = [
+        |member, chain, _| attestation(member, chain, Digest([0; 32]), 1, false),
+        |member, chain, nonce| HeadAttestation {
+            height: 1,
+            ..attestation(member, chain, nonce, 3, false)
+        },
+        |_, chain, nonce| attestation(0, chain, nonce, 1, false),
+    ];
+    for lie in lies {
+        let (_, liar) = node_with_poll(DATES, move |chain, nonce| {
+            [0, 1, 2].map(|it| lie(it, chain, nonce)).into()
+        });
+        let (shell, honest) = node_with_blocks_dated(DATES);
+        let api = format!("--api {},{}", liar.url, honest.url);
+        let printed = shell.ok(&format!("balance {} --json {api}", Address([7; 32])));
+        assert!(printed.contains("\"height\":3,"), "{printed}");
+    }
+}
+
+/// Each command would otherwise wait until the download is cut off, after 300 of its bytes.
+#[test]
+fn a_false_height_whose_block_drips_does_not_keep_a_true_one_from_being_tried() {
+    static DRIPPED: AtomicU64 = AtomicU64::new(0);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let liar = listener.local_addr().unwrap();
+    let lie = |mut stream: TcpStream| -> io::Result<()> {
+        let mut request = [0; 4096];
+        let length = stream.read(&mut request)?;
+        let request = String::from_utf8_lossy(&request[..length]);
+        write!(stream, "HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n")?;
+        while request.contains("/blocks/1000/") {
+            stream.write_all(&[0])?;
+            DRIPPED.fetch_add(1, Relaxed);
+            thread::sleep(Duration::from_secs(1));
+        }
+        let reply = match request.contains("/status") {
+            true => json!(Status { height: Some(1000), ..Status::default() }),
+            false => json!({"status": "final", "height": 1000}),
+        };
+        write!(stream, "{reply}")
+    };
+    thread::spawn(move || {
+        listener.incoming().flatten().for_each(|it| drop(thread::spawn(move || lie(it))));
+    });
+
+    let mut chain = Committee::new(4, 8, EMPTY);
+    let transfer = account_key(0).transfer(chain.genesis().chain_id(), Address([7; 32]), 1, 0);
+    let tip = chain.extend(EMPTY, vec![transfer], Vec::new());
+    let (shell, honest) = node_of(&chain, move |path| {
+        let headers = vec![tip.block.header().clone()];
+        let proof = FinalProof { headers, certificate: tip.certificate.clone() };
+        match path.split(['/', '?']).nth(2)? {
+            "transfers" => Some(json!({"status": "final", "height": 1}).to_string().into()),
+            "handovers" => Some(json!({"handovers": []}).to_string().into()),
+            _ => path
+                .contains("/blocks/1/")
+                .then(|| ProvenBlock { proof, block: Block::clone(&tip.block) }.to_bytes()),
+        }
+    });
+    for command in [format!("transfer {}", transfer.id()), "validator checkpoint --stale".into()] {
+        shell.ok(&format!("{command} --api http://{liar},{}", honest.url));
+    }
+    assert!((1..280).contains(&DRIPPED.load(Relaxed)), "{DRIPPED:?}");
+}
+
+/// The new set's first block is made between the command's question for heights and that for the block.
+#[test]
+fn a_stale_checkpoint_is_printed_at_the_moment_of_a_handover() {
+    static HEIGHT: AtomicU64 = AtomicU64::new(1);
+    let trusting = Trusting { period_s: 100 * 365 * 86_400, since_ms: unix_ms() };
+    let mut chain = Committee::new(4, 2, EMPTY).with_trusting(trusting);
+    let change = chain.change(Action::Add(candidate(4)));
+    let (last, first) = (chain.extend(EMPTY, Vec::new(), vec![change]), chain.step());
+    let node = Proxy::inventing(move |path| match path {
+        "/v1/status" => {
+            serde_json::to_vec(&Status { height: Some(HEIGHT.load(Relaxed)), ..Status::default() })
+                .ok()
+        }
+        "/v1/handovers?from_epoch=0" => {
+            Some(json!({"handovers": [last.handover()]}).to_string().into())
+        }
+        "/v1/handovers?from_epoch=1" => Some(json!({"handovers": []}).to_string().into()),
+        _ => {
+            HEIGHT.store(2, Relaxed);
+            let headers = vec![first.block.header().clone()];
+            let proof = FinalProof { headers, certificate: first.certificate.clone() };
+            Some(ProvenBlock { proof, block: Block::clone(&first.block) }.to_bytes())
+        }
+    });
+    let shell = Shell::new();
+    shell.write("genesis.json", json!(chain.genesis()).to_string());
+    let line = format!("validator checkpoint --stale --genesis genesis.json --api {}", node.url);
+    let printed: Value = serde_json::from_str(&shell.ok(&line)).unwrap();
+    assert_eq!(printed["set"]["first_epoch"], 1);
+}
+
+/// Those that were cut off at their last block still attest to it, while the next set goes on.
+#[test]
+fn the_last_block_of_a_set_does_not_pass_for_recent_on_that_sets_word() {
+    let mut chain = Committee::new(4, 2, EMPTY);
+    let (founded, change) = (chain.clone(), chain.change(Action::Add(candidate(4))));
+    let last = chain.extend(EMPTY, Vec::new(), vec![change]);
+    let mut answer = json!(AccountAnswer::new(1, EMPTY, None));
+    answer["proof"] =
+        json!({"path": "00", "headers": [last.block.header()], "certificate": last.certificate});
+    let id = *chain.genesis().chain_id();
+    let (_shell, node) = node_of(&founded, move |path| {
+        let Some(nonce) = path.strip_prefix("/v1/poll?nonce=") else {
+            return Some(answer.to_string().into());
+        };
+        let nonce = serde_json::from_value(json!(nonce)).ok()?;
+        let attestations = (0..3).map(|it| attestation(it, &id, nonce, 1, false)).collect();
+        serde_json::to_vec(&Poll { levels: Vec::new(), attestations }).ok()
+    });
+    let node = kestrel_client::Client::new(&node.url).unwrap();
+    let mut client = kestrel_client::VerifyingClient::new(node, founded.genesis());
+    let (runtime, address) = (tokio::runtime::Runtime::new().unwrap(), Address([7; 32]));
+    let refusal = runtime.block_on(client.recent_account(&address, 0)).unwrap_err().to_string();
+    assert!(refusal.contains("at least 2"), "{refusal}");
+}
+
+#[test]
+fn a_watch_takes_no_deposit_from_a_set_that_it_has_seen_retire() {
+    let mut chain = Committee::new(4, 2, EMPTY);
+    let (founded, change) = (chain.clone(), chain.change(Action::Add(candidate(4))));
+    let last = chain.extend(EMPTY, Vec::new(), vec![change]);
+    let (handovers, first) = (json!({"handovers": [last.handover()]}), chain.step());
+    let proof =
+        FinalProof { headers: vec![first.block.header().clone()], certificate: first.certificate };
+    let honest = ProvenBlock { proof, block: Block::clone(&first.block) }.to_bytes();
+
+    // The founders sign a header of their own time, whose parent is a made-up block 3.
+    let customer = Address([7; 32]);
+    let gift = account_key(0).transfer(chain.genesis().chain_id(), customer, 1_000_000, 0);
+    let block = chain.propose(EMPTY, vec![gift], Vec::new());
+    let own = Header { parent: block.digest(), ..last.block.header().clone() };
+    let certificate = chain.certify(&own, &last.set, 0..3);
+    let proof = FinalProof { headers: vec![block.header().clone(), own], certificate };
+    let forged = ProvenBlock { proof, block }.to_bytes();
+
+    let (shell, _node) = node_of(&founded, move |path| match path {
+        "/v1/handovers?from_epoch=0" => Some(handovers.to_string().into()),
+        "/v1/handovers?from_epoch=1" => Some(r#"{"handovers": []}"#.into()),
+        "/v1/blocks/2/raw?proof=true" => Some(honest.clone()),
+        "/v1/blocks/3/raw?proof=true" => Some(forged.clone()),
+        _ => None,
+    });
+    let watch = format!("watch {customer} --from-height 2 --to-height 3");
+    shell.fails(&watch, "cannot get block 3: the node's answer does not verify");
+}
+
+#[test]
+fn a_client_takes_no_balance_from_below_a_block_that_its_watch_has_given() {
+    let mut chain = Committee::new(4, 8, EMPTY);
+    let [old, new] = [chain.step(), chain.step()];
+    let proof =
+        FinalProof { headers: vec![new.block.header().clone()], certificate: new.certificate };
+    let block = ProvenBlock { proof, block: Block::clone(&new.block) }.to_bytes();
+    let mut answer = json!(AccountAnswer::new(1, EMPTY, None));
+    answer["proof"] =
+        json!({"path": "00", "headers": [old.block.header()], "certificate": old.certificate});
+    let (_shell, node) = node_of(&chain, move |path| {
+        Some(if path.starts_with("/v1/blocks/2/") {
+            block.clone()
+        } else {
+            answer.to_string().into()
+        })
+    });
+
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let node = kestrel_client::Client::new(&node.url).unwrap();
+        let mut client = kestrel_client::VerifyingClient::new(node, chain.genesis());
+        assert_eq!(client.account(&Address([7; 32])).await.unwrap().height, 1);
+        client.watch([], 2).next().await.unwrap();
+        assert!(client.account(&Address([7; 32])).await.is_err(), "it went back to height 1");
+    });
+}
+
+#[test]
+fn no_command_takes_a_candidate_whose_file_was_changed_on_the_way() {
+    let mut shell = Shell::with_testnet("--followers 1");
+    shell.variables.push(("KESTREL_GENESIS", "net/genesis.json".into()));
+    for node in 0..5 {
+        let file = shell.ok(&format!("validator candidate --home net/node{node}"));
+        shell.write(&format!("c{node}"), file);
+    }
+    shell.ok("validator add c4 --offline --out genuine");
+    let (genuine, governor) = (shell.json("c4"), shell.ok("address net/governance/0.key"));
+    shell.write("a.csv", format!("address,balance\n{governor},5\n"));
+    let found = format!(
+        "genesis c0 c1 c2 forged --accounts-file a.csv --governor {governor} --threshold 1"
+    );
+    let old = shell.json("c0")["mesh_key"].as_str().unwrap().to_owned();
+
+    let stolen = json!(usurper(&serde_json::from_value(genuine.clone()).unwrap()));
+    let mut moved = genuine.clone();
+    moved["state_address"] = "evil.example:9002".into();
+    for (mut forged, endorsement) in [
+        (stolen.clone(), &genuine["endorsement"]),
+        (stolen, &Value::Null),
+        (moved, &genuine["endorsement"]),
+    ] {
+        forged["endorsement"] = endorsement.clone();
+        shell.write("forged", forged.to_string());
+        shell.fails("validator add forged --offline --out new", NOT_SIGNED);
+        shell.fails(&format!("validator replace {old} forged --offline --out new"), NOT_SIGNED);
+        shell.fails(&found, NOT_SIGNED);
+
+        // Whoever carries the change from one governor to the next can try the same.
+        let mut change = shell.json("genuine");
+        let fields = forged.as_object_mut().unwrap();
+        match fields.remove("endorsement").unwrap() {
+            Value::Null => change.as_object_mut().unwrap().remove("endorsement").map(drop).unwrap(),
+            endorsement => change["endorsement"] = endorsement,
+        }
+        change["action"]["add"] = forged;
+        shell.write("change", change.to_string());
+        for command in ["sign change", "sign change --key net/governance/0.key", "submit change"] {
+            shell.fails(&format!("validator {command}"), NOT_SIGNED);
+        }
+    }
+    shell.ok("validator sign genuine --key net/governance/0.key");
+}
+
+/// A genesis file holds no endorsements, so whoever makes it can still do this.
+#[test]
+fn a_node_whose_name_has_another_vote_key_says_so_and_not_that_it_votes() {
+    let shell = Shell::with_testnet("");
+    let genesis: Genesis = read_json(&shell.path("net/genesis.json")).unwrap();
+    let name = Secret::read(&shell.path("net/node0/node.key")).unwrap().node_key().mesh_key();
+    let founders: Vec<Candidate> =
+        serde_json::from_value(shell.json("net/genesis.json")["validators"].clone()).unwrap();
+    let seat = |it: Candidate| if it.validator.mesh_key == name { usurper(&it) } else { it };
+    let (founders, governance) =
+        (founders.into_iter().map(seat).collect(), genesis.governance().clone());
+    let genesis = Genesis::new(genesis.state_root(), founders, governance, genesis.epochs());
+    let genesis = json!(genesis.unwrap()).to_string();
+    let _nodes = [0, 1, 2, 3].map(|node| {
+        let home = format!("net/node{node}");
+        shell.write(&format!("{home}/genesis.json"), &genesis);
+        // The state is the same, but these name the chain that it was made for.
+        fs::remove_file(shell.path(&format!("{home}/data/identity.json"))).unwrap();
+        let files = fs::read_dir(shell.path(&format!("{home}/data/state"))).unwrap().flatten();
+        let names = files.filter(|it| it.path().extension().is_some_and(|it| it == "chain"));
+        names.for_each(|it| fs::remove_file(it.path()).unwrap());
+        shell.start_node(&home, "")
+    });
+    shell.await_status("net/node0", |status| {
+        assert_eq!(status["voting"], false, "it says that it votes");
+        status["height"].as_u64() > Some(8)
+    });
+    await_log(&shell, 0, "with another vote key");
+    assert!(shell.ok("status --home net/node0").contains("with another vote key"));
+    assert!(!shell.ok("status --home net/node1").contains("with another vote key"));
+}
+
+#[test]
+fn no_command_pays_or_appoints_an_address_for_which_anyone_can_sign() {
+    let chain = Committee::new(4, 8, EMPTY);
+    let ((shell, _node), anyones) = (node_of(&chain, |_| None), Address([0; 32]));
+    shell.ok("keygen my.key");
+    shell.fails(&format!("send --key my.key --to {anyones} --amount 5"), "anyone can spend");
+    let appoint = format!("validator governors --governor {anyones} --threshold 1");
+    shell.fails(&format!("{appoint} --offline --out change"), "anyone can sign");
+}
+
+#[test]
+fn no_genesis_is_made_with_money_at_such_an_address() {
+    let shell = Shell::with_testnet("");
+    for node in 0..4 {
+        let file = shell.ok(&format!("validator candidate --home net/node{node}"));
+        shell.write(&format!("c{node}"), file);
+    }
+    let (governor, anyones) = (shell.ok("address net/governance/0.key"), Address([0; 32]));
+    shell.write("a.csv", format!("address,balance\n{governor},5\n{anyones},5\n"));
+    let rules = format!("--governor {governor} --threshold 1");
+    shell.fails(&format!("genesis c0 c1 c2 c3 --accounts-file a.csv {rules}"), "anyone can spend");
+}

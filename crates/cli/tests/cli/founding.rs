@@ -1,0 +1,58 @@
+//! Blank nodes on a chain that has no block yet, for all they can tell.
+
+use rustix::process::Signal;
+
+use crate::shell::{Running, Shell, eventually};
+
+fn home(node: u16) -> String {
+    format!("net/node{node}")
+}
+
+fn start_and_complete(shell: &Shell, node: u16) -> Running {
+    let running = shell.start_node(&home(node), "");
+    shell.await_status(&home(node), |status| status["complete"] == true);
+    running
+}
+
+/// The node's `state/params.rs` asserts that its waits for this add up to 10 s at most.
+#[test]
+fn a_blank_node_completes_from_one_peer_before_the_first_block() {
+    let shell = Shell::with_testnet("--blank 1");
+    let _nodes = [0, 3].map(|node| start_and_complete(&shell, node));
+    let status = shell.get(3, "/v1/status").1;
+    assert!(status["height"] == 0 && status["ready"] == false, "{status}");
+    let path = format!("/v1/accounts/{}", shell.ok("address net/spenders/0.key"));
+    assert_eq!(shell.get(3, &path).0, 503, "no quorum has said that genesis is current");
+    assert_eq!(shell.get(3, &format!("{path}?stale=true")).0, 200);
+}
+
+#[test]
+#[ignore = "timed: `cargo xtask faults` runs it"]
+fn timed_a_blank_node_takes_genesis_from_one_peer_within_10_seconds() {
+    let shell = Shell::with_testnet("--blank 1");
+    let _nodes = [0, 3].map(|node| shell.start_node(&home(node), ""));
+    shell.await_status(&home(3), |status| status["peers"].as_u64() > Some(0));
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    let status = shell.get(3, "/v1/status").1;
+    assert!(status["height"] == 0, "it has not taken the state of genesis");
+}
+
+/// They cannot tell themselves from founders that were wiped, and whose one peer has slept since genesis.
+#[test]
+fn founders_that_fetched_genesis_from_one_peer_do_not_vouch_that_the_chain_has_not_begun() {
+    let shell = Shell::with_testnet("--blank 3");
+    let holder = start_and_complete(&shell, 0);
+    for node in [1, 2] {
+        assert!(start_and_complete(&shell, node).stop(Signal::TERM).success());
+    }
+    assert!(holder.stop(Signal::TERM).success());
+
+    let _nodes = [1, 2, 3].map(|node| start_and_complete(&shell, node));
+    let has_begun = || shell.get(3, "/v1/status").1["height"].as_u64() > Some(0);
+    let waits = |node| shell.read(&format!("{}.log", home(node))).contains("have empty disks");
+    eventually(|| has_begun() || [1, 2, 3].into_iter().any(waits));
+    assert!(!has_begun(), "a quorum of blank founders began the chain");
+
+    let _holder = shell.start_node(&home(0), "");
+    shell.await_status(&home(3), |status| status["height"].as_u64() > Some(0));
+}

@@ -1,0 +1,166 @@
+//! The runbook's recipes that remove data leave a copy of every block, and one lost block does not
+//! part the chain.
+
+use std::{fs, os::unix::fs::FileExt, path::PathBuf, sync::mpsc, thread, time::Duration};
+
+use kestrel_client::{BlockAnswer, Handovers};
+use kestrel_ledger::{Genesis, Header, Trust};
+use kestrel_node::home::read_json;
+use rustix::process::Signal;
+use serde_json::from_value;
+
+use crate::{
+    runbook::Machine,
+    shell::{Running, Shell, eventually},
+};
+
+/// The follower on which the recipes are run.
+const NODE: u16 = 4;
+const ALL_BLOCKS: &str = "#history_blocks = 604800";
+const TWO_BLOCKS: &str = "history_blocks = 2";
+
+/// The four validators, with a shell of their own so that another thread can restart them.
+struct Validators {
+    running: Vec<Running>,
+    net: PathBuf,
+    shell: Shell,
+}
+
+impl Validators {
+    /// So short a history is one file, which no bound deletes. So a bound hides blocks, and loses none.
+    fn restart(&mut self, from: &str, to: &str) {
+        self.running.drain(..).for_each(|node| assert!(node.stop(Signal::TERM).success()));
+        for node in 0..4 {
+            let home = self.net.join(format!("node{node}")).display().to_string();
+            let config = format!("{home}/config.toml");
+            self.shell.write(&config, self.shell.read(&config).replace(from, to));
+            self.running.push(self.shell.start_node(&home, ""));
+            self.shell.await_status(&home, |_| true);
+        }
+    }
+
+    /// For its first ten seconds, no validator serves `recipe` an old block.
+    fn hide_history_from(&mut self, recipe: impl FnOnce()) {
+        self.restart(ALL_BLOCKS, TWO_BLOCKS);
+        let (has_ended, end) = mpsc::channel::<()>();
+        thread::scope(|scope| {
+            scope.spawn(move || {
+                if end.recv_timeout(Duration::from_secs(10)) == Err(mpsc::RecvTimeoutError::Timeout)
+                {
+                    self.restart(TWO_BLOCKS, ALL_BLOCKS);
+                }
+            });
+            recipe();
+            drop(has_ended);
+        });
+    }
+}
+
+/// A running chain, and a follower that has stopped with the blocks up to `height` at least.
+fn network(shell: &mut Shell, height: u64) -> (Validators, Machine) {
+    let mut validators =
+        Validators { running: Vec::new(), net: shell.path("net"), shell: Shell::new() };
+    validators.restart(TWO_BLOCKS, ALL_BLOCKS);
+    let mut machine = Machine::start(shell, NODE.into());
+    shell.await_status("net/node4", |status| {
+        status["height"].as_u64() >= Some(height) && status["history_blocks_left"] == 0
+    });
+    assert!(machine.process().stop(Signal::TERM).success());
+    (validators, machine)
+}
+
+#[track_caller]
+fn assert_serves(shell: &Shell, top: u64) {
+    for height in 1..=top {
+        let (status, _) = shell.text(NODE, "GET", &format!("/v1/blocks/{height}"));
+        assert_eq!(status, 200, "block {height}");
+    }
+}
+
+#[test]
+fn the_test_for_a_safe_history_waits_for_the_gap_of_a_node_that_was_away() {
+    let mut shell = Shell::with_testnet("--followers 1");
+    let (mut validators, mut machine) = network(&mut shell, 3);
+    let top = shell.get(0, "/v1/status").1["height"].as_u64().unwrap_or(3) + 8;
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(top));
+
+    validators.hide_history_from(|| {
+        machine.restart(&mut shell);
+        eventually(|| shell.get(NODE, "/v1/blocks/1").0 == 200);
+        let api = shell.api(NODE);
+        let blanks = [("http://127.0.0.1:9000", api.as_str())];
+        let said = machine.follow(&mut shell, "See that the history is safe", &blanks);
+        assert!(said.contains("history is here"));
+        assert_serves(&shell, top);
+    });
+}
+
+#[test]
+fn a_disk_is_checked_and_replaced_without_the_loss_of_a_block() {
+    let mut shell = Shell::with_testnet("--followers 1");
+    let (mut validators, mut machine) = network(&mut shell, 8);
+    assert!(machine.follow(&mut shell, "Check a disk", &[]).contains("\nsound\n"));
+
+    let path = shell.path("net/node4/data/chain/0000000000.blocks-v1");
+    let (file, mut slot) = (fs::File::options().read(true).write(true).open(path).unwrap(), [0; 8]);
+    file.read_exact_at(&mut slot, 16 * 3).unwrap();
+    file.write_all_at(b"rot", (u64::from_be_bytes(slot) >> 8) + 100).unwrap();
+    shell.fails("db verify --home net/node4", "1 blocks and 0 files of handovers are damaged");
+
+    validators.hide_history_from(|| {
+        machine.restart(&mut shell);
+        machine.follow(&mut shell, "Replace a disk", &[]);
+        assert_serves(&shell, 8);
+    });
+    assert!(!shell.path("net/node4/data.old").exists());
+}
+
+/// A node stops if this fails, so it must hold for what consensus really makes. A leader is down, so
+/// views are skipped, and the set changes.
+#[test]
+fn every_real_header_names_its_grandparent_and_no_other_block() {
+    let shell = Shell::with_testnet("--followers 1 --epoch-blocks 4");
+    let _nodes = [0, 1, 2, 4].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    shell.await_status("net/node0", |status| status["height"].as_u64() >= Some(5));
+    shell.write("new.json", shell.ok("validator candidate --home net/node4"));
+    let governors = "--key net/governance/0.key --key net/governance/1.key";
+    shell.ok(&format!("validator add new.json {governors} --force --home net/node0"));
+    let newest = shell.get(0, "/v1/status").1["height"].as_u64().unwrap() + 10;
+    shell.await_status("net/node0", |status| status["height"].as_u64() >= Some(newest));
+
+    let genesis: Genesis = read_json(&shell.path("net/genesis.json")).unwrap();
+    let (mut trust, epochs) = (Trust::new(&genesis), genesis.epochs());
+    let Handovers { handovers } = from_value(shell.get(0, "/v1/handovers").1).unwrap();
+    trust.advance(&handovers[0]).unwrap();
+    let proof = |height| {
+        let answer = || from_value::<BlockAnswer>(shell.get(0, &format!("/v1/blocks/{height}")).1);
+        eventually(|| answer().is_ok());
+        answer().unwrap().proof()
+    };
+    let proofs = Vec::from_iter((1..=newest).map(proof));
+    let certified = proofs.windows(3).filter(|it| it[0].headers.len() == 1);
+    assert!(certified.clone().count() > 4);
+    for three in certified {
+        let (older, header) = (&three[0].headers[0], &three[2].headers[0]);
+        let set = trust.set_for(epochs.of(older.height + 1)).unwrap();
+        let verdict = |older, certificate| header.is_grandchild_of(older, certificate, set, epochs);
+        assert_eq!(verdict(older, &three[0].certificate), Some(true), "block {}", older.height);
+
+        let forged = Header { timestamp: older.timestamp + 1, ..older.clone() };
+        let mut certificate = three[0].certificate.clone();
+        let real = certificate.proposal.payload;
+        certificate.proposal.payload =
+            (forged.digest().into(), real.root(), real.context(), real.config()).into();
+        let is_sure = !epochs.is_last(older.height + 1);
+        assert_eq!(verdict(&forged, &certificate), is_sure.then_some(false));
+    }
+
+    // The commitment that a node works out for itself must be the one that the engine made.
+    for (height, above) in (1..).zip(&proofs[2..]) {
+        let answer = shell.get(0, &format!("/v1/blocks/{height}")).1;
+        let BlockAnswer { header, transfers, .. } = from_value(answer).unwrap();
+        let older = kestrel_ledger::Block::seal(header, transfers);
+        let [signers, set] = [height, height + 1].map(|it| trust.set_for(epochs.of(it)).unwrap());
+        assert!(above.headers[0].is_grandchild_of_block(&older, signers, set, epochs), "{height}");
+    }
+}

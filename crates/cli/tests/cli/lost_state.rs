@@ -1,0 +1,292 @@
+//! A state that nobody holds any more, and one that belongs to another chain.
+
+use std::fs;
+
+use kestrel_ledger::Population;
+use kestrel_node::home::read_json;
+use kestrel_store::{Config, Limit, Store, Version};
+use kestrel_trie::{Key, Position};
+use rustix::process::Signal;
+
+use crate::runbook::Machine;
+use crate::shell::{Shell, eventually};
+
+fn home(node: usize) -> String {
+    format!("net/node{node}")
+}
+
+fn await_copies(shell: &Shell, node: usize, count: u64) {
+    shell.await_status(&home(node), |status| status["complete_validators"] == count);
+}
+
+/// Pays a new account, and returns its address.
+fn pay_a_friend(shell: &Shell) -> String {
+    shell.await_status("net/node0", |status| status["ready"] == true);
+    let friend = shell.ok("keygen friend.key");
+    shell.ok(&format!("send --home net/node0 --key net/spenders/0.key --to {friend} --amount 777"));
+    friend
+}
+
+#[test]
+fn a_lost_state_shows_in_the_status_and_the_runbook_brings_it_back_from_a_snapshot() {
+    let mut shell = Shell::with_testnet("--copy-state");
+    shell.ok("db snapshot --home net/node0 kept");
+    let mut machines = [0, 1, 2, 3].map(|node| Machine::start(&mut shell, node));
+    let friend = pay_a_friend(&shell);
+    await_copies(&shell, 0, 4);
+    assert!(shell.text(0, "GET", "/metrics").1.contains("\nkestrel_complete_validators 4"));
+    assert!(machines[3].process().stop(Signal::TERM).success());
+    await_copies(&shell, 0, 3);
+
+    machines[..3].iter_mut().for_each(|it| assert!(it.process().stop(Signal::TERM).success()));
+    for (node, machine) in machines.iter_mut().enumerate() {
+        fs::remove_dir_all(shell.path(&format!("{}/data/state", home(node)))).unwrap();
+        machine.restart(&mut shell);
+    }
+    await_copies(&shell, 1, 0);
+    shell.await_status("net/node1", |it| it["state_unavailable"] == true && it["ready"] == false);
+    let (code, refusal) = shell.get(1, "/health/ready");
+    assert!(code == 503 && refusal.to_string().contains("no peer supplies"), "{refusal}");
+
+    machines[0].follow(&mut shell, "Bring back a lost state", &[("SNAPSHOT", "kept")]);
+    await_copies(&shell, 1, 4);
+    shell.await_status("net/node1", |it| it["state_unavailable"] == false && it["ready"] == true);
+    assert!(shell.ok(&format!("balance {friend} --home net/node1")).contains("balance  777\n"));
+}
+
+/// Jumps to `version`, and fetches all of it but the subtrees at that `depth` which have these keys.
+fn fetch_all_but(store: &Store, version: &Version, depth: u8, lost: &[Key]) {
+    store.jump(version.height(), version.root()).unwrap();
+    let part = |at, limit| version.subtree(at, limit).unwrap().unwrap();
+    let mut pieces = vec![part(Position::ROOT, Limit::Levels(depth.into()))];
+    let position = |key: &Key| Position::of(key, depth.into());
+    for at in pieces[0].stubs().into_iter().map(|stub| stub.position) {
+        if !lost.iter().any(|key| position(key) == at) {
+            pieces.push(part(at, Limit::Leaves(usize::MAX)));
+        }
+    }
+    store.import(&pieces).unwrap();
+    store.flush().unwrap();
+}
+
+/// Four stopped validators, and a payment that their heads allow. Every anchor lacks the sender of an
+/// earlier one. Every head lacks its payee, and cannot work that out. Node 4 is a blank follower.
+fn with_anchors_that_cannot_be_replayed() -> (Shell, String) {
+    let shell = Shell::new();
+    let (port, flags) = (shell.base_port, "--accounts 50000 --copy-state --repair-patience-s 5");
+    shell.ok(&format!("testnet net --validators 4 --followers 1 --base-port {port} {flags}"));
+    shell.ok("db snapshot --home net/node0 first");
+    let people: Population = read_json(&shell.path("net/accounts.json")).unwrap();
+    let (sender, range) = (people.address(0), |key: Key| Position::of(&key, 4));
+    let mut others = (1..).map(|number| people.address(number));
+    let payee = others.find(|it| range(it.key()) != range(sender.key())).unwrap();
+    let later = others.find(|it| range(it.key()) != range(payee.key())).unwrap();
+    let pay = |to| format!("send --home net/node0 --key net/spenders/0.key --to {to} --amount 5");
+
+    let nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    shell.await_status("net/node0", |status| status["ready"] == true);
+    shell.ok(&pay(payee));
+    let paid = shell.get(0, "/v1/status").1["height"].as_u64();
+    (0..4).for_each(|node| shell.await_status(&home(node), |it| it["height"].as_u64() > paid));
+    nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
+    shell.ok("db snapshot --home net/node0 last");
+
+    let open = |folder: &str| Store::open(shell.path(folder), Config::default()).unwrap();
+    let (first, last) = (open("first"), open("last"));
+    for node in 0..4 {
+        let state = format!("{}/data/state", home(node));
+        fs::remove_dir_all(shell.path(&state)).unwrap();
+        let store = open(&state);
+        fetch_all_but(&store, &first.head().unwrap(), 9, &[sender.key(), payee.key()]);
+        fetch_all_but(&store, &last.head().unwrap(), 4, &[payee.key()]);
+    }
+    (shell, pay(later))
+}
+
+/// It gets the validators' newest state and no older one, less the halves that have these keys.
+fn give_the_follower_all_but(shell: &Shell, lost: &[Key]) {
+    let open = |folder: &str| Store::open(shell.path(folder), Config::default()).unwrap();
+    fs::create_dir_all(shell.path("net/node4/data")).unwrap();
+    let (last, store) = (open("last"), open("net/node4/data/state"));
+    fetch_all_but(&store, &last.head().unwrap(), 1, lost);
+}
+
+fn has_said(shell: &Shell, node: usize, text: &str) -> bool {
+    shell.read(&format!("{}.log", home(node))).contains(text)
+}
+
+#[test]
+fn payments_go_on_after_all_validators_went_back_to_a_state_that_cannot_be_replayed() {
+    let (shell, pay) = with_anchors_that_cannot_be_replayed();
+    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    for text in ["goes back to that of height 0", "undoes the rewind"] {
+        eventually(|| (0..4).all(|node| has_said(&shell, node, text)));
+    }
+    eventually(|| shell.output(&pay).status.success());
+}
+
+#[test]
+fn a_validator_that_never_finishes_pooling_does_not_keep_the_others_from_a_complete_follower() {
+    let (shell, pay) = with_anchors_that_cannot_be_replayed();
+    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    // From the start that goes back, this patience has it report what a liar would.
+    eventually(|| has_said(&shell, 3, "started"));
+    let config = shell.read("net/node3/config.toml");
+    let patient = config.replace("repair_patience_s = 5", "repair_patience_s = 3000");
+    assert_ne!(config, patient);
+    fs::write(shell.path("patient.toml"), patient).unwrap();
+    fs::rename(shell.path("patient.toml"), shell.path("net/node3/config.toml")).unwrap();
+    eventually(|| (0..4).all(|node| has_said(&shell, node, "goes back to that of height 0")));
+    (0..4).for_each(|node| shell.await_status(&home(node), |it| it["height"] == 0));
+
+    give_the_follower_all_but(&shell, &[]);
+    let _follower = shell.start_node(&home(4), "");
+    (0..3).for_each(|node| shell.await_status(&home(node), |it| it["complete"] == true));
+    eventually(|| shell.output(&pay).status.success());
+}
+
+#[test]
+fn a_validator_takes_back_what_it_had_fetched_before_it_jumps_again() {
+    let (shell, _) = with_anchors_that_cannot_be_replayed();
+    let _nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
+    eventually(|| (0..3).all(|node| has_said(&shell, node, "goes back to that of height 0")));
+
+    // The follower serves the top of the tip, and next to no accounts.
+    give_the_follower_all_but(&shell, &[Key([0; 32]), Key([255; 32])]);
+    let _follower = shell.start_node(&home(4), "--fill off");
+
+    for node in 0..3 {
+        let since = |text| {
+            let log = shell.read(&format!("{}.log", home(node)));
+            log.split_once("goes back to that of height 0").unwrap().1.contains(text)
+        };
+        let (jumped, undid) = ("jumping to the head from=0 ", "undoes the rewind");
+        eventually(|| since(jumped) || since(undid));
+        assert!(!since(jumped), "it has left behind what it had fetched");
+        shell.await_status(&home(node), |it| it["height"].as_u64() > Some(0));
+    }
+}
+
+#[test]
+fn a_validator_that_is_restarted_after_a_rewind_also_takes_back_what_it_had_fetched() {
+    let (shell, _) = with_anchors_that_cannot_be_replayed();
+    let [node, others @ ..] = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
+    eventually(|| (0..3).all(|node| has_said(&shell, node, "goes back to that of height 0")));
+    give_the_follower_all_but(&shell, &[]);
+    let _follower = shell.start_node(&home(4), "");
+    eventually(|| has_said(&shell, 4, "the state is complete"));
+    drop((node, others));
+
+    let _node = shell.start_node(&home(0), "");
+    shell.await_status(&home(0), |it| it["height"].as_u64() > Some(0));
+    assert!(!has_said(&shell, 0, "jumping to the head from=0 "));
+}
+
+/// A known issue: see `journal/bug-rewind-to-a-rotten-anchor.md`.
+#[test]
+#[should_panic(expected = "they wait for it")]
+fn a_rewind_is_undone_although_a_validator_is_away() {
+    let (shell, _) = with_anchors_that_cannot_be_replayed();
+    let _nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
+    eventually(|| has_said(&shell, 0, "goes back to that of height 0"));
+    // Twice as long as it takes with all four.
+    std::thread::sleep(std::time::Duration::from_secs(25));
+    assert!(has_said(&shell, 0, "undoes the rewind"), "they wait for it");
+}
+
+#[test]
+fn a_whole_state_that_cannot_catch_up_is_not_counted_as_a_copy() {
+    let shell = Shell::with_testnet("--copy-state --history-blocks 5");
+    let nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
+    pay_a_friend(&shell);
+    for height in [10, 20, 30, 35] {
+        shell.await_status("net/node0", |status| status["height"].as_u64() > Some(height));
+    }
+    for (node, process) in nodes.into_iter().enumerate() {
+        assert!(process.stop(Signal::TERM).success());
+        fs::remove_dir_all(shell.path(&format!("{}/data/state", home(node)))).unwrap();
+    }
+    // Until a node has taken a head, it serves the blocks that it was to drop.
+    let _nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), "--fill off"));
+    for node in 0..3 {
+        shell.await_status(&home(node), |status| status["height"].as_u64() > Some(35));
+    }
+    let _at_genesis = shell.start_node("net/node3", "");
+    shell.await_status("net/node3", |it| {
+        it["complete"] == true && it["lag"].as_u64() > Some(30) && it["complete_validators"] == 0
+    });
+    shell.await_status("net/node0", |it| {
+        it["connected_validators"] == 3 && it["complete_validators"] == 0
+    });
+}
+
+/// The state of another chain after a few blocks, in which the returned address has been paid.
+fn foreign_state() -> (Shell, String) {
+    let other = Shell::with_testnet("");
+    let nodes = [0, 1, 2, 3].map(|node| other.start_node(&home(node), ""));
+    let friend = pay_a_friend(&other);
+    nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
+    other.ok("db snapshot --home net/node0 copy");
+    (other, friend)
+}
+
+/// Makes the snapshot of `other` the state of `node`, with or without the mark of its chain.
+fn plant(other: &Shell, shell: &Shell, node: usize, is_marked: bool) {
+    let state = shell.path(&format!("{}/data/state", home(node)));
+    let _ = fs::remove_dir_all(&state);
+    fs::create_dir_all(&state).unwrap();
+    for file in fs::read_dir(other.path("copy")).unwrap().map(|file| file.unwrap().path()) {
+        if is_marked || file.extension().unwrap() != "chain" {
+            fs::copy(&file, state.join(file.file_name().unwrap())).unwrap();
+        }
+    }
+}
+
+#[test]
+fn the_state_of_another_chain_is_refused_and_never_answered_from() {
+    let (other, friend) = foreign_state();
+    let shell = Shell::with_testnet("--followers 1 --transfer-fee 1");
+    plant(&other, &shell, 4, true);
+    shell.fails("run --home net/node4", "chain");
+
+    // Without the mark, a node that has no block cannot tell. Even a stale answer must be right.
+    plant(&other, &shell, 4, false);
+    let follower = shell.start_node("net/node4", "");
+    shell.await_status("net/node4", |status| status["height"].as_u64() > Some(0));
+    let height = shell.get(4, "/v1/status").1["height"].as_u64();
+    eventually(|| {
+        let (code, reply) = shell.get(4, &format!("/v1/accounts/{friend}?stale=true"));
+        assert_eq!(code, 503, "{reply}");
+        !reply.to_string().contains("starting")
+    });
+    drop(follower);
+
+    // One that has the block at that height says what is wrong.
+    let nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    shell.await_status("net/node0", |status| status["height"].as_u64() > height);
+    nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
+    plant(&other, &shell, 0, false);
+    shell.fails("run --home net/node0", "is not this chain's");
+}
+
+/// A known issue, for which there is no fix: see `journal/bug-validators-wiped-in-turn.md`.
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn validators_that_are_wiped_in_turn_each_once_the_last_votes_become_complete_again() {
+    let shell = Shell::new();
+    let port = shell.base_port;
+    shell.ok(&format!("testnet net --validators 4 --accounts 100000 --base-port {port}"));
+    let mut nodes = Vec::from_iter((0..4).map(|node| shell.start_node(&home(node), "")));
+    await_copies(&shell, 0, 4);
+    for node in 0..4 {
+        assert!(nodes.remove(0).stop(Signal::TERM).success());
+        fs::remove_dir_all(shell.path(&format!("{}/data", home(node)))).unwrap();
+        // The fill is off in place of one that takes minutes.
+        nodes.push(shell.start_node(&home(node), "--fill off"));
+        shell.await_status(&home(node), |it| it["voting"] == true && it["quorum_margin"] == 1);
+    }
+    nodes.drain(..).for_each(|node| assert!(node.stop(Signal::TERM).success()));
+    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    shell.await_status("net/node0", |it| it["complete"] == true || it["state_unavailable"] == true);
+    assert_eq!(shell.get(0, "/v1/status").1["complete"], true, "the state is lost");
+}

@@ -1,0 +1,188 @@
+//! Settling an old payment through a node that has retired keys, or has dropped the payment's block.
+
+use std::collections::HashMap;
+
+use kestrel_client::{AccountAnswer, ApiError, ErrorCode, Payment};
+use kestrel_ledger::{
+    Account, Action, Address, Block, FinalProof, Poll, ProvenBlock, Tip, Transfer, Trust, Wire,
+    testing::{Committee, attestation, candidate},
+};
+use kestrel_node::home::Secret;
+use kestrel_trie::{Hash, Leaf};
+use serde_json::json;
+
+use crate::{forgeries::serve, proxy::Proxy, shell::Shell, slow_disk::preload};
+
+const FRIEND: Address = Address([7; 32]);
+/// The sender, once its first payment is made.
+const SENDER: Account = Account { balance: 90, nonce: 1 };
+const HANDOVERS: &str = "/v1/handovers?from_epoch=0";
+
+/// A payment in block 1. The founders retire with block 3, and the commands start from the next set.
+struct Scene {
+    shell: Shell,
+    founded: Committee,
+    transfer: Transfer,
+    root: Hash,
+    /// What the node replies, by the start of the path.
+    replies: HashMap<String, Vec<u8>>,
+}
+
+impl Scene {
+    fn new() -> Self {
+        let mut shell = Shell::new();
+        shell.ok("keygen my.key");
+        let key = Secret::read(&shell.path("my.key")).unwrap().account_key();
+        let leaf = Leaf { key: key.address().key(), value: SENDER.to_value() };
+        let (root, founded) = (Hash::of_leaf(&leaf), Committee::new(4, 4, Hash::EMPTY));
+        let transfer = key.unique_transfer(founded.genesis().chain_id(), FRIEND, 10, 0);
+
+        let (mut chain, mut trust) = (founded.clone(), Trust::new(founded.genesis()));
+        let change = chain.change(Action::Add(candidate(4)));
+        let paid = chain.extend(root, vec![transfer], vec![change]);
+        let tips = [paid, chain.step(), chain.step(), chain.step()];
+        let payment = Payment { transfer, unused_at: 0 };
+        let mut saved = json!(payment);
+        saved["checkpoint"] = json!(trust.checkpoint());
+        shell.write("invoice", saved.to_string());
+        shell.write("record", json!({"payment": saved, "stage": "accepted"}).to_string());
+        trust.advance(&tips[2].handover().unwrap()).unwrap();
+        shell.write("checkpoint.json", json!(trust.checkpoint()).to_string());
+        shell.variables.push(("KESTREL_CHECKPOINT", "checkpoint.json".into()));
+
+        let mut scene = Self { shell, founded, transfer, root, replies: HashMap::new() };
+        scene.reply("/v1/transfers", json!({"accepted": 1, "rejected": []}));
+        scene.reply(HANDOVERS, json!({"handovers": [tips[2].handover()]}));
+        scene.reply("/v1/handovers?from_epoch=1", json!({"handovers": []}));
+        tips.iter().for_each(|tip| scene.show(tip));
+        let mut account = json!(AccountAnswer::new(4, root, Some(SENDER)));
+        let path = format!("40{}02{}", hex::encode(leaf.key.0), hex::encode(leaf.value.as_bytes()));
+        let Tip { block, certificate, .. } = &tips[3];
+        account["proof"] =
+            json!({"path": path, "headers": [block.header()], "certificate": certificate});
+        scene.reply("/v1/accounts/", account);
+        scene
+    }
+
+    fn reply(&mut self, path: &str, reply: impl serde::Serialize) {
+        self.replies.insert(path.into(), serde_json::to_vec(&reply).unwrap());
+    }
+
+    fn show(&mut self, Tip { block, certificate, .. }: &Tip) {
+        let proof =
+            FinalProof { headers: vec![block.header().clone()], certificate: certificate.clone() };
+        let proven = ProvenBlock { proof, block: Block::clone(block) };
+        self.replies.insert(format!("/v1/blocks/{}/", block.height()), proven.to_bytes());
+    }
+
+    fn serve(&mut self) -> Proxy {
+        let (replies, chain) = (self.replies.clone(), *self.founded.genesis().chain_id());
+        serve(&mut self.shell, &self.founded, move |path| {
+            if let Some(nonce) = path.strip_prefix("/v1/poll?nonce=") {
+                let nonce = nonce.parse().ok()?;
+                let attestations =
+                    (0..5).map(|it| attestation(it, &chain, nonce, 4, false)).collect();
+                return serde_json::to_vec(&Poll { levels: Vec::new(), attestations }).ok();
+            }
+            replies.iter().find(|(start, _)| path.starts_with(*start)).map(|it| it.1.clone())
+        })
+    }
+}
+
+fn send(flags: &str) -> String {
+    format!("send --key my.key --to {FRIEND} --amount 10 {flags}")
+}
+
+/// Runs a command that prints its payment and then fails.
+#[track_caller]
+fn is_refused(shell: &Shell, flags: &str, advice: &str) {
+    let files = || (shell.read("invoice"), std::fs::read(shell.path("invoice.kestrel-notes")).ok());
+    let before = files();
+    let output = shell.output(&send(flags));
+    assert_eq!(files(), before, "the file has another payment or outcome");
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(advice), "{said}");
+}
+
+#[test]
+fn retired_keys_cannot_make_up_a_rival_and_so_have_a_payment_made_again() {
+    let mut scene = Scene::new();
+    let honest = scene.replies.clone();
+    let rival = Transfer { amount: 11, ..scene.transfer };
+    let forged = scene.founded.clone().extend(scene.root, vec![rival], Vec::new());
+    scene.show(&forged);
+    let _liar = scene.serve();
+    is_refused(&scene.shell, "--once invoice", "its sender has not signed");
+
+    scene.replies = honest;
+    let _honest = scene.serve();
+    assert!(scene.shell.ok(&send("--once invoice")).contains("final at 1"));
+}
+
+#[test]
+fn a_payments_own_set_is_believed_only_if_it_leads_to_the_checkpoint() {
+    let mut scene = Scene::new();
+    // The founders deny that they have retired, and date the payment after that.
+    let mut chain = scene.founded.clone();
+    let transfers = |height| Vec::from_iter((height == 4).then_some(scene.transfer));
+    let tips = [1, 2, 3, 4].map(|height| chain.extend(scene.root, transfers(height), Vec::new()));
+    tips.iter().for_each(|tip| scene.show(tip));
+    scene.reply(HANDOVERS, json!({"handovers": []}));
+    let _liar = scene.serve();
+    is_refused(&scene.shell, "--once invoice", "does not lead to the checkpoint");
+}
+
+#[test]
+fn a_payment_whose_block_every_node_has_dropped_holds_up_its_key_only_once() {
+    let mut scene = Scene::new();
+    scene.reply("/v1/blocks/1/", ApiError::new(ErrorCode::Gone, "it was dropped"));
+    let _pruned = scene.serve();
+    let next = send("--record record --no-wait");
+    scene.shell.fails(&next, "may or may not be paid");
+    assert!(scene.shell.ok(&next).contains("nonce    1"));
+    // Its own file neither succeeds nor pays again.
+    is_refused(&scene.shell, "--once invoice", "keeps the history");
+}
+
+#[test]
+fn an_older_payment_does_not_displace_one_whose_outcome_is_unproven() {
+    let mut scene = Scene::new();
+    let key = Secret::read(&scene.shell.path("my.key")).unwrap().account_key();
+    let transfer = key.unique_transfer(scene.founded.genesis().chain_id(), FRIEND, 10, 1);
+    let record = json!({"payment": Payment { transfer, unused_at: 1 }, "stage": {"unproven": 4}});
+    scene.shell.write("record", record.to_string());
+    let _node = scene.serve();
+    assert!(scene.shell.ok(&send("--record record --once invoice")).contains("final at 1"));
+    // Or the next command would accept a nonce as of block 1, and sign this one a second time.
+    assert_eq!(scene.shell.json("record"), record);
+}
+
+#[test]
+fn no_refusal_frees_a_key_whose_last_payment_can_still_be_made() {
+    let mut scene = Scene::new();
+    let key = Secret::read(&scene.shell.path("my.key")).unwrap().account_key();
+    let transfer = key.unique_transfer(scene.founded.genesis().chain_id(), FRIEND, 10, 1);
+    let record = json!({"payment": Payment { transfer, unused_at: 4 }, "stage": "named"});
+    scene.shell.write("record", record.to_string());
+    scene.reply("/v1/transfers", ApiError::new(ErrorCode::Gone, "it was dropped"));
+    let _liar = scene.serve();
+    scene.shell.fails(&send("--record record --no-wait"), "nothing new was sent");
+    assert_eq!(scene.shell.json("record"), record);
+}
+
+/// The next command would send it, so this one must not say that nothing was sent.
+#[test]
+fn a_payment_that_got_into_the_record_is_named_though_its_folder_could_not_be_synced() {
+    const NO_FOLDER_SYNC: &str = "#include <errno.h>\n#include <sys/stat.h>\n
+        int fsync(int fd) { struct stat it; fstat(fd, &it); errno = EIO; return -S_ISDIR(it.st_mode); }";
+    let mut scene = Scene::new();
+    let _node = scene.serve();
+    preload(&mut scene.shell, NO_FOLDER_SYNC);
+    let output = scene.shell.output(&send("--record new"));
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(scene.shell.path("new").exists() && !output.status.success(), "{said}");
+    assert!(output.stdout.starts_with(b"transfer ") && said.contains("--resume"), "{said}");
+    // Nor may a later command send it, since a power cut could leave no trace of it.
+    scene.shell.fails(&send("--record new"), "nothing new was sent: cannot sync the folder");
+    scene.shell.fails(&send("--record other --once invoice"), "cannot sync the folder");
+}

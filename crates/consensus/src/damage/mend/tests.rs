@@ -1,0 +1,230 @@
+//! These use the engine's own journal, so they also fail if a new release changes its format.
+
+use std::{sync::Arc, time::SystemTime};
+
+use commonware_runtime::{
+    ReadOptions, Runner as _, Supervisor,
+    buffer::paged::{CacheRef, page_size},
+    tokio::{Config, Runner},
+};
+use commonware_storage::journal::segmented::variable::{self, Journal};
+use commonware_utils::NZUsize;
+
+use super::*;
+use crate::{
+    clock::WallClock, damage, files::Sparing, params::BUFFER, signing::watermarks::Watermarks,
+};
+
+const VIEW: u64 = 7;
+/// A vote's length, kind, round and number.
+const RECORD: usize = 12;
+const FILES: [&str; 2] = ["votes-0/0000000000000007", "copy-of-votes-0/0000000000000007"];
+
+/// Starts as a validator does whose tip is of view `decided`, and syncs `votes` one by one. Returns the
+/// votes that the engine found, and whether the disk is blank.
+fn start(directory: &Path, decided: u64, votes: &[u64]) -> (Vec<u64>, bool) {
+    Runner::new(Config::new().with_storage_directory(directory)).start(async |context| {
+        let round = |view| Round::new(Epoch::zero(), View::new(view));
+        let marks = Watermarks::new(context.child("marks"));
+        marks.mark(round(0)).await.unwrap();
+        let disk = Sparing::new(context, directory, Arc::new(WallClock::new(SystemTime::now)));
+        let config = crate::Config::new(directory.into(), ([127, 0, 0, 1], 0).into());
+        let decided = Some(round(decided));
+        damage::set_aside(disk.child("damage"), &config, &marks, decided).await.unwrap();
+
+        let config = variable::Config {
+            partition: journal_partition(Epoch::zero()),
+            compression: None,
+            codec_config: ((), (), ()),
+            page_cache: CacheRef::new(page_size(4096), NZUsize!(1)),
+            write_buffer: BUFFER,
+        };
+        let journal =
+            Journal::<_, (u8, Round, u64)>::init(disk.child("journal"), config).await.unwrap();
+        let mut replay = journal.replay(0, 0, BUFFER, ReadOptions::DONT_CACHE).await.unwrap();
+        let mut found = Vec::new();
+        while let Some(entry) = replay.next().await {
+            found.push(entry.unwrap().3.2);
+        }
+        let mut journal = replay.finish().unwrap();
+        for vote in votes {
+            let record = (0, round(VIEW), *vote);
+            journal = journal.append(VIEW, &record).await.unwrap().0.sync(VIEW).await.unwrap();
+        }
+        let is_blank = marks.is_blank().await.unwrap();
+        assert_eq!(marks.is_damaged().await.unwrap(), is_blank);
+        (found, is_blank)
+    })
+}
+
+fn voted(votes: &[u64]) -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    start(folder.path(), 0, votes);
+    assert!(plan(folder.path(), &|| false).unwrap().is_empty(), "sound files need no repair");
+    folder
+}
+
+fn edit(path: PathBuf, change: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = fs::read(&path).unwrap();
+    change(&mut bytes);
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn no_flipped_bit_in_either_file_of_a_view_costs_a_vote() {
+    let folder = voted(&[1, 2, 3]);
+    // The start of each page, and the slots at its end.
+    let places = || (0..3 * RECORD + 3).chain(CONTENTS - 1..PAGE);
+    for (file, page) in [(FILES[0], 0), (FILES[0], 1), (FILES[1], 0)] {
+        for place in places() {
+            edit(folder.path().join(file), |bytes| bytes[page * PAGE + place] ^= 1 << (place % 8));
+            assert_eq!(start(folder.path(), 0, &[]), (vec![1, 2, 3], false), "{file} {place}");
+        }
+    }
+}
+
+#[test]
+fn a_file_that_is_ruined_cut_or_gone_costs_no_vote_and_nor_does_the_other_after_a_start() {
+    let damages: [fn(PathBuf); 5] = [
+        |path| edit(path, |bytes| bytes.fill(0x5a)),
+        |path| edit(path, |bytes| bytes.fill(0)),
+        |path| edit(path, |bytes| bytes.truncate(bytes.len() - 1)),
+        |path| edit(path, Vec::clear),
+        |path| fs::remove_dir_all(path.parent().unwrap()).unwrap(),
+    ];
+    // They take more than a page.
+    let mut votes = Vec::from_iter(0..460);
+    let folder = voted(&votes);
+    for (damage, file) in damages.into_iter().flat_map(|it| FILES.map(|file| (it, file))) {
+        damage(folder.path().join(file));
+        assert_eq!(start(folder.path(), 0, &[9]), (votes.clone(), false), "{file}");
+        votes.push(9);
+    }
+}
+
+#[test]
+fn a_validator_that_has_lost_both_files_of_an_open_view_says_that_it_is_blank() {
+    for (decided, is_blank) in [(VIEW - 1, true), (VIEW, false)] {
+        let folder = voted(&[1, 2, 3]);
+        for file in FILES {
+            edit(folder.path().join(file), |bytes| bytes.fill(0x5a));
+        }
+        assert_eq!(start(folder.path(), decided, &[]), (vec![], is_blank));
+        assert!(folder.path().join(FILES[0]).exists(), "the highest round is forgotten");
+    }
+}
+
+/// Gives a file a page with valid checksums, as a write that went to the wrong place does.
+fn misdirect(path: PathBuf, round: Round, vote: u64) {
+    let mut page = (RECORD as u8 - 1, 0u8, round, vote).encode().to_vec();
+    let slot = (RECORD as u16, Crc32::checksum(&page)).encode();
+    page.resize(CONTENTS, 0);
+    page.extend(slot);
+    page.resize(PAGE, 0);
+    edit(path, |bytes| *bytes = [&bytes[..bytes.len() - PAGE], &page].concat());
+}
+
+#[test]
+fn a_page_of_another_view_costs_no_vote_in_one_file_and_is_noticed_in_both() {
+    for (epoch, view) in [(0, VIEW - 1), (1, VIEW)] {
+        let (folder, other) = (voted(&[1, 2, 3]), Round::new(Epoch::new(epoch), View::new(view)));
+        for file in FILES {
+            misdirect(folder.path().join(file), other, 4);
+            assert_eq!(start(folder.path(), 0, &[]), (vec![1, 2, 3], false), "{file}");
+        }
+        for file in FILES {
+            misdirect(folder.path().join(file), other, 4);
+        }
+        assert_eq!(start(folder.path(), 0, &[]), (vec![], true));
+    }
+}
+
+#[test]
+fn a_validator_whose_two_files_of_a_view_disagree_says_that_it_is_blank() {
+    let folder = voted(&[1, 2, 3]);
+    misdirect(folder.path().join(FILES[0]), Round::new(Epoch::zero(), View::new(VIEW)), 4);
+    assert_eq!(start(folder.path(), 0, &[]), (vec![4], true));
+}
+
+/// The copy has a record that a crash kept from being sent. An earlier build, which knows no copies, has
+/// then given the engine's file another.
+#[test]
+#[should_panic(expected = "a sound disk counts as lost")]
+fn a_crash_a_rollback_and_an_upgrade_leave_no_validator_blank() {
+    let (folder, rolled_back) = (voted(&[1, 2]), voted(&[1, 3]));
+    fs::copy(rolled_back.path().join(FILES[0]), folder.path().join(FILES[0])).unwrap();
+    let (votes, is_blank) = start(folder.path(), 0, &[]);
+    assert_eq!(votes, [1, 3]);
+    assert!(!is_blank, "a sound disk counts as lost");
+}
+
+#[test]
+fn a_file_that_is_empty_or_old_does_not_make_up_for_one_that_has_lost_synced_bytes() {
+    for (broken, other) in [(0, 1), (1, 0)] {
+        for votes in [&[][..], &[1]] {
+            let (folder, header) = (voted(&[1, 2, 3]), [PAGE, 0][broken]);
+            let old = fs::read(voted(votes).path().join(FILES[other]));
+            let empty = [crate::naming::header(0), vec![0; PAGE]];
+            fs::write(folder.path().join(FILES[other]), old.unwrap_or(empty[other].clone()))
+                .unwrap();
+            edit(folder.path().join(FILES[broken]), |bytes| bytes[header + 4] ^= 1);
+            assert_eq!(start(folder.path(), 0, &[]), (votes.to_vec(), true));
+        }
+    }
+}
+
+#[test]
+fn a_validator_with_zeros_even_in_the_header_and_the_copy_says_that_it_is_blank() {
+    let folder = voted(&[1, 2, 3]);
+    for file in FILES {
+        edit(folder.path().join(file), |bytes| bytes.fill(0));
+    }
+    assert_eq!(start(folder.path(), 0, &[]), (vec![], true));
+}
+
+#[test]
+fn a_copy_that_an_earlier_build_has_left_behind_is_deleted_with_the_old_epochs() {
+    let (folder, later) = (voted(&[1]), Round::new(Epoch::new(2), View::zero()));
+    for part in ["votes-0", "marks"] {
+        fs::remove_dir_all(folder.path().join(part)).unwrap();
+    }
+    Runner::new(Config::new().with_storage_directory(folder.path())).start(async |context| {
+        let marks = Watermarks::new(context.child("marks"));
+        marks.mark(later).await.unwrap();
+        let disk = Sparing::new(context, folder.path(), Arc::new(WallClock::new(SystemTime::now)));
+        let config = crate::Config::new(folder.path().into(), ([127, 0, 0, 1], 0).into());
+        damage::set_aside(disk, &config, &marks, Some(later)).await.unwrap();
+        marks.forget_before(later.epoch()).await.unwrap();
+    });
+    assert_eq!(FILES.map(|file| folder.path().join(file).exists()), [false; 2]);
+}
+
+#[test]
+fn a_validator_that_gives_up_all_its_votes_says_that_it_is_blank() {
+    let folder = voted(&[1]);
+    damage::report_damage(folder.path(), &damage::Damage::Everything).unwrap();
+    assert_eq!(start(folder.path(), 0, &[]), (vec![], true));
+}
+
+#[test]
+fn a_journal_that_the_engine_has_refused_is_kept_if_it_can_be_mended() {
+    let folder = voted(&[1]);
+    edit(folder.path().join(FILES[0]), |bytes| bytes[0] ^= 1);
+    damage::report_damage(folder.path(), &damage::Damage::Everything).unwrap();
+    assert_eq!(start(folder.path(), 0, &[]), (vec![1], false));
+}
+
+/// A power cut can do this to all validators at once, and they must go on.
+#[test]
+fn a_write_that_is_torn_in_both_files_is_no_loss() {
+    for votes in [&[1][..], &[1, 2], &[1, 2, 3]] {
+        let (folder, synced) = (voted(votes), votes.len() - 1);
+        for (file, header) in FILES.into_iter().zip([PAGE, 0]) {
+            edit(folder.path().join(file), |bytes| {
+                bytes[header + RECORD * synced..][..RECORD].fill(0)
+            });
+        }
+        assert_eq!(start(folder.path(), 0, &[8]), (votes[..synced].to_vec(), false));
+        assert_eq!(start(folder.path(), 0, &[]), ([&votes[..synced], &[8]].concat(), false));
+    }
+}

@@ -1,0 +1,132 @@
+//! What each of the last blocks did to each account.
+
+use std::collections::BTreeMap;
+
+use kestrel_ledger::{Account, Fees, Transfer};
+use kestrel_store::Error;
+use kestrel_trie::{Key, Position};
+
+/// What one block did to one account.
+#[derive(Clone, Copy)]
+pub struct Step {
+    pub height: u64,
+    pub key: Key,
+    gain: i128,
+    sent: u64,
+}
+
+/// What these steps make of an account. `None` if there is none, or if they cannot have come after it.
+pub fn advanced<'a>(
+    old: Option<Account>,
+    steps: impl Iterator<Item = &'a Step>,
+) -> Option<Account> {
+    let mut steps = steps.peekable();
+    let old = old.or_else(|| steps.peek().map(|_| Account::default()))?;
+    let (gain, sent) = steps.fold((0, 0), |(gain, sent), it| (gain + it.gain, sent + it.sent));
+    let balance = u64::try_from(i128::from(old.balance) + gain).ok()?;
+    Some(Account { balance, nonce: old.nonce.checked_add(sent)? })
+}
+
+#[derive(Default)]
+struct Track {
+    /// The newest is first.
+    steps: Vec<Step>,
+    /// If the account's earliest transfer pays it: how many transfers came after that, and the sender.
+    paid_first: Option<(u64, Key)>,
+}
+
+pub struct History {
+    fees: Fees,
+    tracks: BTreeMap<Key, Track>,
+    transfers: u64,
+    steps: usize,
+}
+
+impl History {
+    pub fn new(fees: Fees) -> Self {
+        Self { fees, tracks: BTreeMap::new(), transfers: 0, steps: 0 }
+    }
+
+    /// How many steps it has.
+    pub fn len(&self) -> usize {
+        self.steps
+    }
+
+    /// Whether it follows every account, in order to tell which transfers paid for a new one.
+    pub fn follows_all(&self) -> bool {
+        self.fees.account > 0
+    }
+
+    /// Adds a block that came before all the others, for the accounts that are wanted.
+    pub fn prepend(&mut self, height: u64, block: &[Transfer], is_wanted: impl Fn(&Key) -> bool) {
+        for transfer in block.iter().rev() {
+            let (from, to) = (transfer.from.key(), transfer.to.key());
+            let amount = i128::from(transfer.amount);
+            let credit = (to, amount, 0, Some((self.transfers, from)));
+            let debit = (from, -amount - i128::from(self.fees.transfer), 1, None);
+            for (key, gain, sent, paid_first) in [credit, debit] {
+                if !self.follows_all() && !is_wanted(&key) {
+                    continue;
+                }
+                let track = self.tracks.entry(key).or_default();
+                track.paid_first = paid_first;
+                if let Some(step) = track.steps.last_mut().filter(|it| it.height == height) {
+                    (step.gain, step.sent) = (step.gain + gain, step.sent + sent);
+                } else {
+                    track.steps.push(Step { height, key, gain, sent });
+                    self.steps += 1;
+                }
+            }
+            self.transfers += 1;
+        }
+    }
+
+    pub fn retain(&mut self, is_kept: impl Fn(&Key) -> bool) {
+        self.tracks.retain(|key, _| is_kept(key));
+        self.steps = self.tracks.values().map(|track| track.steps.len()).sum();
+    }
+
+    /// Charges the senders for the accounts that they made. Call it once, after the last block.
+    ///
+    /// An account counts as new if nothing of it is `stored`, or if its steps lead from nothing to what
+    /// is. The latest are settled first, since their fees are among the steps of the earlier ones.
+    pub fn charge_for_accounts(
+        &mut self,
+        stored: impl Fn(&Key) -> Result<Option<Account>, Error>,
+    ) -> Result<(), Error> {
+        if !self.follows_all() {
+            return Ok(());
+        }
+        let paid = self.tracks.iter().filter_map(|(key, it)| Some((it.paid_first?, *key)));
+        let mut paid = Vec::from_iter(paid);
+        paid.sort_unstable();
+        for ((_, payer), key) in paid {
+            let (steps, stored) = (&self.tracks[&key].steps, stored(&key)?);
+            let mut values = steps.iter().rev().scan(None, |value, step| {
+                *value = advanced(*value, std::iter::once(step));
+                *value
+            });
+            let is_new = stored.is_none_or(|stored| values.any(|value| value == stored));
+            let height = steps.last().filter(|_| is_new).map(|step| step.height);
+            let steps = self.tracks.get_mut(&payer).into_iter().flat_map(|it| &mut it.steps);
+            for step in steps.filter(|step| Some(step.height) == height).take(1) {
+                step.gain -= i128::from(self.fees.account);
+            }
+        }
+        Ok(())
+    }
+
+    /// The accounts below `position` that changed, in order.
+    pub fn keys(&self, position: Position) -> impl Iterator<Item = &Key> {
+        let from = self.tracks.range(position.first_key()..);
+        from.map(|(key, _)| key).take_while(move |key| position.covers(key))
+    }
+
+    /// Their steps, in the order in which a store's log has them.
+    pub fn steps(&self, position: Position) -> Vec<Step> {
+        let steps = self.keys(position).flat_map(|key| &self.tracks[key].steps);
+        let mut steps = Vec::from_iter(steps.copied());
+        steps.sort_unstable_by_key(|step| (step.height, step.key));
+        steps
+    }
+}

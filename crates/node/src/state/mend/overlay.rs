@@ -1,0 +1,144 @@
+//! The stale state below holes, with the effects of some blocks laid over it.
+//!
+//! The store has the hash of every stale cell in memory. So only the cells that the blocks changed are
+//! read, and one more block costs only the paths of its own accounts, however large a hole is.
+
+use std::collections::HashMap;
+
+use kestrel_store::{Error, Version};
+use kestrel_trie::{Fragment, Fringe, Hash, Key, Leaf, NodeId, Position};
+
+/// So many cells are stored at a time.
+const CELLS_AN_IMPORT: usize = 1024;
+
+/// How a subtree is put together.
+enum Part {
+    /// The store has all of it, and no block changed it.
+    Unchanged(Hash),
+    Branch(Position, Position),
+    Cell,
+}
+
+/// What is laid over the stale state.
+pub trait Changes {
+    fn has_any(&self, position: Position) -> bool;
+
+    /// The changed leaves at `position`, where those are the `stale` ones. `None` if they do not fit.
+    fn leaves(&self, position: Position, stale: &[Leaf]) -> Option<Vec<Leaf>>;
+}
+
+/// The subtree of the `stale` leaves, with the `changed` ones in their places.
+pub fn subtree(position: Position, stale: &[Leaf], changed: &[Leaf]) -> Option<Fragment> {
+    Fragment::from_leaves(position, &[stale, changed].concat()).ok()
+}
+
+pub struct Overlay<C> {
+    pub effects: C,
+    /// It is held so that later blocks do not change the stale state.
+    head: Version,
+    /// Those that had to be computed. None is deeper than `deepest`.
+    hashes: HashMap<Position, Hash>,
+    deepest: usize,
+    most_hashes: usize,
+}
+
+impl<C: Changes> Overlay<C> {
+    pub fn new(head: Version, effects: C, most_hashes: usize) -> Self {
+        Self { effects, head, hashes: HashMap::new(), deepest: 0, most_hashes }
+    }
+
+    pub fn head(&self) -> &Version {
+        &self.head
+    }
+
+    /// The effect on this account of that `hole` has changed.
+    pub fn touch(&mut self, key: &Key, hole: Position) {
+        for depth in hole.depth()..=self.deepest {
+            self.hashes.remove(&Position::of(key, depth));
+        }
+    }
+
+    /// Forgets the hashes of subtrees whose keys are not kept.
+    pub fn retain_hashes(&mut self, is_kept: impl Fn(&Key) -> bool) {
+        self.hashes.retain(|position, _| is_kept(&position.first_key()));
+    }
+
+    /// The accounts that are stored at `position`. `None` if there are more than `most`.
+    pub fn stale(&self, position: Position, most: usize) -> Result<Option<Vec<Leaf>>, Error> {
+        self.head.region(position).map_or(Ok(None), |region| region.leaves(&[position], most))
+    }
+
+    /// `None` if it would have to remember too many hashes.
+    pub fn hash(&mut self, position: Position) -> Result<Option<Hash>, Error> {
+        if let Some(hash) = self.hashes.get(&position) {
+            return Ok(Some(*hash));
+        }
+        let hash = match self.part(position) {
+            Part::Unchanged(hash) => return Ok(Some(hash)),
+            Part::Branch(left, right) => {
+                let Some(left) = self.hash(left)? else { return Ok(None) };
+                let Some(right) = self.hash(right)? else { return Ok(None) };
+                Hash::of_branch(&left, &right)
+            }
+            // No hole is empty, so this makes a try fail.
+            Part::Cell => self.cell(position)?.map_or(Hash::EMPTY, |cell| cell.hash()),
+        };
+        if self.hashes.len() >= self.most_hashes {
+            return Ok(None);
+        }
+        self.deepest = self.deepest.max(position.depth());
+        self.hashes.insert(position, hash);
+        Ok(Some(hash))
+    }
+
+    /// Adds to `pieces` what makes the subtree whose hash was just computed, and has them stored
+    /// whenever they are many. Its branches come first, since they tell the store the cells' hashes.
+    pub fn reveal(
+        &self,
+        position: Position,
+        pieces: &mut Vec<Fragment>,
+        store: impl Fn(&[Fragment]) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let (mut stubs, mut cells, mut left) = (Vec::new(), Vec::new(), vec![position]);
+        while let Some(position) = left.pop() {
+            match self.part(position) {
+                Part::Unchanged(hash) => stubs.push(NodeId { position, hash }),
+                Part::Branch(first, second) => left.extend([second, first]),
+                Part::Cell => {
+                    stubs.extend(self.hashes.get(&position).map(|&hash| NodeId { position, hash }));
+                    cells.push(position);
+                }
+            }
+        }
+        stubs.retain(|stub| stub.hash != Hash::EMPTY);
+        let top = Fragment::from_fringe(position, Fringe { leaves: &[], stubs: &stubs });
+        pieces.extend(top.filter(|top| !top.root().is_stub()));
+        for cell in cells {
+            pieces.extend(self.cell(cell)?);
+            if pieces.len() >= CELLS_AN_IMPORT {
+                store(&std::mem::take(pieces))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn cell(&self, position: Position) -> Result<Option<Fragment>, Error> {
+        let stale = self.stale(position, usize::MAX)?;
+        Ok(stale
+            .and_then(|stale| subtree(position, &stale, &self.effects.leaves(position, &stale)?)))
+    }
+
+    /// No account is ever deleted, so what was once stored as a branch is still one.
+    fn part(&self, position: Position) -> Part {
+        let Some(region) = self.head.region(position) else { return Part::Cell };
+        if !self.effects.has_any(position)
+            && let [(_, Some(hash))] = region.parts(0)[..]
+        {
+            return Part::Unchanged(hash);
+        }
+        match region.parts(1)[..] {
+            [(left, _), (right, _)] => Part::Branch(left, right),
+            _ => Part::Cell,
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! Stores that have missed some changes of a hole and got later ones, by rot in the log or by jumps.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use kestrel_ledger::Address;
+use kestrel_store::File;
+
+use super::*;
+
+/// Its cells are small, and its log is one file.
+const ROOMY: Config =
+    Config { retain: 3, memory_bytes: 1 << 32, page_cache_bytes: 0, file_bytes: 4 << 20 };
+/// The state has so many accounts, so that each part of its crown has over a thousand.
+const ALL: usize = 40_000;
+const SENDERS: usize = 20;
+/// What a node tries once its repair has stood still for five minutes.
+const PATIENT: Scope = Scope { search: 300 * MEND_SEARCH_A_SECOND as usize, ..USUAL };
+
+/// A store with a log of these blocks, and where each block's frame lies in it.
+struct Logged {
+    disk: MemoryDisk,
+    store: Store,
+    blocks: Vec<Vec<Transfer>>,
+    ends: Vec<u64>,
+}
+
+fn address(index: usize) -> Address {
+    if index < SENDERS {
+        account_key(index).address()
+    } else {
+        Address(Key::of(&index.to_le_bytes()).0)
+    }
+}
+
+fn pay(from: usize, to: usize, amount: u64, nonce: u64) -> Transfer {
+    account_key(from).transfer(&ChainId([0; 32]), address(to), amount, nonce)
+}
+
+fn large_genesis(disk: MemoryDisk) -> Store {
+    let value = Account { balance: 1_000_000, nonce: 0 }.to_value();
+    let mut leaves = Vec::from_iter((0..ALL).map(|it| Leaf { key: address(it).key(), value }));
+    leaves.sort_by_key(|leaf| leaf.key);
+    let store = Store::open_on(disk, ROOMY).unwrap();
+    store.load(leaves).unwrap();
+    store
+}
+
+fn log(disk: &MemoryDisk) -> Arc<dyn File> {
+    let name = disk.list().unwrap().into_iter().filter(|name| name.ends_with("log")).min();
+    disk.open(&name.unwrap()).unwrap()
+}
+
+impl Logged {
+    /// Empty blocks follow, which say that these were synced.
+    fn new(mut blocks: Vec<Vec<Transfer>>) -> Self {
+        let disk = MemoryDisk::new();
+        let store = large_genesis(disk.clone());
+        let mut ends = vec![log(&disk).size().unwrap()];
+        blocks.extend(vec![Vec::new(); 30]);
+        for block in &blocks {
+            apply(&store, block);
+            store.flush().unwrap();
+            ends.push(log(&disk).size().unwrap());
+        }
+        Self { disk, store, blocks, ends }
+    }
+
+    /// A copy that has lost these bytes of its log, and has found the cells that this damaged.
+    fn without(&self, lost: &[Range<u64>]) -> Store {
+        let disk = self.disk.after_power_loss(0);
+        for Range { start, end } in lost {
+            log(&disk).write(*start, &vec![0; (end - start) as usize]).unwrap();
+        }
+        let store = Store::open_on(disk, ROOMY).unwrap();
+        while store.maintain().unwrap() {}
+        store
+    }
+
+    /// The bytes of the blocks with these numbers, from 0.
+    fn frames(&self, blocks: Range<usize>) -> Range<u64> {
+        self.ends[blocks.start]..self.ends[blocks.end]
+    }
+
+    fn assert_mended(&self, store: &Store) {
+        assert!(has_remains(store), "a node would not try");
+        mend_with(store, PATIENT, |height| self.blocks[height as usize - 1].clone());
+        assert!(store.is_complete(), "the state is lost: {} is held", store.progress());
+        let report = store.check().unwrap();
+        assert_eq!((report.leaves, report.damaged_cells), (self.store.check().unwrap().leaves, 0));
+    }
+}
+
+/// All senders but the first pay accounts from the `recipients`, of which those from `ALL` on are new.
+fn busy_blocks(
+    seed: u64,
+    count: usize,
+    size: usize,
+    recipients: Range<usize>,
+) -> Vec<Vec<Transfer>> {
+    let (mut random, mut nonces) = (StdRng::seed_from_u64(seed), [0; SENDERS]);
+    let mut transfer = || {
+        let from = random.random_range(1..SENDERS);
+        nonces[from] += 1;
+        let (to, amount) = (random.random_range(recipients.clone()), random.random_range(1..100));
+        pay(from, to, amount, nonces[from] - 1)
+    };
+    (0..count).map(|_| (0..size).map(|_| transfer()).collect()).collect()
+}
+
+/// Three blocks change one cell: two make an account each, and the last changes the first of those.
+/// One disk has that account's key and the other its value, which names it by a prefix. The busy
+/// blocks around them make the combinations of ages too many to try.
+#[test]
+fn an_account_that_no_disk_has_whole_does_not_cost_its_range() {
+    let [cell, near] = [11, 14].map(|depth| Position::of(&address(ALL).key(), depth));
+    let is_beside = |key: Key| cell.covers(&key) && !near.covers(&key);
+    let beside = (ALL..).find(|index| is_beside(address(*index).key())).unwrap();
+    let three = (0..).zip([ALL, beside, ALL]).map(|(nonce, to)| vec![pay(0, to, 5, nonce)]);
+    let mut blocks = busy_blocks(0, 10, 100, 0..ALL);
+    blocks.splice(5..5, three);
+    let logged = Logged::new(blocks);
+    for lost in [5..6, 7..8] {
+        logged.assert_mended(&logged.without(&[logged.frames(lost)]));
+    }
+}
+
+/// No other disk is needed, so it does not matter if all have lost the same.
+#[test]
+fn a_stretch_of_the_log_that_is_lost_is_worked_out_from_the_blocks() {
+    for seed in 0..6 {
+        let logged = Logged::new(busy_blocks(seed, 12, 200, ALL / 2..ALL + ALL / 10));
+        let mut random = StdRng::seed_from_u64(seed);
+        let start = random.random_range(logged.frames(0..9));
+        let lost = start..start + random.random_range(30_000..60_000);
+        logged.assert_mended(&logged.without(&[lost]));
+    }
+}
+
+#[test]
+fn two_lost_stretches_are_worked_out_too() {
+    let logged = Logged::new(busy_blocks(1, 12, 40, ALL / 2..ALL + ALL / 10));
+    logged.assert_mended(&logged.without(&[logged.frames(2..3), logged.frames(7..9)]));
+}
+
+/// A known issue. The ways in which three stretches may lie are not tried.
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn three_lost_stretches_in_one_range_are_worked_out_too() {
+    let logged = Logged::new(busy_blocks(1, 7, 40, 0..ALL));
+    let lost = [1..2, 3..4, 5..6].map(|blocks| logged.frames(blocks));
+    logged.assert_mended(&logged.without(&lost));
+}
+
+/// The lost block divides a cell, and the next makes so many accounts in one of its parts that this is
+/// written anew. The other parts have accounts from the genesis, which no block shows.
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn a_part_that_is_written_anew_after_a_lost_division_does_not_cost_the_other_parts() {
+    let (key, genesis) = (address(ALL).key(), large_genesis(MemoryDisk::new()));
+    let cell_of =
+        |store: &Store| store.head().unwrap().region(Position::ROOT).unwrap().cell_of(&key);
+    let (cell, mut unused) = (cell_of(&genesis), ALL..);
+    let mut nonces = 0..;
+    let mut making = |part: Position| {
+        let new = unused.by_ref().filter(|index| part.covers(&address(*index).key())).take(100);
+        Vec::from_iter(new.zip(&mut nonces).map(|(to, nonce)| pay(0, to, 5, nonce)))
+    };
+    let dividing = making(cell);
+    apply(&genesis, &dividing);
+    let part = cell_of(&genesis);
+    let filling = making(part);
+    // The last block edits all parts, and so may the block that writes one anew.
+    let again = |from| {
+        let paid = (0..).zip(dividing.iter().step_by(5));
+        let pay = |(nonce, it): (_, &Transfer)| {
+            account_key(from).transfer(&ChainId([0; 32]), it.to, 5, nonce)
+        };
+        Vec::from_iter(paid.map(pay))
+    };
+    for filling in [filling.clone(), [filling, again(1)].concat()] {
+        let logged = Logged::new(vec![Vec::new(), dividing.clone(), filling, again(2)]);
+        assert!(cell.depth() < part.depth() && part.depth() < cell_of(&logged.store).depth());
+        logged.assert_mended(&logged.without(&[logged.frames(1..2)]));
+    }
+}
+
+/// The lost block divides a cell, and the next changes one of its parts.
+#[test]
+fn a_cell_whose_division_is_lost_keeps_its_accounts() {
+    let cell = Position::of(&address(ALL).key(), 14);
+    let new = Vec::from_iter((ALL..).filter(|index| cell.covers(&address(*index).key())).take(100));
+    let making = Vec::from_iter((0..).zip(&new).map(|(nonce, to)| pay(0, *to, 5, nonce)));
+    let blocks = [&making[..1], &making[1..], &[pay(0, ALL, 5, 100)]].map(<[_]>::to_vec);
+    let logged = Logged::new(blocks.to_vec());
+    let region = logged.store.head().unwrap().region(Position::ROOT).unwrap();
+    assert!(region.cell_of(&address(ALL).key()).depth() > cell.depth(), "no cell was divided");
+    logged.assert_mended(&logged.without(&[logged.frames(1..2)]));
+}
+
+/// Between its jumps the store executes blocks from witnesses, and fetches some ranges.
+#[test]
+fn the_whole_state_is_worked_out_after_four_jumps() {
+    for seed in 0..4 {
+        let blocks = busy_blocks(seed, 24, 40, ALL / 2..ALL + ALL / 10);
+        let (peer, store) = (large_genesis(MemoryDisk::new()), large_genesis(MemoryDisk::new()));
+        let mut random = StdRng::seed_from_u64(seed);
+        for (height, block) in (0..).zip(&blocks) {
+            if height % 6 >= 4 && height < 20 {
+                let head = peer.head().unwrap();
+                if store.head().unwrap().height() < height {
+                    store.jump(height, head.root()).unwrap();
+                }
+                let range = Position::of(&Key(random.random()), 4);
+                let range = head.subtree(range, Limit::Leaves(usize::MAX)).unwrap().unwrap();
+                let path = head.prove(&[range.position().first_key()]).unwrap();
+                store.import(&[head.prove(&keys(block)).unwrap(), path, range]).unwrap();
+                apply(&store, block);
+            }
+            apply(&peer, block);
+        }
+        store.jump(24, peer.head().unwrap().root()).unwrap();
+        mend_with(&store, SEARCHING, |height| blocks[height as usize - 1].clone());
+        assert!(store.is_complete(), "with the seed {seed}");
+        assert_eq!(store.check().unwrap().leaves, peer.check().unwrap().leaves);
+    }
+}
+
+/// Blocks that are not the chain's stand for any mistake in the search.
+#[test]
+fn nothing_is_stored_that_the_holes_hashes_do_not_bear_out() {
+    let logged = Logged::new(busy_blocks(0, 6, 200, 0..ALL));
+    let (store, mut blocks) = (logged.without(&[logged.frames(2..4)]), logged.blocks.clone());
+    blocks.iter_mut().flatten().for_each(|transfer| transfer.amount += 1);
+    let held = store.progress();
+    let scope = Scope { search: 10_000, ..USUAL };
+    let mended = mend_with(&store, scope, |height| blocks[height as usize - 1].clone());
+    assert_eq!((mended.holes, store.progress()), (0, held));
+}

@@ -1,0 +1,174 @@
+//! Keeps the state that a rewind gives up, until the node is complete at that height or above.
+//!
+//! The anchor may lack a few cells that no peer has either, so that its replay fails. What the node had
+//! fetched since the jump may then be the only copy. It is kept as hard links in a folder within the
+//! store's, which `undo` or an operator can put in the store's place.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use kestrel_store::Store;
+
+use super::aside::{ask_to_put_back, numbered, remove};
+
+const PREFIX: &str = "rewound-";
+const UNFINISHED: &str = "rewound.part";
+/// An anchor has this name in a kept state, so that one which an operator puts back is not rewound again.
+const DORMANT: &str = "dormant";
+
+/// The heights and folders of the states that are kept in the store's `folder`, oldest first.
+pub(super) fn list(folder: &Path) -> Vec<(u64, PathBuf)> {
+    numbered(folder, PREFIX)
+}
+
+/// The same, once a copy that a crash cut short is deleted.
+pub(super) fn tidy(folder: &Path) -> Vec<(u64, PathBuf)> {
+    let _ = remove(&folder.join(UNFINISHED));
+    list(folder)
+}
+
+/// Keeps the head of the `store` in `folder`, and then asks for the rewind, provided that at `least`
+/// this share of the anchor is left. If rewinds repeat, the first state and the last are kept.
+pub(super) fn keep_and_rewind(
+    store: &Store,
+    folder: &Path,
+    least: f64,
+) -> Result<bool, kestrel_store::Error> {
+    let Some(head) = store.head().filter(|_| store.anchor().is_some()) else { return Ok(false) };
+    let (part, older) = (folder.join(UNFINISHED), tidy(folder));
+    fs::create_dir(&part)?;
+    store.with_files_at_rest(|names| {
+        if let Some(anchor) = store.anchor() {
+            File::create(part.join(format!("{anchor}.{DORMANT}")))?;
+        }
+        names.iter().try_for_each(|name| fs::hard_link(folder.join(name), part.join(name)))
+    })??;
+    File::open(&part)?.sync_all()?;
+    // On a halted chain the height repeats.
+    let number = older.last().map_or(0, |(last, _)| last + 1).max(head.height());
+    fs::rename(&part, folder.join(format!("{PREFIX}{number}")))?;
+    File::open(folder)?.sync_all()?;
+    older.iter().skip(1).try_for_each(|(_, path)| remove(path))?;
+    store.rewind_if_held(least)
+}
+
+/// Has the next start take the `kept` state, with its anchor, in place of the one at this `height`.
+pub(super) fn ask_to_undo(folder: &Path, kept: &Path, height: u64) -> io::Result<()> {
+    for entry in fs::read_dir(kept)? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|it| it == DORMANT) {
+            fs::rename(&path, path.with_extension("anchor"))?;
+        }
+    }
+    File::open(kept)?.sync_all()?;
+    ask_to_put_back(folder, kept, height)
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_store::Config;
+    use kestrel_trie::{Fragment, Key, Leaf, Lookup, Position, Value};
+
+    use super::*;
+    use crate::state::rewind::{least_worth, oldest_needed};
+
+    fn leaves(value: u8) -> Vec<Leaf> {
+        let leaf = |key| Leaf { key: Key([key; 32]), value: Value::new(&[value]).unwrap() };
+        (0..=255).map(leaf).collect()
+    }
+
+    /// Jumps, fetches the account with this key, and rewinds.
+    fn fetch_and_rewind(folder: &Path, height: u8, key: Key) {
+        let store = Store::open(folder, Config::default()).unwrap();
+        assert_eq!((store.head().unwrap().height(), store.is_complete()), (0, true));
+        let state = Fragment::from_leaves(Position::ROOT, &leaves(height)).unwrap();
+        store.jump(height.into(), state.hash()).unwrap();
+        store.import(&[state.prove(Position::ROOT, &[key]).unwrap()]).unwrap();
+        let least = least_worth(store.anchor().unwrap(), store.progress());
+        assert!(keep_and_rewind(&store, folder, least).unwrap());
+    }
+
+    #[test]
+    fn what_was_fetched_since_the_jump_outlives_the_rewind() {
+        let (home, key) = (tempfile::tempdir().unwrap(), Key([7; 32]));
+        let folder = home.path().join("state");
+        Store::open(&folder, Config::default()).unwrap().load(leaves(0)).unwrap();
+        [10, 20, 30].into_iter().for_each(|height| fetch_and_rewind(&folder, height, key));
+        assert!(Store::open(&folder, Config::default()).unwrap().is_rewound());
+        kestrel_store::snapshot(&folder, &home.path().join("snapshot")).unwrap();
+
+        let kept = list(&folder);
+        assert_eq!(Vec::from_iter(kept.iter().map(|it| it.0)), [10, 30]);
+        for (height, path) in kept {
+            let store = Store::open(path, Config::default()).unwrap();
+            let found = store.head().unwrap().prove(&[key]).unwrap().get(&key);
+            assert_eq!(found, Lookup::Present(Value::new(&[height as u8]).unwrap()));
+            assert!(!store.is_suspect() && store.anchor().is_none(), "it would be rewound again");
+        }
+    }
+
+    #[test]
+    fn a_replay_keeps_the_blocks_that_the_kept_anchor_needs() {
+        let (home, key) = (tempfile::tempdir().unwrap(), Key([7; 32]));
+        let open = || Store::open(home.path(), Config::default()).unwrap();
+        open().load(leaves(0)).unwrap();
+        fetch_and_rewind(home.path(), 3, key);
+        let (store, given_up) = (open(), list(home.path()).pop());
+        let needed = [1, 2, 3].map(|height| {
+            let head = store.head().unwrap();
+            let update = head.prove(&[key]).unwrap().update(&leaves(height)[7..8]).unwrap();
+            store.finalize(&store.stage(&head, update).unwrap()).unwrap();
+            store.flush().unwrap();
+            oldest_needed(&store, given_up.as_ref())
+        });
+        assert_eq!(needed, [Some(0), Some(0), Some(3)]);
+    }
+
+    fn opened_with_a_ruined_anchor(folder: &Path) -> Store {
+        Store::open(folder, Config::default()).unwrap().load(leaves(0)).unwrap();
+        let files = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+        let runs = Vec::from_iter(files.filter(|it| it.extension().is_some_and(|it| it == "run")));
+        fetch_and_rewind(folder, 10, Key([7; 32]));
+        runs.iter().for_each(|run| fs::write(run, [0; 100]).unwrap());
+        Store::open(folder, Config::default()).unwrap()
+    }
+
+    #[test]
+    fn a_store_does_not_go_back_to_an_anchor_that_has_rotted() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = opened_with_a_ruined_anchor(folder.path());
+        assert!(store.progress() > 0.0, "it holds nothing now");
+    }
+
+    #[test]
+    fn a_rewind_that_was_undone_can_be_made_again() {
+        let (home, key) = (tempfile::tempdir().unwrap(), Key([7; 32]));
+        let open = || Store::open(home.path(), Config::default()).unwrap();
+        open().load(leaves(0)).unwrap();
+        fetch_and_rewind(home.path(), 10, key);
+        assert!(open().is_rewound());
+
+        ask_to_undo(home.path(), &list(home.path())[0].1, 0).unwrap();
+        crate::state::aside::put_back(home.path()).unwrap();
+        let store = open();
+        let found = store.head().unwrap().prove(&[key]).unwrap().get(&key);
+        assert_eq!(found, Lookup::Present(Value::new(&[10]).unwrap()));
+        assert!(keep_and_rewind(&store, home.path(), 1.0).unwrap(), "the anchor is gone");
+        drop(store);
+        let store = open();
+        assert!(store.is_rewound() && store.is_complete() && store.check().unwrap().is_sound());
+    }
+
+    #[test]
+    fn a_store_that_asks_again_does_not_go_back_to_an_anchor_that_nobody_can_complete() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = opened_with_a_ruined_anchor(folder.path());
+        let least = least_worth(store.anchor().unwrap(), store.progress());
+        assert!(keep_and_rewind(&store, folder.path(), least).unwrap());
+        drop(store);
+        let store = Store::open(folder.path(), Config::default()).unwrap();
+        assert!(store.progress() > 0.0, "it holds nothing now");
+        assert_eq!(store.anchor(), None, "it would be asked for again");
+    }
+}
