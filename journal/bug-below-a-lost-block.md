@@ -56,7 +56,7 @@ The node deletes nothing. Its state may come from the forged blocks, and they ar
 
 This costs nothing on a node without such a gap. With one, it costs a question to every validator, or about twice the
 logarithm of the run's length if they lack those blocks, with pauses that grow to an hour. Forged blocks are still served
-for the few seconds until the answers come, also after a restart.
+for the few seconds until the answers come, but [not again after a restart](bug-forgery-served-at-each-start.md).
 
 The tests are `a_tip_that_retired_keys_forged_does_not_outlast_the_news_of_their_retirement`,
 `nor_does_a_forged_history_that_ends_among_the_lost_blocks` and
@@ -101,9 +101,16 @@ the node holds block 14 and answers 503 for it. It did so even if another peer h
 certificates only for runs of over 15 blocks. It now asks every peer for those of any run just below a gap, with pauses that
 grow to an hour. The test is `a_block_below_a_lost_one_gets_its_certificate_from_any_peer_that_has_it`.
 
-If no node has one, the only proof that a client accepts was lost with block 15. A proof by the grandparent's hash would
-do, but is a new format that both clients must learn, with erasure coding or the root of the shards in it. We have not built
-that, so `a_block_that_became_final_through_a_lost_one_can_be_proven` is expected to fail.
+If no node has one, the only proof that a client accepts was lost with block 15. **No change to nodes alone can help.** A
+client takes a list of headers, each the parent by hash of the next, and a certificate of the last. A list that ends at block 14 needs a
+certificate that nobody has, and that only the keys of its set could make. Any longer list holds header 15, which a node could find only by
+guessing it or by inverting SHA-256.
+
+A second rule in the clients could help where just one block is lost. The node would send block 15's context in place of its header, and
+the client would check it against the hash in header 16. It needs no erasure coding. We decided against it, and wrote no code for it. It adds
+a way for a block to pass as final to both clients, and every client that follows [the present rule](../docs/protocol.md#certificates) would take an
+honest node for a liar. That risks wrong answers about any payment, to end a refusal that takes the loss of a block on every
+node. So `a_block_that_became_final_through_a_lost_one_can_be_proven` is expected to fail.
 
 ## A rival shows that keys have leaked
 
@@ -179,14 +186,30 @@ The proof covers only a node to which both worlds look alike. It is no excuse wh
 [three cases that were found later](bug-forgery-past-the-checks.md). Nor does it cover a node that had the whole chain, and lost the two blocks
 afterwards. That node could have noted on disk that its older blocks were joined to the newest set. It keeps no such note, so after a restart or a
 change of the set, a rival has its true blocks withheld. That is a refusal and no wrong answer, and the [runbook](../docs/runbook.md#when-no-peer-has-a-block)
-says how to end it.
+says how to end it. It is [an open bug](bug-what-retired-keys-can-still-do.md#true-blocks-are-withheld).
 
-The proof also leaves out two rarer cases, in which a node could do better and does not. If one of the lost blocks ended its
-set, every node still has that header. And if they were empty, a node could guess their timestamps and build them again. The
-blocks of the two tests are empty, so they show the second case, and stand for any other blocks too. The first case has
-`the_header_of_a_lost_handover_exposes_a_forged_grandparent`, which is expected to fail.
+The blocks of the two tests are empty, against premise 2, and stand for any others. A node could guess the timestamps of empty blocks
+and build them again. A match would confirm a true block, but the lack of one exposes no forgery that moves money. The forger chooses the state
+root of its block, and the node then sees just what it would see if the lost blocks had held transfers.
+
+We tried the other choice, and withheld every run below a gap that nothing had confirmed. The forged block was then refused. But so were
+true blocks where no key had leaked, and `one_validator_cannot_stop_a_node_over_the_blocks_below_a_lost_one` and
+`a_rival_with_a_false_certificate_has_no_block_withheld` failed, as the proof predicts. We undid it.
 
 Only other headers could end this for every chain, such as ones that each commit to all earlier blocks, with a proof kept
 beside every block. Those would change every digest, and do nothing for the blocks that a chain has already made.
 
 A node that is kept from hearing that its newest set has retired believes that set about old blocks, as about new ones.
+
+## A handover names its grandparent too
+
+If one of the lost blocks ended its set, every node still has that header, and premise 1 does not hold. Yet no check looked at
+it, so a node served a forged block 27 although its handover, header 29, named another. A review of the proof above found that.
+
+The search for rivals now first compares each unconfirmed run with the highest handover within it, and with one that is one or two
+above it (`chain/history/rivals.rs`). If they differ, the run is withheld. The node does not stop, and a match confirms nothing, since
+retired keys can forge a handover too. This costs reading up to three blocks in each search, and at times coding one. A forged handover can
+have true blocks withheld, as a forged block could already.
+
+The tests are `the_header_of_a_lost_handover_exposes_a_forged_grandparent`, whose timed form has the 10 s that it had as an expected
+failure, `it_also_exposes_a_forged_parent_or_a_forged_block_in_its_place` and `it_has_no_true_block_withheld`.

@@ -20,11 +20,15 @@ and one that finds a single one after 3 s.
 **The cost.** If no other validator is complete and nobody has the whole gap, the node first downloads the part that peers
 do have. A silent peer can put off the shortcut by the 10 s of a call.
 
-**What remains.** If every peer fails for 3 s in a row, as when the one node with the history restarts, a validator with
-`history_blocks` still jumps, and later goes back to its anchor. The runbook says to turn that setting off meanwhile.
-During those seconds the node hears just what it would hear if every peer had dropped the blocks, and then only a jump
-brings it back on duty. So any longer wait is also that much longer off duty, and is outlasted by a longer outage. We left
-the wait as it is. `the_last_whole_state_is_kept_while_the_node_with_its_blocks_restarts` is the expected failure.
+**A restart of the source.** At first, 3 s in which every peer failed still ended a download of hours, if the validator had
+`history_blocks`. It now waits half as long as the blocks have been coming, at least 3 s and at most a minute. If the rest is really
+gone, it is off duty for that much longer. `the_last_whole_state_is_kept_while_the_node_with_its_blocks_restarts` was the
+expected failure, and `a_node_that_does_not_return_is_awaited_for_half_the_download_and_a_minute_at_most` has the bounds.
+
+**What remains.** After a longer outage the validator still jumps, and later goes back to its anchor. The runbook says to turn
+`history_blocks` off meanwhile. Early in a download the node hears just what it would hear if every peer had dropped the blocks, and then only a jump
+brings it back on duty. So any longer wait is also that much longer off duty, and is outlasted by a longer outage.
+`the_last_whole_state_is_kept_if_that_node_restarts_as_the_download_begins` is the expected failure.
 
 **The tests.** `the_last_whole_state_is_not_given_up_while_its_blocks_are_coming`,
 `blocks_that_drip_or_stop_do_not_keep_a_validator_from_jumping` and `a_reply_that_takes_longer_than_a_try_is_not_lost` in

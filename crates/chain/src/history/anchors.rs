@@ -13,7 +13,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use kestrel_ledger::{Digest, ValidatorSet};
+use kestrel_ledger::{Digest, Header, ValidatorSet};
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -125,7 +125,7 @@ pub(super) async fn find_named(shared: &Arc<Shared>, height: u64) -> Option<Dige
         let bytes = encoded.len();
         let check = move || {
             let record = Record::decode(encoded).ok()?;
-            is_named_by(&this, &above, &record)?.then(|| record.block.digest())
+            is_named_by(&this, above.block.header(), &record)?.then(|| record.block.digest())
         };
         let named = shared.backfill.run(check).await;
         BACKGROUND.pause_after(bytes).await;
@@ -138,10 +138,10 @@ pub(super) async fn find_named(shared: &Arc<Shared>, height: u64) -> Option<Dige
 }
 
 /// Whether `record` is the grandparent of the final block `above`, if the hashes in that show it.
-pub(super) fn is_named_by(shared: &Shared, above: &Record, record: &Record) -> Option<bool> {
+pub(super) fn is_named_by(shared: &Shared, above: &Header, record: &Record) -> Option<bool> {
     let (epochs, lineage) = (shared.genesis.epochs(), shared.lineage());
     let set_at = |height| lineage.trust().set_for(epochs.of(height));
-    let (above, older) = (above.block.header(), &record.block);
+    let older = &record.block;
     let set = set_at(above.height - 1)?;
     let by_certificate = (record.certificate.as_ref())
         .and_then(|certificate| above.is_grandchild_of(older.header(), certificate, set, epochs));

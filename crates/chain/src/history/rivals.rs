@@ -4,6 +4,9 @@
 //! keys of that retired set have leaked, and not which of the two is true. So clients get none of that
 //! run of blocks, but for those that the check of the [seams](super::seams) confirms. Peers still get them,
 //! since they take no block on this node's word alone.
+//!
+//! A handover can show a rival too, since it is a certified header. Retired keys can forge that as well as
+//! a block, so it has the run withheld, and does not stop the node.
 
 use std::sync::Arc;
 
@@ -12,7 +15,7 @@ use kestrel_net::Peer;
 use tokio::time::sleep;
 
 use super::{
-    Search, runs,
+    Search, anchors, runs,
     seams::highest,
     sources::{BACKGROUND, ask},
 };
@@ -34,11 +37,32 @@ pub(crate) async fn run(shared: Arc<Shared>) {
         search.follow(shared.lineage().latest());
         if search.is_due(&open) {
             for run in open.into_iter().rev() {
-                look_for_a_rival(&shared, run).await;
+                let held = run.clone();
+                match shared.blocking(move |it| rival_in_a_handover(it, &held)).await {
+                    Some(height) => runs::dispute(&shared, run, height, &"a handover").await,
+                    None => look_for_a_rival(&shared, run).await,
+                }
             }
         }
         sleep(BACKFILL_RETRY.start).await;
     }
+}
+
+/// A height of `run` at which a handover is or names another block. Of the handovers within the run only
+/// the highest is compared, since that names all blocks below it.
+fn rival_in_a_handover(shared: &Shared, run: &Heights) -> Option<u64> {
+    let (top, lineage) = (*run.end(), shared.lineage());
+    let since = lineage.since(shared.genesis.epochs().of(*run.start()));
+    let headers = since.iter().map(|handover| &handover.0.header);
+    let within = headers.clone().rfind(|header| header.height <= top);
+    let above = headers.filter(|header| (top + 1..=top + 2).contains(&header.height));
+    within.into_iter().chain(above).find_map(|header| {
+        let held = shared.read_record(header.height.min(top)).ok()?;
+        let is_rival = Conflict::between(held.block.header(), header).is_some()
+            || (header.height == top + 2
+                && anchors::is_named_by(shared, header, &held) == Some(false));
+        is_rival.then(|| held.height())
+    })
 }
 
 /// A peer that has the same block has the same ones below it, so only its highest ones are compared.

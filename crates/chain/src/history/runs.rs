@@ -2,9 +2,7 @@
 //!
 //! A block's height does not tell which it is, since retired keys can sign at any height.
 
-use std::sync::Arc;
-
-use kestrel_net::Peer;
+use std::{fmt::Display, sync::Arc};
 
 use crate::{archive::Heights, error::Conflict, shared::Shared};
 
@@ -53,11 +51,16 @@ pub(super) async fn in_doubt(shared: &Arc<Shared>, height: u64) -> Option<Height
     run.filter(|_| !shared.doubts.lock().is_confirmed(height))
 }
 
-/// Withholds `run` from clients, since `peer` has shown a [rival](super::rivals) at `height`.
-pub(super) async fn dispute(shared: &Arc<Shared>, run: Heights, height: u64, peer: &Peer) {
+/// Withholds `run` from clients, since `source` has shown a [rival](super::rivals) at `height`.
+pub(super) async fn dispute(
+    shared: &Arc<Shared>,
+    run: Heights,
+    height: u64,
+    source: &impl Display,
+) {
     tracing::error!(
         height,
-        %peer,
+        %source,
         withheld = ?run,
         "the keys of a retired set have signed two blocks at one height, so these blocks \
          are withheld unless later blocks or the validators confirm them"

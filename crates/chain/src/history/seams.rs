@@ -49,8 +49,8 @@ async fn compare(shared: &Arc<Shared>, run: &Heights) -> Result<Option<u64>, Con
     let top = *run.end();
     if let (Ok(record), Ok(above)) = (shared.record(top).await, shared.record(top + 2).await) {
         let held = record.block.digest();
-        let named = match shared.blocking(move |it| anchors::is_named_by(it, &above, &record)).await
-        {
+        let is_named = move |it: &Shared| anchors::is_named_by(it, above.block.header(), &record);
+        let named = match shared.blocking(is_named).await {
             Some(true) => Some(held),
             Some(false) => return Err(Conflict { height: top, held, other: None }),
             // The hashes can still show that a peer's block is the true one.

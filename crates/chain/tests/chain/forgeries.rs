@@ -3,15 +3,17 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::{Buf, Bytes};
+use futures::FutureExt;
 use kestrel_chain::Absent;
-use kestrel_ledger::{Action, Checkpoint, Tip, Wire, testing};
-use kestrel_net::ServiceId;
+use kestrel_ledger::{Action, Block, Checkpoint, Header, Tip, Wire, testing};
+use kestrel_net::{Lane, ServiceId};
 use tempfile::TempDir;
 use tokio::time::timeout;
 
 use crate::{
+    repair::rot,
     sources::{exposes, one_keeps_the_history, start_without, validator_without},
-    world::{FOLLOWER, Node, Options, World, eventually, via},
+    world::{FOLLOWER, Node, Options, World, eventually, happens, via},
 };
 
 /// A true chain of 50 blocks, whose first set ends with block 29, and the `count` blocks that those keys
@@ -57,11 +59,36 @@ async fn a_forged_history_that_runs_past_the_true_handover_stops_the_node_for_go
         joiner.chain.flush().await.unwrap();
         drop(validators);
 
-        let joiner =
-            world.start(FOLLOWER, Options { dir: Some(joiner.stop()), ..Options::default() });
+        let dir = Some(joiner.stop_unmarked());
+        let joiner = world.start(FOLLOWER, Options { dir, ..Options::default() });
         assert_eq!(joiner.chain.block(11).await, Err(Absent::NotYet));
         exposes(&joiner, &forged).await;
     }
+}
+
+/// Only the validators' word exposes block 18, and they are gone after the restart.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_stopped_over_a_forgery_serves_nothing_at_its_next_start() {
+    let (mut world, forged) = forked(10, 8);
+    let dir = disk_with(&mut world, &forged, 0).await;
+    let validators = validators_without(&mut world, |height| height == 19 || height == 20).await;
+    let mut node = world.start(FOLLOWER, Options { dir, ..Options::default() });
+    exposes(&node, &forged).await;
+    let conflict = node.chain.halted().await;
+    node.chain.flush().await.unwrap();
+    drop(validators);
+
+    for _ in 0..2 {
+        // A dispute would withhold the forged blocks too, but whether one came first is chance.
+        let dir = node.stop();
+        let _ = std::fs::remove_file(dir.path().join("disputed-v1"));
+        node = world.start(FOLLOWER, Options { dir: Some(dir), ..Options::default() });
+        assert!(node.chain.block(18).await.is_err(), "the forged block is served as final");
+        assert_eq!(node.chain.halted().now_or_never(), Some(conflict));
+    }
+    let dir = Some(node.stop_unmarked());
+    let node = world.start(FOLLOWER, Options { dir, ..Options::default() });
+    assert_eq!(node.chain.block(10).await.as_ref(), Ok(&world.tips[9].block));
 }
 
 /// The node never follows the handover, and its only peer has no block below 50.
@@ -162,22 +189,127 @@ async fn true_blocks_that_had_a_rival_are_served_again_once_their_gap_is_filled(
     assert_eq!(node.chain.block(11).await.as_ref(), Ok(&world.tips[10].block));
 }
 
-/// A known issue, which the README describes. Blocks 27 to 29 are lost, but every node has the header of
-/// block 29 as a handover, and that names another grandparent than the forged block 27.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the forged block is served as final")]
-async fn the_header_of_a_lost_handover_exposes_a_forged_grandparent() {
-    let (mut world, forged) = forked(20, 7);
-    let dir = disk_with(&mut world, &forged, 0).await;
-    let source = start_without(&mut world, FOLLOWER + 1, |height| height < 29).await;
+/// A node that has followed a peer which has the handover and no block but 50, and that peer.
+async fn beside_the_handover(world: &mut World, options: Options) -> [Node; 2] {
+    let source = start_without(world, FOLLOWER + 1, |height| height < 29).await;
     let peer = world.start(FOLLOWER + 2, via(&[&source]));
     peer.reaches(50).await;
     drop(source);
-    let joiner = world.start(FOLLOWER, Options { dir, ..via(&[&peer]) });
+    let joiner = world.start(FOLLOWER, Options { seeds: via(&[&peer]).seeds, ..options });
     joiner.reaches(50).await;
     joiner.chain.allow_backfill(true);
+    [joiner, peer]
+}
+
+/// Blocks 27 to 29 are lost, but every node has the header of block 29 as a handover, and that names
+/// another grandparent than the forged block 27.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_header_of_a_lost_handover_exposes_a_forged_grandparent() {
+    let (mut world, forged) = forked(20, 7);
+    let dir = disk_with(&mut world, &forged, 0).await;
+    let [joiner, _peer] = beside_the_handover(&mut world, Options { dir, ..via(&[]) }).await;
+    eventually(async || joiner.chain.block(27).await.is_err()).await;
+    assert!(joiner.chain.block(21).await.is_err() && joiner.chain.block(50).await.is_ok());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "timed: `cargo xtask faults` runs it"]
+async fn timed_the_header_of_a_lost_handover_exposes_a_forged_grandparent_within_10_seconds() {
+    let (mut world, forged) = forked(20, 7);
+    let dir = disk_with(&mut world, &forged, 0).await;
+    let [joiner, _peer] = beside_the_handover(&mut world, Options { dir, ..via(&[]) }).await;
     let _ = timeout(Duration::from_secs(10), joiner.chain.halted()).await;
     assert!(joiner.chain.block(27).await.is_err(), "the forged block is served as final");
+}
+
+/// A node that is pinned to the next set gets the handover late, when its tip is far above the forgery.
+#[tokio::test(flavor = "multi_thread")]
+async fn it_also_exposes_a_forged_parent_or_a_forged_block_in_its_place() {
+    let with = async |count| {
+        let (mut world, forged) = forked(20, count);
+        let dir = disk_with(&mut world, &forged, 0).await;
+        let (chain_id, set) = (*world.genesis().chain_id(), world.committee.set().clone());
+        let checkpoint = Some(Checkpoint { chain_id, set, in_office_ms: 0 });
+        let options = Options { dir, checkpoint, ..via(&[]) };
+        let [joiner, _peer] = beside_the_handover(&mut world, options).await;
+        eventually(async || joiner.chain.block(21).await.is_err()).await;
+    };
+    tokio::join!(with(8), with(9));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn it_has_no_true_block_withheld() {
+    let with = async |top: usize| {
+        let (mut world, _) = forked(20, 0);
+        let held = world.tips[..top].to_vec();
+        let dir = disk_with(&mut world, &held, 0).await;
+        let [joiner, _peer] = beside_the_handover(&mut world, Options { dir, ..via(&[]) }).await;
+        keeps_serving(&joiner, &world).await;
+    };
+    tokio::join!(with(26), with(27), with(28), with(29));
+}
+
+/// A known issue, which the README describes. The node has held the whole chain, and forgets that when the
+/// set changes.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a true block is withheld")]
+async fn a_node_that_has_held_the_whole_chain_withholds_none_of_it_for_a_rival() {
+    let (mut world, forged) = forked(13, 1);
+    let dir = world.start_full(FOLLOWER).await.stop();
+    [15, 16].into_iter().for_each(|height| rot(dir.path(), height));
+    let node = world.start(FOLLOWER, Options { dir: Some(dir), ..Options::default() });
+    assert!(node.chain.block(15).await.is_err() && node.chain.block(16).await.is_err());
+    let from = world.tips.len();
+    world.change(Action::Remove(testing::node_key(4).mesh_key()));
+    world.grow(1);
+    node.add(&world.tips[from..]).await;
+    let _faulty = offers(&mut world, &forged[0]);
+    let is_withheld = happens(async || node.chain.block(14).await.is_err()).await;
+    assert!(!is_withheld, "a true block is withheld");
+}
+
+/// A known issue, which the README describes. The forged handover leads to the true next set, and its
+/// forger is the first to answer.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the forged handover is served as final")]
+async fn a_pinned_node_gives_up_a_forged_handover_once_it_has_the_true_block() {
+    let (mut world, _) = forked(20, 0);
+    let real = world.tips[28].clone();
+    let header = Header { timestamp: 1, ..real.block.header().clone() };
+    let forged = world.certify(Block::seal(header, Vec::new()), &real.set);
+    let forger = world.start(FOLLOWER + 1, Options::default());
+    forger.add(&[forged]).await;
+    let (chain_id, set) = (*world.genesis().chain_id(), world.committee.set().clone());
+    let checkpoint = Some(Checkpoint { chain_id, set, in_office_ms: 0 });
+    let node = world.start(FOLLOWER, Options { checkpoint, ..via(&[&forger]) });
+    eventually(async || !node.chain.lacks_handovers_from(0)).await;
+    drop(forger);
+
+    node.add(&world.tips[49..]).await;
+    let _validators = validators_without(&mut world, |_| false).await;
+    node.chain.allow_backfill(true);
+    eventually(async || node.chain.block(29).await.as_ref() == Ok(&real.block)).await;
+    let is_true = || node.chain.handovers(0, 1).first() == real.handover().as_ref();
+    let is_mended = timeout(Duration::from_secs(10), happens(async || is_true())).await;
+    assert!(is_mended == Ok(true), "the forged handover is served as final");
+}
+
+/// A known issue, which the README describes. Validator 1 was misled, and knows by now that keys have leaked.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it vouches for a block that it withholds")]
+async fn a_validator_does_not_vouch_for_a_forged_block_that_it_withholds() {
+    let (mut world, forged) = forked(10, 8);
+    let dir = disk_with(&mut world, &forged, 0).await;
+    let keeper = validator_without(&mut world, 0, |height| height == 19 || height == 20).await;
+    let misled = world.start(1, Options { dir, ..Options::default() });
+    eventually(async || misled.chain.block(11).await == Err(Absent::NotYet)).await;
+    let (request, vouch) =
+        ([&11_u64.to_be_bytes()[..], &[0; 32]].concat(), ServiceId::new("vouch"));
+    let ask =
+        || keeper.network.call(misled.network.address(), vouch, Lane::Bulk, request.clone().into());
+    // A busy node gives the empty reply too.
+    let vouches = happens(async || ask().await.is_ok_and(|reply| !reply.is_empty())).await;
+    assert!(!vouches, "it vouches for a block that it withholds");
 }
 
 /// Waits until `node` serves the true block 14, and sees it stay so through two rounds of questions.

@@ -21,7 +21,7 @@ fn flip(path: &Path, at: u64) {
 }
 
 /// Flips one bit in a block's record.
-fn rot(dir: &Path, height: u64) {
+pub fn rot(dir: &Path, height: u64) {
     let (path, mut slot) = (dir.join("0000000000.blocks-v1"), [0; 8]);
     fs::File::open(&path).unwrap().read_exact_at(&mut slot, height * 16).unwrap();
     flip(&path, (u64::from_be_bytes(slot) >> 8) + 100);

@@ -371,7 +371,7 @@ async fn a_node_that_has_stopped_over_a_forged_block_stops_again_after_a_restart
         joiner.chain.allow_backfill(true);
         exposes(&joiner, &forged).await;
         joiner.chain.flush().await.unwrap();
-        dir = Some(joiner.stop());
+        dir = Some(joiner.stop_unmarked());
     }
 }
 

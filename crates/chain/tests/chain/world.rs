@@ -44,6 +44,16 @@ impl Node {
     pub fn stop(self) -> Arc<TempDir> {
         self.dir.clone()
     }
+
+    /// The same, and deletes its mark of a safety violation, so that the next start must find that anew.
+    pub fn stop_unmarked(self) -> Arc<TempDir> {
+        for file in std::fs::read_dir(self.dir.path()).unwrap().map(Result::unwrap) {
+            if file.file_name().to_string_lossy().starts_with("safety-violation-") {
+                std::fs::remove_file(file.path()).unwrap();
+            }
+        }
+        self.stop()
+    }
 }
 
 impl Drop for Node {
@@ -183,11 +193,15 @@ impl World {
     }
 }
 
-pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
+pub async fn eventually(holds: impl AsyncFnMut() -> bool) {
+    assert!(happens(holds).await, "it never happened");
+}
+
+pub async fn happens(mut holds: impl AsyncFnMut() -> bool) -> bool {
     let wait = async {
         while !holds().await {
             sleep(Duration::from_millis(10)).await;
         }
     };
-    timeout(Duration::from_secs(90), wait).await.expect("it never happened");
+    timeout(Duration::from_secs(90), wait).await.is_ok()
 }

@@ -164,3 +164,16 @@ fn every_real_header_names_its_grandparent_and_no_other_block() {
         assert!(above.headers[0].is_grandchild_of_block(&older, signers, set, epochs), "{height}");
     }
 }
+
+/// The crate `chain` tests that a safety violation leaves this mark.
+#[test]
+fn a_node_that_is_marked_with_a_safety_violation_exits_with_3_before_it_opens_its_state() {
+    let shell = Shell::with_testnet("");
+    let mark = format!("safety-violation-14-{}", "ab".repeat(32));
+    fs::create_dir_all(shell.path("net/node0/data/chain")).unwrap();
+    shell.write(&format!("net/node0/data/chain/{mark}"), "");
+    assert_eq!(shell.start_node("net/node0", "").wait().code(), Some(3));
+    let log = shell.read("net/node0.log");
+    assert!(log.contains(&mark) && log.contains("both final at height 14"), "{log}");
+    assert!(!log.contains("stopping"), "it had begun to answer: {log}");
+}

@@ -105,6 +105,9 @@ impl Case {
     /// `None` if the replay must go on whatever peers say.
     fn needs(self, waits: Waits) -> Option<Needs> {
         let is_nearly_whole = self.held >= NEARLY_WHOLE;
+        // A peer that has long been sending blocks is more likely to be restarting than to have dropped
+        // the rest. Waiting for it adds at most half to the time that the download has taken anyway.
+        let outage = waits.brief_failure().max(self.stalled.saturating_sub(self.starved) / 2);
         Some(match self {
             // The last jump came to nothing. Those who have the cells that this node lacks may still
             // be waiting to go back to their own anchors.
@@ -122,7 +125,7 @@ impl Case {
             }
             // The last whole state is not given up for blocks that are only late, or on their way.
             Self { complete: true, is_beyond_history, is_downloading, starved, .. }
-                if !is_beyond_history || is_downloading || starved < waits.brief_failure() =>
+                if !is_beyond_history || is_downloading || starved < outage =>
             {
                 Needs::LeadersAndOneHolder
             }
@@ -276,11 +279,24 @@ mod tests {
         assert_eq!(gives_up(10_000, with_a_failure).await, None);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn the_last_whole_state_is_kept_while_the_node_with_its_blocks_restarts() {
+        let restarts = |second| (!(100..110).contains(&second)).then_some(10);
+        assert_eq!(gives_up(10_000, restarts).await, None, "the last whole state was given up");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_does_not_return_is_awaited_for_half_the_download_and_a_minute_at_most() {
+        for (last, jump) in [(20, 30), (100, 150), (500, 560)] {
+            assert_eq!(gives_up(10_000, |second| (second <= last).then_some(10)).await, Some(jump));
+        }
+    }
+
     /// Peers that all fail look the same whether they have dropped the blocks or will be back.
     #[tokio::test(start_paused = true)]
     #[should_panic(expected = "the last whole state was given up")]
-    async fn the_last_whole_state_is_kept_while_the_node_with_its_blocks_restarts() {
-        let restarts = |second| (!(100..110).contains(&second)).then_some(10);
+    async fn the_last_whole_state_is_kept_if_that_node_restarts_as_the_download_begins() {
+        let restarts = |second| (!(2..12).contains(&second)).then_some(10);
         assert_eq!(gives_up(10_000, restarts).await, None, "the last whole state was given up");
     }
 

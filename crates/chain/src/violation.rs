@@ -1,0 +1,87 @@
+//! Keeps a node down once it has seen a safety violation.
+//!
+//! What showed the violation may have been the word of peers, which a new process has not heard. The
+//! *mark* is an empty file whose name holds the conflict. So it cannot be torn, and needs no free block
+//! of the disk. Only the operator deletes it.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use parking_lot::Mutex;
+
+use crate::{durable, error::Conflict};
+
+const PREFIX: &str = "safety-violation-";
+
+pub(crate) struct Mark {
+    dir: PathBuf,
+    /// Held while the file is made.
+    is_set: Mutex<bool>,
+}
+
+impl Mark {
+    /// Also returns the conflict over which an earlier process has stopped.
+    pub(crate) fn open(dir: &Path) -> io::Result<(Self, Option<Conflict>)> {
+        let mut found = None;
+        for entry in fs::read_dir(dir)? {
+            let entry = entry?;
+            if let Some(conflict) = entry.file_name().to_str().and_then(parse) {
+                tracing::error!(
+                    file = %entry.path().display(),
+                    "this node has stopped over a safety violation, and stays down while this \
+                     file exists; see the runbook"
+                );
+                found = Some(conflict);
+            }
+        }
+        Ok((Self { dir: dir.into(), is_set: Mutex::new(found.is_some()) }, found))
+    }
+
+    /// Blocks on the disk, unless the mark is there already.
+    pub(crate) fn set(&self, conflict: Conflict) {
+        let mut is_set = self.is_set.lock();
+        if *is_set {
+            return;
+        }
+        let created = File::create(self.dir.join(name(conflict)));
+        match created.and_then(|_| durable::sync_folder(&self.dir)) {
+            Ok(()) => *is_set = true,
+            Err(error) => tracing::error!(%error, "cannot mark the violation; do not start again"),
+        }
+    }
+}
+
+fn name(Conflict { height, held, other }: Conflict) -> String {
+    let other = other.map(|other| format!("-{other}")).unwrap_or_default();
+    format!("{PREFIX}{height}-{held}{other}")
+}
+
+fn parse(name: &str) -> Option<Conflict> {
+    let mut parts = name.strip_prefix(PREFIX)?.split('-');
+    let (height, held) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+    Some(Conflict { height, held, other: parts.next().and_then(|other| other.parse().ok()) })
+}
+
+#[cfg(test)]
+mod tests {
+    use kestrel_ledger::Digest;
+
+    use super::*;
+
+    #[test]
+    fn a_mark_has_this_name_and_gives_its_conflict_back() {
+        let (held, other) = ("01".repeat(32), "02".repeat(32));
+        for (other, end) in [(None, String::new()), (Some(Digest([2; 32])), format!("-{other}"))] {
+            let dir = tempfile::tempdir().unwrap();
+            let conflict = Conflict { height: 14, held: Digest([1; 32]), other };
+            let (mark, earlier) = Mark::open(dir.path()).unwrap();
+            assert_eq!(earlier, None);
+            mark.set(conflict);
+            assert!(dir.path().join(format!("safety-violation-14-{held}{end}")).exists());
+            assert_eq!(Mark::open(dir.path()).unwrap().1, Some(conflict));
+        }
+    }
+}

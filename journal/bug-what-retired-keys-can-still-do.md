@@ -1,0 +1,49 @@
+# Three things that retired keys can still do
+
+**These bugs are open, and each takes the leaked keys of a quorum of a retired set.** Each has an expected failure in
+`crates/chain/tests/chain/forgeries.rs`. [One lost block cut off all older history](bug-below-a-lost-block.md) explains the terms.
+
+## True blocks are withheld
+
+**How it showed.** A developer found it in a review. A node holds the whole chain, and then blocks 15 and 16 are lost everywhere.
+After the next change of the set, a peer shows a rival of block 14, and the node answers 503 for its true blocks up to 14, unless f + 1 other validators vouch for them.
+
+**The cause.** The node keeps no note that those blocks were once joined by hashes to the later ones.
+
+**Why it is open.** A note of the heights that were held is unsafe. A node that held the forged blocks 11 to 14, lost 13 and 14, and then
+got the true 14, would take the forged 11 and 12 for confirmed. So the note must name blocks, and nobody knows beforehand which will border on
+a gap. That takes a second store with the digest of every block. We have not built it, since a mistake there would serve a forgery, and this
+bug is only a refusal, which [the operator can end](../docs/runbook.md#when-no-peer-has-a-block).
+
+**The test** is `a_node_that_has_held_the_whole_chain_withholds_none_of_it_for_a_rival`.
+
+## A forged handover stays
+
+**How it showed.** A tester suspected it, and the test confirms it. A node with a checkpoint takes the earlier handovers from the first peer
+whose list leads to the pinned set. It keeps a forged one, and gives it to clients, even once it holds the true block at that height.
+
+**The cause.** A set does not name the block that brought it in, so many lists lead to one set. Nothing compares them later.
+
+**What it can do.** The node takes no block on the word of such a handover. A client with an older checkpoint is led to the true set,
+and learns nothing false that the forger could not have shown it directly. If the list passes through made-up sets, the node would also
+refuse the certificates of the true blocks of their time, by our reading of the code.
+
+**Why it is open.** Asking the validators first would leave a node without handovers wherever at most f of them keep the old blocks, and
+its clients with older checkpoints without answers. The fix left to try is to replace the list when a confirmed block contradicts it. The
+list only grows today, and its saving relies on that.
+
+**The test** is `a_pinned_node_gives_up_a_forged_handover_once_it_has_the_true_block`.
+
+## A validator vouches for blocks that it withholds
+
+**How it showed.** A tester suspected it, and the test confirms it. A validator that was misled, and has since seen a rival, still signs
+that it holds the forged block. With f faulty ones, that makes the f + 1 whom a joiner believes.
+
+**The cause.** The service `vouch` ignores disputes. [The assumptions](../docs/promises.md#what-all-promises-assume) exclude a node that was misled.
+
+**What we tried.** We had `vouch` refuse a block that is withheld. Then
+`with_retired_keys_it_can_only_have_them_withheld_until_two_others_vouch` failed. One forger can show its rival to every honest validator,
+and once all withhold the true blocks, none vouches, so none is ever served again. That harms nodes within the assumptions to help one outside them.
+It would not even close the hole, since a misled validator also vouches before it sees a rival. We undid it.
+
+**The test** is `a_validator_does_not_vouch_for_a_forged_block_that_it_withholds`.
