@@ -20,19 +20,23 @@ bug is only a refusal, which [the operator can end](../docs/runbook.md#when-no-p
 ## A forged handover stays
 
 **How it showed.** A tester suspected it, and the test confirms it. A node with a checkpoint takes the earlier handovers from the first peer
-whose list leads to the pinned set. It keeps a forged one, and gives it to clients, even once it holds the true block at that height.
+whose list leads to the pinned set. It kept a forged one, and gave it to clients, even once it held the true block at that height.
 
-**The cause.** A set does not name the block that brought it in, so many lists lead to one set. Nothing compares them later.
+**The cause.** A set does not name the block that brought it in, so many lists lead to one set. Nothing compared them later.
 
 **What it can do.** The node takes no block on the word of such a handover. A client with an older checkpoint is led to the true set,
 and learns nothing false that the forger could not have shown it directly. If the list passes through made-up sets, the node would also
 refuse the certificates of the true blocks of their time, by our reading of the code.
 
-**Why it is open.** Asking the validators first would leave a node without handovers wherever at most f of them keep the old blocks, and
-its clients with older checkpoints without answers. The fix left to try is to replace the list when a confirmed block contradicts it. The
-list only grows today, and its saving relies on that.
+**The fix, for a part.** Before a node writes a fetched block that its newest set confirms, it compares that with its handover at the
+same height. If they differ and lead to the same set, it logs an error and saves the true one (`chain/history/past_sets.rs`). That costs no
+read. The tests are `a_pinned_node_gives_up_a_forged_handover_once_it_has_the_true_block` and
+`a_forged_block_does_not_replace_a_true_handover`.
 
-**The test** is `a_pinned_node_gives_up_a_forged_handover_once_it_has_the_true_block`.
+**What remains.** The forgery stays if the node never fetches that block with its certificate, or if the list passes through a made-up set.
+Asking the validators first would leave a node without handovers wherever at most f of them keep the old blocks. The fix left to try is to drop
+the whole list when a confirmed block names another set, and to fetch one that fits. The expected failure is
+`a_pinned_node_gives_up_forged_handovers_that_pass_through_a_made_up_set`.
 
 ## A validator vouches for blocks that it withholds
 

@@ -96,6 +96,23 @@ impl Lineage {
         })
     }
 
+    /// The handover at the height of `header`, if that is another header.
+    pub(crate) fn rival_of(&self, header: &Header) -> Option<&Handover> {
+        let first = self.since(self.trust.genesis().epochs().of(header.height)).first();
+        first.filter(|it| it.0.header.height == header.height && it.0.header != *header)
+    }
+
+    /// This lineage with the verified `handover` in place of its rival, if both lead to the same set.
+    pub(crate) fn corrected(&self, handover: Handover) -> Option<Self> {
+        let (header, epoch) = (&handover.0.header, handover.epoch());
+        let next = self.trust.set_for(epoch)?.next(header, self.trust.genesis()).ok()?;
+        (Some(&next) == self.trust.set_for(epoch + 1)).then_some(())?;
+        let mut this = self.clone();
+        let place = this.handovers.iter_mut().find(|it| it.epoch() == epoch)?;
+        *place = handover;
+        Some(this)
+    }
+
     /// Verifies the next handover and learns its set.
     pub(crate) fn advance(&mut self, handover: &Handover) -> Result<(), ProofError> {
         self.trust.advance(handover)?;

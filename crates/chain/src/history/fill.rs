@@ -9,7 +9,7 @@ use kestrel_net::Peer;
 use kestrel_work::Turn;
 
 use super::{
-    runs,
+    past_sets, runs,
     sources::{Mode, download, note_poor},
 };
 use crate::{
@@ -170,6 +170,7 @@ async fn may_be_right(
 
 /// Writes final blocks. They are remembered only then, so a cancelled fetch hides no gap.
 pub(super) async fn keep(shared: &Arc<Shared>, records: Vec<Record>) -> Result<(), Absent> {
+    past_sets::correct(shared, &records).await;
     if !shared.save(records.clone()).await.written().await {
         return Err(Absent::NotYet);
     }

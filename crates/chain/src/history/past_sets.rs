@@ -2,17 +2,22 @@
 //!
 //! Clients with an older checkpoint can verify no answer without those, so they do not wait for the
 //! state. Each peer is asked on from where its last reply ended. What one peer gave is not continued
-//! with another, since retired keys can sign handovers that lead away from the checkpoint.
+//! with another, since retired keys can sign handovers that lead away from the checkpoint. One that
+//! is forged and leads there all the same is replaced when the true block comes.
 
 use std::{collections::HashMap, sync::Arc};
 
-use kestrel_ledger::{Handover, Trust};
+use kestrel_ledger::{Certified, Handover, Trust};
 use kestrel_net::{Lane, Peer};
 use tokio::time::{sleep, timeout};
 
-use super::sources::{BACKGROUND, sources};
+use super::{
+    runs,
+    sources::{BACKGROUND, sources},
+};
 use crate::{
     params::{BACKFILL_RETRY, CALL_TIMEOUT, MAX_LIES},
+    record::Record,
     shared::Shared,
     wire::{HeadReply, HeadRequest, Want},
 };
@@ -88,4 +93,32 @@ async fn adopt(shared: &Arc<Shared>, past: Vec<Handover>) -> bool {
     // Every write begins with the handovers, if there are new ones.
     shared.save(Vec::new()).await;
     is_adopted
+}
+
+/// Replaces each handover that one of `records` contradicts, if the newest set confirms that block. They
+/// descend by hashes from the block above the first, and their certificates have been checked.
+pub(super) async fn correct(shared: &Arc<Shared>, records: &[Record]) {
+    for Record { block, certificate, .. } in records {
+        let Some(certificate) = certificate else { continue };
+        if shared.lineage().rival_of(block.header()).is_none() {
+            continue;
+        }
+        // This confirms the blocks that the newest set has certified.
+        runs::below_gaps(shared).await;
+        let is_confirmed = |height| shared.doubts.lock().is_confirmed(height);
+        if !is_confirmed(block.height()) && !is_confirmed(records[0].height() + 1) {
+            continue;
+        }
+        let (header, certificate) = (block.header().clone(), certificate.clone());
+        let replace = move |shared: &Shared| {
+            let (_only_writer, height) = (shared.verified.lock(), header.height);
+            let handover = Handover(Certified { header, certificate });
+            let Some(lineage) = shared.lineage().corrected(handover) else { return };
+            tracing::error!(height, "retired keys had forged a handover, which is now replaced");
+            shared.set_lineage(lineage);
+            // The write of the block begins with the handovers, so no crash leaves it beside the forgery.
+            *shared.saved_handovers.lock() = 0;
+        };
+        shared.blocking(replace).await;
+    }
 }

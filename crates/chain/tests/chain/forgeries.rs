@@ -268,29 +268,82 @@ async fn a_node_that_has_held_the_whole_chain_withholds_none_of_it_for_a_rival()
     assert!(!is_withheld, "a true block is withheld");
 }
 
-/// A known issue, which the README describes. The forged handover leads to the true next set, and its
-/// forger is the first to answer.
+/// A node that is pinned to the newest set, and has its handovers from a peer that held the `forged` blocks.
+async fn with_handovers_from(world: &mut World, forged: &[Tip]) -> (Node, Option<Checkpoint>) {
+    let forger = world.start(FOLLOWER + 1, Options::default());
+    forger.add(forged).await;
+    let (chain_id, set) = (*world.genesis().chain_id(), world.committee.set().clone());
+    let checkpoint = Some(Checkpoint { chain_id, set, in_office_ms: 0 });
+    let node = world.start(FOLLOWER, Options { checkpoint: checkpoint.clone(), ..via(&[&forger]) });
+    eventually(async || !node.chain.lacks_handovers_from(0)).await;
+    (node, checkpoint)
+}
+
+/// The forged handover leads to the true next set.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the forged handover is served as final")]
 async fn a_pinned_node_gives_up_a_forged_handover_once_it_has_the_true_block() {
     let (mut world, _) = forked(20, 0);
     let real = world.tips[28].clone();
     let header = Header { timestamp: 1, ..real.block.header().clone() };
     let forged = world.certify(Block::seal(header, Vec::new()), &real.set);
-    let forger = world.start(FOLLOWER + 1, Options::default());
-    forger.add(&[forged]).await;
-    let (chain_id, set) = (*world.genesis().chain_id(), world.committee.set().clone());
-    let checkpoint = Some(Checkpoint { chain_id, set, in_office_ms: 0 });
-    let node = world.start(FOLLOWER, Options { checkpoint, ..via(&[&forger]) });
-    eventually(async || !node.chain.lacks_handovers_from(0)).await;
-    drop(forger);
-
+    let (node, checkpoint) = with_handovers_from(&mut world, &[forged]).await;
     node.add(&world.tips[49..]).await;
-    let _validators = validators_without(&mut world, |_| false).await;
+    let validators = validators_without(&mut world, |_| false).await;
     node.chain.allow_backfill(true);
     eventually(async || node.chain.block(29).await.as_ref() == Ok(&real.block)).await;
-    let is_true = || node.chain.handovers(0, 1).first() == real.handover().as_ref();
-    let is_mended = timeout(Duration::from_secs(10), happens(async || is_true())).await;
+    let handovers = [real.handover().unwrap()];
+    assert!(node.chain.handovers(0, 9) == handovers, "the forged handover is served as final");
+    drop(validators);
+
+    let node = world.start(FOLLOWER, Options { dir: Some(node.stop()), checkpoint, ..via(&[]) });
+    assert_eq!(node.chain.handovers(0, 9), handovers);
+}
+
+/// The node holds a forged block 30 of the second set, which has retired too, and fetches its parent.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forged_block_does_not_replace_a_true_handover() {
+    let (mut world, _) = forked(20, 0);
+    world.change(Action::Remove(testing::node_key(4).mesh_key()));
+    world.grow(1);
+    let [last, first] = [28, 29].map(|index| world.tips[index].clone());
+    let header = Header { timestamp: 1, ..last.block.header().clone() };
+    let forged = world.certify(Block::seal(header, Vec::new()), &last.set);
+    let header = Header { parent: forged.block.digest(), ..first.block.header().clone() };
+    let child = world.certify(Block::seal(header, Vec::new()), &first.set);
+
+    let source = start_without(&mut world, FOLLOWER + 1, |height| (30..59).contains(&height)).await;
+    let dir = source.stop();
+    rot(dir.path(), 29);
+    let node = world.start(FOLLOWER, Options { dir: Some(dir), ..Options::default() });
+    assert!(node.chain.block(29).await.is_err());
+    node.add(&[child]).await;
+    let _faulty = offers(&mut world, &forged);
+    node.chain.allow_backfill(true);
+    eventually(async || !node.chain.lacks_any(29..=29).await).await;
+    assert_eq!(node.chain.handovers(0, 1), [last.handover().unwrap()]);
+}
+
+/// A known issue, which the README describes. The forger adds and removes another validator than the
+/// true chain did, and so arrives at the true set.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the forged handover is served as final")]
+async fn a_pinned_node_gives_up_forged_handovers_that_pass_through_a_made_up_set() {
+    let mut world = World::new();
+    let founders = world.committee.clone();
+    let mut with_a_guest = |guest| {
+        (world.committee, world.tips) = (founders.clone(), Vec::new());
+        world.change(Action::Add(testing::candidate(guest)));
+        world.grow(1);
+        world.change(Action::Remove(testing::node_key(guest).mesh_key()));
+        world.tips.clone()
+    };
+    let [forged, real] = [5, 4].map(&mut with_a_guest);
+    world.grow(5);
+    let (node, _) = with_handovers_from(&mut world, &forged).await;
+    let _validators = validators_without(&mut world, |_| false).await;
+    node.chain.allow_backfill(true);
+    let is_true = async || node.chain.handovers(0, 1).first() == real[8].handover().as_ref();
+    let is_mended = timeout(Duration::from_secs(20), happens(is_true)).await;
     assert!(is_mended == Ok(true), "the forged handover is served as final");
 }
 
