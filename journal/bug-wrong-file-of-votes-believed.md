@@ -27,7 +27,7 @@ The same tester saw that an earlier build deletes an old epoch's journal and mar
 written again and kept for ever. It now gets its mark back, and so is deleted.
 
 **The cost.** No format changes. The node now also knows how the engine's records begin. A validator that is killed between its two
-writes, runs an earlier build and is upgraded again, all before that view is final, may say that it is blank without need.
+writes, runs an earlier build and is upgraded again, all before that view is final, [may say that it is blank](bug-blank-after-a-rollback.md) without need.
 
 **The tests.** In `damage/mend/tests.rs`: `a_page_of_another_view_costs_no_vote_in_one_file_and_is_noticed_in_both`,
 `a_file_that_is_empty_or_old_does_not_make_up_for_one_that_has_lost_synced_bytes` and the three beside them.

@@ -12,6 +12,7 @@ use std::{
     collections::BTreeSet,
     fs,
     io::{self, ErrorKind, Read, Write},
+    iter,
     path::{Path, PathBuf},
 };
 
@@ -28,6 +29,8 @@ use crate::{
 
 const SLOT: usize = 6;
 const CONTENTS: usize = PAGE - 2 * SLOT;
+/// The first byte of the record of a `finalize`.
+const FINALIZE: u8 = 5;
 
 /// What must be written for one view.
 pub(super) struct Repair {
@@ -83,11 +86,13 @@ impl Found {
         };
         let (mut state, mut pages, mut contents) = parse(bytes.as_deref(), header);
         let next = bytes.as_ref().and_then(|it| it.get(header + pages.len()..)?.get(..PAGE));
-        let synced = next.and_then(synced_in).map_or(0, |length| contents.len() + length);
+        let mut synced = next.and_then(synced_in).map_or(0, |length| contents.len() + length);
         if let Some(foreign) = first_foreign(&contents, round) {
             state = State::Broken;
             pages.truncate(foreign / CONTENTS * PAGE);
             contents.truncate(foreign / CONTENTS * CONTENTS);
+            // No crash leaves such a page, and nothing tells how much it has replaced.
+            synced = contents.len() + 1;
         }
         // A header alone holds no vote.
         if !is_readable && fs::metadata(path)?.len() > header as u64 {
@@ -99,6 +104,25 @@ impl Found {
     /// Whether this has every vote that was sent, although `other` may be broken.
     fn makes_up_for(&self, other: &Self) -> bool {
         self.state == State::Whole && self.contents.len() >= other.synced
+    }
+
+    /// Whether this copy differs from `own` as it does if a crash kept its last write from `own`, and a build
+    /// that knows no copies went on from there. Damage can look the same, so that write must have no
+    /// `finalize`. That is the one vote which the fence needs a validator to remember.
+    fn was_left_behind_by(&self, own: &Self) -> bool {
+        let Some(last) = self.pages.len().checked_sub(PAGE) else { return false };
+        let [a, b] = lengths_in(&self.pages[last..]);
+        let before_last_write = self.contents.get(..last / PAGE * CONTENTS + a.min(b));
+        [self.state, own.state] == [State::Whole; 2]
+            && before_last_write.is_some_and(|it| own.contents.starts_with(it))
+            && !self.has_more_than(own, &[FINALIZE])
+    }
+
+    /// Whether this has a record of one of these kinds that `other` lacks.
+    fn has_more_than(&self, other: &Self, kinds: &[u8]) -> bool {
+        records(&self.contents)
+            .filter(|(.., record)| record.first().is_some_and(|kind| kinds.contains(kind)))
+            .any(|(.., record)| records(&other.contents).all(|(.., it)| it != record))
     }
 
     fn is(&self, bytes: &[u8]) -> bool {
@@ -138,25 +162,37 @@ fn parse(bytes: Option<&[u8]>, header: usize) -> (State, Vec<u8>, Vec<u8>) {
 /// The shorter length of a page that was written twice, whatever its checksums say. The zeros that pad a
 /// page tell its slots from junk.
 fn synced_in(page: &[u8]) -> Option<usize> {
-    let length = |at: usize| usize::from(u16::from_be_bytes([page[at], page[at + 1]]));
-    let shorter = length(CONTENTS).min(length(CONTENTS + SLOT));
+    let [a, b] = lengths_in(page);
+    let shorter = a.min(b);
     (page[..CONTENTS].ends_with(&[0; 8]) && (1..=CONTENTS).contains(&shorter)).then_some(shorter)
 }
 
-/// Where the first record begins that is not of `round`. The last record may be cut short.
-fn first_foreign(contents: &[u8], round: Round) -> Option<usize> {
-    let (round, mut at) = (round.encode(), 0);
-    while at < contents.len() {
+/// What the two slots of a page say. One that was never written says 0.
+fn lengths_in(page: &[u8]) -> [usize; 2] {
+    [CONTENTS, CONTENTS + SLOT].map(|at| usize::from(u16::from_be_bytes([page[at], page[at + 1]])))
+}
+
+/// Where each record begins, the length that it claims, and its bytes. The last may be cut short.
+fn records(contents: &[u8]) -> impl Iterator<Item = (usize, usize, &[u8])> {
+    let mut next = 0;
+    iter::from_fn(move || {
+        let (at, rest) = (next, contents.get(next..)?);
         // The length comes in groups of seven bits, lowest first, and the last has no top bit.
-        let width = 1 + contents[at..].iter().take(4).take_while(|it| **it >= 0x80).count();
-        let (length, record) = contents[at..].split_at_checked(width)?;
+        let width = 1 + rest.iter().take(4).take_while(|it| **it >= 0x80).count();
+        let (length, rest) = rest.split_at_checked(width)?;
         let length = length.iter().rfold(0, |sum, it| sum << 7 | usize::from(it & 0x7f));
-        if length <= round.len() || record.iter().skip(1).zip(&round).any(|(a, b)| a != b) {
-            return Some(at);
-        }
-        at += width + length;
-    }
-    None
+        next += width + length;
+        Some((at, length, &rest[..length.min(rest.len())]))
+    })
+}
+
+/// Where the first record begins that is not of `round`.
+fn first_foreign(contents: &[u8], round: Round) -> Option<usize> {
+    let round = round.encode();
+    let foreign = records(contents).find(|(_, length, record)| {
+        *length <= round.len() || record.iter().skip(1).zip(&round).any(|(a, b)| a != b)
+    });
+    foreign.map(|(at, ..)| at)
 }
 
 /// Reads all journals and their copies, and changes nothing. Fails on any error but a bad sector.
@@ -190,7 +226,8 @@ fn compare(
         Found::read(&copy_path, 0, round, disk_works)?,
     );
     // Nothing then tells which is right.
-    let disagree = own.contents.iter().zip(&copy.contents).any(|(own, copy)| own != copy);
+    let disagree = own.contents.iter().zip(&copy.contents).any(|(own, copy)| own != copy)
+        && !copy.was_left_behind_by(&own);
     let is_copy_better = copy.contents.starts_with(&own.contents)
         && (copy.contents.len(), copy.state) > (own.contents.len(), own.state);
     let pages = if is_copy_better { &copy.pages } else { &own.pages };

@@ -18,6 +18,8 @@ use crate::{
 const VIEW: u64 = 7;
 /// A vote's length, kind, round and number.
 const RECORD: usize = 12;
+/// The vote with this number is a `finalize`, and all others are `notarize`s.
+const A_FINALIZE: u64 = 1000;
 const FILES: [&str; 2] = ["votes-0/0000000000000007", "copy-of-votes-0/0000000000000007"];
 
 /// Starts as a validator does whose tip is of view `decided`, and syncs `votes` one by one. Returns the
@@ -48,7 +50,8 @@ fn start(directory: &Path, decided: u64, votes: &[u64]) -> (Vec<u64>, bool) {
         }
         let mut journal = replay.finish().unwrap();
         for vote in votes {
-            let record = (0, round(VIEW), *vote);
+            let kind = if *vote == A_FINALIZE { FINALIZE } else { 0 };
+            let record = (kind, round(VIEW), *vote);
             journal = journal.append(VIEW, &record).await.unwrap().0.sync(VIEW).await.unwrap();
         }
         let is_blank = marks.is_blank().await.unwrap();
@@ -140,22 +143,52 @@ fn a_page_of_another_view_costs_no_vote_in_one_file_and_is_noticed_in_both() {
 }
 
 #[test]
+fn a_page_of_another_view_is_noticed_beside_a_file_that_looks_unused() {
+    let unused = [(0, vec![0; PAGE]), (0, vec![]), (1, crate::naming::header(0))];
+    for (misdirected, other) in unused {
+        let folder = voted(&[1, 2, 3]);
+        misdirect(folder.path().join(FILES[misdirected]), Round::zero(), 4);
+        fs::write(folder.path().join(FILES[1 - misdirected]), other).unwrap();
+        assert_eq!(start(folder.path(), 0, &[]), (vec![], true));
+    }
+}
+
+#[test]
 fn a_validator_whose_two_files_of_a_view_disagree_says_that_it_is_blank() {
     let folder = voted(&[1, 2, 3]);
     misdirect(folder.path().join(FILES[0]), Round::new(Epoch::zero(), View::new(VIEW)), 4);
     assert_eq!(start(folder.path(), 0, &[]), (vec![4], true));
 }
 
+/// Starts with a copy and an engine's file that hold these votes.
+fn start_with_both(copy: &[u64], own: &[u64]) -> (Vec<u64>, bool) {
+    let (folder, rolled_back) = (voted(copy), voted(own));
+    fs::copy(rolled_back.path().join(FILES[0]), folder.path().join(FILES[0])).unwrap();
+    start(folder.path(), 0, &[])
+}
+
 /// The copy has a record that a crash kept from being sent. An earlier build, which knows no copies, has
 /// then given the engine's file another.
 #[test]
-#[should_panic(expected = "a sound disk counts as lost")]
 fn a_crash_a_rollback_and_an_upgrade_leave_no_validator_blank() {
-    let (folder, rolled_back) = (voted(&[1, 2]), voted(&[1, 3]));
-    fs::copy(rolled_back.path().join(FILES[0]), folder.path().join(FILES[0])).unwrap();
-    let (votes, is_blank) = start(folder.path(), 0, &[]);
-    assert_eq!(votes, [1, 3]);
-    assert!(!is_blank, "a sound disk counts as lost");
+    let cases: [(&[u64], &[u64]); 3] =
+        [(&[1, 2], &[1, 3]), (&[2], &[3, 4]), (&[A_FINALIZE, 2], &[A_FINALIZE, 3])];
+    for (copy, own) in cases {
+        let (votes, is_blank) = start_with_both(copy, own);
+        assert_eq!(votes, own);
+        assert!(!is_blank, "a sound disk counts as lost");
+    }
+}
+
+/// The same bytes are left if that vote was sent, and the earlier build dropped it for a flipped bit.
+#[test]
+fn a_finalize_that_only_the_copy_has_is_not_put_down_to_a_rollback() {
+    assert_eq!(start_with_both(&[1, A_FINALIZE], &[1, 3]), (vec![1, 3], true));
+}
+
+#[test]
+fn nor_is_a_vote_that_was_synced_to_both_files() {
+    assert_eq!(start_with_both(&[1, 2, 3], &[1, 4]), (vec![1, 4], true));
 }
 
 #[test]
