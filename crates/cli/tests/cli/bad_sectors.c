@@ -1,7 +1,7 @@
 // Preloaded into a node. The variable BAD_SECTORS lists sectors as "inode:offset inode:offset ...",
 // and every read that touches one of them fails with EIO. So does listing the folder whose inode is
 // BAD_FOLDER, and, as on ext4, moving it to another parent. A file whose inode BAD_INODE lists can be
-// neither opened nor examined.
+// neither opened nor examined. Sectors and inodes work again once there is a file called "recovered".
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -34,6 +34,8 @@ __attribute__((constructor)) static void refuse_other_reads(void) {
         _exit(99);
 }
 
+static int has_recovered(void) { return !access("recovered", F_OK); }
+
 // An offset of -1 stands for the file's position.
 static int is_bad(int file, off64_t offset, size_t length) {
     struct stat64 about;
@@ -42,7 +44,7 @@ static int is_bad(int file, off64_t offset, size_t length) {
     const char *list = getenv("BAD_SECTORS");
     unsigned long long inode, sector;
     for (int used; list && sscanf(list, "%llu:%llu%n", &inode, &sector, &used) == 2; list += used)
-        if (inode == about.st_ino && offset < sector + 512 && offset + length > sector) return 1;
+        if (inode == about.st_ino && offset < sector + 512 && offset + length > sector) return !has_recovered();
     return 0;
 }
 
@@ -61,7 +63,7 @@ static int has_bad_inode(int folder, const char *path) {
     char *bad = getenv("BAD_INODE");
     if (!bad || fstatat64(folder, path, &about, 0)) return 0;
     while (*bad)
-        if (strtoull(bad, &bad, 10) == about.st_ino) return 1;
+        if (strtoull(bad, &bad, 10) == about.st_ino) return !has_recovered();
     return 0;
 }
 

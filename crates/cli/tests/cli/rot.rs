@@ -159,16 +159,6 @@ fn votes_whose_inodes_are_all_unreadable_for_a_while_are_kept() {
 
 #[test]
 fn votes_that_are_all_unreadable_for_a_while_are_kept() {
-    outlasts_unreadable_votes(false);
-}
-
-#[test]
-#[should_panic(expected = "sound votes were given up")]
-fn votes_that_are_all_unreadable_for_an_hour_are_kept() {
-    outlasts_unreadable_votes(true);
-}
-
-fn outlasts_unreadable_votes(is_long: bool) {
     let mut shell = Shell::with_testnet("--epoch-blocks 1000");
     let [node, _others @ ..] = [0, 1, 2].map(|at| shell.start_node(&format!("net/node{at}"), ""));
     shell.await_status(HOME, |status| status["height"].as_u64() > Some(1));
@@ -183,10 +173,6 @@ fn outlasts_unreadable_votes(is_long: bool) {
             sectors += &format!("{}:0 ", file.unwrap().metadata().unwrap().ino());
         }
     }
-    if is_long {
-        let since = SystemTime::now() - Duration::from_secs(3600);
-        File::create(consensus.join("unreadable-since")).unwrap().set_modified(since).unwrap();
-    }
     shell.variables.push(("BAD_SECTORS", sectors));
     let mut node = start_with(&mut shell, include_str!("bad_sectors.c"), HOME, "");
     eventually(|| !node.is_running() || consensus.join("damaged").exists());
@@ -200,6 +186,81 @@ fn outlasts_unreadable_votes(is_long: bool) {
     let _node = shell.start_node(HOME, "");
     shell.await_status(HOME, |status| status["height"].as_u64() > Some(height + 2));
     assert!(!consensus.join("unreadable-since").exists());
+}
+
+#[test]
+fn votes_that_are_all_unreadable_for_an_hour_are_kept() {
+    takes_votes_back("BAD_SECTORS", ":0", true);
+}
+
+#[test]
+fn votes_whose_inodes_are_all_unreadable_for_an_hour_are_kept() {
+    takes_votes_back("BAD_INODE", "", true);
+}
+
+#[test]
+fn the_votes_of_one_view_that_are_unreadable_for_a_while_are_kept() {
+    takes_votes_back("BAD_SECTORS", ":0", false);
+}
+
+/// Two of the three validators that run give up their newest votes, so no block comes unless they take them
+/// back. Nobody restarts them.
+fn takes_votes_back(variable: &'static str, offset: &str, are_all_unreadable: bool) {
+    let mut shell = Shell::with_testnet("--epoch-blocks 1000");
+    let homes = [0, 1, 2].map(|node| format!("net/node{node}"));
+    let [first, second, third] = homes.each_ref().map(|home| shell.start_node(home, ""));
+    for home in &homes {
+        shell.await_status(home, |status| status["height"].as_u64() > Some(1));
+    }
+    third.stop(Signal::KILL);
+    let folders = [0, 1].map(|node| shell.path(&homes[node]).join("data/consensus"));
+    let files = |folder: PathBuf| fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    // A view in which one of the three has signed a `nullify` stays above the tip.
+    let has_timed_out = |consensus: &PathBuf| {
+        ["votes-0", "copy-of-votes-0"].into_iter().all(|folder| {
+            let newest = files(consensus.join(folder)).max().unwrap();
+            let view = u64::from_str_radix(newest.file_name().unwrap().to_str().unwrap(), 16);
+            // Its kind, its epoch and the first byte of its view.
+            let record = view.map(|it| [3, 0, it as u8 | u8::from(it >= 0x80) << 7]).unwrap();
+            fs::read(newest).unwrap().windows(3).any(|it| it == record)
+        })
+    };
+    eventually(|| {
+        [&first, &second].iter().for_each(|node| node.signal(Signal::STOP));
+        folders.iter().all(has_timed_out) || {
+            [&first, &second].iter().for_each(|node| node.signal(Signal::CONT));
+            false
+        }
+    });
+    for node in [first, second] {
+        node.stop(Signal::KILL);
+    }
+
+    let mut nodes = vec![shell.start_node(&homes[2], "")];
+    shell.await_status(&homes[2], |_| true);
+    for (home, consensus) in homes.iter().zip(&folders) {
+        let mut bad = String::new();
+        let newest = files(consensus.join("copy-of-votes-0")).max().unwrap();
+        for file in ["votes-0", "copy-of-votes-0"].iter().flat_map(|it| files(consensus.join(it))) {
+            if are_all_unreadable || file.file_name() == newest.file_name() {
+                bad += &format!(" {}{offset}", fs::metadata(file).unwrap().ino());
+            }
+        }
+        if are_all_unreadable {
+            let since = SystemTime::now() - Duration::from_secs(3600);
+            File::create(consensus.join("unreadable-since")).unwrap().set_modified(since).unwrap();
+        }
+        shell.variables.push((variable, bad));
+        nodes.push(start_with(&mut shell, include_str!("bad_sectors.c"), home, ""));
+        eventually(|| shell.read(&format!("{home}.log")).contains("votes may be lost"));
+    }
+
+    let height = shell.get(2, "/v1/status").1["height"].as_u64().unwrap();
+    shell.write("recovered", "");
+    for home in &homes[..2] {
+        eventually(|| shell.read(&format!("{home}.log")).contains("took back the votes"));
+    }
+    shell.await_status(HOME, |status| status["height"].as_u64() > Some(height + 2));
 }
 
 #[test]

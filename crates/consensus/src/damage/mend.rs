@@ -8,6 +8,8 @@
 //! That checksum does not tell whose page it is, but each record in it begins with its length, its kind and
 //! its round.
 
+pub(super) mod unread;
+
 use std::{
     collections::BTreeSet,
     fs,
@@ -23,7 +25,7 @@ use commonware_cryptography::Crc32;
 use super::bad_sector;
 use crate::{
     copies::{self, JOURNALS},
-    naming::{PAGE, header, sync_parent},
+    naming::{self, PAGE, header, sync_parent},
     signing::watermarks::journal_partition,
 };
 
@@ -31,6 +33,8 @@ const SLOT: usize = 6;
 const CONTENTS: usize = PAGE - 2 * SLOT;
 /// The first byte of the record of a `finalize`.
 const FINALIZE: u8 = 5;
+/// The same for a `notarize`, a `nullify` and a `finalize`. All other records are not this validator's votes.
+const VOTES: [u8; 3] = [0, 3, FINALIZE];
 
 /// What must be written for one view.
 pub(super) struct Repair {
@@ -250,6 +254,12 @@ fn compare(
         may_lose_votes,
         files: files.map(|(_, path, bytes)| (path, bytes)).collect(),
     })
+}
+
+/// The engine's file of a view, and its copy.
+fn paths(directory: &Path, round: Round) -> [PathBuf; 2] {
+    let (journal, name) = (journal_partition(round.epoch()), round.view().get().to_be_bytes());
+    [&journal, &copies::partition(&journal)].map(|it| naming::path(directory, it, &name))
 }
 
 fn names(folder: &Path) -> io::Result<Vec<String>> {

@@ -7,20 +7,19 @@
 
 use std::fs;
 use std::io;
+use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
 use kestrel_chain::durable;
-use kestrel_consensus::{Damage, holds_votes, other_copy};
+use kestrel_consensus::{Damage, holds_votes, other_copy, stand_in};
 
 use super::{Home, HomeError};
 
 /// A folder is lost only if so many tries in a row fail, this far apart.
 const TRIES: usize = 20;
 const TRY_AGAIN: Duration = Duration::from_millis(25);
-/// Two pages that fail their checksums, as no crash leaves them.
-const JUNK: &[u8] = &[0xff; 8192];
 
 impl Home {
     /// Call it before anything under `data/` is opened.
@@ -112,10 +111,11 @@ fn link_all(folder: &Path, draft: &Path, lost: &[PathBuf]) -> io::Result<()> {
         fs::remove_dir_all(draft)?;
     }
     fs::create_dir(draft)?;
-    for file in list(folder)? {
-        let new = draft.join(file.file_name().unwrap_or_default());
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let (file, new) = (entry.path(), draft.join(entry.file_name()));
         if lost.contains(&file) {
-            fs::write(&new, JUNK)?;
+            fs::write(&new, stand_in(entry.ino()))?;
         } else if fs::hard_link(&file, &new).is_err() {
             fs::copy(&file, &new)?;
         }

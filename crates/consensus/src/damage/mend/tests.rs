@@ -2,6 +2,8 @@
 
 use std::{sync::Arc, time::SystemTime};
 
+use commonware_codec::{DecodeExt, FixedSize};
+use commonware_cryptography::certificate::Scheme;
 use commonware_runtime::{
     ReadOptions, Runner as _, Supervisor,
     buffer::paged::{CacheRef, page_size},
@@ -9,6 +11,8 @@ use commonware_runtime::{
 };
 use commonware_storage::journal::segmented::variable::{self, Journal};
 use commonware_utils::NZUsize;
+use kestrel_ledger::testing::Committee;
+use kestrel_trie::Hash;
 
 use super::*;
 use crate::{
@@ -18,8 +22,9 @@ use crate::{
 const VIEW: u64 = 7;
 /// A vote's length, kind, round and number.
 const RECORD: usize = 12;
-/// The vote with this number is a `finalize`, and all others are `notarize`s.
+/// Records with any other number are `notarize`s.
 const A_FINALIZE: u64 = 1000;
+const A_CERTIFICATE: u64 = 1001;
 const FILES: [&str; 2] = ["votes-0/0000000000000007", "copy-of-votes-0/0000000000000007"];
 
 /// Starts as a validator does whose tip is of view `decided`, and syncs `votes` one by one. Returns the
@@ -50,7 +55,11 @@ fn start(directory: &Path, decided: u64, votes: &[u64]) -> (Vec<u64>, bool) {
         }
         let mut journal = replay.finish().unwrap();
         for vote in votes {
-            let kind = if *vote == A_FINALIZE { FINALIZE } else { 0 };
+            let kind = match *vote {
+                A_FINALIZE => FINALIZE,
+                A_CERTIFICATE => 1,
+                _ => 0,
+            };
             let record = (kind, round(VIEW), *vote);
             journal = journal.append(VIEW, &record).await.unwrap().0.sync(VIEW).await.unwrap();
         }
@@ -260,4 +269,107 @@ fn a_write_that_is_torn_in_both_files_is_no_loss() {
         assert_eq!(start(folder.path(), 0, &[8]), (votes[..synced].to_vec(), false));
         assert_eq!(start(folder.path(), 0, &[]), ([&votes[..synced], &[8]].concat(), false));
     }
+}
+
+/// Ruins both files of the view until the result is called. It is their inodes that recover, whatever
+/// names they have by then.
+fn fail(directory: &Path) -> impl FnOnce() + use<> {
+    let files = FILES.map(|file| {
+        let path = directory.join(file);
+        let bytes = fs::read(&path).unwrap();
+        fs::write(&path, vec![0x5a; bytes.len()]).unwrap();
+        (fs::File::options().write(true).open(path).unwrap(), bytes)
+    });
+    || files.into_iter().for_each(|(mut file, bytes)| file.write_all(&bytes).unwrap())
+}
+
+#[test]
+fn votes_that_were_given_up_are_taken_back_when_their_files_recover() {
+    let folder = voted(&[1, A_FINALIZE]);
+    for _episode in 0..2 {
+        let recover = fail(folder.path());
+        assert_eq!(start(folder.path(), 0, &[A_CERTIFICATE]), (vec![], true));
+        // Other damage replaces the folder `damaged`.
+        damage::report_damage(folder.path(), &damage::Damage::Blocks).unwrap();
+        assert_eq!(start(folder.path(), 0, &[]), (vec![A_CERTIFICATE], true));
+        recover();
+        assert_eq!(start(folder.path(), 0, &[]), (vec![1, A_FINALIZE], false));
+    }
+}
+
+#[test]
+fn they_do_not_replace_a_vote_that_was_signed_meanwhile() {
+    let folder = voted(&[1]);
+    let recover = fail(folder.path());
+    start(folder.path(), 0, &[2]);
+    recover();
+    assert_eq!(start(folder.path(), 0, &[]), (vec![2], true));
+}
+
+#[test]
+fn a_disk_that_has_lost_other_votes_too_stays_blank() {
+    let losses: [fn(&Path); 2] = [
+        |folder| drop(fail(folder)),
+        |folder| damage::report_damage(folder, &damage::Damage::Everything).unwrap(),
+    ];
+    for (lose, is_first) in losses.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        let folder = voted(&[1]);
+        if is_first {
+            lose(folder.path());
+            start(folder.path(), 0, &[2]);
+        }
+        let recover = fail(folder.path());
+        start(folder.path(), 0, &[3]);
+        if !is_first {
+            lose(folder.path());
+            start(folder.path(), 0, &[]);
+        }
+        recover();
+        assert!(start(folder.path(), 0, &[]).1, "{is_first}");
+    }
+}
+
+#[test]
+fn files_that_come_back_empty_are_not_taken_back() {
+    for length in [0, PAGE, 2 * PAGE] {
+        let folder = voted(&[1]);
+        drop(fail(folder.path()));
+        start(folder.path(), 0, &[]);
+        for kept in fs::read_dir(folder.path().join("unread.votes")).unwrap() {
+            fs::write(kept.unwrap().path(), vec![0; length]).unwrap();
+        }
+        assert_eq!(start(folder.path(), 0, &[]), (vec![], true));
+    }
+}
+
+#[test]
+fn a_crash_at_any_step_of_taking_votes_back_loses_none() {
+    for steps in 1..=3 {
+        let folder = voted(&[1, 2]);
+        let recover = fail(folder.path());
+        start(folder.path(), 0, &[A_CERTIFICATE]);
+        recover();
+        let mut repair = unread::plan(folder.path(), None).unwrap().remove(0);
+        repair.files.truncate(steps);
+        repair.apply(folder.path(), folder.path()).unwrap();
+        assert_eq!(start(folder.path(), 0, &[]), (vec![1, 2], false));
+    }
+}
+
+#[test]
+fn the_engine_tags_its_votes_as_this_module_expects() {
+    use commonware_consensus::simplex::types::{Artifact, Finalize, Notarize, Nullify};
+
+    use crate::signing::scheme::Guarded;
+
+    let step = Committee::new(4, 100, Hash([0; 32])).step();
+    let proposal = step.certificate.to_finalization::<Guarded>().proposal;
+    let signed = <(u8, [u8; <Guarded as Scheme>::Signature::SIZE])>::encode(&(0, [0; _]));
+    let attestation = || DecodeExt::decode(signed.clone()).unwrap();
+    let votes: [Artifact<Guarded, _>; 3] = [
+        Artifact::Notarize(Notarize { proposal: proposal.clone(), attestation: attestation() }),
+        Artifact::Nullify(Nullify { round: proposal.round, attestation: attestation() }),
+        Artifact::Finalize(Finalize { proposal, attestation: attestation() }),
+    ];
+    assert_eq!(votes.map(|it| it.encode()[0]), VOTES);
 }
