@@ -55,9 +55,7 @@ fn a_damaged_file_of_consensus_is_set_aside_without_a_panic() {
     );
 }
 
-/// Only a start checks the files. The node gets over later damage too, but by way of the engine's panic.
 #[test]
-#[should_panic(expected = "a damaged file made the engine panic")]
 fn a_file_of_consensus_that_is_damaged_while_the_node_runs_causes_no_panic() {
     let shell = Shell::with_testnet("--epoch-blocks 1000");
     let nodes = [0, 1, 2].map(|at| shell.start_node(&format!("net/node{at}"), ""));
