@@ -37,5 +37,15 @@ start of a set that is all blank.
 
 **What is open.** A tester who attacked this fix found that a new set does not start if it needs a validator whose votes of its first
 view were damaged. That validator's claim keeps the newcomers blank, and it waits for two that are not. With one damaged and one down,
-the chain waited until the absent one returned, where `015288e` went on. We keep the fix, since the old bug was a fork. No cure has been
-tried. `it_starts_also_if_that_one_had_timed_the_first_view_out` is expected to fail.
+the chain waited until the absent one returned, where `015288e` went on. We keep the fix, since the old bug was a fork.
+`it_starts_also_if_that_one_had_timed_the_first_view_out` is expected to fail.
+
+**What we tried, and why no cure is safe.** We let a newcomer stop being blank as soon as it signs a `nullify` at its high water. That
+made the test pass, and we left it out. Call the damaged validator D, the absent one X, and the other two A and B. Two histories lead there:
+
+1. D timed the first view out. A and B are newcomers, and have signed nothing.
+2. D, A and X made the first view final, and only X learnt of it. Then A's disk was wiped. B is a newcomer.
+
+D, A and B have the same disks and hear the same messages in both. The set cannot go on without D's `nullify` in that view, and in the second
+history that vote contradicts D's own and forks the chain. So any rule that starts the set in the first history forks it in the second.
+The second has two faulty disks of four, which is more than the promises allow, but today it ends in a wait, and we prefer that.

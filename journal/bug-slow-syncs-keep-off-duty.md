@@ -30,3 +30,7 @@ The other four syncs are the engine's, and the node cannot tell which of them a 
 validator forget a vote that it has sent. And no fix can cover every disk: a validator must sync a block before it votes, so a
 sync of a second always misses the deadline. The test is `a_validator_whose_syncs_take_250_ms_votes_for_a_block_a_second`,
 which is expected to fail.
+
+We also considered skipping the syncs after writes that hold only certificates, and did not try it, for two reasons. The engine certifies a
+block only once its parent's record is synced, and relies on that after a crash. And each write to a page replaces the checksum that was not
+synced last, so after two writes without a sync a power cut can tear both, and with them an earlier vote on that page.
