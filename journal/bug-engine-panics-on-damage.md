@@ -31,7 +31,12 @@ clock is set back, and that start deals with the damage. The API and the state p
 
 **The limits.** A fourth alarm within a minute is not raised, so that a bad disk cannot make a loop. And the engine reads its journals and
 its indexes once more just after the check, with no alarm for their checksums. In both cases the old way remains: the panic is caught,
-and the process replaces itself.
+and the process replaces itself. A write that fails still ends the node with an error, also if its file was deleted.
+
+**The same case afterwards.** One validator of four was restarted 118 times, each time with up to three files of consensus flipped, zeroed,
+cut or deleted, and every fourth time with more such damage while it ran. It never panicked, and none of that damage raised the alarm. Twice
+it ended with an error, when the engine deleted an old view's file that was gone already. That is no error now, as
+`an_old_file_that_has_vanished_can_still_be_removed` shows.
 
 **The cost.** A block that is read from the store has its checksum computed twice. No format changes.
 

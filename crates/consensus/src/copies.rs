@@ -8,8 +8,7 @@
 //! A copy has the same name and pages as the engine's file, and no header.
 
 use std::{
-    fs,
-    io::{self, ErrorKind},
+    fs, io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
@@ -64,11 +63,7 @@ impl VoteCopy {
 
     /// A power cut may undo this, which only brings back the votes of an old view.
     pub async fn remove(&self) -> Result<(), Error> {
-        self.run(|path| match fs::remove_file(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            removed => removed,
-        })
-        .await
+        self.run(naming::remove).await
     }
 
     async fn run(

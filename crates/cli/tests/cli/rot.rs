@@ -236,8 +236,8 @@ fn takes_votes_back(variable: &'static str, offset: &str, are_all_unreadable: bo
         node.stop(Signal::KILL);
     }
 
-    let mut nodes = vec![shell.start_node(&homes[2], "")];
-    shell.await_status(&homes[2], |_| true);
+    // The third stays down for now, or the second to recover might vote before it has tried its files.
+    let mut nodes = Vec::new();
     for (home, consensus) in homes.iter().zip(&folders) {
         let mut bad = String::new();
         let newest = files(consensus.join("copy-of-votes-0")).max().unwrap();
@@ -255,11 +255,13 @@ fn takes_votes_back(variable: &'static str, offset: &str, are_all_unreadable: bo
         eventually(|| shell.read(&format!("{home}.log")).contains("votes may be lost"));
     }
 
-    let height = shell.get(2, "/v1/status").1["height"].as_u64().unwrap();
     shell.write("recovered", "");
     for home in &homes[..2] {
         eventually(|| shell.read(&format!("{home}.log")).contains("took back the votes"));
     }
+    shell.await_status(HOME, |_| true);
+    let height = shell.get(0, "/v1/status").1["height"].as_u64().unwrap();
+    let _third = shell.start_node(&homes[2], "");
     shell.await_status(HOME, |status| status["height"].as_u64() > Some(height + 2));
 }
 

@@ -1,4 +1,4 @@
-use std::time::Instant;
+use std::{fs, time::Instant};
 
 use commonware_cryptography::sha256::Digest;
 use commonware_runtime::{
@@ -127,4 +127,15 @@ fn no_damage_to_a_store_that_is_open_reaches_the_engine() {
             assert_eq!(is_raised, damage > 0 && part == "value", "{damage} {part} {is_closed}");
         });
     }
+}
+
+#[test]
+fn an_old_file_that_has_vanished_can_still_be_removed() {
+    let folder = tempfile::tempdir().unwrap();
+    Runner::new(Config::new().with_storage_directory(folder.path())).start(async |context| {
+        let disk = Sparing::new(context, folder.path(), Arc::new(WallClock::new(SystemTime::now)));
+        let _file = disk.open("votes-0", &[7]).await.unwrap();
+        fs::remove_file(naming::path(folder.path(), "votes-0", &[7])).unwrap();
+        disk.remove("votes-0", Some(&[7])).await.expect("the node ends");
+    });
 }
