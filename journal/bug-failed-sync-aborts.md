@@ -12,3 +12,7 @@ as an error under `data/state` does.
 **The cost.** None.
 
 **The test** is `a_failed_sync_of_the_votes_ends_the_node_with_an_error_and_not_with_a_crash`, which failed without the fix.
+
+**What a tester of this fix found.** A start on a disk that is read-only or cannot sync still aborted. The engine's runtime locks its folder and
+syncs the file system by itself, so the node did not see those calls fail. Their two messages now count as failures of the disk too, at no cost.
+The test is `so_does_a_disk_that_refuses_the_engines_first_calls`, which failed without the fix.

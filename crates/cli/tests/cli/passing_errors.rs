@@ -101,6 +101,22 @@ fn a_failed_sync_of_the_votes_ends_the_node_with_an_error_and_not_with_a_crash()
     assert!(log.contains("error: consensus cannot use") && !log.contains("panicked"), "{log}");
 }
 
+#[test]
+fn so_does_a_disk_that_refuses_the_engines_first_calls() {
+    const FAILING_SYNC: &str =
+        "#include <errno.h>\nint syncfs(int file) { return errno = EIO, -1; }";
+    let mut shell = Shell::with_testnet("");
+    // The engine locks a file of this name.
+    fs::create_dir_all(shell.path("net/node1/data/consensus/.hold")).unwrap();
+    let nodes =
+        [start_with(&mut shell, FAILING_SYNC, "net/node0", ""), shell.start_node("net/node1", "")];
+    for (at, node) in nodes.into_iter().enumerate() {
+        assert_eq!(node.wait().code(), Some(1));
+        let log = shell.read(&format!("net/node{at}.log"));
+        assert!(log.contains("error: consensus cannot use") && !log.contains("panicked"), "{log}");
+    }
+}
+
 fn keeps_its_votes(call: &str, failures: u32) {
     let mut shell = Shell::with_testnet("--epoch-blocks 1000");
     // With one validator down, no block is final without this one's vote.
