@@ -26,7 +26,8 @@ whose list leads to the pinned set. It kept a forged one, and gave it to clients
 
 **What it can do.** The node takes no block on the word of such a handover. A client with an older checkpoint is led to the true set,
 and learns nothing false that the forger could not have shown it directly. If the list passes through made-up sets, the node would also
-refuse the certificates of the true blocks of their time, by our reading of the code.
+refuse the certificates of the true blocks of their time. So does a new node without a checkpoint that learns the list from this one, as
+we saw while writing the test.
 
 **The fix, for a part.** Before a node writes a fetched block that its newest set confirms, it compares that with its handover at the
 same height. If they differ and lead to the same set, it logs an error and saves the true one (`chain/history/past_sets.rs`). That costs no

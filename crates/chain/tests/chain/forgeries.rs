@@ -268,6 +268,11 @@ async fn a_node_that_has_held_the_whole_chain_withholds_none_of_it_for_a_rival()
     assert!(!is_withheld, "a true block is withheld");
 }
 
+/// A disk with every block. A node that began without them could learn forged handovers from its peers.
+async fn true_disk(world: &mut World) -> Option<Arc<TempDir>> {
+    Some(world.start_full(FOLLOWER + 2).await.stop())
+}
+
 /// A node that is pinned to the newest set, and has its handovers from a peer that held the `forged` blocks.
 async fn with_handovers_from(world: &mut World, forged: &[Tip]) -> (Node, Option<Checkpoint>) {
     let forger = world.start(FOLLOWER + 1, Options::default());
@@ -286,14 +291,15 @@ async fn a_pinned_node_gives_up_a_forged_handover_once_it_has_the_true_block() {
     let real = world.tips[28].clone();
     let header = Header { timestamp: 1, ..real.block.header().clone() };
     let forged = world.certify(Block::seal(header, Vec::new()), &real.set);
+    let dir = true_disk(&mut world).await;
     let (node, checkpoint) = with_handovers_from(&mut world, &[forged]).await;
     node.add(&world.tips[49..]).await;
-    let validators = validators_without(&mut world, |_| false).await;
+    let validator = world.start(0, Options { dir, ..Options::default() });
     node.chain.allow_backfill(true);
     eventually(async || node.chain.block(29).await.as_ref() == Ok(&real.block)).await;
     let handovers = [real.handover().unwrap()];
     assert!(node.chain.handovers(0, 9) == handovers, "the forged handover is served as final");
-    drop(validators);
+    drop(validator);
 
     let node = world.start(FOLLOWER, Options { dir: Some(node.stop()), checkpoint, ..via(&[]) });
     assert_eq!(node.chain.handovers(0, 9), handovers);
@@ -339,8 +345,9 @@ async fn a_pinned_node_gives_up_forged_handovers_that_pass_through_a_made_up_set
     };
     let [forged, real] = [5, 4].map(&mut with_a_guest);
     world.grow(5);
+    let dir = true_disk(&mut world).await;
     let (node, _) = with_handovers_from(&mut world, &forged).await;
-    let _validators = validators_without(&mut world, |_| false).await;
+    let _validator = world.start(0, Options { dir, ..Options::default() });
     node.chain.allow_backfill(true);
     let is_true = async || node.chain.handovers(0, 1).first() == real[8].handover().as_ref();
     let is_mended = timeout(Duration::from_secs(20), happens(is_true)).await;
