@@ -33,7 +33,7 @@ failed too while the runs could be read. A second tester then failed that one se
 deleted its sound segment, and the state was lost, so we undid that. No test of the disk can tell damage from an error
 that will pass. So the node now guesses, in a way that it can take back.
 
-1. If half of the control reads of one file fail and those of the other runs work, the store leaves the empty file
+1. If half of the control reads of one file fail and those of most other runs work, the store leaves the empty file
    `NAME.unreadable`, and the read fails as before. For a segment, the file system must also have lost its extents.
 2. The node starts itself again. If the file still fails so, it makes hard links to all files of the store in
    `unread-NAME`. Only then does it replace the file by a copy with zeros for the bad sectors, which is rot like any other.
@@ -61,9 +61,16 @@ the state back.
 `a_run_of_which_over_half_stays_unreadable_counts_as_damaged` and
 `a_file_that_every_validator_has_set_aside_is_used_again_once_it_can_be_read`. Each failed without the fix.
 
+## Several files at once
+
+At first all other runs had to work, so two runs that stayed unreadable ended every start. Now more of them must work than fail.
+The node sets the files aside one after another, and [keeps a state for each](bug-second-fault-while-a-state-is-kept.md). The
+first of those has them all. The cost is that more outages of a part of a disk lead to restarts and to fetching, where the node had stopped.
+The test is `two_runs_of_four_are_set_aside_and_used_again_once_they_can_be_read`.
+
 ## What remains
 
-One state is kept at a time. If a second file fails before the node is complete, or two fail at once, or every sector of
-a segment or of a small state's only run does, the node stops and gives up nothing, as in an outage. It also stops if a file cannot be opened, as when the
-sector with its inode is bad, since no link can be made to it. The expected failure is
-`two_runs_that_stay_unreadable_count_as_damaged`.
+If over half of the runs fail, or every sector of a segment or of a small state's only run does, the node stops and gives up
+nothing, as in an outage. The expected failure is `two_runs_that_stay_unreadable_count_as_damaged`, whose state has no other run. To set
+all runs aside would contradict `read_errors_cost_nothing_at_a_start_or_in_a_check`, in which the same reads fail and the node must stop. It also stops if a
+file [cannot be opened](bug-bad-inode-in-the-state.md).

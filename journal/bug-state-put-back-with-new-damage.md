@@ -1,7 +1,7 @@
 # A kept state was put back although it had new bad sectors
 
 A node now reads a kept state before it puts it back, and leaves it alone while it has bad sectors that were not yet
-lost when it was kept.
+lost when it was kept. If the replay stands still all the same, it [returns to the state that worked](#returning-to-the-state-that-worked).
 
 **How it showed.** On ext4 over a failing device, three sectors of a run failed on all four validators. Each
 [kept its state](bug-passing-errors-taken-for-bad-sectors.md) of height 7, and went on to height 47 with 97% of the accounts.
@@ -30,11 +30,36 @@ unavailable, unless a peer has them. The list gains one line, which earlier buil
 `crates/cli/tests/cli/outages.rs`. In the case that first showed it, the chain now goes on with 96% of the accounts. Without
 the second fault, all four validators still end whole.
 
+## Returning to the state that worked
+
+That check sees neither rot nor a sector that fails after it. The chain then halted, although each validator still had the
+state that worked in `replaced-HEIGHT`.
+
+**The fix** is in `node/src/state/fallback.rs`. If the head and the share that is held stand still for two minutes below
+the height of a replaced state, the node starts itself again with that state. After one minute it would have jumped if any
+peer served the newest state. So often only the first validator returns, and the others jump and fetch from it.
+
+The state that stood still may have accounts that no other has. It stays as `unread-stalled`, unless a state is kept for
+its sectors already. If the node stays incomplete and few others are complete, it is tried again after 30 to 60 minutes.
+That time is random, so that the other validators serve the newest state meanwhile. All these times follow `repair_patience_s`.
+
+A developer found two more faults on the way. When states were put back several times in a row, only the first and the last
+replaced state stayed, and the one that worked could be between them. The one that is furthest on now stays too. And, as a tester had
+suspected, a kept state could hold a request for a rewind, and so came back rewound. That request is now left out. An anchor does no harm, and stays.
+
+**The cost.** Payments stop for those two minutes, and again at each later try if no peer then serves the newest state, as on a
+chain with one validator. One more state can stay on the disk.
+
+**The tests** are `the_chain_goes_on_if_the_state_that_all_have_put_back_has_rotted` and
+`a_state_that_was_put_back_in_vain_is_tried_again`, and in `aside.rs` `the_state_that_is_furthest_on_outlasts_repeated_attempts` and
+`a_state_that_was_kept_with_a_request_to_rewind_comes_back_as_it_was`. The first takes the place of an expected failure
+that asked only that a rotten state be refused. That would have left its other accounts unavailable.
+
 ## What remains
 
-The replay can still stand still if a sector fails after the check, or in the file that was set aside, or if bytes have
-rotted without a read error.
+The refusal stays, since it spares the chain those two minutes. So while one newer sector fails, the accounts that recovered
+are unavailable. The expected failure is `accounts_that_recovered_are_used_although_the_kept_state_has_a_new_bad_sector`.
+The cure would be to copy them from the kept state into the one in use. That has not been tried.
 
-The full fix is to return to `replaced-HEIGHT` when the replay stands still, as is done for a rewind. That would also make
-the refusal needless. It has not been tried yet. The expected failure is `a_kept_state_is_not_put_back_if_it_has_rotted`.
-It shows that such a state is put back, and not the halt itself.
+A node that jumps does not return. If a liar shows it the top of the newest state and no more, it depends on [a
+rewind](bug-rewind-to-a-rotten-anchor.md) as after any such jump. We have not tested that case.

@@ -10,7 +10,7 @@ use std::{
 
 use serde_json::Value;
 
-use crate::shell::Shell;
+use crate::shell::{Shell, eventually};
 
 /// A small tmpfs, mounted in a namespace of its own so that it takes no privileges.
 struct SmallDisk {
@@ -125,13 +125,12 @@ fn an_init_that_a_full_disk_cuts_short_can_be_run_again() {
     assert!(kestrel_node::home::Home::open(&home).unwrap().checkpoint.is_some());
 }
 
-/// A known issue: see `journal/bug-second-fault-while-a-state-is-kept.md`.
 #[test]
-#[should_panic(expected = "the kept state still takes the room")]
 fn a_state_that_is_kept_for_sectors_is_given_up_when_the_disk_fills_and_peers_are_complete() {
     let (shell, home) = (Shell::with_testnet("--blank 1"), "net/node3");
-    let disk = SmallDisk::mount(&shell.path("small"));
-    let disk = disk.expect("with no tmpfs, take it that the kept state still takes the room");
+    let Some(disk) = SmallDisk::mount(&shell.path("small")) else {
+        return eprintln!("skipped: this system does not let users mount a tmpfs");
+    };
     symlink(&disk.path, shell.path(&format!("{home}/data"))).unwrap();
     let _peers = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
     let node = shell.start_node(home, "--fill off");
@@ -146,4 +145,41 @@ fn a_state_that_is_kept_for_sectors_is_given_up_when_the_disk_fills_and_peers_ar
     let height = shell.get(3, "/v1/status").1["height"].as_u64().unwrap();
     shell.await_status(home, |status| status["height"].as_u64() > Some(height + 15));
     assert!(!kept.exists(), "the kept state still takes the room");
+}
+
+/// The first start finds no peer, and must keep the state. The next has no room for a single write.
+#[test]
+fn a_kept_state_that_has_filled_the_disk_is_given_up_at_a_start_only_if_peers_are_complete() {
+    let (shell, home) = (Shell::with_testnet("--blank 1"), "net/node3");
+    let Some(disk) = SmallDisk::mount(&shell.path("small")) else {
+        return eprintln!("skipped: this system does not let users mount a tmpfs");
+    };
+    symlink(&disk.path, shell.path(&format!("{home}/data"))).unwrap();
+    let start_peers = || [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
+    let (peers, node) = (start_peers(), shell.start_node(home, "--fill off"));
+    shell.await_status(home, |status| status["ready"] == true);
+    node.stop(rustix::process::Signal::TERM);
+    assert!(
+        peers.map(|peer| peer.stop(rustix::process::Signal::TERM)).iter().all(|it| it.success())
+    );
+
+    let kept = disk.path.join("state/unread-sectors");
+    fs::create_dir(&kept).unwrap();
+    disk.fill_but(0);
+    fs::rename(disk.ballast(), kept.join("ballast")).unwrap();
+    assert_eq!(shell.start_node(home, "--fill off").wait().code(), Some(1));
+    assert!(kept.exists(), "it was given up though no peer is complete");
+
+    let _peers = start_peers();
+    for peer in ["net/node0", "net/node1", "net/node2"] {
+        shell.await_status(peer, |status| status["ready"] == true);
+    }
+    // As a service manager would, since a busy machine can keep the peers from answering in time.
+    let mut node = shell.start_node(home, "--fill off");
+    eventually(|| {
+        if !node.is_running() {
+            node = shell.start_node(home, "--fill off");
+        }
+        !kept.exists()
+    });
 }

@@ -309,7 +309,6 @@ fn a_kept_state_is_not_put_back_without_the_blocks_since() {
 enum Damage {
     Unlisted,
     Listed,
-    Rot,
 }
 
 /// The first sector recovers, and the sixth of node 0's kept run goes bad. Returns once that is refused.
@@ -327,10 +326,6 @@ fn another_sector_fails(damage: Damage) -> (Shell, [Running; 4]) {
     let copy = kept.join(name);
     fs::copy(&copy, kept.join("copy")).unwrap();
     fs::rename(kept.join("copy"), &copy).unwrap();
-    if damage == Damage::Rot {
-        let file = fs::File::options().write(true).open(&copy).unwrap();
-        file.write_all_at(&[0; 4096], 5 * 4096).unwrap();
-    }
     if damage == Damage::Listed {
         let list = fs::read_to_string(kept.join("lost-sectors")).unwrap();
         fs::write(kept.join("lost-sectors"), format!("{list}\n{name} 5 6")).unwrap();
@@ -342,9 +337,6 @@ fn another_sector_fails(damage: Damage) -> (Shell, [Running; 4]) {
     });
     shell.variables.extend(only(&[copy]));
     shell.variables.extend([("FROM", (5 * 4096).to_string()), ("BELOW", (6 * 4096).to_string())]);
-    if damage == Damage::Rot {
-        shell.variables.push(("BELOW", "0".into()));
-    }
     let node = shell.start_node(HOME, "");
     eventually(|| {
         let log = shell.read("net/node0.log");
@@ -367,12 +359,179 @@ fn a_kept_state_is_not_put_back_with_a_new_bad_sector_that_the_node_has_met() {
 
 /// A known issue: see `journal/bug-state-put-back-with-new-damage.md`.
 #[test]
-#[should_panic(expected = "it put back a state with new damage")]
-fn a_kept_state_is_not_put_back_if_it_has_rotted() {
-    another_sector_fails(Damage::Rot);
+#[should_panic(expected = "the accounts that recovered stay unavailable")]
+fn accounts_that_recovered_are_used_although_the_kept_state_has_a_new_bad_sector() {
+    let (shell, _nodes) = another_sector_fails(Damage::Unlisted);
+    let refusals = || shell.read("net/node0.log").matches("while it has new bad sectors").count();
+    eventually(|| refusals() > 2 || status(&shell, HOME)["complete"] == true);
+    assert!(refusals() <= 2, "the accounts that recovered stay unavailable");
 }
 
-/// A known issue: see `journal/bug-bad-sector-taken-for-outage.md`.
+/// Every validator puts back the state of genesis, of which most has rotted, at the same moment.
+#[test]
+fn the_chain_goes_on_if_the_state_that_all_have_put_back_has_rotted() {
+    let shell = Shell::new();
+    let port = shell.base_port;
+    shell.ok(&format!(
+        "testnet net --validators 4 --accounts 10000 --copy-state --repair-patience-s 20 \
+         --base-port {port}"
+    ));
+    for home in HOMES {
+        let kept = shell.path(home).join("kept");
+        fs::create_dir(&kept).unwrap();
+        for file in files_of(&shell, home) {
+            fs::copy(&file, kept.join(file.file_name().unwrap())).unwrap();
+        }
+        let (bytes, run) = largest(&shell, home, "run");
+        let run = fs::File::options().write(true).open(kept.join(run.file_name().unwrap()));
+        run.unwrap().write_all_at(&vec![0; bytes as usize * 3 / 5], 0).unwrap();
+    }
+    let nodes = HOMES.map(|home| shell.start_node(home, ""));
+    let load = Load::start(&shell, 1, 50);
+    // So many payments are sure to need an account that has rotted.
+    let has_paid = |home| largest_log(&shell, home) > 20_000;
+    eventually(|| HOMES.into_iter().all(has_paid));
+    let mut height = 0;
+    eventually(|| status(&shell, HOME)["height"].as_u64().map(|it| height = it).is_some());
+    for home in HOMES {
+        shell.await_status(home, |it| it["height"].as_u64() > Some(height + 2));
+    }
+    drop(load);
+    nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
+
+    for home in HOMES.map(|home| shell.path(home)) {
+        fs::rename(home.join("kept"), home.join(format!("data/state/put-back-{height}"))).unwrap();
+    }
+    let _nodes = HOMES.map(|home| shell.start_node(home, ""));
+    for home in HOMES {
+        eventually(|| {
+            let status = status(&shell, home);
+            let has_gone_on = status["height"].as_u64() > Some(height + 3);
+            has_gone_on && status["complete"] == true && status["ready"] == true
+        });
+    }
+    let has_returned = |home| shell.read(&format!("{home}.log")).contains("returns to the one");
+    assert!(HOMES.into_iter().any(has_returned));
+}
+
+fn largest_log(shell: &Shell, home: &str) -> u64 {
+    let logs = files_of(shell, home).filter(|it| it.extension().is_some_and(|it| it == "log"));
+    logs.filter_map(|it| it.metadata().ok()).map(|it| it.len()).max().unwrap_or(0)
+}
+
+#[test]
+fn a_state_that_was_put_back_in_vain_is_tried_again() {
+    let mut shell = Shell::new();
+    let port = shell.base_port;
+    shell.ok(&format!(
+        "testnet net --validators 4 --accounts 10000 --copy-state --repair-patience-s 2 \
+         --base-port {port}"
+    ));
+    // With no peer, nothing else can happen to it.
+    shell.write("outage", "");
+    shell.variables.extend(only(&[largest(&shell, HOME, "run").1]));
+    shell.variables.push(("BELOW", "4096".into()));
+    preload(&mut shell, LIBRARY);
+    shell.fails(&format!("db verify --home {HOME}"), "damaged");
+    let state = shell.path(HOME).join("data/state");
+    fs::rename(state.join("unread-sectors"), state.join("unread-stalled")).unwrap();
+    fs::remove_file(state.join("unread-stalled/lost-sectors")).unwrap();
+    fs::remove_file(shell.path("outage")).unwrap();
+
+    let _node = shell.start_node(HOME, "");
+    eventually(|| shell.read("net/node0.log").contains("tries the kept state again"));
+    eventually(|| status(&shell, HOME)["complete"] == true);
+}
+
+/// No peer is there to supply what the node gives up, so all must come back from its own disk.
+#[test]
+fn two_runs_of_four_are_set_aside_and_used_again_once_they_can_be_read() {
+    let (mut shell, runs) = founders(1_200_000);
+    assert_eq!(runs.len(), 4);
+    shell.write("outage", "");
+    shell.variables.extend(only(&runs[..2]));
+    let mut node = start_with(&mut shell, LIBRARY, HOME, "");
+    eventually(|| {
+        assert!(node.is_running(), "two files ended the start");
+        shell.read("net/node0.log").matches("set the state aside").count() == 2
+            && status(&shell, HOME)["complete"] == false
+    });
+    fs::remove_file(shell.path("outage")).unwrap();
+    eventually(|| status(&shell, HOME)["complete"] == true);
+    assert!(node.stop(Signal::TERM).success());
+    assert_whole(&shell);
+}
+
+/// The first bad sector lasts, so the state that was kept for it is of no help.
+#[test]
+fn a_newer_file_that_was_set_aside_is_used_again_once_it_can_be_read() {
+    let (mut shell, runs) = founders(10_000);
+    let kept = shell.path(HOME).join("data/state/unread-sectors");
+    fs::create_dir(&kept).unwrap();
+    shell.write("outage", "");
+    shell.variables.extend(only(&runs));
+    shell.variables.push(("BELOW", (runs[0].metadata().unwrap().len() * 3 / 5).to_string()));
+    let mut node = start_with(&mut shell, LIBRARY, HOME, "");
+    eventually(|| {
+        assert!(node.is_running(), "the newer file ended the start");
+        shell.read("net/node0.log").contains("set the state aside")
+            && status(&shell, HOME)["fill"].as_f64().is_some_and(|it| 0.0 < it && it < 1.0)
+    });
+    fs::remove_file(shell.path("outage")).unwrap();
+    eventually(|| status(&shell, HOME)["complete"] == true);
+    assert!(node.stop(Signal::TERM).success());
+    assert_whole(&shell);
+}
+
+/// A known issue: see `journal/bug-bad-inode-in-the-state.md`.
+#[test]
+#[should_panic(expected = "the bad inode ended the start")]
+fn a_file_of_the_state_that_cannot_be_opened_ends_no_start() {
+    let (mut shell, runs) = founders(10_000);
+    let _peers = [1, 2, 3].map(|node| shell.start_node(HOMES[node], ""));
+    shell.variables.push(("BAD_INODE", runs[0].metadata().unwrap().ino().to_string()));
+    let mut node = start_with(&mut shell, include_str!("bad_sectors.c"), HOME, "");
+    eventually(|| {
+        assert!(node.is_running(), "the bad inode ended the start");
+        status(&shell, HOME)["complete"] == true
+    });
+}
+
+#[test]
+fn root_leaves_no_file_in_the_state_of_another_user() {
+    let (mut shell, runs) = founders(10_000);
+    let _ = fs::remove_file(shell.path(HOME).join("data/lock"));
+    if std::os::unix::fs::chown(shell.path(HOME).join("node.key"), Some(54_321), None).is_err() {
+        return eprintln!("skipped: only root can give a file away");
+    }
+    shell.write("outage", "");
+    shell.variables.extend(only(&runs));
+    shell.variables.push(("BELOW", "4096".into()));
+    preload(&mut shell, LIBRARY);
+    let before = files_of(&shell, HOME).count();
+    for command in ["verify", "stats", "snapshot copy", "reset"] {
+        shell.fails(&format!("db {command} --home {HOME}"), "run this as that user");
+    }
+    assert_eq!(files_of(&shell, HOME).count(), before);
+}
+
+#[test]
+fn a_bad_sector_in_the_list_of_withheld_blocks_ends_no_start() {
+    let (mut shell, _) = founders(300);
+    let _peers = [1, 2, 3].map(|node| shell.start_node(HOMES[node], ""));
+    let list = shell.path(HOME).join("data/chain/disputed-v1");
+    fs::create_dir_all(list.parent().unwrap()).unwrap();
+    fs::write(&list, [0; 4]).unwrap();
+    shell.variables.push(("BAD_SECTORS", format!("{}:0", list.metadata().unwrap().ino())));
+    let mut node = start_with(&mut shell, include_str!("bad_sectors.c"), HOME, "");
+    eventually(|| {
+        assert!(node.is_running(), "{}", shell.read("net/node0.log"));
+        status(&shell, HOME)["ready"] == true
+    });
+    assert!(shell.read("net/node0.log").contains("the list of withheld blocks is damaged"));
+}
+
+/// A known issue: see `journal/bug-bad-sector-taken-for-outage.md`. This state has no third run.
 #[test]
 #[should_panic(expected = "lasting damage is taken for an outage")]
 fn two_runs_that_stay_unreadable_count_as_damaged() {

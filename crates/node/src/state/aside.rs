@@ -5,8 +5,12 @@
 //! it puts that state back. It then has all that it would have had if it had stayed down. The same goes for
 //! `unread-sectors`, which the store itself [keeps](keeper) before it gives up any sector.
 //!
+//! Each file that fails meanwhile has a state of its own kept, as `later-NUMBER-FILE`. The oldest state whose
+//! file has recovered is put back. Those that came after it lack that file, and stay only as `spare-NUMBER-FILE`.
+//!
 //! A running node asks for that by renaming the folder to `put-back-HEIGHT`, and starts again. The start
-//! keeps the state that was in use as `replaced-HEIGHT`, so this deletes nothing either.
+//! keeps the state that was in use as `replaced-HEIGHT`, so this deletes nothing either, and the node can
+//! [fall back](super::fallback) on it.
 
 use std::convert::Infallible;
 use std::fs::{self, File};
@@ -15,29 +19,38 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use kestrel_client::DiskSpace;
 use kestrel_store::keeper::{self, Keeper, SECTORS, UNREAD};
 use kestrel_store::{Store, is_own_file, unreadable};
 use kestrel_work::blocking;
 use tokio::time::sleep;
 use tracing::{error, warn};
 
-use super::params::{CHECK_ASIDE, KEEP_FOR_SECTORS, REST_AFTER_READING_ASIDE};
+use super::params::{CHECK_ASIDE, KEEP_WHILE_INCOMPLETE, REST_AFTER_READING_ASIDE};
 use super::standstill::Standstill;
 use super::{State, is_whole};
 use crate::Error;
 
 const REPLACED: &str = "replaced-";
+const LATER: &str = "later-";
+const SPARE: &str = "spare-";
+/// Follows [`UNREAD`] in the name of a state that was put back in vain.
+pub(super) const STALLED: &str = "stalled";
 const PUT_BACK: &str = "put-back-";
 /// While this folder is there, the store's own files are any mixture of the two states.
 const PUTTING_BACK: &str = "putting-back";
-/// What a crash leaves of this one is of no use.
+/// What a crash leaves of these two is of no use.
 const UNFINISHED: &str = "aside.part";
+pub(super) const STALLED_UNFINISHED: &str = "stalled.part";
 /// Holds the files that stayed unreadable. To delete one whose extents are lost is an error of the
 /// file system, upon which ext4 may refuse all writes.
 const DAMAGED: &str = "damaged";
 
+/// The name of the file for which a state is kept, and the folder of that state.
+type Kept = (String, PathBuf);
+
 /// The folders whose names begin so, each with the rest of its name.
-fn named(folder: &Path, prefix: &str) -> Vec<(String, PathBuf)> {
+fn named(folder: &Path, prefix: &str) -> Vec<Kept> {
     let kept = |entry: fs::DirEntry| {
         Some((entry.file_name().to_str()?.strip_prefix(prefix)?.to_owned(), entry.path()))
     };
@@ -50,6 +63,37 @@ pub(super) fn numbered(folder: &Path, prefix: &str) -> Vec<(u64, PathBuf)> {
     let mut all = Vec::from_iter(named(folder, prefix).into_iter().filter_map(number));
     all.sort();
     all
+}
+
+/// The same where the rest is a number and the name of a file, lowest first.
+fn series(folder: &Path, prefix: &str) -> Vec<(u64, Kept)> {
+    let split = |(rest, path): Kept| {
+        let (number, name) = rest.split_once('-')?;
+        Some((number.parse().ok()?, (name.to_owned(), path)))
+    };
+    let mut all = Vec::from_iter(named(folder, prefix).into_iter().filter_map(split));
+    all.sort();
+    all
+}
+
+/// The states that may be put back, oldest first.
+fn candidates(folder: &Path) -> Vec<Kept> {
+    named(folder, UNREAD)
+        .into_iter()
+        .chain(series(folder, LATER).into_iter().map(|it| it.1))
+        .collect()
+}
+
+/// All states that are kept for a file, but for the first.
+fn others(folder: &Path) -> Vec<Kept> {
+    [LATER, SPARE].into_iter().flat_map(|prefix| series(folder, prefix)).map(|it| it.1).collect()
+}
+
+/// The replaced state that is furthest on, if that is above this `height`. Its name may say more.
+pub(super) fn replaced_above(folder: &Path, height: u64) -> Option<PathBuf> {
+    let with_height = |(_, path): (u64, PathBuf)| Some((Store::height_in(&path).ok()??, path));
+    let furthest = numbered(folder, REPLACED).into_iter().filter_map(with_height).max();
+    furthest.filter(|it| it.0 > height).map(|it| it.1)
 }
 
 pub(super) fn remove(path: &Path) -> io::Result<()> {
@@ -69,8 +113,10 @@ fn files(folder: &Path) -> io::Result<Vec<String>> {
     names.filter(|name| name.as_deref().map_or(true, is_own_file)).collect()
 }
 
+/// It leaves out a request to try a rewind. That was made for a head which has long gone on.
 fn link(from: &Path, to: &Path) -> io::Result<()> {
-    files(from)?.iter().try_for_each(|name| fs::hard_link(from.join(name), to.join(name)))?;
+    let mut names = files(from)?.into_iter().filter(|name| !name.ends_with(".trial"));
+    names.try_for_each(|name| fs::hard_link(from.join(&name), to.join(&name)))?;
     sync(to)
 }
 
@@ -93,15 +139,47 @@ fn discard(folder: &Path, kept: &Path) -> io::Result<()> {
     remove(&part)
 }
 
-/// Whether a start could set that file aside. One state is kept at a time, and a second file that fails
-/// meanwhile speaks for an outage, also if it has the first one's name.
-fn has_room_for(folder: &Path, name: &str) -> bool {
+fn has_same(folder: &Path, kept: &Path, name: &str) -> bool {
     let inode = |folder: &Path| folder.join(name).metadata().map(|it| it.ino()).ok();
+    inode(kept) == inode(folder)
+}
+
+/// Whether a start could set that file aside. If the file that has replaced it fails too, that speaks
+/// for an outage.
+fn has_room_for(folder: &Path, name: &str) -> bool {
     // A crash can come between keeping the state and replacing the file.
-    let will_do = |(other, kept): &(String, PathBuf)| {
-        (other == name || other == SECTORS) && inode(kept) == inode(folder)
+    let allows = |(other, kept): &Kept| other != name || has_same(folder, kept, name);
+    is_own_file(name) && candidates(folder).iter().all(allows)
+}
+
+/// Sees to it that a state is kept for the file of that `name`, and returns the name of its folder.
+fn keep_for(folder: &Path, name: &str) -> io::Result<String> {
+    let (first, later) = (format!("{UNREAD}{name}"), series(folder, LATER));
+    let next = later.last().map_or(1, |(last, _)| last + 1);
+    let own = later.iter().find(|(_, kept)| kept.0 == name).map(|it| it.0);
+    let kept = match named(folder, UNREAD).pop() {
+        None => first,
+        Some((other, older))
+            if [name, SECTORS].contains(&&*other) && has_same(folder, &older, name) =>
+        {
+            fs::rename(older, folder.join(&first))?;
+            first
+        }
+        Some(_) => format!("{LATER}{}-{name}", own.unwrap_or(next)),
     };
-    is_own_file(name) && named(folder, UNREAD).iter().all(will_do)
+    if !folder.join(&kept).try_exists()? {
+        keep(folder, &kept)?;
+    }
+    sync(folder).map(|()| kept)
+}
+
+/// Takes the states that came after the `chosen` one out of the choice, since they lack what it has.
+fn supersede(folder: &Path, chosen: &Path) -> io::Result<()> {
+    for (name, kept) in candidates(folder).into_iter().skip_while(|it| it.1 != chosen).skip(1) {
+        let next = series(folder, SPARE).last().map_or(1, |(last, _)| last + 1);
+        fs::rename(kept, folder.join(format!("{SPARE}{next}-{name}")))?;
+    }
+    sync(folder)
 }
 
 /// Whether a state is kept for reads that failed. It may have to be replayed from any height.
@@ -117,15 +195,12 @@ pub fn file_to_set_aside(folder: &Path) -> Option<String> {
 /// Deals with what the closed store in `folder` has reported.
 pub(super) fn set_unreadable_aside(folder: &Path) -> io::Result<()> {
     unreadable::tidy(folder);
-    let _ = remove(&folder.join(UNFINISHED));
+    for part in [UNFINISHED, STALLED_UNFINISHED] {
+        let _ = remove(&folder.join(part));
+    }
     for name in unreadable::reported(folder) {
         if unreadable::confirm(folder, &name)? && has_room_for(folder, &name) {
-            let kept = format!("{UNREAD}{name}");
-            match named(folder, UNREAD).pop() {
-                Some((_, older)) => fs::rename(older, folder.join(&kept))?,
-                None => keep(folder, &kept)?,
-            }
-            sync(folder)?;
+            let kept = keep_for(folder, &name)?;
             unreadable::replace(folder, &name)?;
             error!(kept, "set the state aside, and goes on with what can be read; check the disk");
         }
@@ -143,11 +218,15 @@ pub(super) fn ask_to_put_back(folder: &Path, kept: &Path, height: u64) -> io::Re
 pub(super) fn put_back(folder: &Path) -> io::Result<()> {
     let chosen = folder.join(PUTTING_BACK);
     if let Some((height, asked)) = numbered(folder, PUT_BACK).pop() {
-        // If this repeats, the first state and the last are kept.
-        let older = numbered(folder, REPLACED);
+        // If this repeats, the first state, the last and the one that is furthest on are kept.
+        let (older, furthest) = (numbered(folder, REPLACED), replaced_above(folder, height));
         let number = older.last().map_or(0, |(last, _)| last + 1).max(height);
         keep(folder, &format!("{REPLACED}{number}"))?;
-        older.iter().skip(1).try_for_each(|(_, path)| discard(folder, path))?;
+        for (_, path) in older.iter().skip(1) {
+            if Some(path) != furthest.as_ref() && Store::height_in(path).is_ok() {
+                discard(folder, path)?;
+            }
+        }
         fs::rename(asked, &chosen)?;
     }
     if chosen.try_exists()? {
@@ -159,21 +238,47 @@ pub(super) fn put_back(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Deletes the state that was `kept` for the file of that `name`, if it still `is_spare`.
-fn discard_unread(
-    store: &Store,
-    folder: &Path,
-    (name, kept): &(String, PathBuf),
-    is_spare: impl Fn() -> bool,
-) -> io::Result<()> {
-    let (damaged, part) = (folder.join(DAMAGED), folder.join(UNFINISHED));
-    if name != SECTORS
+/// Links the file for which a state was `kept` into [`DAMAGED`], if it is still unreadable.
+fn hold_damaged(folder: &Path, (name, kept): &Kept) -> io::Result<()> {
+    let damaged = folder.join(DAMAGED);
+    if kept.join(name).try_exists()?
         && !unreadable::is_readable(kept, name)
         && !damaged.join(name).try_exists()?
     {
         fs::create_dir_all(&damaged)?;
         fs::hard_link(kept.join(name), damaged.join(name))?;
     }
+    Ok(())
+}
+
+fn discard_other(folder: &Path, kept: &Kept) -> io::Result<()> {
+    hold_damaged(folder, kept).and_then(|()| discard(folder, &kept.1))
+}
+
+/// Whether the `folder` has a state that [`give_up`] would delete.
+pub(super) fn has_any(folder: &Path, tip: u64) -> bool {
+    [UNREAD, LATER, SPARE].iter().any(|prefix| !named(folder, prefix).is_empty())
+        || numbered(folder, REPLACED).iter().any(|it| it.0 <= tip)
+}
+
+/// Deletes the kept states, since f + 1 other validators are complete at about the height `tip`.
+pub(super) fn give_up(store: &Store, folder: &Path, tip: u64) -> io::Result<()> {
+    warn!("other validators are complete, so the states that were kept aside are deleted");
+    let mut replaced = numbered(folder, REPLACED).into_iter().filter(|it| it.0 <= tip);
+    replaced.try_for_each(|(_, path)| discard(folder, &path))?;
+    others(folder).iter().try_for_each(|kept| discard_other(folder, kept))?;
+    named(folder, UNREAD).iter().try_for_each(|kept| discard_unread(store, folder, kept, || true))
+}
+
+/// Deletes the first state that was kept, if it still `is_spare`.
+fn discard_unread(
+    store: &Store,
+    folder: &Path,
+    unread: &Kept,
+    is_spare: impl Fn() -> bool,
+) -> io::Result<()> {
+    let (kept, part) = (&unread.1, folder.join(UNFINISHED));
+    hold_damaged(folder, unread)?;
     remove(&part)?;
     // A loss that came just now would rely on this state, and have no other kept for it.
     let take = || if is_spare() { fs::rename(kept, &part).map(|()| true) } else { Ok(false) };
@@ -184,38 +289,54 @@ fn discard_unread(
 
 impl State {
     /// Runs until the node must start again to put a state back. The `folder` is the store's.
-    pub async fn watch_aside(&self, folder: PathBuf) -> Result<Infallible, Error> {
-        let listed = folder.clone();
-        let mut replaced = blocking(move || numbered(&listed, REPLACED)).await;
+    pub async fn watch_aside(
+        &self,
+        folder: PathBuf,
+        space: impl Fn() -> Option<DiskSpace>,
+    ) -> Result<Infallible, Error> {
+        let list = async || {
+            let folder = folder.clone();
+            blocking(move || (numbered(&folder, REPLACED), others(&folder))).await
+        };
+        let (mut replaced, mut others) = list().await;
         // Without the end of its log, the store may be whole at a height long past.
-        let (mut least, mut since) = (self.tip_height().max(1), Instant::now());
+        let at_start = self.tip_height().max(1);
+        let (mut least, mut since) = (at_start, Instant::now());
         let (mut turn, mut held, mut repair) = (0, 0, Standstill::default());
+        // At random, so that the others still serve the newest state while one validator tries.
+        let retry_after = self.waits.retry_stalled().mul_f64(rand::random_range(1.0..2.0));
         loop {
             sleep(CHECK_ASIDE).await;
-            let (folder, store) = (folder.clone(), self.store.clone());
-            let deleted = if let Some((_, path)) = replaced.pop_if(|it| self.is_whole_from(it.0)) {
-                blocking(move || discard(&folder, &path)).await
-            } else if let Some(unread) = self.unread(folder.clone()).await {
-                if self.is_whole_from(least) {
-                    let is_spare = |store: &Store| is_whole(store) && store.is_complete();
-                    blocking(move || discard_unread(&store, &folder, &unread, || is_spare(&store)))
-                        .await
-                } else if !self.has_holders().await {
-                    if !repair.observe(1.0 - self.store.progress(), replaced.len()) {
-                        continue;
-                    }
-                    turn += 1;
-                    self.take_back_if_readable(folder, unread, turn, &mut held).await?;
-                    continue;
-                } else if unread.0 == SECTORS && since.elapsed() > KEEP_FOR_SECTORS {
-                    // With the fill off, it would otherwise keep that state and all blocks for ever.
-                    blocking(move || discard_unread(&store, &folder, &unread, || true)).await
-                } else {
+            let (folder, store, tip) = (folder.clone(), self.store.clone(), self.tip_height());
+            let unread = self.unread(folder.clone()).await;
+            if unread.is_none() {
+                (least, held, repair) = (tip.max(1), 0, Standstill::default());
+                if replaced.is_empty() && others.is_empty() {
+                    since = Instant::now();
                     continue;
                 }
+            }
+            let deleted = if let Some((_, path)) = replaced.pop_if(|it| self.is_whole_from(it.0)) {
+                blocking(move || discard(&folder, &path)).await
+            } else if let Some(kept) = others.pop_if(|_| self.is_whole_from(at_start)) {
+                blocking(move || discard_other(&folder, &kept)).await
+            } else if let Some(unread) = unread.clone().filter(|_| self.is_whole_from(least)) {
+                let is_spare = |store: &Store| is_whole(store) && store.is_complete();
+                blocking(move || discard_unread(&store, &folder, &unread, || is_spare(&store)))
+                    .await
+            } else if !self.has_holders().await {
+                if unread.is_some() && repair.observe(1.0 - self.store.progress(), replaced.len()) {
+                    turn += 1;
+                    let may_retry = repair.lasted() >= retry_after;
+                    self.take_back_any(folder, may_retry, turn, &mut held).await?;
+                }
+                continue;
+            } else if space().is_some_and(|it| it.low) || since.elapsed() > KEEP_WHILE_INCOMPLETE {
+                // With the fill off, it would otherwise keep those states and all blocks for ever.
+                let deleted = blocking(move || give_up(&store, &folder, tip)).await;
+                ((replaced, others), held) = (list().await, 0);
+                deleted
             } else {
-                (least, since, held) = (self.tip_height().max(1), Instant::now(), 0);
-                repair = Standstill::default();
                 continue;
             };
             if let Err(error) = deleted {
@@ -224,51 +345,72 @@ impl State {
         }
     }
 
-    async fn unread(&self, folder: PathBuf) -> Option<(String, PathBuf)> {
+    async fn unread(&self, folder: PathBuf) -> Option<Kept> {
         has_unread(&self.store).then_some(())?;
         blocking(move || named(&folder, UNREAD).pop()).await
     }
 
-    /// The blocks up to `held` are known to be there.
-    async fn take_back_if_readable(
+    /// The blocks from the first kept state up to `held` are known to be there.
+    async fn take_back_any(
         &self,
         folder: PathBuf,
-        (name, kept): (String, PathBuf),
+        may_retry: bool,
         turn: usize,
         held: &mut u64,
     ) -> Result<(), Error> {
-        let (tried, set_aside) = (kept.clone(), name.clone());
-        let try_again = move || {
-            let file = unreadable::is_readable(&tried, &name).then_some(name);
-            let file = file.or_else(|| keeper::recovered(&tried, turn))?;
-            Some((file, Store::height_in(&tried).ok()?))
-        };
-        let Some((file, kept_height)) = blocking(try_again).await else { return Ok(()) };
-        // An earlier build may have deleted some. A whole state that cannot be replayed halts the node.
-        if let Some(height) = kept_height {
-            *held = height.max(*held);
-            if !self.has_blocks_since(held).await {
-                return Ok(());
+        let listed = folder.clone();
+        let all = blocking(move || candidates(&listed)).await;
+        for (at, (name, kept)) in all.iter().enumerate() {
+            let (tried, name) = (kept.clone(), name.clone());
+            let try_again = move || {
+                let is_due = may_retry && name == STALLED;
+                let file = unreadable::is_readable(&tried, &name).then_some(name);
+                let file = file.or_else(|| keeper::recovered(&tried, turn));
+                let reason = file.map(|file| Error::Readable { file });
+                let reason = reason.or(is_due.then_some(Error::RetryKeptState))?;
+                Some((reason, Store::height_in(&tried).ok()?))
+            };
+            let Some((reason, kept_height)) = blocking(try_again).await else { continue };
+            // An earlier build may have deleted some. A whole state that cannot be replayed halts the node.
+            if let Some(height) = kept_height {
+                let held = if at == 0 { &mut *held } else { &mut 0 };
+                *held = height.max(*held);
+                if !self.has_blocks_since(held).await {
+                    continue;
+                }
             }
+            // So does one that has lost a sector since. Only the first has a list that tells.
+            if at == 0 && self.has_new_bad_sectors(kept.clone(), all.clone()).await {
+                continue;
+            }
+            let (store, height) = (self.store.clone(), self.head().map_or(0, |head| head.height()));
+            let (folder, kept) = (folder.clone(), kept.clone());
+            return blocking(move || {
+                let Some(keeper) = store.keeper() else { return Ok(()) };
+                let ask = || {
+                    supersede(&folder, &kept)?;
+                    ask_to_put_back(&folder, &kept, height)
+                };
+                keeper.close(ask).map_err(Error::Aside)?;
+                warn!("{reason}");
+                Err(reason)
+            })
+            .await;
         }
-        // So does one that has lost a sector since, which those blocks may need.
-        let (read, began) = (kept.clone(), Instant::now());
-        let counts = move |name: &str| is_own_file(name) && name != set_aside;
-        let damaged = blocking(move || keeper::newly_damaged(&read, counts)).await;
-        if !matches!(damaged, Ok(None)) {
-            warn!(?damaged, "does not put the kept state back while it has new bad sectors");
-            sleep(began.elapsed() * REST_AFTER_READING_ASIDE).await;
-            return Ok(());
+        Ok(())
+    }
+
+    /// The files that were `set_aside` do not count.
+    async fn has_new_bad_sectors(&self, kept: PathBuf, set_aside: Vec<Kept>) -> bool {
+        let began = Instant::now();
+        let counts = move |name: &str| is_own_file(name) && set_aside.iter().all(|it| it.0 != name);
+        let damaged = blocking(move || keeper::newly_damaged(&kept, counts)).await;
+        if matches!(damaged, Ok(None)) {
+            return false;
         }
-        let (store, height) = (self.store.clone(), self.head().map_or(0, |head| head.height()));
-        blocking(move || {
-            let Some(keeper) = store.keeper() else { return Ok(()) };
-            keeper.close(|| ask_to_put_back(&folder, &kept, height)).map_err(Error::Aside)?;
-            let again = Error::Readable { file };
-            warn!("{again}");
-            Err(again)
-        })
-        .await
+        warn!(?damaged, "does not put the kept state back while it has new bad sectors");
+        sleep(began.elapsed() * REST_AFTER_READING_ASIDE).await;
+        true
     }
 }
 
@@ -308,15 +450,75 @@ mod tests {
         assert_eq!(named(home.path(), ""), []);
     }
 
-    /// A known issue: see `journal/bug-second-fault-while-a-state-is-kept.md`.
     #[test]
-    #[should_panic(expected = "the newer file cannot be set aside")]
     fn a_newer_file_can_be_set_aside_while_a_state_is_kept_for_sectors() {
         let (home, newer) = (tempfile::tempdir().unwrap(), "00000000ffffffff.log");
         fs::write(home.path().join(newer), [1]).unwrap();
         assert!(has_room_for(home.path(), newer));
         fs::create_dir(home.path().join("unread-sectors")).unwrap();
         assert!(has_room_for(home.path(), newer), "the newer file cannot be set aside");
+    }
+
+    #[test]
+    fn each_file_has_its_own_state_until_an_older_one_is_put_back() {
+        let home = tempfile::tempdir().unwrap();
+        let (folder, files) = (home.path(), ["00000003.heap", "00000002.heap", "00000001.heap"]);
+        files.iter().for_each(|name| fs::write(folder.join(name), [1]).unwrap());
+        for name in files {
+            // The second call follows a crash.
+            assert_eq!(keep_for(folder, name).unwrap(), keep_for(folder, name).unwrap());
+            assert!(has_room_for(folder, name));
+            unreadable::replace(folder, name).unwrap();
+            assert!(!has_room_for(folder, name), "a replacement that fails is an outage");
+        }
+        let names = |all: Vec<Kept>| Vec::from_iter(all.into_iter().map(|it| it.0));
+        assert_eq!(names(candidates(folder)), files);
+
+        supersede(folder, &candidates(folder)[1].1).unwrap();
+        assert_eq!(names(candidates(folder)), files[..2]);
+        assert_eq!(names(others(folder)), files[1..]);
+    }
+
+    #[test]
+    fn the_state_that_is_furthest_on_outlasts_repeated_attempts() {
+        let home = asked();
+        let folder = home.path();
+        fs::create_dir(folder.join("replaced-1")).unwrap();
+        for _ in 0..4 {
+            put_back(folder).unwrap();
+            keep(folder, "put-back-0").unwrap();
+        }
+        assert_eq!(replaced_above(folder, 0), Some(folder.join("replaced-9")));
+        assert_eq!((replaced_above(folder, 9), numbered(folder, REPLACED).len()), (None, 3));
+    }
+
+    #[test]
+    fn a_state_that_was_kept_with_a_request_to_rewind_comes_back_as_it_was() {
+        let home = asked();
+        let (folder, kept) = (home.path(), home.path().join("put-back-10"));
+        remove(&folder.join("put-back-9")).unwrap();
+        assert!(Store::open(folder, Config::default()).unwrap().rewind_if_held(0.5).unwrap());
+        fs::create_dir(&kept).unwrap();
+        for name in files(folder).unwrap() {
+            fs::hard_link(folder.join(&name), kept.join(&name)).unwrap();
+        }
+        put_back(folder).unwrap();
+        assert_eq!(found(folder), (9, false), "it has gone back to its anchor");
+    }
+
+    #[test]
+    fn a_node_that_is_not_complete_can_give_up_every_kind_of_state() {
+        let home = asked();
+        let folder = home.path();
+        put_back(folder).unwrap();
+        for name in ["unread-stalled", "later-1-1.run", "spare-1-2.run", "replaced-11"] {
+            keep(folder, name).unwrap();
+        }
+        let store = Store::open(folder, Config::default()).unwrap();
+        assert!(has_any(folder, 10) && has_unread(&store));
+        give_up(&store, folder, 10).unwrap();
+        assert!(!has_any(folder, 10) && !has_unread(&store));
+        assert!(has_any(folder, 11), "no peer was known to be that far");
     }
 
     #[test]

@@ -21,12 +21,21 @@ pub struct Standstill {
 impl Standstill {
     /// Takes one look, and says whether to try. While more damage is found, the disk has not recovered.
     pub fn observe(&mut self, missing: f64, replaced_states: usize) -> bool {
+        self.look(missing);
+        self.lasted >= PATIENCE[replaced_states.min(PATIENCE.len() - 1)]
+    }
+
+    pub fn look(&mut self, missing: f64) {
         if (missing - self.missing).abs() > self.missing * LEAST_CHANGE {
             *self = Self { missing, lasted: Duration::ZERO };
         } else {
             self.lasted += CHECK_ASIDE;
         }
-        self.lasted >= PATIENCE[replaced_states.min(PATIENCE.len() - 1)]
+    }
+
+    /// It counts the looks, so that a process that was suspended does not blame its peers.
+    pub fn lasted(&self) -> Duration {
+        self.lasted
     }
 }
 

@@ -123,7 +123,7 @@ impl Controls {
         })
     }
 
-    /// The suspect's path, if it fails too often for a few bad sectors, and the runs beside it work.
+    /// The suspect's path, if it fails too often for a few bad sectors, and most runs beside it work.
     /// That is a guess, since part of a disk that is away can look the same.
     pub fn culprit(&self) -> io::Result<Option<PathBuf>> {
         let Some(own) = &self.own else { return Ok(None) };
@@ -131,14 +131,17 @@ impl Controls {
         if failures.is_empty() || 2 * failures.len() < own.places.len() {
             return Ok(None);
         }
-        for run in &self.runs {
-            if !run.failures()?.is_empty() {
-                return Ok(None);
-            }
+        let (mut sound, mut failing) = (0, 0);
+        // A run that was replaced by an empty file says nothing of the disk.
+        for run in self.runs.iter().filter(|run| !run.places.is_empty()) {
+            *(if run.failures()?.is_empty() { &mut sound } else { &mut failing }) += 1;
+        }
+        if failing > 0 && failing >= sound {
+            return Ok(None);
         }
         // Something must speak against an outage. A segment is small, and lies in one place.
         let is_segment = own.path.extension().is_some_and(|it| it == "log");
-        let works = !is_segment && (failures.len() < own.places.len() || !self.runs.is_empty());
+        let works = !is_segment && (failures.len() < own.places.len() || sound > 0);
         let is_alone = works || failures.iter().any(|place| own.file.is_map_lost(*place));
         Ok(is_alone.then(|| own.path.clone()))
     }
