@@ -132,6 +132,9 @@ impl Recovery<'_> {
                 let top = self.with_runs(top, frame.header.sequence);
                 self.writer.advance(&frame.header, top);
             }
+            if let Some(error) = frames.into_iter().find_map(|it| it.failed_read.into_inner()) {
+                return Err(error.into());
+            }
         }
         if next <= last.sequence {
             let top = bulk.map_or(self.writer.stored.top.clone(), |top| top.rehashed(cores));

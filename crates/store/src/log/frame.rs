@@ -8,8 +8,9 @@
 //! head's crown (`draft/crown.rs`). Their headers' checksums have another seed. So a build that does
 //! not know of them passes over them, and builds with and without them open each other's folders.
 
+use std::io;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::{Buf, BufMut, Bytes};
 use kestrel_trie::Hash;
@@ -60,15 +61,20 @@ pub(crate) struct Frame {
     starts: Vec<u32>,
     /// Those that its records name, but for any that merges have made needless and that are gone.
     heaps: Vec<Arc<CellFile>>,
+    /// Only after a gap in the log does it take a read to apply a frame. If one fails, so must the recovery.
+    pub failed_read: OnceLock<io::Error>,
 }
 
 impl Frame {
     pub fn new(header: Header, records: Batch, extents: &[Extent]) -> Self {
         let (bytes, starts) = records.into_parts();
-        let (crown, bytes) = (Bytes::new(), bytes.into());
-        let mut frame = Self { header, crown, bytes, starts, heaps: Vec::new() };
+        let mut frame = Self::of_parts(header, Bytes::new(), bytes.into(), starts);
         extents.iter().for_each(|extent| frame.use_heap(extent.heap.clone()));
         frame
+    }
+
+    fn of_parts(header: Header, crown: Bytes, bytes: Bytes, starts: Vec<u32>) -> Self {
+        Self { header, crown, bytes, starts, heaps: Vec::new(), failed_read: OnceLock::new() }
     }
 
     pub fn records(&self) -> Records<'_> {
@@ -307,7 +313,7 @@ impl Found {
             }
         }
         let Self { header, bytes, crown, .. } = self;
-        let mut frame = Frame { header, crown, bytes, starts, heaps: Vec::new() };
+        let mut frame = Frame::of_parts(header, crown, bytes, starts);
         let heaps = heaps.into_iter().filter_map(|number| files.get(Name::Heap(number)));
         heaps.for_each(|heap| frame.use_heap(heap));
         Some(frame)

@@ -155,7 +155,6 @@ fn three_lost_stretches_in_one_range_are_worked_out_too() {
 /// The lost block divides a cell, and the next makes so many accounts in one of its parts that this is
 /// written anew. The other parts have accounts from the genesis, which no block shows.
 #[test]
-#[should_panic(expected = "the state is lost")]
 fn a_part_that_is_written_anew_after_a_lost_division_does_not_cost_the_other_parts() {
     let (key, genesis) = (address(ALL).key(), large_genesis(MemoryDisk::new()));
     let cell_of =
