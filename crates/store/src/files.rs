@@ -6,6 +6,7 @@
 //! a hard link is as good as a copy.
 
 mod anchors;
+mod gaps;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -22,6 +23,7 @@ use crate::anchor::Anchor;
 use crate::config::Config;
 use crate::disk::{Disk, File};
 use crate::error::{Error, Result};
+use crate::gap::Gap;
 use crate::params::MAX_STRIPE_LEVELS;
 use crate::share::Share;
 
@@ -48,6 +50,8 @@ pub(crate) enum Name {
     Rewind(u64),
     /// An empty file. The same, but only if that anchor turns out to lack at most so much.
     Trial(u64, Share),
+    /// An empty file. A recovery found these changes missing.
+    Gap(Gap),
 }
 
 impl Name {
@@ -65,6 +69,7 @@ impl Name {
             ("anchor", Some(_)) => Self::Anchor(Anchor::parse(stem)?),
             ("rewind", None) => Self::Rewind(sequence(stem)?),
             ("trial", Some((a, b))) => Self::Trial(sequence(a)?, Share::from_bits(number(b)?)?),
+            ("gap", Some(_)) => Self::Gap(Gap::parse(stem)?),
             _ => return None,
         };
         (parsed.to_string() == name).then_some(parsed)
@@ -75,7 +80,7 @@ impl Name {
             Self::Run { number, .. } | Self::Heap(number) | Self::Draft(number) => number,
             Self::Anchor(anchor) => anchor.last_heap,
             Self::Format(_) | Self::Segment(_) | Self::Synced(_) => 0,
-            Self::Rewind(_) | Self::Trial(..) => 0,
+            Self::Rewind(_) | Self::Trial(..) | Self::Gap(_) => 0,
         }
     }
 }
@@ -100,6 +105,7 @@ impl fmt::Display for Name {
             Self::Draft(number) => write!(f, "{number:08x}.draft"),
             Self::Synced(sequence) => write!(f, "{sequence:016x}.synced"),
             Self::Anchor(anchor) => write!(f, "{anchor}.anchor"),
+            Self::Gap(gap) => write!(f, "{gap}.gap"),
             Self::Rewind(sequence) => write!(f, "{sequence:016x}.rewind"),
             Self::Trial(sequence, most) => {
                 write!(f, "{sequence:016x}-{:08x}.trial", most.to_bits())
@@ -181,6 +187,8 @@ pub(crate) struct Files {
     pub disk: Arc<dyn Disk>,
     list: Mutex<List>,
     anchors: Mutex<Anchors>,
+    /// Each with whether its file is durable.
+    gaps: Mutex<BTreeMap<Gap, bool>>,
     /// Whether a file was created since the folder was last synced.
     has_new_names: AtomicBool,
     pub written_bytes: AtomicU64,
@@ -207,6 +215,7 @@ impl Files {
             disk,
             list: Mutex::new(List { last_number, synced, ..List::default() }),
             anchors: Mutex::new(Anchors::among(names)),
+            gaps: Mutex::new(gaps::among(names)),
             has_new_names: AtomicBool::new(false),
             written_bytes: AtomicU64::new(0),
             freed_bytes: AtomicU64::new(0),

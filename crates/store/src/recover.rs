@@ -8,13 +8,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use kestrel_trie::{Fragment, NodeId};
+use kestrel_trie::{Fragment, NodeId, Position};
 
 use crate::commit::Writer;
 use crate::config::Config;
 use crate::cores::Cores;
 use crate::error::Result;
 use crate::files::{CellFile, Files, Name};
+use crate::gap::{Gap, Place};
 use crate::log::frame::{Frame, Header};
 use crate::log::{Log, Segment};
 use crate::params::SEGMENTS_A_WAVE;
@@ -99,13 +100,18 @@ impl Recovery<'_> {
 
         // The tree, until the oldest version is reached and the writer takes over.
         let (mut bulk, mut next) = (Some(top), last.start);
+        let mut height = None;
         let mut waves = segments.chunks(SEGMENTS_A_WAVE).peekable();
         while let Some(wave) = waves.next() {
             let frames = self.read(wave, last.start)?;
             self.prefetch(waves.peek().copied())?;
             for frame in &frames {
                 self.is_whole &= frame.header.sequence == next;
-                next = frame.header.sequence + 1;
+                if frame.header.sequence > next {
+                    self.note_lost_frames(next, height, &frame.header, frame.breaks.is_some());
+                }
+                self.note_lost_slices(frame);
+                (next, height) = (frame.header.sequence + 1, Some(frame.header.height));
             }
             if let Some(frame) = frames.iter().rfind(|frame| !frame.crown.is_empty()) {
                 self.crown = frame.crown.to_vec();
@@ -140,8 +146,31 @@ impl Recovery<'_> {
             let top = bulk.map_or(self.writer.stored.top.clone(), |top| top.rehashed(cores));
             self.writer.advance(last, top);
             self.is_whole = false;
+            self.note_lost_frames(next, height, last, false);
         }
         Ok(())
+    }
+
+    /// Those from `first` on are lost, up to the one with this `header`, whose block `is_kept` or not.
+    /// The frame before them, if the log has it, was at the `height`.
+    fn note_lost_frames(&self, first: u64, height: Option<u64>, header: &Header, is_kept: bool) {
+        let Header { sequence, height: reached, .. } = *header;
+        let before = height.unwrap_or(reached.saturating_sub(sequence - first + 1));
+        let start = Place::start_of_block(before.saturating_add(1));
+        let end = Place::start_of_block(reached.saturating_add(u64::from(!is_kept)));
+        self.files.add_gap(Gap { start, end, sequence });
+    }
+
+    fn note_lost_slices(&self, frame: &Frame) {
+        let Header { sequence, height, .. } = frame.header;
+        let position = |number| frame.records().paths().nth(number).map(|path| path.position());
+        for &next in frame.breaks.iter().flatten() {
+            let last = next.checked_sub(1).and_then(position);
+            let start = last.map_or(Place::start_of_block(height), |it| Place::after(height, it));
+            let end = position(next).map(|it| Place::of(height, &it.first_key()));
+            let end = end.unwrap_or(Place::after(height, Position::ROOT));
+            self.files.add_gap(Gap { start, end, sequence });
+        }
     }
 
     /// The frames of these segments from `start` on, or what is left of them.

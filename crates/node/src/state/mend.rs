@@ -110,6 +110,15 @@ pub(super) fn has_remains(store: &Store) -> bool {
     store.progress() < 1.0 && store.stats().head_bytes > 0 && !store.is_opening()
 }
 
+/// The height above which the blocks are read, once a repair has `stalled` for so long. It falls faster
+/// than the chain grows, so that no change is too old in the end.
+pub(super) fn lowest_block(store: &Store, stalled: Duration) -> u64 {
+    let blocks = MEND_BLOCKS * (stalled.as_secs() / MEND_TIME.as_secs()).max(1);
+    let lowest = store.head().map_or(0, |head| head.height()).saturating_sub(blocks);
+    let before_gaps = store.gaps().first().map(|gap| gap.start.height().saturating_sub(1));
+    lowest.min(before_gaps.unwrap_or(lowest))
+}
+
 impl State {
     /// Tries whenever a repair stands still, and ever more rarely for as long as it does.
     pub async fn mend_holes(&self, fill: bool) -> Infallible {
@@ -131,10 +140,7 @@ impl State {
             // Reports can be forged, so they only put it off.
             if stalled >= self.waits.repair() || (held >= NEARLY_WHOLE && !self.has_holders().await)
             {
-                match self
-                    .mend_and_search(self.tip_height().saturating_sub(MEND_BLOCKS), stalled)
-                    .await
-                {
+                match self.mend_and_search(lowest_block(&self.store, stalled), stalled).await {
                     Ok(Mended { holes: 0, .. }) => {}
                     Ok(_) => due = stalled,
                     Err(error) => warn!(%error, "cannot work out missing accounts"),

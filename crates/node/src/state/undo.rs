@@ -18,7 +18,8 @@ use kestrel_work::blocking;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use super::params::{MEND_BLOCKS, PATIENCE};
+use super::mend::lowest_block;
+use super::params::PATIENCE;
 use super::{State, is_whole, rewound};
 use crate::Error;
 use crate::census::Health;
@@ -105,7 +106,7 @@ impl State {
                 // The usual attempts are cut off, and a large hole may need longer than any has had.
                 // But any peer can draw it out, so it too has a limit, which doubles with each undoing.
                 self.salvage(self.waits.repair_after(self.undone.load(Relaxed) + 1)).await;
-                let lowest = self.tip_height().saturating_sub(MEND_BLOCKS);
+                let lowest = lowest_block(&self.store, stalled);
                 has_pooled = self.mend_and_search(lowest, stalled).await.is_ok();
             } else if self.all_others_say(|it| !it.pooling).await {
                 return;

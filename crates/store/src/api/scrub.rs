@@ -17,6 +17,7 @@ use crate::disk::keeper::Keeper;
 use crate::draft::{Target, collides};
 use crate::error::Result;
 use crate::files::{CellFile, Name};
+use crate::gap::Gap;
 use crate::log::Segment;
 use crate::params::SCRUB_SLICE_BYTES;
 use crate::read::audit::{Report, audit};
@@ -54,6 +55,12 @@ impl Store {
     /// Starts that search, for an owner that knows of damage which no read has met yet.
     pub fn suspect(&self) {
         self.0.cells.damaged_reads.fetch_add(1, Relaxed);
+    }
+
+    /// The changes that its log has been found to have lost since it was last complete, in order. They
+    /// may overlap.
+    pub fn gaps(&self) -> Vec<Gap> {
+        self.0.files.gaps()
     }
 
     /// What keeps the state from before sectors were lost, if the disk has one.

@@ -43,6 +43,7 @@ fn frame_of(name: Name) -> Option<u64> {
         Name::Segment(frame) | Name::Run { sequence: frame, .. } | Name::Synced(frame) => {
             Some(frame)
         }
+        Name::Gap(gap) => Some(gap.sequence),
         _ => None,
     }
 }

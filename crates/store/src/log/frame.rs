@@ -63,6 +63,9 @@ pub(crate) struct Frame {
     heaps: Vec<Arc<CellFile>>,
     /// Only after a gap in the log does it take a read to apply a frame. If one fails, so must the recovery.
     pub failed_read: OnceLock<io::Error>,
+    /// `None` unless it was read from the disk, and is a block's. Slices are lost before the records
+    /// with these numbers, of which the last may be that of no record.
+    pub breaks: Option<Vec<usize>>,
 }
 
 impl Frame {
@@ -74,7 +77,8 @@ impl Frame {
     }
 
     fn of_parts(header: Header, crown: Bytes, bytes: Bytes, starts: Vec<u32>) -> Self {
-        Self { header, crown, bytes, starts, heaps: Vec::new(), failed_read: OnceLock::new() }
+        let (heaps, failed_read, breaks) = Default::default();
+        Self { header, crown, bytes, starts, heaps, failed_read, breaks }
     }
 
     pub fn records(&self) -> Records<'_> {
@@ -258,6 +262,10 @@ pub(crate) struct Found {
     bytes: Bytes,
     /// The parts of the bytes that are its records.
     records: Vec<Range<usize>>,
+    /// Slices are lost before the parts with these numbers, or after the last.
+    breaks: Vec<usize>,
+    /// Only a block has parity. Another frame of one slice that has lost its crown passes for one.
+    is_block: bool,
     crown: Bytes,
 }
 
@@ -279,9 +287,9 @@ impl Found {
 
         let own = slices.iter().take_while(|(slice, _)| slice.number < count);
         let mut parts = Vec::from_iter(own.map(|(slice, body)| (slice.spans, body.clone())));
-        let mut bytes = segment.clone();
+        let (mut bytes, mut breaks) = (segment.clone(), Vec::new());
         if parts.len() != count as usize {
-            (bytes, parts) = rebuilt(segment, slices, count);
+            (bytes, parts) = rebuilt(segment, slices, count, &mut breaks);
         }
         let is_usable = parts.len() == count as usize || !crown.is_empty();
         let listed = parts.first().map_or(Some(&[][..]), |(spans, body)| {
@@ -294,13 +302,16 @@ impl Found {
         let mut records = Vec::from_iter(parts.into_iter().map(|(_, body)| body));
         records.first_mut().into_iter().for_each(|first| first.start += listed.len());
         let spans = listed.chunks(SPAN_BYTES).map(span).collect();
-        Some(Self { header, is_whole, is_usable, spans, bytes, records, crown })
+        let is_block = spares > 1 || (spares == 1 && count == 1 && crown.is_empty());
+        Some(Self { header, is_whole, is_usable, spans, bytes, records, breaks, is_block, crown })
     }
 
     /// `None` if a record is malformed.
     pub fn frame(self, files: &Files) -> Option<Frame> {
         let (mut starts, mut heaps) = (Vec::new(), Vec::new());
+        let mut firsts = Vec::new();
         for range in self.records {
+            firsts.push(starts.len());
             let mut rest = &self.bytes[range.clone()];
             while !rest.is_empty() {
                 starts.push(u32::try_from(range.end - rest.len()).ok()?);
@@ -312,8 +323,10 @@ impl Found {
                 }
             }
         }
-        let Self { header, bytes, crown, .. } = self;
+        firsts.push(starts.len());
+        let Self { header, bytes, crown, breaks, is_block, .. } = self;
         let mut frame = Frame::of_parts(header, crown, bytes, starts);
+        frame.breaks = is_block.then(|| breaks.iter().map(|part| firsts[*part]).collect());
         let heaps = heaps.into_iter().filter_map(|number| files.get(Name::Heap(number)));
         heaps.for_each(|heap| frame.use_heap(heap));
         Some(frame)
@@ -321,16 +334,20 @@ impl Found {
 }
 
 /// The bodies of a frame's `count` slices, as far as they are `intact` or can be rebuilt. Each is
-/// given by its number of extents and its place in the bytes.
+/// given by its number of extents and its place in the bytes. It notes the `breaks` between them.
 fn rebuilt(
     segment: &[u8],
     intact: &[(Slice, Range<usize>)],
     count: u32,
+    breaks: &mut Vec<usize>,
 ) -> (Bytes, Vec<(u32, Range<usize>)>) {
     let intact = intact.iter().map(|(it, body)| (it.number, (it.spans, &segment[body.clone()])));
     let intact = Vec::from_iter(intact);
     let (mut bytes, mut parts) = (Vec::new(), Vec::new());
-    let mut push = |spans, body: &[u8]| {
+    let mut expected = 0;
+    let mut push = |number: u32, spans, body: &[u8]| {
+        breaks.extend((number != expected).then_some(parts.len()));
+        expected = number + 1;
         parts.push((spans, bytes.len()..bytes.len() + body.len()));
         bytes.extend_from_slice(body);
     };
@@ -338,12 +355,13 @@ fn rebuilt(
     for &(number, (spans, body)) in &intact {
         // A longer gap has two slices of each group.
         for lost in (next..number.min(count)).take(2) {
-            parity::rebuild(lost, count, &intact).inspect(|(spans, body)| push(*spans, body));
+            parity::rebuild(lost, count, &intact).inspect(|(spans, body)| push(lost, *spans, body));
         }
         if number < count {
-            push(spans, body);
+            push(number, spans, body);
         }
         next = number + 1;
     }
+    breaks.extend((expected != count).then_some(parts.len()));
     (bytes.into(), parts)
 }

@@ -118,12 +118,8 @@ impl Attempt {
                 at += 1;
                 continue;
             }
-            let Some(hash) = self.overlay.hash(id.position)? else {
-                self.leave_half();
-                continue;
-            };
-            if hash == id.hash {
-                self.overlay.reveal(id.position, &mut found, |it| self.store.import(it))?;
+            if self.overlay.hash(id.position)? == id.hash {
+                self.overlay.reveal(id.position, &mut found, &|it| self.store.import(it))?;
             } else if let Some(subtree) = self.guess(at)? {
                 found.push(subtree);
             } else {

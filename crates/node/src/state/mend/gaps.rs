@@ -2,13 +2,14 @@
 //!
 //! The changes are put in the order of the log, which is by block and then by key. Whether they were
 //! skipped by a jump or lost to rot, the missed ones are then a stretch of that list, or a few. A *guess*
-//! names the places in the list at which such stretches begin and end.
+//! names the places in the list at which such stretches begin and end. The first guesses are where the
+//! store has noted gaps in its log.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kestrel_ledger::Account;
-use kestrel_store::Error;
+use kestrel_store::{Error, Gap, Place};
 use kestrel_trie::{Key, Leaf, NodeId, Position};
 
 use super::history::{Step, advanced};
@@ -92,6 +93,7 @@ impl<'a> Gaps<'a> {
     pub fn find(
         mut self,
         overlay: &mut Overlay<Values>,
+        noted: &[Gap],
         hints: &mut Hints,
         allowance: &mut usize,
     ) -> Result<bool, Error> {
@@ -108,10 +110,12 @@ impl<'a> Gaps<'a> {
         let hinted = hints.0.iter().filter(|_| has_many).map(|it| it.iter().map(place).collect());
 
         self.units.keys().for_each(|unit| _ = self.lay(*unit, overlay));
-        for guess in guesses(places.len(), hinted.collect()) {
-            let cost = self.take(guess.into_iter().map(|at| places[at]).collect(), overlay);
+        let noted = parts_of(noted_stretches(if is_jump { &[] } else { noted }, steps));
+        let in_steps = |guess: Vec<usize>| guess.into_iter().map(|at| places[at]).collect();
+        for guess in noted.chain(guesses(places.len(), hinted.collect()).map(in_steps)) {
+            let cost = self.take(guess, overlay);
             let hash = overlay.hash(self.id.position)?;
-            if hash == Some(self.id.hash) {
+            if hash == self.id.hash {
                 if has_many && !self.guess.is_empty() {
                     let hint = self.guess.iter().map(|at| mark(*at));
                     let end = (u64::MAX, Position::ROOT.first_key());
@@ -121,7 +125,7 @@ impl<'a> Gaps<'a> {
                 return Ok(true);
             }
             *allowance = allowance.saturating_sub(1 + cost);
-            if *allowance == 0 || hash.is_none() {
+            if *allowance == 0 {
                 break;
             }
         }
@@ -175,6 +179,32 @@ fn stretches(ends: &[usize]) -> impl Iterator<Item = Range<usize>> {
     ends.chunks_exact(2).map(|ends| ends[0]..ends[1])
 }
 
+/// The guess that the `steps` in these `gaps` are the missed ones.
+fn noted_stretches(gaps: &[Gap], steps: &[Step]) -> Vec<usize> {
+    let before = |place| steps.partition_point(|it| Place::of(it.height, &it.key) < place);
+    let mut ends = Vec::new();
+    for (start, end) in gaps.iter().map(|gap| (before(gap.start), before(gap.end))) {
+        match ends.last_mut() {
+            _ if start >= end => {}
+            Some(last) if *last >= start => *last = end.max(*last),
+            _ => ends.extend([start, end]),
+        }
+    }
+    ends
+}
+
+/// That guess, and then less of it. A merge may have saved its first steps before the log lost them, and
+/// the hash of an inner hole is from before its last stretches.
+fn parts_of(ends: Vec<usize>) -> impl Iterator<Item = Vec<usize>> {
+    (1..=ends.len() / 2).rev().flat_map(move |count| {
+        let ends = ends[..2 * count].to_vec();
+        let starts = Vec::from_iter(stretches(&ends).flatten());
+        starts.into_iter().map(move |start| {
+            [&[start], &ends[ends.partition_point(|end| *end <= start)..]].concat()
+        })
+    })
+}
+
 /// The guesses among so many `places`, with the likelier first: no stretch, each that runs to the end,
 /// those near the `hints`, each other one from the shortest up, and then each two.
 fn guesses(places: usize, hints: Vec<Vec<usize>>) -> impl Iterator<Item = Vec<usize>> {
@@ -195,7 +225,7 @@ fn guesses(places: usize, hints: Vec<Vec<usize>>) -> impl Iterator<Item = Vec<us
 /// the nearer ones are too many. No place is beyond the `last`.
 fn at_distance(hint: &[usize], distance: usize, last: usize) -> impl Iterator<Item = Vec<usize>> {
     let width = 2 * distance + 1;
-    let count = Some(width.pow(hint.len() as u32)).filter(|count| *count <= GUESSES_A_HINT);
+    let count = width.checked_pow(hint.len() as u32).filter(|count| *count <= GUESSES_A_HINT);
     (0..count.unwrap_or(0)).filter_map(move |mut digits| {
         let moved = |place: &usize| {
             let digit = digits % width;

@@ -40,11 +40,13 @@ pub struct Overlay<C> {
     hashes: HashMap<Position, Hash>,
     deepest: usize,
     most_hashes: usize,
+    /// Hashes below this depth did not fit in memory, and are computed again whenever they are needed.
+    floor: usize,
 }
 
 impl<C: Changes> Overlay<C> {
     pub fn new(head: Version, effects: C, most_hashes: usize) -> Self {
-        Self { effects, head, hashes: HashMap::new(), deepest: 0, most_hashes }
+        Self { effects, head, hashes: HashMap::new(), deepest: 0, most_hashes, floor: Position::MAX_DEPTH }
     }
 
     pub fn head(&self) -> &Version {
@@ -68,50 +70,55 @@ impl<C: Changes> Overlay<C> {
         self.head.region(position).map_or(Ok(None), |region| region.leaves(&[position], most))
     }
 
-    /// `None` if it would have to remember too many hashes.
-    pub fn hash(&mut self, position: Position) -> Result<Option<Hash>, Error> {
+    pub fn hash(&mut self, position: Position) -> Result<Hash, Error> {
         if let Some(hash) = self.hashes.get(&position) {
-            return Ok(Some(*hash));
+            return Ok(*hash);
         }
         let hash = match self.part(position) {
-            Part::Unchanged(hash) => return Ok(Some(hash)),
-            Part::Branch(left, right) => {
-                let Some(left) = self.hash(left)? else { return Ok(None) };
-                let Some(right) = self.hash(right)? else { return Ok(None) };
-                Hash::of_branch(&left, &right)
-            }
+            Part::Unchanged(hash) => return Ok(hash),
+            Part::Branch(left, right) => Hash::of_branch(&self.hash(left)?, &self.hash(right)?),
             // No hole is empty, so this makes a try fail.
             Part::Cell => self.cell(position)?.map_or(Hash::EMPTY, |cell| cell.hash()),
         };
-        if self.hashes.len() >= self.most_hashes {
-            return Ok(None);
+        if position.depth() <= self.floor {
+            self.deepest = self.deepest.max(position.depth());
+            self.hashes.insert(position, hash);
         }
-        self.deepest = self.deepest.max(position.depth());
-        self.hashes.insert(position, hash);
-        Ok(Some(hash))
+        while self.hashes.len() > self.most_hashes && self.deepest > 0 {
+            self.deepest -= 1;
+            self.floor = self.deepest;
+            self.hashes.retain(|position, _| position.depth() <= self.floor);
+        }
+        Ok(hash)
     }
 
     /// Adds to `pieces` what makes the subtree whose hash was just computed, and has them stored
     /// whenever they are many. Its branches come first, since they tell the store the cells' hashes.
     pub fn reveal(
-        &self,
-        position: Position,
+        &mut self,
+        top: Position,
         pieces: &mut Vec<Fragment>,
-        store: impl Fn(&[Fragment]) -> Result<(), Error>,
+        store: &impl Fn(&[Fragment]) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let (mut stubs, mut cells, mut left) = (Vec::new(), Vec::new(), vec![position]);
+        let (mut stubs, mut cells, mut left) = (Vec::new(), Vec::new(), vec![top]);
+        // What lies below the floor comes a subtree at a time, so that it too fits in memory.
+        let (floor, mut subtrees) = (self.floor, Vec::new());
         while let Some(position) = left.pop() {
             match self.part(position) {
-                Part::Unchanged(hash) => stubs.push(NodeId { position, hash }),
-                Part::Branch(first, second) => left.extend([second, first]),
-                Part::Cell => {
-                    stubs.extend(self.hashes.get(&position).map(|&hash| NodeId { position, hash }));
-                    cells.push(position);
+                Part::Unchanged(_) => {}
+                Part::Branch(..) if position.depth() == floor && position != top => {
+                    subtrees.push(position);
                 }
+                Part::Branch(first, second) => {
+                    left.extend([second, first]);
+                    continue;
+                }
+                Part::Cell => cells.push(position),
             }
+            stubs.push(NodeId { position, hash: self.hash(position)? });
         }
         stubs.retain(|stub| stub.hash != Hash::EMPTY);
-        let top = Fragment::from_fringe(position, Fringe { leaves: &[], stubs: &stubs });
+        let top = Fragment::from_fringe(top, Fringe { leaves: &[], stubs: &stubs });
         pieces.extend(top.filter(|top| !top.root().is_stub()));
         for cell in cells {
             pieces.extend(self.cell(cell)?);
@@ -119,7 +126,7 @@ impl<C: Changes> Overlay<C> {
                 store(&std::mem::take(pieces))?;
             }
         }
-        Ok(())
+        subtrees.into_iter().try_for_each(|subtree| self.reveal(subtree, pieces, store))
     }
 
     fn cell(&self, position: Position) -> Result<Option<Fragment>, Error> {

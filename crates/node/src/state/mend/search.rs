@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use kestrel_ledger::{Account, Fees, Transfer};
-use kestrel_store::{Error, Store, Version};
+use kestrel_store::{Error, Gap, Store, Version};
 use kestrel_trie::{Key, NodeId, Position};
 
 use super::attempt::Scope;
@@ -22,6 +22,7 @@ pub struct Search {
     head: Version,
     scope: Scope,
     history: History,
+    noted: Vec<Gap>,
     /// In order.
     holes: Vec<NodeId>,
     /// That of the block which it needs next.
@@ -49,8 +50,8 @@ impl Search {
             let stale = region.leaves(&[id.position], MEND_LEAVES)?;
             holes.extend(stale.map_or(scope.takes_large, |it| !it.is_empty()).then_some(id));
         }
-        let (height, history) = (head.height(), History::new(fees));
-        Ok(Some(Self { store, head, scope, history, holes, height, next }))
+        let (height, history, noted) = (head.height(), History::new(fees), store.gaps());
+        Ok(Some(Self { store, head, scope, history, noted, holes, height, next }))
     }
 
     pub fn wants_more(&self) -> bool {
@@ -98,7 +99,8 @@ impl Search {
         let mut overlay = Overlay::new(self.head.clone(), values, self.scope.entries);
         let mut find = |id: NodeId, cause: Cause<'_>, allowance: &mut usize| {
             let steps = self.history.steps(id.position);
-            Gaps::new(id, &steps, cause, &overlay.effects).find(&mut overlay, hints, allowance)
+            let gaps = Gaps::new(id, &steps, cause, &overlay.effects);
+            gaps.find(&mut overlay, &self.noted, hints, allowance)
         };
 
         let (mut inner, mut unsound) = (region.inner_holes(&keys)?, BTreeSet::new());
@@ -123,7 +125,7 @@ impl Search {
             return Ok(false);
         }
         let mut pieces = Vec::new();
-        overlay.reveal(hole.position, &mut pieces, |it| self.store.import(it))?;
+        overlay.reveal(hole.position, &mut pieces, &|it| self.store.import(it))?;
         self.store.import(&pieces).map(|()| true)
     }
 }

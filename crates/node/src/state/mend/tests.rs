@@ -68,9 +68,18 @@ fn jumped(lacked: &[usize], lost: &[usize]) -> Store {
 }
 
 fn mend_with(store: &Store, scope: Scope, block: impl Fn(u64) -> Vec<Transfer>) -> Mended {
+    mend_after(Duration::ZERO, store, scope, block)
+}
+
+fn mend_after(
+    stalled: Duration,
+    store: &Store,
+    scope: Scope,
+    block: impl Fn(u64) -> Vec<Transfer>,
+) -> Mended {
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     let block = |height| std::future::ready(Some(block(height)));
-    runtime.block_on(sweep(store, FEES, scope, 0, block)).unwrap()
+    runtime.block_on(sweep(store, FEES, scope, lowest_block(store, stalled), block)).unwrap()
 }
 
 fn mend(store: &Store) -> Mended {
@@ -280,4 +289,14 @@ fn a_large_hole_whose_stale_accounts_have_different_ages_is_worked_out_too() {
     let (store, blocks) = jumped_twice(&in_parts(0..32));
     mend_with(&store, SEARCHING, |height| blocks[height as usize - 1].clone());
     assert!(store.is_complete(), "the large hole is left");
+}
+
+#[test]
+fn a_hole_is_worked_out_however_old_its_changes_are() {
+    let (peer, store) = (at_genesis(), at_genesis());
+    apply(&peer, &block(0));
+    store.jump(3 * MEND_BLOCKS, peer.head().unwrap().root()).unwrap();
+    let block_at = |height| if height == 1 { block(0) } else { Vec::new() };
+    mend_after(3 * MEND_TIME, &store, USUAL, block_at);
+    assert!(store.is_complete(), "the state is lost");
 }

@@ -46,6 +46,12 @@ fn large_genesis(disk: MemoryDisk) -> Store {
     store
 }
 
+fn opened(disk: MemoryDisk) -> Store {
+    let store = Store::open_on(disk, ROOMY).unwrap();
+    while store.maintain().unwrap() {}
+    store
+}
+
 fn log(disk: &MemoryDisk) -> Arc<dyn File> {
     let name = disk.list().unwrap().into_iter().filter(|name| name.ends_with("log")).min();
     disk.open(&name.unwrap()).unwrap()
@@ -68,13 +74,15 @@ impl Logged {
 
     /// A copy that has lost these bytes of its log, and has found the cells that this damaged.
     fn without(&self, lost: &[Range<u64>]) -> Store {
+        opened(self.rotten(lost))
+    }
+
+    fn rotten(&self, lost: &[Range<u64>]) -> MemoryDisk {
         let disk = self.disk.after_power_loss(0);
         for Range { start, end } in lost {
             log(&disk).write(*start, &vec![0; (end - start) as usize]).unwrap();
         }
-        let store = Store::open_on(disk, ROOMY).unwrap();
-        while store.maintain().unwrap() {}
-        store
+        disk
     }
 
     /// The bytes of the blocks with these numbers, from 0.
@@ -84,7 +92,8 @@ impl Logged {
 
     fn assert_mended(&self, store: &Store) {
         assert!(has_remains(store), "a node would not try");
-        mend_with(store, PATIENT, |height| self.blocks[height as usize - 1].clone());
+        let block = |height| self.blocks.get(height as usize - 1).cloned().unwrap_or_default();
+        mend_with(store, PATIENT, block);
         assert!(store.is_complete(), "the state is lost: {} is held", store.progress());
         let report = store.check().unwrap();
         assert_eq!((report.leaves, report.damaged_cells), (self.store.check().unwrap().leaves, 0));
@@ -143,13 +152,67 @@ fn two_lost_stretches_are_worked_out_too() {
     logged.assert_mended(&logged.without(&[logged.frames(2..3), logged.frames(7..9)]));
 }
 
-/// A known issue. The ways in which three stretches may lie are not tried.
 #[test]
-#[should_panic(expected = "the state is lost")]
 fn three_lost_stretches_in_one_range_are_worked_out_too() {
     let logged = Logged::new(busy_blocks(1, 7, 40, 0..ALL));
     let lost = [1..2, 3..4, 5..6].map(|blocks| logged.frames(blocks));
     logged.assert_mended(&logged.without(&lost));
+}
+
+/// They begin and end within frames, and are too many for any guess.
+#[test]
+fn six_lost_stretches_among_large_blocks_are_worked_out() {
+    for seed in 0..3 {
+        let logged = Logged::new(busy_blocks(seed, 18, 300, ALL / 2..ALL + ALL / 10));
+        let mut random = StdRng::seed_from_u64(seed);
+        let lost = Vec::from_iter((0..6).map(|number| {
+            let start = random.random_range(logged.frames(3 * number..3 * number + 1));
+            start..start + random.random_range(15_000..30_000)
+        }));
+        logged.assert_mended(&logged.without(&lost));
+    }
+}
+
+/// The store merges all of its log, and has then gone on for too many blocks to look back over them all.
+#[test]
+fn the_gaps_of_a_log_are_known_after_it_is_merged_and_the_power_is_cut() {
+    let logged = Logged::new(busy_blocks(1, 7, 40, 0..ALL));
+    let disk = logged.rotten(&[1..2, 3..4, 5..6].map(|blocks| logged.frames(blocks)));
+    let store = opened(disk.clone());
+    assert!(!store.check().unwrap().damaged_files.is_empty());
+    while store.maintain().unwrap() {}
+    (0..MEND_BLOCKS).for_each(|_| apply(&store, &[]));
+    store.flush().unwrap();
+
+    let disk = disk.after_power_loss(0);
+    let store = Store::open_on(disk.clone(), ROOMY).unwrap();
+    assert!(!store.is_suspect(), "the log still has its gaps");
+    logged.assert_mended(&store);
+    (0..2).for_each(|_| store.flush().unwrap());
+    assert_eq!((store.gaps(), opened(disk).gaps()), (vec![], vec![]));
+}
+
+/// A store that has jumped over three blocks, which changed about 140 accounts, and remembers so many.
+fn assert_mended_within(entries: usize) {
+    let blocks = busy_blocks(0, 3, 40, 0..ALL);
+    let (peer, store) = (large_genesis(MemoryDisk::new()), large_genesis(MemoryDisk::new()));
+    blocks.iter().for_each(|block| apply(&peer, block));
+    store.jump(3, peer.head().unwrap().root()).unwrap();
+    mend_with(&store, Scope { entries, ..SEARCHING }, |height| blocks[height as usize - 1].clone());
+    assert!(store.is_complete(), "the state is lost");
+    assert_eq!(store.check().unwrap().leaves, ALL as u64);
+}
+
+#[test]
+fn a_hole_whose_changed_hashes_do_not_fit_in_memory_is_worked_out() {
+    assert_mended_within(150);
+}
+
+/// A known issue: see `journal/bug-missed-changes.md`.
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn a_hole_whose_changed_accounts_do_not_fit_in_memory_is_worked_out() {
+    assert_mended_within(50);
 }
 
 /// The lost block divides a cell, and the next makes so many accounts in one of its parts that this is
