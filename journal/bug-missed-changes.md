@@ -2,7 +2,8 @@
 
 A node that had missed some changes of a range, and had got later ones, could not work that range out. Rot in its log did
 this, and so did two jumps in a row. It now searches for the stretch of changes that it has missed, and stores the result
-only if that has the range's hash. Three lost stretches in one range remain open.
+only if that has the range's hash. Later fixes added [any number of stretches](#noting-the-gaps), [older and larger
+holes](#older-and-larger-holes) and [cells whose division is lost](#a-lost-division). A limit of memory [remains](#what-remains).
 
 **Who found it.** The developers of [pooling](bug-ranges-that-no-disk-could-confirm.md) and of
 [mending](bug-changed-cells-lost-after-a-jump.md), who each left one half of it open.
@@ -31,7 +32,7 @@ We had planned to note which blocks a log has lost. The search needs no new file
 already. Two smaller causes came to light with it.
 
 - If the lost stretch divided a cell, the next change of one of its parts made recovery divide it into empty cells. That
-  dropped accounts which no block had touched. The cell now stays in one piece, and takes the changes of its parts.
+  dropped accounts which no block had touched. See [below](#a-lost-division).
 - A node mended only if its root had been masked. If later changes had restored every hash, so that its only holes were
   damaged cells, it never tried. It now tries for any hole.
 
@@ -56,26 +57,60 @@ We suspected that pooling sends all peers a digest with the same salt, so that a
 That hides one differing leaf in 32,768. But each request draws a new salt, and each node tries again and again, so it can
 only cost one more attempt.
 
+## A lost division
+
+**How it showed.** A developer found by reading that one lost frame could cost accounts which no block had touched.
+
+**The cause.** The frame that divides a cell gives all its parts anew. If it was lost, and a later frame wrote one part anew, recovery
+made the other parts empty. Our first fix, which kept the cell in one piece, held only while the later frames had edits.
+
+**The fix** (`store/tree/index/inherit.rs`) takes the place of that one. If a frame names a part of a cell and does not give all of them,
+recovery reads the cell and deals its leaves out to the parts. A part gets the hash of its own leaves, unless the cell had already failed its
+check. The cell's file stays until the range is merged, and a read that fails makes the opening fail, so that it can be tried again. An
+earlier attempt at this made `stores_that_lost_different_hashes_within_one_part_of_the_crown_complete_each_other` fail and was undone. We
+never found out why. That test passes unchanged with this one.
+
+**The cost** is one read for each such cell, in a recovery from a log with gaps.
+
+**The test** is `a_part_that_is_written_anew_after_a_lost_division_does_not_cost_the_other_parts`.
+
+## Noting the gaps
+
+**The cause.** Three lost stretches would take n⁶ / 720 guesses, and even two were within reach only for some tens of changes.
+
+**The fix.** Recovery knows which frames and slices are missing, and notes each gap by the block and the key at which it begins and ends
+(`store/gap.rs`). The search tries those first. A range that was merged before the rot has the earlier changes all the same, so it also tries
+each later start, which takes at most n guesses. A merge ends what a recovery can see. So before the first one, each gap becomes an empty
+file, which stays until the state is complete.
+
+**The cost.** Up to 4,096 empty files of a new kind, which an earlier build ignores.
+
+**The tests** are `three_lost_stretches_in_one_range_are_worked_out_too`, `six_lost_stretches_among_large_blocks_are_worked_out` and
+`the_gaps_of_a_log_are_known_after_it_is_merged_and_the_power_is_cut`.
+
+## Older and larger holes
+
+**The cause.** A node looked back over 4,096 blocks from the chain's tip, so a change soon became too old. And it gave a hole up once the
+changed hashes did not fit in memory, which happened at about 200,000 changed accounts.
+
+**The fix.** It counts from its own head, always goes back to its oldest gap, and reads 4,096 blocks for every ten minutes that the repair has
+stood still. If the hashes do not fit, it forgets the deepest ones and computes them again when it needs them.
+
+**The cost.** The attempts at a hole that cannot be worked out grow longer, up to ten minutes of reading for each pass. They still come
+ever more rarely.
+
+**The tests** are `a_hole_is_worked_out_however_old_its_changes_are` and `a_hole_whose_changed_hashes_do_not_fit_in_memory_is_worked_out`.
+
 ## What remains
 
 Each of these loses a range only if it holds for every node, and pooling fails too.
 
-- Three or more lost stretches have changes of that range. Trying those would take n⁶ / 720 guesses, and even two
-  stretches are within reach only for some tens of changes. `three_lost_stretches_in_one_range_are_worked_out_too` is
-  expected to fail. The fix that is left to try is to have recovery note where the log has gaps, and to make that the
-  first guess.
-- The missed changes are over 4,096 blocks old, or the blocks since made over a million changes in the range. If the
-  genesis sets a fee for accounts, that million counts all ranges. The hashes in memory limit a range to about 200,000
-  changed accounts.
-- A lost stretch divided a cell, and a later block wrote one of its parts anew. The other parts are then dropped.
+- The blocks since the missed changes have changed over a million accounts in the range, or take over ten minutes to read. The search
+  for stretches stops at a million changes, and if the genesis sets a fee for accounts, that million counts all ranges.
+  `a_hole_whose_changed_accounts_do_not_fit_in_memory_is_worked_out` is expected to fail. The fix that is left to try is to go through the blocks
+  once for each part of the hole, keep that part's hash for each age, and put those together.
+- The noted gaps do not describe the range, and three or more stretches are missed. That is so if its parts were merged at different times
+  between the gaps, or if a build that noted no gaps has merged the log.
 
 An account that has rotted on every disk, and that no block since its making shows from the start, cannot be had by any
 code. Only a hash of it is left, and its key alone has 256 unknown bits.
-
-## A fix that was undone
-
-`caf6509` had the parts of a cell whose division was lost inherit its leaves, and had recovery note where the log has gaps. That cured the
-first and the last case above, unless the node merged its log and restarted first. But it made
-`stores_that_lost_different_hashes_within_one_part_of_the_crown_complete_each_other` fail every time: one of two stores that pool their
-leaves stayed at 98.4%. We undid it without having found out why, and it is worth another try. The lost division's test,
-`a_part_that_is_written_anew_after_a_lost_division_does_not_cost_the_other_parts`, is expected to fail.

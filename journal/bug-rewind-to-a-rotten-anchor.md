@@ -66,10 +66,5 @@ build counts as one that may yet go back.
 and `a_store_that_asks_again_does_not_go_back_to_an_anchor_that_nobody_can_complete`. Each failed without its fix.
 `a_rewind_that_was_undone_can_be_made_again` shows that the anchor comes back.
 
-## What remains
-
-If no peer serves the tip, a validator that is away, or says that it is complete or still pooling, keeps the others from
-undoing their rewinds. It may have the only
-copy of what their replay needs, and could pool that with theirs only while they stay where they are. To undo without it
-would trade a chain that stands still for accounts that may stay lost. [An operator can
-decide](../docs/runbook.md#undo-a-rewind). The expected failure is `a_rewind_is_undone_although_a_validator_is_away`.
+At first a validator that was away, or lied, could keep the others from undoing their rewinds. That has [a fix of its
+own](bug-one-validator-held-the-undoing.md).

@@ -62,6 +62,8 @@ impl Gap {
 impl fmt::Display for Gap {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.sequence)?;
-        [self.start, self.end].iter().try_for_each(|it| write!(f, "-{:x}-{:x}", it.height, it.prefix))
+        [self.start, self.end]
+            .iter()
+            .try_for_each(|it| write!(f, "-{:x}-{:x}", it.height, it.prefix))
     }
 }

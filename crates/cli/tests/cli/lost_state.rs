@@ -125,18 +125,30 @@ fn payments_go_on_after_all_validators_went_back_to_a_state_that_cannot_be_repla
     eventually(|| shell.output(&pay).status.success());
 }
 
-#[test]
-fn a_validator_that_never_finishes_pooling_does_not_keep_the_others_from_a_complete_follower() {
-    let (shell, pay) = with_anchors_that_cannot_be_replayed();
-    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+fn go_back_beside_one_that_pools_for_ever(shell: &Shell) {
     // From the start that goes back, this patience has it report what a liar would.
-    eventually(|| has_said(&shell, 3, "started"));
+    eventually(|| has_said(shell, 3, "started"));
     let config = shell.read("net/node3/config.toml");
     let patient = config.replace("repair_patience_s = 5", "repair_patience_s = 3000");
     assert_ne!(config, patient);
     fs::write(shell.path("patient.toml"), patient).unwrap();
     fs::rename(shell.path("patient.toml"), shell.path("net/node3/config.toml")).unwrap();
-    eventually(|| (0..4).all(|node| has_said(&shell, node, "goes back to that of height 0")));
+    eventually(|| (0..4).all(|node| has_said(shell, node, "goes back to that of height 0")));
+}
+
+#[test]
+fn a_rewind_is_undone_although_a_validator_says_for_ever_that_it_is_pooling() {
+    let (shell, _) = with_anchors_that_cannot_be_replayed();
+    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    go_back_beside_one_that_pools_for_ever(&shell);
+    eventually(|| (0..3).all(|node| has_said(&shell, node, "undoes the rewind")));
+}
+
+#[test]
+fn a_validator_that_never_finishes_pooling_does_not_keep_the_others_from_a_complete_follower() {
+    let (shell, pay) = with_anchors_that_cannot_be_replayed();
+    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    go_back_beside_one_that_pools_for_ever(&shell);
     (0..4).for_each(|node| shell.await_status(&home(node), |it| it["height"] == 0));
 
     give_the_follower_all_but(&shell, &[]);
@@ -182,16 +194,46 @@ fn a_validator_that_is_restarted_after_a_rewind_also_takes_back_what_it_had_fetc
     assert!(!has_said(&shell, 0, "jumping to the head from=0 "));
 }
 
-/// A known issue: see `journal/bug-rewind-to-a-rotten-anchor.md`.
+/// To say falsely that one is complete, or has yet to go back, has the same effect as to say nothing.
 #[test]
-#[should_panic(expected = "they wait for it")]
 fn a_rewind_is_undone_although_a_validator_is_away() {
+    let (shell, pay) = with_anchors_that_cannot_be_replayed();
+    let _nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
+    for text in ["goes back to that of height 0", "undoes the rewind"] {
+        eventually(|| (0..3).all(|node| has_said(&shell, node, text)));
+    }
+    eventually(|| shell.output(&pay).status.success());
+}
+
+/// For how many seconds the repair had stood still before each rewind.
+fn waits_before_rewinds(shell: &Shell, node: usize) -> Vec<u64> {
+    let log = shell.read(&format!("{}.log", home(node)));
+    let seconds = |rest: &str| rest.split_once('\n')?.0.trim().parse().ok();
+    log.split("waited_s=").skip(1).filter_map(seconds).collect()
+}
+
+#[test]
+fn validators_that_undo_a_rewind_while_one_is_away_wait_longer_for_the_next() {
     let (shell, _) = with_anchors_that_cannot_be_replayed();
     let _nodes = [0, 1, 2].map(|node| shell.start_node(&home(node), ""));
-    eventually(|| has_said(&shell, 0, "goes back to that of height 0"));
-    // Twice as long as it takes with all four.
-    std::thread::sleep(std::time::Duration::from_secs(25));
-    assert!(has_said(&shell, 0, "undoes the rewind"), "they wait for it");
+    eventually(|| (0..3).all(|node| has_said(&shell, node, "goes back to that of height 0")));
+    give_the_follower_all_but(&shell, &[Key([0; 32]), Key([255; 32])]);
+    let _follower = shell.start_node(&home(4), "--fill off");
+    eventually(|| has_said(&shell, 0, "undoes the rewind"));
+    eventually(|| waits_before_rewinds(&shell, 0).len() > 1);
+    let waits = waits_before_rewinds(&shell, 0);
+    assert!(waits[1] >= 30, "it does not back off: {waits:?}");
+}
+
+/// Three have undone so many rewinds without the fourth that they would wait for hours.
+#[test]
+fn validators_go_back_soon_once_the_one_that_was_away_answers() {
+    let (shell, _) = with_anchors_that_cannot_be_replayed();
+    let file = |node, name| shell.path(&format!("{}/data/state/{name}", home(node)));
+    (0..3).for_each(|node| fs::write(file(node, "cut-short"), [0; 10]).unwrap());
+    let _nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    eventually(|| (0..4).all(|node| has_said(&shell, node, "goes back to that of height 0")));
+    assert_eq!(fs::read(file(0, "hastened")).unwrap().len(), 1, "a liar could repeat this");
 }
 
 #[test]

@@ -19,7 +19,6 @@ mod search;
 mod tests;
 
 use std::convert::Infallible;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use kestrel_ledger::{Fees, Transfer};
@@ -165,7 +164,7 @@ impl State {
     ) -> Result<Mended, Error> {
         let search = (time.min(MEND_TIME).as_secs_f64() * MEND_SEARCH_A_SECOND) as usize;
         let can_rewind = self.store.anchor().is_some_and(|anchor| anchor.held() >= NEARLY_WHOLE);
-        let takes_large = !can_rewind || self.store.is_rewound() || self.undone.load(Relaxed) > 0;
+        let takes_large = !can_rewind || self.store.is_rewound() || self.rewinds.in_vain() > 0;
         let scope = Scope { holes: MEND_HOLES, entries: MEND_ENTRIES, takes_large, search };
         let block = |height| async move {
             let blocks = timeout(PATIENCE, self.chain.fetch(height..=height)).await.ok()?.ok()?;

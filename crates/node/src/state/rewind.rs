@@ -7,17 +7,16 @@
 
 use std::convert::Infallible;
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use kestrel_client::DiskSpace;
 use kestrel_store::{Anchor, Store};
 use kestrel_work::blocking;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
 use super::mend::Mended;
-use super::params::{BARE_SHARE, CHECK_REPAIR, LEAST_PROGRESS, MEND_TIME, NEARLY_WHOLE};
+use super::params::{BARE_SHARE, CHECK_REPAIR, LEAST_PROGRESS, MEND_TIME, NEARLY_WHOLE, PATIENCE};
 use super::{State, aside, is_whole, rewound};
 use crate::Error;
 
@@ -44,11 +43,19 @@ struct Repair {
     stalled: Duration,
     /// This node has the blocks from the anchor up to this height.
     held_blocks: u64,
+    /// When it last looked whether every validator answers.
+    asked: Option<Instant>,
 }
 
 impl Repair {
     fn new(anchor: Anchor) -> Self {
-        Self { anchor, missing: 1.0, stalled: Duration::ZERO, held_blocks: anchor.height() }
+        Self {
+            anchor,
+            missing: 1.0,
+            stalled: Duration::ZERO,
+            held_blocks: anchor.height(),
+            asked: None,
+        }
     }
 
     /// Takes one look. Returns whether there was progress.
@@ -121,8 +128,9 @@ impl State {
             if repair.observe(1.0 - held) {
                 self.make_room(space()).await?;
             }
+            let has_waited = repair.stalled >= self.waits.repair_after(self.rewinds.in_vain());
             let is_due = fill
-                && repair.stalled >= self.waits.repair_after(self.undone.load(Relaxed))
+                && (has_waited || self.may_hasten(repair).await)
                 && is_worth_going_back(anchor.held(), held)
                 // Reports can be forged, so they only put it off.
                 && (repair.stalled >= self.waits.promised_repair() || !self.has_holders().await);
@@ -132,14 +140,30 @@ impl State {
                 let Some(least) = repair.after_mending(mended, self.store.progress()) else {
                     continue;
                 };
+                if !has_waited {
+                    self.rewinds.hastened.raise().await?;
+                }
                 let (store, folder) = (self.store.clone(), folder.clone());
                 if blocking(move || rewound::keep_and_rewind(&store, &folder, least)).await? {
                     let rewind = Error::Rewind { height: anchor.height() };
-                    warn!("{rewind}");
+                    warn!(waited_s = repair.stalled.as_secs(), "{rewind}");
                     return Err(rewind);
                 }
             }
         }
+    }
+
+    /// Whether to go back without the longer wait that follows a rewind which was cut short.
+    async fn may_hasten(&self, repair: &mut Repair) -> bool {
+        if repair.stalled < self.waits.repair_after(self.rewinds.in_vain_with_all())
+            || repair.asked.is_some_and(|at| at.elapsed() < self.waits.replay())
+        {
+            return false;
+        }
+        let asked = *repair.asked.insert(Instant::now());
+        let all_answer = self.all_others_say(|_| true).await;
+        repair.stalled += asked.elapsed().min(2 * PATIENCE);
+        all_answer
     }
 
     /// The height is read first, so that a jump in between cannot pass for a whole state.

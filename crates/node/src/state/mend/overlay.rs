@@ -46,7 +46,14 @@ pub struct Overlay<C> {
 
 impl<C: Changes> Overlay<C> {
     pub fn new(head: Version, effects: C, most_hashes: usize) -> Self {
-        Self { effects, head, hashes: HashMap::new(), deepest: 0, most_hashes, floor: Position::MAX_DEPTH }
+        Self {
+            effects,
+            head,
+            hashes: HashMap::new(),
+            deepest: 0,
+            most_hashes,
+            floor: Position::MAX_DEPTH,
+        }
     }
 
     pub fn head(&self) -> &Version {
