@@ -54,8 +54,8 @@ crashes, cut logs, a lagging node and fees. All became whole within 30 s. One pa
 the same change from every disk, and we found no other way to lose one.
 
 We suspected that pooling sends all peers a digest with the same salt, so that a leaf which it hides is hidden from all.
-That hides one differing leaf in 32,768. But each request draws a new salt, and each node tries again and again, so it can
-only cost one more attempt.
+That hides one differing leaf in 32,768. But each request draws a new salt, and each node tries again and again, so in a
+hole of that size it can only cost one more attempt. In a large one it [did cost more](bug-digest-hid-a-leaf.md).
 
 ## A lost division
 
@@ -67,12 +67,13 @@ made the other parts empty. Our first fix, which kept the cell in one piece, hel
 **The fix** (`store/tree/index/inherit.rs`) takes the place of that one. If a frame names a part of a cell and does not give all of them,
 recovery reads the cell and deals its leaves out to the parts. A part gets the hash of its own leaves, unless the cell had already failed its
 check. The cell's file stays until the range is merged, and a read that fails makes the opening fail, so that it can be tried again. An
-earlier attempt at this made `stores_that_lost_different_hashes_within_one_part_of_the_crown_complete_each_other` fail and was undone. We
-never found out why. That test passes unchanged with this one.
+earlier attempt at this made `stores_that_lost_different_hashes_within_one_part_of_the_crown_complete_each_other` fail and was undone.
+This one did too, and the cause was [another bug](bug-digest-hid-a-leaf.md), which that test had escaped by chance.
 
 **The cost** is one read for each such cell, in a recovery from a log with gaps.
 
-**The test** is `a_part_that_is_written_anew_after_a_lost_division_does_not_cost_the_other_parts`.
+**The tests** are `a_part_that_is_written_anew_after_a_lost_division_does_not_cost_the_other_parts` and
+`a_read_that_fails_once_does_not_cost_a_cell_whose_division_is_lost`.
 
 ## Noting the gaps
 

@@ -27,7 +27,9 @@ use super::tasks::Remote;
 use crate::Transport;
 use crate::check::{self, Failure};
 use crate::command::Recency;
-use crate::params::salvage::{CHUNK_BYTES, CHUNK_LEAVES, GROUPS, PATIENCE, RETRY, TOP_LEVELS};
+use crate::params::salvage::{
+    CHUNK_BYTES, CHUNK_LEAVES, DIGESTS, GROUPS, PATIENCE, RETRY, TOP_LEVELS,
+};
 use crate::shared::Shared;
 use crate::wire::{Digest, Purpose, Refusal, Request};
 
@@ -156,15 +158,22 @@ impl<T: Transport> Salvage<T> {
         own: Vec<Leaf>,
         group: &Group,
     ) -> Option<Fragment> {
-        let request = Request::Remains { position, digest: Digest::new(self.rng.random(), &own) };
-        let asked = Vec::from_iter(group.intersection(&self.alive).copied());
-        let replies = asked.iter().map(|peer| ask(&self.peers[*peer], &request, position));
+        let mut asked = Vec::from_iter(group.intersection(&self.alive).copied());
         let mut offers = Vec::new();
-        for (peer, reply) in asked.iter().zip(join_all(replies).await) {
-            match reply {
-                Ok(leaves) => offers.push((*peer, leaves)),
-                Err(Failure::Refused(Refusal::NotHeld)) => {}
-                Err(_) => _ = self.alive.remove(peer),
+        for _ in 0..DIGESTS {
+            let digest = Digest::new(self.rng.random(), &own);
+            let request = Request::Remains { position, digest };
+            let replies = asked.iter().map(|peer| ask(&self.peers[*peer], &request, position));
+            let replies = join_all(replies).await;
+            for (peer, reply) in std::mem::take(&mut asked).into_iter().zip(replies) {
+                match reply {
+                    Ok(leaves) if !leaves.is_empty() => {
+                        asked.push(peer);
+                        offers.push((peer, leaves));
+                    }
+                    Ok(_) | Err(Failure::Refused(Refusal::NotHeld)) => {}
+                    Err(_) => _ = self.alive.remove(&peer),
+                }
             }
         }
         let recency = self.recency;

@@ -2,7 +2,7 @@
 
 use kestrel_store::{Config, Disk, MemoryDisk, Store};
 use kestrel_sync::{Misbehave, Server, ServerConfig, Spoil, Syncer};
-use kestrel_trie::{Key, Leaf, Value};
+use kestrel_trie::{Fragment, Key, Leaf, Position, Value};
 use tokio::time::{sleep, timeout};
 
 use crate::chain::{apply, maintain};
@@ -140,6 +140,25 @@ fn stores_that_lost_different_hashes_within_one_part_of_the_crown_complete_each_
     let stores = [2, 10].map(|sector| with_rotten_log(&disk, &[(sector * SECTOR, 4 * SECTOR)]));
     // A repair can stumble on these leaves, since all are new and its chunk is larger than the hole.
     assert_whole(&stores, &pool_with(&stores, &[], false), ACCOUNTS + 30_000);
+}
+
+/// A digest hides about three of the 100,000 leaves that each lacks.
+#[test]
+fn stores_that_differ_in_very_many_leaves_of_one_hole_complete_each_other() {
+    const LEAVES: u64 = 200_000;
+    let leaves = |value: &dyn Fn(u64) -> u64| {
+        let mut leaves = Vec::from_iter((0..LEAVES).map(|n| leaf(n, value(n))));
+        leaves.sort_by_key(|leaf| leaf.key);
+        leaves
+    };
+    let root = Fragment::from_leaves(Position::ROOT, &leaves(&|_| 1)).unwrap().hash();
+    let stores = [0, 1].map(|half| {
+        let store = Store::open_on(MemoryDisk::new(), ROOMY).unwrap();
+        store.load(leaves(&|n| (n + half) % 2)).unwrap();
+        store.jump(1, root).unwrap();
+        store
+    });
+    assert_whole(&stores, &pool_with(&stores, &[], false), LEAVES);
 }
 
 /// The rot is at different places, but each lost block had keys in many parts.

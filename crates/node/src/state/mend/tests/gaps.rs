@@ -1,7 +1,9 @@
 //! Stores that have missed some changes of a hole and got later ones, by rot in the log or by jumps.
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use kestrel_ledger::Address;
 use kestrel_store::File;
@@ -247,9 +249,8 @@ fn a_part_that_is_written_anew_after_a_lost_division_does_not_cost_the_other_par
     }
 }
 
-/// The lost block divides a cell, and the next changes one of its parts.
-#[test]
-fn a_cell_whose_division_is_lost_keeps_its_accounts() {
+/// The second block divides a cell, and the next changes one of its parts.
+fn with_a_division() -> Logged {
     let cell = Position::of(&address(ALL).key(), 14);
     let new = Vec::from_iter((ALL..).filter(|index| cell.covers(&address(*index).key())).take(100));
     let making = Vec::from_iter((0..).zip(&new).map(|(nonce, to)| pay(0, *to, 5, nonce)));
@@ -257,7 +258,80 @@ fn a_cell_whose_division_is_lost_keeps_its_accounts() {
     let logged = Logged::new(blocks.to_vec());
     let region = logged.store.head().unwrap().region(Position::ROOT).unwrap();
     assert!(region.cell_of(&address(ALL).key()).depth() > cell.depth(), "no cell was divided");
+    logged
+}
+
+#[test]
+fn a_cell_whose_division_is_lost_keeps_its_accounts() {
+    let logged = with_a_division();
     logged.assert_mended(&logged.without(&[logged.frames(1..2)]));
+}
+
+/// A disk or one of its files. It counts the reads down, and fails the one that finds 0.
+struct Failing<T>(T, Arc<AtomicI64>);
+
+impl Disk for Failing<MemoryDisk> {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.0.list()
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(Failing(self.0.open(name)?, self.1.clone())))
+    }
+
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.0.create(name)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+impl File for Failing<Arc<dyn File>> {
+    fn size(&self) -> io::Result<u64> {
+        self.0.size()
+    }
+
+    fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<bool> {
+        match self.1.fetch_sub(1, Relaxed) {
+            0 => Err(io::Error::other("the disk is away")),
+            _ => self.0.read(offset, buffer),
+        }
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write(offset, bytes)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+}
+
+#[test]
+fn a_read_that_fails_once_does_not_cost_a_cell_whose_division_is_lost() {
+    let logged = with_a_division();
+    for failing in 0.. {
+        let (disk, left) =
+            (logged.rotten(&[logged.frames(1..2)]), Arc::new(AtomicI64::new(failing)));
+        let first = Store::open_on(Failing(disk.clone(), Arc::clone(&left)), ROOMY);
+        let has_failed = left.swap(-1, Relaxed) < 0;
+        let store = first.unwrap_or_else(|_| Store::open_on(disk, ROOMY).unwrap());
+        while store.maintain().unwrap() {}
+        logged.assert_mended(&store);
+        if !has_failed {
+            break;
+        }
+    }
 }
 
 /// Between its jumps the store executes blocks from witnesses, and fetches some ranges.
