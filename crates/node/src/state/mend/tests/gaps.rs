@@ -194,6 +194,24 @@ fn the_gaps_of_a_log_are_known_after_it_is_merged_and_the_power_is_cut() {
     assert_eq!((store.gaps(), opened(disk).gaps()), (vec![], vec![]));
 }
 
+/// A known issue: see `journal/bug-missed-changes.md`. An earlier build would have left no such files.
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn three_lost_stretches_that_no_noted_gaps_describe_are_worked_out() {
+    let logged = Logged::new(busy_blocks(1, 7, 40, 0..ALL));
+    let disk = logged.rotten(&[1..2, 3..4, 5..6].map(|blocks| logged.frames(blocks)));
+    let store = opened(disk.clone());
+    store.check().unwrap();
+    while store.maintain().unwrap() {}
+    (0..30).for_each(|_| apply(&store, &[]));
+    store.flush().unwrap();
+    drop(store);
+    for name in disk.list().unwrap().iter().filter(|name| name.ends_with(".gap")) {
+        disk.remove(name).unwrap();
+    }
+    logged.assert_mended(&opened(disk));
+}
+
 /// A store that has jumped over three blocks, which changed about 140 accounts, and remembers so many.
 fn assert_mended_within(entries: usize) {
     let blocks = busy_blocks(0, 3, 40, 0..ALL);
