@@ -35,13 +35,8 @@ function dripping(t: TestContext, count: number) {
     { length: count },
     (_, at) => new Http(`http://${at}.test`, open, blocks),
   );
-  /** What has come of an attempt after 10.001 s. Each open reply gets `bytes(second)` meanwhile. */
-  const ask = async (node: number, bytes: (second: number) => number) => {
-    let outcome: unknown = "waiting";
-    nodes[node]!.bytes("/v1/blocks/5/raw", never).then(
-      (answer) => (outcome = answer.length),
-      (error) => (outcome = error.code),
-    );
+  /** Lets 10.001 s pass. Each open reply gets `bytes(second)` meanwhile. */
+  const wait = async (bytes: (second: number) => number) => {
     for (let second = 0; second <= 10; second++) {
       await turn();
       if (bytes(second)) for (const body of bodies) body.enqueue(new Uint8Array(bytes(second)));
@@ -50,9 +45,18 @@ function dripping(t: TestContext, count: number) {
       t.mock.timers.tick(second < 10 ? 1000 : 1);
     }
     await turn();
+  };
+  /** What has come of an attempt after such a wait. */
+  const ask = async (node: number, bytes: (second: number) => number) => {
+    let outcome: unknown = "waiting";
+    nodes[node]!.bytes("/v1/blocks/5/raw", never).then(
+      (answer) => (outcome = answer.length),
+      (error) => (outcome = error.code),
+    );
+    await wait(bytes);
     return outcome;
   };
-  return { ask, bodies };
+  return { ask, wait, bodies };
 }
 
 test("a reply that stops in the middle or drips is given up, each time", async (t) => {
@@ -68,6 +72,31 @@ test("a block's download goes on from one attempt to the next, among any number 
   assert.equal(bodies.size, 6);
   for (const body of bodies) body.close();
   assert.equal(await ask(0, () => 0), 66);
+});
+
+test("a block's download ends when it stalls", async (t) => {
+  const { ask, wait, bodies } = dripping(t, 1);
+  await ask(0, () => 1);
+  assert.equal(bodies.size, 1);
+  await wait(() => 0);
+  assert.equal(bodies.size, 0);
+});
+
+test("a block's download ends once nobody has asked for it for half a minute", async (t) => {
+  const { ask, wait, bodies } = dripping(t, 1);
+  await ask(0, () => 1);
+  for (const open of [1, 1, 0]) {
+    await wait(() => 1);
+    assert.equal(bodies.size, open);
+  }
+});
+
+test("a block's download ends after five minutes, though it drips and is wanted", async (t) => {
+  const { ask, bodies } = dripping(t, 1);
+  for (let attempt = 1; attempt <= 30; attempt++) {
+    await ask(0, () => 1);
+    assert.equal(bodies.size, attempt < 30 ? 1 : 0);
+  }
 });
 
 test("no payment is prepared on an old answer without a quorum's word", async () => {
