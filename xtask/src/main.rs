@@ -75,7 +75,8 @@ fn test() -> Result<()> {
     // Plain `cargo test` draws new cases of each property. Here a verdict must not be one of chance.
     let tests = ["test", "--locked", "--workspace", "--all-features"];
     // Many tests run several nodes of over 100 threads each, and Linux may have only 32,768 ids for those.
-    let at_once = thread::available_parallelism()?.get().min(16).to_string();
+    let most = thread::available_parallelism()?.get().min(16).to_string();
+    let at_once = env::var("RUST_TEST_THREADS").unwrap_or(most);
     let variables = [("PROPTEST_RNG_SEED", "1"), ("RUST_TEST_THREADS", &at_once)];
     run(Command::new("cargo").args(tests).envs(variables))?;
     // The two in the foreground mostly wait for blocks, which leaves the cores to the compiler.
