@@ -20,19 +20,12 @@ def main() -> int:
     parser.add_argument("--untimed", action="store_true", help="judge no recovery time")
     parser.add_argument("--workers", type=int, default=min(os.cpu_count() or 1, 8))
     parser.add_argument("--filler", type=int, help="computed accounts that the record omits")
-    parser.add_argument(
-        "--clock-jump",
-        type=float,
-        default=0,
-        help="seconds by which the machine's clock was set ahead",
-    )
     options = parser.parse_args()
 
     # Nearly everything lives to the end, so looking for cycles in it only takes time.
     gc.disable()
     record = Record.read(options.folder / "record.jsonl.gz")
     record.filler = options.filler or record.filler
-    record.run["clock_jump_s"] = options.clock_jump
     verdict = check(record, timed=not options.untimed, workers=options.workers)
     (options.folder / "verdict.json").write_text(json.dumps(verdict.to_json(), indent=1) + "\n")
     print(verdict)

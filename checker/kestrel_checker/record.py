@@ -57,5 +57,10 @@ class Record:
             groups[line["node"]].append(line)
         return groups
 
+    def wall_clock(self, time: float) -> float:
+        """The Unix time that the machine's clock showed at that time of the run."""
+        settings = [self.run, *(line for line in self["clock"] if line["t"] <= time)]
+        return settings[-1]["unix_s"] + time
+
     def _last_time(self) -> float:
         return max(some[-1]["t"] for some in self._kinds.values())

@@ -14,17 +14,15 @@ def stamps_are_their_leaders_clocks(evidence: Evidence, verdict: Verdict) -> Non
     Only a Byzantine leader is excused, and none may stamp over an hour ahead of every clock."""
     steps = (line["step"] for line in evidence.record["step"])
     fastest = max([0, *(step["seconds"] for step in steps if step["do"] == "skew")])
-    # The record's times are monotonic, and the stamps follow the machine's clock when that is set.
-    slack = SLACK_S + evidence.record.run.get("clock_jump_s", 0)
     latest, checked = -inf, 0
     for header in evidence.chain.headers[1:]:
-        stamp = header.timestamp / 1000 - evidence.record.run["unix_s"]
+        stamp = header.timestamp / 1000
         # The block can have been built at any time in these seconds, and so under any such skew.
         leader = evidence.leader_of(header, 5 * SLACK_S)
         skews = [condition.skew for condition in leader] or [0]
         may_lie = any(condition.byzantine for condition in leader)
         allowed = BOUND_S + fastest if may_lie else max(skews)
-        if stamp - allowed > evidence.seen_at(header) + slack:
+        if stamp - allowed > evidence.record.wall_clock(evidence.seen_at(header) + SLACK_S):
             verdict.breaks("one-chain", f"block {header.height} is stamped in the future")
         elif not may_lie:
             if stamp - min(skews) <= latest:

@@ -137,8 +137,7 @@ def _came_after(evidence: Evidence, vote: dict, time: float) -> bool:
         return False
     leader = evidence.chain.set_of(header.epoch).leader(header.epoch, header.view)
     is_own = leader.vote_key == evidence.vote_key(vote["node"], vote["t"])
-    stamped = header.timestamp / 1000 - evidence.record.run["unix_s"]
-    return stamped > time + (SLACK_S if is_own else 0.1)
+    return header.timestamp / 1000 > evidence.record.wall_clock(time + (SLACK_S if is_own else 0.1))
 
 
 def _is_as_announced(evidence: Evidence, vote: dict) -> bool:

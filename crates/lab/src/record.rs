@@ -98,6 +98,11 @@ pub enum Entry {
         reply: Reply<BlockPayments>,
     },
     Audit(Audit),
+    /// The machine's clock was set, no earlier than the entry's time. This is now the Unix time of
+    /// `t = 0`.
+    Clock {
+        unix_s: f64,
+    },
     /// The timeline could not go on.
     Failure {
         why: String,
