@@ -118,6 +118,26 @@ fn the_proxy_gives_each_client_an_address_of_its_own() {
     assert!(shared.contains("proxy_bind $kestrel_source;"));
 }
 
+/// A limit of `http` counts a connection only once the head of a request has come in full.
+#[test]
+fn the_proxy_counts_an_addresss_connections_as_it_accepts_them() {
+    let read = |name| {
+        let file = std::fs::read_to_string(format!("../../deploy/{name}")).unwrap();
+        Vec::from_iter(file.lines().map(|line| line.trim().to_owned()))
+    };
+    let has = |file: &[String], line: &str| assert!(file.iter().any(|it| it == line), "{line}");
+    let behind = read("nginx.conf");
+    let listens = Vec::from_iter(behind.iter().filter(|line| line.starts_with("listen ")));
+    assert_eq!(listens, ["listen 127.0.0.1:8900 ssl proxy_protocol;"]);
+    has(&behind, "set_real_ip_from 127.0.0.1;");
+    has(&behind, "real_ip_header proxy_protocol;");
+    let front = read("nginx-stream.conf");
+    has(&front, "limit_conn_zone $binary_remote_addr zone=kestrel_accepted:10m;");
+    has(&front, "limit_conn kestrel_accepted 32;");
+    has(&front, "proxy_pass 127.0.0.1:8900;");
+    has(&front, "proxy_protocol on;");
+}
+
 /// A node says `follower` as soon as it alone has the handover, and may then have the only copy of it.
 #[test]
 fn an_old_machine_is_kept_until_the_new_set_has_built_on_the_handover() {
