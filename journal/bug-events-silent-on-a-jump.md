@@ -13,3 +13,9 @@ them then, so it cannot give their digests. To end the stream would lose the vot
 **The cost.** A new optional field. A reader that wants every block must still fetch the skipped ones by height.
 
 **The test** is `the_event_after_a_jump_accounts_for_the_blocks_that_had_none`. The field did not exist before.
+
+## A jump at a start
+
+A tester of the clients restarted a follower that was 45 blocks behind. Its first event was the jump's, and had no `skipped`,
+because the count began with the first event. It now begins at the height of the stored state, or at 0 if there is none. This costs
+nothing. The test is `a_jump_at_a_start_counts_its_skipped_blocks_from_the_stored_state`.

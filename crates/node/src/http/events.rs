@@ -84,6 +84,11 @@ impl Hub {
         }
     }
 
+    /// Says from which height the next final block is a step or a jump.
+    pub fn start_at(&self, height: u64) {
+        *self.final_height.lock() = Some(height);
+    }
+
     pub fn publish_final(&self, header: &Header) {
         let (height, block, state_root) = (header.height, header.digest(), header.state_root);
         let last = self.final_height.lock().replace(height);

@@ -201,3 +201,15 @@ async fn a_plain_query_gets_the_same_reply_as_one_through_the_router() {
         assert_eq!(reply(&plain).await, reply(&escaped).await);
     }
 }
+
+#[tokio::test]
+async fn a_jump_at_a_start_counts_its_skipped_blocks_from_the_stored_state() {
+    let mut rig = Rig::starting(Limits::default());
+    rig.state.0.lock().0 = 3;
+    let mut events = rig.client.events().await.unwrap();
+    let tips = Vec::from_iter((0..8).map(|_| rig.committee.step()));
+    let rig = rig.attached();
+    rig.api.publish_final(tips[7].block.header());
+    let event = events.next().await.unwrap();
+    assert!(matches!(event, Some(Event::Final { height: 8, skipped: Some(4), .. })), "{event:?}");
+}

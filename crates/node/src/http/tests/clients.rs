@@ -244,3 +244,17 @@ async fn an_address_that_is_far_over_its_share_is_not_even_read() {
     let refused = async { tokio::try_join!(first.read_u8(), second.read_u8()) };
     assert!(timeout(Duration::from_secs(1), refused).await.is_err(), "all of it was parsed");
 }
+
+#[tokio::test]
+async fn a_head_is_served_up_to_64_kib_and_no_further() {
+    let rig = Rig::starting(Limits::default());
+    for (bytes, status) in [(64 << 10, b"HTTP/1.1 200"), ((64 << 10) + 1, b"HTTP/1.1 431")] {
+        let start = "GET /health/live HTTP/1.1\r\nPadding: ";
+        let head = format!("{start}{}\r\n\r\n", "a".repeat(bytes - start.len() - 4));
+        let mut stream = TcpStream::connect(rig.api.address()).await.unwrap();
+        stream.write_all(head.as_bytes()).await.unwrap();
+        let mut reply = [0; 12];
+        stream.read_exact(&mut reply).await.unwrap();
+        assert_eq!(&reply, status, "{bytes} bytes");
+    }
+}
