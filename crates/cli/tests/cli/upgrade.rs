@@ -39,7 +39,8 @@ fn a_chain_is_upgraded_and_switched_as_the_runbook_says() {
     shell.ok(&switch(2, 1000));
     await_log(&shell, 6, "the chain switches to protocol 2 at height 6000");
     assert!(shell.ok("status --home net/node6").contains("2 from epoch 1000, UPGRADE THIS NODE"));
-    shell.ok(&switch(1, 1000));
+    let said = shell.ok(&switch(1, 1000));
+    assert!(said.ends_with("final; the switch is called off, and protocol 1 stays"), "{said}");
     shell.await_status("net/node6", |status| status["next_switch"].is_null());
     assert!(machines[7].process().stop(Signal::TERM).success());
 
