@@ -4,9 +4,10 @@
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, readFileSync, writeFileSync } from "node:fs";
+import { existsSync, mkdirSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
 import { dirname, resolve } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -131,4 +132,33 @@ test("the guide credits each deposit once and pays each withdrawal once", async 
   await reach(newest + 3);
   await run("cp next-checkpoint.json given.json");
   await run(watchCommand!, { FIRST: `${newest + 1}`, KESTREL_CHECKPOINT: "given.json" });
+});
+
+test("the guide's program credits a customer of any name, also after a restart", async (t) => {
+  const cwd = mkdtempSync(resolve(tmpdir(), "kestrel-"));
+  t.after(() => rmSync(cwd, { recursive: true }));
+  const names = ["constructor", "__proto__"];
+  // Stands in for the client, with one block that pays 5 to each address.
+  const client = `exports.parseAddress = (address) => address;
+    exports.Client = class {
+      watch(addresses, height) {
+        const transfers = [...addresses].map((to) => ({ to, amount: 5n }));
+        return Object.assign([{ height, transfers }], { checkpoint: {} });
+      }
+    };`;
+  const files = {
+    "node_modules/kestrel-client/index.js": client,
+    "deposits.mjs": program!,
+    "customers.txt": names.map((name, address) => `${name} ${address}\n`).join(""),
+    "start.json": '{"height": 0}',
+    "any.json": "{}",
+  };
+  mkdirSync(resolve(cwd, "node_modules/kestrel-client"), { recursive: true });
+  for (const [name, text] of Object.entries(files)) writeFileSync(resolve(cwd, name), text);
+  const env = { KESTREL_API: "", KESTREL_GENESIS: "any.json", KESTREL_CHECKPOINT: "any.json" };
+  for (const credit of ["5", "10"]) {
+    await promisify(execFile)(process.execPath, ["deposits.mjs"], { cwd, env });
+    const books = JSON.parse(readFileSync(resolve(cwd, "books.json"), "utf8"));
+    assert.deepEqual(books.credit, Object.fromEntries(names.map((name) => [name, credit])));
+  }
 });
