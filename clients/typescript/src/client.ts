@@ -30,6 +30,11 @@ const POLL_MS = 200;
 const OLD_MS = 30_000;
 /** How long a node has to get a transfer final before the next one is tried. */
 const TURN_MS = 3000;
+/**
+ * If the first blocks after a payment are gone, so many of the newest are searched for its nonce. To
+ * read all that are kept could take hours, most often in vain.
+ */
+const NEWEST_BLOCKS = 256;
 
 export interface ClientOptions {
   /** The API of one node, or of several to turn to when one lies, refuses or is down. */
@@ -219,10 +224,16 @@ export class Client {
   async send(transfer: Transfer | Payment, options: CallOptions = {}): Promise<Receipt> {
     const call = { signal: this.#signal(options) };
     checkTransfer(this.#trust.genesis.chain_id, transfer);
-    const before = await this.account(transfer.from, call);
-    let unusedAt = "unusedAt" in transfer ? transfer.unusedAt : undefined;
-    if (before.nonce <= transfer.nonce) unusedAt = before.height;
     const ask = <T>(question: (node: Http) => Promise<T>) => this.#nodes.ask(call.signal, question);
+    // An old answer is true too. To ask every node for a newer one, as `account` does, could use up
+    // the call's time, and would at each call if this clock is wrong.
+    const from = addressToHex(transfer.from);
+    const sender = () => ask((node) => this.#account(node, from, 0, call.signal));
+    const before = await sender();
+    let unusedAt = "unusedAt" in transfer ? transfer.unusedAt : undefined;
+    if (before.nonce <= transfer.nonce) {
+      unusedAt = isOfAboutNow(before) ? before.height : Math.max(before.height, unusedAt ?? 0);
+    }
     let [turns, turnBegan] = [0, performance.now()];
     for (let known = false; ; await sleep(POLL_MS, call.signal)) {
       // A node can accept a transfer and drop it unnoticed, so each gets it in turn.
@@ -243,15 +254,53 @@ export class Client {
       if (known) continue;
 
       // The node has forgotten or dropped it. Only the chain can tell whether that is the end.
-      const now = await this.account(transfer.from, call);
-      if (now.nonce <= transfer.nonce) continue;
-      // Each block has a timeout of its own, or a long search would never end.
-      for (let height = unusedAt! + 1; height <= now.height; height++) {
-        const receipt = find(this.#trust, transfer, await this.block(height, options));
-        if (receipt) return receipt;
-      }
-      throw new InputError("the payment's nonce was used at or before its `unusedAt`");
+      const now = await sender();
+      if (now.nonce > transfer.nonce) return this.#search(transfer, unusedAt!, now.height, options);
     }
+  }
+
+  /** Finds which block after `unusedAt`, up to `usedAt`, used the transfer's nonce. */
+  async #search(transfer: Transfer, unusedAt: number, usedAt: number, options: CallOptions) {
+    // Each block has a timeout of its own, or a long search would never end.
+    const read = async (height: number) =>
+      find(this.#trust, transfer, await this.block(height, options));
+    const named = this.#named(transfer, unusedAt, this.#signal(options));
+    // A node that hangs holds up the search for one turn at most.
+    const waited = new AbortController();
+    const early = await Promise.race([named, sleep(TURN_MS, waited.signal)]).finally(() =>
+      waited.abort(),
+    );
+    if (early) return early;
+    for (let height = unusedAt + 1; height <= usedAt; height++) {
+      try {
+        const receipt = await read(height);
+        if (receipt) return receipt;
+      } catch (error) {
+        if (error instanceof ConflictError) throw error;
+        // The payment may have waited for a block that is kept.
+        let receipt = await named;
+        const floor =
+          error instanceof InputError ? usedAt : Math.max(height, usedAt - NEWEST_BLOCKS);
+        for (let newest = usedAt; !receipt && newest > floor; newest--)
+          receipt = await read(newest);
+        if (receipt) return receipt;
+        throw error;
+      }
+    }
+    throw new InputError("the payment's nonce was used at or before its `unusedAt`");
+  }
+
+  /** Asks all nodes at once, and takes the first receipt or conflict that one of them proves. */
+  #named(transfer: Transfer, unusedAt: number, signal: AbortSignal) {
+    return new Promise<Receipt | undefined>((resolve, reject) => {
+      const asked = this.#nodes.all().map((node) =>
+        this.#fate(node, transfer, unusedAt, signal).then(
+          (fate) => typeof fate === "object" && resolve(fate),
+          (error) => error instanceof ConflictError && reject(error),
+        ),
+      );
+      void Promise.all(asked).then(() => resolve(undefined));
+    });
   }
 
   /** Takes all the changes of the validator set that a node has. Answers do so when needed. */

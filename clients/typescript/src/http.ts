@@ -18,15 +18,21 @@ const UNWANTED_MS = 30_000;
 export type Downloads = Map<string, Download>;
 
 export class Http {
+  /** Without a user or a password, so that it can be shown. */
   readonly url: string;
   readonly #fetch: typeof fetch;
   readonly #blocks: Downloads;
 
   constructor(url: string, send: typeof fetch, blocks: Downloads) {
     this.#blocks = blocks;
-    this.url = given(url, () => new URL(url).href.replace(/\/$/, ""));
-    if (!/^https?:[^?#]*$/.test(this.url)) throw new InputError(`${url} is not the URL of an API`);
-    this.#fetch = send;
+    const shown = `${url}`.replace(/^(https?:\/\/)?.*@/s, "$1");
+    const parsed = given(shown, () => new URL(url));
+    const login = `${parsed.username}:${parsed.password}`;
+    parsed.username = parsed.password = "";
+    this.url = parsed.href.replace(/\/$/, "");
+    if (!/^https?:[^?#]*$/.test(this.url))
+      throw new InputError(`${shown} is not the URL of an API`);
+    this.#fetch = login === ":" ? send : withLogin(send, login);
   }
 
   /** With a body, this is a POST. */
@@ -52,6 +58,15 @@ export class Http {
       if (download.hasEnded && this.#blocks.get(url) === download) this.#blocks.delete(url);
     }
   }
+}
+
+/** `fetch` refuses a URL with a login, so that goes in a header. `login` is percent-encoded. */
+function withLogin(send: typeof fetch, login: string): typeof fetch {
+  const bytes = login.replace(/%([\da-f]{2})/gi, (_, hex) =>
+    String.fromCharCode(parseInt(hex, 16)),
+  );
+  const authorization = `Basic ${btoa(bytes)}`;
+  return (url, init) => send(url, { ...init, headers: { ...init?.headers, authorization } });
 }
 
 /** One request, which goes on for as long as bytes keep coming. */

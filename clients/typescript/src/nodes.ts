@@ -87,6 +87,11 @@ export class Nodes {
     throw new ApiError("timeout", `gave up: ${last ?? signal.reason}`, true);
   }
 
+  /** All of the nodes, for what one node's silence must not decide. */
+  all(): Http[] {
+    return this.#nodes.map((node) => node.http);
+  }
+
   /** The node at this place in the list, counting round and round. */
   nth(place: number): Http {
     return this.#nodes[place % this.#nodes.length]!.http;

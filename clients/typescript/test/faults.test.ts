@@ -161,3 +161,76 @@ test("a poll that is larger than any node makes is refused unread", () => {
     assert.throws(verify, /too large/);
   }
 });
+
+/** A payment from height 0 whose nonce went to `paid` in block 4. Blocks 1 and 2 are dropped. */
+function sendLate(paid: bigint, newest: number, namer?: string) {
+  const pay = (amount: bigint, nonce = 0n) => key.sign(genesis.chain_id, { to, amount, nonce });
+  const client = clientOf((url) => {
+    const height = Number(url.match(/blocks\/(\d+)/)?.[1]);
+    if (height < 3) return Response.json({ code: "gone", retryable: false }, { status: 410 });
+    assert.ok(!height || height < 10, "a search from the newest block would not reach it");
+    const held = height === 4 ? pay(paid) : pay(1n, 7n);
+    if (height) return Response.json(forgeBlock(genesis, held, { ...signed, height }));
+    if (url.includes("/accounts/"))
+      return Response.json(forge(genesis, pay(1n).from, { ...signed, height: newest }, 1));
+    const isNamed = namer && url.startsWith(namer);
+    return Response.json(isNamed ? { status: "final", height: 4 } : { status: "dropped" });
+  });
+  return client.send({ ...pay(10n), unusedAt: 0 }, { signal: never });
+}
+
+test("one node that names a payment's block is enough, though earlier blocks are gone", async () => {
+  for (const namer of ["http://a", "http://b"])
+    assert.equal((await sendLate(10n, 300, namer)).height, 4);
+});
+
+test("a recent block settles a payment that no node names, though earlier ones are gone", async () => {
+  assert.equal((await sendLate(10n, 5)).height, 4);
+  await assert.rejects(sendLate(11n, 5), { name: "ConflictError", height: 4 });
+});
+
+test("with a wrong clock, nodes that hang do not use up a payment's time", async (t) => {
+  const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
+  const [old, timeout] = [{ ...signed, ageMs: 600_000 }, new AbortController()];
+  let isSent = false;
+  const fetch = async (asked: unknown) => {
+    const url = `${asked}`;
+    if (!url.startsWith("http://a")) {
+      // The attempts at three such nodes take as long as a call may.
+      if (url.startsWith("http://d")) timeout.abort();
+      throw new Error("no answer");
+    }
+    if (url.includes("/blocks/"))
+      return Response.json(forgeBlock(genesis, transfer, { ...old, height: 3 }));
+    if (url.includes("/accounts/"))
+      return Response.json(forge(genesis, transfer.from, { ...old, height: 2 }));
+    isSent ||= url.endsWith("/transfers");
+    return Response.json(isSent ? { status: "final", height: 3 } : {});
+  };
+  // A slow answer would put the first node behind the others.
+  const now = performance.now();
+  t.mock.method(performance, "now", () => now);
+  const client = new Client({ url: [..."abcd"].map((it) => `http://${it}`), genesis, fetch });
+  assert.equal((await client.send(transfer, timeout)).height, 3);
+});
+
+test("a proxy's password is sent as a header and never shown", async () => {
+  const [logins, shown]: [unknown[], string[]] = [[], []];
+  const client = new Client({
+    url: "http://bob:hunter%402@a",
+    genesis,
+    onFault: (url, fault) => shown.push(`${url} ${fault}`),
+    fetch: async (url, init) => {
+      shown.push(`${url}`);
+      logins.push(new Headers(init?.headers).get("authorization"));
+      return new Response("", { status: 401 });
+    },
+  });
+  await assert.rejects(client.account(to));
+  assert.deepEqual(logins, [`Basic ${btoa("bob:hunter@2")}`]);
+  assert.doesNotMatch(shown.join(), /hunter/);
+  for (const url of ["http://bob:hunter2@a/?query", "http://bob:hunter2@a:port"]) {
+    const isClean = ({ message }: Error) => !message.includes("hunter");
+    assert.throws(() => new Client({ url, genesis }), isClean);
+  }
+});

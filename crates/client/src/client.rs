@@ -1,6 +1,6 @@
 //! One method for each route. Each makes one request and believes the answer.
 
-use std::{error::Error as _, time::Duration};
+use std::{error::Error as _, fmt, time::Duration};
 
 use kestrel_ledger::{
     Address, Block, Change, Digest, Handover, Poll, ProvenBlock, Transfer, TransferId, Wire,
@@ -16,13 +16,22 @@ use crate::{
 };
 
 /// A connection to one node's API. Clones share their sockets.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
     /// The connections for [`Self::account`].
     queries: reqwest::Client,
+    /// It may have a user and a password, which are sent as a header and must never be shown.
     base: String,
+    /// The same without them.
+    shown: String,
     pub(crate) timeout: Duration,
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Client").field(&self.shown).finish()
+    }
 }
 
 impl Client {
@@ -45,7 +54,7 @@ impl Client {
             Some("https") => authorities,
             // Plain HTTP must work on a system that has none, and loading them takes milliseconds.
             Some("http") => Some(Vec::new()),
-            _ => return Err(Error::BadUrl(url.to_owned())),
+            _ => return Err(Error::BadUrl(without_login(url))),
         };
         let mut builder = Self::builder().http1_only();
         if let Some(authorities) = authorities {
@@ -55,7 +64,9 @@ impl Client {
             Error::Authorities(error.source().map_or(error.to_string(), ToString::to_string))
         })?;
         let base = url.trim_end_matches('/').to_owned();
-        Ok(Self { queries: http.clone(), http, base, timeout: Duration::from_secs(10) })
+        let has_login = parsed.is_some_and(|it| it.authority().contains('@'));
+        let shown = if has_login { without_login(&base) } else { base.clone() };
+        Ok(Self { queries: http.clone(), http, base, shown, timeout: Duration::from_secs(10) })
     }
 
     fn builder() -> reqwest::ClientBuilder {
@@ -70,7 +81,7 @@ impl Client {
     pub fn with_http2_queries(self) -> Result<Self, Error> {
         let queries = Self::builder().tls_certs_only([]).http2_prior_knowledge().build().ok();
         let queries = queries.filter(|_| self.base.starts_with("http://"));
-        Ok(Self { queries: queries.ok_or_else(|| Error::BadUrl(self.base.clone()))?, ..self })
+        Ok(Self { queries: queries.ok_or_else(|| Error::BadUrl(self.shown.clone()))?, ..self })
     }
 
     /// Sets how long one request may take. The default is 10 s.
@@ -78,9 +89,9 @@ impl Client {
         Self { timeout, ..self }
     }
 
-    /// The node's address.
+    /// The node's address, without a user or a password.
     pub fn url(&self) -> &str {
-        &self.base
+        &self.shown
     }
 
     /// What the node says about itself.
@@ -227,6 +238,13 @@ pub async fn retry<T, F: Future<Output = Result<T, Error>>>(
         sleep(pause).await;
         pause = (pause * 2).min(MAX_BACKOFF);
     }
+}
+
+/// `url` without what comes between its scheme and an `@`. It need not be well formed.
+fn without_login(url: &str) -> String {
+    let Some((before, rest)) = url.rsplit_once('@') else { return url.to_owned() };
+    let scheme = ["http://", "https://"].into_iter().find(|it| before.starts_with(it));
+    format!("{}{rest}", scheme.unwrap_or_default())
 }
 
 /// The response itself, or the error that its body names.

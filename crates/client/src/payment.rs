@@ -5,13 +5,16 @@
 //! payment is paid if and only if the final block that uses its nonce holds its very bytes. That
 //! needs no coordination between tasks, processes or machines that share a key.
 
-use kestrel_ledger::{AccountKey, Address, Transfer, TransferId};
+use std::ops::RangeInclusive;
+
+use kestrel_ledger::{AccountKey, Address, Block, Transfer, TransferId};
 use serde::{Deserialize, Serialize};
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
-    AccountQuery, ApiError, Client, Error, InvalidPayment, RejectCode, TransferFate, VerifyError,
-    VerifyingClient, params::STALE_ANSWER_SECONDS,
+    AccountQuery, ApiError, Client, Error, ErrorKind, InvalidPayment, RejectCode, TransferFate,
+    VerifyError, VerifyingClient,
+    params::{NEWEST_BLOCKS, STALE_ANSWER_SECONDS},
 };
 
 /// A signed payment. It holds no secret. Save it before it is first sent, and after a crash or an
@@ -118,31 +121,96 @@ impl VerifyingClient {
             offers.spawn(async move { node.submit(&[transfer]).await });
         };
 
-        // One of these blocks used the nonce. The node's word only decides which is read first.
-        let heights = unused_at + 1..=used_at;
-        let hint = match self.nodes.best().transfer(&transfer.id()).await {
-            Ok(TransferFate::Final { height }) if heights.contains(&height) => Some(height),
-            _ => None,
-        };
-        for height in hint.into_iter().chain(heights) {
-            let block = self.block(height).await?;
-            let has_nonce = |it: &&Transfer| (it.from, it.nonce) == (transfer.from, transfer.nonce);
-            match block.transfers().iter().find(has_nonce) {
-                Some(found) if *found == transfer => return Ok(Receipt { id: found.id(), height }),
-                // A conflict has the caller pay again, so it rests on no validator's word alone.
-                Some(found) if !found.is_signed(self.trust().genesis().chain_id()) => {
-                    return Err(VerifyError::UnsignedRival.into());
+        self.search(transfer, unused_at + 1..=used_at).await
+    }
+
+    /// Finds which of these blocks used the nonce. A node's word only decides which is read first.
+    async fn search(
+        &mut self,
+        transfer: Transfer,
+        heights: RangeInclusive<u64>,
+    ) -> Result<Receipt, Error> {
+        if let Some(height) = named_by(self.nodes.best(), transfer.id(), heights.clone()).await
+            && let Ok(block) = self.block(height).await
+            && let Some(outcome) = self.outcome_in(&block, transfer)
+        {
+            return outcome;
+        }
+        for height in heights.clone() {
+            let block = match self.block(height).await {
+                Ok(block) => block,
+                Err(error) => {
+                    return self.search_past(error, transfer, height..=*heights.end()).await;
                 }
-                Some(found) => {
-                    return Err(Error::Conflict {
-                        height,
-                        has_same_id: found.id() == transfer.id(),
-                    });
-                }
-                None => {}
+            };
+            if let Some(outcome) = self.outcome_in(&block, transfer) {
+                return outcome;
             }
         }
         Err(Error::InvalidPayment(InvalidPayment::UnusedAt))
+    }
+
+    /// The first of these blocks gave `error`, but the payment may have waited for one that is kept.
+    /// Reads those that any node names, and then the newest.
+    async fn search_past(
+        &mut self,
+        mut error: Error,
+        transfer: Transfer,
+        heights: RangeInclusive<u64>,
+    ) -> Result<Receipt, Error> {
+        let ask = |node: &Client| named_by(node.clone(), transfer.id(), heights.clone());
+        let mut hints = JoinSet::from_iter(self.nodes.all().iter().map(ask));
+        // If the checkpoint is too new, the caller can turn to an older one, which is quicker.
+        let depth = if error.kind() == ErrorKind::Mistake { 0 } else { NEWEST_BLOCKS };
+        let mut newest = (heights.start() + 1..=*heights.end()).rev().take(depth);
+        loop {
+            let (height, is_named) = match hints.join_next().await {
+                Some(Ok(Some(height))) => (height, true),
+                Some(_) => continue,
+                None => match newest.next() {
+                    Some(height) => (height, false),
+                    None => return Err(error),
+                },
+            };
+            match self.block(height).await.map(|block| self.outcome_in(&block, transfer)) {
+                Ok(Some(outcome)) => return outcome,
+                Ok(None) => {}
+                Err(later) => {
+                    // The caller must not give up for good on a block that may yet come.
+                    if later.is_retryable() && error.kind() != ErrorKind::Mistake {
+                        error = later;
+                    }
+                    if !is_named {
+                        return Err(error);
+                    }
+                }
+            }
+        }
+    }
+
+    /// What became of `transfer`, if this block used its nonce.
+    fn outcome_in(&self, block: &Block, transfer: Transfer) -> Option<Result<Receipt, Error>> {
+        let has_nonce = |it: &&Transfer| (it.from, it.nonce) == (transfer.from, transfer.nonce);
+        let height = block.height();
+        match block.transfers().iter().find(has_nonce) {
+            Some(found) if *found == transfer => Some(Ok(Receipt { id: found.id(), height })),
+            // A conflict has the caller pay again, so it rests on no validator's word alone.
+            Some(found) if !found.is_signed(self.trust().genesis().chain_id()) => {
+                Some(Err(VerifyError::UnsignedRival.into()))
+            }
+            Some(found) => {
+                Some(Err(Error::Conflict { height, has_same_id: found.id() == transfer.id() }))
+            }
+            None => None,
+        }
+    }
+}
+
+/// The one of `heights` at which `node` says that a transfer is final.
+async fn named_by(node: Client, id: TransferId, heights: RangeInclusive<u64>) -> Option<u64> {
+    match node.transfer(&id).await {
+        Ok(TransferFate::Final { height }) if heights.contains(&height) => Some(height),
+        _ => None,
     }
 }
 

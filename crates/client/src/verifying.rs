@@ -17,6 +17,7 @@ use kestrel_ledger::{
     Address, Block, Checkpoint, Digest, Genesis, Poll, PollError, ProofError, ProvenBlock, Trust,
     unix_ms,
 };
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
@@ -31,7 +32,10 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct VerifyingClient {
     pub(crate) nodes: Nodes,
+    /// A copy of `shared`, as of this client's last call.
     trust: Trust,
+    /// The sets learnt so far, also by a clone, such as that of a watch.
+    shared: Arc<Mutex<Trust>>,
     pub(crate) retry_timeout: Duration,
     /// The highest height verified so far, also by a clone, such as that of a watch.
     height: Arc<AtomicU64>,
@@ -53,7 +57,8 @@ impl VerifyingClient {
     }
 
     fn trusting(nodes: Nodes, trust: Trust) -> Self {
-        Self { nodes, trust, retry_timeout: Duration::from_secs(15), height: Arc::default() }
+        let (shared, height) = (Arc::new(Mutex::new(trust.clone())), Arc::default());
+        Self { nodes, trust, shared, retry_timeout: Duration::from_secs(15), height }
     }
 
     /// Sets for how long retryable refusals are retried. The default is 15 s.
@@ -66,8 +71,11 @@ impl VerifyingClient {
     // it on for one start or call, after checking the set with someone you trust, if no recent
     // checkpoint can be had. See journal/trusting-period.md.
     /// Believes its genesis or checkpoint for another trusting period, however old that is.
+    /// Earlier clones do not, and so share no more sets with it.
     pub fn accept_expired(mut self) -> Self {
+        self.share_trust();
         self.trust.vouch(unix_ms());
+        self.shared = Arc::new(Mutex::new(self.trust.clone()));
         self
     }
 
@@ -76,7 +84,7 @@ impl VerifyingClient {
         &self.nodes
     }
 
-    /// The sets learnt so far. Keep its checkpoint to start from there next time.
+    /// The sets known at this client's last call. Keep its checkpoint to start from there next time.
     pub fn trust(&self) -> &Trust {
         &self.trust
     }
@@ -95,6 +103,7 @@ impl VerifyingClient {
     ) -> Result<Verified, Error> {
         let (mut call, mut newest) = (self.nodes.call(self.retry_timeout), None);
         loop {
+            self.share_trust();
             self.trust.check_age(unix_ms())?;
             let mut result = self.account_from(&call.next_node().await, address, query).await;
             // An old truth verifies too. It may also be that the chain has halted or this clock is
@@ -124,6 +133,7 @@ impl VerifyingClient {
         // A node that is behind would never reach the height of a poll that was taken anew each time.
         let mut polls = BTreeMap::new();
         loop {
+            self.share_trust();
             self.trust.check_age(unix_ms())?;
             let node = call.next_node().await;
             let poll = polls.entry(node.url().to_owned()).or_default();
@@ -166,6 +176,7 @@ impl VerifyingClient {
         let (mut call, nonce) = (self.nodes.call(self.retry_timeout), Poll::new_nonce());
         let mut polls = BTreeMap::new();
         loop {
+            self.share_trust();
             self.trust.check_age(unix_ms())?;
             let node = call.next_node().await;
             let poll = polls.entry(node.url().to_owned()).or_default();
@@ -234,6 +245,7 @@ impl VerifyingClient {
         }
         self.height.fetch_max(verified.height, SeqCst);
         self.trust.renew(verified.height, verified.timestamp);
+        self.share_trust();
         Ok(verified)
     }
 
@@ -250,6 +262,7 @@ impl VerifyingClient {
         let (mut call, began) = (self.nodes.call(self.retry_timeout), Instant::now());
         let mut downloads = Downloads::of(height);
         loop {
+            self.share_trust();
             self.trust.check_age_at(height, unix_ms())?;
             let node = call.next_node().await;
             let (source, proven) = downloads.next(&node).await;
@@ -285,6 +298,7 @@ impl VerifyingClient {
         self.verify(node, |trust| verify_proven(trust, height, &proven)).await?;
         self.height.fetch_max(height, SeqCst);
         self.trust.renew(height, proven.block.header().timestamp);
+        self.share_trust();
         Ok(proven.block)
     }
 
@@ -294,6 +308,7 @@ impl VerifyingClient {
         node: &Client,
         check: impl Fn(&Trust) -> Result<T, VerifyError>,
     ) -> Result<T, Error> {
+        self.share_trust();
         let verdict = match check(&self.trust) {
             Err(VerifyError::Finality(ProofError::UnknownSet)) => {
                 self.sets_from(node).await.and_then(|()| Ok(check(&self.trust)?))
@@ -314,6 +329,7 @@ impl VerifyingClient {
     pub async fn follow_sets(&mut self) -> Result<(), Error> {
         let (nodes, mut call) = (self.nodes.clone(), self.nodes.call(self.retry_timeout));
         let first = loop {
+            self.share_trust();
             self.trust.check_age(unix_ms())?;
             let node = call.next_node().await;
             if let Some(result) = call.conclude(self.sets_from(&node).await) {
@@ -329,13 +345,31 @@ impl VerifyingClient {
 
     async fn sets_from(&mut self, node: &Client) -> Result<(), Error> {
         loop {
-            let handovers = node.handovers(self.trust.latest().first_epoch()).await?;
+            let asked = self.trust.latest().first_epoch();
+            let handovers = node.handovers(asked).await?;
             if handovers.is_empty() {
                 return Ok(());
             }
-            for handover in &handovers {
-                self.trust.advance(handover).map_err(VerifyError::from)?;
-            }
+            let advanced = {
+                let mut shared = self.shared.lock();
+                // A clone may have taken some of them meanwhile.
+                let taken = asked..shared.latest().first_epoch();
+                let mut new = handovers.iter().filter(|it| !taken.contains(&it.epoch()));
+                new.try_for_each(|handover| shared.advance(handover))
+            };
+            self.share_trust();
+            advanced.map_err(VerifyError::from)?;
+        }
+    }
+
+    /// Takes the sets that clones have learnt, and the latest time at which any saw the newest in office.
+    fn share_trust(&mut self) {
+        let mut shared = self.shared.lock();
+        if shared.latest().first_epoch() == self.trust.latest().first_epoch() {
+            shared.vouch(self.trust.checkpoint().in_office_ms);
+            self.trust.vouch(shared.checkpoint().in_office_ms);
+        } else {
+            self.trust = shared.clone();
         }
     }
 }

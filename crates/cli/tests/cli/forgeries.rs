@@ -329,6 +329,56 @@ fn a_client_takes_no_balance_from_below_a_block_that_its_watch_has_given() {
 }
 
 #[test]
+fn a_client_believes_no_set_that_its_watch_has_seen_retire() {
+    let mut chain = Committee::new(4, 2, EMPTY);
+    // The founders retire with block 1, and go on to sign a history in which they have not.
+    let mut retired = chain.clone();
+    let [_, _, forged] = [(); 3].map(|()| retired.step());
+    let change = chain.change(Action::Add(candidate(4)));
+    let handovers =
+        json!({"handovers": [chain.extend(EMPTY, Vec::new(), vec![change]).handover()]});
+    let new = chain.step();
+    let proof =
+        FinalProof { headers: vec![new.block.header().clone()], certificate: new.certificate };
+    let block = ProvenBlock { proof, block: Block::clone(&new.block) }.to_bytes();
+    let mut answer = json!(AccountAnswer::new(3, EMPTY, None));
+    answer["proof"] = json!({"path": "00", "headers": [forged.block.header()], "certificate": forged.certificate});
+    let (_shell, node) = node_of(&chain, move |path| {
+        Some(match path {
+            "/v1/blocks/2/raw?proof=true" => block.clone(),
+            "/v1/handovers?from_epoch=0" => handovers.to_string().into(),
+            "/v1/handovers?from_epoch=1" => json!({"handovers": []}).to_string().into(),
+            _ => answer.to_string().into(),
+        })
+    });
+
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let node = kestrel_client::Client::new(&node.url).unwrap();
+        let mut client = kestrel_client::VerifyingClient::new(node, chain.genesis());
+        client.watch([], 2).next().await.unwrap();
+        assert!(client.account(&Address([7; 32])).await.is_err(), "it believed retired keys");
+        assert_eq!(client.trust().latest(), chain.set());
+    });
+}
+
+#[test]
+fn a_proxys_password_is_sent_and_never_shown() {
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let host = proxy.local_addr().unwrap();
+    let heard = thread::spawn(move || {
+        let lines = io::BufRead::lines(io::BufReader::new(proxy.accept().unwrap().0));
+        Vec::from_iter(lines.map(Result::unwrap).take_while(|line| !line.is_empty()))
+    });
+    let (shell, url) = (Shell::new(), format!("http://bob:hunter2@{host}"));
+    for api in [url.clone(), format!("{url}/?query"), url.replace("http://", "")] {
+        let said = String::from_utf8(shell.output(&format!("status --api {api}")).stderr).unwrap();
+        assert!(said.contains(&host.to_string()) && !said.contains("hunter2"), "{said}");
+    }
+    assert!(heard.join().unwrap().contains(&"authorization: Basic Ym9iOmh1bnRlcjI=".into()));
+    assert!(!format!("{:?}", kestrel_client::Client::new(&url)).contains("hunter2"));
+}
+
+#[test]
 fn no_command_takes_a_candidate_whose_file_was_changed_on_the_way() {
     let mut shell = Shell::with_testnet("--followers 1");
     shell.variables.push(("KESTREL_GENESIS", "net/genesis.json".into()));

@@ -1,0 +1,14 @@
+# A proxy's password was printed
+
+**With a URL such as `https://bob:secret@host`, warnings and errors showed the password.** Both clients now send the login as a
+header, and show the URL without it.
+
+**How it showed.** A tester of the clients saw it in a warning of `kestrel balance`. The TypeScript client passed such a URL
+to `fetch`, which refuses it.
+
+**The cause.** The URL was kept and shown as it was given, also when it was malformed.
+
+**The cost.** None. A comma in a password must be written `%2C`, since commas separate the command's URLs.
+
+**The tests** are `a_proxys_password_is_sent_and_never_shown` in `crates/cli`, and "a proxy's password is sent as a header and
+never shown" in `clients/typescript/test/faults.test.ts`.
