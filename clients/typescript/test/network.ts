@@ -3,7 +3,7 @@
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { createServer } from "node:net";
+import { createServer, type Server } from "node:net";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
 import { promisify } from "node:util";
@@ -12,6 +12,7 @@ import { Client, type ClientOptions } from "../src/index.js";
 
 export const KESTREL = resolve(process.env.KESTREL ?? "../../target/debug/kestrel");
 const NODES = 5;
+const FIRST_PORT = 15_000;
 const SEED = "typescript";
 
 export function derive(kind: string, index: number): string {
@@ -24,7 +25,7 @@ export class Network {
   #basePort = 0;
 
   async start(flags = "", runFlags: string[] = []): Promise<void> {
-    this.#basePort = await freePorts(3 * NODES);
+    this.#basePort = await claimPorts(3 * NODES);
     const shape = "--validators 4 --followers 1 --accounts 200 --epoch-blocks 4";
     await this.cli(
       `testnet net ${shape} --seed ${SEED} --base-port ${this.#basePort} ${flags}`.trim(),
@@ -84,16 +85,26 @@ export class Network {
   }
 }
 
-/** The first of a run of free ports, below those that the system hands out by itself. */
-async function freePorts(count: number): Promise<number> {
-  const isFree = (port: number) =>
-    new Promise((resolve) => {
-      const server = createServer().on("error", () => resolve(false));
-      server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+/**
+ * The first of a run of free ports, below those that the system hands out by itself. Files of tests run
+ * side by side, and their nodes listen only later. So this process holds the port after the run until it ends.
+ */
+export async function claimPorts(count: number): Promise<number> {
+  const listen = (port: number) =>
+    new Promise<Server | undefined>((resolve) => {
+      const server = createServer().on("error", () => resolve(undefined));
+      server.listen(port, "127.0.0.1", () => resolve(server.unref()));
     });
-  for (;;) {
-    const base = 21_000 + count * Math.floor(Math.random() * 60);
+  const isFree = async (port: number) => {
+    const server = await listen(port);
+    if (server) await new Promise((resolve) => server.close(resolve));
+    return Boolean(server);
+  };
+  for (let slot = 0; slot < 60; slot++) {
+    const base = FIRST_PORT + (count + 1) * slot;
+    if (!(await listen(base + count))) continue;
     const free = await Promise.all(Array.from({ length: count }, (_, i) => isFree(base + i)));
     if (free.every(Boolean)) return base;
   }
+  throw new Error("no free ports");
 }
