@@ -15,6 +15,7 @@ use std::{
     fs,
     io::{self, ErrorKind, Read, Write},
     iter,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -247,7 +248,11 @@ fn compare(
     let is_damaged = is_broken || has_wrong_header || disagree;
     let may_lose_votes = disagree || (is_damaged && !is_made_up && !is_unused);
     let files = [(own, own_path, for_engine), (copy, copy_path, for_copy)];
-    let files = files.into_iter().filter(|(found, _, bytes)| !found.is(bytes));
+    // The engine must never write to a file that is kept as unread, or its records would pass for the lost
+    // ones. A crash may have left such a file in its place.
+    let is_kept =
+        |path: &Path| may_lose_votes || !fs::metadata(path).is_ok_and(|it| it.nlink() <= 1);
+    let files = files.into_iter().filter(|(found, path, bytes)| !found.is(bytes) || is_kept(path));
     Ok(Repair {
         round,
         is_damaged,

@@ -343,6 +343,25 @@ fn files_that_come_back_empty_are_not_taken_back() {
 }
 
 #[test]
+fn what_the_engine_writes_later_does_not_pass_for_votes_that_were_zeroed() {
+    for crashed_before_the_copy in [false, true] {
+        let folder = voted(&[1, A_FINALIZE]);
+        for file in FILES {
+            edit(folder.path().join(file), |bytes| bytes.fill(0));
+        }
+        if crashed_before_the_copy {
+            start(folder.path(), 0, &[]);
+            let copy = folder.path().join(FILES[1]);
+            fs::remove_file(&copy).unwrap();
+            fs::hard_link(folder.path().join("unread.votes/0-7-copy"), copy).unwrap();
+        }
+        assert_eq!(start(folder.path(), 0, &[A_CERTIFICATE]), (vec![], true));
+        assert!(unread::plan(folder.path(), None).is_none(), "{crashed_before_the_copy}");
+        assert_eq!(start(folder.path(), 0, &[]), (vec![A_CERTIFICATE], true));
+    }
+}
+
+#[test]
 fn a_crash_at_any_step_of_taking_votes_back_loses_none() {
     for steps in 1..=3 {
         let folder = voted(&[1, 2]);
