@@ -63,9 +63,20 @@ fn a_closed_file_is_read_and_written_as_before_and_a_removed_one_is_not_made_aga
     });
 }
 
-/// Uses the engine's own archive, so it also fails if a new release reads its files in another way.
 #[test]
 fn no_damage_to_a_store_that_is_open_reaches_the_engine() {
+    damage_an_open_store(Instant::now());
+}
+
+/// A third restart within a minute arms the alarm only for later.
+#[test]
+#[should_panic(expected = "the engine panics")]
+fn nor_does_damage_after_three_restarts_within_a_minute() {
+    damage_an_open_store(Instant::now() + std::time::Duration::from_secs(3600));
+}
+
+/// Uses the engine's own archive, so it also fails if a new release reads its files in another way.
+fn damage_an_open_store(alarm_from: Instant) {
     let damages: [fn(&mut Vec<u8>); 4] = [
         |_| {},
         |bytes| bytes[naming::PAGE + 1] ^= 1,
@@ -79,7 +90,7 @@ fn no_damage_to_a_store_that_is_open_reaches_the_engine() {
         Runner::new(Config::new().with_storage_directory(folder.path())).start(async |context| {
             let disk =
                 Sparing::new(context, folder.path(), Arc::new(WallClock::new(SystemTime::now)));
-            disk.alarm().arm(Instant::now());
+            disk.alarm().arm(alarm_from);
             let config = prunable::Config {
                 translator: TwoCap,
                 metadata_partition: "some-metadata".into(),

@@ -362,6 +362,19 @@ fn what_the_engine_writes_later_does_not_pass_for_votes_that_were_zeroed() {
 }
 
 #[test]
+fn votes_that_were_taken_back_do_not_make_up_for_a_loss_under_an_earlier_build() {
+    let folder = voted(&[1]);
+    let recover = fail(folder.path());
+    start(folder.path(), 0, &[]);
+    recover();
+    assert_eq!(start(folder.path(), 0, &[]), (vec![1], false));
+    Runner::new(Config::new().with_storage_directory(folder.path())).start(async |context| {
+        commonware_runtime::Storage::open(&context, "marks", b"blank").await.unwrap();
+    });
+    assert!(start(folder.path(), 0, &[]).1);
+}
+
+#[test]
 fn a_crash_at_any_step_of_taking_votes_back_loses_none() {
     for steps in 1..=3 {
         let folder = voted(&[1, 2]);
