@@ -66,9 +66,15 @@ def test_a_rewind_may_lower_the_fill_only_to_a_nearly_whole_state(back_to, broke
     assert list(story.verdict().broken) == broken
 
 
-@pytest.mark.parametrize(("jumpers", "broken"), [([0, 1, 2, 3], []), ([0, 1, 3], ["duty"])])
-def test_duty_waits_for_a_rewind_only_if_nobody_is_complete(jumpers, broken):
+@pytest.mark.parametrize(
+    ("lies", "jumpers", "broken"),
+    [(True, [0, 1, 2, 3], []), (True, [0, 1, 3], ["duty"]), (False, [0, 1, 2, 3], ["duty"])],
+)
+def test_duty_waits_for_a_rewind_only_if_a_fault_has_left_nobody_complete(lies, jumpers, broken):
     story = Rewinding()
+    if lies:
+        story.kill(0)
+        story.start([0], misbehave=["tease"])
     story.jump(jumpers)
     story.blocks(int(recovery.HARD_DUTY_S) + 2, voters=[0, 1, 2])
     story.rewind(JOINER)

@@ -208,8 +208,13 @@ def _can_get_state(evidence: Evidence, period: Period, node: int) -> bool:
 
 
 def _awaits_a_rewind(evidence: Evidence, period: Period, node: int) -> bool:
-    """Whether the period ends with one, and no node in reach had a whole, recent state by then."""
+    """Whether the period ends with one, and no node in reach had a whole, recent state by then.
+    Honest nodes with sound disks never lose that state by themselves, unless one is still away."""
     if evidence.timeline.at(period.end).cause != "rewind":
+        return False
+    earlier = (it for each in evidence.timeline.between(-inf, period.start) for it in each.nodes)
+    is_provoked = any(not it.honest or it.harmed > -inf for it in [*earlier, *period.nodes])
+    if not is_provoked and all(it.running or it.started == -inf for it in period.nodes):
         return False
     statuses, recent = evidence.record.by_node("status"), evidence.head_at(period.start) - MAX_LAG
     return not any(
