@@ -3,6 +3,9 @@
 //! A node that starts without blocks is *blank*, for all it can tell after a wipe. Blocks from peers
 //! do not change that, as they may be old, and neither does a restart: a file says so until the
 //! node may vote, which takes a poll. Nobody takes the chain to end where blank nodes say that it does.
+//!
+//! A node that stops being blank before it has a block renames that file, and the new name tells a
+//! later start why there are no blocks. It goes with the first block, so that it cannot hide their loss.
 
 use std::{
     fs::{self, File},
@@ -11,13 +14,26 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
+use parking_lot::Mutex;
+
 use crate::durable;
 
 const MARK: &str = "blank";
+const NO_BLOCK_YET: &str = "no-block-yet";
 
 pub(crate) struct Blank {
     dir: PathBuf,
     is_set: AtomicBool,
+    /// Held while the files are changed.
+    disk: Mutex<OnDisk>,
+    /// Set once the node may vote, and no later start will be blank unless something is lost.
+    pub(crate) is_over: tokio::sync::SetOnce<()>,
+}
+
+struct OnDisk {
+    has_blocks: bool,
+    may_have_mark: bool,
+    may_say_no_block_yet: bool,
 }
 
 impl Blank {
@@ -25,27 +41,69 @@ impl Blank {
     ///
     /// Blocks that `are_unreadable` may be back at the next start, so they leave no mark.
     pub(crate) fn open(dir: &Path, has_blocks: bool, are_unreadable: bool) -> io::Result<Self> {
-        let mark = dir.join(MARK);
-        if !has_blocks && !are_unreadable {
+        let (mark, no_block_yet) = (dir.join(MARK), dir.join(NO_BLOCK_YET));
+        let lacks_blocks = !has_blocks && (are_unreadable || !no_block_yet.try_exists()?);
+        if lacks_blocks && !are_unreadable {
             File::create(&mark)?;
         }
-        Ok(Self { dir: dir.into(), is_set: (!has_blocks || mark.try_exists()?).into() })
+        let is_set = lacks_blocks || mark.try_exists()?;
+        let may_say_no_block_yet = no_block_yet.try_exists().unwrap_or(true);
+        let disk = OnDisk { has_blocks, may_have_mark: is_set, may_say_no_block_yet }.into();
+        let blank = Self { dir: dir.into(), is_set: is_set.into(), disk, is_over: <_>::default() };
+        if has_blocks {
+            blank.saw_block_synced();
+        }
+        Ok(blank)
     }
 
     pub(crate) fn is_set(&self) -> bool {
         self.is_set.load(Relaxed)
     }
 
-    /// Blocks on the disk. If that fails, the next start is blank again, which is safe.
-    pub(crate) fn clear(&self) {
-        if !self.is_set.swap(false, Relaxed) {
-            return;
+    /// For this process only.
+    pub(crate) fn unset(&self) {
+        self.is_set.store(false, Relaxed);
+    }
+
+    /// Blocks while the files are changed.
+    pub(crate) fn may_be_on_disk(&self) -> bool {
+        self.disk.lock().may_have_mark
+    }
+
+    /// Durable on return. Blocks on the disk. If that fails, the next start may be blank again.
+    pub(crate) fn clear(&self) -> io::Result<()> {
+        self.unset();
+        let (mut disk, mark) = (self.disk.lock(), self.dir.join(MARK));
+        if !disk.may_have_mark {
+            return Ok(());
         }
-        let removed = fs::remove_file(self.dir.join(MARK)).or_else(|error| {
-            if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) }
-        });
-        if let Err(error) = removed.and_then(|()| durable::sync_folder(&self.dir)) {
-            tracing::warn!(%error, "cannot remove the mark of a blank disk");
+        if disk.has_blocks {
+            self.sync_after(fs::remove_file(mark))?;
+        } else {
+            disk.may_say_no_block_yet = true;
+            self.sync_after(fs::rename(mark, self.dir.join(NO_BLOCK_YET)))?;
+        }
+        disk.may_have_mark = false;
+        Ok(())
+    }
+
+    /// Records that the archive has a certified block for good. Blocks on the disk, the first time.
+    pub(crate) fn saw_block_synced(&self) {
+        let mut disk = self.disk.lock();
+        disk.has_blocks = true;
+        if disk.may_say_no_block_yet {
+            match self.sync_after(fs::remove_file(self.dir.join(NO_BLOCK_YET))) {
+                Ok(()) => disk.may_say_no_block_yet = false,
+                Err(error) => tracing::warn!(%error, "cannot remove the file {NO_BLOCK_YET}"),
+            }
+        }
+    }
+
+    /// A file that is gone already is no error.
+    fn sync_after(&self, change: io::Result<()>) -> io::Result<()> {
+        match change {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => durable::sync_folder(&self.dir),
         }
     }
 }
@@ -56,7 +114,94 @@ mod tests {
     use kestrel_net::Network;
 
     use super::*;
-    use crate::{Chain, Config, archive::Archive, disk::faults, record::Record};
+    use crate::{
+        Chain, Config, OpenError,
+        archive::Archive,
+        disk::faults,
+        params::{BACKFILL_RETRY, WRITES},
+        record::Record,
+    };
+
+    fn open(committee: &Committee, dir: &Path) -> Result<Chain, OpenError> {
+        let (listen, seeds) = (([127, 0, 0, 1], 0).into(), Vec::new());
+        let network = kestrel_net::Config { network_id: [0; 32], listen, advertise: None, seeds };
+        let config = Config {
+            dir: dir.into(),
+            genesis: committee.genesis().clone(),
+            checkpoint: None,
+            key: node_key(0),
+            keep_blocks: None,
+            needed_from: 1,
+            accepts_expired: false,
+            background: Default::default(),
+        };
+        Chain::open(config, Network::bind(network).unwrap())
+    }
+
+    fn new_chain() -> (Committee, tempfile::TempDir, Chain) {
+        let (committee, dir) =
+            (Committee::new(4, 60, kestrel_trie::Hash([0; 32])), tempfile::tempdir().unwrap());
+        let chain = open(&committee, dir.path()).unwrap();
+        (committee, dir, chain)
+    }
+
+    /// The height and the blankness that a node attests to after a crash at this moment.
+    fn after_a_crash(committee: &Committee, dir: &Path) -> (u64, bool) {
+        let copy = tempfile::tempdir().unwrap();
+        for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
+            fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+        }
+        let chain = open(committee, copy.path()).unwrap();
+        chain.close();
+        let attestation = chain.shared.attestation();
+        (attestation.height, attestation.blank)
+    }
+
+    #[tokio::test]
+    async fn a_founder_that_may_vote_is_not_blank_after_a_crash_before_its_first_block() {
+        let (committee, dir, chain) = new_chain();
+        assert_eq!(after_a_crash(&committee, dir.path()), (0, true));
+        chain.shared.may_vote.set(()).unwrap();
+        chain.may_vote().await;
+        assert_eq!(after_a_crash(&committee, dir.path()), (0, false));
+    }
+
+    #[tokio::test]
+    async fn a_founder_that_loses_its_blocks_is_blank() {
+        let (mut committee, dir, chain) = new_chain();
+        chain.holds_genesis().await;
+        assert_eq!(after_a_crash(&committee, dir.path()), (0, false));
+        let tip = committee.step();
+        chain.add(tip.block, Some(tip.certificate)).await.unwrap();
+        chain.close();
+        let (file, away) = (dir.path().join("0000000000.blocks-v1"), dir.path().join("away"));
+        fs::rename(&file, &away).unwrap();
+        assert_eq!(after_a_crash(&committee, dir.path()), (0, true));
+
+        // The same if it had crashed just after that block was synced, and has been started since.
+        fs::rename(&away, &file).unwrap();
+        File::create(dir.path().join(NO_BLOCK_YET)).unwrap();
+        open(&committee, dir.path()).unwrap().close();
+        fs::remove_file(file).unwrap();
+        assert_eq!(after_a_crash(&committee, dir.path()), (0, true));
+    }
+
+    #[tokio::test]
+    async fn the_mark_goes_after_the_tip_is_synced_and_before_any_vote() {
+        let (mut committee, dir, chain) = new_chain();
+        let (old, tip) = (committee.step(), committee.step());
+        chain.add(old.block, Some(old.certificate)).await.unwrap();
+        let stalled = chain.shared.writes.acquire_many(WRITES as u32).await.unwrap();
+        chain.shared.take_final(tip.block, Some(tip.certificate)).unwrap();
+        chain.shared.may_vote.set(()).unwrap();
+        let early = tokio::time::timeout(BACKFILL_RETRY.start, chain.may_vote()).await;
+        assert_eq!(after_a_crash(&committee, dir.path()), (1, true));
+        assert!(early.is_err(), "it may vote while its disk says that it is blank");
+
+        drop(stalled);
+        chain.may_vote().await;
+        assert_eq!(after_a_crash(&committee, dir.path()), (2, false));
+    }
 
     #[tokio::test]
     async fn a_start_while_no_read_works_does_not_mark_the_disk_as_blank() {
@@ -65,22 +210,7 @@ mod tests {
         let tip = committee.step();
         let record = Record::new(tip.block, Some(tip.certificate));
         Archive::open(dir.path()).unwrap().put(&[record]).unwrap().sync().unwrap();
-        let open = || {
-            let (listen, seeds) = (([127, 0, 0, 1], 0).into(), Vec::new());
-            let network =
-                kestrel_net::Config { network_id: [0; 32], listen, advertise: None, seeds };
-            let config = Config {
-                dir: dir.path().into(),
-                genesis: committee.genesis().clone(),
-                checkpoint: None,
-                key: node_key(0),
-                keep_blocks: None,
-                needed_from: 1,
-                accepts_expired: false,
-                background: Default::default(),
-            };
-            Chain::open(config, Network::bind(network).unwrap())
-        };
+        let open = || open(&committee, dir.path());
 
         let file = dir.path().join("0000000000.blocks-v1");
         let stays_sound = || {

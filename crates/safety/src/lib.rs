@@ -33,7 +33,7 @@
 //! | That a tally has held, and the tip | `consensus/signing/guard.rs` | passed on from `Chain::may_vote` and `Chain::tip` by the node |
 //! | A [`Claim`] | `consensus/signing/prober.rs` | sent by that validator over the mesh, to this process |
 //! | This disk's highest round | `consensus/signing/watermarks.rs` | above every vote that was sent from this disk |
-//! | The two blank marks | `chain/blank.rs`, `consensus/signing/watermarks.rs` | set from a start with an empty disk until a tally has held, and until it has voted again |
+//! | The two blank marks | `chain/blank.rs`, `consensus/signing/watermarks.rs` | set from a start with an empty disk until a tally has held for a synced tip, and until it votes again |
 //! | The mark of damage | `consensus/damage.rs` | on disk before any damaged vote is given up |
 //! | [`Evidence`] | `consensus/signing/evidence.rs` | made only from a synced block and a root that was hashed here |
 //! | The vote key | `consensus/signing/scheme.rs` | used only after [`Guard::permit`] |

@@ -1,6 +1,6 @@
 //! Shares the [signing rule](kestrel_safety) between tasks, and tells it of the node's tip.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use commonware_consensus::{
     simplex::types::Subject,
@@ -9,19 +9,27 @@ use commonware_consensus::{
 use commonware_cryptography::{Digest, ed25519::PublicKey};
 use kestrel_ledger::{Epochs, Genesis, Tip, ValidatorSet};
 use kestrel_safety::{Moment, Permission, Refusal, Vote};
-use tokio::sync::watch;
+use parking_lot::Mutex;
+use tokio::sync::{SetOnce, watch};
 
-use super::evidence::Executed;
+use super::{evidence::Executed, watermarks::BlankMark};
 use crate::roster::Voters;
 
 type Rule = kestrel_safety::Guard<PublicKey, Executed>;
 
-pub(crate) struct Guard(watch::Sender<Rule>);
+pub(crate) struct Guard {
+    rule: watch::Sender<Rule>,
+    /// Held while the mark is removed, so that no other vote overtakes that.
+    blank_mark: Mutex<Option<BlankMark>>,
+    /// Why it could not be removed. Nothing is signed after that.
+    failure: SetOnce<io::Error>,
+}
 
 impl Guard {
     /// `on_disk` is a round above which this disk holds no vote.
-    pub fn new(me: PublicKey, on_disk: Round, is_blank: bool) -> Self {
-        Self(watch::Sender::new(Rule::new(me, on_disk, is_blank)))
+    pub fn new(me: PublicKey, on_disk: Round, blank_mark: Option<BlankMark>) -> Self {
+        let rule = watch::Sender::new(Rule::new(me, on_disk, blank_mark.is_some()));
+        Self { rule, blank_mark: blank_mark.into(), failure: SetOnce::new() }
     }
 
     /// Decides on one signature, and takes it as made unless it is refused.
@@ -39,7 +47,28 @@ impl Guard {
         };
         let mut outcome = Err(Refusal::Fenced);
         self.update(|rule| outcome = rule.permit(round, vote, voters.as_ref(), Moment::now()));
+        let outcome = outcome.and_then(|()| self.end_blankness());
         outcome.inspect_err(|refusal| tracing::debug!(%round, ?refusal, "a vote was not signed"))
+    }
+
+    /// Once the rule no longer counts this validator as blank, the disk must say so before anything is signed.
+    /// A set whose first block was made by members that are blank after a crash would never vote again.
+    /// That blocks on the disk, also on an async thread, but only once.
+    fn end_blankness(&self) -> Result<(), Refusal> {
+        let mut mark = self.blank_mark.lock();
+        let first_vote = self.read().fence.claim(Round::zero()).ever_signed;
+        if let Some(round) = first_vote
+            && let Some(Err(error)) = mark.take().map(|mark| mark.end_at(round))
+        {
+            let _ = self.failure.set(error);
+        }
+        if self.failure.initialized() { Err(Refusal::Fenced) } else { Ok(()) }
+    }
+
+    /// Waits for an error of the disk that keeps this process from signing.
+    pub async fn failed(&self) -> io::Error {
+        let error = self.failure.wait().await;
+        io::Error::new(error.kind(), format!("cannot remove the mark of a blank disk: {error}"))
     }
 
     /// Records that the disk is blank because it may have lost a vote.
@@ -65,7 +94,7 @@ impl Guard {
         mut tips: watch::Receiver<Option<Tip>>,
         genesis: &Genesis,
     ) {
-        let mut changes = self.0.subscribe();
+        let mut changes = self.rule.subscribe();
         loop {
             let tip = tips.borrow_and_update().clone();
             let (height, set) =
@@ -106,7 +135,7 @@ impl Guard {
         voters: &Voters,
         wanted: impl Fn(Permission) -> bool,
     ) -> Permission {
-        let mut changes = self.0.subscribe();
+        let mut changes = self.rule.subscribe();
         loop {
             let permission = self.permission(round, voters);
             if wanted(permission) {
@@ -118,11 +147,11 @@ impl Guard {
 
     /// Holds a lock.
     pub fn read(&self) -> watch::Ref<'_, Rule> {
-        self.0.borrow()
+        self.rule.borrow()
     }
 
     pub(super) fn update(&self, change: impl FnOnce(&mut Rule)) {
-        self.0.send_modify(change);
+        self.rule.send_modify(change);
     }
 }
 

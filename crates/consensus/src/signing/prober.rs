@@ -102,8 +102,6 @@ impl Ping {
 
 pub(crate) struct Prober {
     pub started: Instant,
-    /// Whether the disk was blank at the start.
-    pub is_blank: bool,
     pub guard: Arc<Guard>,
     pub marks: Arc<Watermarks>,
     pub progress: Arc<Progress>,
@@ -151,15 +149,11 @@ impl Prober {
 
     async fn ask(&self, nonce: u128, mut outlet: Outlet) -> Result<Infallible, Error> {
         let mut asked: HashMap<PublicKey, Instant> = HashMap::new();
-        let (mut next_spread, mut is_marked_blank) = (Instant::now(), self.is_blank);
+        let mut next_spread = Instant::now();
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            if is_marked_blank && !self.guard.read().fence.is_blank() {
-                self.marks.clear_blank().await?;
-                is_marked_blank = false;
-            }
             let connected = self.routes.connected.borrow().clone();
             let Some((roster, round)) = self.progress.current() else { continue };
             let now = Instant::now();

@@ -1,4 +1,4 @@
-use std::{sync::Arc, time::Duration};
+use std::{fs, path::Path, sync::Arc, time::Duration};
 
 use commonware_codec::{Decode, Encode};
 use commonware_consensus::{
@@ -10,6 +10,11 @@ use commonware_cryptography::{
     certificate::{Scheme, Verifier},
 };
 use commonware_parallel::Sequential;
+use commonware_runtime::{
+    Runner as _,
+    tokio::{Config, Runner},
+};
+use futures::FutureExt;
 use kestrel_ledger::{
     engine::{Commitment, Proposal},
     testing::{Committee, node_key},
@@ -17,7 +22,12 @@ use kestrel_ledger::{
 use kestrel_safety::{Claim, Moment, ROUNDS_KEPT};
 use kestrel_trie::Hash;
 
-use super::{evidence::Executed, guard::Guard, scheme::Guarded};
+use super::{
+    evidence::Executed,
+    guard::Guard,
+    scheme::Guarded,
+    watermarks::{BlankMark, Watermarks},
+};
 use crate::event::Voted;
 
 fn round(view: u64) -> Round {
@@ -33,8 +43,13 @@ struct Bench {
 
 impl Bench {
     fn new() -> Self {
+        Self::with(None)
+    }
+
+    fn with(blank_mark: Option<BlankMark>) -> Self {
         let mut committee = Committee::new(4, 100, Hash([0; 32]));
-        let guard = Arc::new(Guard::new(node_key(0).mesh().public_key(), Round::zero(), false));
+        let guard =
+            Arc::new(Guard::new(node_key(0).mesh().public_key(), Round::zero(), blank_mark));
         guard.catch_up(None, committee.genesis().epochs());
         let scheme =
             Guarded::new(committee.genesis(), committee.set(), &node_key(0), guard.clone());
@@ -175,10 +190,57 @@ fn it_asks_again_whoever_has_not_answered_and_everyone_while_it_is_stuck() {
 
 #[test]
 fn it_is_blank_only_on_an_empty_disk() {
-    let is_blank = |blank| {
+    let is_blank = |blank: bool| {
+        let blank = blank.then(|| BlankMark::of(Path::new("unused")));
         Guard::new(node_key(0).mesh().public_key(), round(0), blank).read().fence.is_blank()
     };
     assert_eq!([true, false].map(is_blank), [true, false]);
+}
+
+/// Whether a start finds the disk blank, and its highest round.
+fn start(folder: &Path) -> (bool, Round) {
+    Runner::new(Config::new().with_storage_directory(folder)).start(|context| async {
+        let marks = Watermarks::new(context);
+        (marks.is_blank().await.unwrap(), marks.highest().await.unwrap())
+    })
+}
+
+/// No journal is written here, as after a crash that follows the signature at once.
+#[test]
+fn the_disk_is_no_longer_blank_and_knows_the_round_by_the_time_that_the_first_vote_is_signed() {
+    for is_nullify in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        assert_eq!(start(folder.path()), (true, round(0)));
+        let bench = Bench::with(Some(BlankMark::of(folder.path()))).fenced_at(7);
+        (8..=9).for_each(|view| bench.execute(view, 0));
+        assert_eq!(bench.signs(8, 0), [false; 2]);
+        assert_eq!(start(folder.path()), (true, round(0)), "a refused vote proves nothing");
+        assert!(if is_nullify { bench.nullifies(9) } else { bench.signs(9, 0) == [true; 2] });
+        assert_eq!(start(folder.path()), (false, round(9)));
+    }
+}
+
+#[test]
+fn a_nullify_of_a_dead_view_leaves_the_disk_blank() {
+    let folder = tempfile::tempdir().unwrap();
+    start(folder.path());
+    let bench = Bench::with(Some(BlankMark::of(folder.path())));
+    let claim = Claim { signed: round(7), ever_signed: Some(round(7)), timed_out: round(7) };
+    for peer in (1..4).map(|index| node_key(index).mesh().public_key()) {
+        bench.guard.update(|rule| rule.fence.hear(peer, claim));
+    }
+    assert!(bench.nullifies(7));
+    assert!(start(folder.path()).0);
+}
+
+#[test]
+fn nothing_is_signed_if_the_blank_mark_cannot_be_removed() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("marks"), "no folder").unwrap();
+    let bench = Bench::with(Some(BlankMark::of(folder.path()))).fenced_at(7);
+    bench.execute(9, 0);
+    assert_eq!((bench.signs(9, 0), bench.nullifies(10)), ([false; 2], false));
+    assert!(bench.guard.failed().now_or_never().is_some());
 }
 
 #[test]

@@ -60,7 +60,11 @@ impl State {
                     return Ok(());
                 }
                 info!(from, to, "fetched the paths of blocks that a crash lost");
-                return Ok(self.jump(&tip, paths, on_final).await?);
+                match self.jump(&tip, paths, on_final).await {
+                    Ok(()) => return Ok(()),
+                    Err(Stuck::Fatal(error)) => return Err(error),
+                    Err(reason) => debug!(%reason, "cannot jump yet"),
+                }
             }
             match self.replay(head, from..=to.min(from + REPLAY_BATCH - 1), on_final).await {
                 Ok(()) => {}
