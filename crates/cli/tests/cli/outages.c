@@ -4,6 +4,7 @@
 // If FROM is set, only reads that reach that offset fail.
 // If INODES is set, only the files fail whose numbers it has between commas.
 // If NO_MAPS is set, the file system also cannot say where the data of a file is.
+// While the file `no-links` exists, no hard link can be made.
 //
 // The path of each file that the node drops from the page cache is added to the file `uncached`.
 #define _GNU_SOURCE
@@ -100,4 +101,9 @@ ssize_t pread64(int file, void *buffer, size_t length, off64_t offset) {
     int reaches = !from || offset + (off64_t)length > atol(from);
     if (reaches && (!below || offset < atol(below)) && fails(file)) return errno = EIO, -1;
     return ((typeof(&pread64))dlsym(RTLD_NEXT, "pread64"))(file, buffer, length, offset);
+}
+
+int linkat(int from_folder, const char *from, int to_folder, const char *to, int flags) {
+    if (!access("no-links", F_OK)) return errno = EPERM, -1;
+    return syscall(SYS_linkat, from_folder, from, to_folder, to, flags);
 }

@@ -258,6 +258,31 @@ fn one_sector_that_every_validator_has_given_up_is_used_again_once_it_can_be_rea
     all_recover(&shell, nodes);
 }
 
+/// As on a file system without hard links, or if a file of the state belongs to another user.
+#[test]
+fn no_sector_is_given_up_if_the_state_cannot_be_linked() {
+    let (mut shell, runs) = founders(10_000);
+    shell.write("outage", "");
+    shell.write("no-links", "");
+    shell.variables.extend(only(&runs));
+    shell.variables.push(("BELOW", "4096".into()));
+    preload(&mut shell, LIBRARY);
+    let refusal = shell.output(&format!("db verify --home {HOME}")).stderr;
+    shell.variables.clear();
+    assert_whole(&shell);
+    assert!(String::from_utf8_lossy(&refusal).contains("cannot be kept as hard links"));
+
+    shell.variables.extend(only(&runs));
+    shell.variables.push(("BELOW", "4096".into()));
+    preload(&mut shell, LIBRARY);
+    let node = shell.start_node(HOME, "");
+    shell.variables.clear();
+    let _peers = [1, 2, 3].map(|node| shell.start_node(HOMES[node], ""));
+    assert_eq!(node.wait().code(), Some(1));
+    assert!(shell.read("net/node0.log").contains("cannot be kept as hard links"));
+    assert_whole(&shell);
+}
+
 /// An earlier build does not know that the kept state needs the blocks since, and may delete them.
 #[test]
 fn a_kept_state_is_not_put_back_without_the_blocks_since() {

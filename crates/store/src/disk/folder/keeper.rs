@@ -3,6 +3,7 @@
 //! No test of a disk tells whether an error will last. So before a store builds on the loss of any
 //! sector, it keeps its state as hard links in the folder `unread-sectors`, with a list of the sectors.
 //! Its owner deletes that state once the store is whole, or puts it back if a sector has recovered.
+//! If the state cannot be kept, the write that would build on the loss fails.
 //!
 //! One state is kept at a time. The oldest has lost the least, so later losses only add to its list.
 
@@ -93,18 +94,9 @@ impl Keeper {
                 self.link(is_own, &losses)
             }
         });
-        match kept {
-            Ok(()) => {}
-            // A file system without hard links must still get over a bad sector.
-            Err(error)
-                if matches!(error.kind(), ErrorKind::Unsupported | ErrorKind::PermissionDenied) =>
-            {
-                tracing::warn!(%error, "cannot keep the state, and gives up what cannot be read");
-            }
-            Err(error) => {
-                self.losses.lock().extend(losses);
-                return Err(error);
-            }
+        if let Err(error) = kept {
+            self.losses.lock().extend(losses);
+            return Err(error);
         }
         listed.extend(losses);
         Ok(())
@@ -118,7 +110,7 @@ impl Keeper {
             match fs::hard_link(self.folder.join(&name), part.join(&name)) {
                 // It was a draft, or no frame needed it any more.
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
-                linked => linked?,
+                linked => linked.map_err(|error| unlinkable(&name, &error))?,
             }
         }
         list(&part, losses, KEPT)?;
@@ -127,6 +119,14 @@ impl Keeper {
         tracing::warn!("some sectors of the state cannot be read; keeps it in case they recover");
         fs::File::open(&self.folder)?.sync_all()
     }
+}
+
+fn unlinkable(name: &str, error: &io::Error) -> io::Error {
+    let advice = format!(
+        "some sectors cannot be read, and the state cannot be kept as hard links, so nothing is given \
+         up: see that {name} belongs to this user, and that its file system has such links: {error}"
+    );
+    io::Error::new(error.kind(), advice)
 }
 
 fn kept_in(folder: &Path) -> io::Result<Option<PathBuf>> {
