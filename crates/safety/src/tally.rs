@@ -9,7 +9,8 @@
 //!   taken the chain further, and has not been wiped since.
 //!
 //! A set that has made no block yet may be mostly blank by right. There, one member that is not is
-//! enough, if the whole set has answered.
+//! enough, if the whole set has answered. But a blank member of the set before it has lost its disk. If
+//! more of those have than any chain is promised to survive, the set may have made blocks and forgotten.
 
 use crate::faults;
 
@@ -32,13 +33,31 @@ pub struct Tally {
     /// Of the first block that this set signs.
     first_height: u64,
     attestations: Vec<Attestation>,
+    /// The members that were in the set before, by their index in this one.
+    veterans: Vec<usize>,
+    /// How many more of those may be blank. `None` once too many are.
+    spare_disks: Option<usize>,
 }
 
 impl Tally {
     /// For a set of so many `members`, whose first epoch begins at `first_height`.
     pub fn new(members: usize, first_height: u64) -> Self {
         let (needed, first_height) = (faults(members) + 1, first_height.max(1));
-        Self { members, needed, first_height, attestations: Vec::new() }
+        let (attestations, veterans) = (Vec::new(), Vec::new());
+        Self { members, needed, first_height, attestations, veterans, spare_disks: Some(0) }
+    }
+
+    /// For a set that follows one of so many `members`, of which the `veterans` are in both.
+    pub fn after(self, members: usize, veterans: Vec<usize>) -> Self {
+        Self { veterans, spare_disks: (members - 2 * faults(members)).checked_sub(1), ..self }
+    }
+
+    /// [`Self::hear`], for the member with this index.
+    pub fn hear_from(&mut self, member: usize, attestation: Attestation) {
+        if attestation.blank && self.veterans.contains(&member) {
+            self.spare_disks = self.spare_disks.and_then(|spare| spare.checked_sub(1));
+        }
+        self.hear(attestation);
     }
 
     /// At most once for each member, which may be this node.
@@ -54,7 +73,8 @@ impl Tally {
         }
         let answered = self.up_to(height).count();
         let not_blank = self.up_to(height).filter(|attestation| !attestation.blank).count();
-        if height < self.first_height && answered == self.members && not_blank > 0 {
+        let may_be_new = height < self.first_height && self.spare_disks.is_some();
+        if may_be_new && answered == self.members && not_blank > 0 {
             return 0;
         }
         self.quorum().saturating_sub(answered).max(self.needed.saturating_sub(not_blank))
@@ -140,6 +160,21 @@ mod tests {
         let mut tally = Tally::new(4, 20);
         (0..4).for_each(|index| tally.hear(Attestation { height: 19, blank: index > 0 }));
         assert!(tally.may_suffice(0) && !tally.may_suffice(20));
+    }
+
+    #[test]
+    fn a_new_set_starts_with_as_many_old_members_wiped_as_are_allowed_and_no_more() {
+        for (old, allowed) in [(4, 1), (6, 3), (7, 2), (300, 101)] {
+            for wiped in [allowed, allowed + 1] {
+                let mut tally = Tally::new(1000, 20).after(old, (0..old).collect());
+                for member in 0..1000 {
+                    let blank = !(wiped..old).contains(&member);
+                    tally.hear_from(member, Attestation { height: 19, blank });
+                }
+                assert_eq!(tally.lacking(19) == 0, wiped == allowed, "{wiped} of {old}");
+                assert_eq!(tally.is_too_blank(19), wiped > allowed);
+            }
+        }
     }
 
     #[test]

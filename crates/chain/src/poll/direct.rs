@@ -51,9 +51,9 @@ pub(super) async fn ask_members(
         };
         let Some(answer) = answer else { break };
         let Some(Answer { signed, is_provisional }) = answer else { continue };
-        with_provisional.hear(signed.attestation);
+        with_provisional.hear_from(signed.signer, signed.attestation);
         if !is_provisional {
-            tally.hear(signed.attestation);
+            tally.hear_from(signed.signer, signed.attestation);
             attestations.push(signed);
         }
     }

@@ -175,6 +175,23 @@ impl World {
         assert!(self.tips.last().unwrap().handover().is_some());
     }
 
+    /// Makes blocks to the end of an epoch in which the founders that `leave` go, and so many
+    /// `newcomers` join. Those have the next test keys, and listen where the set says.
+    pub fn hand_over(&mut self, leave: &[usize], newcomers: usize) {
+        let mut actions = Vec::new();
+        for _ in 0..newcomers {
+            let port = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+            let address = || port.local_addr().unwrap().to_string().parse().unwrap();
+            let key = testing::node_key(self.ports.len());
+            actions.push(Action::Add(key.candidate(address(), address())));
+            self.ports.push(Some(port));
+        }
+        actions.extend(leave.iter().map(|it| Action::Remove(testing::node_key(*it).mesh_key())));
+        let changes = self.committee.changes(actions);
+        self.tips.push(self.committee.extend(Hash([1; 32]), Vec::new(), changes));
+        self.grow(EPOCH - 1 - self.height() % EPOCH);
+    }
+
     /// Makes a block that is stamped now, on top of `parent` or of the last old block.
     pub fn live(&mut self, transfers: Vec<Transfer>) -> Tip {
         let parent = self.tips.last().map_or(self.genesis().block(), |tip| &tip.block).clone();
