@@ -47,6 +47,6 @@ Each failed without its fix. On ext4 over a failing device, all four validators 
 So they did with a fault that came and went, with kills, and with power cuts. One validator with lasting bad sectors was
 repaired by its peers as before.
 
-**What is not covered.** A file system without hard links keeps nothing, and the node warns of that. And only the oldest
+**What is not covered.** If no hard link can be made, the node [stops](bug-state-given-up-without-links.md). And only the oldest
 state is kept, so while a node is still fetching what one lasting fault took, a second one in a newer file does not bring
 that state back.

@@ -148,3 +148,44 @@ fn an_old_machine_is_kept_until_the_new_set_has_built_on_the_handover() {
     machines[4].follow(&mut shell, "Wait for the new set", &[("HEIGHT", &first.to_string())]);
     assert!(height(&shell) > first);
 }
+
+#[test]
+fn validators_that_are_restored_from_backups_do_not_take_the_chain_back() {
+    let (mut shell, mut machines) = network(4, 0);
+    let height =
+        |shell: &Shell, node| shell.get(node, "/v1/status").1["height"].as_u64().unwrap_or(0);
+    let stop_all = |machines: &mut [Machine]| {
+        machines.iter_mut().for_each(|it| assert!(it.process().stop(Signal::TERM).success()));
+    };
+    for node in 0..4 {
+        shell.await_status(&format!("net/node{node}"), |it| it["height"].as_u64() > Some(1));
+    }
+    stop_all(&mut machines);
+    for (node, machine) in machines.iter_mut().enumerate() {
+        let [from, to] = [format!("net/node{node}/data"), format!("backup{node}")];
+        let copied =
+            Command::new("cp").arg("-r").args([from, to].map(|it| shell.path(&it))).status();
+        assert!(copied.unwrap().success());
+        machine.restart(&mut shell);
+    }
+    let restore = |shell: &mut Shell, machine: &mut Machine, node: usize| {
+        let backup = format!("backup{node}");
+        machine.follow(shell, "Restore a backup", &[("BACKUP", &backup), ("systemctl stop", ":")]);
+    };
+    let backed_up = (0..4).map(|node| height(&shell, node)).max().unwrap();
+    shell.await_status("net/node0", |it| it["height"].as_u64() > Some(backed_up + 3));
+
+    // One alone catches up, and votes again.
+    stop_all(&mut machines[..1]);
+    restore(&mut shell, &mut machines[0], 0);
+    crate::shell::eventually(|| !shell.path("net/node0/data/consensus/marks/626c616e6b").exists());
+    shell.await_status("net/node0", |it| it["voting"] == true);
+
+    stop_all(&mut machines);
+    (1..4).for_each(|node| restore(&mut shell, &mut machines[node], node));
+    crate::shell::eventually(|| {
+        let is_voting = |node| shell.get(node, "/v1/status").1["voting"] == true;
+        assert!(!(1..4).any(is_voting), "they go on from their backups");
+        shell.read("net/node3.log").contains("too many validators have empty disks")
+    });
+}

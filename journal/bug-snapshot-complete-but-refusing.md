@@ -1,0 +1,24 @@
+# A node with a snapshot said `complete`, and refused every query
+
+A node that has a state above height 0 and no block at all no longer says `complete` in its status.
+
+**How it showed.** A new node was started from a snapshot with no peer in reach. It said `complete`, and refused even stale queries with
+"this node's state has not reached height 0". No answer was wrong.
+
+**Who found it.** A tester of the promises.
+
+**The cause.** A node answers from a stored state only once a final block names its root. The status did not ask that.
+
+**The fix.** Such a node says `complete` from its first block on, and the refusal gives the true reason. Only the status changes. What
+the node tells its peers and when it skips blocks do not, so [bringing back a lost state](../docs/runbook.md#bring-back-a-lost-state) works as before.
+
+**The cost.** Until then `kestrel status` shows 99.9% held.
+
+**The test** is `a_new_node_with_a_snapshot_says_complete_only_once_it_can_answer` in `crates/cli`.
+
+## What remains
+
+A node that has blocks, but not the one at its snapshot's height, still says `complete` and refuses until a peer gives it that block or a later
+state is confirmed. A crash can leave a sound node's state ahead of its blocks too, and there `complete` [must not
+fall](../docs/promises.md). So we did not widen the rule. The cure is to put the certified header in the snapshot, which changes its format. The
+test is `a_node_with_a_snapshot_above_its_blocks_says_complete_only_once_it_can_answer`, which is expected to fail.
