@@ -7,8 +7,8 @@ that is over 30 s wrong. `send` ended with `timeout` before it had submitted any
 
 **The cause.** By that clock every answer is old, so `account` asked all other nodes, for 10 s each of the call's 30 s.
 
-**The fix.** `send` needs only a height at which the nonce was unused, and an old one is true as well. A node that gives only
-old answers is passed over after 3 s, like any that brings no receipt.
+**The fix.** `send` needs only a height at which the nonce was unused, and an old one is true as well. At first that let a node
+that gives only old answers [keep the receipt back](bug-stuck-node-kept-a-receipt-back.md).
 
 **The cost.** An old answer can lengthen the search for a rival of a transfer that has no `unusedAt`.
 

@@ -234,7 +234,7 @@ export class Client {
     if (before.nonce <= transfer.nonce) {
       unusedAt = isOfAboutNow(before) ? before.height : Math.max(before.height, unusedAt ?? 0);
     }
-    let [turns, turnBegan] = [0, performance.now()];
+    let [turns, turnBegan, allAskedInTurn] = [0, performance.now(), -1];
     for (let known = false; ; await sleep(POLL_MS, call.signal)) {
       // A node can accept a transfer and drop it unnoticed, so each gets it in turn.
       if (performance.now() - turnBegan > TURN_MS) {
@@ -256,6 +256,12 @@ export class Client {
       // The node has forgotten or dropped it. Only the chain can tell whether that is the end.
       const now = await sender();
       if (now.nonce > transfer.nonce) return this.#search(transfer, unusedAt!, now.height, options);
+      // That node may be stuck in the past, and the quickest. Once another has proven a newer
+      // height, no older answer is taken. They are not waited for, since they may hang.
+      if (allAskedInTurn === turns) continue;
+      allAskedInTurn = turns;
+      for (const node of this.#nodes.all())
+        this.#account(node, from, 0, call.signal).catch(() => {});
     }
   }
 

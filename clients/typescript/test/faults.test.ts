@@ -234,3 +234,31 @@ test("a proxy's password is sent as a header and never shown", async () => {
     assert.throws(() => new Client({ url, genesis }), isClean);
   }
 });
+
+/** One node replays the account from before block 4, which holds `paid`. The honest one is slow. */
+function sendPastStuckNode(t: TestContext, paid: bigint, stuckSays: string) {
+  const pay = (amount: bigint) => key.sign(genesis.chain_id, { to, amount, nonce: 0n });
+  const old = forge(genesis, pay(1n).from, { ...signed, height: 3, ageMs: 600_000 });
+  const [recent, timeout] = [{ ...signed, height: 4 }, new AbortController()];
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const client = clientOf((url) => {
+    const isStuck = url.startsWith("http://a");
+    now += isStuck ? 200 : 300;
+    if (now > 30_000) timeout.abort();
+    if (url.includes("/accounts/"))
+      return Response.json(isStuck ? old : forge(genesis, pay(1n).from, recent, 1));
+    if (isStuck) return Response.json({ status: stuckSays });
+    if (url.includes("/blocks/")) return Response.json(forgeBlock(genesis, pay(paid), recent));
+    return Response.json(paid === 10n ? { status: "final", height: 4 } : { status: "dropped" });
+  });
+  return client.send({ ...pay(10n), unusedAt: 3 }, timeout);
+}
+
+test("a node that is stuck in the past keeps no receipt from a client whose honest node is slow", async (t) => {
+  assert.equal((await sendPastStuckNode(t, 10n, "dropped")).height, 4);
+});
+
+test("nor does it hide a rival by saying that it holds the payment", async (t) => {
+  await assert.rejects(sendPastStuckNode(t, 11n, "pending"), { name: "ConflictError", height: 4 });
+});
