@@ -24,13 +24,13 @@ pub fn install_hook(home: &Home) {
     let (disk, consensus) = (Disk::new(home.data_dir()), home.consensus_dir());
     let print = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
-        if let Err(full) = disk.check_room() {
+        let why = panic.payload_as_str().unwrap_or_default();
+        if let Err(full) = disk.check_room_after(why) {
             fail(full);
         }
         let disk_works = || kestrel_chain::durable::probe(&consensus).is_ok();
         let found = kestrel_consensus::find_damage(panic, &consensus, disk_works);
         if found.is_empty() && kestrel_consensus::is_failure_of_disk(panic) {
-            let why = panic.payload_as_str().unwrap_or_default();
             fail(format!("consensus cannot use {}; check the disk: {why}", consensus.display()));
         }
         print(panic);

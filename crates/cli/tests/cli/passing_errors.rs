@@ -117,6 +117,35 @@ fn so_does_a_disk_that_refuses_the_engines_first_calls() {
     }
 }
 
+/// All other writes find room, as they do if some has just been freed. So damage could be recorded.
+#[test]
+fn a_store_of_blocks_that_finds_no_room_is_not_taken_for_damaged() {
+    const FULL: &str = r#"
+        #include <errno.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <unistd.h>
+        int fdatasync(int file) {
+            char link[64], path[4096] = {0};
+            snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+            int is_store = readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/recent-");
+            return is_store ? (errno = ENOSPC, -1) : 0;
+        }
+        int fsync(int file) { return fdatasync(file); }"#;
+    let mut shell = Shell::with_testnet("--epoch-blocks 1000");
+    let [node, _others @ ..] = [0, 1, 2].map(|at| shell.start_node(&format!("net/node{at}"), ""));
+    shell.await_status("net/node0", |status| status["height"].as_u64() > Some(1));
+    node.stop(Signal::KILL);
+    for _ in 0..3 {
+        assert!(!start_with(&mut shell, FULL, "net/node0", "").wait().success());
+        let log = shell.read("net/node0.log");
+        for entry in fs::read_dir(shell.path("net/node0/data/consensus")).unwrap() {
+            let name = entry.unwrap().file_name();
+            assert!(!name.to_string_lossy().starts_with("damage"), "{name:?} after {log}");
+        }
+    }
+}
+
 fn keeps_its_votes(call: &str, failures: u32) {
     let mut shell = Shell::with_testnet("--epoch-blocks 1000");
     // With one validator down, no block is final without this one's vote.
