@@ -1,6 +1,6 @@
 # Three things that retired keys can still do
 
-**These bugs are open, and each takes the leaked keys of a quorum of a retired set.** Each has an expected failure in
+**These bugs are open, at least in part, and each takes the leaked keys of a quorum of a retired set.** Each has an expected failure in
 `crates/chain/tests/chain/forgeries.rs`. [One lost block cut off all older history](bug-below-a-lost-block.md) explains the terms.
 
 ## True blocks are withheld
@@ -25,19 +25,33 @@ whose list leads to the pinned set. It kept a forged one, and gave it to clients
 **The cause.** A set does not name the block that brought it in, so many lists lead to one set. Nothing compared them later.
 
 **What it can do.** The node takes no block on the word of such a handover. A client with an older checkpoint is led to the true set,
-and learns nothing false that the forger could not have shown it directly. If the list passes through made-up sets, the node would also
-refuse the certificates of the true blocks of their time. So does a new node without a checkpoint that learns the list from this one, as
-we saw while writing the test.
+and learns nothing false that the forger could not have shown it directly. If the list passed through made-up sets, the node also
+refused the certificates of the true blocks of their time, and took their senders for liars. So did a new node without a checkpoint that
+learned the list from this one.
 
-**The fix, for a part.** Before a node writes a fetched block that its newest set confirms, it compares that with its handover at the
+**The fix for one handover.** Before a node writes a fetched block that its newest set confirms, it compares that with its handover at the
 same height. If they differ and lead to the same set, it logs an error and saves the true one (`chain/history/past_sets.rs`). That costs no
 read. The tests are `a_pinned_node_gives_up_a_forged_handover_once_it_has_the_true_block` and
 `a_forged_block_does_not_replace_a_true_handover`.
 
-**What remains.** The forgery stays if the node never fetches that block with its certificate, or if the list passes through a made-up set.
-Asking the validators first would leave a node without handovers wherever at most f of them keep the old blocks. The fix left to try is to drop
-the whole list when a confirmed block names another set, and to fetch one that fits. The expected failure is
-`a_pinned_node_gives_up_forged_handovers_that_pass_through_a_made_up_set`.
+**The fix for a made-up set.** Every header names the set that signs it. If a fetched block that the newest set confirms names another
+set than the list has, the list is forged. The node logs an error, and asks its peers for the handovers from genesis again. It takes the
+first list that has the named set and leads to the set of the next block above. The later handovers, the checkpoint and the newest set never change.
+A list that is forged further down is exposed by a lower block in the same way. The old list stays on the disk until then, since a part of it may be true.
+
+It costs a comparison of two digests for each fetched block. Without leaked keys no true block names another set, so nothing else runs. With them,
+clients get 503 for those handovers, and the blocks of their time wait, until some peer has a list that fits. Peers still get the old list,
+and after a restart so do clients, until the block is fetched again.
+
+The tests are `a_pinned_node_gives_up_forged_handovers_that_pass_through_a_made_up_set`,
+`handovers_that_are_known_to_be_forged_are_withheld_until_the_true_ones_come` and `a_forged_block_does_not_discredit_the_true_handovers`.
+As an expected failure the first allowed 20 s. A busy machine must not fail CI, so that limit is in
+`timed_handovers_that_pass_through_a_made_up_set_are_given_up_within_20_seconds`.
+
+**What remains.** The forgery stays if the node never fetches the true block, as with `history_blocks`. One that leads to the true next
+set also stays if that block comes without its certificate. Asking the validators first would leave a node without handovers wherever at most f of them keep
+the old blocks. The fix left to try is to ask them afterwards, which costs every pinned node a question to each validator for each handover.
+The expected failure is `a_node_that_keeps_no_old_blocks_gives_up_forged_handovers`.
 
 ## A validator vouches for blocks that it withholds
 

@@ -9,7 +9,7 @@ use kestrel_ledger::ValidatorSet;
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
 
-use crate::{archive::Heights, durable};
+use crate::{archive::Heights, durable, lineage::Detour};
 
 /// The name carries the format's version.
 const FILE: &str = "disputed-v1";
@@ -21,6 +21,8 @@ pub(crate) struct Doubts {
     pub(crate) disputed: RangeInclusiveSet<u64>,
     /// The blocks that the newest set has certified or vouched for, and those that they name by hashes.
     confirmed: RangeInclusiveSet<u64>,
+    /// Where one of those blocks has shown the handovers to be forged, until they are replaced.
+    pub(crate) detour: Option<Detour>,
     /// The serial number of that set.
     serial: u64,
 }
@@ -41,10 +43,22 @@ impl Doubts {
         }
     }
 
+    /// The same for a `detour`. One is mended at a time.
+    pub(crate) fn note(&mut self, detour: Detour, set: &ValidatorSet) {
+        if set.serial() == self.serial && self.detour.is_none() {
+            tracing::error!(
+                epoch = detour.epoch,
+                "retired keys have forged the handovers to a made-up set, so the true ones are fetched"
+            );
+            self.detour = Some(detour);
+        }
+    }
+
     /// Forgets what older sets than `newest` have confirmed. They may have retired before they did so.
     pub(crate) fn follow(&mut self, newest: &ValidatorSet) {
         if newest.serial() != self.serial {
             (self.serial, self.confirmed) = (newest.serial(), RangeInclusiveSet::new());
+            self.detour = None;
         }
     }
 

@@ -3,7 +3,9 @@
 //! With a pinned checkpoint the chain starts there. The handovers before it are fetched later, only
 //! to be passed on and to check old certificates: no head from before the checkpoint is believed.
 
-use kestrel_ledger::{Checkpoint, Genesis, Handover, Header, ProofError, Trust, ValidatorSet};
+use kestrel_ledger::{
+    Checkpoint, Digest, Genesis, Handover, Header, ProofError, Trust, ValidatorSet,
+};
 
 use crate::error::Conflict;
 
@@ -14,6 +16,16 @@ pub(crate) struct Lineage {
     handovers: Vec<Handover>,
     /// The checkpoint's set, or that of genesis.
     anchor: ValidatorSet,
+}
+
+/// Proof that a lineage passes through a made-up set: a true block names another.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Detour {
+    /// The epoch of that block, and the set that it names.
+    pub(crate) epoch: u64,
+    pub(crate) true_set: Digest,
+    /// A later set of the lineage that is known to be true.
+    pub(crate) rejoins: ValidatorSet,
 }
 
 impl Lineage {
@@ -44,6 +56,23 @@ impl Lineage {
         let whole = Self { trust, handovers: Vec::new(), anchor: self.anchor.clone() }.replay(past);
         (*whole.latest() == self.anchor)
             .then(|| whole.replay(self.since(self.anchor.first_epoch()).to_vec()))
+    }
+
+    /// This lineage with the verified handovers `past` in place of those up to the end of `detour`, if
+    /// they pass through the true set. The anchor and the newest set never change.
+    pub(crate) fn without(&self, detour: &Detour, past: Vec<Handover>) -> Option<Self> {
+        let rejoined = Self { anchor: detour.rejoins.clone(), ..self.clone() }.with_past(past)?;
+        let set_for = |epoch| rejoined.trust.set_for(epoch);
+        let fits = set_for(detour.epoch)?.digest() == detour.true_set
+            && *set_for(self.anchor.first_epoch())? == self.anchor
+            && rejoined.latest() == self.latest();
+        fits.then(|| Self { anchor: self.anchor.clone(), ..rejoined })
+    }
+
+    /// Whether this lineage has another set for the epoch of `header` than that names, and a retired one.
+    pub(crate) fn has_another_set_for(&self, header: &Header) -> bool {
+        let set = self.trust.set_for(self.trust.genesis().epochs().of(header.height));
+        set.is_some_and(|set| set.digest() != header.set && set != self.latest())
     }
 
     pub(crate) fn reaches_genesis(&self) -> bool {

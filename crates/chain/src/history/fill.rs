@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use kestrel_ledger::{Digest, Header};
+use kestrel_ledger::{Digest, Header, ProofError};
 use kestrel_net::Peer;
 use kestrel_work::Turn;
 
@@ -132,8 +132,19 @@ pub(super) async fn check(
 ) -> Result<Vec<Record>, Fault> {
     let (bytes, first) = (encoded.iter().map(Bytes::len).sum(), encoded.first().cloned());
     let turn = if mode.is_background() { Some(shared.backfill.turn().await) } else { None };
-    let records = shared.blocking(move |shared| shared.take_ancestors(&encoded, expected)).await;
+    let reply = encoded.clone();
+    let mut records = shared.blocking(move |shared| shared.take_ancestors(&reply, expected)).await;
     turn.into_iter().for_each(Turn::charge_elapsed);
+    let names_another_set = match &records {
+        Ok(records) => {
+            records.iter().any(|it| shared.lineage().has_another_set_for(it.block.header()))
+        }
+        Err(fault) => matches!(fault, Fault::Proof(ProofError::WrongSet)),
+    };
+    if names_another_set && past_sets::shows_a_detour(shared, encoded, top, expected).await {
+        // That is no lie of the peer's. The blocks wait for the true sets.
+        records = Err(ProofError::UnknownSet.into());
+    }
     if let Some(lie) = records.as_ref().err().filter(|fault| fault.is_lie()) {
         if !may_be_right(shared, peer, first, top, expected).await {
             shared.distrust(peer, lie);

@@ -1,11 +1,17 @@
 //! Forged histories that outrun the true handover, have gaps of their own, or meet a restart.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::{Buf, Bytes};
 use futures::FutureExt;
 use kestrel_chain::Absent;
-use kestrel_ledger::{Action, Block, Checkpoint, Header, Tip, Wire, testing};
+use kestrel_ledger::{Action, Block, Checkpoint, Handover, Header, Tip, Wire, testing};
 use kestrel_net::{Lane, ServiceId};
 use tempfile::TempDir;
 use tokio::time::timeout;
@@ -329,11 +335,9 @@ async fn a_forged_block_does_not_replace_a_true_handover() {
     assert_eq!(node.chain.handovers(0, 1), [last.handover().unwrap()]);
 }
 
-/// A known issue, which the README describes. The forger adds and removes another validator than the
-/// true chain did, and so arrives at the true set.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the forged handover is served as final")]
-async fn a_pinned_node_gives_up_forged_handovers_that_pass_through_a_made_up_set() {
+/// A true chain of 24 blocks with handovers at 9 and 19, and 19 forged blocks. The forger adds and removes
+/// another validator than the true chain did, and so arrives at the true set.
+fn with_a_detour() -> (World, Vec<Tip>) {
     let mut world = World::new();
     let founders = world.committee.clone();
     let mut with_a_guest = |guest| {
@@ -343,15 +347,105 @@ async fn a_pinned_node_gives_up_forged_handovers_that_pass_through_a_made_up_set
         world.change(Action::Remove(testing::node_key(guest).mesh_key()));
         world.tips.clone()
     };
-    let [forged, real] = [5, 4].map(&mut with_a_guest);
+    let [forged, _] = [5, 4].map(&mut with_a_guest);
     world.grow(5);
+    (world, forged)
+}
+
+fn handovers_of(tips: &[Tip]) -> Vec<Handover> {
+    tips.iter().filter_map(Tip::handover).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pinned_node_gives_up_forged_handovers_that_pass_through_a_made_up_set() {
+    let (mut world, forged) = with_a_detour();
+    let dir = true_disk(&mut world).await;
+    let (node, checkpoint) = with_handovers_from(&mut world, &forged).await;
+    assert_eq!(node.chain.handovers(0, 9), handovers_of(&forged));
+    let validator = world.start(0, Options { dir, ..Options::default() });
+    node.chain.allow_backfill(true);
+    let is_mended = happens(async || node.chain.handovers(0, 9) == handovers_of(&world.tips)).await;
+    assert!(is_mended, "the forged handover is served as final");
+    eventually(async || !node.chain.lacks_any(1..=24).await).await;
+    assert!(!node.chain.lacks_handovers_from(0));
+    drop(validator);
+
+    let node = world.start(FOLLOWER, Options { dir: Some(node.stop()), checkpoint, ..via(&[]) });
+    assert_eq!(node.chain.handovers(0, 9), handovers_of(&world.tips));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "timed: `cargo xtask faults` runs it"]
+async fn timed_handovers_that_pass_through_a_made_up_set_are_given_up_within_20_seconds() {
+    let (mut world, forged) = with_a_detour();
     let dir = true_disk(&mut world).await;
     let (node, _) = with_handovers_from(&mut world, &forged).await;
     let _validator = world.start(0, Options { dir, ..Options::default() });
     node.chain.allow_backfill(true);
-    let is_true = async || node.chain.handovers(0, 1).first() == real[8].handover().as_ref();
+    let is_true = async || node.chain.handovers(0, 1).first() == world.tips[8].handover().as_ref();
     let is_mended = timeout(Duration::from_secs(20), happens(is_true)).await;
     assert!(is_mended == Ok(true), "the forged handover is served as final");
+}
+
+/// A known issue, which the README describes. The node keeps too few blocks to fetch one that shows the forgery.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the forged handover is served as final")]
+async fn a_node_that_keeps_no_old_blocks_gives_up_forged_handovers() {
+    let (mut world, forged) = with_a_detour();
+    let dir = true_disk(&mut world).await;
+    let (node, checkpoint) = with_handovers_from(&mut world, &forged).await;
+    node.chain.flush().await.unwrap();
+    let options = Options { dir: Some(node.stop()), checkpoint, keep_blocks: Some(3), ..via(&[]) };
+    let node = world.start(FOLLOWER, options);
+    let _validator = world.start(0, Options { dir, ..Options::default() });
+    node.chain.allow_backfill(true);
+    let is_true = async || node.chain.handovers(0, 9) == handovers_of(&world.tips);
+    let is_mended = timeout(Duration::from_secs(20), happens(is_true)).await;
+    assert!(is_mended == Ok(true), "the forged handover is served as final");
+}
+
+/// A node without a checkpoint has the forged list. At first it can get the true block 19 and no other list.
+#[tokio::test(flavor = "multi_thread")]
+async fn handovers_that_are_known_to_be_forged_are_withheld_until_the_true_ones_come() {
+    let (mut world, forged) = with_a_detour();
+    let dir = true_disk(&mut world).await;
+    let (pinned, _) = with_handovers_from(&mut world, &forged).await;
+    pinned.add(&world.tips[19..]).await;
+    let node = world.start(FOLLOWER + 3, via(&[&pinned]));
+    node.reaches(24).await;
+    node.add(&world.tips[19..]).await;
+    let last = world.tips[18].clone();
+    let _source = offers(&mut world, &last);
+    node.chain.allow_backfill(true);
+    eventually(async || node.chain.lacks_handovers_from(0)).await;
+    assert!(!node.chain.lacks_handovers_from(2));
+
+    let _validator = world.start(0, Options { dir, ..Options::default() });
+    eventually(async || !node.chain.lacks_handovers_from(0)).await;
+    assert_eq!(node.chain.handovers(0, 9), handovers_of(&world.tips));
+}
+
+/// The node has the true list, and holds a forged block 15 whose parent names the made-up set.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forged_block_does_not_discredit_the_true_handovers() {
+    let (mut world, forged) = with_a_detour();
+    let real = world.tips[14].clone();
+    let header = Header { parent: forged[13].block.digest(), ..real.block.header().clone() };
+    let child = world.certify(Block::seal(header, Vec::new()), &real.set);
+    let node = start_without(&mut world, FOLLOWER, |height| (10..=18).contains(&height)).await;
+    node.add(&[child]).await;
+    let (faulty, reply) = (world.start(2, Options::default()), reply_with(&forged[13]));
+    let asked = Arc::new(AtomicUsize::new(0));
+    let count = asked.clone();
+    faulty.network.register(ServiceId::new("blocks"), move |_, _, mut request: Bytes| {
+        let is_wanted = request.get_u64() == 14;
+        count.fetch_add(is_wanted.into(), Relaxed);
+        std::future::ready(if is_wanted { reply.clone() } else { Bytes::new() })
+    });
+    node.chain.allow_backfill(true);
+    eventually(async || asked.load(Relaxed) > 0).await;
+    let is_discredited = happens(async || node.chain.lacks_handovers_from(0));
+    assert!(timeout(Duration::from_secs(10), is_discredited).await.is_err());
 }
 
 /// A known issue, which the README describes. Validator 1 was misled, and knows by now that keys have leaked.
@@ -416,12 +510,15 @@ async fn a_rival_with_a_false_certificate_has_no_block_withheld() {
     tokio::join!(with(true), with(false));
 }
 
-/// A faulty validator that has no block but `tip`, whose certificate it does not check.
-fn offers(world: &mut World, tip: &Tip) -> Node {
+fn reply_with(tip: &Tip) -> Bytes {
     let field = |bytes: Vec<u8>| [&(bytes.len() as u32).to_be_bytes(), &bytes[..]].concat();
     let record = [field(tip.certificate.to_bytes()), field(tip.block.to_bytes())].concat();
-    let reply = Bytes::from([1_u32.to_be_bytes().to_vec(), field(record)].concat());
-    let (node, height) = (world.start(2, Options::default()), tip.height());
+    Bytes::from([1_u32.to_be_bytes().to_vec(), field(record)].concat())
+}
+
+/// A faulty validator that has no block but `tip`, whose certificate it does not check.
+fn offers(world: &mut World, tip: &Tip) -> Node {
+    let (node, height, reply) = (world.start(2, Options::default()), tip.height(), reply_with(tip));
     node.network.register(ServiceId::new("blocks"), move |_, _, mut request: Bytes| {
         std::future::ready(if request.get_u64() == height { reply.clone() } else { Bytes::new() })
     });
