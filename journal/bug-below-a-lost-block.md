@@ -185,7 +185,7 @@ that it serve A. In the forged world, No forgery demands that it does not. One o
 The proof covers only a node to which both worlds look alike. It is no excuse where a handover or a peer's block tells them apart, as in
 [three cases that were found later](bug-forgery-past-the-checks.md). Nor does it cover a node that had the whole chain, and lost the two blocks
 afterwards. That node could have noted on disk that its older blocks were joined to the newest set. It keeps no such note, so after a restart or a
-change of the set, a rival has its true blocks withheld. That is a refusal and no wrong answer, and the [runbook](../docs/runbook.md#when-no-peer-has-a-block)
+change of the set, a rival has its true blocks withheld, unless the headers of the lost blocks are still whole on its disk. That is a refusal and no wrong answer, and the [runbook](../docs/runbook.md#when-no-peer-has-a-block)
 says how to end it. It is [an open bug](bug-what-retired-keys-can-still-do.md#true-blocks-are-withheld).
 
 The blocks of the two tests are empty, against premise 2, and stand for any others. A node could guess the timestamps of empty blocks

@@ -10,12 +10,19 @@ After the next change of the set, a peer shows a rival of block 14, and the node
 
 **The cause.** The node keeps no note that those blocks were once joined by hashes to the later ones.
 
-**Why it is open.** A note of the heights that were held is unsafe. A node that held the forged blocks 11 to 14, lost 13 and 14, and then
-got the true 14, would take the forged 11 and 12 for confirmed. So the note must name blocks, and nobody knows beforehand which will border on
-a gap. That takes a second store with the digest of every block. We have not built it, since a mistake there would serve a forgery, and this
-bug is only a refusal, which [the operator can end](../docs/runbook.md#when-no-peer-has-a-block).
+**The fix, for a part.** A damaged record stays on the disk, and its header is often whole, since most of a full block is transfers. Before
+a node withholds a run, it reads the headers in the gap above it, and follows their hashes down from a block that the newest set confirms
+(`rejoin` in `chain/history/runs.rs`). If they lead to its own block, it logs the leak and goes on serving. If the run is withheld already, it tries
+again at each search. A match rests on SHA-256 alone, and nothing is written. It costs a short read for each lost block, and only once a rival has been seen.
+The tests are `a_node_that_has_held_the_whole_chain_withholds_none_of_it_for_a_rival` and `the_headers_of_damaged_forgeries_confirm_nothing`.
 
-**The test** is `a_node_that_has_held_the_whole_chain_withholds_none_of_it_for_a_rival`.
+**What remains.** The blocks are still withheld if a header in the gap or its slot in the file's table is damaged, as by a bad sector.
+The node then needs something that it wrote down beforehand. A note of the heights that were held is unsafe. A node that held the forged blocks 11 to 14, lost 13 and 14, and then
+got the true 14, would take the forged 11 and 12 for confirmed. So the note must name blocks, and nobody knows beforehand which will border on
+a gap. That takes a second store, best with a copy of every header, which the same hashes could check. We have not built it, since every
+node of every chain would have to write and prune it with each block. This bug takes leaked keys and is only a refusal, which [the operator can end](../docs/runbook.md#when-no-peer-has-a-block).
+
+**The expected failure** is `nor_does_one_that_has_lost_the_headers_of_two_blocks`.
 
 ## A forged handover stays
 

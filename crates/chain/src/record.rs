@@ -6,7 +6,7 @@ mod next_protocol;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kestrel_ledger::{Block, Certificate, Wire};
+use kestrel_ledger::{Block, Certificate, Header, Wire};
 
 use crate::framing::{Malformed, Reader, Writer};
 
@@ -62,6 +62,13 @@ impl Record {
         let block = Arc::new(reader.value()?);
         reader.end()?;
         Ok(Self { block, certificate, bytes })
+    }
+
+    /// The header in the first bytes of a record of either protocol. It may be damaged like the rest.
+    pub(crate) fn header_in(start: &[u8]) -> Option<Header> {
+        let fields = if *start.first()? == 0 { start } else { &start[1..] };
+        let (certificate_size, rest) = fields.split_first_chunk()?;
+        Header::at_start_of(rest.get(u32::from_be_bytes(*certificate_size) as usize..)?.get(4..)?)
     }
 
     pub(crate) fn height(&self) -> u64 {

@@ -13,6 +13,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use kestrel_ledger::Header;
 
 use crate::{disk, record::Record};
 
@@ -108,6 +109,13 @@ impl Segment {
             result => result?,
         };
         Ok((is_read && checksum(height, &bytes) == slot.checksum).then(|| bytes.into()))
+    }
+
+    /// The header of the record that a slot points at, with no check of any kind.
+    pub(super) fn unchecked_header(&self, slot: Slot) -> Option<Header> {
+        // The first 1,024 bytes allow for the certificate.
+        let mut bytes = vec![0; slot.len().min(1024 + Header::MAX_SIZE)];
+        self.read(&mut bytes, slot.offset).ok()?.then(|| Record::header_in(&bytes))?
     }
 
     /// The heights of the records that no slot of `table` points at: those that were replaced, and

@@ -51,13 +51,51 @@ pub(super) async fn in_doubt(shared: &Arc<Shared>, height: u64) -> Option<Height
     run.filter(|_| !shared.doubts.lock().is_confirmed(height))
 }
 
-/// Withholds `run` from clients, since `source` has shown a [rival](super::rivals) at `height`.
+/// Confirms `run` if the headers in this node's damaged records still join it by hashes to confirmed
+/// blocks. That reads damaged parts of the disk, so it is done only for a run that has a rival.
+pub(super) async fn rejoin(shared: &Arc<Shared>, run: &Heights) -> bool {
+    let (bottom, top) = (*run.start(), *run.end());
+    let rejoin = move |shared: &Shared| {
+        let (lineage, _) = (shared.lineage(), sort(shared));
+        let is_confirmed = |height| shared.doubts.lock().is_confirmed(height);
+        let held = shared.archive.inventory().held(bottom..=shared.height());
+        for (lower, upper) in held.iter().zip(held.iter().skip(1)).rev() {
+            let (below, above) = (*lower.end(), *upper.start());
+            if is_confirmed(above) && !is_confirmed(below) && is_joined(shared, below, above) {
+                shared.doubts.lock().confirm(lower.clone(), lineage.latest());
+            }
+        }
+        is_confirmed(bottom) && is_confirmed(top)
+    };
+    shared.blocking(rejoin).await
+}
+
+/// Whether what is left of the records between two held blocks shows one to descend from the other.
+fn is_joined(shared: &Shared, below: u64, above: u64) -> bool {
+    let (Ok(older), Ok(newer)) = (shared.read_record(below), shared.read_record(above)) else {
+        return false;
+    };
+    let parent_of = |digest, height| Some(shared.archive.salvage_header(height, digest)?.parent);
+    let named = (below + 1..above).rev().try_fold(newer.block.header().parent, parent_of);
+    named == Some(older.block.digest())
+}
+
+/// Withholds `run` from clients, since `source` has shown a [rival](super::rivals) at `height`, unless
+/// it can be [rejoined](rejoin).
 pub(super) async fn dispute(
     shared: &Arc<Shared>,
     run: Heights,
     height: u64,
     source: &impl Display,
 ) {
+    if rejoin(shared, &run).await {
+        tracing::error!(
+            height,
+            %source,
+            "the keys of a retired set have signed a forged block, and this node has the true one"
+        );
+        return;
+    }
     tracing::error!(
         height,
         %source,

@@ -27,6 +27,10 @@ pub(crate) async fn run(shared: Arc<Shared>) {
         search.follow(lineage.latest());
         if search.is_due(&runs) {
             for run in runs.into_iter().rev() {
+                let is_withheld = shared.doubts.lock().withholds(*run.end());
+                if is_withheld && runs::rejoin(&shared, &run).await {
+                    continue;
+                }
                 match compare(&shared, &run).await {
                     Ok(Some(top)) => {
                         shared.doubts.lock().confirm(*run.start()..=top, lineage.latest())

@@ -1,6 +1,9 @@
 //! Forged histories that outrun the true handover, have gaps of their own, or meet a restart.
 
 use std::{
+    fs::File,
+    os::unix::fs::FileExt,
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -255,14 +258,12 @@ async fn it_has_no_true_block_withheld() {
     tokio::join!(with(26), with(27), with(28), with(29));
 }
 
-/// A known issue, which the README describes. The node has held the whole chain, and forgets that when the
-/// set changes.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a true block is withheld")]
-async fn a_node_that_has_held_the_whole_chain_withholds_none_of_it_for_a_rival() {
+/// A node has held the whole chain, and then blocks 15 and 16 meet with `damage`. The set changes, and a
+/// peer shows a rival of block 14.
+async fn meets_a_rival_after(damage: fn(&Path, u64)) {
     let (mut world, forged) = forked(13, 1);
     let dir = world.start_full(FOLLOWER).await.stop();
-    [15, 16].into_iter().for_each(|height| rot(dir.path(), height));
+    [15, 16].into_iter().for_each(|height| damage(dir.path(), height));
     let node = world.start(FOLLOWER, Options { dir: Some(dir), ..Options::default() });
     assert!(node.chain.block(15).await.is_err() && node.chain.block(16).await.is_err());
     let from = world.tips.len();
@@ -272,6 +273,42 @@ async fn a_node_that_has_held_the_whole_chain_withholds_none_of_it_for_a_rival()
     let _faulty = offers(&mut world, &forged[0]);
     let is_withheld = happens(async || node.chain.block(14).await.is_err()).await;
     assert!(!is_withheld, "a true block is withheld");
+}
+
+/// The headers in the two damaged records are whole.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_held_the_whole_chain_withholds_none_of_it_for_a_rival() {
+    meets_a_rival_after(rot).await;
+}
+
+/// A known issue, which the README describes. Nothing on the disk shows that the node has held the whole chain.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a true block is withheld")]
+async fn nor_does_one_that_has_lost_the_headers_of_two_blocks() {
+    meets_a_rival_after(|dir, height| {
+        let path = dir.join("0000000000.blocks-v1");
+        let file = File::options().read(true).write(true).open(path).unwrap();
+        let mut slot = [0; 16];
+        file.read_exact_at(&mut slot, height * 16).unwrap();
+        let slot = u128::from_be_bytes(slot);
+        file.write_all_at(&vec![0; (slot >> 32) as u32 as usize], (slot >> 72) as u64).unwrap();
+    })
+    .await;
+}
+
+/// The damaged records are those of the forged blocks 15 and 16, and the rival is the true block 14.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_headers_of_damaged_forgeries_confirm_nothing() {
+    let (mut world, forged) = forked(10, 6);
+    let dir = disk_with(&mut world, &forged, 0).await.unwrap();
+    [15, 16].into_iter().for_each(|height| rot(dir.path(), height));
+    let node = world.start(FOLLOWER, Options { dir: Some(dir), ..Options::default() });
+    node.add(&world.tips[16..]).await;
+    let real = world.tips[13].clone();
+    let _honest = offers(&mut world, &real);
+    eventually(async || node.chain.block(14).await == Err(Absent::NotYet)).await;
+    let is_served = happens(async || node.chain.block(14).await.is_ok());
+    assert!(timeout(Duration::from_secs(10), is_served).await.is_err());
 }
 
 /// A disk with every block. A node that began without them could learn forged handovers from its peers.

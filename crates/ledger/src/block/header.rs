@@ -5,7 +5,7 @@
 //! state, and an epoch's last header alone says who signs the next epoch.
 
 use bytes::BufMut;
-use commonware_codec::{Buf, EncodeSize, FixedSize, Read, ReadExt, Write};
+use commonware_codec::{Buf, Copying, EncodeSize, FixedSize, Read, ReadExt, Write};
 use commonware_consensus::types::View;
 use kestrel_trie::Hash;
 
@@ -41,6 +41,11 @@ impl Header {
     const FIXED_SIZE: usize = 2 * 8 + 4 * 32 + (3 * 8 + 32 + Commitment::SIZE);
     /// The longest encoding.
     pub const MAX_SIZE: usize = Self::FIXED_SIZE + 2 + MAX_CHANGES * Change::MAX_SIZE;
+
+    /// The header with which the encoding of a block begins, whatever has become of the rest.
+    pub fn at_start_of(block: &[u8]) -> Option<Self> {
+        Self::read(&mut Copying(block)).ok()
+    }
 
     /// The block's name.
     pub fn digest(&self) -> Digest {
