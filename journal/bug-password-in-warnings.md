@@ -12,3 +12,14 @@ to `fetch`, which refuses it.
 
 **The tests** are `a_proxys_password_is_sent_and_never_shown` in `crates/cli`, and "a proxy's password is sent as a header and
 never shown" in `clients/typescript/test/faults.test.ts`.
+
+## Passwords with a slash or a comma
+
+A tester then found that `http://bob:12/secret@host` was read as the host `bob` with a path, and shown whole. A password with
+a comma was cut in two, and its first part was shown as a bad address.
+
+Both clients now refuse a URL with an `@` in its path, which must be written `%40`. The command does not show a bad address
+if a later one in the list has an `@`.
+
+The tests are `nor_is_a_password_shown_whose_slash_or_comma_was_not_escaped` and "a password with a slash that is not escaped
+is refused, and not shown". Both failed without the fix.

@@ -13,3 +13,19 @@ that gives only old answers [keep the receipt back](bug-stuck-node-kept-a-receip
 **The cost.** An old answer can lengthen the search for a rival of a transfer that has no `unusedAt`.
 
 **The test** is "with a wrong clock, nodes that hang do not use up a payment's time" in `clients/typescript/test/faults.test.ts`.
+
+## Hung nodes did the same with a right clock
+
+**How it showed.** A tester ran that case on real nodes. A new client's first `send` ended with `timeout` in 13 of 13 runs.
+
+**The cause.** The honest node's first answer took over 250 ms, which put it behind the three that had never been asked.
+The submission then waited 10 s for each of them.
+
+**The fix.** Once a step of `send` has taken 3 s, every node is also asked on its own. Each that lacks the payment gets it, and
+the first proven receipt or conflict ends the call. A node that hangs then holds up no other.
+
+**The cost.** While a payment takes over 3 s, each node gets one or two requests for it every 3 s, where one node got one.
+A node further down the list is heard after 3 s, and no longer only after those before it have failed.
+Other calls still give each hung node 10 s, so give the client a `timeoutMs` that allows for that.
+
+**The tests** are the two named "a new client pays through the slow node a" in the same file. Both failed without the fix.

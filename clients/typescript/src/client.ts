@@ -222,29 +222,81 @@ export class Client {
    * become so: send the same transfer again, and never a new one for the same payment.
    */
   async send(transfer: Transfer | Payment, options: CallOptions = {}): Promise<Receipt> {
-    const call = { signal: this.#signal(options) };
+    const signal = this.#signal(options);
     checkTransfer(this.#trust.genesis.chain_id, transfer);
-    const ask = <T>(question: (node: Http) => Promise<T>) => this.#nodes.ask(call.signal, question);
     // An old answer is true too. To ask every node for a newer one, as `account` does, could use up
     // the call's time, and would at each call if this clock is wrong.
-    const from = addressToHex(transfer.from);
-    const sender = () => ask((node) => this.#account(node, from, 0, call.signal));
-    const before = await sender();
+    const sender = (node: Http, signal: AbortSignal) =>
+      this.#account(node, addressToHex(transfer.from), 0, signal);
+    const before = await this.#orAnyNode(
+      signal,
+      (signal) => this.#nodes.ask(signal, (node) => sender(node, signal)),
+      sender,
+    );
     let unusedAt = "unusedAt" in transfer ? transfer.unusedAt : undefined;
     if (before.nonce <= transfer.nonce) {
       unusedAt = isOfAboutNow(before) ? before.height : Math.max(before.height, unusedAt ?? 0);
     }
-    let [turns, turnBegan, allAskedInTurn] = [0, performance.now(), -1];
-    for (let known = false; ; await sleep(POLL_MS, call.signal)) {
-      // A node can accept a transfer and drop it unnoticed, so each gets it in turn.
+    const settled = await this.#orAnyNode(
+      signal,
+      (signal) => this.#follow(transfer, unusedAt, signal),
+      // A node can accept a transfer and drop it unnoticed, so each that lacks it gets it.
+      async (node, signal) => {
+        const fate = await this.#fate(node, transfer, unusedAt ?? 0, signal).catch((error) => {
+          if (error instanceof ConflictError) throw error;
+        });
+        if (typeof fate === "object") return fate;
+        if (fate !== "held") await submit(node, transfer, signal);
+      },
+    );
+    if (typeof settled === "object") return settled;
+    return this.#search(transfer, unusedAt!, settled, options);
+  }
+
+  /**
+   * The outcome of `main`, which asks one node at a time and so can be held up by those that hang.
+   * From one turn on, each node is also asked on its own, once a turn. A result or a conflict from
+   * any of them ends the wait too, so `ofNode` must give only what is proven.
+   */
+  async #orAnyNode<T>(
+    signal: AbortSignal,
+    main: (signal: AbortSignal) => Promise<T>,
+    ofNode: (node: Http, signal: AbortSignal) => Promise<T | undefined>,
+  ): Promise<T> {
+    const over = new AbortController();
+    const end = () => over.abort(signal.reason);
+    if (signal.aborted) end();
+    signal.addEventListener("abort", end);
+    return new Promise<T>((resolve, reject) => {
+      main(over.signal).then(resolve, reject);
+      const askInTurns = async (node: Http) => {
+        for (; !over.signal.aborted; await sleep(TURN_MS, over.signal)) {
+          await ofNode(node, over.signal).then(
+            (result) => result !== undefined && resolve(result),
+            (error) => error instanceof ConflictError && reject(error),
+          );
+        }
+      };
+      void sleep(TURN_MS, over.signal).then(() => this.#nodes.all().forEach(askInTurns));
+    }).finally(() => {
+      signal.removeEventListener("abort", end);
+      end();
+    });
+  }
+
+  /** Submits a transfer, and waits for its receipt or for a height at which its nonce is used. */
+  async #follow(transfer: Transfer, unusedAt: number | undefined, signal: AbortSignal) {
+    const ask = <T>(question: (node: Http) => Promise<T>) => this.#nodes.ask(signal, question);
+    const sender = (node: Http) => this.#account(node, addressToHex(transfer.from), 0, signal);
+    let [turnBegan, hasAskedAll] = [performance.now(), false];
+    for (let known = false; ; await sleep(POLL_MS, signal)) {
       if (performance.now() - turnBegan > TURN_MS) {
-        turnBegan = performance.now();
+        [turnBegan, hasAskedAll] = [performance.now(), false];
         this.#nodes.passOver();
-        submit(this.#nodes.nth(++turns), transfer, call.signal).catch(() => {});
       }
-      if (!known) await ask((node) => submit(node, transfer, call.signal));
+      if (!known) await ask((node) => submit(node, transfer, signal));
       const fate = await ask(async (node) => {
-        const fate = await this.#fate(node, transfer, unusedAt ?? 0, call.signal);
+        const fate = await this.#fate(node, transfer, unusedAt ?? 0, signal);
         // With no height to search from, only a node can find it. Another may, if this one cannot.
         if (fate !== "unknown" || unusedAt !== undefined) return fate;
         throw new ApiError("stale_nonce", "its nonce was used earlier, perhaps by itself", false);
@@ -254,14 +306,12 @@ export class Client {
       if (known) continue;
 
       // The node has forgotten or dropped it. Only the chain can tell whether that is the end.
-      const now = await sender();
-      if (now.nonce > transfer.nonce) return this.#search(transfer, unusedAt!, now.height, options);
+      const now = await ask(sender);
+      if (now.nonce > transfer.nonce) return now.height;
       // That node may be stuck in the past, and the quickest. Once another has proven a newer
       // height, no older answer is taken. They are not waited for, since they may hang.
-      if (allAskedInTurn === turns) continue;
-      allAskedInTurn = turns;
-      for (const node of this.#nodes.all())
-        this.#account(node, from, 0, call.signal).catch(() => {});
+      if (!hasAskedAll) for (const node of this.#nodes.all()) sender(node).catch(() => {});
+      hasAskedAll = true;
     }
   }
 

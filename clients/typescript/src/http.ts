@@ -30,7 +30,8 @@ export class Http {
     const login = `${parsed.username}:${parsed.password}`;
     parsed.username = parsed.password = "";
     this.url = parsed.href.replace(/\/$/, "");
-    if (!/^https?:[^?#]*$/.test(this.url))
+    // An `@` that is left ends a login with a slash, whose parts were taken for a host and a path.
+    if (!/^https?:[^?#@]*$/.test(this.url))
       throw new InputError(`${shown} is not the URL of an API`);
     this.#fetch = login === ":" ? send : withLogin(send, login);
   }

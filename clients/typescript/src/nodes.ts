@@ -92,11 +92,6 @@ export class Nodes {
     return this.#nodes.map((node) => node.http);
   }
 
-  /** The node at this place in the list, counting round and round. */
-  nth(place: number): Http {
-    return this.#nodes[place % this.#nodes.length]!.http;
-  }
-
   /** Moves on from a node that has done nothing provably wrong, and nothing of use either. */
   passOver(): void {
     const ranked = this.#ranked();

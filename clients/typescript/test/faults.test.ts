@@ -262,3 +262,43 @@ test("a node that is stuck in the past keeps no receipt from a client whose hone
 test("nor does it hide a rival by saying that it holds the payment", async (t) => {
   await assert.rejects(sendPastStuckNode(t, 11n, "pending"), { name: "ConflictError", height: 4 });
 });
+
+test("a password with a slash that is not escaped is refused, and not shown", () => {
+  const isClean = ({ message }: Error) => !message.includes("hunter");
+  for (const url of ["http://bob:/hunter2@a", "http://bob:12/hunter2@a"])
+    assert.throws(() => new Client({ url, genesis }), isClean);
+});
+
+/** Sends through nodes of which only `a` answers, and slowly. The call has 30 s on a mock clock. */
+async function sendPastHungNodes(t: TestContext, nodes: string) {
+  const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
+  const [old, timeout] = [{ ...signed, ageMs: 600_000 }, new AbortController()];
+  let [now, isSent, isOver] = [0, false, false];
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(performance, "now", () => now);
+  const fetch = async (asked: unknown) => {
+    const url = `${asked}`;
+    await new Promise((resolve) => url.startsWith("http://a") && setTimeout(resolve, 300));
+    if (url.includes("/blocks/"))
+      return Response.json(forgeBlock(genesis, transfer, { ...old, height: 3 }));
+    if (url.includes("/accounts/"))
+      return Response.json(forge(genesis, transfer.from, { ...old, height: 2 }));
+    isSent ||= url.endsWith("/transfers");
+    return Response.json(isSent ? { status: "final", height: 3 } : { status: "dropped" });
+  };
+  const client = new Client({ url: [...nodes].map((it) => `http://${it}`), genesis, fetch });
+  const sent = client.send(transfer, timeout);
+  sent.catch(() => {}).then(() => (isOver = true));
+  while (!isOver) {
+    await turn();
+    if ((now += 50) > 30_000) timeout.abort();
+    t.mock.timers.tick(50);
+  }
+  return sent;
+}
+
+for (const nodes of ["abcd", "bcda"]) {
+  test(`a new client pays through the slow node a, though the others of ${nodes} hang`, async (t) => {
+    assert.equal((await sendPastHungNodes(t, nodes)).height, 3);
+  });
+}

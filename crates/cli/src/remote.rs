@@ -80,7 +80,18 @@ impl Remote {
             Some(pem) => Client::with_authorities(url, pem),
             None => Client::new(url),
         };
-        Ok(self.urls()?.iter().map(client).collect::<Result<_, _>>()?)
+        let urls = self.urls()?;
+        let clients = urls.iter().enumerate().map(|(at, url)| match client(url) {
+            // It may be the first part of a password that has a comma.
+            Err(Error::BadUrl(_)) if urls[at + 1..].iter().any(|it| it.contains('@')) => {
+                bail!(
+                    "URL {} of the list is not an address; in a password, write `,` as %2C",
+                    at + 1
+                )
+            }
+            client => Ok(client?),
+        });
+        clients.collect()
     }
 
     /// The first of the nodes.

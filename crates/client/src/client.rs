@@ -50,6 +50,8 @@ impl Client {
 
     fn build(url: &str, authorities: Option<Vec<Certificate>>) -> Result<Self, Error> {
         let parsed = Url::parse(url).ok().filter(|it| it.query().or(it.fragment()).is_none());
+        // That is the end of a login with a slash, whose parts were taken for a host and a path.
+        let parsed = parsed.filter(|it| !it.path().contains('@'));
         let authorities = match parsed.as_ref().map(Url::scheme) {
             Some("https") => authorities,
             // Plain HTTP must work on a system that has none, and loading them takes milliseconds.

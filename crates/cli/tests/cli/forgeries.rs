@@ -379,6 +379,16 @@ fn a_proxys_password_is_sent_and_never_shown() {
 }
 
 #[test]
+fn nor_is_a_password_shown_whose_slash_or_comma_was_not_escaped() {
+    let shell = Shell::new();
+    for password in ["/hunter2", "12/hunter2", "hunter2,x", "12,hunter2,x"] {
+        let output = shell.output(&format!("status --api http://localhost:{password}@127.0.0.1:1"));
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(said.contains("is not an address") && !said.contains("hunter2"), "{said}");
+    }
+}
+
+#[test]
 fn no_command_takes_a_candidate_whose_file_was_changed_on_the_way() {
     let mut shell = Shell::with_testnet("--followers 1");
     shell.variables.push(("KESTREL_GENESIS", "net/genesis.json".into()));
