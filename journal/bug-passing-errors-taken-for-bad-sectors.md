@@ -28,7 +28,7 @@ final. Later frames were built on the loss, so the sectors were of no use once t
    other sectors still fail, the state is kept again for those. It does not put back a state with
    [bad sectors that were not yet lost when it was kept](bug-state-put-back-with-new-damage.md).
 
-A node that never becomes complete, as with the fill off, deletes the links after an hour or when its disk is low, if f + 1 validators are complete.
+A node that never becomes complete, as with the fill off, deletes the links only [when they are about to fill its disk](bug-kept-state-deleted-on-a-low-disk.md), if f + 1 validators are complete.
 
 The same runs showed two smaller faults, which are fixed too. The folder `unread-NAME.run` was taken for a run, so the next
 bad sector ended the node with "Is a directory". And what a full disk or a crash left of a replacement or of a kept state

@@ -1,6 +1,6 @@
 # A newer file could not be set aside while a state is kept for a bad sector
 
-A node now keeps a state for each file that it sets aside, and gives them all up if its disk is low while f + 1 other
+A node now keeps a state for each file that it sets aside, and gives them up if they are about to fill its disk while f + 1 other
 validators are complete. Both bugs kept one node off duty, and lost nothing.
 
 **How it showed.** On ext4 over a failing device, one validator with the fill off had one bad sector in a run, and so
@@ -28,12 +28,12 @@ This came with the keeping of states for sectors. The same tester gave one valid
 and no fill. Merges replaced its files while the links kept the old ones, and after about 200 s it ended at every start for lack of room,
 though three peers were complete. `015288e` ended once, and came back. The node looked at the free room for an anchor, but not for this state.
 
-**The fix.** If the disk is low and f + 1 other validators are complete, the node deletes the states that it keeps aside. A start
+**The fix.** If the states that it keeps aside [are about to fill the disk](bug-kept-state-deleted-on-a-low-disk.md) and f + 1 other
+validators are complete, the node deletes them. A start
 asks before its first write, since a full disk would end it there. Without those validators a kept state may be the last copy, and
-stays. The hour after which a node that is still incomplete does the same now holds for all of them. A tester had noticed that
-`replaced-HEIGHT` stayed for ever on such a node.
+stays.
 
-**The cost.** A start with a low disk and a kept state waits up to 4 s for its peers.
+**The cost.** Such a start waits up to 4 s for its peers.
 
 **The tests** are `a_state_that_is_kept_for_sectors_is_given_up_when_the_disk_fills_and_peers_are_complete` and
 `a_kept_state_that_has_filled_the_disk_is_given_up_at_a_start_only_if_peers_are_complete` in `crates/cli`, and

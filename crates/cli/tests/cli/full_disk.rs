@@ -125,11 +125,12 @@ fn an_init_that_a_full_disk_cuts_short_can_be_run_again() {
     assert!(kestrel_node::home::Home::open(&home).unwrap().checkpoint.is_some());
 }
 
-#[test]
-fn a_state_that_is_kept_for_sectors_is_given_up_when_the_disk_fills_and_peers_are_complete() {
+/// Whether a kept state of so many bytes outlasts a low disk beside complete peers.
+fn stays_on_a_low_disk(kept_bytes: usize) -> Option<bool> {
     let (shell, home) = (Shell::with_testnet("--blank 1"), "net/node3");
     let Some(disk) = SmallDisk::mount(&shell.path("small")) else {
-        return eprintln!("skipped: this system does not let users mount a tmpfs");
+        eprintln!("skipped: this system does not let users mount a tmpfs");
+        return None;
     };
     symlink(&disk.path, shell.path(&format!("{home}/data"))).unwrap();
     let _peers = [0, 1, 2].map(|node| shell.start_node(&format!("net/node{node}"), ""));
@@ -139,12 +140,26 @@ fn a_state_that_is_kept_for_sectors_is_given_up_when_the_disk_fills_and_peers_ar
 
     let kept = disk.path.join("state/unread-sectors");
     fs::create_dir(&kept).unwrap();
+    fs::write(kept.join("ballast"), vec![1; kept_bytes]).unwrap();
     disk.fill_but(12 << 20);
     let _node = shell.start_node(home, "--fill off");
-    shell.await_status(home, |status| status["disk"]["low"] == true && status["ready"] == true);
+    shell.await_status(home, |status| {
+        (status["disk"]["low"] == true || !kept.exists()) && status["ready"] == true
+    });
     let height = shell.get(3, "/v1/status").1["height"].as_u64().unwrap();
     shell.await_status(home, |status| status["height"].as_u64() > Some(height + 15));
-    assert!(!kept.exists(), "the kept state still takes the room");
+    Some(kept.exists())
+}
+
+#[test]
+fn a_state_that_is_kept_for_sectors_is_given_up_when_the_disk_fills_and_peers_are_complete() {
+    assert_ne!(stays_on_a_low_disk(32 << 20), Some(true), "the kept state still takes the room");
+}
+
+/// Peers that say they are complete may have rot that they have not read yet.
+#[test]
+fn a_kept_state_that_takes_no_room_stays_on_a_low_disk() {
+    assert_ne!(stays_on_a_low_disk(0), Some(false), "what may be the last copy was deleted");
 }
 
 /// The first start finds no peer, and must keep the state. The next has no room for a single write.

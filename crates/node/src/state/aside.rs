@@ -26,9 +26,9 @@ use kestrel_work::blocking;
 use tokio::time::sleep;
 use tracing::{error, warn};
 
-use super::params::{CHECK_ASIDE, KEEP_WHILE_INCOMPLETE, REST_AFTER_READING_ASIDE};
+use super::params::{CHECK_ASIDE, REST_AFTER_READING_ASIDE};
 use super::standstill::Standstill;
-use super::{State, is_whole};
+use super::{State, is_whole, room};
 use crate::Error;
 
 const REPLACED: &str = "replaced-";
@@ -47,7 +47,7 @@ pub(super) const STALLED_UNFINISHED: &str = "stalled.part";
 const DAMAGED: &str = "damaged";
 
 /// The name of the file for which a state is kept, and the folder of that state.
-type Kept = (String, PathBuf);
+pub(super) type Kept = (String, PathBuf);
 
 /// The folders whose names begin so, each with the rest of its name.
 fn named(folder: &Path, prefix: &str) -> Vec<Kept> {
@@ -255,19 +255,37 @@ fn discard_other(folder: &Path, kept: &Kept) -> io::Result<()> {
     hold_damaged(folder, kept).and_then(|()| discard(folder, &kept.1))
 }
 
-/// Whether the `folder` has a state that [`give_up`] would delete.
-pub(super) fn has_any(folder: &Path, tip: u64) -> bool {
-    [UNREAD, LATER, SPARE].iter().any(|prefix| !named(folder, prefix).is_empty())
-        || numbered(folder, REPLACED).iter().any(|it| it.0 <= tip)
+/// The replaced states that peers at the height `tip` can make up for.
+fn replaced_up_to(folder: &Path, tip: u64) -> impl Iterator<Item = Kept> + use<> {
+    let all = numbered(folder, REPLACED).into_iter();
+    all.filter(move |it| it.0 <= tip).map(|it| (String::new(), it.1))
 }
 
-/// Deletes the kept states, since f + 1 other validators are complete at about the height `tip`.
-pub(super) fn give_up(store: &Store, folder: &Path, tip: u64) -> io::Result<()> {
-    warn!("other validators are complete, so the states that were kept aside are deleted");
-    let mut replaced = numbered(folder, REPLACED).into_iter().filter(|it| it.0 <= tip);
-    replaced.try_for_each(|(_, path)| discard(folder, &path))?;
-    others(folder).iter().try_for_each(|kept| discard_other(folder, kept))?;
-    named(folder, UNREAD).iter().try_for_each(|kept| discard_unread(store, folder, kept, || true))
+/// Whether the node cannot go on for long unless it [gives up](give_up) kept states.
+pub(super) fn needs_room(folder: &Path, tip: u64) -> bool {
+    let all = replaced_up_to(folder, tip).chain(others(folder)).chain(named(folder, UNREAD));
+    room::is_taken_by(folder, &Vec::from_iter(all))
+}
+
+/// Deletes kept states for as long as that `is_needed`, and the first one last. The caller has seen
+/// f + 1 other validators complete at about the height `tip`.
+pub(super) fn give_up(
+    store: &Store,
+    folder: &Path,
+    tip: u64,
+    is_needed: impl Fn(&Path, u64) -> bool,
+) -> io::Result<()> {
+    let must_go = |(_, kept): &Kept| {
+        let is_needed = is_needed(folder, tip);
+        if is_needed {
+            warn!(?kept, "deletes a kept state: the disk is all but full, and peers are complete");
+        }
+        is_needed
+    };
+    replaced_up_to(folder, tip).take_while(must_go).try_for_each(|it| discard(folder, &it.1))?;
+    others(folder).into_iter().take_while(must_go).try_for_each(|it| discard_other(folder, &it))?;
+    let mut first = named(folder, UNREAD).into_iter().take_while(must_go);
+    first.try_for_each(|kept| discard_unread(store, folder, &kept, || true))
 }
 
 /// Deletes the first state that was kept, if it still `is_spare`.
@@ -301,7 +319,7 @@ impl State {
         let (mut replaced, mut others) = list().await;
         // Without the end of its log, the store may be whole at a height long past.
         let at_start = self.tip_height().max(1);
-        let (mut least, mut since) = (at_start, Instant::now());
+        let mut least = at_start;
         let (mut turn, mut held, mut repair) = (0, 0, Standstill::default());
         // At random, so that the others still serve the newest state while one validator tries.
         let retry_after = self.waits.retry_stalled().mul_f64(rand::random_range(1.0..2.0));
@@ -312,7 +330,6 @@ impl State {
             if unread.is_none() {
                 (least, held, repair) = (tip.max(1), 0, Standstill::default());
                 if replaced.is_empty() && others.is_empty() {
-                    since = Instant::now();
                     continue;
                 }
             }
@@ -331,9 +348,8 @@ impl State {
                     self.take_back_any(folder, may_retry, turn, &mut held).await?;
                 }
                 continue;
-            } else if space().is_some_and(|it| it.low) || since.elapsed() > KEEP_WHILE_INCOMPLETE {
-                // With the fill off, it would otherwise keep those states and all blocks for ever.
-                let deleted = blocking(move || give_up(&store, &folder, tip)).await;
+            } else if space().is_some_and(|it| it.low) {
+                let deleted = blocking(move || give_up(&store, &folder, tip, needs_room)).await;
                 ((replaced, others), held) = (list().await, 0);
                 deleted
             } else {
@@ -515,10 +531,14 @@ mod tests {
             keep(folder, name).unwrap();
         }
         let store = Store::open(folder, Config::default()).unwrap();
-        assert!(has_any(folder, 10) && has_unread(&store));
-        give_up(&store, folder, 10).unwrap();
-        assert!(!has_any(folder, 10) && !has_unread(&store));
-        assert!(has_any(folder, 11), "no peer was known to be that far");
+        let left = |tip| replaced_up_to(folder, tip).count() + others(folder).len();
+        give_up(&store, folder, 10, |_, _| false).unwrap();
+        assert!(left(10) == 3 && has_unread(&store));
+        give_up(&store, folder, 10, |_, _| left(10) > 1).unwrap();
+        assert!(left(10) == 1 && has_unread(&store), "it went on when there was room");
+        give_up(&store, folder, 10, |_, _| true).unwrap();
+        assert!(left(10) == 0 && !has_unread(&store));
+        assert_eq!(left(11), 1, "no peer was known to be that far");
     }
 
     #[test]

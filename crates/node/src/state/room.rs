@@ -1,0 +1,78 @@
+//! Tells whether the states that are [kept aside](super::aside) stand between a node and its next writes.
+//!
+//! Such a state may be the last copy of some accounts, even while peers say that they are complete: they
+//! may have rot that they have not read yet. So a disk that is merely low is no reason to delete it.
+
+use std::collections::HashMap;
+use std::fs::{self, Metadata};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use kestrel_store::is_own_file;
+
+use super::aside::Kept;
+use super::params::{LAST_FREE_BYTES, LEAST_FREED_BYTES};
+
+fn files(folder: &Path) -> impl Iterator<Item = (String, Metadata)> + use<> {
+    let file = |it: fs::DirEntry| Some((it.file_name().into_string().ok()?, it.metadata().ok()?));
+    fs::read_dir(folder).into_iter().flatten().flatten().filter_map(file)
+}
+
+/// What it would free to delete all these states. The file for which one is kept may have to stay.
+fn freed_bytes(states: &[Kept]) -> u64 {
+    let (mut links, mut bytes) = (HashMap::<u64, u64>::new(), 0);
+    for (unread, state) in states {
+        for (_, file) in files(state).filter(|(name, _)| name != unread) {
+            let seen = links.entry(file.ino()).or_default();
+            *seen += 1;
+            if *seen == file.nlink() {
+                bytes += file.blocks() * 512;
+            }
+        }
+    }
+    bytes
+}
+
+/// Whether the next merge may not fit, and there would be over twice the room without the kept states.
+fn is_worth_it(free: u64, largest_file: u64, freed: u64) -> bool {
+    free < LAST_FREE_BYTES + 2 * largest_file && freed > free.max(LEAST_FREED_BYTES)
+}
+
+/// Whether the store in `folder` needs the room that these `states` take. Blocks.
+pub(super) fn is_taken_by(folder: &Path, states: &[Kept]) -> bool {
+    let largest = files(folder).filter(|it| is_own_file(&it.0)).map(|it| it.1.len()).max();
+    rustix::fs::statvfs(folder).is_ok_and(|counts| {
+        let free = counts.f_bavail.saturating_mul(counts.f_frsize);
+        is_worth_it(free, largest.unwrap_or(0), freed_bytes(states))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: u64 = 1 << 20;
+
+    #[test]
+    fn a_kept_state_may_go_only_if_the_disk_is_all_but_full_and_that_helps() {
+        assert!(is_worth_it(0, MB, 5 * MB) && is_worth_it(100 * MB, 64 * MB, 101 * MB));
+        assert!(!is_worth_it(9000 * MB, 64 * MB, 90_000 * MB), "there is room for hours");
+        assert!(!is_worth_it(0, MB, 4096) && !is_worth_it(100 * MB, 64 * MB, 99 * MB));
+    }
+
+    #[test]
+    fn files_that_are_in_use_or_unreadable_free_nothing() {
+        let home = tempfile::tempdir().unwrap();
+        let states = ["1.run", ""].map(|name| (name.into(), home.path().join(format!("k{name}"))));
+        let [first, second] = states.each_ref().map(|it| &it.1);
+        [first, second].iter().for_each(|state| fs::create_dir(state).unwrap());
+        for name in ["1.run", "2.run", "3.run"] {
+            fs::write(first.join(name), [1; 8192]).unwrap();
+            fs::File::open(first.join(name)).unwrap().sync_all().unwrap();
+            fs::hard_link(first.join(name), second.join(name)).unwrap();
+        }
+        fs::hard_link(first.join("2.run"), home.path().join("2.run")).unwrap();
+        assert_eq!(freed_bytes(&states), first.join("3.run").metadata().unwrap().blocks() * 512);
+        assert_eq!(freed_bytes(&states[1..]), 0);
+    }
+}
