@@ -55,11 +55,28 @@ chain with one validator. One more state can stay on the disk.
 `a_state_that_was_kept_with_a_request_to_rewind_comes_back_as_it_was`. The first takes the place of an expected failure
 that asked only that a rotten state be refused. That would have left its other accounts unavailable.
 
+## Returning after a jump
+
+**How it showed.** A tester of the disks let the sectors of four validators recover 4 s apart, after much of their kept states had
+rotted. Each put its state back and jumped at once, the last on the word of those that were still filling. They stayed at 81% of
+the accounts, although each had 99.96% in `replaced-HEIGHT`.
+
+**The cause.** A node returned only while its head was below the replaced state, so a jump ended the way back.
+
+**The fix.** A node notes the share that it holds when it asks to put a state back, and the replaced state keeps that in a file
+`held`. If the repair then stands still below that share, and at most f other validators are complete, the node returns to that state.
+It waits two to four minutes, at random, since one validator that returns can supply the others. It first makes sure that it has
+every block since. The state that it leaves is kept as above. The fullest replaced state now outlasts repeated attempts too.
+
+To forbid the jump would have been simpler. But a jump is how the accounts that recovered reach the other validators.
+
+**The cost.** One more restart, and one more state can stay on the disk.
+
+**The tests** are `no_account_stays_unavailable_if_validators_put_a_rotten_state_back_one_after_another` in `crates/cli`, and
+`the_fullest_state_outlasts_them_too_and_is_returned_to_once` in `aside.rs`.
+
 ## What remains
 
 The refusal stays, since it spares the chain those two minutes. So while one newer sector fails, the accounts that recovered
 are unavailable. The expected failure is `accounts_that_recovered_are_used_although_the_kept_state_has_a_new_bad_sector`.
 The cure would be to copy them from the kept state into the one in use. That has not been tried.
-
-A node that jumps does not return. If a liar shows it the top of the newest state and no more, it depends on [a
-rewind](bug-rewind-to-a-rotten-anchor.md) as after any such jump. We have not tested that case.

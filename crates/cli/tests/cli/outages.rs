@@ -392,9 +392,9 @@ fn accounts_that_recovered_are_used_although_the_kept_state_has_a_new_bad_sector
     assert!(refusals() <= 2, "the accounts that recovered stay unavailable");
 }
 
-/// Every validator puts back the state of genesis, of which most has rotted, at the same moment.
-#[test]
-fn the_chain_goes_on_if_the_state_that_all_have_put_back_has_rotted() {
+/// Stopped validators, each with a folder `kept` that has the state of genesis, of which most has
+/// rotted. Also returns a height that all have passed.
+fn with_rotten_kept_states() -> (Shell, u64) {
     let shell = Shell::new();
     let port = shell.base_port;
     shell.ok(&format!(
@@ -423,7 +423,13 @@ fn the_chain_goes_on_if_the_state_that_all_have_put_back_has_rotted() {
     }
     drop(load);
     nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
+    (shell, height)
+}
 
+/// Every validator puts that state back at the same moment.
+#[test]
+fn the_chain_goes_on_if_the_state_that_all_have_put_back_has_rotted() {
+    let (shell, height) = with_rotten_kept_states();
     for home in HOMES.map(|home| shell.path(home)) {
         fs::rename(home.join("kept"), home.join(format!("data/state/put-back-{height}"))).unwrap();
     }
@@ -437,6 +443,34 @@ fn the_chain_goes_on_if_the_state_that_all_have_put_back_has_rotted() {
     }
     let has_returned = |home| shell.read(&format!("{home}.log")).contains("returns to the one");
     assert!(HOMES.into_iter().any(has_returned));
+}
+
+/// Each jumps on the word of the others. With the fill off, none has fetched much when the last does.
+#[test]
+fn no_account_stays_unavailable_if_validators_put_a_rotten_state_back_one_after_another() {
+    let (shell, height) = with_rotten_kept_states();
+    let mut nodes = Vec::from(HOMES.map(|home| shell.start_node(home, "--fill off")));
+    for name in HOMES {
+        eventually(|| status(&shell, name)["height"].as_u64() > Some(height));
+        // A request to stop could get lost while the node starts itself again.
+        nodes.remove(0).stop(Signal::KILL);
+        let home = shell.path(name);
+        fs::write(home.join("kept/replaces"), "1").unwrap();
+        fs::rename(home.join("kept"), home.join(format!("data/state/put-back-{height}"))).unwrap();
+        nodes.push(shell.start_node(name, "--fill off"));
+        eventually(|| status(&shell, name)["height"].as_u64() > Some(height));
+    }
+    for node in nodes {
+        node.stop(Signal::KILL);
+    }
+    let _nodes = HOMES.map(|home| shell.start_node(home, ""));
+    for home in HOMES {
+        eventually(|| {
+            let status = status(&shell, home);
+            let has_gone_on = status["height"].as_u64() > Some(height + 3);
+            has_gone_on && status["complete"] == true && status["ready"] == true
+        });
+    }
 }
 
 fn largest_log(shell: &Shell, home: &str) -> u64 {

@@ -37,6 +37,10 @@ const SPARE: &str = "spare-";
 /// Follows [`UNREAD`] in the name of a state that was put back in vain.
 pub(super) const STALLED: &str = "stalled";
 const PUT_BACK: &str = "put-back-";
+/// A file in a state that is to be put back, with the share that the state in use holds.
+const REPLACES: &str = "replaces";
+/// The same file in the state that was then replaced.
+const HELD: &str = "held";
 /// While this folder is there, the store's own files are any mixture of the two states.
 const PUTTING_BACK: &str = "putting-back";
 /// What a crash leaves of these two is of no use.
@@ -94,6 +98,22 @@ pub(super) fn replaced_above(folder: &Path, height: u64) -> Option<PathBuf> {
     let with_height = |(_, path): (u64, PathBuf)| Some((Store::height_in(&path).ok()??, path));
     let furthest = numbered(folder, REPLACED).into_iter().filter_map(with_height).max();
     furthest.filter(|it| it.0 > height).map(|it| it.1)
+}
+
+/// Of the states that were replaced by an older one, that which held the largest share, and the share.
+pub(super) fn fullest_replaced(folder: &Path) -> Option<(f64, PathBuf)> {
+    let with_share = |(_, path): (u64, PathBuf)| {
+        Some((fs::read_to_string(path.join(HELD)).ok()?.parse::<f64>().ok()?, path))
+    };
+    numbered(folder, REPLACED).into_iter().filter_map(with_share).max_by(|a, b| a.0.total_cmp(&b.0))
+}
+
+/// Without this note, the node does not return to the state in use once it has jumped.
+fn note_share(kept: &Path, held: f64) {
+    let path = kept.join(REPLACES);
+    if let Err(error) = fs::write(&path, held.to_string()).and_then(|()| sync(&path)) {
+        warn!(%error, "cannot note how much the state in use holds");
+    }
 }
 
 pub(super) fn remove(path: &Path) -> io::Result<()> {
@@ -218,12 +238,16 @@ pub(super) fn ask_to_put_back(folder: &Path, kept: &Path, height: u64) -> io::Re
 pub(super) fn put_back(folder: &Path) -> io::Result<()> {
     let chosen = folder.join(PUTTING_BACK);
     if let Some((height, asked)) = numbered(folder, PUT_BACK).pop() {
-        // If this repeats, the first state, the last and the one that is furthest on are kept.
+        // If this repeats, the first state, the last, the fullest and the one that is furthest on are kept.
         let (older, furthest) = (numbered(folder, REPLACED), replaced_above(folder, height));
         let number = older.last().map_or(0, |(last, _)| last + 1).max(height);
-        keep(folder, &format!("{REPLACED}{number}"))?;
+        let (replaced, fullest) = (format!("{REPLACED}{number}"), fullest_replaced(folder));
+        keep(folder, &replaced)?;
+        let replaced = folder.join(replaced);
+        let _ = fs::hard_link(asked.join(REPLACES), replaced.join(HELD)).map(|()| sync(&replaced));
         for (_, path) in older.iter().skip(1) {
-            if Some(path) != furthest.as_ref() && Store::height_in(path).is_ok() {
+            let is_fullest = fullest.as_ref().is_some_and(|it| it.1 == *path);
+            if Some(path) != furthest.as_ref() && !is_fullest && Store::height_in(path).is_ok() {
                 discard(folder, path)?;
             }
         }
@@ -403,6 +427,7 @@ impl State {
             let (folder, kept) = (folder.clone(), kept.clone());
             return blocking(move || {
                 let Some(keeper) = store.keeper() else { return Ok(()) };
+                note_share(&kept, store.progress());
                 let ask = || {
                     supersede(&folder, &kept)?;
                     ask_to_put_back(&folder, &kept, height)
@@ -506,6 +531,22 @@ mod tests {
         }
         assert_eq!(replaced_above(folder, 0), Some(folder.join("replaced-9")));
         assert_eq!((replaced_above(folder, 9), numbered(folder, REPLACED).len()), (None, 3));
+    }
+
+    #[test]
+    fn the_fullest_state_outlasts_them_too_and_is_returned_to_once() {
+        let home = asked();
+        let folder = home.path();
+        put_back(folder).unwrap();
+        for held in [0.9, 0.5, 0.5, 0.5] {
+            keep(folder, "put-back-0").unwrap();
+            note_share(&folder.join("put-back-0"), held);
+            put_back(folder).unwrap();
+        }
+        assert_eq!(fullest_replaced(folder), Some((0.9, folder.join("replaced-10"))));
+        ask_to_put_back(folder, &folder.join("replaced-10"), 0).unwrap();
+        put_back(folder).unwrap();
+        assert_eq!(fullest_replaced(folder).unwrap().0, 0.5);
     }
 
     #[test]
