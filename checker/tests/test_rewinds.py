@@ -82,3 +82,23 @@ def test_duty_waits_for_a_rewind_only_if_a_fault_has_left_nobody_complete(lies, 
     story.fills.clear()
     story.blocks(2)
     assert list(story.verdict().broken) == broken
+
+
+@pytest.mark.parametrize("fault", ["wipe", "lie"])
+def test_a_fault_from_which_all_have_recovered_excuses_no_later_rewind(fault):
+    story = Rewinding()
+    story.kill(0)
+    if fault == "wipe":
+        story.step("wipe", [0])
+    else:
+        story.start([0], misbehave=["tease"])
+        story.kill(0)
+    story.start([0])
+    story.blocks(int(recovery.HARD_DUTY_S) + 2)
+    story.jump([0, 1, 2, 3])
+    story.blocks(int(recovery.HARD_DUTY_S) + 2, voters=[0, 1, 2])
+    story.rewind(JOINER)
+    story.block()
+    story.fills.clear()
+    story.blocks(2)
+    assert list(story.verdict().broken) == ["duty"]

@@ -208,13 +208,10 @@ def _can_get_state(evidence: Evidence, period: Period, node: int) -> bool:
 
 
 def _awaits_a_rewind(evidence: Evidence, period: Period, node: int) -> bool:
-    """Whether the period ends with one, and no node in reach had a whole, recent state by then.
-    Honest nodes with sound disks never lose that state by themselves, unless one is still away."""
+    """Whether the period ends with one, and no node in reach had a whole, recent state by then."""
     if evidence.timeline.at(period.end).cause != "rewind":
         return False
-    earlier = (it for each in evidence.timeline.between(-inf, period.start) for it in each.nodes)
-    is_provoked = any(not it.honest or it.harmed > -inf for it in [*earlier, *period.nodes])
-    if not is_provoked and all(it.running or it.started == -inf for it in period.nodes):
+    if not _is_provoked(evidence, period):
         return False
     statuses, recent = evidence.record.by_node("status"), evidence.head_at(period.start) - MAX_LAG
     return not any(
@@ -223,6 +220,23 @@ def _awaits_a_rewind(evidence: Evidence, period: Period, node: int) -> bool:
         for line in statuses[holder]
         if period.nodes[holder].honest and period.start + DUTY_S <= line["t"] < period.end
     )
+
+
+def _is_provoked(evidence: Evidence, period: Period) -> bool:
+    """Whether a fault can have cost the last whole state: a node that is still away, rot, which may
+    show at any time, or a liar or a lost disk since all nodes were last honest and complete."""
+    if any(it.flipped or (it.started > -inf and not it.running) for it in period.nodes):
+        return True
+    for earlier in reversed([it for it in evidence.timeline.periods if it.start <= period.start]):
+        started = {n: it for n, it in enumerate(earlier.nodes) if it.started > -inf}
+        if any(not it.honest for it in started.values()):
+            return True
+        since = max(earlier.start, earlier.end - DUTY_S)
+        if all(evidence.completeness(node, since, earlier.end) == {True} for node in started):
+            return False
+        if any(it.harmed >= earlier.start for it in earlier.nodes):
+            return True
+    return False
 
 
 def _should_rest(evidence: Evidence, age: float, now: float) -> bool:
