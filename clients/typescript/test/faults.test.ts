@@ -302,3 +302,25 @@ for (const nodes of ["abcd", "bcda"]) {
     assert.equal((await sendPastHungNodes(t, nodes)).height, 3);
   });
 }
+
+// This is a known issue. Once it is fixed, the call answers and this test fails.
+test("expected to fail: a new client reads an account though its first three nodes hang", async (t) => {
+  const timeout = new AbortController();
+  let [now, isOver] = [0, false];
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(performance, "now", () => now);
+  const fetch = async (url: unknown) => {
+    if (!`${url}`.startsWith("http://a")) await new Promise(() => {});
+    return Response.json(forge(genesis, to, { ...signed, height: 2 }));
+  };
+  const client = new Client({ url: [..."bcda"].map((it) => `http://${it}`), genesis, fetch });
+  const read = client.account(to, timeout);
+  read.catch(() => {}).then(() => (isOver = true));
+  while (!isOver) {
+    await turn();
+    if ((now += 50) >= 30_000) timeout.abort();
+    t.mock.timers.tick(50);
+  }
+  await assert.rejects(read, { code: "timeout" });
+  assert.equal((await client.account(to)).height, 2);
+});
