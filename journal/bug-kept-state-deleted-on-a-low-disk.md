@@ -7,7 +7,7 @@ doubles the free room, and f + 1 other validators are complete. Neither a low di
 had rot in that range which they had not read yet, so they said that they were complete. The node set its state aside and
 deleted it 2 ms later, which freed nothing. The errors passed, but about 350 accounts stayed unavailable on all four.
 
-**Who found it.** A tester of the disks. It came with [the fix for a disk that kept states had filled](bug-second-fault-while-a-state-is-kept.md#the-kept-state-can-fill-the-disk).
+**Who found it.** A tester of the disks. It came with [the fix for a disk that kept states had filled](bug-second-fault-while-a-state-is-kept.md#the-kept-state-could-fill-the-disk).
 
 **The cause.** The node asked only whether the disk was low, which a large disk is at 10 GB. The word of its peers had not
 been tested, since it had fetched nothing yet. The deletion after an hour had the same flaw: a peer can take 12 hours to find its rot.

@@ -27,8 +27,9 @@ use tokio::time::sleep;
 use tracing::{error, warn};
 
 use super::params::{CHECK_ASIDE, REST_AFTER_READING_ASIDE};
+use super::room::{self, Kept};
 use super::standstill::Standstill;
-use super::{State, is_whole, room};
+use super::{State, is_whole};
 use crate::Error;
 
 const REPLACED: &str = "replaced-";
@@ -49,9 +50,6 @@ pub(super) const STALLED_UNFINISHED: &str = "stalled.part";
 /// Holds the files that stayed unreadable. To delete one whose extents are lost is an error of the
 /// file system, upon which ext4 may refuse all writes.
 const DAMAGED: &str = "damaged";
-
-/// The name of the file for which a state is kept, and the folder of that state.
-pub(super) type Kept = (String, PathBuf);
 
 /// The folders whose names begin so, each with the rest of its name.
 fn named(folder: &Path, prefix: &str) -> Vec<Kept> {

@@ -6,12 +6,14 @@
 use std::collections::HashMap;
 use std::fs::{self, Metadata};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use kestrel_store::is_own_file;
 
-use super::aside::Kept;
 use super::params::{LAST_FREE_BYTES, LEAST_FREED_BYTES};
+
+/// The name of the file for which a state is kept, and the folder of that state.
+pub(super) type Kept = (String, PathBuf);
 
 fn files(folder: &Path) -> impl Iterator<Item = (String, Metadata)> + use<> {
     let file = |it: fs::DirEntry| Some((it.file_name().into_string().ok()?, it.metadata().ok()?));
