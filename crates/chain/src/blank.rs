@@ -187,6 +187,19 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic(expected = "the loss is hidden")]
+    async fn so_is_one_that_got_and_lost_them_under_an_earlier_build() {
+        let (mut committee, dir, chain) = new_chain();
+        chain.holds_genesis().await;
+        chain.close();
+        let tip = committee.step();
+        let record = Record::new(tip.block, Some(tip.certificate));
+        Archive::open(dir.path()).unwrap().put(&[record]).unwrap().sync().unwrap();
+        fs::remove_file(dir.path().join("0000000000.blocks-v1")).unwrap();
+        assert!(after_a_crash(&committee, dir.path()).1, "the loss is hidden");
+    }
+
+    #[tokio::test]
     async fn the_mark_goes_after_the_tip_is_synced_and_before_any_vote() {
         let (mut committee, dir, chain) = new_chain();
         let (old, tip) = (committee.step(), committee.step());
