@@ -113,6 +113,7 @@ Each of these loses a range only if it holds for every node, and pooling fails t
 - The noted gaps do not describe the range, and three or more stretches are missed. That is so if its parts were merged at different times
   between the gaps, or if a build that noted no gaps has merged the log. `three_lost_stretches_that_no_noted_gaps_describe_are_worked_out`
   shows the second case, and is expected to fail.
+- Later frames have [repeated some of the lost changes](bug-repeated-leaves.md#what-remains), and nothing shows which.
 
 An account that has rotted on every disk, and that no block since its making shows from the start, cannot be had by any
 code. Only a hash of it is left, and its key alone has 256 unknown bits.

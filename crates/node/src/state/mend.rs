@@ -11,6 +11,7 @@
 mod ages;
 mod attempt;
 mod effects;
+mod evidence;
 mod gaps;
 mod history;
 mod overlay;

@@ -109,19 +109,40 @@ impl<'a> Gaps<'a> {
         let has_many = places.len() > FEW_PLACES;
         let hinted = hints.0.iter().filter(|_| has_many).map(|it| it.iter().map(place).collect());
 
-        self.units.keys().for_each(|unit| _ = self.lay(*unit, overlay));
         let noted = parts_of(noted_stretches(if is_jump { &[] } else { noted }, steps));
         let in_steps = |guess: Vec<usize>| guess.into_iter().map(|at| places[at]).collect();
-        for guess in noted.chain(guesses(places.len(), hinted.collect()).map(in_steps)) {
+        let guesses = noted.chain(guesses(places.len(), hinted.collect()).map(in_steps));
+        let is_found = self.try_each(guesses, overlay, allowance)?;
+        if is_found && has_many && !self.guess.is_empty() {
+            let hint = self.guess.iter().map(|at| mark(*at));
+            let end = (u64::MAX, Position::ROOT.first_key());
+            hints.0.insert(0, hint.map(|mark| mark.unwrap_or(end)).collect());
+            hints.0.truncate(HINTS);
+        }
+        Ok(is_found)
+    }
+
+    /// Like [`Self::find`], with only the guesses that the `noted` gaps give.
+    pub fn find_noted(
+        mut self,
+        overlay: &mut Overlay<Values>,
+        noted: &[Gap],
+        allowance: &mut usize,
+    ) -> Result<bool, Error> {
+        let guesses = parts_of(noted_stretches(noted, self.steps)).chain([Vec::new()]);
+        self.try_each(guesses, overlay, allowance)
+    }
+
+    fn try_each(
+        &mut self,
+        guesses: impl Iterator<Item = Vec<usize>>,
+        overlay: &mut Overlay<Values>,
+        allowance: &mut usize,
+    ) -> Result<bool, Error> {
+        self.units.keys().for_each(|unit| _ = self.lay(*unit, overlay));
+        for guess in guesses {
             let cost = self.take(guess, overlay);
-            let hash = overlay.hash(self.id.position)?;
-            if hash == self.id.hash {
-                if has_many && !self.guess.is_empty() {
-                    let hint = self.guess.iter().map(|at| mark(*at));
-                    let end = (u64::MAX, Position::ROOT.first_key());
-                    hints.0.insert(0, hint.map(|mark| mark.unwrap_or(end)).collect());
-                    hints.0.truncate(HINTS);
-                }
+            if overlay.hash(self.id.position)? == self.id.hash {
                 return Ok(true);
             }
             *allowance = allowance.saturating_sub(1 + cost);

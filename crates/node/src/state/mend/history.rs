@@ -15,6 +15,13 @@ pub struct Step {
     sent: u64,
 }
 
+impl Step {
+    /// One that leaves the account as it was.
+    pub fn empty(height: u64, key: Key) -> Self {
+        Self { height, key, gain: 0, sent: 0 }
+    }
+}
+
 /// What these steps make of an account. `None` if there is none, or if they cannot have come after it.
 pub fn advanced<'a>(
     old: Option<Account>,

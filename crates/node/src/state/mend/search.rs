@@ -7,12 +7,13 @@
 use std::collections::BTreeSet;
 
 use kestrel_ledger::{Account, Fees, Transfer};
-use kestrel_store::{Error, Gap, Store, Version};
+use kestrel_store::{Error, Gap, Place, Store, Version};
 use kestrel_trie::{Key, NodeId, Position};
 
 use super::attempt::Scope;
+use super::evidence::corrected;
 use super::gaps::{Cause, Gaps, Hints, Values};
-use super::history::History;
+use super::history::{History, Step};
 use super::overlay::Overlay;
 use crate::state::params::MEND_LEAVES;
 
@@ -97,18 +98,26 @@ impl Search {
             values.0.extend(stored(&self.head, key)?.map(|account| (*key, account)));
         }
         let mut overlay = Overlay::new(self.head.clone(), values, self.scope.entries);
-        let mut find = |id: NodeId, cause: Cause<'_>, allowance: &mut usize| {
-            let steps = self.history.steps(id.position);
-            let gaps = Gaps::new(id, &steps, cause, &overlay.effects);
-            gaps.find(&mut overlay, &self.noted, hints, allowance)
-        };
+        let mut find =
+            |id: NodeId, cause: Cause<'_>, overlay: &mut Overlay<Values>, allowance: &mut usize| {
+                let steps = self.history.steps(id.position);
+                let gaps = Gaps::new(id, &steps, cause, &overlay.effects);
+                gaps.find(overlay, &self.noted, hints, allowance)
+            };
 
         let (mut inner, mut unsound) = (region.inner_holes(&keys)?, BTreeSet::new());
         inner.sort_by_key(|id| std::cmp::Reverse(id.position.depth()));
         for (at, id) in inner.iter().enumerate() {
             let sharers = 2 * (inner.len() - at);
-            if !with_share(left, sharers + 1, |it| find(*id, Cause::Jump, it))?
-                && !with_share(left, sharers, |it| find(*id, Cause::Rot(&|_| None), it))?
+            // Its hash came with the last change that the log has kept.
+            let mut steps = self.history.steps(id.position);
+            while steps.pop_if(|step| self.is_lost(step)).is_some() {}
+            let noted = |it: &mut _| self.find_noted(*id, steps, &|_| None, &mut overlay, it);
+            if !with_share(left, sharers + 1, noted)?
+                && !with_share(left, sharers + 1, |it| find(*id, Cause::Jump, &mut overlay, it))?
+                && !with_share(left, sharers, |it| {
+                    find(*id, Cause::Rot(&|_| None), &mut overlay, it)
+                })?
             {
                 unsound.insert(id.position);
             }
@@ -121,12 +130,37 @@ impl Search {
             let is_inner = cell.depth() > hole.position.depth();
             (is_inner && !above.any(|it| unsound.contains(&it))).then_some(cell)
         };
-        if !find(hole, Cause::Rot(&sound_cell), left)? {
+        let steps = self.history.steps(hole.position);
+        if !with_share(left, 2, |it| self.find_noted(hole, steps, &sound_cell, &mut overlay, it))?
+            && !find(hole, Cause::Rot(&sound_cell), &mut overlay, left)?
+        {
             return Ok(false);
         }
         let mut pieces = Vec::new();
         overlay.reveal(hole.position, &mut pieces, &|it| self.store.import(it))?;
         self.store.import(&pieces).map(|()| true)
+    }
+
+    /// Tries the noted gaps, less what the store seems to have of them all the same.
+    fn find_noted(
+        &self,
+        id: NodeId,
+        steps: Vec<Step>,
+        sound_cell: &dyn Fn(&Key) -> Option<Position>,
+        overlay: &mut Overlay<Values>,
+        allowance: &mut usize,
+    ) -> Result<bool, Error> {
+        if !steps.iter().any(|step| self.is_lost(step)) {
+            return Ok(false);
+        }
+        let steps = corrected(&self.head, steps, &overlay.effects, sound_cell)?;
+        let gaps = Gaps::new(id, &steps, Cause::Rot(sound_cell), &overlay.effects);
+        gaps.find_noted(overlay, &self.noted, allowance)
+    }
+
+    fn is_lost(&self, step: &Step) -> bool {
+        let place = Place::of(step.height, &step.key);
+        self.noted.iter().any(|gap| (gap.start..gap.end).contains(&place))
     }
 }
 

@@ -93,9 +93,13 @@ impl Logged {
     }
 
     fn assert_mended(&self, store: &Store) {
+        self.assert_mended_within(store, PATIENT);
+    }
+
+    fn assert_mended_within(&self, store: &Store, scope: Scope) {
         assert!(has_remains(store), "a node would not try");
         let block = |height| self.blocks.get(height as usize - 1).cloned().unwrap_or_default();
-        mend_with(store, PATIENT, block);
+        mend_with(store, scope, block);
         assert!(store.is_complete(), "the state is lost: {} is held", store.progress());
         let report = store.check().unwrap();
         assert_eq!((report.leaves, report.damaged_cells), (self.store.check().unwrap().leaves, 0));
@@ -173,6 +177,29 @@ fn six_lost_stretches_among_large_blocks_are_worked_out() {
         }));
         logged.assert_mended(&logged.without(&lost));
     }
+}
+
+/// Most payments make an account, so later frames repeat many of the leaves whose changes are lost.
+#[test]
+fn lost_stretches_among_many_new_accounts_are_worked_out() {
+    let logged = Logged::new(busy_blocks(0, 12, 3000, 0..5 * ALL));
+    let lost = [1..2, 6..7, 8..9].map(|blocks| logged.frames(blocks));
+    logged.assert_mended_within(&logged.without(&lost), SEARCHING);
+}
+
+/// A known issue: see `journal/bug-repeated-leaves.md`. The lost block pays only old accounts. The next
+/// divides every second cell, and changes only one of its parts, so nothing shows how old the others are.
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn a_lost_stretch_is_worked_out_if_later_divisions_repeat_only_its_old_accounts() {
+    let paid = (SENDERS..ALL).filter(|index| address(*index).key().0[0] < 16);
+    let is_in_a_first_part = |key: Key| key.0[0] < 16 && key.0[1] & 0b0111_0000 == 0;
+    let made = (ALL..).filter(|index| is_in_a_first_part(address(*index).key())).take(2400);
+    let block = |from, to: Vec<usize>| {
+        Vec::from_iter((0..).zip(to).map(|(nonce, to)| pay(from, to, 5, nonce)))
+    };
+    let logged = Logged::new(vec![Vec::new(), block(0, paid.collect()), block(1, made.collect())]);
+    logged.assert_mended_within(&logged.without(&[logged.frames(1..2)]), SEARCHING);
 }
 
 /// The store merges all of its log, and has then gone on for too many blocks to look back over them all.
