@@ -234,9 +234,8 @@ export class Client {
       sender,
     );
     let unusedAt = "unusedAt" in transfer ? transfer.unusedAt : undefined;
-    if (before.nonce <= transfer.nonce) {
-      unusedAt = isOfAboutNow(before) ? before.height : Math.max(before.height, unusedAt ?? 0);
-    }
+    // To lower it would let a retired set sign a receipt at one of its own heights.
+    if (before.nonce <= transfer.nonce) unusedAt = Math.max(before.height, unusedAt ?? 0);
     const settled = await this.#orAnyNode(
       signal,
       (signal) => this.#follow(transfer, unusedAt, signal),
@@ -418,6 +417,9 @@ export class Client {
     const answer = await node.json<AccountAnswer>(path, signal);
     const account = await this.#verify(node, signal, () => verifyAccount(this.#trust, hex, answer));
     check(account.height >= floor, "the answer is older than was asked for");
+    // Another request may have learnt meanwhile that its signers have retired.
+    if (account.height < this.#trust.firstHeight)
+      throw new ApiError("not_yet_available", "the validator set has changed since", true);
     this.#height = Math.max(this.#height, account.height);
     // A set need not vote on the block after its last, so its word that there is none shows nothing.
     const isLast = (account.height + 1) % this.#trust.genesis.epoch_blocks === 0;

@@ -78,6 +78,33 @@ test("nor for a block of its own, once it has been retired for the trusting peri
   assert.throws(() => verifyBlock(trust, 2, own), /retired longer ago/);
 });
 
+test("nor for a balance that was asked for before the client heard that it had retired", async () => {
+  let [hasHeard, asked] = [false, 0];
+  const fetch = async (url: unknown) => {
+    if (`${url}`.includes("/handovers"))
+      return Response.json({ handovers: `${url}`.endsWith("=0") ? [handover] : [] });
+    if (!hasHeard) await client.sync();
+    hasHeard = true;
+    const signers = asked++ ? { set: client.checkpoint.set, signers: 4 } : byFounders;
+    return Response.json(forge(genesis, customer, { ...signers, height: asked > 1 ? 9 : 2 }));
+  };
+  const client: Client = new Client({ url: "http://a", genesis, fetch });
+  assert.equal((await client.account(customer)).height, 9);
+});
+
+test("nor for a receipt from before the payment was prepared", async () => {
+  const payment = AccountKey.generate().sign(genesis.chain_id, gift);
+  const fetch = async (url: unknown) => {
+    if (`${url}`.includes("/blocks/"))
+      return Response.json(forgeBlock(genesis, payment, { ...byFounders, height: 2 }));
+    if (`${url}`.includes("/accounts/"))
+      return Response.json(forge(genesis, payment.from, { ...byFounders, height: 1 }));
+    return Response.json({ status: "final", height: 2 });
+  };
+  const client = new Client({ url: "http://a", genesis, fetch });
+  await assert.rejects(client.send({ ...payment, unusedAt: 22 }), { name: "VerificationError" });
+});
+
 test("nor can it make up a rival of a payment, which would then be made again", async () => {
   const payment = AccountKey.generate().sign(genesis.chain_id, gift);
   const block = forgeBlock(genesis, { ...payment, amount: 11n }, { ...byFounders, height: 2 });
