@@ -49,7 +49,10 @@ impl Tally {
 
     /// For a set that follows one of so many `members`, of which the `veterans` are in both.
     pub fn after(self, members: usize, veterans: Vec<usize>) -> Self {
-        Self { veterans, spare_disks: (members - 2 * faults(members)).checked_sub(1), ..self }
+        // A set that has shrunk can lose fewer disks than the one before.
+        let too_many = |members| members - 2 * faults(members);
+        let spare_disks = too_many(members).min(too_many(self.members)).checked_sub(1);
+        Self { veterans, spare_disks, ..self }
     }
 
     /// [`Self::hear`], for the member with this index.
@@ -175,6 +178,15 @@ mod tests {
                 assert_eq!(tally.is_too_blank(19), wiped > allowed);
             }
         }
+    }
+
+    #[test]
+    fn a_set_that_has_shrunk_does_not_begin_again_with_one_disk_left() {
+        let mut tally = Tally::new(4, 20).after(6, (0..4).collect());
+        for member in 0..4 {
+            tally.hear_from(member, Attestation { height: 19, blank: member > 0 });
+        }
+        assert!(tally.lacking(19) > 0);
     }
 
     #[test]
