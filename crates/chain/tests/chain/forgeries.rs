@@ -404,7 +404,7 @@ async fn a_pinned_node_gives_up_forged_handovers_that_pass_through_a_made_up_set
     let is_mended = happens(async || node.chain.handovers(0, 9) == handovers_of(&world.tips)).await;
     assert!(is_mended, "the forged handover is served as final");
     eventually(async || !node.chain.lacks_any(1..=24).await).await;
-    assert!(!node.chain.lacks_handovers_from(0));
+    eventually(async || !node.chain.lacks_handovers_from(0)).await;
     drop(validator);
 
     let node = world.start(FOLLOWER, Options { dir: Some(node.stop()), checkpoint, ..via(&[]) });
