@@ -68,7 +68,7 @@ def test_a_rewind_may_lower_the_fill_only_to_a_nearly_whole_state(back_to, broke
 
 @pytest.mark.parametrize(
     ("lies", "jumpers", "broken"),
-    [(True, [0, 1, 2, 3], []), (True, [0, 1, 3], ["duty"]), (False, [0, 1, 2, 3], ["duty"])],
+    [(True, [1, 2, 3], []), (True, [1, 3], ["duty"]), (False, [0, 1, 2, 3], ["duty"])],
 )
 def test_duty_waits_for_a_rewind_only_if_a_fault_has_left_nobody_complete(lies, jumpers, broken):
     story = Rewinding()
@@ -84,16 +84,18 @@ def test_duty_waits_for_a_rewind_only_if_a_fault_has_left_nobody_complete(lies, 
     assert list(story.verdict().broken) == broken
 
 
-@pytest.mark.parametrize("fault", ["wipe", "lie"])
+@pytest.mark.parametrize("fault", ["wipe", "lie", "another lie", "rotten votes"])
 def test_a_fault_from_which_all_have_recovered_excuses_no_later_rewind(fault):
     story = Rewinding()
     story.kill(0)
     if fault == "wipe":
         story.step("wipe", [0])
-    else:
+    elif fault == "rotten votes":
+        story.step("flip", [0], under="consensus", bytes=3)
+    elif fault == "lie":
         story.start([0], misbehave=["tease"])
         story.kill(0)
-    story.start([0])
+    story.start([0], misbehave=["late_block"] * (fault == "another lie"))
     story.blocks(int(recovery.HARD_DUTY_S) + 2)
     story.jump([0, 1, 2, 3])
     story.blocks(int(recovery.HARD_DUTY_S) + 2, voters=[0, 1, 2])

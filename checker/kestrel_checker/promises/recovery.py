@@ -7,7 +7,7 @@ from itertools import accumulate
 from math import inf
 
 from ..evidence import SLACK_S, Evidence, who
-from ..timeline import Period
+from ..timeline import STATE_LIES, Period
 from ..verdict import Verdict
 
 #: From the end of the faults until a node is on duty again.
@@ -29,6 +29,8 @@ KNOWN_S = 20.0
 PACE_S, LONGEST_FILL_S = 180.0, 2 * 3600.0
 #: For so long after a step, a node may still jump because of it.
 JUMP_S = 60.0
+#: The lies that can bring a node to give up its state.
+LURES = (*STATE_LIES, "tease", "hide_finality", "withhold_blocks", "forged_census", "byzantine")
 #: How a node ends when its disk is full (docs/runbook.md).
 FULL_DISK_EXIT = "exit status: 1"
 
@@ -223,16 +225,19 @@ def _awaits_a_rewind(evidence: Evidence, period: Period, node: int) -> bool:
 
 
 def _is_provoked(evidence: Evidence, period: Period) -> bool:
-    """Whether a fault can have cost the last whole state: a node that is still away, rot, which may
-    show at any time, or a liar or a lost disk since all nodes were last honest and complete."""
-    if any(it.flipped or (it.started > -inf and not it.running) for it in period.nodes):
+    """Whether a fault can have cost the last whole state: a node that is still away, rot in a
+    state, which may show at any time, or a liar or a lost disk since the state was last safe."""
+    steps = (line["step"] for line in evidence.record["step"] if line["t"] <= period.start)
+    if any(it["do"] == "flip" and (it.get("under") or "state").startswith("state") for it in steps):
+        return True
+    if any(it.started > -inf and not it.running for it in period.nodes):
         return True
     for earlier in reversed([it for it in evidence.timeline.periods if it.start <= period.start]):
-        started = {n: it for n, it in enumerate(earlier.nodes) if it.started > -inf}
-        if any(not it.honest for it in started.values()):
+        if any(not it.modes.isdisjoint(LURES) for it in earlier.nodes):
             return True
         since = max(earlier.start, earlier.end - DUTY_S)
-        if all(evidence.completeness(node, since, earlier.end) == {True} for node in started):
+        said = [evidence.completeness(node, since, earlier.end) for node in evidence.record.nodes]
+        if said.count({True}) >= evidence.chain.set_after(evidence.head_at(since)).quorum:
             return False
         if any(it.harmed >= earlier.start for it in earlier.nodes):
             return True
