@@ -237,7 +237,8 @@ impl<'a> Records<'a> {
     /// Whether they give every part of the subtree at `position` a new base, as a division does. They
     /// lie in a subtree above it, at `depth`.
     pub fn give_all_of(self, position: Position, depth: usize) -> bool {
-        if self.is_empty() {
+        // Records that are out of order are never used up.
+        if self.is_empty() || depth > Position::MAX_DEPTH {
             return false;
         }
         let (top, sides) = self.split(depth);
