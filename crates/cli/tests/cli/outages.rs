@@ -473,6 +473,32 @@ fn no_account_stays_unavailable_if_validators_put_a_rotten_state_back_one_after_
     }
 }
 
+#[test]
+fn a_replaced_state_stays_until_the_one_that_was_put_back_has_been_read() {
+    let shell = Shell::new();
+    let port = shell.base_port;
+    shell.ok(&format!(
+        "testnet net --validators 4 --accounts 200000 --copy-state --base-port {port}"
+    ));
+    let files = Vec::from_iter(files_of(&shell, HOME).filter(|it| it.is_file()));
+    let replaced = shell.path(HOME).join("data/state/replaced-0");
+    fs::create_dir(&replaced).unwrap();
+    for file in &files {
+        fs::copy(file, replaced.join(file.file_name().unwrap())).unwrap();
+    }
+    let size = |path: &PathBuf| path.metadata().unwrap().len();
+    let run = files.iter().max_by_key(|it| size(it)).unwrap();
+    let file = fs::File::options().write(true).open(run).unwrap();
+    file.write_all_at(&[0x5a; 4096], size(run) / 2).unwrap();
+
+    // With no peer and no client, nothing else reads that place.
+    let _node = shell.start_node(HOME, "");
+    let lacks_some =
+        || status(&shell, HOME)["fill"].as_f64().is_some_and(|it| 0.5 < it && it < 1.0);
+    eventually(|| !replaced.exists() || lacks_some());
+    assert!(replaced.exists(), "the only sound state was deleted");
+}
+
 fn largest_log(shell: &Shell, home: &str) -> u64 {
     let logs = files_of(shell, home).filter(|it| it.extension().is_some_and(|it| it == "log"));
     logs.filter_map(|it| it.metadata().ok()).map(|it| it.len()).max().unwrap_or(0)

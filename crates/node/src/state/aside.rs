@@ -205,6 +205,11 @@ pub(super) fn has_unread(store: &Store) -> bool {
     store.keeper().is_some_and(Keeper::is_keeping)
 }
 
+/// Whether a state is kept that the one in use has taken the place of, and that goes once this is whole.
+pub(super) fn has_spare(folder: &Path) -> bool {
+    !numbered(folder, REPLACED).is_empty() || !others(folder).is_empty()
+}
+
 /// The file that the next start will set aside, unless it can read it.
 pub fn file_to_set_aside(folder: &Path) -> Option<String> {
     unreadable::reported(folder).into_iter().find(|name| has_room_for(folder, name))
