@@ -11,6 +11,8 @@ lost 3,310 accounts on every disk.
 
 **The cause.** A start had the store search for damage only if a state was still kept as unread, and that ends when it is put back.
 
+**The same case afterwards.** In one run, all four validators ended with every account.
+
 **The cost.** Each start reads the whole state in the background for as long as such a state is kept.
 
 **The test.** `a_replaced_state_stays_until_the_one_that_was_put_back_has_been_read` in `crates/cli`.
