@@ -119,18 +119,20 @@ export class Client {
     const signal = this.#signal(options);
     const [hex, minHeight] = [addressToHex(address), givenHeight(options.minHeight ?? 0)];
     let newest: Account | undefined;
-    const question = async (node: Http) => {
+    // The client may since have learnt that its signers have retired.
+    const kept = () => (newest && newest.height >= this.#trust.firstHeight ? newest : undefined);
+    const question = async (node: Http, signal: AbortSignal) => {
       const account = await this.#account(node, hex, minHeight, signal);
       // An old truth verifies too. It may also be that the chain has halted or this clock is wrong,
       // so the answer stands if no other node has a newer one.
       // A time in the future is a faulty leader's, and does not show that the answer is recent.
       if (isOfAboutNow(account)) return account;
-      newest = account;
+      if (!newest || account.height > newest.height) newest = account;
       throw new ApiError("old", `block ${account.height} is old by this clock`, false);
     };
-    return this.#nodes
-      .ask(signal, question, () => newest !== undefined)
-      .catch((error) => newest ?? Promise.reject(error));
+    return this.#askAny(signal, question, () => kept() !== undefined).catch(
+      (error) => kept() ?? Promise.reject(error),
+    );
   }
 
   /**
@@ -146,7 +148,7 @@ export class Client {
     const [hex, minHeight] = [addressToHex(address), givenHeight(options.minHeight ?? 0)];
     // A node that is behind would never reach the height of a poll that was taken anew each time.
     const [nonce, polls] = [toHex(randomBytes(32)), new Map<Http, Poll>()];
-    return this.#nodes.ask(signal, async (node) => {
+    return this.#askAny(signal, async (node, signal) => {
       const poll = polls.get(node) ?? (await node.json<Poll>(`/v1/poll?nonce=${nonce}`, signal));
       const floor = Math.max(minHeight, pollHeight(poll));
       polls.set(node, poll);
@@ -226,12 +228,8 @@ export class Client {
     checkTransfer(this.#trust.genesis.chain_id, transfer);
     // An old answer is true too. To ask every node for a newer one, as `account` does, could use up
     // the call's time, and would at each call if this clock is wrong.
-    const sender = (node: Http, signal: AbortSignal) =>
-      this.#account(node, addressToHex(transfer.from), 0, signal);
-    const before = await this.#orAnyNode(
-      signal,
-      (signal) => this.#nodes.ask(signal, (node) => sender(node, signal)),
-      sender,
+    const before = await this.#askAny(signal, (node, signal) =>
+      this.#account(node, addressToHex(transfer.from), 0, signal),
     );
     let unusedAt = "unusedAt" in transfer ? transfer.unusedAt : undefined;
     // To lower it would let a retired set sign a receipt at one of its own heights.
@@ -245,11 +243,22 @@ export class Client {
           if (error instanceof ConflictError) throw error;
         });
         if (typeof fate === "object") return fate;
-        if (fate !== "held") await submit(node, transfer, signal);
+        if (fate !== "held" && !signal.aborted) await submit(node, transfer, signal);
       },
     );
     if (typeof settled === "object") return settled;
     return this.#search(transfer, unusedAt!, settled, options);
+  }
+
+  /** Like `Nodes.ask`, for a question that is small enough to put to all nodes at once. */
+  #askAny<T>(
+    signal: AbortSignal,
+    question: (node: Http, signal: AbortSignal) => Promise<T>,
+    isLastRound?: () => boolean,
+  ): Promise<T> {
+    const inTurn = (signal: AbortSignal) =>
+      this.#nodes.ask(signal, (node) => question(node, signal), isLastRound);
+    return this.#orAnyNode(signal, inTurn, question);
   }
 
   /**

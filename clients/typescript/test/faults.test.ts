@@ -303,24 +303,78 @@ for (const nodes of ["abcd", "bcda"]) {
   });
 }
 
-// This is a known issue. Once it is fixed, the call answers and this test fails.
-test("expected to fail: a new client reads an account though its first three nodes hang", async (t) => {
+/** A call through four nodes of which the first three hang. It has 30 s on a mock clock. */
+async function pastHungNodes<T>(
+  t: TestContext,
+  reply: (url: string) => unknown,
+  call: (client: Client, timeout: AbortController) => Promise<T>,
+) {
   const timeout = new AbortController();
   let [now, isOver] = [0, false];
   t.mock.timers.enable({ apis: ["setTimeout"] });
   t.mock.method(performance, "now", () => now);
   const fetch = async (url: unknown) => {
     if (!`${url}`.startsWith("http://a")) await new Promise(() => {});
-    return Response.json(forge(genesis, to, { ...signed, height: 2 }));
+    return Response.json(reply(`${url}`));
   };
   const client = new Client({ url: [..."bcda"].map((it) => `http://${it}`), genesis, fetch });
-  const read = client.account(to, timeout);
-  read.catch(() => {}).then(() => (isOver = true));
+  const outcome = call(client, timeout);
+  outcome.catch(() => {}).then(() => (isOver = true));
   while (!isOver) {
     await turn();
     if ((now += 50) >= 30_000) timeout.abort();
     t.mock.timers.tick(50);
   }
-  await assert.rejects(read, { code: "timeout" });
-  assert.equal((await client.account(to)).height, 2);
+  return outcome;
+}
+
+for (const ageMs of [0, 600_000]) {
+  test(`a new client reads an account of ${ageMs} ms ago though its first three nodes hang`, async (t) => {
+    const reply = () => forge(genesis, to, { ...signed, height: 2, ageMs });
+    const read = pastHungNodes(t, reply, (client, timeout) => client.account(to, timeout));
+    assert.equal((await read).height, 2);
+  });
+}
+
+test("and a recent account", async (t) => {
+  const reply = (url: string) => {
+    const nonce = url.match(/nonce=(\w+)/)?.[1];
+    const attestations = nonce && [0, 1, 2].map((node) => attest(genesis, node, nonce, 2));
+    if (attestations) return { levels: [], attestations };
+    return forge(genesis, to, { ...signed, height: 2 });
+  };
+  const read = pastHungNodes(t, reply, (client, timeout) => client.recentAccount(to, timeout));
+  assert.equal((await read).height, 2);
+});
+
+// This is a known issue. Once it is fixed, the call answers and this test fails.
+test("expected to fail: a new client reads a block though its first three nodes hang", async (t) => {
+  const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
+  const reply = () => forgeBlock(genesis, transfer, { ...signed, height: 2 });
+  await pastHungNodes(t, reply, async (client, timeout) => {
+    await assert.rejects(client.block(2, timeout), { code: "timeout" });
+    assert.equal((await client.block(2)).header.height, 2);
+  });
+});
+
+test("a payment is not submitted once its call has been ended", async (t) => {
+  const transfer = key.signUnique(genesis.chain_id, { to, amount: 1n, nonce: 0n });
+  const ended = new AbortController();
+  let submittedLate = 0;
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const fetch = async (url: unknown) => {
+    if (`${url}`.includes("/accounts/"))
+      return Response.json(forge(genesis, transfer.from, { ...signed, height: 2 }));
+    if (!`${url}`.endsWith("/transfers")) ended.abort();
+    else if (ended.signal.aborted) submittedLate++;
+    return new Promise<Response>(() => {});
+  };
+  const client = new Client({ url: ["http://a", "http://b"], genesis, fetch });
+  const refused = assert.rejects(client.send(transfer, ended), { code: "timeout" });
+  for (let step = 0; step < 100; step++) {
+    await turn();
+    t.mock.timers.tick(50);
+  }
+  await refused;
+  assert.equal(submittedLate, 0);
 });

@@ -92,6 +92,22 @@ test("nor for a balance that was asked for before the client heard that it had r
   assert.equal((await client.account(customer)).height, 9);
 });
 
+test("nor for an old balance that the client kept while it looked for a newer one", async () => {
+  let asked = 0;
+  const fetch = async (url: unknown) => {
+    if (`${url}`.includes("/handovers"))
+      return Response.json({ handovers: `${url}`.endsWith("=0") ? [handover] : [] });
+    if (`${url}`.startsWith("http://liar"))
+      return Response.json(forge(genesis, customer, { ...byFounders, height: 2, ageMs: 60_000 }));
+    await client.sync();
+    if (asked++ === 0) return new Response("", { status: 503 });
+    const now = { set: client.checkpoint.set, signers: 4, height: 9 };
+    return Response.json(forge(genesis, customer, now));
+  };
+  const client: Client = new Client({ url: ["http://liar", "http://b"], genesis, fetch });
+  assert.equal((await client.account(customer)).height, 9);
+});
+
 test("nor for a receipt from before the payment was prepared", async () => {
   const payment = AccountKey.generate().sign(genesis.chain_id, gift);
   const fetch = async (url: unknown) => {
