@@ -26,6 +26,14 @@ the first proven receipt or conflict ends the call. A node that hangs then holds
 
 **The cost.** While a payment takes over 3 s, each node gets one or two requests for it every 3 s, where one node got one.
 A node further down the list is heard after 3 s, and no longer only after those before it have failed.
-Other calls still give each hung node 10 s, so give the client a `timeoutMs` that allows for that.
 
 **The tests** are the two named "a new client pays through the slow node a" in the same file. Both failed without the fix.
+
+## And with a balance
+
+`account` and `recentAccount` timed out in the same way, and now ask in the same way, at the same cost. A developer also saw that `send` could start one more
+submission as its call ended, which it no longer does. The tests are "a new client reads an account", "and a recent account" and "a payment is not
+submitted once its call has been ended". Each failed without its fix.
+
+**What remains.** `block` and `sync` still give each hung node 10 s. To fetch one block from all nodes at once would swamp a client whose own link is the slow one.
+So give the client a `timeoutMs` of 10 s for each node.

@@ -116,7 +116,9 @@ impl VerifyingClient {
                 result = Err(Error::Old { seconds: age });
             }
             if let Some(result) = call.conclude(result) {
-                return result.or_else(|error| newest.ok_or(error));
+                self.share_trust();
+                let kept = newest.filter(|it| it.height >= self.set_begins());
+                return result.or_else(|error| kept.ok_or(error));
             }
         }
     }
@@ -226,8 +228,11 @@ impl VerifyingClient {
     /// A retired set could still sign a false block for one of its own heights, so only the newest
     /// set's heights will do.
     fn least_height(&self) -> u64 {
-        let set_begins = self.trust.genesis().epochs().first(self.trust.latest().first_epoch());
-        self.height.load(SeqCst).max(set_begins)
+        self.height.load(SeqCst).max(self.set_begins())
+    }
+
+    fn set_begins(&self) -> u64 {
+        self.trust.genesis().epochs().first(self.trust.latest().first_epoch())
     }
 
     async fn account_from(
@@ -242,6 +247,10 @@ impl VerifyingClient {
         let verified = self.verify(node, |trust| verify_account(trust, address, &answer)).await?;
         if verified.height < least {
             return Err(VerifyError::TooOld { height: verified.height, least }.into());
+        }
+        // A clone may have learnt meanwhile that its signers have retired.
+        if verified.height < self.set_begins() {
+            return Err(ApiError::not_yet("the validator set has changed since").into());
         }
         self.height.fetch_max(verified.height, SeqCst);
         self.trust.renew(verified.height, verified.timestamp);

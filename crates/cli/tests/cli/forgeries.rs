@@ -361,6 +361,73 @@ fn a_client_believes_no_set_that_its_watch_has_seen_retire() {
     });
 }
 
+/// A chain whose founders retire with block 2, its handovers, and their word for an account at
+/// height 1, which is an hour old.
+fn retired_founders() -> (Committee, Value, Value) {
+    let mut chain = Committee::new(4, 3, EMPTY);
+    let first = chain.step();
+    let header = Header { timestamp: unix_ms() - 3_600_000, ..first.block.header().clone() };
+    let certificate = chain.certify(&header, &first.set, 0..3);
+    let mut answer = json!(AccountAnswer::new(1, EMPTY, None));
+    answer["proof"] = json!({"path": "00", "headers": [header], "certificate": certificate});
+    let change = chain.change(Action::Add(candidate(4)));
+    let handover = chain.extend(EMPTY, Vec::new(), vec![change]).handover();
+    (chain, json!({"handovers": [handover]}), answer)
+}
+
+#[test]
+fn a_client_does_not_fall_back_on_an_old_answer_whose_signers_it_has_since_seen_retire() {
+    let (mut chain, handovers, old) = retired_founders();
+    let (_shell, liar) = node_of(&chain, move |_| Some(old.to_string().into()));
+    // The second node leads the client to the new set, and then fails.
+    let new = chain.step();
+    let mut broken = json!(AccountAnswer::new(3, EMPTY, None));
+    broken["proof"] =
+        json!({"path": "", "headers": [new.block.header()], "certificate": new.certificate});
+    let (_shell, second) = node_of(&chain, move |path| {
+        Some(match path {
+            "/v1/handovers?from_epoch=0" => handovers.to_string().into(),
+            "/v1/handovers?from_epoch=1" => json!({"handovers": []}).to_string().into(),
+            _ => broken.to_string().into(),
+        })
+    });
+
+    let nodes = [&liar, &second].map(|node| kestrel_client::Client::new(&node.url).unwrap());
+    let nodes = kestrel_client::Nodes::new(nodes).unwrap();
+    let mut client = kestrel_client::VerifyingClient::new(nodes, chain.genesis());
+    let answer =
+        tokio::runtime::Runtime::new().unwrap().block_on(client.account(&Address([7; 32])));
+    assert_eq!(client.trust().latest(), chain.set());
+    assert!(answer.is_err(), "it believed retired keys");
+}
+
+#[test]
+fn nor_does_it_take_one_if_a_clone_sees_them_retire_while_it_waits() {
+    let (chain, handovers, old) = retired_founders();
+    let clone = std::sync::Arc::new(std::sync::OnceLock::<kestrel_client::VerifyingClient>::new());
+    let waiting = clone.clone();
+    let (_shell, node) = node_of(&chain, move |path| {
+        Some(match path {
+            "/v1/handovers?from_epoch=0" => handovers.to_string().into(),
+            "/v1/handovers?from_epoch=1" => json!({"handovers": []}).to_string().into(),
+            _ => {
+                let (mut clone, runtime) =
+                    (waiting.get()?.clone(), tokio::runtime::Handle::current());
+                tokio::task::block_in_place(|| runtime.block_on(clone.follow_sets())).unwrap();
+                old.to_string().into()
+            }
+        })
+    });
+
+    let node = kestrel_client::Client::new(&node.url).unwrap();
+    let client = clone.get_or_init(|| kestrel_client::VerifyingClient::new(node, chain.genesis()));
+    let mut client = client.clone();
+    let answer =
+        tokio::runtime::Runtime::new().unwrap().block_on(client.account(&Address([7; 32])));
+    assert_eq!(client.trust().latest(), chain.set());
+    assert!(answer.is_err(), "it believed retired keys");
+}
+
 #[test]
 fn a_proxys_password_is_sent_and_never_shown() {
     let proxy = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -183,6 +183,29 @@ fn validators_that_are_restored_from_backups_do_not_take_the_chain_back() {
 
     stop_all(&mut machines);
     (1..4).for_each(|node| restore(&mut shell, &mut machines[node], node));
+    await_refusal_of_the_last_three(&shell);
+}
+
+#[test]
+fn nor_do_those_that_go_back_to_the_data_from_before_a_new_disk() {
+    let (mut shell, mut machines) = network(4, 0);
+    for (node, machine) in machines.iter_mut().enumerate().skip(1) {
+        let home = format!("net/node{node}");
+        shell.await_status(&home, |it| it["height"].as_u64() > Some(1));
+        machine.follow(&mut shell, "Replace a disk", &[("rm -r", ":")]);
+        let mark = shell.path(&format!("{home}/data/consensus/marks/626c616e6b"));
+        shell.await_status(&home, |it| it["voting"] == true && !mark.exists());
+    }
+    machines.iter_mut().for_each(|it| assert!(it.process().stop(Signal::TERM).success()));
+    fs::write(shell.path("net/node3.log"), "").unwrap();
+    for machine in &mut machines[1..] {
+        machine.follow(&mut shell, "Go back to the old data", &[("systemctl stop", ":")]);
+    }
+    await_refusal_of_the_last_three(&shell);
+}
+
+#[track_caller]
+fn await_refusal_of_the_last_three(shell: &Shell) {
     crate::shell::eventually(|| {
         let is_voting = |node| shell.get(node, "/v1/status").1["voting"] == true;
         assert!(!(1..4).any(is_voting), "they go on from their backups");
