@@ -41,9 +41,10 @@ class Evidence:
         self._proposals = chain.proposals()
         self._new_keys: dict[tuple[int, float], bytes] = {}
         self._find_new_keys()
-        signed = sorted(self._quorums_to_finalize())
-        self._signed_times = [time for time, _ in signed]
-        self._signed_heads = list(accumulate((height for _, height in signed), max))
+        #: The time, height and hash of each block whose `finalize` a quorum signed.
+        self.finalized = sorted(self._quorums_to_finalize())
+        self._signed_times = [time for time, _, _ in self.finalized]
+        self._signed_heads = list(accumulate((height for _, height, _ in self.finalized), max))
         # It looks at every node, and is asked again for every node.
         self.leader_of = cache(self.leader_of)
 
@@ -155,7 +156,7 @@ class Evidence:
         message = self.chain.genesis.vote_message(vote["step"], subject)
         return message, bytes.fromhex(vote["signature"])
 
-    def _quorums_to_finalize(self) -> Iterator[tuple[float, int]]:
+    def _quorums_to_finalize(self) -> Iterator[tuple[float, int, bytes]]:
         """When a quorum had signed each block's `finalize`, with the height that voters gave.
 
         A liar's vote counts if its signature holds. `real-votes` checks those of the others.
@@ -175,7 +176,7 @@ class Evidence:
                 heights[proposal] = vote["height"]
             keys[proposal].add(key)
             if len(keys[proposal]) == signers.quorum and proposal in heights:
-                yield vote["t"], heights[proposal]
+                yield vote["t"], heights[proposal], self.proposal(vote).block
 
     def _find_new_keys(self) -> None:
         """A node that joined the set later is known by the key under which its votes hold."""

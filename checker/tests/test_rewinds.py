@@ -104,3 +104,28 @@ def test_a_fault_from_which_all_have_recovered_excuses_no_later_rewind(fault):
     story.fills.clear()
     story.blocks(2)
     assert list(story.verdict().broken) == ["duty"]
+
+
+@pytest.mark.parametrize(("is_late", "broken"), [(True, ["duty"]), (False, [])])
+def test_a_rewind_beside_complete_nodes_gives_no_node_more_time(is_late, broken):
+    story = Rewinding()
+    story.jump([JOINER])
+    story.blocks(PATIENCE_S + 1, voters=[0, 1, 2])
+    story.rewind(JOINER)
+    story.blocks(7 * is_late, voters=[0, 1, 2])
+    story.blocks(12)
+    assert list(story.verdict().broken) == broken
+
+
+@pytest.mark.parametrize(("jumpers", "broken"), [([1, 2, 3], []), ([3], ["duty"])])
+def test_an_early_rewind_beside_a_liar_gives_more_time_only_if_nobody_is_complete(jumpers, broken):
+    story = Rewinding()
+    story.kill(0)
+    story.start([0], misbehave=["tease"])
+    story.jump(jumpers)
+    story.blocks(PATIENCE_S + 1, voters=[0, 1, 2])
+    story.rewind(JOINER)
+    story.blocks(int(recovery.HARD_DUTY_S) - 3, voters=[0, 1, 2])
+    story.fills.clear()
+    story.blocks(12)
+    assert list(story.verdict().broken) == broken

@@ -171,7 +171,11 @@ def _projected_fill_s(statuses: list[dict], last_step: float, end: float) -> flo
     _, origin = min([it for it in settled if it[1] <= last_step + JUMP_S] or settled[:1])
     since = min(time for _, time in fills if time >= max(origin, end - PACE_S))
     gain = last[-1]["fill"] - max(fill for fill, time in fills if origin <= time <= since)
-    return (fills[-1][1] - since) / gain if gain > 0 else inf
+    if gain <= 0:
+        return inf
+    # A late step must not hide a standstill before it.
+    low, low_at = min(it for it in fills if it[1] >= end - PACE_S)
+    return max((fills[-1][1] - since) / gain, (fills[-1][1] - low_at) / (last[-1]["fill"] - low))
 
 
 def _spans_fit_for_duty(evidence: Evidence) -> Iterator[tuple[int, float, float]]:
@@ -216,11 +220,12 @@ def _awaits_a_rewind(evidence: Evidence, period: Period, node: int) -> bool:
     if not _is_provoked(evidence, period):
         return False
     statuses, recent = evidence.record.by_node("status"), evidence.head_at(period.start) - MAX_LAG
+    since = min(period.start + DUTY_S, period.end - SLACK_S)
     return not any(
         line["status"]["complete"] and line["status"]["height"] >= recent
         for holder in [node, *period.useful_peers(node)]
         for line in statuses[holder]
-        if period.nodes[holder].honest and period.start + DUTY_S <= line["t"] < period.end
+        if period.nodes[holder].honest and since <= line["t"] < period.end
     )
 
 
@@ -259,9 +264,13 @@ def _starvation(evidence: Evidence, until: float) -> str:
 
 
 def _calm_periods(evidence: Evidence) -> Iterator[tuple[Period, float, float]]:
-    """Those in which no fault goes on but for liars and dead nodes, and a quorum runs."""
+    """Those in which no fault goes on but for liars and dead nodes, and a quorum runs.
+
+    Each is judged until the next step. A rewind is a node's own doing, so it cuts none short.
+    """
+    steps = [it.start for it in evidence.timeline.periods if it.cause != "rewind"]
     for period in evidence.timeline.periods:
-        end = min(period.end, evidence.record.finish)
+        end = min([evidence.record.finish, *(time for time in steps if time >= period.end)])
         if period.cause not in ("start", "resume", "heal", "rewind") or end - period.start < DUTY_S:
             continue
         head = evidence.head_at(period.start)

@@ -6,13 +6,15 @@ from ..verdict import Verdict
 
 def everyone_names_one_chain(evidence: Evidence, verdict: Verdict) -> None:
     """Whatever any node ever called final must be in the chain as it stands at the end."""
-    headers = evidence.chain.headers
+    headers, beyond = evidence.chain.headers, {}
 
     def compare(line: dict, height: int, **said: str) -> None:
         if height >= len(headers):
             # Nodes go on after the lab has fetched its last block.
             if line["t"] < evidence.record.finish:
                 verdict.breaks("saved", f"{who(line)} called {height} final, and nobody has it")
+            elif any(beyond.setdefault((height, name), it) != it for name, it in said.items()):
+                verdict.breaks("saved", f"{who(line)} differed from an earlier word on {height}")
         elif any(getattr(headers[height], name).hex() != value for name, value in said.items()):
             verdict.breaks("saved", f"{who(line)} had another block as final at {height}")
 
@@ -24,6 +26,10 @@ def everyone_names_one_chain(evidence: Evidence, verdict: Verdict) -> None:
     for line in evidence.honest("history"):
         verdict.count("blocks read again")
         compare(line, line["height"], digest=line["hash"])
+    # Such a block is final even if only a liar ever holds its certificate.
+    for time, height, digest in evidence.finalized:
+        if height < len(headers) and headers[height].digest != digest:
+            verdict.breaks("saved", f"a quorum finalized another block {height} at {time:.2f} s")
     for line in evidence.record["failure"]:
         if "(reread)" in line["why"]:
             verdict.breaks("saved", f"the history could not be read again: {line['why']}")
