@@ -27,8 +27,8 @@ from the rule.
 
 A load that rose within the last 21 blocks is then not yet protected, and the audit saw a joiner hold blocks at 7,000
 just after a ramp to 15,000. A slow validator and a liar look the same, so no rule can learn what every validator is
-meant to carry. That is now the setting `assured_load`, which the scenarios of the real size set to 18,000. They have
-not been run with it.
+meant to carry. That is now the setting `assured_load`. The scenarios of the real size are unchanged and leave it at its default, so they may
+meet that case. Add `--assured-load=18000` to their `testnet_args` to run them as the runbook advises. Neither form has been run on this fix.
 
 ## What it costs
 
