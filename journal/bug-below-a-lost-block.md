@@ -101,7 +101,11 @@ the node holds block 14 and answers 503 for it. It did so even if another peer h
 certificates only for runs of over 15 blocks. It now asks every peer for those of any run just below a gap, with pauses that
 grow to an hour. The test is `a_block_below_a_lost_one_gets_its_certificate_from_any_peer_that_has_it`.
 
-If no node has one, the only proof that a client accepts was lost with block 15. **No change to nodes alone can help.** A
+A block is often lost to rot among its transfers, and its header is then still whole on the disk. A node now puts that header into the proof, if block 16
+names it and it names block 14 (`chain/proof.rs`). The proof has the usual form, and costs one more read. The test is
+`it_can_by_a_node_on_which_only_the_rest_of_that_block_has_rotted`. New nodes do not get that header, so the client must ask one that had the block.
+
+If no node has the certificate or that header, the only proof that a client accepts was lost with block 15. **No change to nodes alone can help.** A
 client takes a list of headers, each the parent by hash of the next, and a certificate of the last. A list that ends at block 14 needs a
 certificate that nobody has, and that only the keys of its set could make. Any longer list holds header 15, which a node could find only by
 guessing it or by inverting SHA-256.

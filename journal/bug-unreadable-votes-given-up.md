@@ -46,3 +46,13 @@ Nothing here opens the fence. A validator only stops being blank when its journa
 validators blank, and require new blocks without a restart. All three failed without the fix. The first replaces a test that could pass only
 if lasting damage ended every start for ever. The tests from `votes_that_were_given_up_are_taken_back_when_their_files_recover` on, in
 `damage/mend/tests.rs`, have the cases above and a crash at each step.
+
+## A `nullify` that has only a mark
+
+Votes are not taken back if the journal has a newer vote in their view. A repeated `nullify` is not in the journal, so that check misses it. We
+looked whether this can lead to a double vote, and it cannot.
+
+A `nullify` above the high water ends the blankness, after which nothing is taken back. So this one was signed in a view that a quorum had timed out,
+which never becomes final. Taking votes back restarts consensus with a new [fence](double-signing.md). The validator had entered that view on a
+certificate of the one before, so its new high water is at least that one, and it may sign only another `nullify` there. The same holds after any
+restart, since no start replays such a vote. The test is `a_nullify_that_has_only_a_mark_is_followed_by_no_other_vote_in_its_view`.

@@ -1,7 +1,7 @@
 # Three things that retired keys can still do
 
-**These bugs are open, at least in part, and each takes the leaked keys of a quorum of a retired set.** Each has an expected failure in
-`crates/chain/tests/chain/forgeries.rs`. [One lost block cut off all older history](bug-below-a-lost-block.md) explains the terms.
+**These bugs are fixed in part, and each takes the leaked keys of a quorum of a retired set.** What remains of each has an expected failure in
+`crates/chain/tests/chain`. [One lost block cut off all older history](bug-below-a-lost-block.md) explains the terms.
 
 ## True blocks are withheld
 
@@ -55,21 +55,45 @@ The tests are `a_pinned_node_gives_up_forged_handovers_that_pass_through_a_made_
 As an expected failure the first allowed 20 s. A busy machine must not fail CI, so that limit is in
 `timed_handovers_that_pass_through_a_made_up_set_are_given_up_within_20_seconds`.
 
-**What remains.** The forgery stays if the node never fetches the true block, as with `history_blocks`. One that leads to the true next
-set also stays if that block comes without its certificate. Asking the validators first would leave a node without handovers wherever at most f of them keep
-the old blocks. The fix left to try is to ask them afterwards, which costs every pinned node a question to each validator for each handover.
-The expected failure is `a_node_that_keeps_no_old_blocks_gives_up_forged_handovers`.
+**The fix for a node that fetches no old blocks,** as with `history_blocks`, is in `chain/history/rival_lists.rs`. While the backfill is allowed, every node compares
+its list with those of four peers, with pauses that grow to an hour. If one differs, keys have leaked. The node takes that list only if each handover
+in which it differs is a true block. It asks the validators which block they hold at that height, and believes f + 1. If too few say, it follows the
+hashes down from a block that its newest set has certified, and keeps none of the blocks. A true list is never replaced, since a list of true blocks is the same list.
+
+Asking before the first list is taken would leave a node without handovers wherever at most f validators keep old blocks. Nor is a list withheld
+while it is in dispute, since one forger could then have every node withhold the true one.
+
+It costs the download and check of four lists, a dozen times in the first two hours and then hourly. With leaked keys, it can cost one download of all
+blocks above the forged height, at up to 4 MB a second, for each start and each set. The node serves the forgery until it is replaced.
+
+The tests are `a_node_that_keeps_no_old_blocks_gives_up_forged_handovers`, `so_it_does_on_the_word_of_the_validators_where_blocks_in_between_are_lost` and
+`a_peers_forged_list_does_not_replace_the_true_one`. As an expected failure the first allowed 20 s, and its timed form keeps that limit.
+
+**What remains.** The forgery stays if no peer has the true list, or if at most f validators hold the blocks at those heights and some later block is lost
+everywhere. The node then has two lists that the same keys have signed, and no block that names either, as in [the proof for forged
+blocks](bug-below-a-lost-block.md#what-cannot-be-fixed). The validators' own lists are no evidence, since a validator that started from a checkpoint
+has its list on one peer's word too. The expected failure is `so_it_does_if_no_peer_has_the_blocks_of_their_time`.
 
 ## A validator vouches for blocks that it withholds
 
-**How it showed.** A tester suspected it, and the test confirms it. A validator that was misled, and has since seen a rival, still signs
-that it holds the forged block. With f faulty ones, that makes the f + 1 whom a joiner believes.
+**How it showed.** A tester suspected it, and the test confirms it. A validator that was misled, and has since seen a rival, still signed
+that it held the forged block. With f faulty ones, that made the f + 1 whom a joiner believes.
 
-**The cause.** The service `vouch` ignores disputes. [The assumptions](../docs/promises.md#what-all-promises-assume) exclude a node that was misled.
+**The cause.** The service `vouch` ignored disputes. [The assumptions](../docs/promises.md#what-all-promises-assume) exclude a node that was misled.
 
-**What we tried.** We had `vouch` refuse a block that is withheld. Then
-`with_retired_keys_it_can_only_have_them_withheld_until_two_others_vouch` failed. One forger can show its rival to every honest validator,
-and once all withhold the true blocks, none vouches, so none is ever served again. That harms nodes within the assumptions to help one outside them.
-It would not even close the hole, since a misled validator also vouches before it sees a rival. We undid it.
+**A first try failed.** We had `vouch` refuse a block that is withheld. But one forger can show its rival to every honest validator,
+and once all withheld the true blocks, none vouched, so none was ever served again.
 
-**The test** is `a_validator_does_not_vouch_for_a_forged_block_that_it_withholds`.
+**The fix** keeps that refusal, and adds the service `withheld`, in which a validator signs which block it withholds. No node takes a block or a handover on
+that word. It counts only when a node checks a block that it holds already. So honest validators still confirm the true blocks to each other, and then
+vouch again. A misled one does not count its own word, and the f faulty ones are too few to confirm its forgery.
+
+**The cost.** One more call to each validator that does not vouch. If exactly f + 1 validators hold the true blocks and are shown a rival, none has f + 1 others,
+so new nodes no longer get those blocks until [the operator ends the dispute](../docs/runbook.md#when-no-peer-has-a-block). They look just like f faulty
+validators and a misled one, and a refusal is the lesser harm. Earlier builds lack the new service, and still vouch for what they withhold.
+
+**The tests** are `a_validator_does_not_vouch_for_a_forged_block_that_it_withholds` and `validators_that_all_withhold_the_true_blocks_confirm_them_to_each_other`.
+
+**What remains.** A misled validator vouches until it has seen a rival, since it [cannot tell](bug-below-a-lost-block.md#what-cannot-be-fixed) its blocks from
+true ones before. Afterwards it still counts among the f faulty ones for a node that holds blocks at those heights already, since its word there is that of an honest validator
+which was shown a forgery. The expected failure is `a_forged_tip_below_two_lost_blocks_is_given_up_though_nobody_has_the_true_one`.

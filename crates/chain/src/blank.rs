@@ -6,6 +6,7 @@
 //!
 //! A node that stops being blank before it has a block renames that file, and the new name tells a
 //! later start why there are no blocks. It goes with the first block, so that it cannot hide their loss.
+//! An earlier build leaves it there, so a start first [compares it with the state](discard_stale_note).
 
 use std::{
     fs::{self, File},
@@ -16,14 +17,41 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::durable;
+use crate::{durable, voted::Voted};
 
 const MARK: &str = "blank";
 const NO_BLOCK_YET: &str = "no-block-yet";
+/// A state above this height was not reached before the first block was synced.
+const FIRST_BLOCKS: u64 = 64;
+
+/// Removes the note that the archive in `dir` has no block yet, unless the state bears it out. Call it
+/// before the chain is opened. `state_height` gives the height of the state, or `None` without one.
+///
+/// A state can be ahead of the first block after a crash, but whoever voted for that block then still
+/// keeps it as a voted one. Those voters are enough for the chain to go on, so any other node may be blank.
+pub fn discard_stale_note<E>(
+    dir: &Path,
+    state_height: impl FnOnce() -> Result<Option<u64>, E>,
+) -> io::Result<()> {
+    let note = dir.join(NO_BLOCK_YET);
+    if !note.try_exists()? {
+        return Ok(());
+    }
+    // An error may pass, and may strike all founders at once.
+    let (Ok(height), Ok(voted)) = (state_height(), Voted::new(dir).heights()) else {
+        return Ok(());
+    };
+    if height == Some(0) || (voted.contains(&1) && height <= Some(FIRST_BLOCKS)) {
+        return Ok(());
+    }
+    fs::remove_file(note)
+}
 
 pub(crate) struct Blank {
     dir: PathBuf,
     is_set: AtomicBool,
+    /// Whether the start found the mark, or made it.
+    was_marked: bool,
     /// Held while the files are changed.
     disk: Mutex<OnDisk>,
     /// Set once the node may vote, and no later start will be blank unless something is lost.
@@ -39,17 +67,24 @@ struct OnDisk {
 impl Blank {
     /// The mark is not synced here. The archive syncs the folder before its first block counts.
     ///
-    /// Blocks that `are_unreadable` may be back at the next start, so they leave no mark.
-    pub(crate) fn open(dir: &Path, has_blocks: bool, are_unreadable: bool) -> io::Result<Self> {
+    /// Blocks that cannot be read or verified now `may_return`, and so leave no mark.
+    pub(crate) fn open(dir: &Path, has_blocks: bool, may_return: bool) -> io::Result<Self> {
         let (mark, no_block_yet) = (dir.join(MARK), dir.join(NO_BLOCK_YET));
-        let lacks_blocks = !has_blocks && (are_unreadable || !no_block_yet.try_exists()?);
-        if lacks_blocks && !are_unreadable {
+        let lacks_blocks = !has_blocks && (may_return || !no_block_yet.try_exists()?);
+        if lacks_blocks && !may_return {
             File::create(&mark)?;
         }
-        let is_set = lacks_blocks || mark.try_exists()?;
+        let was_marked = mark.try_exists()?;
+        let is_set = lacks_blocks || was_marked;
         let may_say_no_block_yet = no_block_yet.try_exists().unwrap_or(true);
         let disk = OnDisk { has_blocks, may_have_mark: is_set, may_say_no_block_yet }.into();
-        let blank = Self { dir: dir.into(), is_set: is_set.into(), disk, is_over: <_>::default() };
+        let blank = Self {
+            dir: dir.into(),
+            is_set: is_set.into(),
+            was_marked,
+            disk,
+            is_over: <_>::default(),
+        };
         if has_blocks {
             blank.saw_block_synced();
         }
@@ -63,6 +98,13 @@ impl Blank {
     /// For this process only.
     pub(crate) fn unset(&self) {
         self.is_set.store(false, Relaxed);
+    }
+
+    /// Records that the tip is no lower than the newest block which the start found on the disk.
+    pub(crate) fn has_its_blocks_back(&self) {
+        if !self.was_marked {
+            self.unset();
+        }
     }
 
     /// Blocks while the files are changed.
@@ -187,7 +229,6 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "the loss is hidden")]
     async fn so_is_one_that_got_and_lost_them_under_an_earlier_build() {
         let (mut committee, dir, chain) = new_chain();
         chain.holds_genesis().await;
@@ -196,7 +237,28 @@ mod tests {
         let record = Record::new(tip.block, Some(tip.certificate));
         Archive::open(dir.path()).unwrap().put(&[record]).unwrap().sync().unwrap();
         fs::remove_file(dir.path().join("0000000000.blocks-v1")).unwrap();
+        discard_stale_note(dir.path(), || io::Result::Ok(Some(1))).unwrap();
         assert!(after_a_crash(&committee, dir.path()).1, "the loss is hidden");
+    }
+
+    #[tokio::test]
+    async fn the_note_stays_beside_the_state_of_genesis_or_a_vote_for_the_first_block() {
+        for (state, has_voted, stays) in [
+            (Ok(Some(0)), false, true),
+            (Ok(Some(2)), true, true),
+            (Ok(None), true, true),
+            (Err(()), false, true),
+            (Ok(None), false, false),
+            (Ok(Some(FIRST_BLOCKS + 1)), true, false),
+        ] {
+            let (mut committee, dir, chain) = new_chain();
+            chain.holds_genesis().await;
+            chain.close();
+            let [first, second] = [(); 2].map(|()| committee.step().block);
+            chain.keep_voted(if has_voted { first } else { second }).await.unwrap();
+            discard_stale_note(dir.path(), || state).unwrap();
+            assert_eq!(dir.path().join(NO_BLOCK_YET).exists(), stays, "{state:?} {has_voted}");
+        }
     }
 
     #[tokio::test]

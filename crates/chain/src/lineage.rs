@@ -69,6 +69,14 @@ impl Lineage {
         fits.then(|| Self { anchor: self.anchor.clone(), ..rejoined })
     }
 
+    /// This lineage with the verified `list` in place of all its handovers, if that passes through the
+    /// anchor and ends at the newest set.
+    pub(crate) fn with_list(&self, list: Vec<Handover>) -> Option<Self> {
+        let rejoins = self.latest().clone();
+        let (epoch, true_set) = (rejoins.first_epoch(), rejoins.digest());
+        self.without(&Detour { epoch, true_set, rejoins }, list)
+    }
+
     /// Whether this lineage has another set for the epoch of `header` than that names, and a retired one.
     pub(crate) fn has_another_set_for(&self, header: &Header) -> bool {
         let set = self.trust.set_for(self.trust.genesis().epochs().of(header.height));

@@ -18,14 +18,14 @@ use tokio::{
 use self::slots::{Slots, slots_for_a_crowd};
 use crate::{
     framing::encode_list,
-    history::vouching,
+    history::vouching::{self, Word},
     params::{FOLLOWER_SLOTS, LONG_POLL, SHORT_GAP, VALIDATOR_SLOTS},
     poll::attestation::attestation_signature,
     shared::Shared,
     undecided::nonce_to_sign,
     wire::{
         BLOCK_BYTES, BLOCKS, BlocksRequest, HANDOVER_BYTES, HEAD, HeadReply, HeadRequest,
-        MAX_BLOCKS, MAX_HANDOVERS, Nonce, Slot, VOUCH, VouchRequest, Want,
+        MAX_BLOCKS, MAX_HANDOVERS, Nonce, Slot, VouchRequest, Want,
     },
 };
 
@@ -77,14 +77,16 @@ pub(crate) fn register(shared: &Arc<Shared>) -> Arc<Server> {
             encode_list(server.in_turn(caller, lane, read).await.iter())
         }
     });
-    let vouches = server.clone();
-    shared.network.register(VOUCH, move |caller, _, request| {
-        let server = vouches.clone();
-        async move {
-            let Ok(request) = VouchRequest::decode(request) else { return Bytes::new() };
-            server.in_turn(caller, Lane::Bulk, move |shared| vouch(shared, request)).await
-        }
-    });
+    for &word in Word::ALL {
+        let vouches = server.clone();
+        shared.network.register(word.service(), move |caller, _, request| {
+            let server = vouches.clone();
+            async move {
+                let Ok(request) = VouchRequest::decode(request) else { return Bytes::new() };
+                server.in_turn(caller, Lane::Bulk, move |shared| vouch(shared, word, request)).await
+            }
+        });
+    }
     server
 }
 
@@ -184,10 +186,18 @@ impl Server {
 }
 
 /// The size of the record that was read, and the reply.
-fn vouch(shared: &Shared, request: VouchRequest) -> (usize, Bytes) {
+fn vouch(shared: &Shared, word: Word, request: VouchRequest) -> (usize, Bytes) {
+    if shared.ensure_undisputed(request.height).is_err() != (word == Word::Withheld) {
+        return Default::default();
+    }
     let Ok(record) = shared.read_record(request.height) else { return Default::default() };
-    let reply =
-        vouching::sign(record.block.digest(), &shared.key, shared.genesis.chain_id(), request);
+    let reply = vouching::sign(
+        word,
+        record.block.digest(),
+        &shared.key,
+        shared.genesis.chain_id(),
+        request,
+    );
     (record.bytes().len(), reply)
 }
 

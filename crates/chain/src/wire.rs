@@ -29,6 +29,7 @@ pub(crate) const HEAD: ServiceId =
 pub(crate) const BLOCKS: ServiceId =
     ServiceId::new("blocks").max_request(16).max_reply(MAX_RECORDS_SIZE);
 pub(crate) const VOUCH: ServiceId = ServiceId::new("vouch").max_request(40).max_reply(96);
+pub(crate) const WITHHELD: ServiceId = ServiceId::new("withheld").max_request(40).max_reply(96);
 
 /// Asks for a peer's newest certified header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,7 +3,7 @@
 use std::{
     fs::{self, File},
     io::ErrorKind,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -26,13 +26,8 @@ impl Replaced {
         Self { number, path, table: None }
     }
 
-    /// A failure must not fail the write of a block, so it is left to the next start.
     pub(super) fn delete(self) {
-        if let Err(error) = fs::remove_file(&self.path)
-            && error.kind() != ErrorKind::NotFound
-        {
-            tracing::warn!(file = %self.path.display(), %error, "cannot delete a file of old blocks");
-        }
+        delete_old(&self.path);
     }
 
     /// Blocks on the disk.
@@ -46,5 +41,14 @@ impl Replaced {
         }
         let slot = self.table.as_ref()?.0[(height % HEIGHTS) as usize]?;
         segment.record(height, slot).ok()?
+    }
+}
+
+/// A failure must fail neither the write of a block nor a start, so it is left to the next start.
+pub(super) fn delete_old(path: &Path) {
+    if let Err(error) = fs::remove_file(path)
+        && error.kind() != ErrorKind::NotFound
+    {
+        tracing::warn!(file = %path.display(), %error, "cannot delete a file of old blocks");
     }
 }

@@ -148,9 +148,9 @@ fn a_replaced_file_is_deleted_once_its_heights_are_no_longer_kept() {
         put(&archive, &all[8..]);
         let archive = if restarts { Archive::open(dir.path()).unwrap() } else { archive };
         let aside = archive.path(0).with_extension("damaged1");
-        archive.drop_below(HEIGHTS - 1).unwrap();
+        archive.drop_below(HEIGHTS - 1);
         assert!(aside.exists(), "it may have the last copy of a block that is kept");
-        archive.drop_below(HEIGHTS).unwrap();
+        archive.drop_below(HEIGHTS);
         assert!(!aside.exists());
     }
 }
@@ -160,7 +160,7 @@ fn an_old_file_that_the_operator_has_deleted_is_no_error() {
     let dir = tempfile::tempdir().unwrap();
     let archive = reopened(dir.path(), &records(1));
     fs::remove_file(archive.path(0)).unwrap();
-    archive.drop_below(HEIGHTS).unwrap();
+    archive.drop_below(HEIGHTS);
 }
 
 #[test]
@@ -244,7 +244,7 @@ fn gaps_are_found_newest_first_and_old_files_are_dropped() {
         assert_eq!(archive.get(record.height()).unwrap(), Lookup::Found(record.bytes().clone()));
     }
 
-    archive.drop_below(2047).unwrap();
+    archive.drop_below(2047);
     assert_eq!(gap(&archive, 1..=2100), Some(1..=1023));
 }
 

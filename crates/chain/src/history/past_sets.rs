@@ -10,7 +10,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
-use kestrel_ledger::{Certified, Digest, Handover, Trust};
+use kestrel_ledger::{Certified, Digest, Handover, Trust, ValidatorSet};
 use kestrel_net::{Lane, Peer};
 use tokio::time::{sleep, timeout};
 
@@ -72,6 +72,17 @@ async fn fetch(shared: &Arc<Shared>, detour: Option<Detour>) {
         }
         sleep(BACKFILL_RETRY.start).await;
     }
+}
+
+/// The verified handovers of `peer` from genesis on, if they lead to `set`.
+pub(super) async fn list_of(
+    shared: &Arc<Shared>,
+    peer: &Peer,
+    set: &ValidatorSet,
+) -> Option<Vec<Handover>> {
+    let walk = Walk { handovers: Vec::new(), trust: Trust::new(&shared.genesis) };
+    let walk = go_on(shared, peer, walk, set.first_epoch()).await?;
+    (walk.trust.latest() == set).then_some(walk.handovers)
 }
 
 /// Asks `peer` until the epoch `anchor` is reached or a call brings nothing. `None` if a handover does

@@ -103,7 +103,8 @@ async fn is_vouched_for(shared: &Arc<Shared>, height: u64) -> Result<bool, Confl
     let Ok(record) = shared.record(height).await else { return Ok(false) };
     let (held, lineage, me) = (record.block.digest(), shared.lineage(), shared.key.mesh_key());
     let set = lineage.latest();
-    let (mut replies, mut tally) = (vouching::replies(shared, set, height), BTreeMap::new());
+    let (mut replies, mut tally) =
+        (vouching::replies(shared, set, height, vouching::Word::ALL), BTreeMap::new());
     while let Some(reply) = replies.next().await {
         let Some((_, other)) = reply.filter(|(member, _)| *member != me) else { continue };
         let count = *tally.entry(other).and_modify(|count| *count += 1).or_insert(1);

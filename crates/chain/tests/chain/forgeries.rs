@@ -2,6 +2,7 @@
 
 use std::{
     fs::File,
+    ops::Range,
     os::unix::fs::FileExt,
     path::Path,
     sync::{
@@ -424,21 +425,84 @@ async fn timed_handovers_that_pass_through_a_made_up_set_are_given_up_within_20_
     assert!(is_mended == Ok(true), "the forged handover is served as final");
 }
 
-/// A known issue, which the README describes. The node keeps too few blocks to fetch one that shows the forgery.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the forged handover is served as final")]
-async fn a_node_that_keeps_no_old_blocks_gives_up_forged_handovers() {
+/// A node that keeps three blocks and has the forged handovers, and validators with the true ones. Those
+/// have `lost` some blocks.
+async fn beside_true_lists(validators: usize, lost: Range<u64>) -> (World, Node, Vec<Node>) {
     let (mut world, forged) = with_a_detour();
-    let dir = true_disk(&mut world).await;
+    let mut dirs = Vec::new();
+    for _ in 0..validators {
+        let dir = true_disk(&mut world).await;
+        lost.clone().for_each(|height| rot(dir.as_ref().unwrap().path(), height));
+        dirs.push(dir);
+    }
     let (node, checkpoint) = with_handovers_from(&mut world, &forged).await;
     node.chain.flush().await.unwrap();
     let options = Options { dir: Some(node.stop()), checkpoint, keep_blocks: Some(3), ..via(&[]) };
     let node = world.start(FOLLOWER, options);
-    let _validator = world.start(0, Options { dir, ..Options::default() });
+    assert_eq!(node.chain.handovers(0, 9), handovers_of(&forged));
+    let start = |(index, dir)| world.start(index, Options { dir, ..Options::default() });
+    let validators = Vec::from_iter(dirs.into_iter().enumerate().map(start));
+    node.reaches(world.height()).await;
     node.chain.allow_backfill(true);
-    let is_true = async || node.chain.handovers(0, 9) == handovers_of(&world.tips);
-    let is_mended = timeout(Duration::from_secs(20), happens(is_true)).await;
+    (world, node, validators)
+}
+
+async fn gets_the_true_list(node: &Node, world: &World) -> bool {
+    happens(async || node.chain.handovers(0, 9) == handovers_of(&world.tips)).await
+}
+
+/// One validator is too few to vouch, so only the hashes can tell.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_keeps_no_old_blocks_gives_up_forged_handovers() {
+    let (mut world, node, validators) = beside_true_lists(1, 0..0).await;
+    assert!(gets_the_true_list(&node, &world).await, "the forged handover is served as final");
+    node.chain.flush().await.unwrap();
+    drop(validators);
+
+    let node = world.start(FOLLOWER, Options { dir: Some(node.stop()), ..via(&[]) });
+    assert_eq!(node.chain.handovers(0, 9), handovers_of(&world.tips));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "timed: `cargo xtask faults` runs it"]
+async fn timed_a_node_that_keeps_no_old_blocks_gives_up_forged_handovers_within_20_seconds() {
+    let (world, node, _validators) = beside_true_lists(1, 0..0).await;
+    let is_mended = timeout(Duration::from_secs(20), gets_the_true_list(&node, &world)).await;
     assert!(is_mended == Ok(true), "the forged handover is served as final");
+}
+
+/// Blocks 11 to 13 are lost everywhere, so no hashes lead down to the first handover.
+#[tokio::test(flavor = "multi_thread")]
+async fn so_it_does_on_the_word_of_the_validators_where_blocks_in_between_are_lost() {
+    let (world, node, _validators) = beside_true_lists(4, 11..14).await;
+    assert!(gets_the_true_list(&node, &world).await, "the forged handover is served as final");
+}
+
+/// A known issue, which the README describes. Nothing tells which of the two lists is the true one.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the forged handover is served as final")]
+async fn so_it_does_if_no_peer_has_the_blocks_of_their_time() {
+    let (world, node, _validators) = beside_true_lists(1, 1..22).await;
+    let is_mended = timeout(Duration::from_secs(20), gets_the_true_list(&node, &world)).await;
+    assert!(is_mended == Ok(true), "the forged handover is served as final");
+}
+
+/// The peer has the forged list, and sends its forged blocks for the true ones. At first nobody has those.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_peers_forged_list_does_not_replace_the_true_one() {
+    let (mut world, forged) = with_a_detour();
+    let (dir, full) = (true_disk(&mut world).await, true_disk(&mut world).await);
+    let forger = world.start(FOLLOWER + 1, Options::default());
+    forger.add(&forged).await;
+    let options = Options { dir, keep_blocks: Some(5), ..via(&[&forger]) };
+    let node = world.start(FOLLOWER, options);
+    node.chain.allow_backfill(true);
+    let is_replaced = async || node.chain.handovers(0, 9) != handovers_of(&world.tips);
+    assert!(timeout(Duration::from_secs(8), happens(is_replaced)).await.is_err());
+
+    let _validator = world.start(0, Options { dir: full, ..Options::default() });
+    let is_replaced = async || node.chain.handovers(0, 9) != handovers_of(&world.tips);
+    assert!(timeout(Duration::from_secs(12), happens(is_replaced)).await.is_err());
 }
 
 /// A node without a checkpoint has the forged list. At first it can get the true block 19 and no other list.
@@ -485,9 +549,8 @@ async fn a_forged_block_does_not_discredit_the_true_handovers() {
     assert!(timeout(Duration::from_secs(10), is_discredited).await.is_err());
 }
 
-/// A known issue, which the README describes. Validator 1 was misled, and knows by now that keys have leaked.
+/// Validator 1 was misled, and knows by now that keys have leaked.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "it vouches for a block that it withholds")]
 async fn a_validator_does_not_vouch_for_a_forged_block_that_it_withholds() {
     let (mut world, forged) = forked(10, 8);
     let dir = disk_with(&mut world, &forged, 0).await;
@@ -501,6 +564,27 @@ async fn a_validator_does_not_vouch_for_a_forged_block_that_it_withholds() {
     // A busy node gives the empty reply too.
     let vouches = happens(async || ask().await.is_ok_and(|reply| !reply.is_empty())).await;
     assert!(!vouches, "it vouches for a block that it withholds");
+}
+
+/// Three validators have the true blocks, and each withholds them from its start.
+#[tokio::test(flavor = "multi_thread")]
+async fn validators_that_all_withhold_the_true_blocks_confirm_them_to_each_other() {
+    let (mut world, forged) = forked(13, 1);
+    let faulty = offers(&mut world, &forged[0]);
+    let mut dirs = Vec::new();
+    for index in 0..3 {
+        let node = world.start(FOLLOWER + index, via(&[&faulty]));
+        node.chain.holds_genesis().await;
+        node.add(&[&world.tips[..14], &world.tips[16..]].concat()).await;
+        eventually(async || node.chain.block(14).await == Err(Absent::NotYet)).await;
+        node.chain.flush().await.unwrap();
+        dirs.push(Some(node.stop()));
+    }
+    let start = |(index, dir)| world.start(index, Options { dir, ..Options::default() });
+    let validators = Vec::from_iter([0, 1, 3].into_iter().zip(dirs).map(start));
+    for node in &validators {
+        eventually(async || node.chain.block(14).await.as_ref() == Ok(&world.tips[13].block)).await;
+    }
 }
 
 /// Waits until `node` serves the true block 14, and sees it stay so through two rounds of questions.

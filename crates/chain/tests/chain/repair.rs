@@ -73,6 +73,79 @@ async fn one_damaged_byte_in_the_handovers_costs_nothing_and_is_repaired() {
     eventually(async || is_sound()).await;
 }
 
+/// Three founders lose both copies, and know of a block more than the fourth, which has them.
+async fn three_without_handovers(were_blank: bool) -> Vec<Node> {
+    let mut world = World::new();
+    world.hand_over(&[], 1);
+    world.grow(3);
+    let mut disks = Vec::new();
+    for index in 0..3 {
+        let dir = world.start_full(FOLLOWER + index).await.stop();
+        for copy in ["handovers-v1", "handovers-copy-v1"] {
+            flip(&dir.path().join(copy), 70);
+        }
+        if were_blank {
+            fs::write(dir.path().join("blank"), "").unwrap();
+        }
+        disks.push(dir);
+    }
+    let keeper = world.start_founder(FOLLOWER + 3).await;
+    keeper.add(&world.tips[..world.tips.len() - 1]).await;
+    disks.push(keeper.stop());
+    let start = |(index, dir)| world.start(index, Options { dir: Some(dir), ..Options::default() });
+    let nodes = Vec::from_iter(disks.into_iter().enumerate().map(start));
+    for node in &nodes {
+        node.reaches(world.height()).await;
+    }
+    nodes
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn validators_that_have_lost_only_their_handovers_go_on_once_a_peer_has_given_them() {
+    let nodes = three_without_handovers(false).await;
+    eventually(async || nodes.iter().all(|node| node.chain.is_current())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn those_that_were_blank_before_stay_so() {
+    let nodes = three_without_handovers(true).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(nodes.iter().all(|node| !node.chain.is_current()));
+}
+
+/// A folder in the place of the file refuses to be unlinked, as a file with a bad inode does.
+#[tokio::test]
+async fn a_file_of_old_blocks_that_cannot_be_deleted_fails_no_write_and_no_start() {
+    let mut world = World::new();
+    world.grow(2060);
+    let short = |dir| Options { dir, keep_blocks: Some(3), ..Options::default() };
+    let node = world.start(FOLLOWER, Options::default());
+    node.add(&[world.tips[0].clone(), world.tips[1024].clone()]).await;
+    let dir = node.stop();
+    let [first, second] = [0, 1].map(|it| dir.path().join(format!("{it:010}.blocks-v1")));
+    fs::remove_file(&first).unwrap();
+    fs::create_dir(&first).unwrap();
+
+    let node = world.start(FOLLOWER, short(Some(dir)));
+    node.add(&world.tips[2059..]).await;
+    assert!(!second.exists());
+    let node = world.start(FOLLOWER, short(Some(node.stop())));
+    node.chain.sync_tip().await.unwrap();
+}
+
+/// The process that wrote it may have ended before its sync.
+#[tokio::test]
+async fn the_tip_that_a_start_has_found_is_synced_before_a_jump() {
+    let mut world = World::new();
+    world.grow(3);
+    let dir = Some(world.start_full(FOLLOWER).await.stop());
+    let node = world.start(FOLLOWER, Options { dir, ..Options::default() });
+    node.chain.close();
+    assert_eq!(node.chain.sync_time(), Duration::ZERO);
+    node.chain.sync_tip().await.unwrap();
+    assert!(node.chain.sync_time() > Duration::ZERO);
+}
+
 /// A node with blocks 1 to 5, whose writes fail until the result is called. Its reads fail too, so the
 /// backfill is not allowed yet: the scrub would rightly count the five as missing.
 async fn with_failing_disk(world: &mut World) -> (Node, impl FnOnce() + use<>) {

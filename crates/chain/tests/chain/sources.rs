@@ -547,6 +547,22 @@ async fn a_block_that_became_final_through_a_lost_one_can_be_proven() {
     assert!(proof.is_ok(), "the block is held, and cannot be proven to a client");
 }
 
+/// The header of block 15 is still whole on the disk.
+#[tokio::test]
+async fn it_can_by_a_node_on_which_only_the_rest_of_that_block_has_rotted() {
+    let mut world = World::new();
+    world.grow(30);
+    let node = start_without(&mut world, FOLLOWER, |height| height == 14).await;
+    node.chain.add(world.tips[13].block.clone(), None).await.unwrap();
+    let dir = node.stop();
+    crate::repair::rot(dir.path(), 15);
+    let node = world.start(FOLLOWER, Options { dir: Some(dir), ..Options::default() });
+    assert!(node.chain.proof(15).await.is_err());
+    let proof = node.chain.proof(14).await.expect("the block cannot be proven to a client");
+    let trust = kestrel_ledger::Trust::new(world.genesis());
+    assert_eq!(trust.verify_final(&proof), Ok(world.tips[13].block.header()));
+}
+
 /// Block 15 is lost, and the first validator of four keeps the blocks below it.
 async fn join_one_keeper(world: &mut World, is_certified: bool) -> (Node, [Node; 4]) {
     let keeper = validator_without(world, 0, |height| height == 14 || height == 15).await;

@@ -1,5 +1,7 @@
 //! Blank nodes on a chain that has no block yet, for all they can tell.
 
+use std::fs;
+
 use rustix::process::Signal;
 
 use crate::shell::{Running, Shell, eventually};
@@ -55,4 +57,22 @@ fn founders_that_fetched_genesis_from_one_peer_do_not_vouch_that_the_chain_has_n
 
     let _holder = shell.start_node(&home(0), "");
     shell.await_status(&home(3), |status| status["height"].as_u64() > Some(0));
+}
+
+/// An earlier build leaves the note beside the blocks that it gets.
+#[test]
+fn a_stale_note_of_no_block_yet_does_not_hide_the_loss_of_all_blocks() {
+    let shell = Shell::with_testnet("");
+    let nodes = [0, 1, 2, 3].map(|node| shell.start_node(&home(node), ""));
+    shell.await_status(&home(0), |status| status["height"].as_u64() > Some(2));
+    let in_chain = |name: &str| shell.path(&format!("{}/data/chain/{name}", home(0)));
+    let is_first = |it: fs::DirEntry| it.file_name().to_string_lossy().starts_with("1-");
+    eventually(|| !fs::read_dir(in_chain("voted")).into_iter().flatten().flatten().any(is_first));
+    nodes.into_iter().for_each(|node| assert!(node.stop(Signal::TERM).success()));
+    fs::write(in_chain("no-block-yet"), "").unwrap();
+    fs::remove_file(in_chain("0000000000.blocks-v1")).unwrap();
+
+    let _alone = shell.start_node(&home(0), "");
+    shell.await_status(&home(0), |status| status["height"].is_u64());
+    assert!(in_chain("blank").exists(), "the loss is hidden");
 }

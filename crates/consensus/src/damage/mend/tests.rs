@@ -306,6 +306,38 @@ fn they_do_not_replace_a_vote_that_was_signed_meanwhile() {
     assert_eq!(start(folder.path(), 0, &[]), (vec![2], true));
 }
 
+/// A repeated `nullify` leaves only a mark, so the votes are taken back. The fence then stands in for it.
+#[test]
+fn a_nullify_that_has_only_a_mark_is_followed_by_no_other_vote_in_its_view() {
+    use kestrel_safety::{Claim, Fence, Permission};
+
+    let (folder, round) = (voted(&[1]), |view| Round::new(Epoch::zero(), View::new(view)));
+    let mark_and_read = |view| {
+        Runner::new(Config::new().with_storage_directory(folder.path())).start(async |context| {
+            let marks = Watermarks::new(context);
+            marks.mark(round(view)).await.unwrap();
+            marks.highest().await.unwrap()
+        })
+    };
+    let recover = fail(folder.path());
+    assert_eq!(start(folder.path(), 0, &[]), (vec![], true));
+    mark_and_read(VIEW);
+    recover();
+    assert_eq!(start(folder.path(), 0, &[]), (vec![1], false));
+
+    // To enter the view took a certificate of the one before. One honest signer of that is enough.
+    let (voters, on_disk) = ([0, 1, 2, 3], mark_and_read(0));
+    assert_eq!(on_disk, round(VIEW));
+    let mut fence = Fence::new(0, on_disk, false);
+    fence.catch_up(Epoch::zero(), Some(voters.into()));
+    for (voter, view) in [(1, 0), (2, 0), (3, VIEW - 1)] {
+        let signed = round(view);
+        fence.hear(voter, Claim { signed, ever_signed: Some(signed), timed_out: round(VIEW) });
+        assert_ne!(fence.permission(round(VIEW), &voters), Permission::Everything);
+    }
+    assert_eq!(fence.permission(round(VIEW), &voters), Permission::Nullify);
+}
+
 #[test]
 fn a_disk_that_has_lost_other_votes_too_stays_blank() {
     let losses: [fn(&Path); 2] = [
