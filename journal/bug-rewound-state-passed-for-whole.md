@@ -1,7 +1,7 @@
 # After a rewind, the older state passed for whole, and the newer one was deleted
 
-**This is [the same mistake as after a state was put back](bug-put-back-state-passed-for-whole.md), whose fix misses the folders
-`rewound-*`.** It is open.
+**A node now reads and hashes all of the state in use right before it deletes a kept state of any kind.** It had relied on a read at the start,
+which [the fix for states that are put back](bug-put-back-state-passed-for-whole.md) did not make for the folders `rewound-*`.
 
 **How it showed.** Four validators had 1.2 million accounts. Thirty sectors of one validator's state rotted while it was down. It jumped, and
 queries fetched some of those accounts into its new state. The other three lost their states. It went back to its older state, said
@@ -9,7 +9,24 @@ queries fetched some of those accounts into its new state. The other three lost 
 
 **Who found it.** A tester who attacked that fix, on `f233dd6`.
 
-**The fix that is left to try.** `Opening::begin` should also call `store.suspect()` if a rewound state is kept. With that search forced by other
-means, the newer state stayed in both of two runs. But no node went back to it, so those accounts were still refused 70 s later.
+**The cause.** A store knows only of the damage that a read has met, and kept states were deleted in two places once it knew of none. A read at
+the start is too early as well. The state can become whole hours later, and a developer's test lost a replaced state to rot that came in between.
 
-**The test.** There is none yet.
+**The fix.** One loop in `state/aside.rs` deletes all kinds, and only after a pass over every cell during which the state stayed whole. A start
+that finds `rewound-*` also searches for damage before it says `complete`. A rewound state is renamed before it is deleted, since a crash
+could leave a part of it under its name.
+
+**The cost.** One more read of the whole state in the background, during which the kept states still take their room. After a rewind a node says
+`complete` later, by the time of such a read.
+
+**The tests** are `a_rewound_state_stays_until_the_one_that_was_gone_back_to_has_been_read` and
+`no_kept_state_is_deleted_over_rot_that_came_after_the_start` in `crates/cli`. Both failed without the fix.
+
+## The other places that delete a state
+
+- The store deletes an anchor once the head is whole, unread. The two share the files of every cell that the head has not fetched or written
+  anew, so rot in such a cell is in the anchor too.
+- On a disk that is all but full, an incomplete node [deletes kept states](bug-kept-state-deleted-on-a-low-disk.md) or its anchor on the word of f + 1
+  complete validators. It has no whole state to read, and they may have rot that they have not read either.
+- If rewinds or attempts to put a state back repeat, the node keeps the first state and the last, and deletes most of those between. Nothing
+  else bounds their room while accounts are lost on every disk, and a full disk on every validator would halt the chain.

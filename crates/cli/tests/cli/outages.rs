@@ -3,7 +3,7 @@
 use std::{
     fs,
     os::unix::fs::{FileExt, MetadataExt},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use rustix::process::Signal;
@@ -473,30 +473,66 @@ fn no_account_stays_unavailable_if_validators_put_a_rotten_state_back_one_after_
     }
 }
 
-#[test]
-fn a_replaced_state_stays_until_the_one_that_was_put_back_has_been_read() {
+/// Four validators that have yet to start. Node 0 keeps a copy of its state under this `name`.
+fn with_a_kept_copy(name: &str, flags: &str) -> (Shell, PathBuf) {
     let shell = Shell::new();
     let port = shell.base_port;
     shell.ok(&format!(
-        "testnet net --validators 4 --accounts 200000 --copy-state --base-port {port}"
+        "testnet net --validators 4 --accounts 200000 --copy-state --base-port {port} {flags}"
     ));
     let files = Vec::from_iter(files_of(&shell, HOME).filter(|it| it.is_file()));
-    let replaced = shell.path(HOME).join("data/state/replaced-0");
-    fs::create_dir(&replaced).unwrap();
+    let kept = shell.path(HOME).join("data/state").join(name);
+    fs::create_dir(&kept).unwrap();
     for file in &files {
-        fs::copy(file, replaced.join(file.file_name().unwrap())).unwrap();
+        fs::copy(file, kept.join(file.file_name().unwrap())).unwrap();
     }
-    let size = |path: &PathBuf| path.metadata().unwrap().len();
-    let run = files.iter().max_by_key(|it| size(it)).unwrap();
-    let file = fs::File::options().write(true).open(run).unwrap();
-    file.write_all_at(&[0x5a; 4096], size(run) / 2).unwrap();
+    (shell, kept)
+}
 
+fn rot_a_sector(shell: &Shell, home: &str) {
+    let (bytes, run) = largest(shell, home, "run");
+    let file = fs::File::options().write(true).open(run).unwrap();
+    file.write_all_at(&[0x5a; 4096], bytes / 2).unwrap();
+}
+
+fn await_the_rot_beside(shell: &Shell, kept: &Path) {
+    let lacks_some = || status(shell, HOME)["fill"].as_f64().is_some_and(|it| 0.5 < it && it < 1.0);
+    eventually(|| !kept.exists() || lacks_some());
+    assert!(kept.exists(), "the only sound state was deleted");
+}
+
+#[test]
+fn a_replaced_state_stays_until_the_one_that_was_put_back_has_been_read() {
+    let (shell, replaced) = with_a_kept_copy("replaced-0", "");
+    rot_a_sector(&shell, HOME);
     // With no peer and no client, nothing else reads that place.
     let _node = shell.start_node(HOME, "");
-    let lacks_some =
-        || status(&shell, HOME)["fill"].as_f64().is_some_and(|it| 0.5 < it && it < 1.0);
-    eventually(|| !replaced.exists() || lacks_some());
-    assert!(replaced.exists(), "the only sound state was deleted");
+    await_the_rot_beside(&shell, &replaced);
+}
+
+#[test]
+fn a_rewound_state_stays_until_the_one_that_was_gone_back_to_has_been_read() {
+    let (shell, rewound) = with_a_kept_copy("rewound-0", "");
+    rot_a_sector(&shell, HOME);
+    let _node = shell.start_node(HOME, "");
+    await_the_rot_beside(&shell, &rewound);
+}
+
+/// The kept states are due at height 3, which takes peers. The start has read the state long before.
+#[test]
+fn no_kept_state_is_deleted_over_rot_that_came_after_the_start() {
+    for name in ["replaced-3", "rewound-3"] {
+        let (shell, kept) = with_a_kept_copy(name, "");
+        let node = shell.start_node(HOME, "--fill off");
+        eventually(|| status(&shell, HOME)["complete"] == true);
+        rot_a_sector(&shell, HOME);
+        let _peers = [1, 2, 3].map(|node| shell.start_node(HOMES[node], ""));
+        await_the_rot_beside(&shell, &kept);
+
+        drop(node);
+        let _node = shell.start_node(HOME, "");
+        eventually(|| !kept.exists());
+    }
 }
 
 fn largest_log(shell: &Shell, home: &str) -> u64 {

@@ -22,11 +22,12 @@ use std::time::Instant;
 use kestrel_client::DiskSpace;
 use kestrel_store::keeper::{self, Keeper, SECTORS, UNREAD};
 use kestrel_store::{Store, is_own_file, unreadable};
-use kestrel_work::blocking;
+use kestrel_trie::Position;
+use kestrel_work::{Job, blocking};
 use tokio::time::sleep;
 use tracing::{error, warn};
 
-use super::params::{CHECK_ASIDE, REST_AFTER_READING_ASIDE};
+use super::params::{CHECK_ASIDE, READ_SLICE_BYTES, REST_AFTER_READING_ASIDE};
 use super::room::{self, Kept};
 use super::standstill::Standstill;
 use super::{State, is_whole};
@@ -35,6 +36,8 @@ use crate::Error;
 const REPLACED: &str = "replaced-";
 const LATER: &str = "later-";
 const SPARE: &str = "spare-";
+/// What a [rewind](super::rewound) has given up.
+pub(super) const REWOUND: &str = "rewound-";
 /// Follows [`UNREAD`] in the name of a state that was put back in vain.
 pub(super) const STALLED: &str = "stalled";
 const PUT_BACK: &str = "put-back-";
@@ -207,7 +210,48 @@ pub(super) fn has_unread(store: &Store) -> bool {
 
 /// Whether a state is kept that the one in use has taken the place of, and that goes once this is whole.
 pub(super) fn has_spare(folder: &Path) -> bool {
-    !numbered(folder, REPLACED).is_empty() || !others(folder).is_empty()
+    !Spares::list(folder).is_empty()
+}
+
+/// All kept states but the first that is unread. Each goes once the state in use has been read whole.
+struct Spares {
+    replaced: Vec<(u64, PathBuf)>,
+    rewound: Vec<(u64, PathBuf)>,
+    others: Vec<Kept>,
+}
+
+impl Spares {
+    fn list(folder: &Path) -> Self {
+        let [replaced, rewound] = [REPLACED, REWOUND].map(|prefix| numbered(folder, prefix));
+        Self { replaced, rewound, others: others(folder) }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.replaced.is_empty() && self.rewound.is_empty() && self.others.is_empty()
+    }
+
+    /// Takes those that a whole state at this `height` makes needless. The others have no height of
+    /// their own, and count as being at `others_at`.
+    fn take_up_to(&mut self, height: u64, others_at: u64) -> Self {
+        let take = |all: &mut Vec<(u64, PathBuf)>| {
+            Vec::from_iter(std::iter::from_fn(|| all.pop_if(|it| it.0 <= height)))
+        };
+        let others = self.others.extract_if(.., |_| others_at <= height).collect();
+        Self { replaced: take(&mut self.replaced), rewound: take(&mut self.rewound), others }
+    }
+
+    /// The least height at which that takes any.
+    fn due_at(&self, others_at: u64) -> Option<u64> {
+        let heights = [&self.replaced, &self.rewound].map(|all| all.last().map(|it| it.0));
+        heights.into_iter().flatten().chain(self.others.first().map(|_| others_at)).min()
+    }
+
+    /// One that cannot be deleted does not keep the rest.
+    fn discard(self, folder: &Path) -> io::Result<()> {
+        let numbered = self.replaced.iter().chain(&self.rewound).map(|it| discard(folder, &it.1));
+        let others = self.others.iter().map(|kept| discard_other(folder, kept));
+        Vec::from_iter(numbered.chain(others)).into_iter().collect()
+    }
 }
 
 /// The file that the next start will set aside, unless it can read it.
@@ -332,18 +376,27 @@ fn discard_unread(
     remove(&part)
 }
 
+/// Also in what it has yet to sync.
+fn lacks_nothing(store: &Store) -> bool {
+    is_whole(store) && store.is_complete()
+}
+
 impl State {
     /// Runs until the node must start again to put a state back. The `folder` is the store's.
+    ///
+    /// It also deletes the kept states of every kind that are no longer needed, but only right after
+    /// the `job` has read all of the state in use.
     pub async fn watch_aside(
         &self,
         folder: PathBuf,
+        job: Job,
         space: impl Fn() -> Option<DiskSpace>,
     ) -> Result<Infallible, Error> {
         let list = async || {
             let folder = folder.clone();
-            blocking(move || (numbered(&folder, REPLACED), others(&folder))).await
+            blocking(move || Spares::list(&folder)).await
         };
-        let (mut replaced, mut others) = list().await;
+        let mut spares = list().await;
         // Without the end of its log, the store may be whole at a height long past.
         let at_start = self.tip_height().max(1);
         let mut least = at_start;
@@ -356,20 +409,23 @@ impl State {
             let unread = self.unread(folder.clone()).await;
             if unread.is_none() {
                 (least, held, repair) = (tip.max(1), 0, Standstill::default());
-                if replaced.is_empty() && others.is_empty() {
-                    continue;
-                }
             }
-            let deleted = if let Some((_, path)) = replaced.pop_if(|it| self.is_whole_from(it.0)) {
-                blocking(move || discard(&folder, &path)).await
-            } else if let Some(kept) = others.pop_if(|_| self.is_whole_from(at_start)) {
-                blocking(move || discard_other(&folder, &kept)).await
-            } else if let Some(unread) = unread.clone().filter(|_| self.is_whole_from(least)) {
-                let is_spare = |store: &Store| is_whole(store) && store.is_complete();
-                blocking(move || discard_unread(&store, &folder, &unread, || is_spare(&store)))
-                    .await
+            let due_at = spares.due_at(at_start).into_iter().chain(unread.as_ref().map(|_| least));
+            let deleted = if due_at.min().is_some_and(|height| self.is_whole_from(height)) {
+                let Some(height) = self.read_whole(&job).await else { continue };
+                let needless = spares.take_up_to(height, at_start);
+                let unread = unread.filter(|_| least <= height);
+                blocking(move || {
+                    let deleted = needless.discard(&folder);
+                    let Some(unread) = unread else { return deleted };
+                    deleted.and(discard_unread(&store, &folder, &unread, || lacks_nothing(&store)))
+                })
+                .await
+            } else if unread.is_none() && spares.replaced.is_empty() && spares.others.is_empty() {
+                continue;
             } else if !self.has_holders().await {
-                if unread.is_some() && repair.observe(1.0 - self.store.progress(), replaced.len()) {
+                let replaced = spares.replaced.len();
+                if unread.is_some() && repair.observe(1.0 - self.store.progress(), replaced) {
                     turn += 1;
                     let may_retry = repair.lasted() >= retry_after;
                     self.take_back_any(folder, may_retry, turn, &mut held).await?;
@@ -377,13 +433,36 @@ impl State {
                 continue;
             } else if space().is_some_and(|it| it.low) {
                 let deleted = blocking(move || give_up(&store, &folder, tip, needs_room)).await;
-                ((replaced, others), held) = (list().await, 0);
+                (spares, held) = (list().await, 0);
                 deleted
             } else {
                 continue;
             };
             if let Err(error) = deleted {
                 warn!(%error, "cannot delete a state that was kept aside");
+            }
+        }
+    }
+
+    /// The height is read first, so that a jump in between cannot pass for a whole state.
+    fn is_whole_from(&self, height: u64) -> bool {
+        self.store.head().is_some_and(|head| head.height() >= height) && is_whole(&self.store)
+    }
+
+    /// Reads and hashes every cell, since a store knows only of the damage that a read has met. Returns
+    /// the height at which that began, if the state was whole throughout.
+    async fn read_whole(&self, job: &Job) -> Option<u64> {
+        let (height, first) = (self.store.head()?.height(), Position::ROOT.first_key());
+        let mut from = first;
+        loop {
+            let store = self.store.clone();
+            let read = job.run(move || store.scrub(from, READ_SLICE_BYTES)).await;
+            from = read.inspect_err(|error| warn!(%error, "cannot read all of the state")).ok()?;
+            if !lacks_nothing(&self.store) {
+                return None;
+            }
+            if from == first {
+                return Some(height);
             }
         }
     }

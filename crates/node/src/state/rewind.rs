@@ -17,7 +17,7 @@ use tracing::warn;
 
 use super::mend::Mended;
 use super::params::{BARE_SHARE, CHECK_REPAIR, LEAST_PROGRESS, MEND_TIME, NEARLY_WHOLE, PATIENCE};
-use super::{State, aside, is_whole, rewound};
+use super::{State, rewound};
 use crate::Error;
 
 /// The height above which `store` may have to execute every block, after a rewind or a power cut, if
@@ -113,14 +113,9 @@ impl State {
     ) -> Result<Infallible, Error> {
         let mut repair: Option<Repair> = None;
         let listed = folder.clone();
-        let mut kept = blocking(move || rewound::tidy(&listed)).await;
+        blocking(move || rewound::tidy(&listed)).await;
         loop {
             sleep(CHECK_REPAIR).await;
-            if let Some((_, path)) = kept.pop_if(|(height, _)| self.is_whole_from(*height))
-                && let Err(error) = blocking(move || aside::remove(&path)).await
-            {
-                warn!(%error, "cannot delete the state that a rewind gave up");
-            }
             let anchor = self.store.anchor().filter(|_| !self.store.is_opening());
             repair.take_if(|it| Some(it.anchor) != anchor);
             let Some(anchor) = anchor else { continue };
@@ -164,11 +159,6 @@ impl State {
         let all_answer = self.all_others_say(|_| true).await;
         repair.stalled += asked.elapsed().min(2 * PATIENCE);
         all_answer
-    }
-
-    /// The height is read first, so that a jump in between cannot pass for a whole state.
-    pub(super) fn is_whole_from(&self, height: u64) -> bool {
-        self.store.head().is_some_and(|head| head.height() >= height) && is_whole(&self.store)
     }
 
     /// Fetches those that it lacks, and reads each once. If it fails, the next call goes on from there.

@@ -1,4 +1,4 @@
-//! Keeps the state that a rewind gives up, until the node is complete at that height or above.
+//! Keeps the state that a rewind gives up, until the node has read a whole one at that height or above.
 //!
 //! The anchor may lack a few cells that no peer has either, so that its replay fails. What the node had
 //! fetched since the jump may then be the only copy. It is kept as hard links in a folder within the
@@ -10,16 +10,15 @@ use std::path::{Path, PathBuf};
 
 use kestrel_store::Store;
 
-use super::aside::{ask_to_put_back, numbered, remove};
+use super::aside::{REWOUND, ask_to_put_back, numbered, remove};
 
-const PREFIX: &str = "rewound-";
 const UNFINISHED: &str = "rewound.part";
 /// An anchor has this name in a kept state, so that one which an operator puts back is not rewound again.
 const DORMANT: &str = "dormant";
 
 /// The heights and folders of the states that are kept in the store's `folder`, oldest first.
 pub(super) fn list(folder: &Path) -> Vec<(u64, PathBuf)> {
-    numbered(folder, PREFIX)
+    numbered(folder, REWOUND)
 }
 
 /// The same, once a copy that a crash cut short is deleted.
@@ -47,9 +46,14 @@ pub(super) fn keep_and_rewind(
     File::open(&part)?.sync_all()?;
     // On a halted chain the height repeats.
     let number = older.last().map_or(0, |(last, _)| last + 1).max(head.height());
-    fs::rename(&part, folder.join(format!("{PREFIX}{number}")))?;
+    fs::rename(&part, folder.join(format!("{REWOUND}{number}")))?;
     File::open(folder)?.sync_all()?;
-    older.iter().skip(1).try_for_each(|(_, path)| remove(path))?;
+    for (_, path) in older.iter().skip(1) {
+        // No crash may leave a part of it under its name, which `undo` would put back.
+        fs::rename(path, &part)?;
+        File::open(folder)?.sync_all()?;
+        remove(&part)?;
+    }
     store.rewind_if_held(least)
 }
 
