@@ -16,6 +16,8 @@ the start is too early as well. The state can become whole hours later, and a de
 that finds `rewound-*` also searches for damage before it says `complete`. A rewound state is renamed before it is deleted, since a crash
 could leave a part of it under its name.
 
+The node then [takes the missing accounts](bug-state-put-back-with-new-damage.md#taking-accounts-from-a-kept-state) from the state that it has kept.
+
 **The cost.** One more read of the whole state in the background, during which the kept states still take their room. After a rewind a node says
 `complete` later, by the time of such a read.
 

@@ -75,8 +75,26 @@ To forbid the jump would have been simpler. But a jump is how the accounts that 
 **The tests** are `no_account_stays_unavailable_if_validators_put_a_rotten_state_back_one_after_another` in `crates/cli`, and
 `the_fullest_state_outlasts_them_too_and_is_returned_to_once` in `aside.rs`.
 
+## Taking accounts from a kept state
+
+**How it showed.** The refusal spares the chain those two minutes, but while one newer sector failed, the accounts that had recovered were
+unavailable. So were accounts that only [a rewound state](bug-rewound-state-passed-for-whole.md) had, since no node goes back to that once it
+has replayed past it.
+
+**The fix** is in `node/src/state/borrow.rs`. The node opens the kept state beside its own, through a view that changes no file, and offers its
+store the subtree at each hole. The store takes one only if its head names that hash, as from any peer. So nothing is put back or deleted, and no
+block is needed. The node does this at each refusal. It tries the rewound, replaced and spare states once its repair has stood still for half
+of `repair_patience_s`, and then after twice as long each time.
+
+**The cost.** Each attempt opens the kept state, and holds its index in memory, which is about 12 bytes an account.
+
+**The tests** are `accounts_that_recovered_are_used_although_the_kept_state_has_a_new_bad_sector`, which was an expected failure,
+`accounts_that_only_a_rewound_state_has_are_taken_from_it`, which also failed without the fix, and those in `borrow.rs`.
+
 ## What remains
 
-The refusal stays, since it spares the chain those two minutes. So while one newer sector fails, the accounts that recovered
-are unavailable. The expected failure is `accounts_that_recovered_are_used_although_the_kept_state_has_a_new_bad_sector`.
-The cure would be to copy them from the kept state into the one in use. That has not been tried.
+A node that runs out of memory is worse off than one that lacks some accounts. So the second index may take only half of the memory that the
+store leaves. With 16 GB that is a kept state of about 13 GB, or 300 million accounts, and the node warns of a larger one. The expected failure is
+`a_kept_state_of_the_real_size_is_borrowed_from`. The cure would be to open one range of a store at a time, which its recovery cannot do.
+
+A hole in which an account has changed since the state was kept has another hash, and is not filled from it.

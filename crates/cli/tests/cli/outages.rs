@@ -382,9 +382,7 @@ fn a_kept_state_is_not_put_back_with_a_new_bad_sector_that_the_node_has_met() {
     another_sector_fails(Damage::Listed);
 }
 
-/// A known issue: see `journal/bug-state-put-back-with-new-damage.md`.
 #[test]
-#[should_panic(expected = "the accounts that recovered stay unavailable")]
 fn accounts_that_recovered_are_used_although_the_kept_state_has_a_new_bad_sector() {
     let (shell, _nodes) = another_sector_fails(Damage::Unlisted);
     let refusals = || shell.read("net/node0.log").matches("while it has new bad sectors").count();
@@ -516,6 +514,17 @@ fn a_rewound_state_stays_until_the_one_that_was_gone_back_to_has_been_read() {
     rot_a_sector(&shell, HOME);
     let _node = shell.start_node(HOME, "");
     await_the_rot_beside(&shell, &rewound);
+}
+
+/// No peer is there to supply them.
+#[test]
+fn accounts_that_only_a_rewound_state_has_are_taken_from_it() {
+    let (shell, rewound) = with_a_kept_copy("rewound-0", "--repair-patience-s 4");
+    rot_a_sector(&shell, HOME);
+    let node = shell.start_node(HOME, "");
+    eventually(|| !rewound.exists());
+    assert!(node.stop(Signal::TERM).success());
+    assert_whole(&shell);
 }
 
 /// The kept states are due at height 3, which takes peers. The start has read the state long before.

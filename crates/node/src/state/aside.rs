@@ -230,6 +230,12 @@ impl Spares {
         self.replaced.is_empty() && self.rewound.is_empty() && self.others.is_empty()
     }
 
+    /// The newest of each kind come first.
+    fn into_folders(self) -> Vec<PathBuf> {
+        let numbered = self.replaced.into_iter().chain(self.rewound).map(|it| it.1);
+        self.others.into_iter().map(|it| it.1).chain(numbered).rev().collect()
+    }
+
     /// Takes those that a whole state at this `height` makes needless. The others have no height of
     /// their own, and count as being at `others_at`.
     fn take_up_to(&mut self, height: u64, others_at: u64) -> Self {
@@ -383,13 +389,26 @@ fn lacks_nothing(store: &Store) -> bool {
 
 impl State {
     /// Runs until the node must start again to put a state back. The `folder` is the store's.
-    ///
-    /// It also deletes the kept states of every kind that are no longer needed, but only right after
-    /// the `job` has read all of the state in use.
     pub async fn watch_aside(
         &self,
         folder: PathBuf,
         job: Job,
+        space: impl Fn() -> Option<DiskSpace>,
+    ) -> Result<Infallible, Error> {
+        let listed = folder.clone();
+        let spares = move || Spares::list(&listed).into_folders();
+        tokio::select! {
+            never = self.borrow_when_stuck(spares, &job) => match never {},
+            failed = self.delete_or_put_back(folder, &job, space) => failed,
+        }
+    }
+
+    /// It deletes the kept states of every kind that are no longer needed, but only right after the
+    /// `job` has read all of the state in use.
+    async fn delete_or_put_back(
+        &self,
+        folder: PathBuf,
+        job: &Job,
         space: impl Fn() -> Option<DiskSpace>,
     ) -> Result<Infallible, Error> {
         let list = async || {
@@ -412,7 +431,7 @@ impl State {
             }
             let due_at = spares.due_at(at_start).into_iter().chain(unread.as_ref().map(|_| least));
             let deleted = if due_at.min().is_some_and(|height| self.is_whole_from(height)) {
-                let Some(height) = self.read_whole(&job).await else { continue };
+                let Some(height) = self.read_whole(job).await else { continue };
                 let needless = spares.take_up_to(height, at_start);
                 let unread = unread.filter(|_| least <= height);
                 blocking(move || {
@@ -428,7 +447,7 @@ impl State {
                 if unread.is_some() && repair.observe(1.0 - self.store.progress(), replaced) {
                     turn += 1;
                     let may_retry = repair.lasted() >= retry_after;
-                    self.take_back_any(folder, may_retry, turn, &mut held).await?;
+                    self.take_back_any(folder, may_retry, turn, &mut held, job).await?;
                 }
                 continue;
             } else if space().is_some_and(|it| it.low) {
@@ -479,6 +498,7 @@ impl State {
         may_retry: bool,
         turn: usize,
         held: &mut u64,
+        job: &Job,
     ) -> Result<(), Error> {
         let listed = folder.clone();
         let all = blocking(move || candidates(&listed)).await;
@@ -502,7 +522,7 @@ impl State {
                 }
             }
             // So does one that has lost a sector since. Only the first has a list that tells.
-            if at == 0 && self.has_new_bad_sectors(kept.clone(), all.clone()).await {
+            if at == 0 && self.has_new_bad_sectors(kept.clone(), all.clone(), job).await {
                 continue;
             }
             let (store, height) = (self.store.clone(), self.head().map_or(0, |head| head.height()));
@@ -523,16 +543,21 @@ impl State {
         Ok(())
     }
 
-    /// The files that were `set_aside` do not count.
-    async fn has_new_bad_sectors(&self, kept: PathBuf, set_aside: Vec<Kept>) -> bool {
-        let began = Instant::now();
+    /// The files that were `set_aside` do not count. If it has, this takes what has recovered from it.
+    async fn has_new_bad_sectors(&self, kept: PathBuf, set_aside: Vec<Kept>, job: &Job) -> bool {
+        let (began, read) = (Instant::now(), kept.clone());
         let counts = move |name: &str| is_own_file(name) && set_aside.iter().all(|it| it.0 != name);
-        let damaged = blocking(move || keeper::newly_damaged(&kept, counts)).await;
+        let damaged = blocking(move || keeper::newly_damaged(&read, counts)).await;
         if matches!(damaged, Ok(None)) {
             return false;
         }
-        warn!(?damaged, "does not put the kept state back while it has new bad sectors");
-        sleep(began.elapsed() * REST_AFTER_READING_ASIDE).await;
+        if !self.store.is_complete() || self.is_behind() {
+            warn!(?damaged, "does not put the kept state back while it has new bad sectors");
+            self.borrow_from(kept, job).await;
+        }
+        if !self.store.is_complete() {
+            sleep(began.elapsed() * REST_AFTER_READING_ASIDE).await;
+        }
         true
     }
 }

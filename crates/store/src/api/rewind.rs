@@ -77,6 +77,15 @@ impl Store {
         Ok(store.head().map(|head| head.height()))
     }
 
+    /// Opens the closed store in `folder` as it is, without any rewind, so that it can be read. Nothing
+    /// that is done to the result changes that store.
+    pub fn view_of(folder: &Path, config: Config) -> Result<Self> {
+        let disk = Arc::new(Folder::unlocked(folder)?);
+        let mut names = disk.list()?;
+        names.retain(|name| !matches!(Name::parse(name), Some(Name::Rewind(_) | Name::Trial(..))));
+        Self::open_on(View::new(disk, names.into_iter()), config)
+    }
+
     /// Whether this store went back to its anchor when it was opened.
     pub fn is_rewound(&self) -> bool {
         self.0.status.lock().is_rewound
