@@ -8,11 +8,11 @@ follower that took 0.8 s for each reply, the chain stood still for 195 s, and wi
 **The cause.** The last attempt to pool had no limit of time, and it waits for every peer at every hole.
 
 **The fix.** The attempt ends once it has gained less than 5% of what is missing in 6 times `repair_patience_s`. That time
-doubles with each undoing, so no hole is too large in the end. The wait before a jump [has its own
+doubles with every second undoing, so no hole is too large in the end. The wait before a jump [has its own
 limit](bug-pooling-report-held-the-chain.md).
 
 **The cost.** Pooling that needs over half an hour for its next 5% succeeds only after a later rewind. A slow peer can still
-add that half hour to the halt, and twice as much each later time.
+add that half hour to the halt, and more at later rewinds.
 
 **The test.** CI has none, since the slow peer needs the adversary's build and minutes of waiting. In a rerun of the first case
 the rewind was undone after 36 s. The limit of the jump did that, since the follower served the top of the tip, so the

@@ -151,7 +151,7 @@ impl State {
                 (stands_at, missing, stood) = (at, lacks, Duration::ZERO);
             }
             // Reports can be forged or withheld, so they only put it off, and so does a trickle.
-            let patience = self.waits.repair_after(undone.get() + 1);
+            let patience = self.waits.pooling_after(undone.get());
             let is_overdue = stood >= patience;
             let now = (all_are_back || is_overdue).then_some((height, lacks));
             if now.is_some() && (now == last || is_overdue) {
@@ -165,7 +165,7 @@ impl State {
             }
             if !has_pooled {
                 // The usual attempts are cut off, and a large hole may need longer than any has had.
-                // But any peer can draw it out, so it too has a limit, which doubles with each undoing.
+                // But any peer can draw it out, so it too has a limit, which doubles with every second undoing.
                 self.salvage(patience).await;
                 let lowest = lowest_block(&self.store, stalled);
                 has_pooled = self.mend_and_search(lowest, stalled).await.is_ok();
