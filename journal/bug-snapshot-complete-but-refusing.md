@@ -16,9 +16,14 @@ the node tells its peers and when it skips blocks do not, so [bringing back a lo
 
 **The test** is `a_new_node_with_a_snapshot_says_complete_only_once_it_can_answer` in `crates/cli`.
 
-## What remains
+## A snapshot above older blocks
 
-A node that has blocks, but not the one at its snapshot's height, still says `complete` and refuses until a peer gives it that block or a later
-state is confirmed. A crash can leave a sound node's state ahead of its blocks too, and there `complete` [must not
-fall](../docs/promises.md). So we did not widen the rule. The cure is to put the certified header in the snapshot, which changes its format. The
-test is `a_node_with_a_snapshot_above_its_blocks_says_complete_only_once_it_can_answer`, which is expected to fail.
+A node that had blocks, but not the one at its snapshot's height, still said `complete` and refused. A crash can leave a sound node's state ahead
+of its blocks too, and there `complete` [must not fall](../docs/promises.md), so the node has to tell the two apart.
+
+**The fix.** `kestrel db snapshot` adds the empty file `HEIGHT.snapshot`. A node that starts at that height says `complete` only once a final block
+has confirmed its state. The file means nothing at another height, so it is never deleted, and earlier builds ignore it.
+
+**The cost.** None. A snapshot that an earlier build has made, or a copy by hand, has no such file, and is treated like a state after a crash.
+
+**The test** is `a_node_with_a_snapshot_above_its_blocks_says_complete_only_once_it_can_answer`, which was an expected failure.
