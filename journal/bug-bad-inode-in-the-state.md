@@ -1,17 +1,25 @@
-# One bad inode among the files of the state ends every start
+# One bad inode among the files of the state ended every start
 
-This bug is open. It keeps one node off duty, and loses nothing.
+A node now moves such a state to `data/state.damaged1` and fetches it again, provided that f + 1 other validators are complete.
 
-**How it shows.** If a run of the state cannot be opened, each start ends with the system's error, although peers are complete.
+**How it showed.** If a run of the state could not be opened, each start ended with the system's error, although peers were complete. Nothing was lost.
 
 **Who found it.** A developer, while making the node [set unreadable files aside](bug-bad-sector-taken-for-outage.md).
 
 **The cause.** The node gives up a file only once it has kept a link to it, in case the error passes. To link, rename or remove
 a file all need its inode.
 
-**No fix has been tried.** [The cure for the votes](bug-bad-inode-in-the-votes.md) moves the whole folder aside and makes a new one.
-Here the old folder would have to count as a kept state, and come back by another exchange of folders, along with the states that are kept
-within it. Without that way back, an error that passes on every validator would cost accounts, which is worse than this bug.
-Check the file system, or run `kestrel db reset` if other nodes are complete.
+**The fix.** As [for the votes](bug-bad-inode-in-the-votes.md), the whole folder is moved aside if a file's inode fails for half a second while the
+rest of the disk works. Nothing is deleted, but only an operator brings that folder back. An error that passes may strike every validator, so the
+node first asks whether f + 1 others are complete at its newest block. If not, the start ends as before, and the next one asks again.
 
-**The test** is `a_file_of_the_state_that_cannot_be_opened_ends_no_start` in `crates/cli`, an expected failure.
+**The cost.** The node fetches the whole state for one bad file, and the old folder takes its room until an operator deletes it. Each start
+examines every file of the state.
+
+**The tests** are `a_file_of_the_state_that_cannot_be_opened_ends_no_start`, which was an expected failure and now waits for the peers first, and
+`a_state_with_such_a_file_stays_while_too_few_others_are_complete`, in `crates/cli`.
+
+## What remains
+
+The start still ends if `data/state.damaged1` exists, so that a disk which goes on failing is not filled with such folders. So it does if `data/state` is a
+link or a mount point, since the new state would land on another disk. Check the file system, or run `kestrel db reset` if other nodes are complete.
