@@ -19,6 +19,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
+use kestrel_chain::Chain;
 use kestrel_client::DiskSpace;
 use kestrel_store::keeper::{self, Keeper, SECTORS, UNREAD};
 use kestrel_store::{Store, is_own_file, unreadable};
@@ -197,10 +198,55 @@ fn keep_for(folder: &Path, name: &str) -> io::Result<String> {
 /// Takes the states that came after the `chosen` one out of the choice, since they lack what it has.
 fn supersede(folder: &Path, chosen: &Path) -> io::Result<()> {
     for (name, kept) in candidates(folder).into_iter().skip_while(|it| it.1 != chosen).skip(1) {
-        let next = series(folder, SPARE).last().map_or(1, |(last, _)| last + 1);
-        fs::rename(kept, folder.join(format!("{SPARE}{next}-{name}")))?;
+        make_spare(folder, &(name, kept))?;
     }
     sync(folder)
+}
+
+fn make_spare(folder: &Path, (name, kept): &Kept) -> io::Result<()> {
+    let next = series(folder, SPARE).last().map_or(1, |(last, _)| last + 1);
+    fs::rename(kept, folder.join(format!("{SPARE}{next}-{name}")))
+}
+
+/// Takes all states out of the choice, so that none needs the blocks since it was kept. They stay, and
+/// can still [fill holes](super::borrow).
+fn make_all_spare(store: &Store, folder: &Path) -> io::Result<()> {
+    let take = || candidates(folder).iter().rev().try_for_each(|kept| make_spare(folder, kept));
+    store.keeper().map_or(Ok(false), |keeper| keeper.release(|| take().map(|()| true)))?;
+    sync(folder)
+}
+
+/// The blocks beyond `history_blocks` that stay only in case a state is put back.
+#[derive(Clone)]
+pub(super) struct HeldBack {
+    pub store: Store,
+    pub chain: Chain,
+    pub folder: PathBuf,
+    /// The height above which the node needs the blocks in any case.
+    pub oldest: Option<u64>,
+}
+
+impl HeldBack {
+    /// Whether the node cannot go on for long without their room. Blocks.
+    pub fn is_in_the_way(&self) -> bool {
+        let files = || self.chain.files_not_needed_above(self.oldest);
+        has_unread(&self.store) && room::is_taken_by_blocks(&self.folder, &files())
+    }
+
+    /// Deletes them if so. The caller has seen f + 1 other validators complete.
+    pub async fn give_up(self) {
+        let (chain, oldest) = (self.chain.clone(), self.oldest);
+        let spare = move || self.is_in_the_way().then(|| make_all_spare(&self.store, &self.folder));
+        match blocking(spare).await {
+            None => {}
+            Some(Err(error)) => warn!(%error, "cannot give up the blocks that a kept state needs"),
+            Some(Ok(())) => {
+                warn!("deletes the blocks that a kept state needs: the disk is all but full");
+                chain.keep_above(oldest);
+                chain.drop_old_blocks().await;
+            }
+        }
+    }
 }
 
 /// Whether a state is kept for reads that failed. It may have to be replayed from any height.
@@ -451,6 +497,7 @@ impl State {
                 }
                 continue;
             } else if space().is_some_and(|it| it.low) {
+                self.held_back(folder.clone()).give_up().await;
                 let deleted = blocking(move || give_up(&store, &folder, tip, needs_room)).await;
                 (spares, held) = (list().await, 0);
                 deleted
@@ -687,6 +734,18 @@ mod tests {
         give_up(&store, folder, 10, |_, _| true).unwrap();
         assert!(left(10) == 0 && !has_unread(&store));
         assert_eq!(left(11), 1, "no peer was known to be that far");
+    }
+
+    #[test]
+    fn states_whose_blocks_are_given_up_stay_as_spares() {
+        let home = asked();
+        let folder = home.path();
+        put_back(folder).unwrap();
+        ["unread-sectors", "later-1-1.run"].iter().for_each(|name| keep(folder, name).unwrap());
+        let store = Store::open(folder, Config::default()).unwrap();
+        make_all_spare(&store, folder).unwrap();
+        assert!(!has_unread(&store) && candidates(folder).is_empty(), "blocks are still held back");
+        assert_eq!(Vec::from_iter(others(folder).iter().map(|it| found(&it.1))), [(0, true); 2]);
     }
 
     #[test]

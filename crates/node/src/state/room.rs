@@ -42,10 +42,21 @@ fn is_worth_it(free: u64, largest_file: u64, freed: u64) -> bool {
 
 /// Whether the store in `folder` needs the room that these `states` take. Blocks.
 pub(super) fn is_taken_by(folder: &Path, states: &[Kept]) -> bool {
+    needs(folder, freed_bytes(states))
+}
+
+/// The same for these files of `blocks`, which may be on another disk.
+pub(super) fn is_taken_by_blocks(folder: &Path, blocks: &[PathBuf]) -> bool {
+    let device = folder.metadata().ok().map(|it| it.dev());
+    let files = blocks.iter().filter_map(|it| it.metadata().ok());
+    needs(folder, files.filter(|it| Some(it.dev()) == device).map(|it| it.blocks() * 512).sum())
+}
+
+fn needs(folder: &Path, freed: u64) -> bool {
     let largest = files(folder).filter(|it| is_own_file(&it.0)).map(|it| it.1.len()).max();
     rustix::fs::statvfs(folder).is_ok_and(|counts| {
         let free = counts.f_bavail.saturating_mul(counts.f_frsize);
-        is_worth_it(free, largest.unwrap_or(0), freed_bytes(states))
+        is_worth_it(free, largest.unwrap_or(0), freed)
     })
 }
 
