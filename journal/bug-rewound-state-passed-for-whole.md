@@ -12,11 +12,14 @@ queries fetched some of those accounts into its new state. The other three lost 
 **The cause.** A store knows only of the damage that a read has met, and kept states were deleted in two places once it knew of none. A read at
 the start is too early as well. The state can become whole hours later, and a developer's test lost a replaced state to rot that came in between.
 
-**The fix.** One loop in `state/aside.rs` deletes all kinds, and only after a pass over every cell during which the state stayed whole. A start
-that finds `rewound-*` also searches for damage before it says `complete`. A rewound state is renamed before it is deleted, since a crash
+**The fix.** One loop in `state/aside.rs` deletes all kinds, and only after a pass over every cell during which the state stayed whole. The start
+that goes back also searches for damage before it says `complete`. To search at every start that finds `rewound-*` would have let a
+restart take back a `complete` on a sound disk, which [is promised not to happen](../docs/promises.md). A rewound state is renamed before it is deleted, since a crash
 could leave a part of it under its name.
 
 The node then [takes the missing accounts](bug-state-put-back-with-new-damage.md#taking-accounts-from-a-kept-state) from the state that it has kept.
+
+**The same case afterwards.** In both of two runs the newer state stayed, and all four validators answered for the 21 accounts again.
 
 **The cost.** One more read of the whole state in the background, during which the kept states still take their room. After a rewind a node says
 `complete` later, by the time of such a read.

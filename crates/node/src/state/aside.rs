@@ -254,9 +254,9 @@ pub(super) fn has_unread(store: &Store) -> bool {
     store.keeper().is_some_and(Keeper::is_keeping)
 }
 
-/// Whether a state is kept that the one in use has taken the place of, and that goes once this is whole.
+/// Whether a state is kept that the one in use has taken the place of, other than by a rewind.
 pub(super) fn has_spare(folder: &Path) -> bool {
-    !Spares::list(folder).is_empty()
+    !numbered(folder, REPLACED).is_empty() || !others(folder).is_empty()
 }
 
 /// All kept states but the first that is unread. Each goes once the state in use has been read whole.
@@ -270,10 +270,6 @@ impl Spares {
     fn list(folder: &Path) -> Self {
         let [replaced, rewound] = [REPLACED, REWOUND].map(|prefix| numbered(folder, prefix));
         Self { replaced, rewound, others: others(folder) }
-    }
-
-    fn is_empty(&self) -> bool {
-        self.replaced.is_empty() && self.rewound.is_empty() && self.others.is_empty()
     }
 
     /// The newest of each kind come first.
