@@ -16,4 +16,5 @@ that may be the last copy of some accounts.
 it](bug-state-put-back-with-new-damage.md#taking-accounts-from-a-kept-state).
 
 **The tests** are `states_whose_blocks_are_given_up_stay_as_spares` and `old_blocks_are_deleted_as_part_of_opening_the_store`, which each show one
-half. The whole case takes over 1,024 blocks on real nodes, so CI does not run it.
+half. The whole case takes over 1,024 blocks on real nodes, so CI does not run it. In one run by hand, on a full tmpfs at height 1,046, every start
+of the earlier build ended, and this one was on duty after 3 s with its kept state.
