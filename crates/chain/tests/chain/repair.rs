@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::FileExt, path::Path, pin::pin, task::Poll, time::Duration};
 
 use kestrel_chain::verify_archive;
-use kestrel_ledger::{Action, testing};
+use kestrel_ledger::{Action, Checkpoint, testing};
 
 use crate::{
     history::holds_all,
@@ -109,6 +109,47 @@ async fn validators_that_have_lost_only_their_handovers_go_on_once_a_peer_has_gi
 #[tokio::test(flavor = "multi_thread")]
 async fn those_that_were_blank_before_stay_so() {
     let nodes = three_without_handovers(true).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(nodes.iter().all(|node| !node.chain.is_current()));
+}
+
+/// Three founders have missed a change of the set, and are given a checkpoint of the new one.
+async fn three_below_their_checkpoint(were_blank: bool) -> Vec<Node> {
+    let mut world = World::new();
+    world.grow(2);
+    let mut disks = Vec::new();
+    for index in 0..3 {
+        let dir = world.start_full(FOLLOWER + index).await.stop();
+        if were_blank {
+            fs::write(dir.path().join("blank"), "").unwrap();
+        }
+        disks.push(dir);
+    }
+    world.hand_over(&[], 1);
+    world.grow(3);
+    disks.push(world.start_full(FOLLOWER + 3).await.stop());
+    let (chain_id, set) = (*world.committee.genesis().chain_id(), world.committee.set().clone());
+    let checkpoint = Some(Checkpoint { chain_id, set, in_office_ms: 0 });
+    let start = |(index, dir)| {
+        let checkpoint = checkpoint.clone();
+        world.start(index, Options { dir: Some(dir), checkpoint, ..Options::default() })
+    };
+    let nodes = Vec::from_iter(disks.into_iter().enumerate().map(start));
+    for node in &nodes {
+        node.reaches(world.height()).await;
+    }
+    nodes
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_checkpoint_above_their_blocks_does_not_make_validators_blank() {
+    let nodes = three_below_their_checkpoint(false).await;
+    eventually(async || nodes.iter().all(|node| node.chain.is_current())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_it_end_their_blankness() {
+    let nodes = three_below_their_checkpoint(true).await;
     tokio::time::sleep(Duration::from_secs(5)).await;
     assert!(nodes.iter().all(|node| !node.chain.is_current()));
 }
