@@ -23,3 +23,4 @@ examines every file of the state.
 
 The start still ends if `data/state.damaged1` exists, so that a disk which goes on failing is not filled with such folders. So it does if `data/state` is a
 link or a mount point, since the new state would land on another disk. Check the file system, or run `kestrel db reset` if other nodes are complete.
+The expected failure is `nor_does_a_second_such_file`.

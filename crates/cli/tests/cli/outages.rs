@@ -628,6 +628,22 @@ fn a_file_of_the_state_that_cannot_be_opened_ends_no_start() {
     assert!(kept.join(runs[0].file_name().unwrap()).exists());
 }
 
+/// A known issue: see `journal/bug-bad-inode-in-the-state.md`.
+#[test]
+#[should_panic(expected = "the second bad inode ended the start")]
+fn nor_does_a_second_such_file() {
+    let (mut shell, runs) = founders(10_000);
+    fs::create_dir(shell.path(HOME).join("data/state.damaged1")).unwrap();
+    let _peers = [1, 2, 3].map(|node| shell.start_node(HOMES[node], ""));
+    HOMES[1..].iter().for_each(|home| shell.await_status(home, |it| it["complete"] == true));
+    shell.variables.push(("BAD_INODE", runs[0].metadata().unwrap().ino().to_string()));
+    let mut node = start_with(&mut shell, include_str!("bad_sectors.c"), HOME, "");
+    eventually(|| {
+        assert!(node.is_running(), "the second bad inode ended the start");
+        status(&shell, HOME)["complete"] == true
+    });
+}
+
 /// The one peer may be a liar, and the error may pass.
 #[test]
 fn a_state_with_such_a_file_stays_while_too_few_others_are_complete() {

@@ -8,7 +8,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use kestrel_store::Store;
+use kestrel_store::{Anchor, Store};
 
 use super::aside::{REWOUND, ask_to_put_back, numbered, remove};
 
@@ -27,14 +27,23 @@ pub(super) fn tidy(folder: &Path) -> Vec<(u64, PathBuf)> {
     list(folder)
 }
 
+/// Whether the state that is `kept` has an anchor of the same height. The names differ in other fields.
+fn has_anchor_like(kept: &Path, anchor: Anchor) -> bool {
+    let height = format!("{:016x}", anchor.height());
+    let names = fs::read_dir(kept).into_iter().flatten().flatten().map(|it| it.file_name());
+    let mut names = names.filter_map(|name| name.into_string().ok());
+    names.any(|name| name.ends_with(DORMANT) && name.split('-').nth(1) == Some(&height))
+}
+
 /// Keeps the head of the `store` in `folder`, and then asks for the rewind, provided that at `least`
-/// this share of the anchor is left. If rewinds repeat, the first state and the last are kept.
+/// this share of the anchor is left. If rewinds to one anchor repeat, only the first state and the last
+/// are kept. One from an earlier anchor stays, since the head has been replayed without what that had fetched.
 pub(super) fn keep_and_rewind(
     store: &Store,
     folder: &Path,
     least: f64,
 ) -> Result<bool, kestrel_store::Error> {
-    let Some(head) = store.head().filter(|_| store.anchor().is_some()) else { return Ok(false) };
+    let Some((head, anchor)) = store.head().zip(store.anchor()) else { return Ok(false) };
     let (part, older) = (folder.join(UNFINISHED), tidy(folder));
     fs::create_dir(&part)?;
     store.with_files_at_rest(|names| {
@@ -48,7 +57,7 @@ pub(super) fn keep_and_rewind(
     let number = older.last().map_or(0, |(last, _)| last + 1).max(head.height());
     fs::rename(&part, folder.join(format!("{REWOUND}{number}")))?;
     File::open(folder)?.sync_all()?;
-    for (_, path) in older.iter().skip(1) {
+    for (_, path) in older.iter().skip(1).filter(|it| has_anchor_like(&it.1, anchor)) {
         // No crash may leave a part of it under its name, which `undo` would put back.
         fs::rename(path, &part)?;
         File::open(folder)?.sync_all()?;
@@ -110,6 +119,23 @@ mod tests {
             assert_eq!(found, Lookup::Present(Value::new(&[height as u8]).unwrap()));
             assert!(!store.is_suspect() && store.anchor().is_none(), "it would be rewound again");
         }
+    }
+
+    #[test]
+    fn a_rewind_to_a_later_anchor_deletes_no_state_that_an_earlier_one_gave_up() {
+        let (home, key) = (tempfile::tempdir().unwrap(), Key([7; 32]));
+        let open = || Store::open(home.path(), Config::default()).unwrap();
+        open().load(leaves(0)).unwrap();
+        [10, 20].into_iter().for_each(|height| fetch_and_rewind(home.path(), height, key));
+        let store = open();
+        let head = store.head().unwrap();
+        let update = head.prove(&[key]).unwrap().update(&leaves(1)[7..8]).unwrap();
+        store.finalize(&store.stage(&head, update).unwrap()).unwrap();
+        store.jump(30, kestrel_trie::Hash([7; 32])).unwrap();
+        for _ in 0..3 {
+            assert!(keep_and_rewind(&store, home.path(), 1.0).unwrap());
+        }
+        assert_eq!(Vec::from_iter(list(home.path()).iter().map(|it| it.0)), [10, 20, 32]);
     }
 
     #[test]
