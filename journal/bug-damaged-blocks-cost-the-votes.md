@@ -24,8 +24,8 @@ a journal binds its validator to a notarized block, which the store alone could 
 - The start that gives up the store also reads the newest journal, so that damage to both takes only one restart.
 - A report's removal is synced, so that it cannot come back and cost newer votes.
 
-**The cost.** The start of each engine reads the voted blocks above the tip, [now also without
-damage](bug-voted-blocks-not-handed-back.md). Those are a few, except in a long halt. A process may replace itself three times instead of once. If every voter loses
+**The cost.** While `data/consensus/damaged` exists, the start of each engine reads and stores the voted blocks above the
+tip. Those are a few, except in a long halt. A process may replace itself three times instead of once. If every voter loses
 both copies of a notarized block and keeps its journal, the chain now waits for that block. It can
 also wait if all lose the synced certificate of one view and keep those of later ones. Both take more lost disks than the
 promises allow. An older build ignores the
