@@ -3,7 +3,8 @@
 A node that had missed some changes of a range, and had got later ones, could not work that range out. Rot in its log did
 this, and so did two jumps in a row. It now searches for the stretch of changes that it has missed, and stores the result
 only if that has the range's hash. Later fixes added [any number of stretches](#noting-the-gaps), [older and larger
-holes](#older-and-larger-holes) and [cells whose division is lost](#a-lost-division). A limit of memory [remains](#what-remains).
+holes](#older-and-larger-holes), [cells whose division is lost](#a-lost-division), [holes that do not fit in
+memory](#holes-that-do-not-fit-in-memory) and [gaps that nobody noted](#gaps-that-nobody-noted). Two narrow cases [remain](#what-remains).
 
 **Who found it.** The developers of [pooling](bug-ranges-that-no-disk-could-confirm.md) and of
 [mending](bug-changed-cells-lost-after-a-jump.md), who each left one half of it open.
@@ -81,7 +82,7 @@ This one did too, and the cause was [another bug](bug-digest-hid-a-leaf.md), whi
 
 **The fix.** Recovery knows which frames and slices are missing, and notes each gap by the block and the key at which it begins and ends
 (`store/gap.rs`). The search tries those first. A range that was merged before the rot has the earlier changes all the same, so it also tries
-each later start, which takes at most n guesses. A merge ends what a recovery can see. So before the first one, each gap becomes an empty
+each later start, which takes at most n guesses. A merge ends what a recovery can see. So each gap becomes an empty
 file, which stays until the state is complete.
 
 **The cost.** Up to 4,096 empty files of a new kind, which an earlier build ignores.
@@ -102,18 +103,69 @@ ever more rarely.
 
 **The tests** are `a_hole_is_worked_out_however_old_its_changes_are` and `a_hole_whose_changed_hashes_do_not_fit_in_memory_is_worked_out`.
 
+## A gap that a second start forgot
+
+**How it showed.** A developer saw that a store had no gaps after its second start, although it had merged nothing.
+
+**The cause.** Gaps were saved only before a merge. But a recovery begins at the oldest change that no run has. If the gap had taken just
+that change, the opening's first frame moved the beginning past the gap, and the next recovery did not see it.
+
+**The fix.** The opening saves the gaps before it writes a frame. If the disk is full it goes on, and each merge tries again.
+
+**The cost** is up to three more syncs in an opening that finds gaps. **The test** is `a_gap_at_the_beginning_of_the_log_is_known_after_a_second_start`.
+
+## Holes that do not fit in memory
+
+**The cause.** The search stopped reading at a million changes, or after ten minutes. If the genesis sets a fee for accounts, it followed all
+ranges in order to tell who had paid that fee. So it could then look back over only 500,000 transfers, however small the hole was.
+
+**The fix** is a third round (`narrow.rs`), which runs only if the search was cut short and has left a hole.
+
+- It follows only the holes' accounts. Two more passes list whom those paid, and find out which of the payees were new (`payees.rs`).
+- It halves a hole that is still too large until each part fits. A part works out its inner holes, and gives a hash for the noted gaps, and one for each age that its stale
+  accounts may have. Only if those of all parts combine to the hole's hash are the parts stored, each against its own hash.
+- It holds no version of the state while it reads, so it needs no limit of ten minutes. It reads for as long as the repair has stood still.
+
+**The cost.** An attempt that fails can take that much longer, on one core. Each part reads the blocks up to four times, or twelve with a fee for accounts,
+and so do the first blocks for each half that turns out too large. By calculation it takes up to 450 MB. It has run only in tests, with
+the limit of memory scaled down, and has not been timed at full size.
+
+**The tests** are `a_hole_whose_changed_accounts_do_not_fit_in_memory_is_worked_out`, `the_fees_for_new_accounts_are_worked_out_in_a_hole_that_does_not_fit_in_memory`,
+`a_hole_of_two_jumps_whose_changes_do_not_fit_in_memory_is_worked_out` and the two whose names begin with `lost_stretches_are_worked_out_although_the_changes`.
+
+## Gaps that nobody noted
+
+**The cause.** Three or more stretches were out of reach if an earlier build had merged the log, or if a hole's parts had been merged at different
+times between the gaps.
+
+**The fix.** The [list of rewrites](bug-repeated-leaves.md#noting-the-rewrites) gives the height of each run, which ends the second case. For the first,
+the search infers the gaps (`marks.rs`). A sender's nonce, a new account's value and each hole that is worked out show of some changes whether they
+are lost. A gap cuts through all holes, so only its ends are left to guess, each between two such changes.
+
+We made twelve stores with three stretches of rot and no notes, and gave each the allowance of 5 s. None became whole without the fix, and nine did
+with it. The other three had payments only to old accounts, from 19 senders. Two of those got another try with the allowance of 75 s, and one became whole.
+
+**The cost.** A pass that leaves a hole gets a quarter more allowance, and reads that hole's changed cells again for each of up to three sets of gaps.
+
+**The tests** are `three_lost_stretches_that_no_noted_gaps_describe_are_worked_out`, `six_lost_stretches_among_large_blocks_are_worked_out_without_noted_gaps`
+and `lost_stretches_are_worked_out_although_a_range_was_merged_piece_by_piece_between_them`.
+
+## One round that was not whole after 62 s
+
+A tester saw that once, with six stretches of 120 KB of rot in every log. Its disks were not kept, so its cause is not known. In 25 more such rounds
+on the build before these fixes, the nodes were always whole within 48 s. In 8 on a debug build with them, they were within 39 s. [A full
+cell](bug-repeated-leaves.md#a-full-cell) or [a forgotten gap](#a-gap-that-a-second-start-forgot) could have caused it.
+
 ## What remains
 
 Each of these loses a range only if it holds for every node, and pooling fails too.
 
-- The blocks since the missed changes have changed over a million accounts in the range, or take over ten minutes to read. The search
-  for stretches stops at a million changes, and if the genesis sets a fee for accounts, that million counts all ranges.
-  `a_hole_whose_changed_accounts_do_not_fit_in_memory_is_worked_out` is expected to fail. The fix that is left to try is to go through the blocks
-  once for each part of the hole, keep that part's hash for each age, and put those together.
-- The noted gaps do not describe the range, and three or more stretches are missed. That is so if its parts were merged at different times
-  between the gaps, or if a build that noted no gaps has merged the log. `three_lost_stretches_that_no_noted_gaps_describe_are_worked_out`
-  shows the second case, and is expected to fail.
-- Later frames have [repeated some of the lost changes](bug-repeated-leaves.md#what-remains), and nothing shows which.
+- No file notes the gaps, as after a merge by an earlier build, three or more stretches are missed, and hardly any account shows where.
+  A recipient's balance does not tell whether it has had a payment, so only the hole's hash can judge a guess, and the guesses are too many.
+  `lost_stretches_that_neither_files_nor_accounts_show_are_worked_out` is expected to fail.
+- One hole has over a million changes, and its stale accounts are of several ages that neither the noted gaps nor the inner holes within a part explain. That is so after two
+  jumps, or rot and then a jump, if an inner hole is itself larger than a part. We tried to work the inner holes out part by part, which ended only the cases with
+  smaller ones. `so_is_one_whose_inner_holes_do_not_fit_either` is expected to fail. What is left to try is to find the age of each large inner hole in passes of its own.
 
 An account that has rotted on every disk, and that no block since its making shows from the start, cannot be had by any
 code. Only a hash of it is left, and its key alone has 256 unknown bits.

@@ -2,7 +2,7 @@
 
 Three stretches of rot in every log left half of the state unavailable, although recovery had noted each gap. The [search for missed
 changes](bug-missed-changes.md) applied some of them twice. It now allows for the leaves that later frames repeat, and the same disks
-become whole in 35 s. One kind of case [remains](#what-remains).
+become whole in 35 s. Later fixes [note the rewritten cells](#noting-the-rewrites), and allow for [full ones](#a-full-cell).
 
 **Who found it.** A tester, with four validators and 22,200 transfers, of which 80% made an account.
 
@@ -30,10 +30,28 @@ have used half of the allowance that the hole had left. No format changes.
 **The test** is `lost_stretches_among_many_new_accounts_are_worked_out`. Its store reaches 25% without the fix, 72% without the displaced
 leaves, and 97% without the ages. With the fix, 23 more stores with other seeds or loads became whole.
 
-## What remains
+## Noting the rewrites
 
-A part of a divided cell shows no age if its lost changes only paid old accounts, and the log has no later change of it. The search
-then takes it to lack them. If such parts lie among cells that do lack theirs, on every node, their range can be lost.
-`a_lost_stretch_is_worked_out_if_later_divisions_repeat_only_its_old_accounts` builds such a store, and is expected to fail. No run with
-random payments has shown it with the fix. The fix that is left to try is to work out from the sizes of the leaves which block divided each cell, or to
-have recovery note that.
+**The cause.** A part of a divided cell shows no age if its lost changes only paid old accounts, and the log has no later change of it. The search
+took it to lack them.
+
+**The fix.** Recovery sees every cell and run that was written anew after a gap, and lists each with its height (`store/rewrites.rs`). The search first
+leaves out the changes that those have. The list is saved with the gaps. It is only a hint, so the guesses without it follow. We did not work the
+divisions out from the sizes of the leaves, since they also depend on when the range was merged.
+
+**The cost.** A file of a new kind, of up to 18 MB, which an earlier build ignores. By calculation the list takes up to 50 MB of memory until the
+state is complete, and as much again during a search. It has room for a million cells, and any later ones are left to the evidence above.
+
+**The tests** are `a_lost_stretch_is_worked_out_if_later_divisions_repeat_only_its_old_accounts`,
+`those_divisions_are_known_after_the_log_has_gone_on_and_the_power_is_cut` and `a_wrong_list_of_rewrites_costs_no_range`.
+
+## A full cell
+
+**How it showed.** A developer gave twelve stores six stretches of rot each. One stayed at 91%, and at 94% with ten times the allowance.
+
+**The cause.** If a block's edits do not fit into a cell, the store reads it and tries again with only the leaves that have changed. If those fit, the
+displaced leaves are not repeated, and the search wrongly took them to be.
+
+**The fix.** For a small hole, the search also tries each of the last four such blocks without its displaced leaves. That store and 35 others then became whole.
+
+**The cost** is up to four more guesses for such a hole. **The test** is `a_lost_change_is_worked_out_although_a_full_cell_has_not_repeated_its_displaced_leaf`.

@@ -243,7 +243,7 @@ impl Writer {
 
     /// Puts a run that was made from the watch's snapshot into the head, with what has changed there
     /// meanwhile.
-    pub fn take_run(&mut self, Run { position, masks, subtree }: Run, watch: &Watch) {
+    pub fn take_run(&mut self, Run { position, masks, subtree, .. }: Run, watch: &Watch) {
         self.merges.spend(subtree.sizes.bases, &self.config);
         let top = self.stored.top.with_run(0, position, subtree, &masks);
         let top = watch.frames().iter().fold(top, |top, it| self.replayed(&top, it, Cores::ONE));

@@ -40,7 +40,7 @@ pub(crate) enum Name {
         number: u32,
     },
     Heap(u32),
-    /// A run that is not finished.
+    /// A run, or a list of rewrites, that is not finished.
     Draft(u32),
     /// An empty file. The log was durable up to this frame, so a loss before it is no torn end.
     Synced(u64),
@@ -52,6 +52,8 @@ pub(crate) enum Name {
     Trial(u64, Share),
     /// An empty file. A recovery found these changes missing.
     Gap(Gap),
+    /// What a recovery found to have been written anew after its gaps, of which the last ended in this frame.
+    Rewrites(u64),
 }
 
 impl Name {
@@ -70,6 +72,7 @@ impl Name {
             ("rewind", None) => Self::Rewind(sequence(stem)?),
             ("trial", Some((a, b))) => Self::Trial(sequence(a)?, Share::from_bits(number(b)?)?),
             ("gap", Some(_)) => Self::Gap(Gap::parse(stem)?),
+            ("rewrites", None) => Self::Rewrites(sequence(stem)?),
             _ => return None,
         };
         (parsed.to_string() == name).then_some(parsed)
@@ -80,7 +83,7 @@ impl Name {
             Self::Run { number, .. } | Self::Heap(number) | Self::Draft(number) => number,
             Self::Anchor(anchor) => anchor.last_heap,
             Self::Format(_) | Self::Segment(_) | Self::Synced(_) => 0,
-            Self::Rewind(_) | Self::Trial(..) | Self::Gap(_) => 0,
+            Self::Rewind(_) | Self::Trial(..) | Self::Gap(_) | Self::Rewrites(_) => 0,
         }
     }
 }
@@ -106,6 +109,7 @@ impl fmt::Display for Name {
             Self::Synced(sequence) => write!(f, "{sequence:016x}.synced"),
             Self::Anchor(anchor) => write!(f, "{anchor}.anchor"),
             Self::Gap(gap) => write!(f, "{gap}.gap"),
+            Self::Rewrites(sequence) => write!(f, "{sequence:016x}.rewrites"),
             Self::Rewind(sequence) => write!(f, "{sequence:016x}.rewind"),
             Self::Trial(sequence, most) => {
                 write!(f, "{sequence:016x}-{:08x}.trial", most.to_bits())
@@ -189,6 +193,7 @@ pub(crate) struct Files {
     anchors: Mutex<Anchors>,
     /// Each with whether its file is durable.
     gaps: Mutex<BTreeMap<Gap, bool>>,
+    rewrites: Mutex<gaps::RewriteLists>,
     /// Whether a file was created since the folder was last synced.
     has_new_names: AtomicBool,
     pub written_bytes: AtomicU64,
@@ -216,6 +221,7 @@ impl Files {
             list: Mutex::new(List { last_number, synced, ..List::default() }),
             anchors: Mutex::new(Anchors::among(names)),
             gaps: Mutex::new(gaps::among(names)),
+            rewrites: Mutex::new(gaps::RewriteLists::among(names)),
             has_new_names: AtomicBool::new(false),
             written_bytes: AtomicU64::new(0),
             freed_bytes: AtomicU64::new(0),
@@ -298,7 +304,16 @@ impl Files {
     /// Writes a run durably. It gets its name last, so a run that has one is whole.
     pub fn write_run(&self, sequence: u64, bytes: &[u8]) -> Result<Arc<CellFile>> {
         let number = self.list.lock().next_number();
-        let (draft, name) = (Name::Draft(number).to_string(), Name::Run { sequence, number });
+        let name = Name::Run { sequence, number };
+        let handle = self.write_whole(number, name, bytes)?;
+        let run = self.list.lock().add(name, bytes.len() as u64, handle);
+        self.disk.sync()?;
+        Ok(run)
+    }
+
+    /// Writes and syncs the draft with this `number`, and then gives it the `name`.
+    fn write_whole(&self, number: u32, name: Name, bytes: &[u8]) -> Result<Arc<dyn File>> {
+        let draft = Name::Draft(number).to_string();
         let write = || -> Result<_> {
             let handle = self.disk.create(&draft)?;
             self.write(&*handle, 0, bytes)?;
@@ -306,10 +321,7 @@ impl Files {
             self.disk.rename(&draft, &name.to_string())?;
             Ok(handle)
         };
-        let handle = write().inspect_err(|_| drop(self.disk.remove(&draft)))?;
-        let run = self.list.lock().add(name, bytes.len() as u64, handle);
-        self.disk.sync()?;
-        Ok(run)
+        write().inspect_err(|_| drop(self.disk.remove(&draft)))
     }
 
     /// Notes that the log is durable up to this frame, as it must before files are deleted on its word.

@@ -1,7 +1,7 @@
 //! Where the log has lost changes of blocks.
 //!
 //! The store cannot make up for them, but an owner that has the blocks can, if it knows which they are.
-//! Only a recovery sees that, and a merge ends what it can see. So each gap is kept as the name of an
+//! Only a recovery sees that, and the next one may begin later in the log. So each gap is kept as the name of an
 //! empty file until the head is complete. It is a hint, and nothing that the store does depends on it.
 
 use std::fmt;
@@ -17,6 +17,11 @@ pub struct Place {
 }
 
 impl Place {
+    /// Before all changes.
+    pub const FIRST: Self = Self { height: 0, prefix: 0 };
+    /// After all changes.
+    pub const LAST: Self = Self { height: u64::MAX, prefix: u64::MAX };
+
     /// That of the change which the block of this `height` made to `key`.
     pub fn of(height: u64, key: &Key) -> Self {
         let [prefix, ..] = key.0.as_chunks().0 else { unreachable!("a key has 32 bytes") };

@@ -17,9 +17,12 @@ use crate::error::Result;
 use crate::files::{CellFile, Files, Name};
 use crate::gap::{Gap, Place};
 use crate::log::frame::{Frame, Header};
+use crate::log::record::{Change, Content};
 use crate::log::{Log, Segment};
 use crate::params::SEGMENTS_A_WAVE;
+use crate::rewrites::Rewrites;
 use crate::run::{Outline, Run};
+use crate::share::Share;
 use crate::tree::index::Mode;
 use crate::tree::top::Top;
 
@@ -39,8 +42,18 @@ pub(crate) fn recover(
     let writer = Writer::new(config, log);
     Cores::share(runs.len() + segments.len(), |cores| {
         let (crown, is_whole) = (Vec::new(), true);
-        let mut recovery =
-            Recovery { files, config, cores, writer, runs: VecDeque::new(), crown, is_whole };
+        let mut recovery = Recovery {
+            files,
+            config,
+            cores,
+            writer,
+            runs: VecDeque::new(),
+            crown,
+            is_whole,
+            last_gap: None,
+            whole_runs: VecDeque::new(),
+            rewrites: Rewrites::default(),
+        };
         recovery.prefetch(segments.chunks(SEGMENTS_A_WAVE).next())?;
         recovery.read_runs(&runs)?;
         let top = recovery.with_runs(Top::empty(), last.map_or(u64::MAX, |last| last.restore));
@@ -48,7 +61,10 @@ pub(crate) fn recover(
             Some(last) => recovery.replay(top, &segments, &last)?,
             None => recovery.writer.restart_at(recovery.writer.log.synced, top.rehashed(cores)),
         }
-        let Recovery { mut writer, crown, is_whole, .. } = recovery;
+        let Recovery { mut writer, crown, is_whole, last_gap, rewrites, .. } = recovery;
+        if let Some(sequence) = last_gap {
+            files.set_rewrites(sequence, rewrites);
+        }
         writer.is_suspect = !is_whole || last.is_some_and(|last| last.suspect);
         let lost_root = last.map(|last| last.root).filter(|root| *root != writer.stored.top.hash);
         Ok((writer, lost_root.and_then(|root| Fragment::verify(&crown, NodeId::root(root)).ok())))
@@ -65,6 +81,11 @@ struct Recovery<'a> {
     /// The newest one so far.
     crown: Vec<u8>,
     is_whole: bool,
+    /// The frame in which the newest gap so far ends.
+    last_gap: Option<u64>,
+    /// The frames and positions of the runs without holes that the log has yet to pass, oldest first.
+    whole_runs: VecDeque<(u64, Position)>,
+    rewrites: Rewrites,
 }
 
 impl Recovery<'_> {
@@ -80,6 +101,7 @@ impl Recovery<'_> {
                 self.is_whole = false;
                 continue;
             };
+            self.whole_runs.extend(run.is_whole.then_some((sequence, run.position)));
             self.runs.push_back((sequence, run));
         }
         Ok(())
@@ -111,6 +133,7 @@ impl Recovery<'_> {
                     self.note_lost_frames(next, height, &frame.header, frame.breaks.is_some());
                 }
                 self.note_lost_slices(frame);
+                self.note_rewrites(frame);
                 (next, height) = (frame.header.sequence + 1, Some(frame.header.height));
             }
             if let Some(frame) = frames.iter().rfind(|frame| !frame.crown.is_empty()) {
@@ -153,15 +176,22 @@ impl Recovery<'_> {
 
     /// Those from `first` on are lost, up to the one with this `header`, whose block `is_kept` or not.
     /// The frame before them, if the log has it, was at the `height`.
-    fn note_lost_frames(&self, first: u64, height: Option<u64>, header: &Header, is_kept: bool) {
+    fn note_lost_frames(
+        &mut self,
+        first: u64,
+        height: Option<u64>,
+        header: &Header,
+        is_kept: bool,
+    ) {
         let Header { sequence, height: reached, .. } = *header;
         let before = height.unwrap_or(reached.saturating_sub(sequence - first + 1));
         let start = Place::start_of_block(before.saturating_add(1));
         let end = Place::start_of_block(reached.saturating_add(u64::from(!is_kept)));
         self.files.add_gap(Gap { start, end, sequence });
+        self.last_gap = Some(sequence);
     }
 
-    fn note_lost_slices(&self, frame: &Frame) {
+    fn note_lost_slices(&mut self, frame: &Frame) {
         let Header { sequence, height, .. } = frame.header;
         let position = |number| frame.records().paths().nth(number).map(|path| path.position());
         for &next in frame.breaks.iter().flatten() {
@@ -170,6 +200,29 @@ impl Recovery<'_> {
             let end = position(next).map(|it| Place::of(height, &it.first_key()));
             let end = end.unwrap_or(Place::after(height, Position::ROOT));
             self.files.add_gap(Gap { start, end, sequence });
+            self.last_gap = Some(sequence);
+        }
+    }
+
+    /// Notes the cells and runs that this frame has brought up to date, if it comes after a gap. A block's
+    /// edits do not, since they give only what that block changed.
+    fn note_rewrites(&mut self, frame: &Frame) {
+        let Header { sequence, height, .. } = frame.header;
+        while let Some((at, position)) = self.whole_runs.pop_front_if(|(at, _)| *at <= sequence) {
+            // If its own frame is lost, each frame since may have been a block.
+            if self.last_gap.is_some() {
+                self.rewrites.add(position, height.saturating_sub(sequence - at));
+            }
+        }
+        if self.last_gap.is_none() {
+            return;
+        }
+        for (path, change) in frame.records().iter() {
+            if let Change::Cell { missing: Share::NONE, content, .. } = change
+                && (matches!(content, Content::Stored(_)) || frame.breaks.is_none())
+            {
+                self.rewrites.add(path.position(), height);
+            }
         }
     }
 

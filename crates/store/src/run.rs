@@ -97,6 +97,8 @@ pub(crate) struct Run {
     pub position: Position,
     pub masks: Vec<Option<Hash>>,
     pub subtree: Arc<Top>,
+    /// There is no hole in it or above it.
+    pub is_whole: bool,
 }
 
 impl Outline {
@@ -163,8 +165,9 @@ impl Decoder<'_> {
             0 => Some(None),
             _ => take_hash(&mut self.extras).map(Some),
         };
-        let masks = (0..depth).map(mask).collect::<Option<_>>()?;
-        Some(Run { position, masks, subtree: self.top(position)? })
+        let masks: Vec<_> = (0..depth).map(mask).collect::<Option<_>>()?;
+        let is_whole = self.extras.is_empty() && masks.iter().all(Option::is_none);
+        Some(Run { position, masks, subtree: self.top(position)?, is_whole })
     }
 
     fn top(&mut self, position: Position) -> Option<Arc<Top>> {

@@ -6,7 +6,8 @@
 //! nothing here has to be trusted, and the age of the stale cell is found by trying.
 //!
 //! A first round of passes takes the holes whose stale accounts have one age, or are few ([`attempt`]).
-//! A second looks for the changes that the store has missed in the others ([`search`]).
+//! A second looks for the changes that the store has missed in the others ([`search`]). A third takes
+//! those whose changes were too many for that ([`narrow`]).
 
 mod ages;
 mod attempt;
@@ -14,7 +15,11 @@ mod effects;
 mod evidence;
 mod gaps;
 mod history;
+mod marks;
+mod narrow;
 mod overlay;
+mod payees;
+mod reading;
 mod search;
 #[cfg(test)]
 mod tests;
@@ -31,6 +36,9 @@ use tracing::{info, warn};
 
 use self::attempt::{Attempt, Scope};
 use self::gaps::Hints;
+use self::history::History;
+use self::narrow::Narrow;
+use self::reading::Reading;
 use self::search::Search;
 use super::State;
 use super::params::{
@@ -80,26 +88,36 @@ async fn sweep<F: Future<Output = Option<Vec<Transfer>>>>(
         next = attempt.next;
     }
 
-    let mut hints = Hints::default();
+    // The greatest height at which a pass ran out of memory or time.
+    let (mut hints, mut reached) = (Hints::default(), lowest);
     next = (scope.search > 0).then_some(Position::ROOT);
     while let Some(from) = next {
-        let (store, until) = (store.clone(), Instant::now() + MEND_TIME);
-        let Some(mut search) = blocking(move || Search::begin(store, fees, from, scope)).await?
-        else {
-            break;
-        };
-        while search.wants_more() && search.height > lowest && Instant::now() < until {
-            let Some(transfers) = block(search.height).await else { break };
-            search = blocking(move || {
-                search.step(&transfers);
-                search
+        let (shared, until) = (store.clone(), Instant::now() + MEND_TIME);
+        let begin = move || Reading::begin(&shared, History::new(fees), from, scope);
+        let Some((mut reading, head)) = blocking(begin).await? else { break };
+        while reading.wants_more() && reading.height > lowest && Instant::now() < until {
+            let Some(transfers) = block(reading.height).await else { break };
+            reading = blocking(move || {
+                reading.step(&transfers);
+                reading
             })
             .await;
         }
-        next = search.next;
+        let is_cut_short = reading.is_full() || Instant::now() >= until;
+        let (store, height, holes) = (store.clone(), reading.height, reading.holes.len());
+        next = reading.next;
+        let search = move || {
+            Search::new(store, head, reading, scope).finish(&mut hints).map(|it| (it, hints))
+        };
         let filled;
-        (filled, hints) = blocking(move || search.finish(&mut hints).map(|it| (it, hints))).await?;
+        (filled, hints) = blocking(search).await?;
         mended.holes += filled;
+        if is_cut_short && filled < holes {
+            reached = reached.max(height);
+        }
+    }
+    if reached > lowest {
+        mended.holes += Narrow::new(store, fees, scope, &block).run(reached, lowest).await?;
     }
     Ok(mended)
 }
@@ -166,7 +184,8 @@ impl State {
         let search = (time.min(MEND_TIME).as_secs_f64() * MEND_SEARCH_A_SECOND) as usize;
         let can_rewind = self.store.anchor().is_some_and(|anchor| anchor.held() >= NEARLY_WHOLE);
         let takes_large = !can_rewind || self.store.is_rewound() || self.rewinds.in_vain() > 0;
-        let scope = Scope { holes: MEND_HOLES, entries: MEND_ENTRIES, takes_large, search };
+        let scope =
+            Scope { holes: MEND_HOLES, entries: MEND_ENTRIES, takes_large, search, narrow: time };
         let block = |height| async move {
             let blocks = timeout(PATIENCE, self.chain.fetch(height..=height)).await.ok()?.ok()?;
             Some(blocks[0].transfers().to_vec())

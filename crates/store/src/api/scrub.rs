@@ -21,6 +21,7 @@ use crate::gap::Gap;
 use crate::log::Segment;
 use crate::params::SCRUB_SLICE_BYTES;
 use crate::read::audit::{Report, audit};
+use crate::rewrites::Rewrites;
 use crate::run::Outline;
 use crate::tree::{CellRef, Reach, Shape, Snapshot};
 
@@ -61,6 +62,11 @@ impl Store {
     /// may overlap.
     pub fn gaps(&self) -> Vec<Gap> {
         self.0.files.gaps()
+    }
+
+    /// The subtrees that have such changes all the same. It may read a file.
+    pub fn rewrites(&self) -> Rewrites {
+        self.0.files.rewrites()
     }
 
     /// What keeps the state from before sectors were lost, if the disk has one.

@@ -45,9 +45,13 @@ impl Disk for View {
         Ok(())
     }
 
-    /// Only a merge renames.
-    fn rename(&self, _: &str, _: &str) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
+    /// A store renames only what it has made.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut files = self.files.lock();
+        let scratch = files.get(from).cloned().flatten().ok_or(io::ErrorKind::Unsupported)?;
+        files.remove(from);
+        files.insert(to.into(), Some(scratch));
+        Ok(())
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -44,6 +44,7 @@ fn frame_of(name: Name) -> Option<u64> {
             Some(frame)
         }
         Name::Gap(gap) => Some(gap.sequence),
+        Name::Rewrites(frame) => Some(frame),
         _ => None,
     }
 }

@@ -1,11 +1,25 @@
-//! The files that say where the log had [gaps](crate::gap).
+//! The files that say where the log had [gaps](crate::gap), and what was [written anew](crate::rewrites) after them.
 
 use std::collections::BTreeMap;
 
 use super::{Files, Name};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::gap::Gap;
 use crate::params::MAX_GAPS;
+use crate::rewrites::Rewrites;
+
+pub(super) struct RewriteLists {
+    saved: Vec<Name>,
+    /// What this recovery has found, and the name of its file.
+    found: Option<(Name, Rewrites)>,
+}
+
+impl RewriteLists {
+    pub fn among(names: &[Name]) -> Self {
+        let saved = names.iter().copied().filter(|it| matches!(it, Name::Rewrites(_))).collect();
+        Self { saved, found: None }
+    }
+}
 
 pub(super) fn among(names: &[Name]) -> BTreeMap<Gap, bool> {
     let gap = |name: &Name| if let Name::Gap(it) = name { Some((*it, true)) } else { None };
@@ -18,7 +32,7 @@ impl Files {
         self.gaps.lock().keys().copied().collect()
     }
 
-    /// It writes nothing, since the next recovery would find the gap again.
+    /// It writes nothing yet.
     pub fn add_gap(&self, gap: Gap) {
         let mut gaps = self.gaps.lock();
         if gap.start < gap.end && gaps.len() < MAX_GAPS {
@@ -26,7 +40,8 @@ impl Files {
         }
     }
 
-    /// Makes them durable. It comes before a merge, after which a recovery may not read those frames.
+    /// Makes them durable. It comes before any merge or new frame, after which a recovery may begin
+    /// beyond a gap. A frame is enough for that if the gap took the oldest changes that no run has.
     pub fn save_gaps(&self) -> Result<()> {
         let unsaved = Vec::from_iter(self.gaps.lock().iter().filter(|it| !it.1).map(|it| *it.0));
         if !unsaved.is_empty() {
@@ -36,10 +51,51 @@ impl Files {
             self.disk.sync()?;
             self.gaps.lock().extend(unsaved.into_iter().map(|gap| (gap, true)));
         }
-        Ok(())
+        self.save_rewrites()
+    }
+
+    /// For the gaps up to the one that ends in the frame `sequence`. It writes nothing either.
+    pub fn set_rewrites(&self, sequence: u64, rewrites: Rewrites) {
+        let found = (!rewrites.is_empty()).then_some((Name::Rewrites(sequence), rewrites));
+        self.rewrites.lock().found = found;
+    }
+
+    /// Those of all recoveries. A file that cannot be read is left out.
+    pub fn rewrites(&self) -> Rewrites {
+        let lists = self.rewrites.lock();
+        let mut all = lists.found.as_ref().map(|it| it.1.clone()).unwrap_or_default();
+        let saved = lists.saved.clone();
+        drop(lists);
+        let read = |name: &Name| {
+            let file = self.disk.open(&name.to_string()).ok()?;
+            let mut bytes = vec![0; file.size().ok()?.min(Rewrites::MAX_BYTES as u64) as usize];
+            file.read_unsynced(0, &mut bytes).ok()?.then_some(bytes)
+        };
+        saved.iter().filter_map(read).for_each(|bytes| all.add_encoded(&bytes));
+        all
+    }
+
+    /// The first recovery that meets a gap has the most of the log, so its file is never replaced.
+    fn save_rewrites(&self) -> Result<()> {
+        let lists = self.rewrites.lock();
+        let unsaved = lists.found.as_ref().filter(|(name, _)| !lists.saved.contains(name));
+        let Some((name, bytes)) = unsaved.map(|(name, it)| (*name, it.encode())) else {
+            return Ok(());
+        };
+        drop(lists);
+        let number = self.list.lock().next_number();
+        match self.write_whole(number, name, &bytes) {
+            // A merge can make room, so it must go on.
+            Err(Error::DiskFull) => return Ok(()),
+            written => written?,
+        };
+        self.rewrites.lock().saved.push(name);
+        Ok(self.disk.sync()?)
     }
 
     pub fn forget_gaps(&self) -> Result<()> {
+        let lists = std::mem::replace(&mut *self.rewrites.lock(), RewriteLists::among(&[]));
+        lists.saved.into_iter().try_for_each(|name| self.remove(name, 0))?;
         let gaps = std::mem::take(&mut *self.gaps.lock());
         gaps.into_iter().filter(|it| it.1).try_for_each(|(gap, _)| self.remove(Name::Gap(gap), 0))
     }

@@ -1,6 +1,7 @@
 //! One pass backwards through the blocks, for as many holes as fit in memory. All of it blocks.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use kestrel_ledger::{Account, Fees, Transfer};
 use kestrel_store::{Error, Store};
@@ -21,6 +22,8 @@ pub struct Scope {
     pub takes_large: bool,
     /// How many changes of accounts it may try for holes of several ages. With none it leaves those.
     pub search: usize,
+    /// How long it may go on reading for holes whose blocks were too many for that search.
+    pub narrow: Duration,
 }
 
 struct Hole {

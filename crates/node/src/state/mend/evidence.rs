@@ -3,16 +3,19 @@
 //! A frame holds more than the accounts that its block changed. With a new account it has the leaf whose
 //! place that one takes, and a cell that is divided or written anew has all its leaves. Both can be told
 //! from the accounts that the blocks made. An old account may look like a new one by chance, so all this
-//! only makes for one more guess.
+//! only makes for one more guess. Where no new account shows it, the store's list of rewrites does.
 
 use std::collections::BTreeMap;
 
-use kestrel_store::{Error, Version};
+use kestrel_store::{Error, Rewrites, Version};
 use kestrel_trie::{Key, Position};
 
 use super::gaps::Values;
 use super::history::{Step, advanced};
 use crate::state::params::MEND_LEAVES;
+
+/// A cell that is so full is written anew within about so many blocks that change it.
+const FULL_BLOCKS: usize = 4;
 
 /// The `steps` without those that the `values` show to be in the store. Outside of the sound cells, an
 /// account gets an empty step wherever a new one took its place.
@@ -59,6 +62,24 @@ pub fn corrected(
     steps.retain(|step| reached.get(&unit(&step.key)).is_none_or(|known| step.height > *known));
     steps.sort_unstable_by_key(|step| (step.height, step.key));
     Ok(steps)
+}
+
+/// The `steps` without those that a later rewrite of their cell or range has stored. `None` if there are no such.
+pub fn not_rewritten(steps: &[Step], rewrites: &Rewrites) -> Option<Vec<Step>> {
+    let left =
+        Vec::from_iter(steps.iter().filter(|it| it.height > rewrites.height_of(&it.key)).copied());
+    (left.len() < steps.len()).then_some(left)
+}
+
+/// The `steps` without the displaced leaves of one block, for each of the last blocks that had any. A
+/// cell with hardly any room for edits gets only the leaves that have changed. Many steps are not one cell's.
+pub fn with_a_full_cell(steps: &[Step]) -> impl Iterator<Item = Vec<Step>> {
+    let displaced = steps.iter().filter(|it| it.is_empty() && steps.len() <= MEND_LEAVES);
+    let mut heights = Vec::from_iter(displaced.map(|it| it.height));
+    heights.dedup();
+    heights.into_iter().rev().take(FULL_BLOCKS).map(|height| {
+        steps.iter().filter(|it| it.height != height || !it.is_empty()).copied().collect()
+    })
 }
 
 /// The leaf at which the path of `key` ends among the `others`, if it ends at one.

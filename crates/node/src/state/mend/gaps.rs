@@ -13,6 +13,7 @@ use kestrel_store::{Error, Gap, Place};
 use kestrel_trie::{Key, Leaf, NodeId, Position};
 
 use super::history::{Step, advanced};
+use super::marks::{Border, Marks};
 use super::overlay::{Changes, Overlay};
 
 /// Among more changes than this, a jump is taken to have skipped only whole blocks.
@@ -59,7 +60,10 @@ pub enum Cause<'a> {
 
 /// Where the stretches of the last holes began and ended. Those of the next are likely to be near.
 #[derive(Default)]
-pub struct Hints(Vec<Vec<(u64, Key)>>);
+pub struct Hints {
+    stretches: Vec<Vec<(u64, Key)>>,
+    pub marks: Marks,
+}
 
 /// The guesses for one hole.
 pub struct Gaps<'a> {
@@ -91,7 +95,7 @@ impl<'a> Gaps<'a> {
     /// Returns whether some guess gives the hole's hash. Its values then stay in the `overlay`. Each
     /// guess takes one from the `allowance`, and one more for each account that it changes.
     pub fn find(
-        mut self,
+        &mut self,
         overlay: &mut Overlay<Values>,
         noted: &[Gap],
         hints: &mut Hints,
@@ -107,7 +111,8 @@ impl<'a> Gaps<'a> {
         let mark = |at: usize| steps.get(at).map(|step| (step.height, step.key));
         let place = |it: &_| places.partition_point(|at| mark(*at).is_some_and(|mark| mark < *it));
         let has_many = places.len() > FEW_PLACES;
-        let hinted = hints.0.iter().filter(|_| has_many).map(|it| it.iter().map(place).collect());
+        let hinted =
+            hints.stretches.iter().filter(|_| has_many).map(|it| it.iter().map(place).collect());
 
         let noted = parts_of(noted_stretches(if is_jump { &[] } else { noted }, steps));
         let in_steps = |guess: Vec<usize>| guess.into_iter().map(|at| places[at]).collect();
@@ -116,8 +121,8 @@ impl<'a> Gaps<'a> {
         if is_found && has_many && !self.guess.is_empty() {
             let hint = self.guess.iter().map(|at| mark(*at));
             let end = (u64::MAX, Position::ROOT.first_key());
-            hints.0.insert(0, hint.map(|mark| mark.unwrap_or(end)).collect());
-            hints.0.truncate(HINTS);
+            hints.stretches.insert(0, hint.map(|mark| mark.unwrap_or(end)).collect());
+            hints.stretches.truncate(HINTS);
         }
         Ok(is_found)
     }
@@ -131,6 +136,57 @@ impl<'a> Gaps<'a> {
     ) -> Result<bool, Error> {
         let guesses = parts_of(noted_stretches(noted, self.steps)).chain([Vec::new()]);
         self.try_each(guesses, overlay, allowance)
+    }
+
+    /// Leaves the values of the first such guess in the `overlay`, whatever their hash.
+    pub fn assume_noted(mut self, overlay: &mut Overlay<Values>, noted: &[Gap]) {
+        self.guess = noted_stretches(noted, self.steps);
+        self.units.keys().for_each(|unit| _ = self.lay(*unit, overlay));
+    }
+
+    /// Like [`Self::find`], with only the guesses whose stretches begin and end at these `borders`.
+    pub fn find_between(
+        &mut self,
+        overlay: &mut Overlay<Values>,
+        borders: &[Border],
+        allowance: &mut usize,
+    ) -> Result<bool, Error> {
+        let up_to = |place| self.steps.partition_point(|it| it.place() <= place);
+        let before = |place| self.steps.partition_point(|it| it.place() < place);
+        // It makes no difference whether a step is lost, if a kept one has made up for it.
+        let is_last_chance = |at: &usize| {
+            let later = self.units[&self.unit_of[*at]].iter().filter(|later| *later > at);
+            later.map(|it| self.steps[*it].place()).all(|place| may_be_lost(borders, place))
+        };
+        let places = |(after, until): &Border| {
+            let (first, last) = (up_to(*after), before(*until));
+            Vec::from_iter((first..last).filter(is_last_chance).chain([last]))
+        };
+        let places = Vec::from_iter(borders.iter().map(places));
+        let count = places.iter().map(Vec::len).fold(1, usize::saturating_mul);
+        let guesses = (0..count).map(|mut digits| {
+            let place = |places: &Vec<usize>| {
+                let digit = digits % places.len();
+                digits /= places.len();
+                places[digit]
+            };
+            Vec::from_iter(places.iter().map(place))
+        });
+        self.try_each(guesses, overlay, allowance)
+    }
+
+    /// Notes what the guess that was found says of the log.
+    pub fn mark(&self, marks: &mut Marks) {
+        let is_missed = |at: usize| stretches(&self.guess).any(|stretch| stretch.contains(&at));
+        for all in self.units.values() {
+            let is_stored = |at: &&usize| self.old[&self.steps[**at].key].is_some();
+            for &at in all.iter().rev().filter(is_stored) {
+                marks.add(&self.steps[at], is_missed(at));
+                if !is_missed(at) {
+                    break;
+                }
+            }
+        }
     }
 
     fn try_each(
@@ -184,7 +240,7 @@ impl<'a> Gaps<'a> {
 }
 
 /// Returns whether that changed the account.
-fn set(overlay: &mut Overlay<Values>, key: &Key, value: Option<Account>) -> bool {
+pub fn set(overlay: &mut Overlay<Values>, key: &Key, value: Option<Account>) -> bool {
     let values = &mut overlay.effects.0;
     let old = match value {
         Some(value) => values.insert(*key, value),
@@ -196,13 +252,17 @@ fn set(overlay: &mut Overlay<Values>, key: &Key, value: Option<Account>) -> bool
     old != value
 }
 
+fn may_be_lost(borders: &[Border], place: Place) -> bool {
+    borders.chunks_exact(2).any(|gap| gap[0].0 < place && place < gap[1].1)
+}
+
 fn stretches(ends: &[usize]) -> impl Iterator<Item = Range<usize>> {
     ends.chunks_exact(2).map(|ends| ends[0]..ends[1])
 }
 
 /// The guess that the `steps` in these `gaps` are the missed ones.
 fn noted_stretches(gaps: &[Gap], steps: &[Step]) -> Vec<usize> {
-    let before = |place| steps.partition_point(|it| Place::of(it.height, &it.key) < place);
+    let before = |place| steps.partition_point(|it| it.place() < place);
     let mut ends = Vec::new();
     for (start, end) in gaps.iter().map(|gap| (before(gap.start), before(gap.end))) {
         match ends.last_mut() {

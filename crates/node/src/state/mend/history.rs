@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kestrel_ledger::{Account, Fees, Transfer};
-use kestrel_store::Error;
+use kestrel_store::{Error, Place};
 use kestrel_trie::{Key, Position};
 
 /// What one block did to one account.
@@ -19,6 +19,19 @@ impl Step {
     /// One that leaves the account as it was.
     pub fn empty(height: u64, key: Key) -> Self {
         Self { height, key, gain: 0, sent: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        (self.gain, self.sent) == (0, 0)
+    }
+
+    pub fn place(&self) -> Place {
+        Place::of(self.height, &self.key)
+    }
+
+    /// One that does what both do.
+    pub fn and(self, other: &Self) -> Self {
+        Self { gain: self.gain + other.gain, sent: self.sent + other.sent, ..self }
     }
 }
 
@@ -40,10 +53,13 @@ struct Track {
     steps: Vec<Step>,
     /// If the account's earliest transfer pays it: how many transfers came after that, and the sender.
     paid_first: Option<(u64, Key)>,
+    /// Its nonce after all steps, or 0 if they send nothing.
+    nonce: u64,
 }
 
 pub struct History {
     fees: Fees,
+    follows_all: bool,
     tracks: BTreeMap<Key, Track>,
     transfers: u64,
     steps: usize,
@@ -51,7 +67,24 @@ pub struct History {
 
 impl History {
     pub fn new(fees: Fees) -> Self {
-        Self { fees, tracks: BTreeMap::new(), transfers: 0, steps: 0 }
+        Self { follows_all: fees.account > 0, ..Self::narrow(fees) }
+    }
+
+    /// One that follows only the accounts that are wanted. Their fees for new accounts are left to its owner.
+    pub fn narrow(fees: Fees) -> Self {
+        Self { fees, follows_all: false, tracks: BTreeMap::new(), transfers: 0, steps: 0 }
+    }
+
+    pub fn accounts(&self) -> usize {
+        self.tracks.len()
+    }
+
+    pub fn has(&self, key: &Key) -> bool {
+        self.tracks.contains_key(key)
+    }
+
+    pub fn has_senders(&self) -> bool {
+        self.tracks.values().flat_map(|track| &track.steps).any(|step| step.sent > 0)
     }
 
     /// How many steps it has.
@@ -61,7 +94,7 @@ impl History {
 
     /// Whether it follows every account, in order to tell which transfers paid for a new one.
     pub fn follows_all(&self) -> bool {
-        self.fees.account > 0
+        self.follows_all
     }
 
     /// Adds a block that came before all the others, for the accounts that are wanted.
@@ -77,6 +110,7 @@ impl History {
                 }
                 let track = self.tracks.entry(key).or_default();
                 track.paid_first = paid_first;
+                track.nonce = track.nonce.max(sent * transfer.nonce.saturating_add(1));
                 if let Some(step) = track.steps.last_mut().filter(|it| it.height == height) {
                     (step.gain, step.sent) = (step.gain + gain, step.sent + sent);
                 } else {
@@ -114,13 +148,58 @@ impl History {
                 *value
             });
             let is_new = stored.is_none_or(|stored| values.any(|value| value == stored));
-            let height = steps.last().filter(|_| is_new).map(|step| step.height);
-            let steps = self.tracks.get_mut(&payer).into_iter().flat_map(|it| &mut it.steps);
-            for step in steps.filter(|step| Some(step.height) == height).take(1) {
-                step.gain -= i128::from(self.fees.account);
+            if let Some(height) = steps.last().filter(|_| is_new).map(|step| step.height) {
+                self.charge(&payer, height);
             }
         }
         Ok(())
+    }
+
+    /// Charges the `payer`, if it is followed, for an account that it made at this `height`.
+    pub fn charge(&mut self, payer: &Key, height: u64) {
+        let steps = self.tracks.get_mut(payer).into_iter().flat_map(|it| &mut it.steps);
+        for step in steps.filter(|step| step.height == height).take(1) {
+            step.gain -= i128::from(self.fees.account);
+        }
+    }
+
+    /// Who made this account and at which height, if it seems new. That is so if nothing of it is
+    /// `stored`, or if its steps lead from nothing to what is, but for fees that it may have paid itself.
+    pub fn maker_of(&self, key: &Key, stored: Option<Account>) -> Option<(Key, u64)> {
+        let Track { steps, paid_first, .. } = self.tracks.get(key)?;
+        let (payer, height) = (paid_first.as_ref()?.1, steps.last()?.height);
+        let (fee, mut sum) = (i128::from(self.fees.account), Step::empty(height, *key));
+        let leads_to = |stored: Account| {
+            steps.iter().rev().any(|step| {
+                sum = sum.and(step);
+                let burned = sum.gain - i128::from(stored.balance);
+                let made = burned.checked_div(fee).filter(|made| made * fee == burned);
+                sum.sent == stored.nonce
+                    && made.is_some_and(|it| (0..=sum.sent.into()).contains(&it))
+            })
+        };
+        stored.is_none_or(leads_to).then_some((payer, height))
+    }
+
+    /// The steps of an account of which its `stored` value shows whether they are lost.
+    pub fn shown_by(&self, key: &Key, stored: Option<Account>) -> Vec<(&Step, bool)> {
+        let Some(Track { steps, nonce, .. }) = self.tracks.get(key) else { return Vec::new() };
+        let Some(stored) = stored else { return Vec::from_iter(steps.last().map(|it| (it, true))) };
+        let mut from_nothing = steps.iter().rev().scan(None, |value, step| {
+            *value = advanced(*value, std::iter::once(step));
+            *value
+        });
+        if let Some(at) = from_nothing.position(|value| value == stored) {
+            let kept = steps.len() - 1 - at;
+            return steps[..=kept].iter().enumerate().map(|(at, it)| (it, at < kept)).collect();
+        }
+        let (mut lacked, mut shown) = (nonce.saturating_sub(stored.nonce), Vec::new());
+        shown.extend(steps.first().filter(|it| lacked == 0 && it.sent > 0).map(|it| (it, false)));
+        for step in steps {
+            shown.extend((lacked > 0).then_some((step, true)));
+            lacked = lacked.saturating_sub(step.sent);
+        }
+        shown
     }
 
     /// The accounts below `position` that changed, in order.

@@ -13,8 +13,13 @@ use super::*;
 
 const ACCOUNTS: usize = 2400;
 const FEES: Fees = Fees { transfer: 1, account: 7 };
-const USUAL: Scope =
-    Scope { holes: MEND_HOLES, entries: MEND_ENTRIES, takes_large: true, search: 0 };
+const USUAL: Scope = Scope {
+    holes: MEND_HOLES,
+    entries: MEND_ENTRIES,
+    takes_large: true,
+    search: 0,
+    narrow: Duration::from_secs(86_400),
+};
 /// What a node tries first, once its repair has stood still for 5 s.
 const SEARCHING: Scope = Scope { search: 5 * MEND_SEARCH_A_SECOND as usize, ..USUAL };
 

@@ -40,10 +40,14 @@ fn pay(from: usize, to: usize, amount: u64, nonce: u64) -> Transfer {
 }
 
 fn large_genesis(disk: MemoryDisk) -> Store {
+    large_genesis_with(disk, ROOMY)
+}
+
+fn large_genesis_with(disk: MemoryDisk, config: Config) -> Store {
     let value = Account { balance: 1_000_000, nonce: 0 }.to_value();
     let mut leaves = Vec::from_iter((0..ALL).map(|it| Leaf { key: address(it).key(), value }));
     leaves.sort_by_key(|leaf| leaf.key);
-    let store = Store::open_on(disk, ROOMY).unwrap();
+    let store = Store::open_on(disk, config).unwrap();
     store.load(leaves).unwrap();
     store
 }
@@ -187,19 +191,119 @@ fn lost_stretches_among_many_new_accounts_are_worked_out() {
     logged.assert_mended_within(&logged.without(&lost), SEARCHING);
 }
 
-/// A known issue: see `journal/bug-repeated-leaves.md`. The lost block pays only old accounts. The next
-/// divides every second cell, and changes only one of its parts, so nothing shows how old the others are.
-#[test]
-#[should_panic(expected = "the state is lost")]
-fn a_lost_stretch_is_worked_out_if_later_divisions_repeat_only_its_old_accounts() {
+/// The second block pays only old accounts. The next divides every second cell, and changes only one of
+/// its parts, so no account shows how old the others are.
+fn with_divisions_of_old_accounts() -> Logged {
+    with_new_among_paid(|key| key.0[0] < 16 && key.0[1] & 0b0111_0000 == 0, &[2400])
+}
+
+/// The second block pays all old accounts in a 16th of the keys, and each later one makes so many that are wanted.
+fn with_new_among_paid(is_wanted: impl Fn(Key) -> bool, counts: &[usize]) -> Logged {
     let paid = (SENDERS..ALL).filter(|index| address(*index).key().0[0] < 16);
-    let is_in_a_first_part = |key: Key| key.0[0] < 16 && key.0[1] & 0b0111_0000 == 0;
-    let made = (ALL..).filter(|index| is_in_a_first_part(address(*index).key())).take(2400);
+    let mut unused = (ALL..).filter(|index| is_wanted(address(*index).key()));
     let block = |from, to: Vec<usize>| {
         Vec::from_iter((0..).zip(to).map(|(nonce, to)| pay(from, to, 5, nonce)))
     };
-    let logged = Logged::new(vec![Vec::new(), block(0, paid.collect()), block(1, made.collect())]);
+    let making =
+        (1..).zip(counts).map(|(from, it)| block(from, unused.by_ref().take(*it).collect()));
+    Logged::new([Vec::new(), block(0, paid.collect())].into_iter().chain(making).collect())
+}
+
+#[test]
+fn a_lost_stretch_is_worked_out_if_later_divisions_repeat_only_its_old_accounts() {
+    let logged = with_divisions_of_old_accounts();
     logged.assert_mended_within(&logged.without(&[logged.frames(1..2)]), SEARCHING);
+}
+
+/// Has a store go on until it needs no damaged frame of this disk, and gives what a power cut then leaves.
+fn merged(disk: MemoryDisk) -> MemoryDisk {
+    let store = opened(disk.clone());
+    store.check().unwrap();
+    while store.maintain().unwrap() {}
+    (0..30).for_each(|_| apply(&store, &[]));
+    store.flush().unwrap();
+    disk.after_power_loss(0)
+}
+
+/// The store that an earlier build would have left.
+fn without_hints(disk: MemoryDisk) -> Store {
+    let disk = merged(disk);
+    let hints = [files(&disk, ".gap"), files(&disk, ".rewrites")].concat();
+    hints.iter().for_each(|name| disk.remove(name).unwrap());
+    opened(disk)
+}
+
+fn files(disk: &MemoryDisk, ending: &str) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.ends_with(ending)).collect()
+}
+
+#[test]
+fn those_divisions_are_known_after_the_log_has_gone_on_and_the_power_is_cut() {
+    let logged = with_divisions_of_old_accounts();
+    let disk = merged(logged.rotten(&[logged.frames(1..2)]));
+    let store = Store::open_on(disk.clone(), ROOMY).unwrap();
+    assert!(!store.is_suspect(), "the log still has its gaps");
+    logged.assert_mended_within(&store, SEARCHING);
+    (0..2).for_each(|_| store.flush().unwrap());
+    assert_eq!(files(&disk, ".rewrites"), [""; 0]);
+}
+
+/// The gap took the oldest changes of the log, so the next recovery begins after it although nothing is merged.
+#[test]
+fn a_gap_at_the_beginning_of_the_log_is_known_after_a_second_start() {
+    let logged = Logged::new([vec![Vec::new()], busy_blocks(1, 7, 40, 0..ALL)].concat());
+    let disk = logged.rotten(&[logged.frames(1..2), logged.frames(4..5)]);
+    let open = || Store::open_on(disk.clone(), ROOMY).unwrap().gaps();
+    let first = open();
+    assert_eq!((first.len(), open()), (2, first));
+}
+
+/// The last new accounts find some cells with room for their own edits, but not for the leaves whose
+/// places they take.
+#[test]
+fn a_lost_change_is_worked_out_although_a_full_cell_has_not_repeated_its_displaced_leaf() {
+    let logged = with_new_among_paid(|key| key.0[0] < 16, &[1500, 1500]);
+    logged.assert_mended_within(&logged.without(&[logged.frames(1..2)]), SEARCHING);
+}
+
+/// Its runs are much smaller than the parts of its crown, and it merges some of them after each block.
+#[test]
+fn lost_stretches_are_worked_out_although_a_range_was_merged_piece_by_piece_between_them() {
+    let (config, blocks) =
+        (Config { file_bytes: 8 << 10, ..ROOMY }, busy_blocks(0, 60, 40, 0..ALL));
+    let disk = MemoryDisk::new();
+    let store = large_genesis_with(disk.clone(), config);
+    for block in &blocks {
+        apply(&store, block);
+        while store.maintain().unwrap() {}
+    }
+    store.flush().unwrap();
+    let disk = disk.after_power_loss(0);
+    let mut segments = files(&disk, ".log");
+    segments.sort();
+    for name in segments.iter().rev().skip(2).step_by(3).take(3) {
+        disk.remove(name).unwrap();
+    }
+    let store = Store::open_on(disk, config).unwrap();
+    while store.maintain().unwrap() {}
+    assert!(store.gaps().len() >= 3 && has_remains(&store));
+    mend_with(&store, SEARCHING, |height| blocks[height as usize - 1].clone());
+    assert!(store.is_complete(), "the state is lost: {} is held", store.progress());
+}
+
+/// The list is that of another store, so it names cells that do lack their changes.
+#[test]
+fn a_wrong_list_of_rewrites_costs_no_range() {
+    let other = with_divisions_of_old_accounts();
+    let other = merged(other.rotten(&[other.frames(1..2)]));
+    let name = &files(&other, ".rewrites")[0];
+    let mut bytes = vec![0; other.open(name).unwrap().size().unwrap() as usize];
+    assert!(other.open(name).unwrap().read(0, &mut bytes).unwrap());
+
+    let logged = Logged::new(busy_blocks(0, 7, 1000, 0..ALL));
+    let disk = logged.rotten(&[1..2, 3..4, 5..6].map(|blocks| logged.frames(blocks)));
+    disk.create(name).unwrap().write(0, &bytes).unwrap();
+    logged.assert_mended_within(&opened(disk), SEARCHING);
 }
 
 /// The store merges all of its log, and has then gone on for too many blocks to look back over them all.
@@ -221,9 +325,8 @@ fn the_gaps_of_a_log_are_known_after_it_is_merged_and_the_power_is_cut() {
     assert_eq!((store.gaps(), opened(disk).gaps()), (vec![], vec![]));
 }
 
-/// A known issue: see `journal/bug-missed-changes.md`. An earlier build would have left no such files.
+/// An earlier build would have left no such files.
 #[test]
-#[should_panic(expected = "the state is lost")]
 fn three_lost_stretches_that_no_noted_gaps_describe_are_worked_out() {
     let logged = Logged::new(busy_blocks(1, 7, 40, 0..ALL));
     let disk = logged.rotten(&[1..2, 3..4, 5..6].map(|blocks| logged.frames(blocks)));
@@ -255,11 +358,102 @@ fn a_hole_whose_changed_hashes_do_not_fit_in_memory_is_worked_out() {
     assert_mended_within(150);
 }
 
-/// A known issue: see `journal/bug-missed-changes.md`.
 #[test]
-#[should_panic(expected = "the state is lost")]
 fn a_hole_whose_changed_accounts_do_not_fit_in_memory_is_worked_out() {
     assert_mended_within(50);
+}
+
+/// Its stale accounts are from before one of the first three blocks. The payees are inside and outside of it.
+#[test]
+fn the_fees_for_new_accounts_are_worked_out_in_a_hole_that_does_not_fit_in_memory() {
+    let halves = [in_parts(0..32), in_parts(0..64)];
+    for seed in 0..12 {
+        let (blocks, peer, store) = (tangled_blocks(seed, 6), at_genesis(), at_genesis());
+        blocks.iter().for_each(|block| apply(&peer, block));
+        blocks[..seed as usize % 3].iter().for_each(|block| apply(&store, block));
+        store.jump(6, peer.head().unwrap().root()).unwrap();
+        store.import(&[without(&peer, &halves[usize::from(seed % 4 == 0)])]).unwrap();
+        let scope = Scope { entries: 8, ..SEARCHING };
+        mend_with(&store, scope, |height| blocks[height as usize - 1].clone());
+        assert!(store.is_complete(), "the state is lost with the seed {seed}");
+        assert_eq!(store.check().unwrap().leaves, peer.check().unwrap().leaves);
+    }
+}
+
+/// Accounts cost a fee, so the search counts the changes of all ranges. Those of each hole alone fit.
+#[test]
+fn lost_stretches_are_worked_out_although_the_changes_of_all_ranges_do_not_fit_in_memory() {
+    let logged = Logged::new(busy_blocks(0, 12, 300, ALL / 2..ALL + ALL / 10));
+    let store = logged.without(&[logged.frames(1..2), logged.frames(5..7)]);
+    logged.assert_mended_within(&store, Scope { entries: 600, ..SEARCHING });
+}
+
+#[test]
+fn lost_stretches_are_worked_out_although_the_changes_of_one_range_do_not_fit_in_memory() {
+    let logged = Logged::new(busy_blocks(0, 12, 300, ALL / 2..ALL + ALL / 10));
+    let store = logged.without(&[logged.frames(1..2), logged.frames(5..7)]);
+    logged.assert_mended_within(&store, Scope { entries: 100, ..SEARCHING });
+}
+
+/// Neither files nor guesses give these, but the new accounts and the senders show where they lie.
+#[test]
+fn six_lost_stretches_among_large_blocks_are_worked_out_without_noted_gaps() {
+    let logged = Logged::new(busy_blocks(0, 13, 600, ALL / 2..ALL + ALL / 2));
+    let lost = Vec::from_iter((0..6).map(|it| logged.frames(2 * it + 1..2 * it + 2)));
+    logged.assert_mended_within(&without_hints(logged.rotten(&lost)), SEARCHING);
+}
+
+/// A known issue: see `journal/bug-missed-changes.md`. Only old accounts are paid, and the few senders all
+/// pay again later, so no account shows a gap.
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn lost_stretches_that_neither_files_nor_accounts_show_are_worked_out() {
+    let logged = Logged::new(busy_blocks(0, 13, 600, 0..ALL));
+    let lost = Vec::from_iter((0..6).map(|it| logged.frames(2 * it + 1..2 * it + 2)));
+    logged.assert_mended_within(&without_hints(logged.rotten(&lost)), SEARCHING);
+}
+
+/// A store that has executed a block of so many transfers between two jumps, and has room for 200 changes.
+fn assert_mended_after_two_jumps(transfers: usize) {
+    let mut blocks = busy_blocks(0, 4, 100, 0..ALL);
+    let payments = (0..transfers).map(|it| pay(0, SENDERS + it, 5, it as u64));
+    blocks.insert(2, payments.collect());
+    let (peer, store) = (large_genesis(MemoryDisk::new()), large_genesis(MemoryDisk::new()));
+    blocks[..2].iter().for_each(|block| apply(&peer, block));
+    store.jump(2, peer.head().unwrap().root()).unwrap();
+    store.import(&[peer.head().unwrap().prove(&keys(&blocks[2])).unwrap()]).unwrap();
+    apply(&store, &blocks[2]);
+    blocks[2..].iter().for_each(|block| apply(&peer, block));
+    store.jump(5, peer.head().unwrap().root()).unwrap();
+    mend_with(&store, Scope { entries: 200, ..SEARCHING }, |height| {
+        blocks[height as usize - 1].clone()
+    });
+    assert!(store.is_complete(), "the state is lost");
+}
+
+#[test]
+fn a_hole_of_two_jumps_whose_changes_do_not_fit_in_memory_is_worked_out() {
+    assert_mended_after_two_jumps(100);
+}
+
+/// A known issue: see `journal/bug-missed-changes.md`. One path leaves inner holes of up to half the state.
+#[test]
+#[should_panic(expected = "the state is lost")]
+fn so_is_one_whose_inner_holes_do_not_fit_either() {
+    assert_mended_after_two_jumps(1);
+}
+
+/// Blocks that are not the chain's stand for any mistake in the parts.
+#[test]
+fn no_part_is_stored_that_the_holes_hash_does_not_bear_out() {
+    let mut blocks = busy_blocks(0, 3, 40, 0..ALL);
+    let (peer, store) = (large_genesis(MemoryDisk::new()), large_genesis(MemoryDisk::new()));
+    blocks.iter().for_each(|block| apply(&peer, block));
+    store.jump(3, peer.head().unwrap().root()).unwrap();
+    blocks[0][0].amount += 1;
+    let scope = Scope { entries: 50, search: 1000, ..USUAL };
+    let mended = mend_with(&store, scope, |height| blocks[height as usize - 1].clone());
+    assert_eq!((mended.holes, store.progress()), (0, 0.0));
 }
 
 /// The lost block divides a cell, and the next makes so many accounts in one of its parts that this is
