@@ -7,6 +7,7 @@ use kestrel_consensus::adversary::{Behaviour, Plan};
 use crate::{
     UNHURRIED,
     network::{BLOCK_TIME, Network},
+    record::Log,
     running,
 };
 
@@ -262,6 +263,61 @@ async fn an_epoch_is_not_marked_until_the_last_block_of_the_one_before_is_on_dis
 
     network.behaviour(0).archive_sticks_at.store(0, SeqCst);
     network.all_vote([0]).await;
+}
+
+/// Four validators, of which the first `stuck` sync no final block and hear of none from their peers.
+async fn with_stuck_archives(stuck: usize) -> Network {
+    let mut network = Network::new(4, 0, 1000);
+    for node in 0..stuck {
+        network.behaviour(node).archive_sticks_at.store(1, SeqCst);
+        network.behaviour(node).is_uninformed.store(true, SeqCst);
+    }
+    network.start(0..4);
+    network
+}
+
+#[tokio::test]
+async fn validators_whose_archives_were_stuck_bring_back_every_block_after_a_restart() {
+    let mut network = with_stuck_archives(3).await;
+    // Their tips move in memory, one block at a time, until several files of blocks are old.
+    while network.height() < 48 {
+        network.blocks(1).await;
+        (0..3).for_each(|node| network.inform(node, &network.tip()));
+    }
+    let top = network.height();
+    network.blocks(4).await;
+    network.kill(0..4).await;
+
+    network.record.lock().given.clear();
+    for node in 0..3 {
+        network.forget_tip(node);
+        network.behaviour(node).archive_sticks_at.store(0, SeqCst);
+    }
+    network.start(0..3);
+    let has_all = |log: &Log, node| (1..=top).all(|height| log.given.contains(&(node, height)));
+    network.until("every block", |log| (0..3).any(|node| has_all(log, node))).await;
+    (0..3).for_each(|node| network.behaviour(node).is_uninformed.store(false, SeqCst));
+    network.blocks(3).await;
+}
+
+#[tokio::test]
+async fn a_validator_that_skips_to_a_tip_hands_over_its_certificates_too() {
+    let network = with_stuck_archives(1).await;
+    network.blocks(10).await;
+    // It has voted for the blocks just below the tip, and so holds them.
+    let (tip, below) = loop {
+        network.blocks(1).await;
+        let tip = network.tip();
+        let below = tip.height() - 3..tip.height();
+        if below.clone().all(|height| network.record.lock().voted_at(0, height)) {
+            break (tip, below);
+        }
+    };
+    network.blocks(2).await;
+    network.all_vote([0]).await;
+    network.inform(0, &tip);
+    let has_one = |log: &Log| below.clone().any(|it| log.given_certified.contains(&(0, it)));
+    network.until("the certificate of a skipped block", has_one).await;
 }
 
 #[tokio::test]
