@@ -71,6 +71,10 @@ fn forget_archived(shared: &Shared) -> io::Result<()> {
             }
             settled.insert(height);
         }
+        // A block is of no use after a restart without the handovers up to it.
+        if !records.is_empty() {
+            shared.save_handovers()?;
+        }
         // A block that can be read may be only in memory, or not yet synced.
         shared.archive.put(&records)?.sync()?;
         shared.voted.forget(&settled)?;

@@ -1,6 +1,6 @@
 //! The blocks that a validator voted for, and that are in no archive.
 
-use std::{fs, slice};
+use std::{fs, slice, time::Duration};
 
 use kestrel_ledger::{Action, Block, Header, testing};
 
@@ -78,4 +78,37 @@ async fn a_voter_that_learns_only_the_header_of_its_block_makes_the_block_its_ti
     let peer = world.start(FOLLOWER + 1, Options { dir: Some(peer), ..Options::default() });
     voter.network.add_peers([peer.network.address().clone()]);
     voter.reaches(last.height()).await;
+}
+
+#[tokio::test]
+async fn a_sets_last_block_is_not_archived_while_its_handover_cannot_be_saved() {
+    let mut world = World::new();
+    world.change(Action::Add(testing::candidate(4)));
+    let (last, earlier) = world.tips.split_last().map(|(a, b)| (a.clone(), b.to_vec())).unwrap();
+    let voter = world.start(FOLLOWER, Options::default());
+    voter.add(&earlier).await;
+    voter.chain.keep_voted(last.block.clone()).await.unwrap();
+    fs::create_dir(voter.dir.path().join("handovers-v1.new")).unwrap();
+    voter.chain.add(last.block.clone(), Some(last.certificate.clone())).await.unwrap_err();
+
+    // The voted blocks are settled every three seconds.
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    assert_eq!(voted_files(&voter), 1);
+    let voter = world.start(FOLLOWER, Options { dir: Some(voter.stop()), ..Options::default() });
+    assert_eq!(voter.height(), last.height() - 1);
+}
+
+/// An earlier build has left such disks.
+#[tokio::test]
+async fn a_sets_last_block_stands_in_for_its_handover_with_no_peer() {
+    let mut world = World::new();
+    world.change(Action::Add(testing::candidate(4)));
+    let dir = world.start_full(FOLLOWER).await.stop();
+    let copies = ["handovers-v1", "handovers-copy-v1"].map(|name| dir.path().join(name));
+    copies.iter().for_each(|copy| fs::remove_file(copy).unwrap());
+
+    let node = world.start(FOLLOWER, Options { dir: Some(dir), ..Options::default() });
+    node.reaches(world.height()).await;
+    eventually(async || copies.iter().all(|copy| copy.exists())).await;
+    assert!(!node.dir.path().join("blank").exists());
 }
