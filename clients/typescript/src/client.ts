@@ -130,9 +130,11 @@ export class Client {
       if (!newest || account.height > newest.height) newest = account;
       throw new ApiError("old", `block ${account.height} is old by this clock`, false);
     };
-    return this.#askAny(signal, question, () => kept() !== undefined).catch(
-      (error) => kept() ?? Promise.reject(error),
-    );
+    return this.#askAny(signal, question, () => kept() !== undefined).catch((error) => {
+      const answer = kept();
+      if (!answer || error instanceof InputError) throw error;
+      return answer;
+    });
   }
 
   /**

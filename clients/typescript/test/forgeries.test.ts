@@ -108,6 +108,18 @@ test("nor for an old balance that the client kept while it looked for a newer on
   assert.equal((await client.account(customer)).height, 9);
 });
 
+test("an old answer does not hide that the client's trust has expired", async (t) => {
+  let now = Date.now();
+  t.mock.method(Date, "now", () => now);
+  const fetch = async (url: unknown) => {
+    const isLiar = `${url}`.startsWith("http://liar");
+    if (!isLiar) now += 2 * DAY_MS;
+    return Response.json(forge(genesis, customer, { ...byFounders, height: 2, ageMs: 60_000 }));
+  };
+  const client = new Client({ url: ["http://liar", "http://b"], genesis, fetch });
+  await assert.rejects(client.account(customer), { code: "expired" });
+});
+
 test("nor for a receipt from before the payment was prepared", async () => {
   const payment = AccountKey.generate().sign(genesis.chain_id, gift);
   const fetch = async (url: unknown) => {

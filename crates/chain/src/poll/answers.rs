@@ -132,6 +132,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the line is too long")]
+    fn answers_pass_through_a_line_of_six_relays() {
+        let pass = |answers: Answers, _| Answers::decode(answers.passed_on(vec![0; 32].into()));
+        assert!((0..6).try_fold(Answers::default(), pass).is_ok(), "the line is too long");
+    }
+
+    #[test]
     fn whatever_a_relay_takes_still_fits_a_reply_when_it_is_passed_on() {
         let level = |bytes| Bytes::from(vec![0; bytes]);
         for (levels, bytes) in [(1, MAX_BYTES - 12), (MAX_LEVELS - 1, MAX_LEVEL_BYTES)] {

@@ -69,6 +69,9 @@ struct Contents {
     /// [`Stage::Named`], which it settles before it signs anything.
     #[serde(skip_serializing_if = "Option::is_none")]
     unproven: Option<u64>,
+    /// The file of `--once` that holds the payment.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    once: Option<String>,
 }
 
 pub struct Record {
@@ -96,7 +99,7 @@ impl Record {
     }
 
     pub fn load(&self) -> Result<Option<(Saved, Stage)>> {
-        Ok(read(&self.path)?.map(|Contents { payment, stage, notes, unproven }| {
+        Ok(read(&self.path)?.map(|Contents { payment, stage, notes, unproven, .. }| {
             (payment.with_notes(notes), unproven.map_or(stage, Stage::Unproven))
         }))
     }
@@ -109,6 +112,21 @@ impl Record {
     /// Replaces the record. A settled payment gives way only to one with a later nonce, and an unproven
     /// one never to an earlier nonce.
     pub fn save(&self, saved: &Saved, stage: Stage) -> Result<()> {
+        let same = read::<Contents>(&self.path)?.filter(|it| it.payment.payment == saved.payment);
+        let once = same.and_then(|it| it.once).map(PathBuf::from);
+        // The record is soon replaced, and the block may be dropped before that file is used again. But
+        // a file that has gone, or is another user's, must not hold up the key.
+        if let (Stage::Settled(Outcome { paid: true, height, .. }), Some(file)) = (stage, &once)
+            && load(file).is_ok_and(|it| it.is_some_and(|it| it.payment == saved.payment))
+        {
+            let _ = note_paid(file, saved.payment, height);
+        }
+        self.save_of(once.as_deref(), saved, stage)
+    }
+
+    /// The same for the payment in a file of `--once`, which is told if any command proves it paid.
+    pub fn save_of(&self, once: Option<&Path>, saved: &Saved, stage: Stage) -> Result<()> {
+        let once = once.map(path::absolute).transpose()?.and_then(|it| Some(it.to_str()?.into()));
         let nonce = saved.payment.transfer.nonce;
         match self.load()?.map(|(last, stage)| (last.payment.transfer.nonce, stage)) {
             Some((last, Stage::Settled(_))) if last >= nonce => return Ok(()),
@@ -120,7 +138,7 @@ impl Record {
             _ => (stage, None),
         };
         let (payment, notes) = (Saved::bare(saved.payment), Some(saved.clone()));
-        let contents = Contents { payment, stage, notes, unproven };
+        let contents = Contents { payment, stage, notes, unproven, once };
         write(&self.path, &contents, NamedTempFile::persist).context("see --record")
     }
 }

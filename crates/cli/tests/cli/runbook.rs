@@ -212,3 +212,15 @@ fn await_refusal_of_the_last_three(shell: &Shell) {
         shell.read("net/node3.log").contains("too many validators have empty disks")
     });
 }
+
+#[test]
+fn a_backup_that_is_named_by_a_link_is_copied() {
+    let mut shell = Shell::new();
+    for folder in ["net/node0/data", "monday/state"] {
+        fs::create_dir_all(shell.path(folder)).unwrap();
+    }
+    symlink(shell.path("monday"), shell.path("latest")).unwrap();
+    let blanks = [("BACKUP", "latest"), ("systemctl", ":")];
+    Machine::stopped(0).follow(&mut shell, "Restore a backup", &blanks);
+    assert!(!shell.path("net/node0/data").is_symlink(), "the node would run inside the backup");
+}

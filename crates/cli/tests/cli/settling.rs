@@ -145,6 +145,26 @@ fn a_payment_whose_block_every_node_has_dropped_holds_up_its_key_only_once() {
 }
 
 #[test]
+fn a_payment_that_another_command_has_proven_stays_proven_once_its_block_is_dropped() {
+    for is_resumed in [true, false] {
+        let mut scene = Scene::new();
+        let whole = scene.replies.clone();
+        scene.reply("/v1/blocks/1/", ApiError::new(ErrorCode::Gone, "it was dropped"));
+        let (pruned, _pruned) = (scene.replies.clone(), scene.serve());
+        is_refused(&scene.shell, "--once invoice", "keeps the history");
+
+        scene.replies = whole;
+        let _whole = scene.serve();
+        let resume = format!("send --key my.key --resume {}", scene.transfer.id());
+        scene.shell.ok(&if is_resumed { resume } else { send("--no-wait") });
+
+        scene.replies = pruned;
+        let _pruned = scene.serve();
+        assert!(scene.shell.ok(&send("--once invoice --record new")).contains("final at 1"));
+    }
+}
+
+#[test]
 fn an_older_payment_does_not_displace_one_whose_outcome_is_unproven() {
     let mut scene = Scene::new();
     let key = Secret::read(&scene.shell.path("my.key")).unwrap().account_key();

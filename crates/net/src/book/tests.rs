@@ -159,3 +159,26 @@ fn a_stranger_with_ever_new_names_is_dialled_four_times_a_second_and_hides_nobod
     assert!(greeted.len() <= 33 + 4 * 60, "{} were dialled", greeted.len());
     assert!(greeted.contains(&peers(1..2)[0]), "the honest peer was never greeted");
 }
+
+/// Each greeting to a validator holds its place until its dial times out.
+#[test]
+fn validators_whose_packets_are_dropped_do_not_keep_a_seed_from_being_greeted() {
+    let (began, seed) = (Instant::now(), peers(1000..1001).remove(0));
+    let mut book = AddressBook::new(SmallRng::seed_from_u64(1), began);
+    book.set_validators(peers(0..300), began);
+    let greeted = book.add_seeds(vec![seed.clone()], began);
+    let mut waiting = Vec::from_iter(greeted.into_iter().map(|peer| (began, peer)));
+    let (step, mut last_try) = (Duration::from_millis(50), began);
+    for now in (0..1200).map(|tick| began + step * tick) {
+        for (_, peer) in waiting.extract_if(.., |(ends, _)| *ends <= now) {
+            book.greeted(&peer, Err(CallError::Unreachable), now);
+        }
+        for peer in book.plan(now) {
+            let takes = if peer == seed { Duration::ZERO } else { crate::params::DIAL_TIMEOUT };
+            last_try = if peer == seed { now } else { last_try };
+            waiting.push((now + takes, peer));
+        }
+        assert!(waiting.len() <= MAX_GREETINGS);
+        assert!(now - last_try <= DIAL_AGAIN + 2 * step, "no try since {:?}", last_try - began);
+    }
+}
