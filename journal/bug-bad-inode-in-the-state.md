@@ -1,26 +1,19 @@
-# One bad inode among the files of the state ended every start
+# One bad inode among the files of the state ends every start
 
-A node now moves such a state to `data/state.damaged1` and fetches it again, provided that f + 1 other validators are complete.
+This bug is open. It keeps one node off duty, and loses nothing.
 
-**How it showed.** If a run of the state could not be opened, each start ended with the system's error, although peers were complete. Nothing was lost.
+**How it shows.** If a run of the state cannot be opened, each start ends with the system's error, although peers are complete.
 
 **Who found it.** A developer, while making the node [set unreadable files aside](bug-bad-sector-taken-for-outage.md).
 
 **The cause.** The node gives up a file only once it has kept a link to it, in case the error passes. To link, rename or remove
 a file all need its inode.
 
-**The fix.** As [for the votes](bug-bad-inode-in-the-votes.md), the whole folder is moved aside if a file's inode fails for half a second while the
-rest of the disk works. Nothing is deleted, but only an operator brings that folder back. An error that passes may strike every validator, so the
-node first asks whether f + 1 others are complete at its newest block. If not, the start ends as before, and the next one asks again.
+**What we tried, and undid.** [The cure for the votes](bug-bad-inode-in-the-votes.md) moves the whole folder aside and makes a new one. We did the same for
+the state if f + 1 other validators said that they were complete. A tester then gave one node an error that passed after some seconds, beside peers with rot that they had
+not yet read. The node left its sound state and never returned to it, and 328 accounts were on no state in use, in two of two runs. Without the change all nodes became whole.
 
-**The cost.** The node fetches the whole state for one bad file, and the old folder takes its room until an operator deletes it. Each start
-examines every file of the state.
+That is worse than this bug. A safe fix needs a way back: the old folder would have to count as a kept state, and return by another exchange of folders, along with the states
+that are kept within it. Check the file system, or run `kestrel db reset` if other nodes are complete.
 
-**The tests** are `a_file_of_the_state_that_cannot_be_opened_ends_no_start`, which was an expected failure and now waits for the peers first, and
-`a_state_with_such_a_file_stays_while_too_few_others_are_complete`, in `crates/cli`.
-
-## What remains
-
-The start still ends if `data/state.damaged1` exists, so that a disk which goes on failing is not filled with such folders. So it does if `data/state` is a
-link or a mount point, since the new state would land on another disk. Check the file system, or run `kestrel db reset` if other nodes are complete.
-The expected failure is `nor_does_a_second_such_file`.
+**The test** is `a_file_of_the_state_that_cannot_be_opened_ends_no_start` in `crates/cli`, an expected failure.

@@ -4,7 +4,6 @@
 //! and a check of the file system may still find the files.
 //!
 //! A file whose inode is lost can be neither opened nor removed, so in consensus its folder goes too.
-//! So does that of the state, if peers can make up for it.
 
 use std::fs;
 use std::io;
@@ -15,7 +14,6 @@ use std::time::Duration;
 
 use kestrel_chain::durable;
 use kestrel_consensus::{Damage, holds_votes, other_copy, stand_in};
-use kestrel_store::is_own_file;
 
 use super::{Home, HomeError};
 
@@ -65,22 +63,6 @@ impl Home {
         }
         Ok(())
     }
-}
-
-/// Whether a file of the state in `folder` is lost, and only [`set_state_aside`] can help. A node does
-/// that once, so that a disk which goes on failing is not filled, and never to a link to another disk.
-pub(crate) fn has_lost_state_file(folder: &Path) -> bool {
-    let is_own =
-        |file: &PathBuf| file.file_name().and_then(|it| it.to_str()).is_some_and(is_own_file);
-    let mut files = list(folder).unwrap_or_default().into_iter().filter(is_own);
-    !folder.is_symlink()
-        && !folder.with_extension("damaged1").exists()
-        && files.any(|file| fails_for_good(folder, || fs::metadata(&file).map(drop)))
-}
-
-/// Leaves the node with no state. Nothing brings that one back but an operator.
-pub(crate) fn set_state_aside(folder: &Path) -> Result<(), HomeError> {
-    set_aside(folder)
 }
 
 /// Tells consensus that it is no newcomer, if it begins afresh because its folder was set aside.
