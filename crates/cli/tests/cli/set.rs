@@ -60,6 +60,22 @@ fn every_node_knows_who_is_missing_while_the_chain_runs_and_when_it_has_halted()
     await_log(&shell, 0, "all validators are signing");
 }
 
+/// Two copies are enough among six validators, and three are needed among seven.
+#[test]
+fn an_addition_that_would_leave_too_few_complete_validators_is_refused() {
+    let mut shell = Shell::new();
+    let port = shell.base_port;
+    shell.ok(&format!("testnet net --validators 6 --blank 4 --accounts 50000 --base-port {port}"));
+    let _nodes =
+        [0, 1, 2, 3, 4, 5].map(|it| shell.start_node(&format!("net/node{it}"), "--fill off"));
+    await_margin(&shell, 0..6, 1);
+    shell.ok("init --home absent --genesis net/genesis.json --host 127.0.0.1 --base-port 1");
+    shell.write("absent.json", shell.ok("validator candidate --home absent"));
+    let keys = "--key net/governance/0.key --key net/governance/1.key";
+    let add = format!("validator add absent.json --home net/node0 {keys}");
+    shell.fails(&add, "hold the whole state, and 3 must");
+}
+
 #[test]
 fn a_change_that_would_halt_the_chain_is_refused_unless_forced() {
     let (shell, mut machines) = network(5, 1);
