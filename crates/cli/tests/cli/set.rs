@@ -63,7 +63,7 @@ fn every_node_knows_who_is_missing_while_the_chain_runs_and_when_it_has_halted()
 /// Two copies are enough among six validators, and three are needed among seven.
 #[test]
 fn an_addition_that_would_leave_too_few_complete_validators_is_refused() {
-    let mut shell = Shell::new();
+    let shell = Shell::new();
     let port = shell.base_port;
     shell.ok(&format!("testnet net --validators 6 --blank 4 --accounts 50000 --base-port {port}"));
     let _nodes =
