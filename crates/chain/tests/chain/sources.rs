@@ -227,21 +227,11 @@ pub async fn validator_without(
 /// block 9, which leads to the true next set all the same. It vouches for both.
 #[tokio::test(flavor = "multi_thread")]
 async fn below_a_lost_block_neither_retired_keys_nor_one_validator_are_believed() {
-    no_forgery_is_taken_among_lost_blocks(14).await;
-}
-
-/// Block 16 names its grandparent, which exposes a forged block 14 whoever vouches for it.
-#[tokio::test(flavor = "multi_thread")]
-async fn nor_are_they_where_no_true_block_exposes_the_forgery() {
-    no_forgery_is_taken_among_lost_blocks(12).await;
-}
-
-async fn no_forgery_is_taken_among_lost_blocks(forged: u64) {
     let mut world = three_sets();
     let is_lost = |height| (10..=15).contains(&height);
     let mut served = world.tips.clone();
-    served.retain(|tip| !is_lost(tip.height()) || tip.height() == forged);
-    for tip in served.iter_mut().filter(|tip| [9, forged].contains(&tip.height())) {
+    served.retain(|tip| !is_lost(tip.height()) || tip.height() == 14);
+    for tip in served.iter_mut().filter(|tip| [9, 14].contains(&tip.height())) {
         let real = tip.block.header().clone();
         let header = Header { timestamp: real.timestamp + 1, ..real };
         *tip = world.certify(Block::seal(header, Vec::new()), &tip.set);
@@ -259,12 +249,32 @@ async fn no_forgery_is_taken_among_lost_blocks(forged: u64) {
     ];
     connects_to(&joiner, 4).await;
     joiner.chain.allow_backfill(true);
-    // Heights are tried from the top, so that block has had its turn by then.
+    // Heights are tried from the top, so block 14 has had its turn by then.
     eventually(async || joiner.chain.block(9).await.is_ok()).await;
     assert_eq!(joiner.chain.block(9).await.as_ref(), Ok(&world.tips[8].block));
     eventually(async || missing(&joiner).is_some_and(|blocks| blocks <= 6)).await;
-    assert_eq!(joiner.chain.block(forged).await, Err(Absent::NotYet));
+    assert_eq!(joiner.chain.block(14).await, Err(Absent::NotYet));
     assert_eq!(missing(&joiner), Some(6));
+}
+
+/// The forger above is an honest node, which may come to doubt what it was given. This one has no cause to,
+/// and the joiner cannot tell its true block from a forged one.
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_is_one_validator_believed_that_stands_by_its_block() {
+    let mut world = three_sets();
+    let is_lost = |height| (10..=15).contains(&height);
+    let _validators = [
+        validator_without(&mut world, 0, is_lost).await,
+        validator_without(&mut world, 1, is_lost).await,
+        validator_without(&mut world, 2, |height| is_lost(height) && height != 14).await,
+        validator_without(&mut world, 3, is_lost).await,
+    ];
+    let joiner = world.start(FOLLOWER, Options::default());
+    joiner.reaches(50).await;
+    connects_to(&joiner, 4).await;
+    joiner.chain.allow_backfill(true);
+    eventually(async || joiner.chain.block(9).await.is_ok()).await;
+    assert_eq!(joiner.chain.block(14).await, Err(Absent::NotYet));
 }
 
 /// The disk of a node that a forger with the second set's keys was first to answer, and the blocks that
