@@ -139,8 +139,6 @@ fn mend(shared: &Shared, detour: &Detour, past: Vec<Handover>) -> bool {
     };
     tracing::warn!(epoch = detour.epoch, "the forged handovers are replaced");
     shared.set_lineage(lineage);
-    // The list may be as long as before.
-    *shared.saved_handovers.lock() = 0;
     shared.doubts.lock().detour = None;
     shared.gaps.notify_one();
     true
@@ -204,9 +202,8 @@ pub(super) async fn correct(shared: &Arc<Shared>, records: &[Record]) {
             let handover = Handover(Certified { header, certificate });
             let Some(lineage) = shared.lineage().corrected(handover) else { return };
             tracing::error!(height, "retired keys had forged a handover, which is now replaced");
-            shared.set_lineage(lineage);
             // The write of the block begins with the handovers, so no crash leaves it beside the forgery.
-            *shared.saved_handovers.lock() = 0;
+            shared.set_lineage(lineage);
         };
         shared.blocking(replace).await;
     }

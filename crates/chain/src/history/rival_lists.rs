@@ -166,7 +166,5 @@ fn replace(shared: &Shared, compared: &Arc<Lineage>, list: Vec<Handover>) {
     {
         tracing::error!("retired keys had forged handovers, which are now replaced");
         shared.set_lineage(lineage);
-        // The list may be as long as before.
-        *shared.saved_handovers.lock() = 0;
     }
 }

@@ -273,6 +273,8 @@ async fn with_stuck_archives(stuck: usize) -> Network {
         network.behaviour(node).is_uninformed.store(true, SeqCst);
     }
     network.start(0..4);
+    // An engine starts from no tip that is not on disk, so none may hear of one before it runs.
+    network.all_vote(0..4).await;
     network
 }
 
