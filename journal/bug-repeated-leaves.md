@@ -41,6 +41,7 @@ divisions out from the sizes of the leaves, since they also depend on when the r
 
 **The cost.** A file of a new kind, of up to 18 MB, which an earlier build ignores. By calculation the list takes up to 50 MB of memory until the
 state is complete, and as much again during a search. It has room for a million cells, and any later ones are left to the evidence above.
+A list without a limit could use up the memory. The expected failure is `a_rewrite_is_known_after_a_million_others`.
 
 **The tests** are `a_lost_stretch_is_worked_out_if_later_divisions_repeat_only_its_old_accounts`,
 `those_divisions_are_known_after_the_log_has_gone_on_and_the_power_is_cut` and `a_wrong_list_of_rewrites_costs_no_range`.

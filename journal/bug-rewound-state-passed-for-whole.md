@@ -36,5 +36,20 @@ The node then [takes the missing accounts](bug-state-put-back-with-new-damage.md
 - A third rewind deleted the second state that was kept, which could be the only one with what the node had fetched. It now deletes only states from
   an anchor of the same height, so one more can stay on the disk for each anchor. The test is
   `a_rewind_to_a_later_anchor_deletes_no_state_that_an_earlier_one_gave_up`, which failed without that.
-- If rewinds to one anchor or attempts to put a state back repeat, the node still deletes most states between the first and the last. Nothing
-  else bounds their room while accounts are lost on every disk, and a full disk on every validator would halt the chain.
+
+## The states in between
+
+**How it showed.** A reader of the code found that repeated rewinds to one anchor, and repeated attempts to put a state back, deleted most states between
+the first and the last, unread. In a test with three jumps, the account that the second had fetched was then on no disk.
+
+**The cause.** Their number was the only bound on their room, however much the disk had free.
+
+**The fix.** At each attempt the node keeps the newest of them that fit in a quarter of the free room, and warns of each that it deletes. A state counts
+with all its files, also those that it still shares. Like any kept state, they can supply missing accounts, and go once the state in use has been read whole.
+
+**The cost.** While a node stays incomplete, the rewound and the replaced states can each take that much more room, and a search of the kept states takes longer.
+
+**The tests** are `repeated_rewinds_delete_no_state_while_the_disk_has_room` and `all_states_outlast_them_while_the_disk_has_room`.
+
+**What remains.** With less room they are deleted as before. Nothing else bounds them while accounts are lost on every disk, and a full disk on every
+validator would halt the chain. The expected failure is `repeated_rewinds_lose_no_account_on_a_disk_without_room`.

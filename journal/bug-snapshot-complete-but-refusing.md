@@ -25,5 +25,6 @@ of its blocks too, and there `complete` [must not fall](../docs/promises.md), so
 has confirmed its state. The file means nothing at another height, so it is never deleted, and earlier builds ignore it.
 
 **The cost.** None. A snapshot that an earlier build has made, or a copy by hand, has no such file, and is treated like a state after a crash.
+Nothing on the disk tells the two apart. The expected failure is `so_does_a_node_with_a_state_that_was_copied_by_hand`.
 
 **The test** is `a_node_with_a_snapshot_above_its_blocks_says_complete_only_once_it_can_answer`, which was an expected failure.

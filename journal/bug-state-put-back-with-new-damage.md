@@ -97,4 +97,6 @@ A node that runs out of memory is worse off than one that lacks some accounts. S
 store leaves. With 16 GB that is a kept state of about 13 GB, or 300 million accounts, and the node warns of a larger one. The expected failure is
 `a_kept_state_of_the_real_size_is_borrowed_from`. The cure would be to open one range of a store at a time, which its recovery cannot do.
 
-A hole in which an account has changed since the state was kept has another hash, and is not filled from it.
+A hole in which an account has changed since the state was kept has another hash, and is not filled from it, at any size. Its other accounts cannot be
+verified without the hashes beside them, which only the changed account's path would give. The expected failure is
+`the_unchanged_accounts_of_a_hole_that_has_changed_are_taken`.

@@ -69,6 +69,9 @@ blocks above the forged height, at up to 4 MB a second, for each start and each 
 The tests are `a_node_that_keeps_no_old_blocks_gives_up_forged_handovers`, `so_it_does_on_the_word_of_the_validators_where_blocks_in_between_are_lost` and
 `a_peers_forged_list_does_not_replace_the_true_one`. As an expected failure the first allowed 20 s, and its timed form keeps that limit.
 
+A reader found that the new list was visible just before it counted as unsaved. If it was as long as the old one, a write in between did not save it, and
+a stop at that moment brought the forgery back. Both now change under one lock, wherever a list is replaced.
+
 **What remains.** The forgery stays if no peer has the true list, or if at most f validators hold the blocks at those heights and some later block is lost
 everywhere. The node then has two lists that the same keys have signed, and no block that names either, as in [the proof for forged
 blocks](bug-below-a-lost-block.md#what-cannot-be-fixed). The validators' own lists are no evidence, since a validator that started from a checkpoint
@@ -96,4 +99,4 @@ validators and a misled one, and a refusal is the lesser harm. Earlier builds la
 
 **What remains.** A misled validator vouches until it has seen a rival, since it [cannot tell](bug-below-a-lost-block.md#what-cannot-be-fixed) its blocks from
 true ones before. Afterwards it still counts among the f faulty ones for a node that holds blocks at those heights already, since its word there is that of an honest validator
-which was shown a forgery. The expected failure is `a_forged_tip_below_two_lost_blocks_is_given_up_though_nobody_has_the_true_one`.
+which was shown a forgery. The expected failure is `nor_does_one_that_has_seen_no_rival`.

@@ -98,4 +98,14 @@ mod tests {
         read.add_encoded(&bytes);
         assert_eq!(read, rewrites);
     }
+
+    /// A known issue: see `journal/bug-repeated-leaves.md`.
+    #[test]
+    #[should_panic(expected = "its changes may be applied twice")]
+    fn a_rewrite_is_known_after_a_million_others() {
+        let others = (0..MAX_REWRITES as u64).map(|prefix| ((64, prefix), 5));
+        let (key, mut rewrites) = (Key([7; 32]), Rewrites(others.collect()));
+        rewrites.add(Position::of(&key, 24), 9);
+        assert_eq!(rewrites.height_of(&key), 9, "its changes may be applied twice");
+    }
 }

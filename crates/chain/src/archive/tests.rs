@@ -158,9 +158,12 @@ fn a_replaced_file_is_deleted_once_its_heights_are_no_longer_kept() {
 #[test]
 fn an_old_file_that_the_operator_has_deleted_is_no_error() {
     let dir = tempfile::tempdir().unwrap();
-    let archive = reopened(dir.path(), &records(1));
+    let archive = reopened(dir.path(), &records(HEIGHTS as _));
     fs::remove_file(archive.path(0)).unwrap();
-    archive.drop_below(HEIGHTS);
+    assert!(archive.path(1).exists());
+    archive.drop_below(2 * HEIGHTS);
+    assert!(!archive.path(1).exists(), "it has stopped at the missing file");
+    assert_eq!(archive.gaps(1..=HEIGHTS), [1..=HEIGHTS]);
 }
 
 #[test]

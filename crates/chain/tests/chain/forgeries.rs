@@ -427,7 +427,10 @@ async fn timed_handovers_that_pass_through_a_made_up_set_are_given_up_within_20_
 
 /// A node that keeps three blocks and has the forged handovers, and validators with the true ones. Those
 /// have `lost` some blocks.
-async fn beside_true_lists(validators: usize, lost: Range<u64>) -> (World, Node, Vec<Node>) {
+async fn started_beside_true_lists(
+    validators: usize,
+    lost: Range<u64>,
+) -> (World, Node, Vec<Node>) {
     let (mut world, forged) = with_a_detour();
     let mut dirs = Vec::new();
     for _ in 0..validators {
@@ -442,6 +445,12 @@ async fn beside_true_lists(validators: usize, lost: Range<u64>) -> (World, Node,
     assert_eq!(node.chain.handovers(0, 9), handovers_of(&forged));
     let start = |(index, dir)| world.start(index, Options { dir, ..Options::default() });
     let validators = Vec::from_iter(dirs.into_iter().enumerate().map(start));
+    (world, node, validators)
+}
+
+/// The same once the node has caught up, and may compare its list.
+async fn beside_true_lists(validators: usize, lost: Range<u64>) -> (World, Node, Vec<Node>) {
+    let (world, node, validators) = started_beside_true_lists(validators, lost).await;
     node.reaches(world.height()).await;
     node.chain.allow_backfill(true);
     (world, node, validators)
@@ -466,7 +475,8 @@ async fn a_node_that_keeps_no_old_blocks_gives_up_forged_handovers() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "timed: `cargo xtask faults` runs it"]
 async fn timed_a_node_that_keeps_no_old_blocks_gives_up_forged_handovers_within_20_seconds() {
-    let (world, node, _validators) = beside_true_lists(1, 0..0).await;
+    let (world, node, _validators) = started_beside_true_lists(1, 0..0).await;
+    node.chain.allow_backfill(true);
     let is_mended = timeout(Duration::from_secs(20), gets_the_true_list(&node, &world)).await;
     assert!(is_mended == Ok(true), "the forged handover is served as final");
 }
@@ -557,13 +567,28 @@ async fn a_validator_does_not_vouch_for_a_forged_block_that_it_withholds() {
     let keeper = validator_without(&mut world, 0, |height| height == 19 || height == 20).await;
     let misled = world.start(1, Options { dir, ..Options::default() });
     eventually(async || misled.chain.block(11).await == Err(Absent::NotYet)).await;
+    assert!(!vouches_for_11(&misled, &keeper).await, "it vouches for a block that it withholds");
+}
+
+/// A known issue, which the README describes. Nobody has a true block to show it.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it vouches for a forged block")]
+async fn nor_does_one_that_has_seen_no_rival() {
+    let (mut world, forged) = forked(10, 8);
+    let dir = disk_with(&mut world, &forged, 0).await;
+    let keeper = validator_without(&mut world, 0, |height| (11..=20).contains(&height)).await;
+    let misled = world.start(1, Options { dir, ..Options::default() });
+    assert!(!vouches_for_11(&misled, &keeper).await, "it vouches for a forged block");
+}
+
+async fn vouches_for_11(validator: &Node, asker: &Node) -> bool {
     let (request, vouch) =
         ([&11_u64.to_be_bytes()[..], &[0; 32]].concat(), ServiceId::new("vouch"));
-    let ask =
-        || keeper.network.call(misled.network.address(), vouch, Lane::Bulk, request.clone().into());
+    let ask = || {
+        asker.network.call(validator.network.address(), vouch, Lane::Bulk, request.clone().into())
+    };
     // A busy node gives the empty reply too.
-    let vouches = happens(async || ask().await.is_ok_and(|reply| !reply.is_empty())).await;
-    assert!(!vouches, "it vouches for a block that it withholds");
+    happens(async || ask().await.is_ok_and(|reply| !reply.is_empty())).await
 }
 
 /// Three validators have the true blocks, and each withholds them from its start.

@@ -392,12 +392,12 @@ fn accounts_that_recovered_are_used_although_the_kept_state_has_a_new_bad_sector
 
 /// Stopped validators, each with a folder `kept` that has the state of genesis, of which most has
 /// rotted. Also returns a height that all have passed.
-fn with_rotten_kept_states() -> (Shell, u64) {
+fn with_rotten_kept_states(flags: &str) -> (Shell, u64) {
     let shell = Shell::new();
     let port = shell.base_port;
     shell.ok(&format!(
         "testnet net --validators 4 --accounts 10000 --copy-state --repair-patience-s 20 \
-         --base-port {port}"
+         --base-port {port} {flags}"
     ));
     for home in HOMES {
         let kept = shell.path(home).join("kept");
@@ -427,7 +427,7 @@ fn with_rotten_kept_states() -> (Shell, u64) {
 /// Every validator puts that state back at the same moment.
 #[test]
 fn the_chain_goes_on_if_the_state_that_all_have_put_back_has_rotted() {
-    let (shell, height) = with_rotten_kept_states();
+    let (shell, height) = with_rotten_kept_states("");
     for home in HOMES.map(|home| shell.path(home)) {
         fs::rename(home.join("kept"), home.join(format!("data/state/put-back-{height}"))).unwrap();
     }
@@ -443,10 +443,22 @@ fn the_chain_goes_on_if_the_state_that_all_have_put_back_has_rotted() {
     assert!(HOMES.into_iter().any(has_returned));
 }
 
-/// Each jumps on the word of the others. With the fill off, none has fetched much when the last does.
 #[test]
 fn no_account_stays_unavailable_if_validators_put_a_rotten_state_back_one_after_another() {
-    let (shell, height) = with_rotten_kept_states();
+    put_rotten_states_back_in_turn("");
+}
+
+/// The store is allowed all memory, which leaves none to open a kept state beside it.
+#[test]
+fn nor_does_one_if_they_cannot_borrow_from_the_states_that_worked() {
+    let shell = put_rotten_states_back_in_turn("--memory-mb 100000000");
+    let has_borrowed = |home| shell.read(&format!("{home}.log")).contains("took missing accounts");
+    assert!(!HOMES.into_iter().any(has_borrowed));
+}
+
+/// Each jumps on the word of the others. With the fill off, none has fetched much when the last does.
+fn put_rotten_states_back_in_turn(flags: &str) -> Shell {
+    let (shell, height) = with_rotten_kept_states(flags);
     let mut nodes = Vec::from(HOMES.map(|home| shell.start_node(home, "--fill off")));
     for name in HOMES {
         eventually(|| status(&shell, name)["height"].as_u64() > Some(height));
@@ -469,6 +481,7 @@ fn no_account_stays_unavailable_if_validators_put_a_rotten_state_back_one_after_
             has_gone_on && status["complete"] == true && status["ready"] == true
         });
     }
+    shell
 }
 
 /// Four validators that have yet to start. Node 0 keeps a copy of its state under this `name`.
@@ -499,13 +512,27 @@ fn await_the_rot_beside(shell: &Shell, kept: &Path) {
     assert!(kept.exists(), "the only sound state was deleted");
 }
 
-#[test]
-fn a_replaced_state_stays_until_the_one_that_was_put_back_has_been_read() {
-    let (shell, replaced) = with_a_kept_copy("replaced-0", "");
+fn start_with_rot_beside(name: &str) {
+    let (shell, kept) = with_a_kept_copy(name, "");
     rot_a_sector(&shell, HOME);
     // With no peer and no client, nothing else reads that place.
     let _node = shell.start_node(HOME, "");
-    await_the_rot_beside(&shell, &replaced);
+    eventually(|| {
+        let status = status(&shell, HOME);
+        assert!(status["complete"] != true, "it passes for whole unread");
+        !kept.exists() || status["fill"].as_f64().is_some_and(|it| 0.5 < it && it < 1.0)
+    });
+    assert!(kept.exists(), "the only sound state was deleted");
+}
+
+#[test]
+fn a_replaced_state_stays_until_the_one_that_was_put_back_has_been_read() {
+    start_with_rot_beside("replaced-0");
+}
+
+#[test]
+fn a_state_is_not_complete_beside_one_that_was_set_aside_until_it_has_been_read() {
+    start_with_rot_beside("unread-stalled");
 }
 
 #[test]

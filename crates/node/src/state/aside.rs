@@ -331,20 +331,27 @@ pub(super) fn ask_to_put_back(folder: &Path, kept: &Path, height: u64) -> io::Re
 
 /// Does that, if it was asked for. The store must be closed. After a crash, the next call finishes it.
 pub(super) fn put_back(folder: &Path) -> io::Result<()> {
+    put_back_within(folder, room::for_repeats(folder))
+}
+
+/// If this repeats, the first state, the last, the fullest and the one that is furthest on are kept, and
+/// as many others as fit in the `room`.
+fn put_back_within(folder: &Path, room: u64) -> io::Result<()> {
     let chosen = folder.join(PUTTING_BACK);
     if let Some((height, asked)) = numbered(folder, PUT_BACK).pop() {
-        // If this repeats, the first state, the last, the fullest and the one that is furthest on are kept.
         let (older, furthest) = (numbered(folder, REPLACED), replaced_above(folder, height));
         let number = older.last().map_or(0, |(last, _)| last + 1).max(height);
         let (replaced, fullest) = (format!("{REPLACED}{number}"), fullest_replaced(folder));
         keep(folder, &replaced)?;
         let replaced = folder.join(replaced);
         let _ = fs::hard_link(asked.join(REPLACES), replaced.join(HELD)).map(|()| sync(&replaced));
-        for (_, path) in older.iter().skip(1) {
+        let between = older.iter().skip(1).map(|it| &it.1).filter(|&path| {
             let is_fullest = fullest.as_ref().is_some_and(|it| it.1 == *path);
-            if Some(path) != furthest.as_ref() && !is_fullest && Store::height_in(path).is_ok() {
-                discard(folder, path)?;
-            }
+            Some(path) != furthest.as_ref() && !is_fullest && Store::height_in(path).is_ok()
+        });
+        for path in room::beyond(room, between.collect()) {
+            warn!(?path, "deletes a kept state: attempts repeat, and the disk has no room for all");
+            discard(folder, path)?;
         }
         fs::rename(asked, &chosen)?;
     }
@@ -676,11 +683,21 @@ mod tests {
         let folder = home.path();
         fs::create_dir(folder.join("replaced-1")).unwrap();
         for _ in 0..4 {
-            put_back(folder).unwrap();
+            put_back_within(folder, 0).unwrap();
             keep(folder, "put-back-0").unwrap();
         }
         assert_eq!(replaced_above(folder, 0), Some(folder.join("replaced-9")));
         assert_eq!((replaced_above(folder, 9), numbered(folder, REPLACED).len()), (None, 3));
+    }
+
+    #[test]
+    fn all_states_outlast_them_while_the_disk_has_room() {
+        let home = asked();
+        for _ in 0..5 {
+            put_back(home.path()).unwrap();
+            keep(home.path(), "put-back-0").unwrap();
+        }
+        assert_eq!(numbered(home.path(), REPLACED).len(), 5);
     }
 
     #[test]
@@ -691,7 +708,7 @@ mod tests {
         for held in [0.9, 0.5, 0.5, 0.5] {
             keep(folder, "put-back-0").unwrap();
             note_share(&folder.join("put-back-0"), held);
-            put_back(folder).unwrap();
+            put_back_within(folder, 0).unwrap();
         }
         assert_eq!(fullest_replaced(folder), Some((0.9, folder.join("replaced-10"))));
         ask_to_put_back(folder, &folder.join("replaced-10"), 0).unwrap();

@@ -219,4 +219,16 @@ mod tests {
     fn a_kept_state_of_the_real_size_is_borrowed_from() {
         assert!(fits(60_000_000_000, Config::default()), "its accounts stay unavailable");
     }
+
+    /// A known issue, in the same entry. One account of the hole has changed.
+    #[test]
+    #[should_panic(expected = "its accounts stay unavailable")]
+    fn the_unchanged_accounts_of_a_hole_that_has_changed_are_taken() {
+        let kept = tempfile::tempdir().unwrap();
+        Store::open(kept.path(), Config::default()).unwrap().load(leaves(1)).unwrap();
+        let store = Store::open_on(MemoryDisk::new(), Config::default()).unwrap();
+        store.jump(9, Fragment::from_leaves(Position::ROOT, &leaves(2)).unwrap().hash()).unwrap();
+        borrow(&store, kept.path());
+        assert!(store.progress() > 0.5, "its accounts stay unavailable");
+    }
 }

@@ -9,8 +9,10 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use kestrel_store::{Anchor, Store};
+use tracing::warn;
 
 use super::aside::{REWOUND, ask_to_put_back, numbered, remove};
+use super::room;
 
 const UNFINISHED: &str = "rewound.part";
 /// An anchor has this name in a kept state, so that one which an operator puts back is not rewound again.
@@ -36,12 +38,22 @@ fn has_anchor_like(kept: &Path, anchor: Anchor) -> bool {
 }
 
 /// Keeps the head of the `store` in `folder`, and then asks for the rewind, provided that at `least`
-/// this share of the anchor is left. If rewinds to one anchor repeat, only the first state and the last
-/// are kept. One from an earlier anchor stays, since the head has been replayed without what that had fetched.
+/// this share of the anchor is left.
 pub(super) fn keep_and_rewind(
     store: &Store,
     folder: &Path,
     least: f64,
+) -> Result<bool, kestrel_store::Error> {
+    keep_and_rewind_within(store, folder, least, room::for_repeats(folder))
+}
+
+/// If rewinds to one anchor repeat, the first state and the last are kept, and as many others as fit in the
+/// `room`. One from an earlier anchor stays, since the head has been replayed without what that had fetched.
+fn keep_and_rewind_within(
+    store: &Store,
+    folder: &Path,
+    least: f64,
+    room: u64,
 ) -> Result<bool, kestrel_store::Error> {
     let Some((head, anchor)) = store.head().zip(store.anchor()) else { return Ok(false) };
     let (part, older) = (folder.join(UNFINISHED), tidy(folder));
@@ -57,7 +69,9 @@ pub(super) fn keep_and_rewind(
     let number = older.last().map_or(0, |(last, _)| last + 1).max(head.height());
     fs::rename(&part, folder.join(format!("{REWOUND}{number}")))?;
     File::open(folder)?.sync_all()?;
-    for (_, path) in older.iter().skip(1).filter(|it| has_anchor_like(&it.1, anchor)) {
+    let between = older.iter().skip(1).filter(|it| has_anchor_like(&it.1, anchor));
+    for path in room::beyond(room, between.map(|it| &it.1).collect()) {
+        warn!(?path, "deletes a kept state: rewinds repeat, and the disk has no room for all");
         // No crash may leave a part of it under its name, which `undo` would put back.
         fs::rename(path, &part)?;
         File::open(folder)?.sync_all()?;
@@ -91,15 +105,54 @@ mod tests {
         (0..=255).map(leaf).collect()
     }
 
-    /// Jumps, fetches the account with this key, and rewinds.
-    fn fetch_and_rewind(folder: &Path, height: u8, key: Key) {
+    /// Jumps, and fetches the account with this key. Also returns the least share that is worth a rewind.
+    fn fetch(folder: &Path, height: u8, key: Key) -> (Store, f64) {
         let store = Store::open(folder, Config::default()).unwrap();
         assert_eq!((store.head().unwrap().height(), store.is_complete()), (0, true));
         let state = Fragment::from_leaves(Position::ROOT, &leaves(height)).unwrap();
         store.jump(height.into(), state.hash()).unwrap();
         store.import(&[state.prove(Position::ROOT, &[key]).unwrap()]).unwrap();
         let least = least_worth(store.anchor().unwrap(), store.progress());
-        assert!(keep_and_rewind(&store, folder, least).unwrap());
+        (store, least)
+    }
+
+    /// On a disk that has no room to spare.
+    fn fetch_and_rewind(folder: &Path, height: u8, key: Key) {
+        let (store, least) = fetch(folder, height, key);
+        assert!(keep_and_rewind_within(&store, folder, least, 0).unwrap());
+    }
+
+    /// Each of three jumps fetches another account.
+    fn assert_three_rewinds_lose_nothing(rewind: fn(&Store, &Path, f64) -> bool) {
+        let (home, heights) = (tempfile::tempdir().unwrap(), [10, 100, 200]);
+        Store::open(home.path(), Config::default()).unwrap().load(leaves(0)).unwrap();
+        for height in heights {
+            let (store, least) = fetch(home.path(), height, Key([height; 32]));
+            assert!(rewind(&store, home.path(), least));
+        }
+        let kept = list(home.path());
+        assert_eq!(kept.len(), 3, "the only copy of an account is deleted");
+        for (height, (_, path)) in heights.into_iter().zip(kept) {
+            let (store, key) = (Store::open(path, Config::default()).unwrap(), Key([height; 32]));
+            let found = store.head().unwrap().prove(&[key]).unwrap().get(&key);
+            assert_eq!(found, Lookup::Present(Value::new(&[height]).unwrap()));
+        }
+    }
+
+    #[test]
+    fn repeated_rewinds_delete_no_state_while_the_disk_has_room() {
+        assert_three_rewinds_lose_nothing(|store, folder, least| {
+            keep_and_rewind(store, folder, least).unwrap()
+        });
+    }
+
+    /// A known issue: see `journal/bug-rewound-state-passed-for-whole.md`.
+    #[test]
+    #[should_panic(expected = "the only copy of an account is deleted")]
+    fn repeated_rewinds_lose_no_account_on_a_disk_without_room() {
+        assert_three_rewinds_lose_nothing(|store, folder, least| {
+            keep_and_rewind_within(store, folder, least, 0).unwrap()
+        });
     }
 
     #[test]
@@ -133,7 +186,7 @@ mod tests {
         store.finalize(&store.stage(&head, update).unwrap()).unwrap();
         store.jump(30, kestrel_trie::Hash([7; 32])).unwrap();
         for _ in 0..3 {
-            assert!(keep_and_rewind(&store, home.path(), 1.0).unwrap());
+            assert!(keep_and_rewind_within(&store, home.path(), 1.0, 0).unwrap());
         }
         assert_eq!(Vec::from_iter(list(home.path()).iter().map(|it| it.0)), [10, 20, 32]);
     }

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use kestrel_store::is_own_file;
 
-use super::params::{LAST_FREE_BYTES, LEAST_FREED_BYTES};
+use super::params::{FREE_BYTES_A_KEPT_BYTE, LAST_FREE_BYTES, LEAST_FREED_BYTES};
 
 /// The name of the file for which a state is kept, and the folder of that state.
 pub(super) type Kept = (String, PathBuf);
@@ -52,6 +52,24 @@ pub(super) fn is_taken_by_blocks(folder: &Path, blocks: &[PathBuf]) -> bool {
     needs(folder, files.filter(|it| Some(it.dev()) == device).map(|it| it.blocks() * 512).sum())
 }
 
+/// How much the states may take that repeated attempts leave between the first and the last. Blocks.
+pub(super) fn for_repeats(folder: &Path) -> u64 {
+    let free = rustix::fs::statvfs(folder).map(|it| it.f_bavail.saturating_mul(it.f_frsize));
+    free.unwrap_or(u64::MAX) / FREE_BYTES_A_KEPT_BYTE
+}
+
+/// Those of the `states`, oldest first, that do not fit in the `room` beside the newer ones. Each counts
+/// in full, since the store will in time replace the files that it shares with them. Blocks.
+pub(super) fn beyond(room: u64, mut states: Vec<&PathBuf>) -> Vec<&PathBuf> {
+    let mut taken = 0;
+    let mut fits = |state: &mut &PathBuf| {
+        taken += files(state).map(|it| it.1.len()).sum::<u64>();
+        taken < room
+    };
+    while states.pop_if(&mut fits).is_some() {}
+    states
+}
+
 fn needs(folder: &Path, freed: u64) -> bool {
     let largest = files(folder).filter(|it| is_own_file(&it.0)).map(|it| it.1.len()).max();
     rustix::fs::statvfs(folder).is_ok_and(|counts| {
@@ -87,5 +105,18 @@ mod tests {
         fs::hard_link(first.join("2.run"), home.path().join("2.run")).unwrap();
         assert_eq!(freed_bytes(&states), first.join("3.run").metadata().unwrap().blocks() * 512);
         assert_eq!(freed_bytes(&states[1..]), 0);
+    }
+
+    #[test]
+    fn the_oldest_states_are_those_that_do_not_fit() {
+        let home = tempfile::tempdir().unwrap();
+        let states = ["1", "2", "3"].map(|name| home.path().join(name));
+        for state in &states {
+            fs::create_dir(state).unwrap();
+            fs::write(state.join("1.run"), [1; 100]).unwrap();
+        }
+        for (room, count) in [(0, 3), (150, 2), (250, 1), (350, 0)] {
+            assert_eq!(beyond(room, Vec::from_iter(&states)), Vec::from_iter(&states[..count]));
+        }
     }
 }

@@ -20,8 +20,11 @@ const USUAL: Scope = Scope {
     search: 0,
     narrow: Duration::from_secs(86_400),
 };
-/// What a node tries first, once its repair has stood still for 5 s.
-const SEARCHING: Scope = Scope { search: 5 * MEND_SEARCH_A_SECOND as usize, ..USUAL };
+/// What a node tries first, once its repair has stood still for 5 s. It then also narrows for 5 s, but
+/// no test may count on how far a busy machine gets in those.
+const SEARCHING: Scope = Scope { narrow: Duration::ZERO, ..NARROWING };
+/// The same search, with all the time that it takes to narrow. A node allows longer in each attempt.
+const NARROWING: Scope = Scope { search: 5 * MEND_SEARCH_A_SECOND as usize, ..USUAL };
 
 fn at_genesis() -> Store {
     let value = Account { balance: 1000, nonce: 0 }.to_value();

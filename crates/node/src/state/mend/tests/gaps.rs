@@ -17,7 +17,7 @@ const ROOMY: Config =
 const ALL: usize = 40_000;
 const SENDERS: usize = 20;
 /// What a node tries once its repair has stood still for five minutes.
-const PATIENT: Scope = Scope { search: 300 * MEND_SEARCH_A_SECOND as usize, ..USUAL };
+const PATIENT: Scope = Scope { search: 300 * MEND_SEARCH_A_SECOND as usize, ..SEARCHING };
 
 /// A store with a log of these blocks, and where each block's frame lies in it.
 struct Logged {
@@ -348,7 +348,7 @@ fn assert_mended_within(entries: usize) {
     let (peer, store) = (large_genesis(MemoryDisk::new()), large_genesis(MemoryDisk::new()));
     blocks.iter().for_each(|block| apply(&peer, block));
     store.jump(3, peer.head().unwrap().root()).unwrap();
-    mend_with(&store, Scope { entries, ..SEARCHING }, |height| blocks[height as usize - 1].clone());
+    mend_with(&store, Scope { entries, ..NARROWING }, |height| blocks[height as usize - 1].clone());
     assert!(store.is_complete(), "the state is lost");
     assert_eq!(store.check().unwrap().leaves, ALL as u64);
 }
@@ -373,7 +373,7 @@ fn the_fees_for_new_accounts_are_worked_out_in_a_hole_that_does_not_fit_in_memor
         blocks[..seed as usize % 3].iter().for_each(|block| apply(&store, block));
         store.jump(6, peer.head().unwrap().root()).unwrap();
         store.import(&[without(&peer, &halves[usize::from(seed % 4 == 0)])]).unwrap();
-        let scope = Scope { entries: 8, ..SEARCHING };
+        let scope = Scope { entries: 8, ..NARROWING };
         mend_with(&store, scope, |height| blocks[height as usize - 1].clone());
         assert!(store.is_complete(), "the state is lost with the seed {seed}");
         assert_eq!(store.check().unwrap().leaves, peer.check().unwrap().leaves);
@@ -385,14 +385,14 @@ fn the_fees_for_new_accounts_are_worked_out_in_a_hole_that_does_not_fit_in_memor
 fn lost_stretches_are_worked_out_although_the_changes_of_all_ranges_do_not_fit_in_memory() {
     let logged = Logged::new(busy_blocks(0, 12, 300, ALL / 2..ALL + ALL / 10));
     let store = logged.without(&[logged.frames(1..2), logged.frames(5..7)]);
-    logged.assert_mended_within(&store, Scope { entries: 600, ..SEARCHING });
+    logged.assert_mended_within(&store, Scope { entries: 600, ..NARROWING });
 }
 
 #[test]
 fn lost_stretches_are_worked_out_although_the_changes_of_one_range_do_not_fit_in_memory() {
     let logged = Logged::new(busy_blocks(0, 12, 300, ALL / 2..ALL + ALL / 10));
     let store = logged.without(&[logged.frames(1..2), logged.frames(5..7)]);
-    logged.assert_mended_within(&store, Scope { entries: 100, ..SEARCHING });
+    logged.assert_mended_within(&store, Scope { entries: 100, ..NARROWING });
 }
 
 /// Neither files nor guesses give these, but the new accounts and the senders show where they lie.
@@ -410,7 +410,7 @@ fn six_lost_stretches_among_large_blocks_are_worked_out_without_noted_gaps() {
 fn lost_stretches_that_neither_files_nor_accounts_show_are_worked_out() {
     let logged = Logged::new(busy_blocks(0, 13, 600, 0..ALL));
     let lost = Vec::from_iter((0..6).map(|it| logged.frames(2 * it + 1..2 * it + 2)));
-    logged.assert_mended_within(&without_hints(logged.rotten(&lost)), SEARCHING);
+    logged.assert_mended_within(&without_hints(logged.rotten(&lost)), NARROWING);
 }
 
 /// A store that has executed a block of so many transfers between two jumps, and has room for 200 changes.
@@ -425,7 +425,7 @@ fn assert_mended_after_two_jumps(transfers: usize) {
     apply(&store, &blocks[2]);
     blocks[2..].iter().for_each(|block| apply(&peer, block));
     store.jump(5, peer.head().unwrap().root()).unwrap();
-    mend_with(&store, Scope { entries: 200, ..SEARCHING }, |height| {
+    mend_with(&store, Scope { entries: 200, ..NARROWING }, |height| {
         blocks[height as usize - 1].clone()
     });
     assert!(store.is_complete(), "the state is lost");
