@@ -19,6 +19,7 @@ use twox_hash::XxHash3_64;
 
 use self::anchors::Anchors;
 pub(crate) use self::anchors::{rewind, state_of};
+pub(crate) use self::gaps::pass_over;
 use crate::anchor::Anchor;
 use crate::config::Config;
 use crate::disk::{Disk, File};

@@ -1,6 +1,9 @@
 //! The files that say where the log had [gaps](crate::gap), and what was [written anew](crate::rewrites) after them.
+//!
+//! They are only hints. If one cannot be written or deleted, the store goes on with what it has in memory.
 
 use std::collections::BTreeMap;
+use std::sync::Once;
 
 use super::{Files, Name};
 use crate::error::{Error, Result};
@@ -26,6 +29,12 @@ pub(super) fn among(names: &[Name]) -> BTreeMap<Gap, bool> {
     names.iter().filter_map(gap).collect()
 }
 
+/// Each merge tries again, so only the first error is logged.
+pub(crate) fn pass_over(error: Error) {
+    static WARNING: Once = Once::new();
+    WARNING.call_once(|| tracing::warn!(%error, "cannot update the notes on the gaps of the log"));
+}
+
 impl Files {
     /// In order. Those of different recoveries may overlap.
     pub fn gaps(&self) -> Vec<Gap> {
@@ -42,14 +51,21 @@ impl Files {
 
     /// Makes them durable. It comes before any merge or new frame, after which a recovery may begin
     /// beyond a gap. A frame is enough for that if the gap took the oldest changes that no run has.
+    ///
+    /// It fails only if the disk is full, or the folder's sync fails. That sync also covers the state's new names.
     pub fn save_gaps(&self) -> Result<()> {
         let unsaved = Vec::from_iter(self.gaps.lock().iter().filter(|it| !it.1).map(|it| *it.0));
-        if !unsaved.is_empty() {
-            for gap in &unsaved {
-                self.disk.create(&Name::Gap(*gap).to_string())?;
+        let mut created = Vec::new();
+        for gap in unsaved {
+            match self.disk.create(&Name::Gap(gap).to_string()).map_err(Error::from) {
+                Ok(_) => created.push(gap),
+                Err(Error::DiskFull) => return Err(Error::DiskFull),
+                Err(error) => pass_over(error),
             }
+        }
+        if !created.is_empty() {
             self.disk.sync()?;
-            self.gaps.lock().extend(unsaved.into_iter().map(|gap| (gap, true)));
+            self.gaps.lock().extend(created.into_iter().map(|gap| (gap, true)));
         }
         self.save_rewrites()
     }
@@ -84,19 +100,22 @@ impl Files {
         };
         drop(lists);
         let number = self.list.lock().next_number();
-        match self.write_whole(number, name, &bytes) {
-            // A merge can make room, so it must go on.
-            Err(Error::DiskFull) => return Ok(()),
-            written => written?,
-        };
+        // A merge can make room, so it goes on even if the disk is full.
+        if let Err(error) = self.write_whole(number, name, &bytes) {
+            pass_over(error);
+            return Ok(());
+        }
         self.rewrites.lock().saved.push(name);
         Ok(self.disk.sync()?)
     }
 
-    pub fn forget_gaps(&self) -> Result<()> {
+    /// A file that cannot be deleted is found again by the next opening.
+    pub fn forget_gaps(&self) {
         let lists = std::mem::replace(&mut *self.rewrites.lock(), RewriteLists::among(&[]));
-        lists.saved.into_iter().try_for_each(|name| self.remove(name, 0))?;
         let gaps = std::mem::take(&mut *self.gaps.lock());
-        gaps.into_iter().filter(|it| it.1).try_for_each(|(gap, _)| self.remove(Name::Gap(gap), 0))
+        let gaps = gaps.into_iter().filter(|it| it.1).map(|(gap, _)| Name::Gap(gap));
+        for name in lists.saved.into_iter().chain(gaps) {
+            self.remove(name, 0).unwrap_or_else(pass_over);
+        }
     }
 }
